@@ -1,0 +1,3 @@
+//! The `surge` command.
+
+fn main() {}

@@ -1,0 +1,1 @@
+//! Praos, the chain rules, certificates and checkpoints.

@@ -1,0 +1,1 @@
+//! Hashes, signatures, VRF, KES and the CBOR helpers that every format uses.

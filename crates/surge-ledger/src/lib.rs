@@ -1,0 +1,1 @@
+//! Conway transactions, the UTxO set, stake and the state hash.

@@ -1,0 +1,1 @@
+//! The Tokio driver: QUIC, link emulation, HTTP API, metrics and worker threads.

@@ -1,0 +1,1 @@
+//! Devnet, load generator, faulty behaviours, simulator, checker and reports.
