@@ -1,0 +1,88 @@
+//! The constants of one chain, and conversions between time, slots, epochs and rounds.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use surge_crypto::Hash32;
+use surge_ledger::{Epoch, Slot};
+
+use crate::{ChainRule, ConsensusParameters, LaneTiming, Parameters, Round, Timestamp};
+
+/// Everything about a chain that no block changes. `Genesis::build` validates and creates it.
+///
+/// Conversions saturate, because slots and rounds arrive from peers.
+#[derive(Clone, Debug)]
+pub struct ChainConfig {
+    /// Identifies the chain. Every signature domain includes it.
+    pub genesis_hash: Hash32,
+    /// Start of slot 0.
+    pub start_time: Timestamp,
+    /// Selects the commit rules.
+    pub chain_rule: ChainRule,
+    /// Parameters of Praos, the committee and checkpoints.
+    pub consensus: ConsensusParameters,
+    /// Deadlines of the endorser block lane.
+    pub lane: LaneTiming,
+    pub(crate) initial_parameters: Arc<Parameters>,
+    pub(crate) parameter_updates: BTreeMap<Epoch, Arc<Parameters>>,
+}
+
+impl ChainConfig {
+    /// Returns the slot that contains `time`, or 0 before the chain starts.
+    pub fn get_slot(&self, time: Timestamp) -> Slot {
+        self.count_elapsed_ms(time) / self.consensus.slot_length_ms
+    }
+
+    /// Returns the time at which `slot` begins.
+    pub fn get_slot_start(&self, slot: Slot) -> Timestamp {
+        self.start_time + Duration::from_millis(slot.saturating_mul(self.consensus.slot_length_ms))
+    }
+
+    /// Returns the epoch that contains `slot`.
+    pub fn get_epoch(&self, slot: Slot) -> Epoch {
+        slot / self.consensus.epoch_length_slots
+    }
+
+    /// Converts `duration_ms` to slots, rounding up.
+    pub fn count_slots(&self, duration_ms: u64) -> u64 {
+        duration_ms.div_ceil(self.consensus.slot_length_ms)
+    }
+
+    /// Returns the checkpoint round that contains `time`, or 0 before the chain starts.
+    pub fn get_round(&self, time: Timestamp) -> Round {
+        self.count_elapsed_ms(time) / self.consensus.checkpoint_round_ms
+    }
+
+    /// Returns the time at which `round` begins.
+    pub fn get_round_start(&self, round: Round) -> Timestamp {
+        let elapsed_ms = round.saturating_mul(self.consensus.checkpoint_round_ms);
+        self.start_time + Duration::from_millis(elapsed_ms)
+    }
+
+    /// Returns the slot of announcement `index` of the block at `anchor_slot`.
+    pub fn get_announcement_slot(&self, anchor_slot: Slot, index: u16) -> Slot {
+        let interval_slots = self.count_slots(self.lane.follow_up_interval_ms);
+        anchor_slot.saturating_add(interval_slots.saturating_mul(index.into()))
+    }
+
+    /// Returns the KES period that contains `slot`, counted from the start of the chain.
+    pub fn get_kes_period(&self, slot: Slot) -> u64 {
+        slot / self.consensus.kes_period_slots
+    }
+
+    /// Returns the parameters in force during `epoch`.
+    pub fn get_parameters(&self, epoch: Epoch) -> &Arc<Parameters> {
+        let newest_update = self.parameter_updates.range(..=epoch).next_back();
+        newest_update.map_or(&self.initial_parameters, |(_, parameters)| parameters)
+    }
+
+    /// Returns the digest that a key signs for `content`, bound to `domain` and to this chain.
+    pub(crate) fn compute_signing_digest(&self, domain: &str, content: &[u8]) -> Hash32 {
+        Hash32::digest_parts(domain, &[self.genesis_hash.as_ref(), content])
+    }
+
+    fn count_elapsed_ms(&self, time: Timestamp) -> u64 {
+        time.0.saturating_sub(self.start_time.0) / 1_000
+    }
+}

@@ -1,0 +1,174 @@
+//! Protocol parameters and their defaults under each chain rule.
+
+use std::fmt;
+use std::str::FromStr;
+
+use minicbor::{CborLen, Decode, Encode};
+use serde::de::IntoDeserializer;
+use serde::{Deserialize, Serialize};
+use surge_ledger::{Epoch, LedgerParameters};
+
+/// Selects which endorser blocks a ranking block may commit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ChainRule {
+    /// CIP-164: only the direct successor of the announcing block commits its endorser block.
+    Cip164,
+    /// Endorser blocks form a chain of their own, and any later ranking block commits a prefix.
+    #[default]
+    Pipelined,
+}
+
+impl fmt::Display for ChainRule {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+impl FromStr for ChainRule {
+    type Err = serde::de::value::Error;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        Self::deserialize(name.into_deserializer())
+    }
+}
+
+/// Parameters of Praos, the committee and checkpoints. They are fixed at genesis.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ConsensusParameters {
+    /// Duration of one slot.
+    pub slot_length_ms: u64,
+    /// Mean number of slots between ranking blocks: the inverse of Praos's coefficient f.
+    pub slots_per_block: u64,
+    /// Slots per epoch.
+    pub epoch_length_slots: u64,
+    /// Praos's common-prefix parameter, in blocks. It sets the nonce stability window.
+    pub security_parameter: u64,
+    /// Minimum depth of a confirmed block.
+    pub confirmation_depth: u64,
+    /// Duration of one checkpoint voting round.
+    pub checkpoint_round_ms: u64,
+    /// Maximum number of committee seats.
+    pub committee_size: u16,
+    /// Praos's delay bound Δ: the time in which a block must be adopted across the network.
+    pub delta_slots: u64,
+    /// Slots between two evolutions of a KES key.
+    pub kes_period_slots: u64,
+}
+
+impl ConsensusParameters {
+    /// Returns the defaults of `chain_rule`.
+    pub fn new(chain_rule: ChainRule) -> Self {
+        const KES_PERIOD_MS: u64 = 36 * 3_600_000;
+        let slot_length_ms = match chain_rule {
+            ChainRule::Cip164 => 1_000,
+            ChainRule::Pipelined => 250,
+        };
+        Self {
+            slot_length_ms,
+            slots_per_block: 20,
+            epoch_length_slots: 432_000,
+            security_parameter: 2_160,
+            confirmation_depth: 20,
+            checkpoint_round_ms: 10_000,
+            committee_size: 1_000,
+            delta_slots: 5,
+            kes_period_slots: KES_PERIOD_MS / slot_length_ms,
+        }
+    }
+}
+
+/// Deadlines of the endorser block lane. They are fixed at genesis.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LaneTiming {
+    /// CIP-164's L_hdr: the time in which an announcement must reach a voter.
+    pub header_diffusion_ms: u64,
+    /// Time from an announcement's slot until voting on it ends.
+    pub vote_deadline_ms: u64,
+    /// Minimum time from an announcement's slot to the slot of the block that commits it.
+    pub min_commit_age_ms: u64,
+    /// Maximum time from an announcement's slot to the slot of the block that commits it.
+    pub max_commit_age_ms: u64,
+    /// Time between consecutive announcement indexes of one anchor.
+    pub follow_up_interval_ms: u64,
+    /// Time from a bundle's slot during which an endorser block may reference it.
+    pub bundle_lifetime_ms: u64,
+}
+
+impl LaneTiming {
+    /// Returns the defaults of `chain_rule`.
+    pub fn new(chain_rule: ChainRule) -> Self {
+        /// CIP-164's L_diff, which both chain rules leave between the vote deadline and a commit.
+        const DIFFUSION_PERIOD_MS: u64 = 7_000;
+        let vote_deadline_ms = match chain_rule {
+            ChainRule::Cip164 => 7_000,
+            ChainRule::Pipelined => 11_000,
+        };
+        Self {
+            header_diffusion_ms: 1_000,
+            vote_deadline_ms,
+            min_commit_age_ms: vote_deadline_ms + DIFFUSION_PERIOD_MS,
+            max_commit_age_ms: 180_000,
+            follow_up_interval_ms: 4_000,
+            bundle_lifetime_ms: 120_000,
+        }
+    }
+}
+
+/// Fees, size limits and the byte budget. They may change at an epoch boundary.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[serde(deny_unknown_fields)]
+pub struct Parameters {
+    /// Fees, deposits and transaction limits.
+    #[n(0)]
+    pub ledger: LedgerParameters,
+    /// Maximum size of a ranking block's encoded body.
+    #[n(1)]
+    pub max_body_bytes: u64,
+    /// Maximum size of one endorser block's manifest and bundles.
+    #[n(2)]
+    pub max_eb_bytes: u64,
+    /// Maximum total size of the endorser blocks that one ranking block commits.
+    #[n(3)]
+    pub max_commit_bytes: u64,
+    /// Capacity of the token bucket that runs along the endorser block chain.
+    #[n(4)]
+    pub budget_depth_bytes: u64,
+    /// Refill rate R of that bucket. Set it below the network's measured goodput.
+    #[n(5)]
+    pub budget_rate_bytes_s: u64,
+    /// Bytes that an endorser block may pay for without selecting half of them.
+    #[n(6)]
+    pub budget_allowance_bytes: u64,
+}
+
+impl Parameters {
+    /// Returns the defaults of `chain_rule`.
+    pub fn new(chain_rule: ChainRule) -> Self {
+        let max_eb_bytes = match chain_rule {
+            ChainRule::Cip164 => 12_000_000,
+            ChainRule::Pipelined => 24_000_000,
+        };
+        Self {
+            ledger: LedgerParameters::default(),
+            max_body_bytes: 90_112,
+            max_eb_bytes,
+            max_commit_bytes: max_eb_bytes,
+            budget_depth_bytes: 12_000_000,
+            budget_rate_bytes_s: 1_100_000,
+            budget_allowance_bytes: 256_000,
+        }
+    }
+}
+
+/// Parameters that apply from an epoch on which the operators have agreed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ParameterUpdate {
+    /// First epoch in which `parameters` apply.
+    pub epoch: Epoch,
+    /// The complete new parameter set.
+    pub parameters: Parameters,
+}
