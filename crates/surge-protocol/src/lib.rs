@@ -1,1 +1,44 @@
-//! One node as a state machine with no socket, clock or disk.
+//! One node as a deterministic state machine with no socket, clock or disk.
+//!
+//! A driver feeds [`Event`]s to a [`Node`] and carries out its [`Output`]s. Validation and disk
+//! reads leave the state machine as [`Job`]s and return as events, so the production driver runs
+//! them on threads and the simulator runs each distinct job once. Read [`StateMachine`] first.
+//!
+//! A transaction passes through the components in one direction:
+//!
+//! 1. [`mempool`] admits it, stores it and seals it into a bundle.
+//! 2. [`diffusion`] carries the bundle to every node, over the mesh that [`peers`] maintains.
+//! 3. A producer selects it for a ranking block or an endorser block (EB).
+//! 4. [`lane`] validates the EB and decides to vote; [`votes`] gathers the certificate.
+//! 5. [`chain`] applies the ranking block that commits the EB.
+//! 6. [`finality`] finalizes a checkpoint over that block, which confirms the transaction.
+#![deny(clippy::iter_over_hash_type)]
+
+pub mod diffusion;
+pub mod finality;
+pub mod mempool;
+pub mod peers;
+pub mod votes;
+
+mod config;
+mod effects;
+mod event;
+mod job;
+mod message;
+mod notification;
+mod store;
+mod view;
+
+pub use config::NodeSettings;
+pub use effects::Effects;
+pub use event::{
+    Event, Output, PeerId, PeerInfo, StateMachine, SubmissionId, SubmitError, TICK_INTERVAL,
+};
+pub use job::{Job, JobClass, JobContext, JobResult, cost};
+pub use message::{MAX_MESSAGE_BYTES, Message, Priority, WIRE_VERSION};
+pub use notification::{Metric, Notification};
+pub use store::{
+    Admission, AdmissionStatus, ConfirmedBlock, ConfirmedEb, Expiry, Object, ObjectKey, Record,
+    RecoveredState, SignedKind, Store, TransactionLocation, WriteTicket,
+};
+pub use view::{BranchView, ChainView};

@@ -1,0 +1,18 @@
+//! Local settings of one node. Nothing here affects which blocks are valid.
+
+use std::net::SocketAddr;
+
+/// Local settings of one node.
+#[derive(Clone, Debug)]
+pub struct NodeSettings {
+    /// Capacity of the peer link in each direction, in IP bytes per second.
+    pub link_bytes_per_s: u64,
+    /// Number of peers that the node maintains.
+    pub target_peer_count: usize,
+    /// Address at which other nodes can reach this one, if it accepts connections.
+    pub public_address: Option<SocketAddr>,
+    /// Addresses from which peer discovery starts.
+    pub bootstrap_addresses: Vec<SocketAddr>,
+    /// Seed of every random choice. Production drivers draw it from the operating system.
+    pub random_seed: [u8; 32],
+}

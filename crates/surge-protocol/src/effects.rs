@@ -1,0 +1,91 @@
+//! The handle through which components read the time and emit outputs.
+
+use std::collections::VecDeque;
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use surge_consensus::Timestamp;
+
+use crate::{Job, Message, Notification, Output, PeerId, Priority, Record, WriteTicket};
+
+/// The time, the random number generator and the output queue of one node.
+#[derive(Debug)]
+pub struct Effects {
+    /// The time of the event being processed. It never decreases.
+    pub now: Timestamp,
+    pub rng: ChaCha8Rng,
+    /// The newest durable write.
+    pub written_ticket: WriteTicket,
+    /// Bytes that waited for the uplink at the last tick.
+    pub uplink_queue_bytes: u64,
+    last_ticket: WriteTicket,
+    outputs: VecDeque<Output>,
+    violations: VecDeque<(PeerId, String)>,
+}
+
+impl Effects {
+    pub fn new(now: Timestamp, random_seed: [u8; 32]) -> Self {
+        Self {
+            now,
+            rng: ChaCha8Rng::from_seed(random_seed),
+            written_ticket: WriteTicket::default(),
+            uplink_queue_bytes: 0,
+            last_ticket: WriteTicket::default(),
+            outputs: VecDeque::new(),
+            violations: VecDeque::new(),
+        }
+    }
+
+    pub fn emit(&mut self, output: Output) {
+        self.outputs.push_back(output);
+    }
+
+    pub fn send(&mut self, peer: PeerId, priority: Priority, message: impl Into<Message>) {
+        self.emit(Output::Send {
+            peer,
+            priority,
+            message: message.into(),
+        });
+    }
+
+    pub fn spawn(&mut self, job: Job) {
+        self.emit(Output::Job(job));
+    }
+
+    pub fn notify(&mut self, notification: Notification) {
+        self.emit(Output::Notify(notification));
+    }
+
+    /// Stores `records` with the next periodic group commit.
+    pub fn write(&mut self, records: Vec<Record>) -> WriteTicket {
+        self.emit_write(records, false)
+    }
+
+    /// Stores `records` without delay, because a message or a client waits for them.
+    pub fn write_urgently(&mut self, records: Vec<Record>) -> WriteTicket {
+        self.emit_write(records, true)
+    }
+
+    /// Reports a message that no honest node sends. The peer is disconnected and banned.
+    pub fn report_violation(&mut self, peer: PeerId, reason: impl ToString) {
+        self.violations.push_back((peer, reason.to_string()));
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    pub fn poll_violation(&mut self) -> Option<(PeerId, String)> {
+        self.violations.pop_front()
+    }
+
+    fn emit_write(&mut self, records: Vec<Record>, is_urgent: bool) -> WriteTicket {
+        self.last_ticket.0 += 1;
+        self.emit(Output::Write {
+            ticket: self.last_ticket,
+            records,
+            is_urgent,
+        });
+        self.last_ticket
+    }
+}

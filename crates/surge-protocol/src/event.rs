@@ -1,0 +1,131 @@
+//! The inputs and outputs of the state machine.
+
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+
+use surge_consensus::Timestamp;
+use surge_crypto::ed25519;
+use surge_ledger::{TransactionError, VerifiedTransaction};
+
+use crate::{Job, JobResult, Message, Metric, Notification, Priority, Record, WriteTicket};
+
+/// Period of [`Event::Tick`]. It divides every slot length, so forging starts on time.
+pub const TICK_INTERVAL: Duration = Duration::from_millis(25);
+
+/// What a driver runs: a [`Node`](crate::Node), or a test wrapper around one.
+pub trait StateMachine: Send {
+    /// Processes one event. `now` is the node's wall clock, which may step in either direction.
+    fn handle_event(&mut self, now: Timestamp, event: Event);
+
+    /// Returns the next action for the driver. Call it until `None` after every event.
+    fn poll_output(&mut self) -> Option<Output>;
+
+    /// Returns the current value of every protocol counter and gauge.
+    fn collect_metrics(&self) -> Vec<Metric>;
+}
+
+/// Identifies one connection. A driver never reuses a value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct PeerId(pub u64);
+
+/// What the transport knows about an authenticated connection.
+#[derive(Clone, Debug)]
+pub struct PeerInfo {
+    /// The node key that the peer proved in the handshake.
+    pub identity: ed25519::PublicKey,
+    pub address: SocketAddr,
+    /// Whether this node dialed the connection.
+    pub is_outbound: bool,
+    /// Round-trip time measured in the handshake.
+    pub round_trip_time: Duration,
+}
+
+/// Pairs an [`Event::Submit`] with its [`Output::SubmitResult`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SubmissionId(pub u64);
+
+/// Why a submission was refused. A refused transaction leaves no trace on the node.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum SubmitError {
+    #[error(transparent)]
+    Invalid(#[from] TransactionError),
+    #[error("{0}")]
+    Conflict(String),
+    #[error("the mempool is full at this fee; retry after {} s or pay a higher fee", retry_after.as_secs())]
+    Overloaded { retry_after: Duration },
+    #[error("the node is catching up")]
+    NotSynced,
+    #[error("the node's disk is full, so it admits no transactions")]
+    DiskFull,
+}
+
+/// An input of the state machine.
+#[derive(Debug)]
+pub enum Event {
+    /// Sent at every multiple of [`TICK_INTERVAL`] on the node's clock. Missed ticks are skipped.
+    Tick {
+        /// Bytes of [`Output::Send`] messages that wait for the uplink.
+        uplink_queue_bytes: u64,
+    },
+    PeerConnected {
+        peer: PeerId,
+        info: PeerInfo,
+    },
+    /// Also follows an [`Output::Disconnect`].
+    PeerDisconnected {
+        peer: PeerId,
+    },
+    /// An [`Output::Connect`] failed or timed out.
+    ConnectFailed {
+        address: SocketAddr,
+    },
+    Message {
+        peer: PeerId,
+        message: Message,
+    },
+    /// A client's transaction. The driver has run the stateless checks on its own threads.
+    Submit {
+        id: SubmissionId,
+        transaction: Arc<VerifiedTransaction>,
+    },
+    JobFinished(JobResult),
+    /// Every write up to and including this ticket is durable and visible to [`Store`](crate::Store).
+    Written(WriteTicket),
+    /// Free disk space fell below, or rose above, the reserve that admission must leave.
+    DiskSpace {
+        is_low: bool,
+    },
+}
+
+/// An action for the driver.
+#[derive(Debug)]
+pub enum Output {
+    /// Messages to one peer at one priority arrive in order, or the connection ends. The uplink
+    /// serves priorities strictly, across all peers.
+    Send {
+        peer: PeerId,
+        priority: Priority,
+        message: Message,
+    },
+    Connect {
+        address: SocketAddr,
+    },
+    Disconnect {
+        peer: PeerId,
+        reason: String,
+    },
+    Job(Job),
+    /// Stores `records` atomically, after all earlier writes. A failed write is retried; it is
+    /// never acknowledged or skipped.
+    Write {
+        ticket: WriteTicket,
+        records: Vec<Record>,
+        /// Whether a message or a client waits for this write. Others may wait for a group commit.
+        is_urgent: bool,
+    },
+    /// `Ok` means that the transaction is on disk as pending, or already on the chain.
+    SubmitResult {
+        id: SubmissionId,
+        result: Result<(), SubmitError>,
+    },
+    Notify(Notification),
+}

@@ -1,0 +1,7 @@
+//! Interface of the component.
+
+use minicbor::{CborLen, Decode, Encode};
+#[derive(Clone, Debug, Encode, Decode, CborLen)]
+pub struct FinalityMessage;
+#[derive(Clone, Debug)]
+pub struct FinalityJobResult;

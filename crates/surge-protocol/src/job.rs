@@ -1,0 +1,108 @@
+//! Work that leaves the state machine: validation, selection and disk reads.
+
+use std::{fmt, time::Duration};
+
+use surge_crypto::Hash32;
+
+use crate::{Store, diffusion, finality, mempool, votes};
+
+/// CPU time of unit operations on one core. The simulator charges these for each job.
+pub mod cost {
+    use std::time::Duration;
+
+    /// Decoding a transaction and batch-verifying its signatures.
+    pub const VERIFY_TRANSACTION: Duration = Duration::from_micros(45);
+    /// Applying a transaction to a ledger batch without hashing.
+    pub const SELECT_TRANSACTION: Duration = Duration::from_micros(4);
+    /// Applying a transaction and updating the state hash.
+    pub const APPLY_TRANSACTION: Duration = Duration::from_micros(8);
+    /// Rechecking the inputs of a validated transaction at commit.
+    pub const COMMIT_TRANSACTION: Duration = Duration::from_micros(2);
+    pub const VERIFY_HEADER: Duration = Duration::from_micros(400);
+    pub const EVALUATE_LEADERSHIP: Duration = Duration::from_micros(150);
+    pub const VERIFY_CERTIFICATE: Duration = Duration::from_millis(3);
+    /// One vote in a batch. A batch also costs [`VERIFY_CERTIFICATE`].
+    pub const VERIFY_VOTE: Duration = Duration::from_micros(150);
+    pub const READ_RECORD: Duration = Duration::from_micros(100);
+}
+
+/// Scheduling class of a job. A free worker takes the oldest job of the first non-empty class.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum JobClass {
+    /// Forging and adopting ranking blocks. It has its own worker, so it never waits for another class.
+    Block,
+    /// Bundles, EBs, votes and admission.
+    Lane,
+    /// Serving history and housekeeping.
+    Background,
+}
+
+/// What a job may use besides the values that it captured.
+pub struct JobContext<'a> {
+    pub store: &'a dyn Store,
+    /// One per process; the simulator shares it among its nodes.
+    pub vote_cache: &'a votes::VoteCache,
+}
+
+/// The result of a job, addressed to the component that spawned it.
+#[derive(Clone, Debug, derive_more::From)]
+pub enum JobResult {
+    Diffusion(diffusion::DiffusionJobResult),
+    Mempool(mempool::MempoolJobResult),
+    Votes(votes::VoteJobResult),
+    Finality(finality::FinalityJobResult),
+    /// The job has no result.
+    Done(()),
+}
+
+type JobFunction = Box<dyn FnOnce(&JobContext) -> JobResult + Send>;
+
+/// A function that the driver runs outside the state machine. Jobs may finish in any order.
+pub struct Job {
+    /// Label for metrics and logs.
+    pub name: &'static str,
+    pub class: JobClass,
+    /// Estimated CPU time, from [`cost`].
+    pub cost: Duration,
+    /// Jobs with equal keys have equal results on every node, so the simulator runs one of them.
+    pub key: Option<Hash32>,
+    function: JobFunction,
+}
+
+impl Job {
+    pub fn new<R: Into<JobResult>>(
+        name: &'static str,
+        class: JobClass,
+        cost: Duration,
+        function: impl FnOnce(&JobContext) -> R + Send + 'static,
+    ) -> Self {
+        let function = Box::new(move |context: &JobContext| function(context).into());
+        Self {
+            name,
+            class,
+            cost,
+            key: None,
+            function,
+        }
+    }
+
+    /// Declares that the job's name and `inputs` determine its result. Such a job must not read
+    /// the store, and its result must hold nothing local to the node, such as a peer id.
+    pub fn with_key(mut self, inputs: &[&[u8]]) -> Self {
+        self.key = Some(Hash32::digest_parts(self.name, inputs));
+        self
+    }
+
+    pub fn run(self, context: &JobContext) -> JobResult {
+        (self.function)(context)
+    }
+}
+
+impl fmt::Debug for Job {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("Job")
+            .field("name", &self.name)
+            .finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,80 @@
+//! The envelope of all peer messages. Each component defines its own messages.
+
+use minicbor::{CborLen, Decode, Encode};
+
+use crate::{diffusion, finality, mempool, peers, votes};
+
+/// Version of the wire format. Peers agree on it, and on the genesis hash, in the handshake.
+pub const WIRE_VERSION: u16 = 1;
+
+/// Upper bound on the encoding of one [`Message`].
+pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
+
+/// Uplink priority, highest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode, CborLen)]
+#[cbor(index_only)]
+pub enum Priority {
+    /// Headers, announcements, offers and requests.
+    #[n(0)]
+    Control,
+    /// Ranking block bodies.
+    #[n(1)]
+    Block,
+    /// Votes and certificates.
+    #[n(2)]
+    Vote,
+    /// Data of EBs that a recent ranking block commits.
+    #[n(3)]
+    Committed,
+    #[n(4)]
+    Certified,
+    #[n(5)]
+    Uncertified,
+    /// Bundles that no EB references yet.
+    #[n(6)]
+    Loose,
+    /// Old blocks, for a node that catches up.
+    #[n(7)]
+    History,
+}
+
+impl Priority {
+    pub const ALL: [Self; 8] = [
+        Self::Control,
+        Self::Block,
+        Self::Vote,
+        Self::Committed,
+        Self::Certified,
+        Self::Uncertified,
+        Self::Loose,
+        Self::History,
+    ];
+}
+
+/// A message between two peers.
+#[derive(Clone, Debug, Encode, Decode, CborLen, derive_more::From)]
+pub enum Message {
+    #[n(0)]
+    Peers(#[n(0)] peers::PeerMessage),
+    #[n(3)]
+    Diffusion(#[n(0)] diffusion::DiffusionMessage),
+    #[n(4)]
+    Votes(#[n(0)] votes::VoteMessage),
+    #[n(5)]
+    Finality(#[n(0)] finality::FinalityMessage),
+    #[n(6)]
+    Mempool(#[n(0)] mempool::MempoolMessage),
+}
+
+impl Message {
+    /// Label under which metrics and reports count this message's bytes.
+    pub fn kind(&self) -> &'static str {
+        match self {
+            Self::Peers(_) => "peers",
+            Self::Diffusion(message) => message.kind(),
+            Self::Votes(_) => "vote",
+            Self::Finality(_) => "checkpoint",
+            Self::Mempool(_) => "forward",
+        }
+    }
+}

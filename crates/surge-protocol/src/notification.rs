@@ -1,0 +1,64 @@
+//! What the state machine tells its observers: the API, metrics and the simulator.
+
+use std::sync::Arc;
+
+use surge_consensus::{AnnouncementId, EbReference, Header};
+use surge_ledger::{Coin, PoolId, Slot};
+
+use crate::{BranchView, ChainView};
+
+/// A change that clients or operators can observe.
+#[derive(Clone, Debug)]
+pub enum Notification {
+    /// The tip or the confirmed block changed. Also sent once at the start.
+    ChainChanged(Arc<ChainView>),
+    /// The live branch changed. The lane is active while the branch holds an EB.
+    BranchChanged(Arc<BranchView>),
+    /// The node caught up or fell behind. It starts unsynced.
+    SyncChanged { is_synced: bool },
+    /// This node sent a block of its own.
+    BlockForged(Header),
+    EbAnnounced {
+        id: AnnouncementId,
+        slot: Slot,
+        issuer: PoolId,
+        eb: EbReference,
+    },
+    EbValidated {
+        id: AnnouncementId,
+        transaction_count: usize,
+    },
+    /// This node voted for the EB.
+    EbVoted { id: AnnouncementId },
+    EbCertified {
+        id: AnnouncementId,
+        signer_stake: Coin,
+        total_stake: Coin,
+    },
+}
+
+/// One sample of a protocol counter or gauge.
+#[derive(Clone, Debug)]
+pub struct Metric {
+    /// Prometheus name without the `surge_` prefix. The name of a counter ends in `_total`.
+    pub name: &'static str,
+    pub help: &'static str,
+    pub label: Option<(&'static str, String)>,
+    pub value: u64,
+}
+
+impl Metric {
+    pub fn new(name: &'static str, help: &'static str, value: u64) -> Self {
+        Self {
+            name,
+            help,
+            label: None,
+            value,
+        }
+    }
+
+    pub fn with_label(mut self, key: &'static str, value: impl ToString) -> Self {
+        self.label = Some((key, value.to_string()));
+        self
+    }
+}

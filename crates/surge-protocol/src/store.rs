@@ -1,0 +1,220 @@
+//! What the state machine writes to disk, and how jobs read it back.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use minicbor::{CborLen, Decode, Encode};
+use surge_consensus::{
+    AnnouncementId, AppliedBlock, BlockBody, BlockHash, Bundle, BundleHash, CheckpointCertificate,
+    EbHash, Header, Height, Manifest,
+};
+use surge_crypto::Hash32;
+use surge_ledger::{Coin, Slot, TransactionId};
+
+/// Position of a write in the order of all writes since the node started. The first is 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct WriteTicket(pub u64);
+
+/// Names an immutable object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode, CborLen)]
+pub enum ObjectKey {
+    #[n(0)]
+    Body(#[n(0)] BlockHash),
+    #[n(1)]
+    Manifest(#[n(0)] EbHash),
+    #[n(2)]
+    Bundle(#[n(0)] BundleHash),
+}
+
+/// An immutable object that peers fetch by hash.
+#[derive(Clone, Debug)]
+pub enum Object {
+    Body(BlockHash, BlockBody),
+    Manifest(Manifest),
+    Bundle(Bundle),
+}
+
+impl Object {
+    pub fn key(&self) -> ObjectKey {
+        match self {
+            Self::Body(hash, _) => ObjectKey::Body(*hash),
+            Self::Manifest(manifest) => ObjectKey::Manifest(manifest.hash()),
+            Self::Bundle(bundle) => ObjectKey::Bundle(bundle.hash()),
+        }
+    }
+}
+
+/// Why an admitted transaction will not land.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Expiry {
+    #[n(0)]
+    pub reason: String,
+    /// Whether no chain can still include the transaction.
+    #[n(1)]
+    pub is_final: bool,
+}
+
+/// Status of an admitted transaction while the selected chain does not contain it.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub enum AdmissionStatus {
+    #[n(0)]
+    Pending,
+    #[n(1)]
+    Expired(#[n(0)] Expiry),
+}
+
+/// A transaction for which this node answered `pending`.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Admission {
+    #[n(0)]
+    pub id: TransactionId,
+    #[n(1)]
+    pub admitted_slot: Slot,
+    #[n(2)]
+    pub status: AdmissionStatus,
+    /// The signed transaction. Empty once the expiry is final.
+    #[cbor(n(3), with = "surge_crypto::codec::bytes")]
+    pub bytes: Bytes,
+}
+
+/// The kinds of consensus message that a pool signs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum SignedKind {
+    Header,
+    FollowUp,
+    Vote,
+}
+
+/// One change to the store.
+#[derive(Clone, Debug)]
+pub enum Record {
+    /// The store keeps the object for good if a confirmed block references it. Otherwise it
+    /// deletes the object once the confirmed block's slot is past the largest `expiry_slot` written.
+    Object { object: Object, expiry_slot: Slot },
+    /// The header of an applied block. Deleted when a block at its height is confirmed.
+    Header(Header),
+    /// The next confirmed block. The store indexes it and its transactions, applies its diffs to
+    /// the stored ledger state, and deletes the admissions of its transactions. Its body,
+    /// manifests and bundles were written earlier.
+    Confirm(Arc<AppliedBlock>),
+    /// Inserts or replaces an admission. Ignored if the transaction is confirmed.
+    Admission(Admission),
+    /// The certificate of the newest justified checkpoint. Replaces the previous one.
+    Justified(CheckpointCertificate),
+    /// A certificate that finalizes its source. Kept for good, by the source's height.
+    Finalized(CheckpointCertificate),
+    /// A message that the node is about to send. The store keeps the newest of each kind.
+    Signed {
+        kind: SignedKind,
+        slot: Slot,
+        bytes: Bytes,
+    },
+}
+
+/// A committed EB in the index of confirmed blocks.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct ConfirmedEb {
+    #[n(0)]
+    pub announcement_id: AnnouncementId,
+    #[n(1)]
+    pub hash: EbHash,
+    #[n(2)]
+    pub transaction_count: u64,
+    #[n(3)]
+    pub signer_stake: Coin,
+    #[n(4)]
+    pub total_stake: Coin,
+}
+
+/// An entry of the index of confirmed blocks.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct ConfirmedBlock {
+    #[n(0)]
+    pub hash: BlockHash,
+    /// `None` for the genesis block.
+    #[n(1)]
+    pub header: Option<Header>,
+    #[n(2)]
+    pub state_hash: Hash32,
+    #[n(3)]
+    pub endorser_blocks: Vec<ConfirmedEb>,
+    /// Includes the transactions of `endorser_blocks`.
+    #[n(4)]
+    pub transaction_count: u64,
+}
+
+impl From<&AppliedBlock> for ConfirmedBlock {
+    fn from(block: &AppliedBlock) -> Self {
+        let endorser_blocks = block.endorser_blocks.iter().map(|applied| ConfirmedEb {
+            announcement_id: applied.id,
+            hash: applied.eb.manifest.hash(),
+            transaction_count: applied.eb.diff.transaction_ids().len() as u64,
+            signer_stake: applied.signer_stake,
+            total_stake: applied.total_stake,
+        });
+        Self {
+            hash: block.hash,
+            header: block.header.clone(),
+            state_hash: block.state_hash,
+            endorser_blocks: endorser_blocks.collect(),
+            transaction_count: block
+                .diffs()
+                .map(|diff| diff.transaction_ids().len() as u64)
+                .sum(),
+        }
+    }
+}
+
+/// Position of a transaction in the ledger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct TransactionLocation {
+    #[n(0)]
+    pub height: Height,
+    /// Index among all transactions that the block applies.
+    #[n(1)]
+    pub index: u32,
+}
+
+/// Read access to the disk, for jobs. A corrupt record reads as missing, and is fetched again.
+pub trait Store: Send + Sync {
+    fn get_object(&self, key: &ObjectKey) -> Option<Object>;
+
+    fn get_confirmed_block(&self, height: Height) -> Option<ConfirmedBlock>;
+
+    /// Returns the position of a confirmed transaction.
+    fn get_transaction_location(&self, id: &TransactionId) -> Option<TransactionLocation>;
+
+    fn get_admission(&self, id: &TransactionId) -> Option<Admission>;
+
+    /// Returns the [`Record::Finalized`] with the greatest source height up to `max_height`.
+    fn get_finality_proof(&self, max_height: Height) -> Option<CheckpointCertificate>;
+}
+
+/// What a node reads from its store when it starts.
+#[derive(Clone, Debug)]
+pub struct RecoveredState {
+    /// The newest confirmed block; the genesis block for an empty store.
+    pub confirmed: Arc<AppliedBlock>,
+    /// Every [`Record::Header`] above `confirmed`, by height.
+    pub headers: Vec<Header>,
+    /// Admissions that are neither confirmed nor finally expired.
+    pub admissions: Vec<Admission>,
+    pub justified: Option<CheckpointCertificate>,
+    pub finalized: Option<CheckpointCertificate>,
+    /// The greatest slot of any [`Record::Signed`].
+    pub last_signed_slot: Option<Slot>,
+}
+
+impl RecoveredState {
+    /// The state of an empty store.
+    pub fn from_genesis(genesis_block: Arc<AppliedBlock>) -> Self {
+        Self {
+            confirmed: genesis_block,
+            headers: Vec::new(),
+            admissions: Vec::new(),
+            justified: None,
+            finalized: None,
+            last_signed_slot: None,
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! Immutable snapshots of the selected chain and of the pending EBs on top of it.
+
+use std::sync::Arc;
+
+use surge_consensus::{AnnouncementId, AppliedBlock, Height, ValidatedEb};
+use surge_ledger::{LedgerState, TransactionId};
+
+/// The selected chain from the newest confirmed block to the tip.
+#[derive(Clone, Debug)]
+pub struct ChainView {
+    /// The newest confirmed block. It and all its ancestors are durable in the store.
+    pub confirmed: Arc<AppliedBlock>,
+    /// The blocks after `confirmed`, oldest first.
+    pub unconfirmed: Vec<Arc<AppliedBlock>>,
+}
+
+impl ChainView {
+    pub fn tip(&self) -> &Arc<AppliedBlock> {
+        self.unconfirmed.last().unwrap_or(&self.confirmed)
+    }
+
+    /// Returns the block at `height`, if it lies between `confirmed` and the tip, inclusive.
+    pub fn get_block(&self, height: Height) -> Option<&Arc<AppliedBlock>> {
+        match height.checked_sub(self.confirmed.height)? {
+            0 => Some(&self.confirmed),
+            offset => self.unconfirmed.get(usize::try_from(offset - 1).ok()?),
+        }
+    }
+
+    /// Returns the unconfirmed block that applies the transaction. For a transaction that is not
+    /// found here, a later [`Store`](crate::Store) lookup covers the rest of the chain.
+    pub fn find_transaction(&self, id: &TransactionId) -> Option<&Arc<AppliedBlock>> {
+        self.unconfirmed.iter().rfind(|block| {
+            block
+                .diffs()
+                .any(|diff| diff.transaction_ids().contains(id))
+        })
+    }
+}
+
+/// The validated, uncommitted EBs of the live branch.
+#[derive(Clone, Debug)]
+pub struct BranchView {
+    /// In ledger order, starting after the tip's `last_committed_eb`.
+    pub endorser_blocks: Vec<(AnnouncementId, Arc<ValidatedEb>)>,
+    /// The tip's ledger state after those EBs.
+    pub ledger: LedgerState,
+}
+
+impl BranchView {
+    /// Stacks `endorser_blocks`, which must be valid in this order, on `base`.
+    pub fn new(
+        base: &LedgerState,
+        endorser_blocks: Vec<(AnnouncementId, Arc<ValidatedEb>)>,
+    ) -> Self {
+        let ledger = endorser_blocks
+            .iter()
+            .fold(base.clone(), |ledger, (_, eb)| ledger.assume_diff(&eb.diff));
+        Self {
+            endorser_blocks,
+            ledger,
+        }
+    }
+}
