@@ -1,0 +1,203 @@
+//! Bundles: signed, expiring batches of transactions, and the unit of diffusion and storage.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use minicbor::bytes::ByteSlice;
+use minicbor::{Decode, Encode};
+use surge_crypto::{Hash32, codec, ed25519};
+use surge_ledger::{Slot, TransactionError, VerifiedTransaction, verify_transactions};
+
+use crate::format::{
+    borrow_transactions, check_canonical, check_size, impl_byte_string_codec, saturate_size,
+    slice_transactions,
+};
+use crate::{BundleHash, ChainConfig, FormatError, TRANSACTION_FRAMING_BYTES};
+
+/// Upper bound of the ledger's transaction size limit.
+pub const MAX_TRANSACTION_BYTES: usize = 16_384;
+/// Most bytes of a bundle other than its transactions and their framing.
+pub const BUNDLE_OVERHEAD_BYTES: usize = 115;
+/// Maximum size of an encoded bundle. It fits one transaction of the largest size.
+pub const MAX_BUNDLE_BYTES: usize =
+    BUNDLE_OVERHEAD_BYTES + TRANSACTION_FRAMING_BYTES + MAX_TRANSACTION_BYTES;
+
+/// Why a well-formed bundle is invalid.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum BundleError {
+    #[error("the bundle has no transaction")]
+    Empty,
+    #[error("the origin's signature is invalid")]
+    InvalidSignature,
+    #[error("transaction {index} of the bundle is invalid: {error}")]
+    InvalidTransaction { index: usize, error: TransactionError },
+}
+
+/// What the origin signs.
+#[derive(Encode, Decode)]
+struct BundleFields<'a> {
+    #[n(0)]
+    origin: ed25519::PublicKey,
+    #[n(1)]
+    slot: Slot,
+    #[n(2)]
+    is_urgent: bool,
+    #[b(3)]
+    transactions: Vec<&'a ByteSlice>,
+}
+
+impl BundleFields<'_> {
+    fn compute_signing_digest(&self, config: &ChainConfig) -> Hash32 {
+        config.compute_signing_digest("surge/bundle", &codec::encode(self))
+    }
+}
+
+#[derive(Debug)]
+struct BundleContent {
+    bytes: Bytes,
+    hash: BundleHash,
+    origin: ed25519::PublicKey,
+    slot: Slot,
+    is_urgent: bool,
+    /// Slices of `bytes`.
+    transactions: Vec<Bytes>,
+    signature: ed25519::Signature,
+}
+
+/// A well-formed bundle, whose signatures are not necessarily valid. Cloning it is cheap.
+#[derive(Clone, Debug)]
+pub struct Bundle(Arc<BundleContent>);
+
+impl Bundle {
+    /// Signs a bundle with a node key. Peers reject it if it exceeds [`MAX_BUNDLE_BYTES`].
+    pub fn sign(
+        config: &ChainConfig,
+        key: &ed25519::SecretKey,
+        slot: Slot,
+        is_urgent: bool,
+        transactions: Vec<Bytes>,
+    ) -> Self {
+        let transactions = borrow_transactions(&transactions);
+        let fields = BundleFields { origin: key.public_key(), slot, is_urgent, transactions };
+        let signature = key.sign(fields.compute_signing_digest(config).as_ref());
+        let bytes = codec::encode(&(fields, signature)).into_boxed_slice();
+        Self::parse_bytes(bytes.into()).expect("the encoder's output is a canonical bundle")
+    }
+
+    /// Decodes the result of [`Bundle::bytes`].
+    pub fn from_bytes(bytes: Bytes) -> Result<Self, FormatError> {
+        check_size(&bytes, MAX_BUNDLE_BYTES)?;
+        Self::parse_bytes(bytes)
+    }
+
+    fn parse_bytes(bytes: Bytes) -> Result<Self, FormatError> {
+        let decoded: (BundleFields, ed25519::Signature) = minicbor::decode(&bytes)?;
+        check_canonical(&decoded, &bytes)?;
+        let (fields, signature) = decoded;
+        Ok(Self(Arc::new(BundleContent {
+            hash: BundleHash(Hash32::digest(&bytes)),
+            origin: fields.origin,
+            slot: fields.slot,
+            is_urgent: fields.is_urgent,
+            transactions: slice_transactions(&bytes, &fields.transactions),
+            signature,
+            bytes: bytes.clone(),
+        })))
+    }
+
+    /// Returns the encoding that the hash covers.
+    pub fn bytes(&self) -> &Bytes {
+        &self.0.bytes
+    }
+
+    /// Returns the bundle's identifier.
+    pub fn hash(&self) -> BundleHash {
+        self.0.hash
+    }
+
+    /// Returns the wire size.
+    pub fn size(&self) -> u32 {
+        saturate_size(self.0.bytes.len())
+    }
+
+    /// Returns the node key of the pool that claims to have signed the bundle.
+    pub fn origin(&self) -> &ed25519::PublicKey {
+        &self.0.origin
+    }
+
+    /// Returns the slot in which the origin claims to have signed the bundle.
+    pub fn slot(&self) -> Slot {
+        self.0.slot
+    }
+
+    /// Returns whether the origin marked the bundle as carrying high fees.
+    pub fn is_urgent(&self) -> bool {
+        self.0.is_urgent
+    }
+
+    /// Returns whether the bundle is too old for an endorser block announced at `slot`.
+    pub fn is_expired(&self, config: &ChainConfig, slot: Slot) -> bool {
+        slot.saturating_sub(self.0.slot) > config.count_slots(config.lane.bundle_lifetime_ms)
+    }
+
+    /// Returns the encoded transactions.
+    pub fn transactions(&self) -> &[Bytes] {
+        &self.0.transactions
+    }
+
+    /// Verifies everything but the transactions.
+    pub fn verify_signature(&self, config: &ChainConfig) -> Result<(), BundleError> {
+        let BundleContent { origin, slot, is_urgent, .. } = *self.0;
+        let transactions = borrow_transactions(self.transactions());
+        ensure!(!transactions.is_empty(), BundleError::Empty);
+        let fields = BundleFields { origin, slot, is_urgent, transactions };
+        origin
+            .verify(fields.compute_signing_digest(config).as_ref(), &self.0.signature)
+            .map_err(|_| BundleError::InvalidSignature)
+    }
+}
+
+impl PartialEq for Bundle {
+    fn eq(&self, other: &Self) -> bool {
+        self.hash() == other.hash()
+    }
+}
+
+impl Eq for Bundle {}
+
+impl_byte_string_codec!(Bundle);
+
+/// A bundle whose origin signature and transactions have passed every stateless check.
+#[derive(Clone, Debug)]
+pub struct VerifiedBundle {
+    /// The encoded bundle.
+    pub bundle: Bundle,
+    /// Its transactions, in order.
+    pub transactions: Vec<Arc<VerifiedTransaction>>,
+}
+
+/// Verifies each bundle, with one signature batch for the transactions of all of them.
+///
+/// One invalid transaction makes its bundle invalid, because the origin has verified each one.
+pub fn verify_bundles(
+    config: &ChainConfig,
+    bundles: &[Bundle],
+) -> Vec<Result<Arc<VerifiedBundle>, BundleError>> {
+    let authenticated: Vec<Result<&Bundle, BundleError>> =
+        bundles.iter().map(|bundle| bundle.verify_signature(config).map(|()| bundle)).collect();
+    let encoded: Vec<Bytes> =
+        authenticated.iter().flatten().flat_map(|bundle| bundle.transactions()).cloned().collect();
+    let mut results = verify_transactions(&encoded).into_iter();
+    let assemble_bundle = |bundle: Result<&Bundle, BundleError>| {
+        let bundle = bundle?.clone();
+        // Collected first, so that an early error cannot leave results for the next bundle.
+        let own_results: Vec<_> = results.by_ref().take(bundle.transactions().len()).collect();
+        let transactions = own_results
+            .into_iter()
+            .enumerate()
+            .map(|(index, result)| result.map_err(|error| BundleError::InvalidTransaction { index, error }))
+            .collect::<Result<_, _>>()?;
+        Ok(Arc::new(VerifiedBundle { bundle, transactions }))
+    };
+    authenticated.into_iter().map(assemble_bundle).collect()
+}

@@ -1,0 +1,149 @@
+//! The state of a chain after each ranking block, and the transition from one to the next.
+//!
+//! [`apply_block`] is the only way to extend a chain, so every path that adopts a block verifies
+//! its certificates.
+
+mod apply;
+mod commit;
+mod error;
+mod summary;
+
+use std::sync::Arc;
+
+use minicbor::{CborLen, Decode, Encode};
+use surge_crypto::Hash32;
+use surge_ledger::{Coin, LedgerDiff, LedgerState, Slot};
+
+pub use self::apply::{EbInput, apply_block};
+pub use self::commit::{VerifiedCommit, count_committable, verify_commits};
+pub use self::error::{BlockError, CommitError};
+pub use self::summary::{BlockSummary, ChainSummary, RestoreError};
+use crate::{
+    Announcement, AnnouncementId, BlockBody, BlockHash, ChainConfig, Committee, EpochContext,
+    Header, Height, PraosState, ValidatedEb,
+};
+
+/// The newest endorser block in the ledger. The next commit must be its child.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct CommittedEb {
+    /// Its announcement.
+    #[n(0)]
+    pub id: AnnouncementId,
+    /// The announcement's slot.
+    #[n(1)]
+    pub slot: Slot,
+    /// Level of the token bucket after it.
+    #[n(2)]
+    pub budget_level: u64,
+}
+
+/// An endorser block that a ranking block has committed.
+#[derive(Clone, Debug)]
+pub struct AppliedEb {
+    /// The id of `announcement`.
+    pub id: AnnouncementId,
+    /// The certified announcement.
+    pub announcement: Announcement,
+    /// The manifest and its effect on the ledger.
+    pub eb: Arc<ValidatedEb>,
+    /// Stake of the certificate's signers.
+    pub signer_stake: Coin,
+    /// All active stake in the anchor's epoch.
+    pub total_stake: Coin,
+    /// The committee of the anchor's epoch.
+    pub committee: Arc<Committee>,
+}
+
+/// A recent block of a chain, whose announcements may still be committed.
+#[derive(Clone, Debug)]
+pub struct Anchor {
+    /// The block's header.
+    pub header: Header,
+    /// Gives the committee and the parameters of all its announcements.
+    pub context: Arc<EpochContext>,
+}
+
+/// A valid block and the complete state after it. It holds neither its parent nor any bundle.
+#[derive(Clone, Debug)]
+pub struct AppliedBlock {
+    /// The header's hash, or the genesis hash.
+    pub hash: BlockHash,
+    /// 0 for genesis.
+    pub height: Height,
+    /// 0 for genesis.
+    pub slot: Slot,
+    /// `None` for genesis.
+    pub header: Option<Header>,
+    /// Empty for genesis.
+    pub body: BlockBody,
+    /// Covers all state that the validity of later blocks depends on.
+    pub state_hash: Hash32,
+    /// The ledger after the endorser blocks and the body's transactions.
+    pub ledger: LedgerState,
+    /// Validates the next header.
+    pub praos: PraosState,
+    /// `None` before the chain's first commit.
+    pub last_committed_eb: Option<CommittedEb>,
+    /// One element per commit of the body.
+    pub endorser_blocks: Vec<AppliedEb>,
+    /// The effect of the body's own transactions.
+    pub body_diff: Arc<LedgerDiff>,
+    /// Consecutive blocks, oldest first, ending with this one.
+    anchors: Vec<Anchor>,
+}
+
+impl AppliedBlock {
+    /// Creates the block at the tip of `praos`, with an empty body and no recorded effects.
+    pub(crate) fn from_state(
+        ledger: LedgerState,
+        praos: PraosState,
+        last_committed_eb: Option<CommittedEb>,
+        anchors: Vec<Anchor>,
+    ) -> Self {
+        let mut block = Self {
+            hash: praos.hash,
+            height: praos.height,
+            slot: praos.slot,
+            header: anchors.last().map(|anchor| anchor.header.clone()),
+            body: BlockBody::default(),
+            state_hash: Hash32::default(),
+            ledger,
+            praos,
+            last_committed_eb,
+            endorser_blocks: Vec::new(),
+            body_diff: Arc::default(),
+            anchors,
+        };
+        block.state_hash = block.compute_state_hash();
+        block
+    }
+
+    /// Iterates over the block's effects in ledger order: its endorser blocks, then its body.
+    pub fn diffs(&self) -> impl Iterator<Item = &Arc<LedgerDiff>> {
+        let eb_diffs = self.endorser_blocks.iter().map(|applied| &applied.eb.diff);
+        eb_diffs.chain([&self.body_diff])
+    }
+
+    /// Returns the state on which a child at `slot` applies: the ledger after any epoch transition.
+    pub fn get_ledger_at(&self, config: &ChainConfig, slot: Slot) -> LedgerState {
+        let epoch = config.get_epoch(slot);
+        if epoch > self.praos.context().epoch {
+            self.ledger.begin_epoch(epoch, &config.get_parameters(epoch).ledger)
+        } else {
+            self.ledger.clone()
+        }
+    }
+
+    /// Returns the recent blocks of this chain, oldest first, ending with this one.
+    ///
+    /// A block stays an anchor until its successor is older than `max_commit_age_ms`. That covers
+    /// every announcement that was signed while it was the tip.
+    pub fn anchors(&self) -> &[Anchor] {
+        &self.anchors
+    }
+
+    /// Looks up one of [`AppliedBlock::anchors`].
+    pub fn get_anchor(&self, hash: &BlockHash) -> Option<&Anchor> {
+        self.anchors.iter().rfind(|anchor| anchor.header.hash() == *hash)
+    }
+}

@@ -1,0 +1,221 @@
+//! The state hash, and the stored form of a chain's state without its UTxO set.
+//!
+//! The state hash covers everything that [`AppliedBlock::restore`] reads. A summary from an
+//! untrusted source is therefore authentic if the restored block's state hash equals the
+//! `parent_state_hash` of a child that is known to be valid.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use minicbor::{CborLen, Decode, Encode};
+use surge_crypto::{Hash32, codec};
+use surge_ledger::{LedgerState, LedgerSummary, Output, OutputReference, PoolId};
+
+use crate::praos::Nonces;
+use crate::stake::ValidatorSet;
+use crate::{
+    Anchor, AppliedBlock, BlockBody, ChainConfig, CommittedEb, EpochContext, Header, PraosState,
+    StakeSnapshot,
+};
+
+/// Why a summary does not yield the state that it describes.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum RestoreError {
+    #[error("invalid ledger state: {0}")]
+    Ledger(#[from] surge_ledger::RestoreError),
+    #[error("stake snapshot {0} is missing")]
+    MissingSnapshot(u64),
+    #[error("the body does not match the header")]
+    BodyMismatch,
+    #[error(
+        "the restored state hash is {actual}; expected {expected}: the data is corrupt, or genesis or a past parameter update has changed"
+    )]
+    StateHash { actual: Hash32, expected: Hash32 },
+}
+
+/// Everything about an applied block but its UTxO set and its effects.
+#[derive(Clone, Debug, Encode, Decode, CborLen)]
+pub struct ChainSummary {
+    /// The part that changes with every block.
+    #[n(0)]
+    pub block: BlockSummary,
+    /// The snapshots that `block` needs, by snapshot index. On one chain, an index always has
+    /// the same snapshot, so a store can write each one once.
+    #[n(1)]
+    pub snapshots: BTreeMap<u64, StakeSnapshot>,
+}
+
+/// The part of a [`ChainSummary`] that changes with every block.
+#[derive(Clone, Debug, Encode, Decode, CborLen)]
+pub struct BlockSummary {
+    #[n(0)]
+    state_hash: Hash32,
+    #[n(1)]
+    body: BlockBody,
+    #[n(2)]
+    ledger: LedgerSummary,
+    #[n(3)]
+    last_committed_eb: Option<CommittedEb>,
+    #[n(4)]
+    nonces: Nonces,
+    #[n(5)]
+    counters: BTreeMap<PoolId, u64>,
+    /// Ends with the block itself, and is empty for genesis.
+    #[n(6)]
+    anchors: Vec<AnchorSummary>,
+    #[n(7)]
+    snapshot_indexes: Vec<u64>,
+}
+
+impl BlockSummary {
+    /// Returns the block's header, or `None` for genesis.
+    pub fn header(&self) -> Option<&Header> {
+        self.anchors.last().map(|anchor| &anchor.header)
+    }
+
+    /// Returns the state hash that [`AppliedBlock::restore`] checks.
+    pub fn state_hash(&self) -> Hash32 {
+        self.state_hash
+    }
+
+    /// Returns the keys of [`ChainSummary::snapshots`].
+    pub fn snapshot_indexes(&self) -> &[u64] {
+        &self.snapshot_indexes
+    }
+}
+
+#[derive(Clone, Debug, Encode, Decode, CborLen)]
+struct AnchorSummary {
+    #[n(0)]
+    header: Header,
+    #[n(1)]
+    snapshot_index: u64,
+    #[n(2)]
+    epoch_nonce: Hash32,
+}
+
+/// Validator sets by snapshot index.
+struct ValidatorSets(BTreeMap<u64, ValidatorSet>);
+
+impl ValidatorSets {
+    fn new(config: &ChainConfig, snapshots: BTreeMap<u64, StakeSnapshot>) -> Self {
+        let snapshots = snapshots.into_iter();
+        Self(snapshots.map(|(index, pools)| (index, ValidatorSet::new(config, pools.to_vec()))).collect())
+    }
+
+    fn get_set(&self, index: u64) -> Result<ValidatorSet, RestoreError> {
+        self.0.get(&index).cloned().ok_or(RestoreError::MissingSnapshot(index))
+    }
+
+    fn restore_anchor(
+        &self,
+        config: &ChainConfig,
+        summary: &AnchorSummary,
+    ) -> Result<Anchor, RestoreError> {
+        let AnchorSummary { header, snapshot_index, epoch_nonce } = summary.clone();
+        let epoch = config.get_epoch(header.slot);
+        let validators = self.get_set(snapshot_index)?;
+        let context = EpochContext::new(config, epoch, snapshot_index, epoch_nonce, validators);
+        Ok(Anchor { header, context })
+    }
+
+    fn restore_praos(
+        &self,
+        config: &ChainConfig,
+        summary: &BlockSummary,
+        tip: Option<&Anchor>,
+    ) -> Result<PraosState, RestoreError> {
+        let Some(Anchor { header, context }) = tip else {
+            return Ok(PraosState::from_genesis(config, self.get_set(0)?));
+        };
+        let previous_index = context.snapshot_index.checked_sub(1);
+        Ok(PraosState {
+            hash: header.hash(),
+            height: header.height,
+            slot: header.slot,
+            context: context.clone(),
+            previous_validators: previous_index.map(|index| self.get_set(index)).transpose()?,
+            next_validators: Some(self.get_set(context.snapshot_index.saturating_add(1))?),
+            nonces: summary.nonces,
+            counters: Arc::new(summary.counters.clone()),
+        })
+    }
+}
+
+impl AppliedBlock {
+    /// Returns what [`AppliedBlock::restore`] needs besides the UTxO set.
+    pub fn get_summary(&self) -> ChainSummary {
+        let snapshots = self.collect_snapshots();
+        let anchors = self.anchors.iter().map(|anchor| AnchorSummary {
+            header: anchor.header.clone(),
+            snapshot_index: anchor.context.snapshot_index,
+            epoch_nonce: anchor.context.nonce,
+        });
+        let block = BlockSummary {
+            state_hash: self.state_hash,
+            body: self.body.clone(),
+            ledger: self.ledger.get_summary(),
+            last_committed_eb: self.last_committed_eb,
+            nonces: self.praos.nonces,
+            counters: BTreeMap::clone(&self.praos.counters),
+            anchors: anchors.collect(),
+            snapshot_indexes: snapshots.keys().copied().collect(),
+        };
+        ChainSummary { block, snapshots }
+    }
+
+    /// Rebuilds a block from its summary and its UTxO set, and checks the state hash.
+    /// The result has no `endorser_blocks` and an empty `body_diff`.
+    pub fn restore(
+        config: &ChainConfig,
+        summary: ChainSummary,
+        outputs: impl Iterator<Item = (OutputReference, Output)>,
+    ) -> Result<Arc<Self>, RestoreError> {
+        let sets = ValidatorSets::new(config, summary.snapshots);
+        let summary = summary.block;
+        let anchors = summary.anchors.iter().map(|anchor| sets.restore_anchor(config, anchor));
+        let anchors: Vec<Anchor> = anchors.collect::<Result<_, _>>()?;
+        let praos = sets.restore_praos(config, &summary, anchors.last())?;
+        let is_body_authentic = match summary.header() {
+            Some(header) => summary.body.matches(header),
+            None => summary.body.bytes().is_empty(),
+        };
+        ensure!(is_body_authentic, RestoreError::BodyMismatch);
+
+        let ledger = LedgerState::restore(summary.ledger, outputs)?;
+        let block = Self::from_state(ledger, praos, summary.last_committed_eb, anchors);
+        let (actual, expected) = (block.state_hash, summary.state_hash);
+        ensure!(actual == expected, RestoreError::StateHash { actual, expected });
+        Ok(Arc::new(Self { body: summary.body, ..block }))
+    }
+
+    pub(super) fn compute_state_hash(&self) -> Hash32 {
+        let snapshots = self.collect_snapshots().into_iter();
+        let snapshots: Vec<_> = snapshots.map(|(index, pools)| (index, pools.digest())).collect();
+        let anchors: Vec<_> = self
+            .anchors
+            .iter()
+            .map(|Anchor { header, context }| (header.hash(), context.snapshot_index, context.nonce))
+            .collect();
+        let content = codec::encode(&(
+            self.hash,
+            self.ledger.state_hash(),
+            self.last_committed_eb,
+            self.praos.nonces,
+            &*self.praos.counters,
+            &*self.praos.context.parameters,
+            anchors,
+            snapshots,
+        ));
+        Hash32::digest_parts("surge/state", &[&content])
+    }
+
+    fn collect_snapshots(&self) -> BTreeMap<u64, StakeSnapshot> {
+        let contexts = self.anchors.iter().map(|anchor| &anchor.context);
+        contexts
+            .map(|context| (context.snapshot_index, context.get_validators()))
+            .chain(self.praos.iter_validators())
+            .map(|(index, validators)| (index, validators.stake.snapshot().clone()))
+            .collect()
+    }
+}

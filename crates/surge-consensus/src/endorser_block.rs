@@ -1,0 +1,165 @@
+//! Validation of a complete endorser block against a ledger state.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use surge_ledger::{
+    BatchContext, Epoch, Lane, LedgerDiff, LedgerState, Slot, TransactionError, TransactionId,
+    VerifiedTransaction,
+};
+
+use crate::format::{check_size, saturate_size};
+use crate::{
+    BundleHash, ChainConfig, EbReference, EpochContext, FormatError, MAX_MANIFEST_BYTES, Manifest,
+    VerifiedBundle,
+};
+
+/// Why an endorser block is invalid.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum EbError {
+    #[error("invalid manifest: {0}")]
+    Manifest(#[from] FormatError),
+    #[error("the manifest has no entry")]
+    Empty,
+    #[error("{actual} bundles were supplied for {expected} manifest entries")]
+    BundleCount { actual: usize, expected: usize },
+    #[error("manifest entry {0} differs from its bundle in hash, size or transaction count")]
+    EntryMismatch(usize),
+    #[error("manifest entry {0} selects no transaction")]
+    EmptyEntry(usize),
+    #[error("bundle {bundle} of slot {bundle_slot} has expired at slot {slot}")]
+    ExpiredBundle { bundle: BundleHash, bundle_slot: Slot, slot: Slot },
+    #[error("the announcement declares {declared:?}, but the data is {actual:?}")]
+    ReferenceMismatch { declared: Box<EbReference>, actual: Box<EbReference> },
+    #[error("the endorser block references {actual} bytes; the maximum is {maximum}")]
+    TooLarge { actual: u64, maximum: u64 },
+    #[error("transaction {id} is invalid: {error}")]
+    InvalidTransaction { id: TransactionId, error: Box<TransactionError> },
+}
+
+/// A manifest with all the data that it references.
+#[derive(Clone, Debug)]
+pub struct EbData {
+    /// The endorser block.
+    pub manifest: Manifest,
+    /// One bundle per manifest entry.
+    pub bundles: Vec<Arc<VerifiedBundle>>,
+}
+
+/// Sizes of a subset of an endorser block's bundles.
+pub(crate) struct BundleTotals {
+    /// Wire size, with each bundle counted once.
+    pub bundle_bytes: u64,
+    /// Size of the transactions selected from them.
+    pub transaction_bytes: u64,
+}
+
+impl EbData {
+    /// Computes the hash and sizes that an announcement must declare.
+    pub fn get_reference(&self) -> EbReference {
+        let totals = self.compute_totals(|_| true);
+        EbReference {
+            hash: self.manifest.hash(),
+            manifest_bytes: saturate_size(self.manifest.bytes().len()),
+            bundle_bytes: saturate_size(totals.bundle_bytes),
+            transaction_bytes: saturate_size(totals.transaction_bytes),
+        }
+    }
+
+    /// Iterates over the selected transactions in ledger order.
+    pub fn iter_transactions(&self) -> impl Iterator<Item = &Arc<VerifiedTransaction>> {
+        let entries = self.manifest.entries().iter().zip(&self.bundles);
+        entries.flat_map(|(entry, bundle)| entry.select_from(&bundle.transactions))
+    }
+
+    pub(crate) fn compute_totals(&self, is_counted: impl Fn(&BundleHash) -> bool) -> BundleTotals {
+        let mut totals = BundleTotals { bundle_bytes: 0, transaction_bytes: 0 };
+        let mut counted_bundles = HashSet::with_capacity(self.bundles.len());
+        let entries = self.manifest.entries().iter().zip(&self.bundles);
+        for (entry, bundle) in entries.filter(|(entry, _)| is_counted(&entry.bundle)) {
+            if counted_bundles.insert(entry.bundle) {
+                totals.bundle_bytes += u64::from(bundle.bundle.size());
+            }
+            let selected = entry.select_from(bundle.bundle.transactions());
+            totals.transaction_bytes += selected.map(|bytes| bytes.len() as u64).sum::<u64>();
+        }
+        totals
+    }
+
+    fn check_entries(&self, config: &ChainConfig, slot: Slot) -> Result<(), EbError> {
+        check_size(self.manifest.bytes(), MAX_MANIFEST_BYTES)?;
+        let entries = self.manifest.entries();
+        ensure!(!entries.is_empty(), EbError::Empty);
+        let (actual, expected) = (self.bundles.len(), entries.len());
+        ensure!(actual == expected, EbError::BundleCount { actual, expected });
+        for (index, (entry, verified)) in entries.iter().zip(&self.bundles).enumerate() {
+            let bundle = &verified.bundle;
+            let is_consistent = entry.bundle == bundle.hash()
+                && entry.bundle_bytes == bundle.size()
+                && entry.selection.len() == verified.transactions.len();
+            ensure!(is_consistent, EbError::EntryMismatch(index));
+            ensure!(entry.selection.count_ones() > 0, EbError::EmptyEntry(index));
+            ensure!(
+                !bundle.is_expired(config, slot),
+                EbError::ExpiredBundle { bundle: entry.bundle, bundle_slot: bundle.slot(), slot }
+            );
+        }
+        Ok(())
+    }
+}
+
+/// The effect of a valid endorser block. It holds no bundle.
+#[derive(Clone, Debug)]
+pub struct ValidatedEb {
+    /// The endorser block.
+    pub manifest: Manifest,
+    /// Its net change to the ledger.
+    pub diff: Arc<LedgerDiff>,
+    /// The declaration, slot and parameter epoch for which the result holds.
+    pub(crate) scope: (EbReference, Slot, Epoch),
+}
+
+/// Validates every selected transaction of `data` in order on `ledger`.
+///
+/// `context` is that of the anchor's epoch, and `slot` is the announcement's.
+pub fn validate_endorser_block(
+    config: &ChainConfig,
+    context: &EpochContext,
+    ledger: &LedgerState,
+    slot: Slot,
+    reference: &EbReference,
+    data: &EbData,
+) -> Result<Arc<ValidatedEb>, EbError> {
+    apply_endorser_block(config, context, ledger, slot, reference, data).map(|(_, eb)| eb)
+}
+
+/// Does what [`validate_endorser_block`] does, and also returns the resulting state.
+pub(crate) fn apply_endorser_block(
+    config: &ChainConfig,
+    context: &EpochContext,
+    ledger: &LedgerState,
+    slot: Slot,
+    reference: &EbReference,
+    data: &EbData,
+) -> Result<(LedgerState, Arc<ValidatedEb>), EbError> {
+    let (actual, maximum) = (reference.referenced_bytes(), context.parameters.max_eb_bytes);
+    ensure!(actual <= maximum, EbError::TooLarge { actual, maximum });
+    data.check_entries(config, slot)?;
+    let actual = data.get_reference();
+    ensure!(
+        actual == *reference,
+        EbError::ReferenceMismatch { declared: Box::new(*reference), actual: Box::new(actual) }
+    );
+
+    let batch_context = BatchContext { slot, epoch: context.epoch, lane: Lane::Endorser };
+    let mut batch = ledger.begin_batch(&context.parameters.ledger, batch_context);
+    for transaction in data.iter_transactions() {
+        batch.apply(transaction).map_err(|error| EbError::InvalidTransaction {
+            id: transaction.id(),
+            error: Box::new(error),
+        })?;
+    }
+    let (ledger, diff) = batch.finish();
+    let scope = (*reference, slot, context.epoch);
+    Ok((ledger, Arc::new(ValidatedEb { manifest: data.manifest.clone(), diff, scope })))
+}

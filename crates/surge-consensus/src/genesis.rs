@@ -1,0 +1,173 @@
+//! The genesis file: its format, its validation and the first block that it yields.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use surge_crypto::Hash32;
+use surge_ledger::{Epoch, LedgerGenesis, LedgerState};
+
+use crate::stake::ValidatorSet;
+use crate::{
+    AppliedBlock, ChainConfig, ChainRule, ConsensusParameters, LaneTiming, MAX_BODY_BYTES,
+    MAX_BUNDLE_BYTES, MAX_TRANSACTION_BYTES, ParameterUpdate, Parameters, PraosState, Timestamp,
+};
+
+/// Version of the genesis format and of the consensus rules.
+pub const GENESIS_VERSION: u32 = 1;
+/// Upper bound of durations and counts, low enough that a product of two cannot overflow.
+const MAX_PARAMETER: u64 = 1 << 30;
+
+/// Why a genesis cannot start a chain.
+#[derive(Debug, thiserror::Error)]
+pub enum GenesisError {
+    #[error("genesis version {0} is not supported; expected {GENESIS_VERSION}")]
+    Version(u32),
+    #[error("`{name}` is {actual}; it must be from {minimum} to {maximum}")]
+    OutOfRange { name: &'static str, actual: u64, minimum: u64, maximum: u64 },
+    #[error("no pool has stake")]
+    NoStake,
+    #[error("invalid `ledger`: {0}")]
+    Ledger(#[from] surge_ledger::GenesisError),
+    #[error("cannot serialize genesis: {0}")]
+    Serialization(#[from] serde_json::Error),
+}
+
+/// Defines a chain. All of its nodes load the same genesis, as JSON.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Genesis {
+    /// Must be [`GENESIS_VERSION`].
+    pub version: u32,
+    /// Start of slot 0, in seconds since the Unix epoch.
+    pub start_time_s: u64,
+    /// Selects the commit rules.
+    pub chain_rule: ChainRule,
+    /// Parameters of Praos, the committee and checkpoints.
+    pub consensus: ConsensusParameters,
+    /// Deadlines of the endorser block lane.
+    pub lane: LaneTiming,
+    /// The parameters of epoch 0.
+    pub parameters: Parameters,
+    /// Later parameters, in ascending order of epoch.
+    ///
+    /// The genesis hash excludes them, so operators can append one and restart their nodes in
+    /// turn. A node that lacks an update computes another state hash from that epoch on.
+    #[serde(default)]
+    pub parameter_updates: Vec<ParameterUpdate>,
+    /// The initial outputs and pools.
+    pub ledger: LedgerGenesis,
+}
+
+impl Genesis {
+    /// Creates a genesis with the defaults of `chain_rule`.
+    pub fn new(chain_rule: ChainRule, start_time_s: u64, ledger: LedgerGenesis) -> Self {
+        Self {
+            version: GENESIS_VERSION,
+            start_time_s,
+            chain_rule,
+            consensus: ConsensusParameters::new(chain_rule),
+            lane: LaneTiming::new(chain_rule),
+            parameters: Parameters::new(chain_rule),
+            parameter_updates: Vec::new(),
+            ledger,
+        }
+    }
+
+    /// Validates the genesis, and returns the chain's constants and its block of height 0.
+    pub fn build(&self) -> Result<(Arc<ChainConfig>, Arc<AppliedBlock>), GenesisError> {
+        let config = self.build_config()?;
+        let ledger = LedgerState::from_genesis(&self.ledger)?;
+        let validators = ValidatorSet::new(&config, ledger.get_pool_stakes());
+        ensure!(validators.stake.total_stake() > 0, GenesisError::NoStake);
+        let praos = PraosState::from_genesis(&config, validators);
+        let block = AppliedBlock::from_state(ledger, praos, None, Vec::new());
+        Ok((config, Arc::new(block)))
+    }
+
+    /// Validates the parameters and returns the chain's constants, without building the ledger.
+    pub fn build_config(&self) -> Result<Arc<ChainConfig>, GenesisError> {
+        let Self { version, start_time_s, chain_rule, consensus, lane, parameters, ledger, .. } = self;
+        ensure!(*version == GENESIS_VERSION, GenesisError::Version(*version));
+        check_consensus(consensus)?;
+        check_lane(lane)?;
+        check_parameters(parameters)?;
+        let hashed_fields = (version, start_time_s, chain_rule, consensus, lane, parameters, ledger);
+        Ok(Arc::new(ChainConfig {
+            genesis_hash: Hash32::digest_parts("surge/genesis", &[&serde_json::to_vec(&hashed_fields)?]),
+            start_time: Timestamp::from_secs(*start_time_s),
+            chain_rule: *chain_rule,
+            consensus: consensus.clone(),
+            lane: lane.clone(),
+            initial_parameters: Arc::new(parameters.clone()),
+            parameter_updates: index_updates(&self.parameter_updates)?,
+        }))
+    }
+}
+
+fn check_range(name: &'static str, actual: u64, range: RangeInclusive<u64>) -> Result<(), GenesisError> {
+    let (minimum, maximum) = (*range.start(), *range.end());
+    ensure!(range.contains(&actual), GenesisError::OutOfRange { name, actual, minimum, maximum });
+    Ok(())
+}
+
+/// Checks a field against a range, or against a minimum, and names the field in the error.
+macro_rules! check_field {
+    ($field:expr, at least $minimum:expr) => {
+        check_field!($field, $minimum..=MAX_PARAMETER)
+    };
+    ($field:expr, $range:expr) => {
+        check_range(stringify!($field), u64::from($field), $range)?
+    };
+}
+
+fn check_consensus(consensus: &ConsensusParameters) -> Result<(), GenesisError> {
+    check_field!(consensus.slot_length_ms, at least 1);
+    check_field!(consensus.delta_slots, at least 1);
+    // Praos's security needs block rate × Δ to be at most Cardano's 0.25.
+    check_field!(consensus.slots_per_block, at least 4 * consensus.delta_slots);
+    check_field!(consensus.epoch_length_slots, at least consensus.slots_per_block);
+    check_field!(consensus.security_parameter, at least 1);
+    check_field!(consensus.confirmation_depth, 1..=consensus.security_parameter);
+    check_field!(consensus.checkpoint_round_ms, at least consensus.slot_length_ms);
+    check_field!(consensus.committee_size, 1..=u16::MAX.into());
+    check_field!(consensus.kes_period_slots, at least 1);
+    Ok(())
+}
+
+fn check_lane(lane: &LaneTiming) -> Result<(), GenesisError> {
+    check_field!(lane.header_diffusion_ms, at least 1);
+    // Voting begins only after the equivocation detection period.
+    check_field!(lane.vote_deadline_ms, at least 3 * lane.header_diffusion_ms + 1);
+    check_field!(lane.min_commit_age_ms, at least lane.vote_deadline_ms);
+    check_field!(lane.max_commit_age_ms, at least lane.min_commit_age_ms);
+    check_field!(lane.follow_up_interval_ms, at least 1);
+    check_field!(lane.bundle_lifetime_ms, at least 1);
+    Ok(())
+}
+
+fn check_parameters(parameters: &Parameters) -> Result<(), GenesisError> {
+    let max_bundle_bytes = MAX_BUNDLE_BYTES as u64;
+    // Each lane must be able to carry the largest transaction.
+    check_field!(parameters.ledger.max_transaction_bytes, 1..=MAX_TRANSACTION_BYTES as u64);
+    check_field!(parameters.max_body_bytes, max_bundle_bytes..=MAX_BODY_BYTES as u64);
+    check_field!(parameters.max_eb_bytes, at least 2 * max_bundle_bytes);
+    check_field!(parameters.max_commit_bytes, at least parameters.max_eb_bytes);
+    check_field!(parameters.budget_depth_bytes, at least 2 * max_bundle_bytes);
+    check_field!(parameters.budget_rate_bytes_s, at least 1);
+    check_field!(parameters.budget_allowance_bytes, at least 0);
+    Ok(())
+}
+
+fn index_updates(updates: &[ParameterUpdate]) -> Result<BTreeMap<Epoch, Arc<Parameters>>, GenesisError> {
+    let mut parameters_by_epoch = BTreeMap::new();
+    let mut previous_epoch = 0;
+    for update in updates {
+        check_range("parameter_updates.epoch", update.epoch, previous_epoch + 1..=MAX_PARAMETER)?;
+        check_parameters(&update.parameters)?;
+        parameters_by_epoch.insert(update.epoch, Arc::new(update.parameters.clone()));
+        previous_epoch = update.epoch;
+    }
+    Ok(parameters_by_epoch)
+}

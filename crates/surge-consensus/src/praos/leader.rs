@@ -1,0 +1,119 @@
+//! Praos leader election: a pool leads a slot when its VRF output is below a threshold that
+//! grows with its stake.
+
+use minicbor::{CborLen, Decode, Encode};
+use surge_crypto::{Hash32, vrf};
+use surge_ledger::{Coin, PoolId, PoolStake, Slot};
+
+use crate::{ChainConfig, EpochContext, HeaderError};
+
+/// The number 1 in the unsigned fixed-point format with 64 fractional bits.
+const FIXED_POINT_ONE: u128 = 1 << 64;
+
+/// Proves that a pool leads a slot.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct LeaderProof {
+    /// The key whose hash the pool registered.
+    #[n(0)]
+    pub vrf_key: vrf::PublicKey,
+    /// VRF proof on the epoch nonce and the slot.
+    #[n(1)]
+    pub proof: vrf::Proof,
+    /// Hash of the VRF output. It breaks ties between forks and feeds the epoch nonce.
+    ///
+    /// Its hash domain differs from that of the election, whose winners have small values in
+    /// inverse proportion to their stake.
+    #[n(2)]
+    pub randomness: Hash32,
+}
+
+impl LeaderProof {
+    pub(crate) fn new(context: &EpochContext, key: &vrf::SecretKey, slot: Slot) -> Self {
+        let (proof, output) = key.prove(compute_vrf_input(context, slot).as_ref());
+        Self { vrf_key: key.public_key(), proof, randomness: compute_randomness(&output) }
+    }
+
+    pub(crate) fn verify(
+        &self,
+        config: &ChainConfig,
+        context: &EpochContext,
+        pool: &PoolStake,
+        slot: Slot,
+    ) -> Result<(), HeaderError> {
+        ensure!(self.vrf_key.hash() == pool.vrf_key_hash, HeaderError::UnregisteredVrfKey(pool.id));
+        let output = self
+            .vrf_key
+            .verify(compute_vrf_input(context, slot).as_ref(), &self.proof)
+            .map_err(|_| HeaderError::InvalidVrfProof)?;
+        ensure!(compute_randomness(&output) == self.randomness, HeaderError::InvalidVrfProof);
+        ensure!(
+            is_below_threshold(config, context, pool, &output),
+            HeaderError::NotLeader { pool_id: pool.id, slot }
+        );
+        Ok(())
+    }
+}
+
+/// Returns the proof that `pool_id` leads `slot`, if it does and `key` is its registered key.
+pub fn evaluate_leadership(
+    config: &ChainConfig,
+    context: &EpochContext,
+    pool_id: &PoolId,
+    key: &vrf::SecretKey,
+    slot: Slot,
+) -> Option<LeaderProof> {
+    let pool = context.stake.get_pool(pool_id)?;
+    let output = key.evaluate(compute_vrf_input(context, slot).as_ref());
+    is_below_threshold(config, context, pool, &output)
+        .then(|| LeaderProof::new(context, key, slot))
+        .filter(|proof| proof.vrf_key.hash() == pool.vrf_key_hash)
+}
+
+fn compute_vrf_input(context: &EpochContext, slot: Slot) -> Hash32 {
+    Hash32::digest_parts("surge/vrf/input", &[context.nonce.as_ref(), &slot.to_be_bytes()])
+}
+
+fn compute_randomness(output: &vrf::Output) -> Hash32 {
+    Hash32::digest_parts("surge/vrf/randomness", &[&output.0])
+}
+
+fn is_below_threshold(
+    config: &ChainConfig,
+    context: &EpochContext,
+    pool: &PoolStake,
+    output: &vrf::Output,
+) -> bool {
+    let digest = Hash32::digest_parts("surge/vrf/election", &[&output.0]);
+    let value = u64::from_be_bytes(std::array::from_fn(|index| digest.0[index]));
+    let total_stake = context.stake.total_stake();
+    u128::from(value) < compute_threshold(pool.stake, total_stake, config.consensus.slots_per_block)
+}
+
+/// Returns `1 - (1 - f)^σ` in fixed point, for `f = 1 / slots_per_block` and
+/// `σ = stake / total_stake`.
+///
+/// Genesis validation ensures `slots_per_block >= 4`, so every operand is below 1 and no product
+/// overflows. Each series has at most 32 terms, so the error is below 2⁻⁵⁷.
+pub(super) fn compute_threshold(stake: Coin, total_stake: Coin, slots_per_block: u64) -> u128 {
+    // -ln(1 - f) = f + f²/2 + f³/3 + ...
+    let mut logarithm = 0;
+    let mut power = FIXED_POINT_ONE / u128::from(slots_per_block);
+    let mut order = 1;
+    while power > 0 {
+        logarithm += power / order;
+        power /= u128::from(slots_per_block);
+        order += 1;
+    }
+    let exponent = logarithm * u128::from(stake) / u128::from(total_stake.max(1));
+
+    // 1 - exp(-x) = x - x²/2! + x³/3! - ...
+    let mut threshold = 0;
+    let mut term = exponent;
+    let mut order = 1;
+    while term > 0 {
+        threshold = if order % 2 == 1 { threshold + term } else { threshold - term };
+        order += 1;
+        term = term * exponent / FIXED_POINT_ONE / order;
+    }
+    threshold
+}

@@ -1,0 +1,249 @@
+//! Ouroboros Praos over headers alone: leader checks, the epoch nonce, snapshot rotation and
+//! chain selection.
+
+mod leader;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use minicbor::{CborLen, Decode, Encode};
+use surge_crypto::Hash32;
+use surge_ledger::{PoolId, Slot};
+
+pub use self::leader::{LeaderProof, evaluate_leadership};
+use crate::stake::ValidatorSet;
+use crate::{
+    BODY_CHUNK_BYTES, BlockHash, ChainConfig, ChainRule, Committee, EpochContext, Header, Height,
+    KesError, Parameters,
+};
+
+/// Why a header does not extend a chain.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum HeaderError {
+    /// The header may be valid. Retry on the state of an applied ancestor in its parent's epoch.
+    #[error("the stake snapshot for slot {0} is unknown until an ancestor is applied")]
+    BeyondHorizon(Slot),
+    #[error("parent_hash is {actual}; expected {expected}")]
+    ParentHash { actual: BlockHash, expected: BlockHash },
+    #[error("height is {actual}; expected {expected}")]
+    Height { actual: Height, expected: Height },
+    #[error("slot {slot} is not after the parent's slot {parent_slot}")]
+    SlotNotIncreasing { slot: Slot, parent_slot: Slot },
+    #[error("body_bytes is {actual}; the maximum is {maximum}")]
+    BodyTooLarge { actual: u64, maximum: u64 },
+    #[error("the header has {actual} body chunk hashes; body_bytes requires {expected}")]
+    ChunkCount { actual: usize, expected: usize },
+    #[error("chain rule cip164 does not permit `replaces`")]
+    ReplacementNotPermitted,
+    #[error("pool {0} is not in the epoch's stake distribution")]
+    UnknownPool(PoolId),
+    #[error("the VRF key is not the one that pool {0} registered")]
+    UnregisteredVrfKey(PoolId),
+    #[error("the VRF proof is invalid")]
+    InvalidVrfProof,
+    #[error("pool {pool_id} is not a leader of slot {slot}")]
+    NotLeader { pool_id: PoolId, slot: Slot },
+    #[error("the operational certificate's counter is {actual}; the minimum is {minimum}")]
+    RevokedCertificate { actual: u64, minimum: u64 },
+    #[error(transparent)]
+    Kes(#[from] KesError),
+}
+
+/// Randomness accumulated from the headers of a chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+pub(crate) struct Nonces {
+    /// Hash chain over the VRF output of every header.
+    #[n(0)]
+    evolving: Hash32,
+    /// The value of `evolving` when the stability window began. It seeds the next epoch.
+    #[n(1)]
+    candidate: Hash32,
+}
+
+impl Nonces {
+    fn apply_header(self, config: &ChainConfig, header: &Header) -> Self {
+        let randomness = header.leader_proof.randomness;
+        let evolving =
+            Hash32::digest_parts("surge/nonce/evolving", &[self.evolving.as_ref(), randomness.as_ref()]);
+        let is_frozen = is_in_stability_window(config, header.slot);
+        Self { evolving, candidate: if is_frozen { self.candidate } else { evolving } }
+    }
+}
+
+/// Returns whether `slot` is among the last 4k/f slots of its epoch, whose blocks do not affect
+/// the next nonce, so that all forks agree on it. An epoch shorter than 10k/f keeps that ratio.
+fn is_in_stability_window(config: &ChainConfig, slot: Slot) -> bool {
+    let consensus = &config.consensus;
+    let window_slots = (4 * consensus.security_parameter * consensus.slots_per_block)
+        .min(consensus.epoch_length_slots * 4 / 10);
+    slot % consensus.epoch_length_slots >= consensus.epoch_length_slots - window_slots
+}
+
+/// The state that validates the next header of a chain. Cloning it is cheap.
+#[derive(Clone, Debug)]
+pub struct PraosState {
+    pub(crate) hash: BlockHash,
+    pub(crate) height: Height,
+    pub(crate) slot: Slot,
+    pub(crate) context: Arc<EpochContext>,
+    /// `None` before the first epoch transition.
+    pub(crate) previous_validators: Option<ValidatorSet>,
+    /// `None` after an epoch transition whose block has not been applied to the ledger.
+    pub(crate) next_validators: Option<ValidatorSet>,
+    pub(crate) nonces: Nonces,
+    /// The highest operational certificate counter of each pool, where it is above zero.
+    pub(crate) counters: Arc<BTreeMap<PoolId, u64>>,
+}
+
+impl PraosState {
+    pub(crate) fn from_genesis(config: &ChainConfig, validators: ValidatorSet) -> Self {
+        let nonce = config.genesis_hash;
+        Self {
+            hash: BlockHash(config.genesis_hash),
+            height: 0,
+            slot: 0,
+            context: EpochContext::new(config, 0, 0, nonce, validators.clone()),
+            previous_validators: None,
+            next_validators: Some(validators),
+            nonces: Nonces { evolving: nonce, candidate: nonce },
+            counters: Arc::default(),
+        }
+    }
+
+    /// Returns the context of the newest header's epoch.
+    pub fn context(&self) -> &Arc<EpochContext> {
+        &self.context
+    }
+
+    /// Returns the context of a child at `slot`, or `None` if its snapshot is not yet known.
+    /// The state of an applied block always knows it.
+    pub fn get_epoch_context(&self, config: &ChainConfig, slot: Slot) -> Option<Arc<EpochContext>> {
+        let epoch = config.get_epoch(slot);
+        if epoch <= self.context.epoch {
+            return Some(self.context.clone());
+        }
+        let validators = self.next_validators.clone()?;
+        let parts = [self.nonces.candidate.as_ref(), self.context.nonce.as_ref()];
+        let nonce = Hash32::digest_parts("surge/nonce/epoch", &parts);
+        let snapshot_index = self.context.snapshot_index + 1;
+        Some(EpochContext::new(config, epoch, snapshot_index, nonce, validators))
+    }
+
+    /// Returns the committee of the previous, current or next snapshot.
+    pub fn get_committee(&self, snapshot_index: u64) -> Option<Arc<Committee>> {
+        self.iter_validators()
+            .find(|(index, _)| *index == snapshot_index)
+            .map(|(_, validators)| validators.committee)
+    }
+
+    /// Iterates over the known validator sets with their snapshot indexes.
+    pub(crate) fn iter_validators(&self) -> impl Iterator<Item = (u64, ValidatorSet)> {
+        let index = self.context.snapshot_index;
+        let previous = index.checked_sub(1).zip(self.previous_validators.clone());
+        let next = index.checked_add(1).zip(self.next_validators.clone());
+        [previous, Some((index, self.context.get_validators())), next].into_iter().flatten()
+    }
+
+    /// Validates `header` as the next one and returns the state after it.
+    ///
+    /// The caller rejects headers from future slots, because this crate has no clock.
+    pub fn apply_header(&self, config: &ChainConfig, header: &Header) -> Result<Self, HeaderError> {
+        self.check_position(header)?;
+        let context = self
+            .get_epoch_context(config, header.slot)
+            .ok_or(HeaderError::BeyondHorizon(header.slot))?;
+        check_declarations(config, &context.parameters, header)?;
+        let counters = self.update_counters(header)?;
+        verify_issuer(config, &context, header)?;
+
+        let (previous_validators, next_validators) = if context.epoch == self.context.epoch {
+            (self.previous_validators.clone(), self.next_validators.clone())
+        } else {
+            (Some(self.context.get_validators()), None)
+        };
+        Ok(Self {
+            hash: header.hash(),
+            height: header.height,
+            slot: header.slot,
+            context,
+            previous_validators,
+            next_validators,
+            nonces: self.nonces.apply_header(config, header),
+            counters,
+        })
+    }
+
+    fn check_position(&self, header: &Header) -> Result<(), HeaderError> {
+        let (actual, expected) = (header.parent_hash, self.hash);
+        ensure!(actual == expected, HeaderError::ParentHash { actual, expected });
+        let (actual, expected) = (header.height, self.height + 1);
+        ensure!(actual == expected, HeaderError::Height { actual, expected });
+        let (slot, parent_slot) = (header.slot, self.slot);
+        ensure!(slot > parent_slot, HeaderError::SlotNotIncreasing { slot, parent_slot });
+        Ok(())
+    }
+
+    fn update_counters(&self, header: &Header) -> Result<Arc<BTreeMap<PoolId, u64>>, HeaderError> {
+        let issuer = header.issuer();
+        let actual = header.operational_certificate.counter;
+        let minimum = self.counters.get(&issuer).copied().unwrap_or(0);
+        ensure!(actual >= minimum, HeaderError::RevokedCertificate { actual, minimum });
+        let mut counters = self.counters.clone();
+        if actual > minimum {
+            Arc::make_mut(&mut counters).insert(issuer, actual);
+        }
+        Ok(counters)
+    }
+}
+
+/// Verifies that a leader of the header's slot in `context` signed it. It needs no ancestor.
+pub fn verify_issuer(
+    config: &ChainConfig,
+    context: &EpochContext,
+    header: &Header,
+) -> Result<(), HeaderError> {
+    let issuer = header.issuer();
+    let pool = context.stake.get_pool(&issuer).ok_or(HeaderError::UnknownPool(issuer))?;
+    header.verify_signature(config)?;
+    header.leader_proof.verify(config, context, pool, header.slot)
+}
+
+/// Checks what the header declares. As in CIP-164, wrong endorser block sizes leave the header
+/// valid; they only cost that endorser block its votes.
+fn check_declarations(
+    config: &ChainConfig,
+    parameters: &Parameters,
+    header: &Header,
+) -> Result<(), HeaderError> {
+    let (actual, maximum) = (u64::from(header.body_bytes), parameters.max_body_bytes);
+    ensure!(actual <= maximum, HeaderError::BodyTooLarge { actual, maximum });
+    let actual = header.body_chunk_hashes.len();
+    let expected = (header.body_bytes as usize).div_ceil(BODY_CHUNK_BYTES);
+    ensure!(actual == expected, HeaderError::ChunkCount { actual, expected });
+    let has_replacement = header.proposal.as_ref().is_some_and(|proposal| proposal.replaces.is_some());
+    ensure!(
+        !has_replacement || config.chain_rule == ChainRule::Pipelined,
+        HeaderError::ReplacementNotPermitted
+    );
+    Ok(())
+}
+
+/// Returns whether the chain that ends in `candidate` replaces the one that ends in `current`
+/// (`None` for genesis).
+///
+/// The longer chain wins. At equal length the lower VRF randomness wins, but only between blocks
+/// at most Δ apart: otherwise a late block could displace one that its producer must have seen.
+pub fn is_preferred(config: &ChainConfig, candidate: &Header, current: Option<&Header>) -> bool {
+    let Some(current) = current else {
+        return true;
+    };
+    if candidate.height != current.height {
+        return candidate.height > current.height;
+    }
+    if candidate.slot == current.slot && candidate.issuer() == current.issuer() {
+        // The owner of a stolen KES key wins with a new certificate.
+        return candidate.operational_certificate.counter > current.operational_certificate.counter;
+    }
+    candidate.slot.abs_diff(current.slot) <= config.consensus.delta_slots
+        && candidate.leader_proof.randomness < current.leader_proof.randomness
+}
