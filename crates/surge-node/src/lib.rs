@@ -1,1 +1,3 @@
 //! The Tokio driver: QUIC, link emulation, HTTP API, metrics and worker threads.
+
+pub mod api;

@@ -1,0 +1,261 @@
+//! The JSON bodies of the `/v1` routes. Hashes, keys and CBOR are hexadecimal strings.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use surge_consensus::{AnnouncementId, BlockHash, ChainRule, EbHash};
+use surge_crypto::{Hash32, bls};
+use surge_ledger::{PoolId, TransactionId};
+use utoipa::ToSchema;
+
+/// Maximum number of transactions in a [`SubmitBatchRequest`].
+pub const MAX_SUBMIT_BATCH_COUNT: usize = 1_000;
+/// Maximum number of ids in a [`StatusBatchRequest`].
+pub const MAX_STATUS_BATCH_COUNT: usize = 10_000;
+
+/// The body of every error response.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ErrorBody {
+    pub status_code: u16,
+    /// The reason phrase of `status_code`.
+    pub error: String,
+    pub message: String,
+}
+
+/// Identifies a block and the state after it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct BlockPoint {
+    pub height: u64,
+    pub slot: u64,
+    #[schema(value_type = String)]
+    pub hash: BlockHash,
+    #[schema(value_type = String)]
+    pub state_hash: Hash32,
+}
+
+/// The node's view of the chain.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct NodeStatus {
+    /// Whether the node has caught up with its peers.
+    pub synced: bool,
+    /// Whether an endorser block awaits its commit.
+    pub lane_active: bool,
+    /// Transactions that this node has admitted and no block includes yet.
+    pub pending_count: u64,
+    pub tip: BlockPoint,
+    pub confirmed: BlockPoint,
+    /// The slot of the node's clock.
+    pub current_slot: u64,
+    /// The epoch of `current_slot`.
+    pub epoch: u64,
+    #[schema(value_type = String)]
+    pub genesis_hash: Hash32,
+    #[schema(value_type = String)]
+    pub chain_rule: ChainRule,
+    /// Unix time of slot 0.
+    pub start_time_ms: u64,
+    pub slot_length_ms: u64,
+    pub confirmation_depth: u64,
+}
+
+/// A ranking block of the selected chain.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Block {
+    pub height: u64,
+    pub slot: u64,
+    #[schema(value_type = String)]
+    pub hash: BlockHash,
+    /// Null for the genesis block.
+    #[schema(value_type = Option<String>)]
+    pub parent_hash: Option<BlockHash>,
+    /// The state after the block.
+    #[schema(value_type = String)]
+    pub state_hash: Hash32,
+    /// The pool that forged the block. Null for the genesis block.
+    #[schema(value_type = Option<String>)]
+    pub issuer: Option<PoolId>,
+    /// Includes the transactions of `endorser_blocks`.
+    pub transaction_count: u64,
+    pub endorser_blocks: Vec<EndorserBlock>,
+}
+
+/// A committed endorser block with its certificate.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct EndorserBlock {
+    #[schema(value_type = String)]
+    pub announcement_id: AnnouncementId,
+    #[schema(value_type = String)]
+    pub hash: EbHash,
+    pub transaction_count: u64,
+    pub signer_stake: u64,
+    pub total_stake: u64,
+    /// The announcement's slot.
+    pub slot: u64,
+    /// Selects the committee in `/v1/committee`.
+    pub snapshot_index: u64,
+    /// Indexes into the committee's seats.
+    pub signers: Vec<usize>,
+    /// The aggregate BLS signature of `signers`.
+    #[schema(value_type = String)]
+    pub signature: bls::Signature,
+}
+
+/// The position of a block that applies a transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Inclusion {
+    pub block_height: u64,
+    #[schema(value_type = String)]
+    pub block_hash: BlockHash,
+    /// Index among all transactions that the block applies.
+    pub index: u32,
+    /// Number of blocks after that block: 0 at the tip.
+    pub depth: u64,
+}
+
+/// The status of a transaction on one node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "status", rename_all = "snake_case")]
+pub enum TransactionStatus {
+    /// The node has stored the transaction, and no block of its chain includes it.
+    Pending,
+    /// A block includes the transaction. A rollback can still undo that.
+    Included(Inclusion),
+    /// The transaction and its position are final.
+    Confirmed(Inclusion),
+    /// The transaction is invalid on the node's chain.
+    Expired {
+        reason: String,
+        /// Whether no chain can still include the transaction.
+        #[serde(rename = "final")]
+        is_final: bool,
+    },
+    /// Neither on the chain nor admitted by this node. The single lookup answers 404 instead.
+    Unknown,
+}
+
+/// The status of the transaction `id`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TransactionReport {
+    #[schema(value_type = String)]
+    pub id: TransactionId,
+    #[serde(flatten)]
+    pub status: TransactionStatus,
+}
+
+/// Asks for one `TransactionReport` per id, in the same order.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct StatusBatchRequest {
+    #[schema(value_type = Vec<String>)]
+    pub ids: Vec<TransactionId>,
+}
+
+/// Submits transactions in order, so that one may spend the outputs of an earlier one. The
+/// response has one `SubmitOutcome` per transaction, in the same order.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SubmitBatchRequest {
+    #[schema(value_type = Vec<String>)]
+    pub transactions: Vec<HexBytes>,
+}
+
+/// Bytes as a hexadecimal string.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HexBytes(#[serde(with = "hex")] pub Vec<u8>);
+
+/// The result of one submission of a batch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SubmitOutcome {
+    /// Null if the transaction does not decode.
+    #[schema(value_type = Option<String>)]
+    pub id: Option<TransactionId>,
+    /// The HTTP status of the same submission by itself: 200, 400, 425 or 503.
+    pub status_code: u16,
+    /// The cause of a refusal.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub message: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub retry_after_s: Option<u64>,
+}
+
+/// The data of a server-sent event. The event's name equals `type`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum ChainEvent {
+    /// The block extends the chain that earlier events describe.
+    Block(BlockEvent),
+    /// The blocks after this one have left the chain.
+    Rollback(PointEvent),
+    /// This block is final. Sent once per block, in order of height.
+    Confirmation(PointEvent),
+    /// The node caught up or fell behind. Also the first event of every connection.
+    Sync { synced: bool, at_ms: u64 },
+}
+
+/// A block that the node adopted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct BlockEvent {
+    #[serde(flatten)]
+    pub point: BlockPoint,
+    #[schema(value_type = String)]
+    pub parent_hash: BlockHash,
+    pub transaction_count: u64,
+    /// Unix time of adoption. Null for a block that was confirmed before the node started, or
+    /// that is more than 4,096 blocks old.
+    pub adopted_at_ms: Option<u64>,
+}
+
+/// The target of a rollback or a confirmation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PointEvent {
+    #[serde(flatten)]
+    pub point: BlockPoint,
+    /// Unix time at which the node sent the event.
+    pub at_ms: u64,
+}
+
+/// The voters of one stake snapshot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CommitteeReport {
+    pub snapshot_index: u64,
+    /// All active stake, including that of pools without a seat.
+    pub total_stake: u64,
+    pub seats: Vec<CommitteeSeat>,
+}
+
+/// One voter.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CommitteeSeat {
+    #[schema(value_type = String)]
+    pub pool_id: PoolId,
+    pub stake: u64,
+    #[schema(value_type = String)]
+    pub voting_key: bls::PublicKey,
+}
+
+/// Fees in lovelace. A transaction of `size` bytes should pay the greater of
+/// `min_fee_constant + min_fee_per_byte * size` and `recommended_fee_per_byte * size`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Fees {
+    pub min_fee_constant: u64,
+    pub min_fee_per_byte: u64,
+    /// The total fee per byte that currently lands in time.
+    pub recommended_fee_per_byte: u64,
+}
+
+/// An unspent output.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct UnspentOutput {
+    #[schema(value_type = String)]
+    pub transaction_id: TransactionId,
+    pub index: u16,
+    pub address: String,
+    pub lovelace: u64,
+    /// Quantities by unit: the policy id followed by the asset name.
+    pub assets: BTreeMap<String, u64>,
+    /// The output's exact encoding.
+    #[schema(value_type = String)]
+    pub cbor: HexBytes,
+    /// Whether no block includes the transaction yet.
+    pub pending: bool,
+}
