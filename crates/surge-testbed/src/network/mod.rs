@@ -1,0 +1,210 @@
+//! Derives a concrete network from a scenario's seed: regions, stake, keys, genesis and the
+//! targets of each fault. `bench`, `simulate` and the commands for many hosts use the same plan.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Context, Result};
+use rand::{SeedableRng, seq::SliceRandom};
+use rand_chacha::ChaCha8Rng;
+use surge_consensus::{ChainConfig, Genesis, NodeKeys, Timestamp, generate_pool};
+use surge_crypto::Hash32;
+use surge_ledger::{Coin, GenesisPool, LedgerGenesis};
+
+use crate::{
+    record::{FaultRecord, RunTime, convert_to_run_time},
+    scenario::{Fault, NetworkSettings, Scenario, StakeDistribution},
+    workload::Workload,
+};
+
+/// The stake of all pools together, before rounding.
+const TOTAL_STAKE: f64 = 1e15;
+/// The first nodes are the bootstrap nodes, from which all others discover their peers.
+const BOOTSTRAP_NODE_COUNT: usize = 3;
+/// Time from the start of the chain to the start of the load, in which the mesh forms.
+pub const LOAD_START_MS: RunTime = 15_000;
+
+/// One node of a test network.
+#[derive(Clone, Debug)]
+pub struct PlannedNode {
+    pub region: usize,
+    /// Zero for a relay.
+    pub stake: Coin,
+    pub keys: NodeKeys,
+}
+
+/// A scenario with every random choice made.
+#[derive(Clone)]
+pub struct NetworkPlan {
+    pub scenario: Scenario,
+    pub nodes: Vec<PlannedNode>,
+    /// The scenario's faults, in the same order, with their targets and scheduled times.
+    pub faults: Vec<FaultRecord>,
+    pub workload: Arc<Workload>,
+    genesis: Genesis,
+}
+
+impl NetworkPlan {
+    /// Expands `scenario`. The keys derive from its seed, so they are fit for tests only.
+    pub fn new(scenario: &Scenario) -> Result<Self> {
+        let node_count = scenario.network.node_count;
+        let workload = Workload::new(&scenario.load, scenario.seed, node_count)?;
+        let (nodes, pools) = plan_nodes(&scenario.network, &scenario.seed.to_le_bytes());
+        let outputs = workload.get_genesis_outputs();
+        let mut genesis = Genesis::new(scenario.chain.rule, 0, LedgerGenesis { outputs, pools });
+        scenario.chain.apply_overrides(&mut genesis);
+        genesis.build_config().context("invalid [chain] table")?;
+        let mut rng = ChaCha8Rng::seed_from_u64(scenario.seed);
+        let faults = scenario.faults.iter();
+        let faults = faults.map(|fault| plan_fault(fault, &nodes, &mut rng)).collect();
+        Ok(Self { scenario: scenario.clone(), nodes, faults, workload: Arc::new(workload), genesis })
+    }
+
+    /// Returns the genesis of a chain whose slot 0 starts at the Unix time `start_time_s`.
+    pub fn create_genesis(&self, start_time_s: u64) -> Genesis {
+        Genesis { start_time_s, ..self.genesis.clone() }
+    }
+
+    /// Returns the one-way propagation delay between two nodes.
+    pub fn get_delay(&self, sender: usize, receiver: usize) -> Duration {
+        let rtts_ms = &self.scenario.network.region_rtt_ms[self.nodes[sender].region];
+        Duration::from_secs_f64(rtts_ms[self.nodes[receiver].region] / 2_000.0)
+    }
+
+    /// Returns the faults that `node` must run in a wrapper around its state machine.
+    pub fn list_wrapper_faults(&self, node: usize) -> Vec<FaultRecord> {
+        let faults = self.faults.iter();
+        faults.filter(|fault| !fault.kind.is_outage() && fault.nodes.contains(&node)).cloned().collect()
+    }
+
+    /// The duration of one slot.
+    pub fn slot_length_ms(&self) -> u64 {
+        self.genesis.consensus.slot_length_ms
+    }
+
+    /// The time at which the load ends.
+    pub fn load_end_ms(&self) -> RunTime {
+        LOAD_START_MS.saturating_add(convert_to_run_time(self.workload.duration()))
+    }
+
+    /// The time by which the load and every fault have ended.
+    pub fn drain_start_ms(&self) -> RunTime {
+        self.faults.iter().map(|fault| fault.end_ms).fold(self.load_end_ms(), RunTime::max)
+    }
+
+    /// The time at which a run ends even if transactions are still unconfirmed. By default it
+    /// allows ten minutes for the backlog, and three times the mean time to bury a block.
+    pub fn drain_deadline_ms(&self) -> RunTime {
+        let consensus = &self.genesis.consensus;
+        let block_interval_ms = consensus.slot_length_ms * consensus.slots_per_block;
+        let depth_ms = block_interval_ms.saturating_mul(3 * consensus.confirmation_depth);
+        let default_timeout = Duration::from_secs(600) + Duration::from_millis(depth_ms);
+        let timeout = self.scenario.drain_timeout_s.map_or(default_timeout, Duration::from_secs_f64);
+        self.drain_start_ms().saturating_add(convert_to_run_time(timeout))
+    }
+}
+
+/// Returns the time of offset 0 of the load.
+pub fn get_load_start(config: &ChainConfig) -> Timestamp {
+    config.start_time + Duration::from_millis(LOAD_START_MS.into())
+}
+
+/// Returns the nodes from which `node` starts peer discovery.
+pub fn list_bootstrap_nodes(node: usize, node_count: usize) -> impl Iterator<Item = usize> {
+    (0..node_count.min(BOOTSTRAP_NODE_COUNT)).filter(move |&index| index != node)
+}
+
+/// Assigns regions and stake, and derives every key from `key_seed`.
+pub(crate) fn plan_nodes(settings: &NetworkSettings, key_seed: &[u8]) -> (Vec<PlannedNode>, Vec<GenesisPool>) {
+    let stakes = distribute_stake(settings);
+    let regions = assign_regions(&settings.region_weights, &stakes);
+    let (mut nodes, mut pools) = (Vec::new(), Vec::new());
+    for (index, (stake, region)) in (0u64..).zip(stakes.into_iter().zip(regions)) {
+        let seed = Hash32::digest_parts("surge/testbed/pool", &[key_seed, &index.to_le_bytes()]);
+        let mut pool = generate_pool(&seed.0, stake);
+        match stake {
+            0 => pool.keys.pool = None,
+            _ => pools.push(pool.genesis_pool),
+        }
+        nodes.push(PlannedNode { region, stake, keys: pool.keys });
+    }
+    (nodes, pools)
+}
+
+/// Returns each node's stake, in descending order.
+fn distribute_stake(settings: &NetworkSettings) -> Vec<Coin> {
+    let exponent = match settings.stake_distribution {
+        StakeDistribution::Uniform => 0.0,
+        StakeDistribution::Zipf => settings.stake_zipf_exponent,
+    };
+    let pool_count = settings.node_count - settings.relay_count;
+    // The platform's `powf` may round differently on each host, which would change the genesis.
+    let weights: Vec<f64> = (1..=pool_count).map(|rank| libm::pow(rank as f64, -exponent)).collect();
+    let total_weight: f64 = weights.iter().sum();
+    let mut stakes: Vec<Coin> = weights.iter().map(|weight| (weight / total_weight * TOTAL_STAKE) as Coin).collect();
+    stakes.resize(settings.node_count, 0);
+    stakes
+}
+
+/// Gives each region its share of the nodes, and as nearly as possible of the stake.
+fn assign_regions(weights: &[f64], stakes: &[Coin]) -> Vec<usize> {
+    let find_lowest = |get_cost: &dyn Fn(usize) -> f64| {
+        (0..weights.len()).min_by(|&left, &right| get_cost(left).total_cmp(&get_cost(right))).unwrap_or(0)
+    };
+    // Sainte-Laguë apportionment.
+    let mut vacancies = vec![0u32; weights.len()];
+    for _ in stakes {
+        let region = find_lowest(&|region| (f64::from(vacancies[region]) + 0.5) / weights[region]);
+        vacancies[region] += 1;
+    }
+    let total_weight: f64 = weights.iter().sum();
+    let mut missing_stakes: Vec<f64> = weights.iter().map(|weight| weight / total_weight * TOTAL_STAKE).collect();
+    let assign_region = |&stake: &Coin| {
+        let region = find_lowest(&|region| match vacancies[region] {
+            0 => f64::INFINITY,
+            count => -missing_stakes[region] / f64::from(count),
+        });
+        vacancies[region] -= 1;
+        missing_stakes[region] -= stake as f64;
+        region
+    };
+    stakes.iter().map(assign_region).collect()
+}
+
+fn plan_fault(fault: &Fault, nodes: &[PlannedNode], rng: &mut ChaCha8Rng) -> FaultRecord {
+    let mut targets = match (fault.stake_fraction, &fault.nodes) {
+        (Some(fraction), _) => select_by_stake(nodes, fraction, rng),
+        (None, Some(indexes)) => indexes.clone(),
+        (None, None) => (0..nodes.len()).filter(|&index| Some(nodes[index].region) == fault.region).collect(),
+    };
+    targets.sort_unstable();
+    targets.dedup();
+    let convert_offset = |offset_s| LOAD_START_MS + convert_to_run_time(Duration::from_secs_f64(offset_s));
+    FaultRecord {
+        kind: fault.kind,
+        nodes: targets,
+        start_ms: convert_offset(fault.at_s),
+        end_ms: convert_offset(fault.at_s + fault.duration_s),
+        skew_ms: fault.skew_ms.unwrap_or(0),
+    }
+}
+
+/// Selects random pools that hold at least `fraction` of the stake, and as little more as a fixed
+/// number of draws finds. A fault is thus never weaker than the scenario states.
+fn select_by_stake(nodes: &[PlannedNode], fraction: f64, rng: &mut ChaCha8Rng) -> Vec<usize> {
+    const DRAW_COUNT: usize = 64;
+    /// Absorbs rounding, so that a tenth of ten equal pools is one pool.
+    const TOLERANCE: f64 = 1e-9;
+    let total_stake: Coin = nodes.iter().map(|node| node.stake).sum();
+    let required_stake = (total_stake as f64 * fraction * (1.0 - TOLERANCE)) as Coin;
+    let mut pools: Vec<usize> = (0..nodes.len()).filter(|&index| nodes[index].stake > 0).collect();
+    let draw_selection = |_| {
+        pools.shuffle(rng);
+        let (mut stake, mut count) = (0, 0);
+        while stake < required_stake {
+            stake += nodes[pools[count]].stake;
+            count += 1;
+        }
+        (stake, pools[..count].to_vec())
+    };
+    (0..DRAW_COUNT).map(draw_selection).min_by_key(|(stake, _)| *stake).unwrap_or_default().1
+}

@@ -1,0 +1,207 @@
+//! What a run leaves behind: what clients sent and got back, and what each node reported.
+//!
+//! [`Client`](crate::client::Client) builds a [`RunRecord`]; the checker and the report read it.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use surge_consensus::BlockHash;
+use surge_ledger::TransactionId;
+pub use surge_node::api::types::BlockPoint;
+
+use crate::{scenario::FaultKind, workload::RowKind};
+
+/// Milliseconds since the start of slot 0, on the observer's clock.
+pub type RunTime = u32;
+
+/// Converts a time since the start of slot 0, saturating.
+pub fn convert_to_run_time(elapsed: Duration) -> RunTime {
+    elapsed.as_millis().try_into().unwrap_or(RunTime::MAX)
+}
+
+/// How the nodes of a run were executed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Mode {
+    Processes,
+    Simulation,
+}
+
+/// The history of one run.
+#[derive(Clone, Debug, PartialEq)]
+pub struct RunRecord {
+    pub mode: Mode,
+    /// Unix time of slot 0; with the plan, it yields the genesis.
+    pub start_time_s: u64,
+    pub end_ms: RunTime,
+    /// Whether the record was merged from reduced host records. There, the times of an attempt
+    /// are rounded, and [`Position::index`] is 0 wherever all reports on a transaction agreed.
+    pub is_reduced: bool,
+    pub rows: Vec<RowRecord>,
+    /// One entry per node, by index.
+    pub nodes: Vec<NodeRecord>,
+    /// The winning chain, from height 1. Its newest blocks may be unconfirmed.
+    pub chain: Vec<ChainBlock>,
+    /// The faults with the times at which they were really injected.
+    pub faults: Vec<FaultRecord>,
+    /// Answers to status queries made while the run went on, about admitted transactions.
+    pub status_samples: Vec<StatusSample>,
+    /// Mean share of the host's CPU in use in the busiest half minute. `None` in a simulation.
+    pub host_cpu_fraction: Option<f64>,
+}
+
+/// One row of the load.
+#[derive(Clone, Debug, PartialEq)]
+pub struct RowRecord {
+    pub row_index: u32,
+    pub scheduled_ms: RunTime,
+    pub kind: RowKind,
+    /// One per entry node: copies of one transaction, or conflicting transactions.
+    pub submissions: SmallVec<[Submission; 1]>,
+}
+
+/// One transaction that one client sent.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Submission {
+    pub transaction_id: TransactionId,
+    pub size_bytes: u32,
+    pub entry_node: u16,
+    /// In order of time. A retry that got the same answer from the same node extends the
+    /// previous attempt.
+    pub attempts: SmallVec<[Attempt; 1]>,
+    /// Where the winning chain applies the transaction.
+    pub landing: Option<Landing>,
+}
+
+/// One request to one node, and its answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attempt {
+    pub node: u16,
+    pub sent_ms: RunTime,
+    pub answered_ms: RunTime,
+    pub answer: Answer,
+    /// For an admitted transaction: its status on `node` in the query at the end of the run.
+    /// `None` if the node did not answer that query.
+    pub final_status: Option<ReportedStatus>,
+}
+
+/// A node's answer to a submission.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Answer {
+    /// 200: the transaction is pending, or already on the chain.
+    Admitted,
+    /// 400.
+    Invalid,
+    /// 425.
+    Overloaded,
+    /// 503: the node is catching up, or its disk is full.
+    Unavailable,
+    /// The connection failed or timed out. The node may have admitted the transaction.
+    NoResponse,
+}
+
+/// The position of a transaction on a chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    pub height: u32,
+    /// Index among all transactions that the block applies.
+    pub index: u32,
+}
+
+/// Where a block applies a transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Landing {
+    pub position: Position,
+    /// Whether the transaction is in the ranking block's body rather than in an endorser block.
+    pub is_in_body: bool,
+}
+
+/// A node's answer to a status query.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReportedStatus {
+    Pending,
+    Included(Position),
+    Confirmed(Position),
+    Expired { is_final: bool },
+    Unknown,
+}
+
+/// One status query, sent to a node that had admitted the transaction before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StatusSample {
+    pub node: u16,
+    /// Time of the answer.
+    pub at_ms: RunTime,
+    pub transaction_id: TransactionId,
+    pub status: ReportedStatus,
+}
+
+/// What one node reported.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct NodeRecord {
+    /// In the order of the node's event stream. Replayed events keep their original times.
+    pub events: Vec<NodeEvent>,
+    /// In order of time, one per [`SAMPLE_INTERVAL`](crate::client::SAMPLE_INTERVAL).
+    pub samples: Vec<CounterSample>,
+}
+
+/// One observation of a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeEvent {
+    pub at_ms: RunTime,
+    pub kind: NodeEventKind,
+}
+
+/// What was observed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NodeEventKind {
+    /// A new event stream begins, as after a restart. The node counts as unsynced, and the
+    /// following events describe its chain and its confirmations again from height 1.
+    Connected,
+    /// The node stopped answering.
+    Unreachable,
+    /// The node answers again, on the same event stream.
+    Reachable,
+    Sync { is_synced: bool },
+    /// The block extends the node's chain.
+    Block { point: BlockPoint, parent_hash: BlockHash },
+    /// The blocks after this one left the node's chain.
+    Rollback(BlockPoint),
+    /// This block and its ancestors are confirmed.
+    Confirmation(BlockPoint),
+}
+
+/// A node's counters at one time. In a record they are cumulative across restarts.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CounterSample {
+    pub at_ms: RunTime,
+    pub received_ip_bytes: u64,
+    pub sent_ip_bytes: u64,
+    /// Message bytes received, by `Message::kind`.
+    pub received_bytes_by_kind: BTreeMap<String, u64>,
+    pub announced_eb_count: u64,
+    pub certified_eb_count: u64,
+    /// Zero in a simulation.
+    pub cpu_ms: u64,
+    /// The peak resident set of the current process. Zero in a simulation.
+    pub peak_rss_bytes: u64,
+}
+
+/// A block of the winning chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChainBlock {
+    pub point: BlockPoint,
+    /// Number of endorser blocks that the block commits.
+    pub eb_count: u32,
+}
+
+/// A broken promise.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Violation {
+    /// A short identifier of the promise, such as `confirmed_is_final`.
+    pub promise: &'static str,
+    /// The nodes, blocks, transactions and times that show the violation.
+    pub evidence: String,
+}

@@ -1,0 +1,99 @@
+//! The `[[faults]]` tables.
+
+use std::fmt;
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+
+use super::{MAX_DURATION_S, NetworkSettings, check_range};
+
+/// One fault. Exactly one of `stake_fraction`, `region` and `nodes` selects its targets.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    /// Start of the fault, from the start of the load.
+    pub at_s: f64,
+    pub duration_s: f64,
+    pub kind: FaultKind,
+    pub stake_fraction: Option<f64>,
+    pub region: Option<usize>,
+    pub nodes: Option<Vec<usize>>,
+    /// Offset of the targets' clocks. Required by `clock_skew` and by no other kind.
+    pub skew_ms: Option<i64>,
+}
+
+/// What happens to the targets of a fault.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FaultKind {
+    /// The process ends without warning, and restarts from its disk when the fault ends.
+    Kill,
+    /// The process is suspended.
+    Pause,
+    /// The targets reach each other and their clients, but no other node.
+    Partition,
+    /// Like `Kill`, but the node restarts with an empty data directory.
+    WipeDisk,
+    /// The targets send different announcements for one election to different peers.
+    Equivocate,
+    /// The targets cast no vote.
+    WithholdVotes,
+    /// The targets do not serve the data of endorser blocks.
+    WithholdData,
+    /// The targets forge ranking blocks that conflict with pending endorser blocks.
+    ConflictingBlock,
+    /// The targets flood their peers with useless messages.
+    Spam,
+    /// The targets' clocks are offset by `skew_ms`.
+    ClockSkew,
+}
+
+impl FaultKind {
+    /// Whether the fault disconnects its targets, which must converge when it ends. All other
+    /// kinds run inside the node's process, in a wrapper around its state machine.
+    pub fn is_outage(self) -> bool {
+        matches!(self, Self::Kill | Self::Pause | Self::Partition | Self::WipeDisk)
+    }
+
+    /// Whether the targets deviate from the protocol.
+    pub fn is_byzantine(self) -> bool {
+        !self.is_outage() && self != Self::ClockSkew
+    }
+}
+
+impl fmt::Display for FaultKind {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+impl Fault {
+    pub(super) fn validate(&self, network: &NetworkSettings) -> Result<()> {
+        check_range("at_s", self.at_s, 0.0..=MAX_DURATION_S)?;
+        check_range("duration_s", self.duration_s, 0.0..=MAX_DURATION_S)?;
+        let selectors = [self.stake_fraction.is_some(), self.region.is_some(), self.nodes.is_some()];
+        let selector_count = selectors.into_iter().filter(|&is_set| is_set).count();
+        ensure!(
+            selector_count == 1,
+            "exactly one of stake_fraction, region and nodes must be set, but {selector_count} are"
+        );
+        if let Some(fraction) = self.stake_fraction {
+            check_range("stake_fraction", fraction, 0.000_001..=1.0)?;
+        }
+        if let Some(region) = self.region {
+            check_range("region", region, 0..=network.region_weights.len() - 1)?;
+        }
+        if let Some(nodes) = &self.nodes {
+            ensure!(!nodes.is_empty(), "nodes is empty, but must list at least one index");
+            for &node in nodes {
+                check_range("an element of nodes", node, 0..=network.node_count - 1)?;
+            }
+        }
+        ensure!(
+            self.skew_ms.is_some() == (self.kind == FaultKind::ClockSkew),
+            "skew_ms must be set if and only if kind is clock_skew; kind is {}",
+            self.kind
+        );
+        check_range("skew_ms", self.skew_ms.unwrap_or(0), -86_400_000..=86_400_000)
+    }
+}

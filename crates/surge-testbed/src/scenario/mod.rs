@@ -1,0 +1,165 @@
+//! The scenario file: a network, a load, faults and optional thresholds.
+//! `docs/testbed.md` is the reference for its keys.
+
+mod chain;
+mod fault;
+
+use std::{fmt::Display, fs, ops::RangeInclusive, path::Path};
+
+use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
+
+use crate::workload::LoadConfig;
+pub use chain::ChainSettings;
+pub use fault::{Fault, FaultKind};
+
+/// Upper bound on `network.node_count`.
+pub const MAX_NODE_COUNT: usize = 10_000;
+/// Upper bound on every time in a scenario, so that the times of a run fit a `RunTime`.
+const MAX_DURATION_S: f64 = 604_800.0;
+
+/// Everything that defines a run of `bench`, `simulate` or the commands for many hosts.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scenario {
+    /// Determines the keys, the stake, the load and the targets of the faults.
+    #[serde(default)]
+    pub seed: u64,
+    /// Longest wait for confirmation after the load and the last fault have ended.
+    pub drain_timeout_s: Option<f64>,
+    #[serde(default)]
+    pub chain: ChainSettings,
+    #[serde(default)]
+    pub network: NetworkSettings,
+    pub load: LoadConfig,
+    #[serde(default)]
+    pub faults: Vec<Fault>,
+    #[serde(default)]
+    pub expect: Expectations,
+}
+
+/// The nodes, their stake and their links.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct NetworkSettings {
+    pub node_count: usize,
+    /// Number of nodes without stake. They have the highest indexes.
+    pub relay_count: usize,
+    /// Capacity of each node in each direction, in IP bytes of peer traffic.
+    pub link_mbit_s: f64,
+    pub loss_percent: f64,
+    /// Each region's share of the nodes and of the stake.
+    pub region_weights: Vec<f64>,
+    /// Round-trip time between each pair of regions.
+    pub region_rtt_ms: Vec<Vec<f64>>,
+    pub stake_distribution: StakeDistribution,
+    pub stake_zipf_exponent: f64,
+    pub target_peer_count: usize,
+}
+
+impl Default for NetworkSettings {
+    fn default() -> Self {
+        Self {
+            node_count: 5,
+            relay_count: 0,
+            link_mbit_s: 10.0,
+            loss_percent: 0.0,
+            region_weights: vec![0.4, 0.4, 0.2],
+            region_rtt_ms: vec![vec![30.0, 100.0, 300.0], vec![100.0, 40.0, 200.0], vec![300.0, 200.0, 60.0]],
+            stake_distribution: StakeDistribution::Uniform,
+            stake_zipf_exponent: 0.4,
+            target_peer_count: 12,
+        }
+    }
+}
+
+/// How stake is divided among the pools.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StakeDistribution {
+    Uniform,
+    /// Node `i` has a share proportional to `(i + 1)^-stake_zipf_exponent`.
+    Zipf,
+}
+
+/// Thresholds on the report. A run that misses one exits with 1.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Expectations {
+    pub max_latency_p50_s: Option<f64>,
+    pub max_latency_p99_s: Option<f64>,
+    pub max_confirmation_latency_p99_s: Option<f64>,
+    pub max_block_adoption_p95_s: Option<f64>,
+    pub max_convergence_s: Option<f64>,
+    pub max_refused_count: Option<f64>,
+    pub max_wire_bytes_per_payload_byte: Option<f64>,
+    pub min_landed_tx_per_s: Option<f64>,
+    pub min_within_60_s_fraction: Option<f64>,
+    pub min_ranking_block_fraction: Option<f64>,
+}
+
+impl Scenario {
+    /// Reads the file at `path`, applies `override_settings` and validates the result.
+    pub fn load(path: &Path, override_settings: impl FnOnce(&mut Self)) -> Result<Self> {
+        let text = fs::read_to_string(path)
+            .with_context(|| format!("cannot read the scenario {}", path.display()))?;
+        Self::parse(&text, |scenario| {
+            if let (Some(trace), Some(directory)) = (&mut scenario.load.trace, path.parent()) {
+                *trace = directory.join(&trace);
+            }
+            override_settings(scenario);
+        })
+        .with_context(|| format!("invalid scenario {}", path.display()))
+    }
+
+    /// Parses TOML, applies `override_settings` and validates the result.
+    pub fn parse(text: &str, override_settings: impl FnOnce(&mut Self)) -> Result<Self> {
+        let mut scenario: Self = toml::from_str(text)?;
+        override_settings(&mut scenario);
+        scenario.validate()?;
+        Ok(scenario)
+    }
+
+    /// Checks the network and the faults. `NetworkPlan::new` checks the load and the chain.
+    pub fn validate(&self) -> Result<()> {
+        if let Some(timeout_s) = self.drain_timeout_s {
+            check_range("drain_timeout_s", timeout_s, 0.0..=MAX_DURATION_S)?;
+        }
+        self.network.validate()?;
+        for (index, fault) in self.faults.iter().enumerate() {
+            fault.validate(&self.network).with_context(|| format!("faults[{index}]"))?;
+        }
+        Ok(())
+    }
+}
+
+impl NetworkSettings {
+    fn validate(&self) -> Result<()> {
+        check_range("network.node_count", self.node_count, 1..=MAX_NODE_COUNT)?;
+        check_range("network.relay_count", self.relay_count, 0..=self.node_count - 1)?;
+        check_range("network.link_mbit_s", self.link_mbit_s, 0.1..=100_000.0)?;
+        check_range("network.loss_percent", self.loss_percent, 0.0..=100.0)?;
+        check_range("network.stake_zipf_exponent", self.stake_zipf_exponent, 0.0..=3.0)?;
+        check_range("network.target_peer_count", self.target_peer_count, 1..=64)?;
+        let region_count = self.region_weights.len();
+        check_range("the length of network.region_weights", region_count, 1..=64)?;
+        for &weight in &self.region_weights {
+            check_range("an element of network.region_weights", weight, 0.000_001..=1e6)?;
+        }
+        let row_lengths: Vec<_> = self.region_rtt_ms.iter().map(Vec::len).collect();
+        ensure!(
+            row_lengths == vec![region_count; region_count],
+            "network.region_rtt_ms has rows of lengths {row_lengths:?}, but must be \
+             {region_count} by {region_count} to match network.region_weights"
+        );
+        for &rtt_ms in self.region_rtt_ms.iter().flatten() {
+            check_range("an element of network.region_rtt_ms", rtt_ms, 0.0..=4_000.0)?;
+        }
+        Ok(())
+    }
+}
+
+fn check_range<T: PartialOrd + Display>(key: &str, value: T, range: RangeInclusive<T>) -> Result<()> {
+    ensure!(range.contains(&value), "{key} is {value}, but must be from {} to {}", range.start(), range.end());
+    Ok(())
+}
