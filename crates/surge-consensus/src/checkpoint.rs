@@ -98,7 +98,7 @@ impl CheckpointCertificate {
 pub struct FinalityState {
     /// The justified checkpoint with the highest round. Fork choice must pass through its block.
     pub justified: Checkpoint,
-    /// The finalized checkpoint with the highest round. Its block is never rolled back.
+    /// The first finalized checkpoint of the highest block, which is never rolled back.
     pub finalized: Checkpoint,
 }
 
@@ -118,47 +118,38 @@ impl FinalityState {
         if link.target.round > self.justified.round {
             self.justified = link.target;
         }
-        if link.is_finalizing() && link.source.round > self.finalized.round {
+        if link.is_finalizing() && link.source.height > self.finalized.height {
             self.finalized = link.source;
         }
         self
     }
 }
 
-/// What a voter must remember so that it never signs two links for one round, nor a link that
-/// surrounds an earlier one.
+/// Prevents a pool from signing two links for one round.
+///
+/// The other Casper rule, that no link surrounds an earlier one, needs no state here: the source is
+/// always [`FinalityState::justified`], which is durable and whose round never decreases.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct CheckpointVoter {
-    min_source_round: Round,
-    last_target_round: Round,
+    last_round: Round,
 }
 
 impl CheckpointVoter {
-    /// Restores a voter that started during `start_round`, with the last vote found on its disk.
-    /// It skips `start_round`, because a lost or old disk may lack a vote cast in that round.
-    pub fn new(start_round: Round, last_vote: Option<&CheckpointLink>) -> Self {
+    /// Creates the voter of a node that started during `start_round`. It skips that round, because
+    /// a lost or old disk may lack a vote cast in it.
+    pub fn new(start_round: Round) -> Self {
         Self {
-            min_source_round: last_vote.map_or(0, |link| link.source.round),
-            last_target_round: last_vote
-                .map_or(0, |link| link.target.round)
-                .max(start_round),
+            last_round: start_round,
         }
-    }
-
-    /// Whether the voter can still vote in `round`.
-    pub fn is_round_open(&self, round: Round) -> bool {
-        round > self.last_target_round
     }
 
     /// Records a vote for `link` if the rules permit it, and returns whether they do. The caller
     /// must store the vote before sending it.
     #[must_use]
     pub fn try_record_vote(&mut self, link: &CheckpointLink) -> bool {
-        let is_permitted = link.is_well_formed()
-            && self.is_round_open(link.target.round)
-            && link.source.round >= self.min_source_round;
+        let is_permitted = link.is_well_formed() && link.target.round > self.last_round;
         if is_permitted {
-            *self = Self::new(link.target.round, Some(link));
+            self.last_round = link.target.round;
         }
         is_permitted
     }

@@ -1,9 +1,404 @@
-//! Interface of the component.
+//! Gathers votes into certificates, for endorser blocks and checkpoints alike.
+//!
+//! 1. A voter stores its vote, then pushes it to its peers.
+//! 2. While voting lasts, each node asks one peer at a time for the votes that it lacks. Each
+//!    exchange nearly doubles its votes, and it receives each vote about once.
+//! 3. Received votes are verified in batches, and only verified votes are served.
+//! 4. A node that reaches the quorum aggregates a certificate and floods it. A node with a
+//!    certificate drops the votes and answers every request with the certificate.
+//!
+//! Messages about a subject that is not open are dropped without verification. A node that opens a
+//! subject late recovers by asking.
 
-use minicbor::{CborLen, Decode, Encode};
-#[derive(Clone, Debug, Encode, Decode, CborLen)]
-pub struct VoteMessage;
+mod cache;
+mod collector;
+mod jobs;
+mod message;
+mod peer_set;
+mod tally;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use surge_consensus::{
+    Bitmap, Certificate, ChainConfig, Committee, PoolKeys, Timestamp, Vote, VoteSubject,
+};
+use surge_crypto::codec;
+use surge_ledger::Coin;
+
+pub use cache::VoteCache;
+pub use jobs::VoteJobResult;
+pub use message::{MAX_VOTES_PER_MESSAGE, VoteMessage};
+
+use crate::{Effects, Metric, PeerId, PeerInfo, Priority, Record, SignedKind, WriteTicket};
+use collector::Collector;
+use jobs::{Outcome, SubjectContext};
+use peer_set::PeerSet;
+
+/// Upper bound on open subjects. Beyond it, the endorser block subject that expires first is closed.
+const MAX_OPEN_SUBJECTS: usize = 1_024;
+
+/// Period at which expired subjects are closed and the reply limit of each peer is renewed.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What [`VotePool`] reports to the node.
 #[derive(Clone, Debug)]
-pub struct VoteJobResult;
-#[derive(Default)]
-pub struct VoteCache;
+pub enum VoteEvent {
+    /// An open subject has a valid certificate. Reported once per subject.
+    Certified {
+        subject: VoteSubject,
+        certificate: Certificate,
+        signer_stake: Coin,
+    },
+}
+
+#[derive(Debug, Default)]
+struct Counters {
+    cast_votes: u64,
+    received_votes: u64,
+    verified_votes: u64,
+    certificates: u64,
+}
+
+/// The votes and certificates of all open subjects.
+#[derive(Debug)]
+pub struct VotePool {
+    config: Arc<ChainConfig>,
+    peers: PeerSet,
+    /// Every open subject. Each is also in either `collectors` or `certificates`.
+    expiry_times: BTreeMap<VoteSubject, Timestamp>,
+    collectors: BTreeMap<VoteSubject, Collector>,
+    certificates: BTreeMap<VoteSubject, Certificate>,
+    /// Own votes that are not yet durable, in ticket order.
+    unwritten_votes: VecDeque<(WriteTicket, VoteSubject, Vote)>,
+    events: VecDeque<VoteEvent>,
+    next_sweep_time: Timestamp,
+    counters: Counters,
+}
+
+impl VotePool {
+    /// Creates a pool with no peer and no open subject.
+    pub fn new(config: Arc<ChainConfig>) -> Self {
+        Self {
+            config,
+            peers: PeerSet::default(),
+            expiry_times: BTreeMap::new(),
+            collectors: BTreeMap::new(),
+            certificates: BTreeMap::new(),
+            unwritten_votes: VecDeque::new(),
+            events: VecDeque::new(),
+            next_sweep_time: Timestamp::default(),
+            counters: Counters::default(),
+        }
+    }
+
+    /// Adds a mesh peer and asks it for the certificates that it may have flooded earlier.
+    pub fn add_peer(&mut self, effects: &mut Effects, peer: PeerId, info: &PeerInfo) {
+        self.peers.insert(peer, info.round_trip_time);
+        for &subject in self.collectors.keys() {
+            effects.send(
+                peer,
+                Priority::Vote,
+                VoteMessage::CertificateRequest { subject },
+            );
+        }
+    }
+
+    /// Drops all state of `peer`.
+    pub fn remove_peer(&mut self, _effects: &mut Effects, peer: PeerId) {
+        self.peers.remove(peer);
+        self.collectors
+            .values_mut()
+            .for_each(|collector| collector.remove_peer(peer));
+    }
+
+    /// Gathers votes on `subject` until `voting_ends`, and fetches and serves its certificate until
+    /// `expires`. Does nothing if the subject is open. A subject must always have the same `committee`.
+    pub fn open_subject(
+        &mut self,
+        effects: &mut Effects,
+        subject: VoteSubject,
+        committee: Arc<Committee>,
+        voting_ends: Timestamp,
+        expires: Timestamp,
+    ) {
+        if expires < effects.now || self.expiry_times.contains_key(&subject) {
+            return;
+        }
+        let context = SubjectContext {
+            genesis_hash: self.config.genesis_hash,
+            subject,
+            committee,
+        };
+        self.collectors
+            .insert(subject, Collector::new(context, effects.now, voting_ends));
+        self.expiry_times.insert(subject, expires);
+        if self.expiry_times.len() > MAX_OPEN_SUBJECTS {
+            self.evict_subject();
+        }
+    }
+
+    /// Signs and stores the pool's vote, which is sent once it is durable. Returns `false`, without
+    /// signing, if the subject is not open or already certified, voting has ended, the pool has
+    /// voted, or `keys` match no seat.
+    pub fn cast_vote(
+        &mut self,
+        effects: &mut Effects,
+        subject: VoteSubject,
+        keys: &PoolKeys,
+    ) -> bool {
+        let collector = self.collectors.get_mut(&subject);
+        let Some(vote) = collector.and_then(|collector| collector.sign_vote(effects.now, keys))
+        else {
+            return false;
+        };
+        let ticket = effects.write_urgently(vec![Record::Signed {
+            kind: SignedKind::Vote,
+            slot: self.config.get_slot(effects.now),
+            bytes: codec::encode(&VoteMessage::OwnVote { subject, vote }).into(),
+        }]);
+        self.unwritten_votes.push_back((ticket, subject, vote));
+        self.counters.cast_votes += 1;
+        true
+    }
+
+    /// Returns the verified certificate of an open subject.
+    pub fn get_certificate(&self, subject: &VoteSubject) -> Option<&Certificate> {
+        self.certificates.get(subject)
+    }
+
+    /// Returns the next unreported event.
+    pub fn poll_event(&mut self) -> Option<VoteEvent> {
+        self.events.pop_front()
+    }
+
+    /// Sends the own votes that have become durable.
+    pub fn handle_written(&mut self, effects: &mut Effects) {
+        let written_ticket = effects.written_ticket;
+        while let Some((_, subject, vote)) = self
+            .unwritten_votes
+            .pop_front_if(|(ticket, ..)| *ticket <= written_ticket)
+        {
+            if let Some(collector) = self.collectors.get_mut(&subject) {
+                collector.add_own_vote(effects, vote);
+                self.peers
+                    .broadcast(effects, &VoteMessage::OwnVote { subject, vote }, |_| true);
+            }
+        }
+    }
+
+    /// Processes a message from a mesh peer.
+    pub fn handle_message(&mut self, effects: &mut Effects, peer: PeerId, message: VoteMessage) {
+        if !self.peers.contains(peer) {
+            return;
+        }
+        match message {
+            VoteMessage::OwnVote { subject, vote } => {
+                self.counters.received_votes += 1;
+                if let Some(collector) = self.collectors.get_mut(&subject) {
+                    collector.add_votes(effects.now, peer, &[vote]);
+                }
+            }
+            VoteMessage::VoteRequest {
+                subject,
+                excluded_seats,
+            } => self.answer_request(effects, peer, subject, Some(&excluded_seats)),
+            VoteMessage::Votes { subject, votes } => {
+                self.handle_votes(effects, peer, subject, &votes)
+            }
+            VoteMessage::CertificateRequest { subject } => {
+                self.answer_request(effects, peer, subject, None)
+            }
+            VoteMessage::Certificate {
+                subject,
+                certificate,
+            } => {
+                if let Some(collector) = self.collectors.get_mut(&subject) {
+                    collector.add_certificate(effects, peer, certificate);
+                }
+            }
+        }
+    }
+
+    /// Processes the result of a verification or aggregation job.
+    pub fn handle_job_result(&mut self, effects: &mut Effects, result: VoteJobResult) {
+        let VoteJobResult { subject, outcome } = result;
+        match outcome {
+            Outcome::VerifiedVotes(results) => {
+                for (peer, result) in &results {
+                    match result {
+                        Ok(votes) => self.counters.verified_votes += votes.len() as u64,
+                        Err(error) if self.peers.contains(*peer) => {
+                            effects.report_violation(*peer, format_args!("invalid vote: {error}"))
+                        }
+                        Err(_) => {}
+                    }
+                }
+                if let Some(collector) = self.collectors.get_mut(&subject) {
+                    collector.finish_vote_verification(effects, results);
+                }
+            }
+            Outcome::ValidCertificate {
+                certificate,
+                signer_stake,
+            } => self.accept_certificate(effects, subject, certificate, signer_stake),
+            Outcome::InvalidCertificate { certificate, error } => {
+                if let Some(collector) = self.collectors.get_mut(&subject) {
+                    collector.reject_certificate(effects, &certificate, &error);
+                }
+            }
+        }
+    }
+
+    /// Sends the requests that are due and closes expired subjects.
+    pub fn handle_tick(&mut self, effects: &mut Effects) {
+        let now = effects.now;
+        if now >= self.next_sweep_time {
+            self.next_sweep_time = now + SWEEP_INTERVAL;
+            self.peers.reset_reply_counts();
+            let expired: Vec<_> = self
+                .expiry_times
+                .extract_if(.., |_, expires| *expires < now)
+                .collect();
+            expired
+                .iter()
+                .for_each(|(subject, _)| self.close_subject(subject));
+        }
+        for collector in self.collectors.values_mut() {
+            collector.handle_tick(effects, &mut self.peers);
+        }
+    }
+
+    /// Appends this component's counters and gauges.
+    pub fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
+        let Counters {
+            cast_votes,
+            received_votes,
+            verified_votes,
+            certificates,
+        } = self.counters;
+        metrics.extend([
+            Metric::new(
+                "votes_cast_total",
+                "Votes that this pool signed",
+                cast_votes,
+            ),
+            Metric::new(
+                "votes_received_total",
+                "Votes received from peers",
+                received_votes,
+            ),
+            Metric::new(
+                "votes_verified_total",
+                "Received votes that passed verification",
+                verified_votes,
+            ),
+            Metric::new(
+                "vote_certificates_total",
+                "Subjects that were certified",
+                certificates,
+            ),
+            Metric::new(
+                "vote_uncertified_subjects",
+                "Open subjects without a certificate",
+                self.collectors.len() as u64,
+            ),
+        ]);
+    }
+
+    fn handle_votes(
+        &mut self,
+        effects: &mut Effects,
+        peer: PeerId,
+        subject: VoteSubject,
+        votes: &[Vote],
+    ) {
+        let vote_count = votes.len();
+        if vote_count > MAX_VOTES_PER_MESSAGE {
+            let reason =
+                format!("message has {vote_count} votes, but the limit is {MAX_VOTES_PER_MESSAGE}");
+            return effects.report_violation(peer, reason);
+        }
+        self.counters.received_votes += vote_count as u64;
+        self.peers.record_reply(peer);
+        if let Some(collector) = self.collectors.get_mut(&subject) {
+            collector.add_votes(effects.now, peer, votes);
+            collector.complete_request(effects, peer);
+        }
+    }
+
+    fn answer_request(
+        &mut self,
+        effects: &mut Effects,
+        peer: PeerId,
+        subject: VoteSubject,
+        excluded_seats: Option<&Bitmap>,
+    ) {
+        let certificate = self.certificates.get(&subject);
+        let reply = match (certificate, excluded_seats) {
+            (None, None) => return,
+            _ if !self.peers.try_admit_request(peer) => return,
+            (Some(certificate), _) => VoteMessage::Certificate {
+                subject,
+                certificate: certificate.clone(),
+            },
+            (None, Some(excluded_seats)) => {
+                let collector = self.collectors.get_mut(&subject);
+                let votes = collector
+                    .map(|collector| collector.serve_votes(effects.now, peer, excluded_seats));
+                VoteMessage::Votes {
+                    subject,
+                    votes: votes.unwrap_or_default(),
+                }
+            }
+        };
+        effects.send(peer, Priority::Vote, reply);
+    }
+
+    fn accept_certificate(
+        &mut self,
+        effects: &mut Effects,
+        subject: VoteSubject,
+        certificate: Certificate,
+        signer_stake: Coin,
+    ) {
+        let Some(collector) = self.collectors.remove(&subject) else {
+            return;
+        };
+        let message = VoteMessage::Certificate {
+            subject,
+            certificate: certificate.clone(),
+        };
+        self.peers.broadcast(effects, &message, |peer| {
+            !collector.has_certificate_from(peer)
+        });
+        self.certificates.insert(subject, certificate.clone());
+        self.counters.certificates += 1;
+        self.events.push_back(VoteEvent::Certified {
+            subject,
+            certificate,
+            signer_stake,
+        });
+    }
+
+    /// Checkpoints are evicted last, so that a flood of announcements cannot stop finality.
+    fn evict_subject(&mut self) {
+        let ranks = self.expiry_times.iter().map(|(subject, expires)| {
+            (
+                matches!(subject, VoteSubject::Checkpoint(_)),
+                *expires,
+                *subject,
+            )
+        });
+        if let Some((.., subject)) = ranks.min() {
+            self.close_subject(&subject);
+        }
+    }
+
+    fn close_subject(&mut self, subject: &VoteSubject) {
+        self.expiry_times.remove(subject);
+        self.collectors.remove(subject);
+        self.certificates.remove(subject);
+    }
+}

@@ -1,0 +1,59 @@
+//! The newest justified and finalized checkpoints, with the certificates that prove them.
+
+use surge_consensus::{CheckpointCertificate, CheckpointLink, FinalityState};
+use surge_crypto::Hash32;
+
+use super::FinalityMessage;
+use crate::Record;
+
+#[derive(Clone, Debug)]
+pub(super) struct Proofs {
+    pub state: FinalityState,
+    justified: Option<CheckpointCertificate>,
+    finalized: Option<CheckpointCertificate>,
+}
+
+impl Proofs {
+    pub fn new(genesis_hash: Hash32) -> Self {
+        Self {
+            state: FinalityState::new(genesis_hash),
+            justified: None,
+            finalized: None,
+        }
+    }
+
+    /// Whether a certificate on `link` would justify or finalize something newer.
+    pub fn is_advanced_by(&self, link: &CheckpointLink) -> bool {
+        self.state.apply_link(link) != self.state
+    }
+
+    /// Applies a verified `certificate` and returns the records that store the change.
+    ///
+    /// The first proof of a finalized height is never replaced: a later one can be signed by a
+    /// committee that a node learns only by confirming that same height.
+    pub fn apply_certificate(&mut self, certificate: &CheckpointCertificate) -> Vec<Record> {
+        let previous = self.state;
+        self.state = previous.apply_link(&certificate.link);
+        let mut records = Vec::new();
+        if self.state.justified != previous.justified {
+            self.justified = Some(certificate.clone());
+            records.push(Record::Justified(certificate.clone()));
+        }
+        if self.state.finalized != previous.finalized {
+            self.finalized = Some(certificate.clone());
+            records.push(Record::Finalized(certificate.clone()));
+        }
+        records
+    }
+
+    pub fn to_status(&self) -> FinalityMessage {
+        FinalityMessage::Status {
+            justified: self.justified.clone().map(Box::new),
+            finalized: self
+                .finalized
+                .clone()
+                .filter(|_| self.finalized != self.justified)
+                .map(Box::new),
+        }
+    }
+}
