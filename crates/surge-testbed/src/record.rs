@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 use surge_consensus::BlockHash;
 use surge_ledger::TransactionId;
 pub use surge_node::api::types::BlockPoint;
+use surge_node::api::types::{Inclusion, TransactionStatus};
 
 use crate::{scenario::FaultKind, workload::RowKind};
 
@@ -74,6 +75,13 @@ pub struct Submission {
     pub landing: Option<Landing>,
 }
 
+impl Submission {
+    /// Whether any node answered that the transaction is pending.
+    pub fn is_admitted(&self) -> bool {
+        self.attempts.iter().any(|attempt| attempt.answer == Answer::Admitted)
+    }
+}
+
 /// One request to one node, and its answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Attempt {
@@ -126,6 +134,22 @@ pub enum ReportedStatus {
     Confirmed(Position),
     Expired { is_final: bool },
     Unknown,
+}
+
+impl From<&TransactionStatus> for ReportedStatus {
+    fn from(status: &TransactionStatus) -> Self {
+        let get_position = |inclusion: &Inclusion| Position {
+            height: inclusion.block_height as u32,
+            index: inclusion.index,
+        };
+        match status {
+            TransactionStatus::Pending => Self::Pending,
+            TransactionStatus::Included(inclusion) => Self::Included(get_position(inclusion)),
+            TransactionStatus::Confirmed(inclusion) => Self::Confirmed(get_position(inclusion)),
+            &TransactionStatus::Expired { is_final, .. } => Self::Expired { is_final },
+            TransactionStatus::Unknown => Self::Unknown,
+        }
+    }
 }
 
 /// One status query, sent to a node that had admitted the transaction before.
@@ -195,6 +219,18 @@ pub struct ChainBlock {
     pub point: BlockPoint,
     /// Number of endorser blocks that the block commits.
     pub eb_count: u32,
+}
+
+/// A fault with its targets and times.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FaultRecord {
+    pub kind: FaultKind,
+    /// In ascending order.
+    pub nodes: Vec<usize>,
+    pub start_ms: RunTime,
+    pub end_ms: RunTime,
+    /// Zero unless `kind` is `ClockSkew`.
+    pub skew_ms: i64,
 }
 
 /// A broken promise.

@@ -1,0 +1,96 @@
+//! Follows the winning chain, and marks where each transaction lands on it.
+
+use surge_consensus::BlockHash;
+use surge_ledger::TransactionId;
+
+use super::{Client, NodeView, SubmissionKey};
+use crate::record::{ChainBlock, Landing, Position};
+
+/// What one ranking block applies.
+#[derive(Clone, Debug)]
+pub struct BlockContents {
+    pub height: u64,
+    pub eb_count: usize,
+    /// Number of leading `transaction_ids` that come from endorser blocks.
+    pub eb_transaction_count: usize,
+    /// In ledger order.
+    pub transaction_ids: Vec<TransactionId>,
+}
+
+/// The part of a block's contents that concerns these clients.
+pub(super) struct ObservedBlock {
+    eb_count: u32,
+    pub row_count: usize,
+    landings: Vec<(SubmissionKey, Landing)>,
+}
+
+impl ObservedBlock {
+    /// Returns the index in `Client::rows` of each row that lands in the block.
+    pub fn iter_rows(&self) -> impl Iterator<Item = usize> {
+        let rows = self.landings.chunk_by(|left, right| left.0.row == right.0.row);
+        rows.map(|landings| landings[0].0.row as usize)
+    }
+}
+
+impl Client {
+    /// Whether [`Self::add_block_contents`] was called for the block.
+    pub fn has_block_contents(&self, hash: &BlockHash) -> bool {
+        self.blocks.contains_key(hash)
+    }
+
+    /// Records the contents of a block that some node adopted.
+    pub fn add_block_contents(&mut self, hash: BlockHash, contents: BlockContents) {
+        let (mut landings, mut row_count) = (Vec::new(), 0);
+        for (index, id) in contents.transaction_ids.iter().enumerate() {
+            let Some(&row) = self.rows_by_transaction.get(id) else {
+                continue;
+            };
+            row_count += 1;
+            let landing = Landing {
+                position: Position { height: contents.height as u32, index: index as u32 },
+                is_in_body: index >= contents.eb_transaction_count,
+            };
+            let copies = (0..).zip(&self.rows[row as usize].submissions).filter(|(_, copy)| copy.transaction_id == *id);
+            landings.extend(copies.map(|(submission, _)| (SubmissionKey { row, submission }, landing)));
+        }
+        let block = ObservedBlock { eb_count: contents.eb_count as u32, row_count, landings };
+        self.blocks.entry(hash).or_insert(block);
+    }
+
+    /// Returns the node whose chain wins, and its view: the highest confirmed block, then the
+    /// longest chain, preferring honest nodes.
+    pub fn find_leading_node(&self) -> Option<(usize, &NodeView)> {
+        let nodes = self.nodes.iter().enumerate().filter(|(_, node)| node.is_observed());
+        let (index, node) = nodes.max_by_key(|(_, node)| {
+            (node.is_honest, node.view.confirmed_height, node.view.is_serving(), node.view.chain.len())
+        })?;
+        Some((index, &node.view))
+    }
+
+    pub(super) fn follow_winning_chain(&mut self) {
+        let Some((leader, _)) = self.find_leading_node() else {
+            return;
+        };
+        let points = &self.nodes[leader].view.chain;
+        let pairs = self.chain.iter().zip(points);
+        let common_height = pairs.take_while(|(block, point)| block.point == **point).count();
+        if common_height == points.len() {
+            // A node that replays its chain after a restart has rolled nothing back.
+            return;
+        }
+        for block in self.chain.drain(common_height..) {
+            for (key, _) in &self.blocks[&block.point.hash].landings {
+                key.get_mut(&mut self.rows).landing = None;
+            }
+        }
+        for &point in &points[common_height..] {
+            let Some(block) = self.blocks.get(&point.hash) else {
+                return;
+            };
+            for &(key, landing) in &block.landings {
+                key.get_mut(&mut self.rows).landing = Some(landing);
+            }
+            self.chain.push(ChainBlock { point, eb_count: block.eb_count });
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! The clients of a run, as one state machine with no socket or clock.
+//!
+//! The HTTP driver and the simulator both feed a [`Client`], so they share its rules:
+//!
+//! - `submission`: where a transaction goes, and when it is retried or refused.
+//! - `chain`: which chain wins, and where each transaction lands on it.
+//! - `status`: which statuses are queried, and when the run has drained.
+//! - `outcome`: what counts as landed, refused or expired, and with what latency.
+
+mod chain;
+mod node;
+mod outcome;
+mod progress;
+mod status;
+mod submission;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use surge_consensus::BlockHash;
+use surge_ledger::TransactionId;
+
+use crate::{
+    network::NetworkPlan,
+    record::{ChainBlock, CounterSample, FaultRecord, Mode, NodeEvent, RowRecord, RunRecord, RunTime, StatusSample, Submission},
+};
+pub use chain::BlockContents;
+use chain::ObservedBlock;
+use node::ObservedNode;
+pub use node::NodeView;
+pub use outcome::{Outcome, Timeline};
+pub use progress::Progress;
+pub use status::StatusQuery;
+pub use submission::SubmitRequest;
+pub(crate) use submission::create_row;
+
+/// Time after which a request without an answer counts as `Answer::NoResponse`.
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// Period at which a driver calls [`Client::add_sample`] for each node.
+pub const SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Indexes of a row in `Client::rows` and of a submission in that row. Sorts in order of sending.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct SubmissionKey {
+    row: u32,
+    submission: u16,
+}
+
+/// The clients of one run, and what they have observed.
+pub struct Client {
+    rows: Vec<RowRecord>,
+    rows_by_transaction: HashMap<TransactionId, u32>,
+    nodes: Vec<ObservedNode>,
+    faults: Vec<FaultRecord>,
+    slot_length_ms: u64,
+
+    /// The transactions that may have to be sent again.
+    open_transactions: BTreeMap<SubmissionKey, Bytes>,
+    retry_queue: BTreeSet<SubmissionKey>,
+    requests: VecDeque<SubmitRequest>,
+    unanswered_request_count: usize,
+    refusals: VecDeque<u32>,
+    refused_count: usize,
+
+    blocks: HashMap<BlockHash, ObservedBlock>,
+    /// The chain that currently wins, as far as its contents are known. It sets every `landing`.
+    chain: Vec<ChainBlock>,
+
+    status_queries: VecDeque<StatusQuery>,
+    status_samples: Vec<StatusSample>,
+    drain: status::Drain,
+}
+
+impl Client {
+    /// Creates the clients of `plan`, which have sent nothing yet.
+    pub fn new(plan: &NetworkPlan) -> Self {
+        let create_node = |index| ObservedNode::new(is_honest(&plan.faults, index));
+        Self {
+            rows: Vec::new(),
+            rows_by_transaction: HashMap::new(),
+            nodes: (0..plan.nodes.len()).map(create_node).collect(),
+            faults: plan.faults.clone(),
+            slot_length_ms: plan.slot_length_ms(),
+            open_transactions: BTreeMap::new(),
+            retry_queue: BTreeSet::new(),
+            requests: VecDeque::new(),
+            unanswered_request_count: 0,
+            refusals: VecDeque::new(),
+            refused_count: 0,
+            blocks: HashMap::new(),
+            chain: Vec::new(),
+            status_queries: VecDeque::new(),
+            status_samples: Vec::new(),
+            drain: status::Drain::new(plan),
+        }
+    }
+
+    /// Advances timers. Call it every second.
+    pub fn handle_tick(&mut self, now: RunTime) {
+        self.follow_winning_chain();
+        self.close_settled_transactions(now);
+        self.queue_retries(now);
+        self.queue_status_samples(now);
+        self.advance_drain(now);
+    }
+
+    /// Records an observation of `node`. If the node went down or fell behind, its clients fail over.
+    pub fn handle_node_event(&mut self, node: usize, event: NodeEvent) {
+        let observed = &mut self.nodes[node];
+        let was_serving = observed.view.is_serving();
+        observed.add_event(event);
+        if was_serving && !observed.view.is_serving() {
+            self.fail_over(node);
+        }
+    }
+
+    /// Records the counters of the current process of `node`.
+    pub fn add_sample(&mut self, node: usize, sample: CounterSample) {
+        self.nodes[node].add_sample(sample);
+    }
+
+    /// Ends the run at `now`. The record has the scheduled times of the faults.
+    pub fn finish(mut self, mode: Mode, start_time_s: u64, now: RunTime) -> RunRecord {
+        self.follow_winning_chain();
+        RunRecord {
+            mode,
+            start_time_s,
+            end_ms: now,
+            is_reduced: false,
+            rows: self.rows,
+            nodes: self.nodes.into_iter().map(|node| node.record).collect(),
+            chain: self.chain,
+            faults: self.faults,
+            status_samples: self.status_samples,
+            host_cpu_fraction: None,
+        }
+    }
+}
+
+impl SubmissionKey {
+    fn get(self, rows: &[RowRecord]) -> &Submission {
+        &rows[self.row as usize].submissions[usize::from(self.submission)]
+    }
+
+    fn get_mut(self, rows: &mut [RowRecord]) -> &mut Submission {
+        &mut rows[self.row as usize].submissions[usize::from(self.submission)]
+    }
+}
+
+/// Whether `node` follows the protocol for the whole run.
+pub fn is_honest(faults: &[FaultRecord], node: usize) -> bool {
+    !faults.iter().any(|fault| fault.kind.is_byzantine() && fault.nodes.contains(&node))
+}

@@ -1,0 +1,104 @@
+//! What the clients know about one node.
+
+use crate::record::{BlockPoint, CounterSample, NodeEvent, NodeEventKind, NodeRecord, RunTime};
+
+/// A node's state according to its events so far.
+#[derive(Clone, Debug, Default)]
+pub struct NodeView {
+    /// The node's chain from height 1.
+    pub chain: Vec<BlockPoint>,
+    pub confirmed_height: u64,
+    pub is_reachable: bool,
+    pub is_synced: bool,
+}
+
+impl NodeView {
+    /// Updates the view with the node's next event.
+    pub fn apply_event(&mut self, event: &NodeEventKind) {
+        match *event {
+            NodeEventKind::Connected => *self = Self { is_reachable: true, ..Self::default() },
+            NodeEventKind::Unreachable => self.is_reachable = false,
+            NodeEventKind::Reachable => self.is_reachable = true,
+            NodeEventKind::Sync { is_synced } => self.is_synced = is_synced,
+            NodeEventKind::Block { point, .. } => {
+                self.chain.truncate(point.height.saturating_sub(1) as usize);
+                self.chain.push(point);
+            }
+            NodeEventKind::Rollback(point) => self.chain.truncate(point.height as usize),
+            NodeEventKind::Confirmation(point) => self.confirmed_height = point.height,
+        }
+    }
+
+    /// Whether the node answers and has caught up.
+    pub fn is_serving(&self) -> bool {
+        self.is_reachable && self.is_synced
+    }
+
+    /// Returns the number of blocks after `point`, if it is on the node's chain.
+    pub fn get_depth(&self, point: &BlockPoint) -> Option<usize> {
+        let height = point.height as usize;
+        (self.chain.get(height.checked_sub(1)?) == Some(point)).then(|| self.chain.len() - height)
+    }
+}
+
+pub(super) struct ObservedNode {
+    pub record: NodeRecord,
+    pub view: NodeView,
+    pub is_honest: bool,
+    /// After a failed request, clients use other nodes until this time.
+    pub avoided_until_ms: RunTime,
+    pub has_retry_in_flight: bool,
+    /// The newest sample as the process reported it, without the totals of earlier processes.
+    process_sample: CounterSample,
+}
+
+impl ObservedNode {
+    pub fn new(is_honest: bool) -> Self {
+        Self {
+            record: NodeRecord::default(),
+            view: NodeView::default(),
+            is_honest,
+            avoided_until_ms: 0,
+            has_retry_in_flight: false,
+            process_sample: CounterSample::default(),
+        }
+    }
+
+    /// False for a node on another host, of which only the answers to requests are known.
+    pub fn is_observed(&self) -> bool {
+        !self.record.events.is_empty()
+    }
+
+    pub fn is_available(&self, now: RunTime) -> bool {
+        now >= self.avoided_until_ms && (self.view.is_serving() || !self.is_observed())
+    }
+
+    pub fn add_event(&mut self, event: NodeEvent) {
+        self.view.apply_event(&event.kind);
+        self.record.events.push(event);
+    }
+
+    pub fn add_sample(&mut self, sample: CounterSample) {
+        let mut previous = std::mem::replace(&mut self.process_sample, sample.clone());
+        let has_restarted = sample.received_ip_bytes < previous.received_ip_bytes
+            || sample.sent_ip_bytes < previous.sent_ip_bytes
+            || sample.cpu_ms < previous.cpu_ms;
+        if has_restarted {
+            previous = CounterSample::default();
+        }
+        let get_increase = |get: fn(&CounterSample) -> u64| get(&sample).saturating_sub(get(&previous));
+        let mut total = self.record.samples.last().cloned().unwrap_or_default();
+        total.at_ms = sample.at_ms;
+        total.peak_rss_bytes = sample.peak_rss_bytes;
+        total.received_ip_bytes += get_increase(|sample| sample.received_ip_bytes);
+        total.sent_ip_bytes += get_increase(|sample| sample.sent_ip_bytes);
+        total.announced_eb_count += get_increase(|sample| sample.announced_eb_count);
+        total.certified_eb_count += get_increase(|sample| sample.certified_eb_count);
+        total.cpu_ms += get_increase(|sample| sample.cpu_ms);
+        for (kind, bytes) in sample.received_bytes_by_kind {
+            let previous_bytes = previous.received_bytes_by_kind.get(&kind).copied().unwrap_or(0);
+            *total.received_bytes_by_kind.entry(kind).or_default() += bytes.saturating_sub(previous_bytes);
+        }
+        self.record.samples.push(total);
+    }
+}

@@ -1,0 +1,103 @@
+//! What became of each row of a finished run, and how long its client waited.
+
+use serde::Serialize;
+
+use crate::record::{Answer, BlockPoint, NodeEventKind, NodeRecord, ReportedStatus, RowRecord, RunRecord, RunTime, Submission};
+
+/// What became of a row. Everything but `Landed` is a miss.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// The winning chain applies one of the row's transactions.
+    Landed,
+    /// No node admitted any of them.
+    Refused,
+    /// A node reports one of them as expired.
+    Expired,
+    /// Admitted, but neither landed nor expired when the run ended.
+    Unresolved,
+}
+
+impl Outcome {
+    /// Classifies `row`.
+    pub fn of_row(row: &RowRecord) -> Self {
+        let mut attempts = row.submissions.iter().flat_map(|submission| &submission.attempts);
+        if row.submissions.iter().any(|submission| submission.landing.is_some()) {
+            Self::Landed
+        } else if !row.submissions.iter().any(Submission::is_admitted) {
+            Self::Refused
+        } else if attempts.any(|attempt| matches!(attempt.final_status, Some(ReportedStatus::Expired { .. }))) {
+            Self::Expired
+        } else {
+            Self::Unresolved
+        }
+    }
+}
+
+/// Times by node and then by height minus one.
+type BlockTimes = Vec<Vec<Option<RunTime>>>;
+
+/// When each node first reported each block of the winning chain as adopted and as confirmed.
+pub struct Timeline {
+    adoptions: BlockTimes,
+    confirmations: BlockTimes,
+}
+
+impl Timeline {
+    /// Indexes the events of `record`.
+    pub fn new(record: &RunRecord) -> Self {
+        let index_events = |get_point: fn(&NodeEventKind) -> Option<&BlockPoint>| -> BlockTimes {
+            let index_node = |node: &NodeRecord| {
+                let mut times = vec![None; record.chain.len()];
+                for event in &node.events {
+                    if let Some(point) = get_point(&event.kind)
+                        && let Some(index) = (point.height as usize).checked_sub(1)
+                        && record.chain.get(index).is_some_and(|block| block.point == *point)
+                    {
+                        times[index].get_or_insert(event.at_ms);
+                    }
+                }
+                times
+            };
+            record.nodes.iter().map(index_node).collect()
+        };
+        Self {
+            adoptions: index_events(|event| match event {
+                NodeEventKind::Block { point, .. } => Some(point),
+                _ => None,
+            }),
+            confirmations: index_events(|event| match event {
+                NodeEventKind::Confirmation(point) => Some(point),
+                _ => None,
+            }),
+        }
+    }
+
+    /// Returns the time at which `node` first adopted the winning block at `height`.
+    pub fn get_adoption_time(&self, node: usize, height: u64) -> Option<RunTime> {
+        self.adoptions[node][height as usize - 1]
+    }
+
+    /// Returns the time from the scheduled submission until a node that one of the row's clients
+    /// used reported the transaction included in the block that won. `None` is a miss.
+    pub fn get_latency_ms(&self, row: &RowRecord) -> Option<RunTime> {
+        compute_latency_ms(&self.adoptions, row)
+    }
+
+    /// Like [`Self::get_latency_ms`], until such a node reported the block confirmed.
+    pub fn get_confirmation_latency_ms(&self, row: &RowRecord) -> Option<RunTime> {
+        compute_latency_ms(&self.confirmations, row)
+    }
+}
+
+fn compute_latency_ms(times: &BlockTimes, row: &RowRecord) -> Option<RunTime> {
+    let get_report_time = |submission: &Submission| {
+        let index = (submission.landing?.position.height as usize).checked_sub(1)?;
+        // A client whose admission was lost with the response watches the last node that it tried.
+        let admissions = submission.attempts.iter().filter(|attempt| attempt.answer == Answer::Admitted);
+        let watched = admissions.chain(submission.attempts.last());
+        watched.filter_map(|attempt| Some((*times[usize::from(attempt.node)].get(index)?)?.max(attempt.answered_ms))).min()
+    };
+    let reported_ms = row.submissions.iter().filter_map(get_report_time).min()?;
+    Some(reported_ms.saturating_sub(row.scheduled_ms))
+}

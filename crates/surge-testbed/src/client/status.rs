@@ -1,0 +1,153 @@
+//! Status queries, and the condition that ends a run.
+
+use std::collections::BTreeMap;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use surge_ledger::TransactionId;
+
+use super::{Client, SubmissionKey};
+use crate::{
+    network::NetworkPlan,
+    record::{Answer, Attempt, ReportedStatus, RunTime, StatusSample, Submission},
+};
+
+/// Upper bound on the ids of one query. A slow link delivers the answer within the timeout.
+const MAX_QUERY_COUNT: usize = 1_000;
+/// Period at which a draining run asks for the status of transactions that have not landed.
+const DRAIN_QUERY_INTERVAL_MS: RunTime = 5_000;
+/// Status samples are drawn from about this many rows, so that each is queried repeatedly.
+const SAMPLED_ROW_COUNT: usize = 64;
+
+/// Asks one node for the status of transactions that it admitted.
+#[derive(Debug)]
+pub struct StatusQuery {
+    pub node: usize,
+    pub ids: Vec<TransactionId>,
+    /// The submission of each id. Empty for a query that yields a [`StatusSample`].
+    keys: Vec<SubmissionKey>,
+}
+
+/// The state of the wait for confirmation.
+pub(super) struct Drain {
+    start_ms: RunTime,
+    deadline_ms: RunTime,
+    next_query_ms: RunTime,
+    /// The height of the tip at `start_ms`. Confirming it shows that every fault has healed.
+    start_height: Option<usize>,
+    has_unresolved_transactions: bool,
+}
+
+impl Drain {
+    pub fn new(plan: &NetworkPlan) -> Self {
+        Self {
+            start_ms: plan.drain_start_ms(),
+            deadline_ms: plan.drain_deadline_ms(),
+            next_query_ms: plan.drain_start_ms(),
+            start_height: None,
+            has_unresolved_transactions: true,
+        }
+    }
+
+    pub fn has_started(&self, now: RunTime) -> bool {
+        now >= self.start_ms
+    }
+}
+
+impl Client {
+    /// Returns the next query to send. A driver drops a query that the node does not answer.
+    pub fn poll_status_query(&mut self) -> Option<StatusQuery> {
+        self.status_queries.pop_front()
+    }
+
+    /// Records one status per id of `query`.
+    pub fn handle_statuses(&mut self, now: RunTime, query: StatusQuery, statuses: &[ReportedStatus]) {
+        let node = query.node as u16;
+        if query.keys.is_empty() {
+            let samples = query.ids.into_iter().zip(statuses);
+            self.status_samples.extend(samples.map(|(transaction_id, &status)| StatusSample { node, at_ms: now, transaction_id, status }));
+        }
+        for (key, &status) in query.keys.iter().zip(statuses) {
+            let attempts = key.get_mut(&mut self.rows).attempts.iter_mut();
+            for attempt in attempts.filter(|attempt| attempt.node == node && attempt.answer == Answer::Admitted) {
+                attempt.final_status = Some(status);
+            }
+        }
+    }
+
+    /// Whether the run is over: every admitted transaction has landed or expired and every
+    /// honest node has confirmed all that landed, or the drain's deadline has passed.
+    pub fn is_drained(&self, now: RunTime) -> bool {
+        let is_idle = self.requests.is_empty() && self.retry_queue.is_empty() && self.unanswered_request_count == 0;
+        now >= self.drain.deadline_ms || (is_idle && !self.drain.has_unresolved_transactions && self.is_load_confirmed())
+    }
+
+    /// Queries the status of every admitted transaction, on each node that admitted it.
+    pub fn start_final_queries(&mut self) {
+        let submissions = self.rows.iter_mut().flat_map(|row| &mut row.submissions);
+        for attempt in submissions.flat_map(|submission| &mut submission.attempts) {
+            attempt.final_status = None;
+        }
+        self.status_queries.clear();
+        self.queue_queries(|_, _| true);
+    }
+
+    fn is_load_confirmed(&self) -> bool {
+        let last_height = self.chain.iter().rposition(|block| self.blocks[&block.point.hash].row_count > 0).map(|index| index + 1);
+        let required_height = last_height.max(self.drain.start_height).unwrap_or(0) as u64;
+        let leader = self.find_leading_node().map(|(index, _)| index);
+        let nodes = self.nodes.iter().enumerate();
+        nodes
+            .filter(|&(index, node)| Some(index) == leader || (node.is_observed() && node.is_honest))
+            .all(|(_, node)| node.view.is_serving() && node.view.confirmed_height >= required_height)
+    }
+
+    pub(super) fn advance_drain(&mut self, now: RunTime) {
+        if now < self.drain.next_query_ms {
+            return;
+        }
+        self.drain.next_query_ms = now + DRAIN_QUERY_INTERVAL_MS;
+        self.drain.start_height.get_or_insert(self.chain.len());
+        let query_count = self.queue_queries(|submission, attempt| {
+            submission.landing.is_none() && !matches!(attempt.final_status, Some(ReportedStatus::Expired { .. } | ReportedStatus::Unknown))
+        });
+        self.drain.has_unresolved_transactions = query_count > 0 || !self.requests.is_empty() || self.unanswered_request_count > 0;
+    }
+
+    /// Queues queries for the admissions that `is_selected` accepts, and returns their number.
+    fn queue_queries(&mut self, is_selected: impl Fn(&Submission, &Attempt) -> bool) -> usize {
+        let mut keys_by_node: BTreeMap<u16, Vec<SubmissionKey>> = BTreeMap::new();
+        for (row, record) in (0..).zip(&self.rows) {
+            for (submission, sent) in (0..).zip(&record.submissions) {
+                for attempt in sent.attempts.iter().filter(|attempt| attempt.answer == Answer::Admitted && is_selected(sent, attempt)) {
+                    keys_by_node.entry(attempt.node).or_default().push(SubmissionKey { row, submission });
+                }
+            }
+        }
+        let previous_count = self.status_queries.len();
+        for (node, keys) in keys_by_node {
+            self.status_queries.extend(keys.chunks(MAX_QUERY_COUNT).map(|keys| StatusQuery {
+                node: node.into(),
+                ids: keys.iter().map(|key| key.get(&self.rows).transaction_id).collect(),
+                keys: keys.to_vec(),
+            }));
+        }
+        self.status_queries.len() - previous_count
+    }
+
+    pub(super) fn queue_status_samples(&mut self, now: RunTime) {
+        if self.rows.is_empty() {
+            return;
+        }
+        let stride = (self.rows.len() / SAMPLED_ROW_COUNT).next_power_of_two();
+        let index = ChaCha8Rng::seed_from_u64(now.into()).random_range(0..self.rows.len());
+        for submission in &self.rows[index - index % stride].submissions {
+            let admissions = submission.attempts.iter().filter(|attempt| attempt.answer == Answer::Admitted);
+            self.status_queries.extend(admissions.map(|attempt| StatusQuery {
+                node: attempt.node.into(),
+                ids: vec![submission.transaction_id],
+                keys: Vec::new(),
+            }));
+        }
+    }
+}

@@ -1,0 +1,233 @@
+//! Where a transaction is sent, and what a client does with each answer.
+//!
+//! | Situation | Reaction |
+//! |---|---|
+//! | The entry node is down or unsynced | Use the next available node, by index |
+//! | 503, or no response | Avoid the node for a while and retry on the next one |
+//! | 400 | Retry for [`INVALID_RETRY_MS`]: the parent transaction may not have arrived yet |
+//! | 425 | Give up: the row is refused |
+//! | The node fails before it reports an admitted transaction included | Resubmit on the next one |
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+
+use super::{Client, SubmissionKey};
+use crate::{
+    network::LOAD_START_MS,
+    record::{Answer, Attempt, RowRecord, RunTime, Submission},
+    workload::LoadItem,
+};
+
+/// Time for which clients use other nodes after a request failed.
+const AVOIDANCE_MS: RunTime = 5_000;
+/// Time for which a transaction that a node calls invalid is retried. It covers a parent that
+/// went to another node and becomes visible only in an endorser block or a ranking block.
+pub(super) const INVALID_RETRY_MS: RunTime = 45_000;
+/// Age after which a transaction is never sent again. It bounds the clients' memory.
+const MAX_RESEND_AGE_MS: RunTime = 600_000;
+/// Depth on its own node at which a client stops watching over a transaction.
+const SETTLED_DEPTH: usize = 3;
+/// Upper bounds on one retry request.
+const MAX_BATCH_COUNT: usize = surge_node::api::types::MAX_SUBMIT_BATCH_COUNT;
+const MAX_BATCH_BYTES: usize = 500_000;
+
+/// Transactions that a driver submits to one node, in order.
+#[derive(Debug)]
+pub struct SubmitRequest {
+    pub node: usize,
+    pub transactions: Vec<Bytes>,
+    keys: Vec<SubmissionKey>,
+    sent_ms: RunTime,
+    is_retry: bool,
+}
+
+impl SubmitRequest {
+    fn new(node: usize, is_retry: bool) -> Self {
+        Self { node, transactions: Vec::new(), keys: Vec::new(), sent_ms: 0, is_retry }
+    }
+
+    fn add_transaction(&mut self, key: SubmissionKey, bytes: Bytes) {
+        self.keys.push(key);
+        self.transactions.push(bytes);
+    }
+}
+
+/// Returns the record of `item` before anything was sent.
+pub(crate) fn create_row(item: &LoadItem) -> RowRecord {
+    let submissions = item.submissions.iter().map(|submission| Submission {
+        transaction_id: submission.transaction_id,
+        size_bytes: submission.bytes.len() as u32,
+        entry_node: submission.entry_node as u16,
+        attempts: SmallVec::new(),
+        landing: None,
+    });
+    RowRecord {
+        row_index: item.row_index as u32,
+        scheduled_ms: LOAD_START_MS + item.offset_ms as RunTime,
+        kind: item.kind,
+        submissions: submissions.collect(),
+    }
+}
+
+impl Client {
+    /// Sends the transactions of a row that is due.
+    pub fn start_row(&mut self, item: LoadItem) {
+        for (key, entry_node) in self.open_row(create_row(&item), item) {
+            let mut request = SubmitRequest::new(entry_node, false);
+            request.add_transaction(key, self.open_transactions[&key].clone());
+            self.requests.push_back(request);
+        }
+    }
+
+    fn open_row(&mut self, record: RowRecord, item: LoadItem) -> Vec<(SubmissionKey, usize)> {
+        let row = self.rows.len() as u32;
+        self.rows.push(record);
+        let open_submission = |(submission, load): (u16, crate::workload::LoadSubmission)| {
+            let key = SubmissionKey { row, submission };
+            self.rows_by_transaction.insert(load.transaction_id, row);
+            self.open_transactions.insert(key, load.bytes);
+            (key, load.entry_node)
+        };
+        (0..).zip(item.submissions).map(open_submission).collect()
+    }
+
+    /// Returns the next request to send. Each must come back through [`Self::handle_answers`].
+    pub fn poll_request(&mut self, now: RunTime) -> Option<SubmitRequest> {
+        let mut request = self.requests.pop_front()?;
+        if !request.is_retry {
+            request.node = self.select_node(request.node, now).unwrap_or(request.node);
+        }
+        request.sent_ms = now;
+        self.unanswered_request_count += 1;
+        Some(request)
+    }
+
+    /// Records one answer per transaction of `request`.
+    pub fn handle_answers(&mut self, now: RunTime, request: SubmitRequest, answers: &[Answer]) {
+        self.unanswered_request_count -= 1;
+        let node = &mut self.nodes[request.node];
+        node.has_retry_in_flight &= !request.is_retry;
+        if answers.iter().any(|answer| matches!(answer, Answer::Unavailable | Answer::NoResponse)) {
+            let was_available = node.is_available(now);
+            node.avoided_until_ms = now + AVOIDANCE_MS;
+            if was_available {
+                self.fail_over(request.node);
+            }
+        }
+        for (&key, &answer) in request.keys.iter().zip(answers) {
+            let attempt = Attempt {
+                node: request.node as u16,
+                sent_ms: request.sent_ms,
+                answered_ms: now,
+                answer,
+                final_status: None,
+            };
+            self.handle_attempt(key, attempt);
+        }
+    }
+
+    /// Returns the index of a row that no node admitted and that is not retried any more.
+    pub fn poll_refusal(&mut self) -> Option<usize> {
+        self.refusals.pop_front().map(|row_index| row_index as usize)
+    }
+
+    fn handle_attempt(&mut self, key: SubmissionKey, mut attempt: Attempt) {
+        let submission = key.get_mut(&mut self.rows);
+        if let Some(previous) = submission.attempts.last()
+            && (previous.node, previous.answer) == (attempt.node, attempt.answer)
+        {
+            if attempt.answer == Answer::Admitted {
+                return;
+            }
+            attempt.sent_ms = previous.sent_ms;
+            submission.attempts.pop();
+        }
+        submission.attempts.push(attempt);
+        let should_retry = match attempt.answer {
+            Answer::Admitted => return,
+            Answer::Unavailable | Answer::NoResponse => true,
+            Answer::Invalid => attempt.answered_ms < attempt.sent_ms + INVALID_RETRY_MS,
+            Answer::Overloaded => submission.is_admitted(),
+        };
+        if should_retry {
+            self.retry_queue.insert(key);
+        } else if self.open_transactions.remove(&key).is_some() {
+            self.detect_refusal(key.row);
+        }
+    }
+
+    fn detect_refusal(&mut self, row: u32) {
+        let keys = SubmissionKey { row, submission: 0 }..=SubmissionKey { row, submission: u16::MAX };
+        let record = &self.rows[row as usize];
+        if self.open_transactions.range(keys).next().is_none() && !record.submissions.iter().any(Submission::is_admitted) {
+            self.refused_count += 1;
+            self.refusals.push_back(record.row_index);
+        }
+    }
+
+    /// Returns the first available node from `entry_node` on. All clients of one node choose the
+    /// same substitute, so a transaction follows its pending parent.
+    fn select_node(&self, entry_node: usize, now: RunTime) -> Option<usize> {
+        let mut candidates = (entry_node..self.nodes.len()).chain(0..entry_node);
+        candidates.find(|&node| self.nodes[node].is_available(now))
+    }
+
+    /// Returns the depth at which the node that admitted `submission` last reports it included.
+    fn get_reported_depth(&self, submission: &Submission) -> Option<usize> {
+        let attempt = submission.attempts.last().filter(|attempt| attempt.answer == Answer::Admitted)?;
+        let block = &self.chain[submission.landing?.position.height as usize - 1];
+        self.nodes[usize::from(attempt.node)].view.get_depth(&block.point)
+    }
+
+    pub(super) fn fail_over(&mut self, node: usize) {
+        let is_waiting_on_node = |key: &&SubmissionKey| {
+            let submission = key.get(&self.rows);
+            let attempt = submission.attempts.last();
+            attempt.is_some_and(|attempt| usize::from(attempt.node) == node && attempt.answer == Answer::Admitted)
+                && self.get_reported_depth(submission).is_none()
+        };
+        let keys: Vec<_> = self.open_transactions.keys().filter(is_waiting_on_node).copied().collect();
+        self.retry_queue.extend(keys);
+    }
+
+    pub(super) fn close_settled_transactions(&mut self, now: RunTime) {
+        let mut open_transactions = std::mem::take(&mut self.open_transactions);
+        open_transactions.retain(|key, _| {
+            let row = &self.rows[key.row as usize];
+            let is_settled = |submission| self.get_reported_depth(submission) >= Some(SETTLED_DEPTH);
+            now < row.scheduled_ms + MAX_RESEND_AGE_MS && !row.submissions.iter().any(is_settled)
+        });
+        self.open_transactions = open_transactions;
+    }
+
+    /// Sends at most one batch per node, in the original order, so that parents precede children.
+    pub(super) fn queue_retries(&mut self, now: RunTime) {
+        let mut substitutes = BTreeMap::new();
+        let mut batches: BTreeMap<usize, (SubmitRequest, usize)> = BTreeMap::new();
+        let mut retry_queue = std::mem::take(&mut self.retry_queue);
+        retry_queue.retain(|key| {
+            let Some(bytes) = self.open_transactions.get(key) else {
+                return false;
+            };
+            let entry_node = usize::from(key.get(&self.rows).entry_node);
+            let substitute = *substitutes.entry(entry_node).or_insert_with(|| self.select_node(entry_node, now));
+            let Some(node) = substitute.filter(|&node| !self.nodes[node].has_retry_in_flight) else {
+                return true;
+            };
+            let (batch, size_bytes) = batches.entry(node).or_insert_with(|| (SubmitRequest::new(node, true), 0));
+            if batch.keys.len() == MAX_BATCH_COUNT || *size_bytes + bytes.len() > MAX_BATCH_BYTES {
+                return true;
+            }
+            *size_bytes += bytes.len();
+            batch.add_transaction(*key, bytes.clone());
+            false
+        });
+        self.retry_queue = retry_queue;
+        for (node, (batch, _)) in batches {
+            self.nodes[node].has_retry_in_flight = true;
+            self.requests.push_back(batch);
+        }
+    }
+}
