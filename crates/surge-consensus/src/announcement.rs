@@ -96,7 +96,10 @@ pub enum FollowUpError {
     #[error("a follow-up has index 0; the minimum is 1")]
     ZeroIndex,
     #[error("the follow-up's anchor is {actual}; expected {expected}")]
-    Anchor { actual: BlockHash, expected: BlockHash },
+    Anchor {
+        actual: BlockHash,
+        expected: BlockHash,
+    },
     #[error(transparent)]
     Kes(#[from] KesError),
 }
@@ -124,7 +127,10 @@ impl FollowUp {
     ) -> Result<Self, FollowUpError> {
         let (slot, digest) = prepare_signature(config, &announcement, anchor)?;
         let signature = keys.sign_digest(config, slot, &digest)?;
-        Ok(Self(Sealed::new(SignedAnnouncement { announcement, signature })))
+        Ok(Self(Sealed::new(SignedAnnouncement {
+            announcement,
+            signature,
+        })))
     }
 
     /// Verifies that the issuer of `anchor`, which must be a verified header, signed this.
@@ -146,10 +152,16 @@ fn prepare_signature(
     announcement: &Announcement,
     anchor: &Header,
 ) -> Result<(Slot, Hash32), FollowUpError> {
-    ensure!(config.chain_rule == ChainRule::Pipelined, FollowUpError::NotPermitted);
+    ensure!(
+        config.chain_rule == ChainRule::Pipelined,
+        FollowUpError::NotPermitted
+    );
     ensure!(announcement.index > 0, FollowUpError::ZeroIndex);
     let (actual, expected) = (announcement.anchor, anchor.hash());
-    ensure!(actual == expected, FollowUpError::Anchor { actual, expected });
+    ensure!(
+        actual == expected,
+        FollowUpError::Anchor { actual, expected }
+    );
     let slot = config.get_announcement_slot(anchor.slot, announcement.index);
     let digest = config.compute_signing_digest("surge/follow-up", announcement.id().as_ref());
     Ok((slot, digest))

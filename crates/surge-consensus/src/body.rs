@@ -50,8 +50,15 @@ impl BlockBody {
         }
         let bytes = codec::encode(&(&commits, borrow_transactions(&transactions))).into();
         // Copies release the bundles that `transactions` may be slices of.
-        let transactions = transactions.iter().map(|bytes| Bytes::copy_from_slice(bytes)).collect();
-        Self(Arc::new(BodyContent { bytes, commits, transactions }))
+        let transactions = transactions
+            .iter()
+            .map(|bytes| Bytes::copy_from_slice(bytes))
+            .collect();
+        Self(Arc::new(BodyContent {
+            bytes,
+            commits,
+            transactions,
+        }))
     }
 
     /// Decodes the result of [`BlockBody::bytes`].
@@ -60,10 +67,14 @@ impl BlockBody {
             return Ok(Self::default());
         }
         check_size(&bytes, MAX_BODY_BYTES)?;
-        let decoded: (Vec<EbCommit>, Vec<&ByteSlice>) = minicbor::decode(&bytes)?;
+        let decoded: (Vec<EbCommit>, Vec<&ByteSlice>) = codec::decode(&bytes)?;
         check_canonical(&decoded, &bytes)?;
         let (commits, transactions) = (decoded.0, slice_transactions(&bytes, &decoded.1));
-        Ok(Self(Arc::new(BodyContent { bytes, commits, transactions })))
+        Ok(Self(Arc::new(BodyContent {
+            bytes,
+            commits,
+            transactions,
+        })))
     }
 
     /// Returns the space for transactions in a body that has `commits`. Each transaction takes
@@ -97,7 +108,9 @@ impl BlockBody {
     /// Returns whether `header` commits to this body.
     pub fn matches(&self, header: &Header) -> bool {
         self.size() == header.body_bytes
-            && self.iter_chunk_hashes().eq(header.body_chunk_hashes.iter().copied())
+            && self
+                .iter_chunk_hashes()
+                .eq(header.body_chunk_hashes.iter().copied())
     }
 
     pub(crate) fn iter_chunk_hashes(&self) -> impl Iterator<Item = Hash32> {

@@ -35,9 +35,13 @@ pub fn get_available_bytes(
     let Some((parent_slot, level)) = parent else {
         return parameters.budget_depth_bytes;
     };
-    let elapsed_ms = slot.saturating_sub(parent_slot).saturating_mul(config.consensus.slot_length_ms);
+    let elapsed_ms = slot
+        .saturating_sub(parent_slot)
+        .saturating_mul(config.consensus.slot_length_ms);
     let refill_bytes = elapsed_ms.saturating_mul(parameters.budget_rate_bytes_s) / 1_000;
-    level.saturating_add(refill_bytes).min(parameters.budget_depth_bytes)
+    level
+        .saturating_add(refill_bytes)
+        .min(parameters.budget_depth_bytes)
 }
 
 /// Returns what an endorser block pays: its manifest, and once each bundle that is not yet paid for.
@@ -50,12 +54,21 @@ pub fn compute_charge(
     let charge = data.manifest.bytes().len() as u64 + unpaid.bundle_bytes;
     let selected_bytes = unpaid.transaction_bytes;
     let maximum = compute_max_charge(parameters, selected_bytes);
-    ensure!(charge <= maximum, BudgetError { charge, selected_bytes, maximum });
+    ensure!(
+        charge <= maximum,
+        BudgetError {
+            charge,
+            selected_bytes,
+            maximum
+        }
+    );
     Ok(charge)
 }
 
 /// Returns the largest charge of an endorser block that selects `selected_bytes` from the bundles
 /// that it pays for: beyond the allowance, it must select half of what it pays for.
 pub fn compute_max_charge(parameters: &Parameters, selected_bytes: u64) -> u64 {
-    selected_bytes.saturating_mul(2).saturating_add(parameters.budget_allowance_bytes)
+    selected_bytes
+        .saturating_mul(2)
+        .saturating_add(parameters.budget_allowance_bytes)
 }

@@ -6,7 +6,9 @@ use bytes::Bytes;
 use minicbor::bytes::ByteSlice;
 use minicbor::{Decode, Encode};
 use surge_crypto::{Hash32, codec, ed25519};
-use surge_ledger::{Slot, TransactionError, VerifiedTransaction, verify_transactions};
+use surge_ledger::{
+    MAX_TRANSACTION_BYTES, Slot, TransactionError, VerifiedTransaction, verify_transactions,
+};
 
 use crate::format::{
     borrow_transactions, check_canonical, check_size, impl_byte_string_codec, saturate_size,
@@ -14,8 +16,6 @@ use crate::format::{
 };
 use crate::{BundleHash, ChainConfig, FormatError, TRANSACTION_FRAMING_BYTES};
 
-/// Upper bound of the ledger's transaction size limit.
-pub const MAX_TRANSACTION_BYTES: usize = 16_384;
 /// Most bytes of a bundle other than its transactions and their framing.
 pub const BUNDLE_OVERHEAD_BYTES: usize = 115;
 /// Maximum size of an encoded bundle. It fits one transaction of the largest size.
@@ -30,7 +30,10 @@ pub enum BundleError {
     #[error("the origin's signature is invalid")]
     InvalidSignature,
     #[error("transaction {index} of the bundle is invalid: {error}")]
-    InvalidTransaction { index: usize, error: TransactionError },
+    InvalidTransaction {
+        index: usize,
+        error: TransactionError,
+    },
 }
 
 /// What the origin signs.
@@ -78,7 +81,12 @@ impl Bundle {
         transactions: Vec<Bytes>,
     ) -> Self {
         let transactions = borrow_transactions(&transactions);
-        let fields = BundleFields { origin: key.public_key(), slot, is_urgent, transactions };
+        let fields = BundleFields {
+            origin: key.public_key(),
+            slot,
+            is_urgent,
+            transactions,
+        };
         let signature = key.sign(fields.compute_signing_digest(config).as_ref());
         let bytes = codec::encode(&(fields, signature)).into_boxed_slice();
         Self::parse_bytes(bytes.into()).expect("the encoder's output is a canonical bundle")
@@ -91,7 +99,7 @@ impl Bundle {
     }
 
     fn parse_bytes(bytes: Bytes) -> Result<Self, FormatError> {
-        let decoded: (BundleFields, ed25519::Signature) = minicbor::decode(&bytes)?;
+        let decoded: (BundleFields, ed25519::Signature) = codec::decode(&bytes)?;
         check_canonical(&decoded, &bytes)?;
         let (fields, signature) = decoded;
         Ok(Self(Arc::new(BundleContent {
@@ -147,12 +155,25 @@ impl Bundle {
 
     /// Verifies everything but the transactions.
     pub fn verify_signature(&self, config: &ChainConfig) -> Result<(), BundleError> {
-        let BundleContent { origin, slot, is_urgent, .. } = *self.0;
+        let BundleContent {
+            origin,
+            slot,
+            is_urgent,
+            ..
+        } = *self.0;
         let transactions = borrow_transactions(self.transactions());
         ensure!(!transactions.is_empty(), BundleError::Empty);
-        let fields = BundleFields { origin, slot, is_urgent, transactions };
+        let fields = BundleFields {
+            origin,
+            slot,
+            is_urgent,
+            transactions,
+        };
         origin
-            .verify(fields.compute_signing_digest(config).as_ref(), &self.0.signature)
+            .verify(
+                fields.compute_signing_digest(config).as_ref(),
+                &self.0.signature,
+            )
             .map_err(|_| BundleError::InvalidSignature)
     }
 }
@@ -183,10 +204,16 @@ pub fn verify_bundles(
     config: &ChainConfig,
     bundles: &[Bundle],
 ) -> Vec<Result<Arc<VerifiedBundle>, BundleError>> {
-    let authenticated: Vec<Result<&Bundle, BundleError>> =
-        bundles.iter().map(|bundle| bundle.verify_signature(config).map(|()| bundle)).collect();
-    let encoded: Vec<Bytes> =
-        authenticated.iter().flatten().flat_map(|bundle| bundle.transactions()).cloned().collect();
+    let authenticated: Vec<Result<&Bundle, BundleError>> = bundles
+        .iter()
+        .map(|bundle| bundle.verify_signature(config).map(|()| bundle))
+        .collect();
+    let encoded: Vec<Bytes> = authenticated
+        .iter()
+        .flatten()
+        .flat_map(|bundle| bundle.transactions())
+        .cloned()
+        .collect();
     let mut results = verify_transactions(&encoded).into_iter();
     let assemble_bundle = |bundle: Result<&Bundle, BundleError>| {
         let bundle = bundle?.clone();
@@ -195,9 +222,14 @@ pub fn verify_bundles(
         let transactions = own_results
             .into_iter()
             .enumerate()
-            .map(|(index, result)| result.map_err(|error| BundleError::InvalidTransaction { index, error }))
+            .map(|(index, result)| {
+                result.map_err(|error| BundleError::InvalidTransaction { index, error })
+            })
             .collect::<Result<_, _>>()?;
-        Ok(Arc::new(VerifiedBundle { bundle, transactions }))
+        Ok(Arc::new(VerifiedBundle {
+            bundle,
+            transactions,
+        }))
     };
     authenticated.into_iter().map(assemble_bundle).collect()
 }

@@ -28,13 +28,23 @@ pub enum EbError {
     #[error("manifest entry {0} selects no transaction")]
     EmptyEntry(usize),
     #[error("bundle {bundle} of slot {bundle_slot} has expired at slot {slot}")]
-    ExpiredBundle { bundle: BundleHash, bundle_slot: Slot, slot: Slot },
+    ExpiredBundle {
+        bundle: BundleHash,
+        bundle_slot: Slot,
+        slot: Slot,
+    },
     #[error("the announcement declares {declared:?}, but the data is {actual:?}")]
-    ReferenceMismatch { declared: Box<EbReference>, actual: Box<EbReference> },
+    ReferenceMismatch {
+        declared: Box<EbReference>,
+        actual: Box<EbReference>,
+    },
     #[error("the endorser block references {actual} bytes; the maximum is {maximum}")]
     TooLarge { actual: u64, maximum: u64 },
     #[error("transaction {id} is invalid: {error}")]
-    InvalidTransaction { id: TransactionId, error: Box<TransactionError> },
+    InvalidTransaction {
+        id: TransactionId,
+        error: Box<TransactionError>,
+    },
 }
 
 /// A manifest with all the data that it references.
@@ -73,7 +83,10 @@ impl EbData {
     }
 
     pub(crate) fn compute_totals(&self, is_counted: impl Fn(&BundleHash) -> bool) -> BundleTotals {
-        let mut totals = BundleTotals { bundle_bytes: 0, transaction_bytes: 0 };
+        let mut totals = BundleTotals {
+            bundle_bytes: 0,
+            transaction_bytes: 0,
+        };
         let mut counted_bundles = HashSet::with_capacity(self.bundles.len());
         let entries = self.manifest.entries().iter().zip(&self.bundles);
         for (entry, bundle) in entries.filter(|(entry, _)| is_counted(&entry.bundle)) {
@@ -91,7 +104,10 @@ impl EbData {
         let entries = self.manifest.entries();
         ensure!(!entries.is_empty(), EbError::Empty);
         let (actual, expected) = (self.bundles.len(), entries.len());
-        ensure!(actual == expected, EbError::BundleCount { actual, expected });
+        ensure!(
+            actual == expected,
+            EbError::BundleCount { actual, expected }
+        );
         for (index, (entry, verified)) in entries.iter().zip(&self.bundles).enumerate() {
             let bundle = &verified.bundle;
             let is_consistent = entry.bundle == bundle.hash()
@@ -101,7 +117,11 @@ impl EbData {
             ensure!(entry.selection.count_ones() > 0, EbError::EmptyEntry(index));
             ensure!(
                 !bundle.is_expired(config, slot),
-                EbError::ExpiredBundle { bundle: entry.bundle, bundle_slot: bundle.slot(), slot }
+                EbError::ExpiredBundle {
+                    bundle: entry.bundle,
+                    bundle_slot: bundle.slot(),
+                    slot
+                }
             );
         }
         Ok(())
@@ -142,24 +162,43 @@ pub(crate) fn apply_endorser_block(
     reference: &EbReference,
     data: &EbData,
 ) -> Result<(LedgerState, Arc<ValidatedEb>), EbError> {
-    let (actual, maximum) = (reference.referenced_bytes(), context.parameters.max_eb_bytes);
+    let (actual, maximum) = (
+        reference.referenced_bytes(),
+        context.parameters.max_eb_bytes,
+    );
     ensure!(actual <= maximum, EbError::TooLarge { actual, maximum });
     data.check_entries(config, slot)?;
     let actual = data.get_reference();
     ensure!(
         actual == *reference,
-        EbError::ReferenceMismatch { declared: Box::new(*reference), actual: Box::new(actual) }
+        EbError::ReferenceMismatch {
+            declared: Box::new(*reference),
+            actual: Box::new(actual)
+        }
     );
 
-    let batch_context = BatchContext { slot, epoch: context.epoch, lane: Lane::Endorser };
+    let batch_context = BatchContext {
+        slot,
+        epoch: context.epoch,
+        lane: Lane::Endorser,
+    };
     let mut batch = ledger.begin_batch(&context.parameters.ledger, batch_context);
     for transaction in data.iter_transactions() {
-        batch.apply(transaction).map_err(|error| EbError::InvalidTransaction {
-            id: transaction.id(),
-            error: Box::new(error),
-        })?;
+        batch
+            .apply(transaction)
+            .map_err(|error| EbError::InvalidTransaction {
+                id: transaction.id(),
+                error: Box::new(error),
+            })?;
     }
     let (ledger, diff) = batch.finish();
     let scope = (*reference, slot, context.epoch);
-    Ok((ledger, Arc::new(ValidatedEb { manifest: data.manifest.clone(), diff, scope })))
+    Ok((
+        ledger,
+        Arc::new(ValidatedEb {
+            manifest: data.manifest.clone(),
+            diff,
+            scope,
+        }),
+    ))
 }

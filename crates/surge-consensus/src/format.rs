@@ -8,18 +8,12 @@ use surge_crypto::codec;
 /// Why bytes are not a well-formed consensus object.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FormatError {
-    #[error("invalid CBOR: {0}")]
-    Cbor(String),
+    #[error(transparent)]
+    Cbor(#[from] codec::DecodeError),
     #[error("the CBOR encoding is not canonical")]
     NotCanonical,
     #[error("the encoding has {actual} bytes; the maximum is {maximum}")]
     TooLarge { actual: usize, maximum: usize },
-}
-
-impl From<minicbor::decode::Error> for FormatError {
-    fn from(error: minicbor::decode::Error) -> Self {
-        Self::Cbor(error.to_string())
-    }
 }
 
 /// Checks that `bytes` has at most `maximum` bytes.
@@ -50,7 +44,10 @@ pub(crate) fn borrow_transactions(transactions: &[Bytes]) -> Vec<&ByteSlice> {
 
 /// Converts `transactions`, which were decoded from `buffer`, to slices that share it.
 pub(crate) fn slice_transactions(buffer: &Bytes, transactions: &[&ByteSlice]) -> Vec<Bytes> {
-    transactions.iter().map(|bytes| buffer.slice_ref(bytes)).collect()
+    transactions
+        .iter()
+        .map(|bytes| buffer.slice_ref(bytes))
+        .collect()
 }
 
 /// Encodes a type that has `bytes` and `from_bytes` as a CBOR byte string.

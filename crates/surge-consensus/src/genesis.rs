@@ -11,7 +11,7 @@ use surge_ledger::{Epoch, LedgerGenesis, LedgerState};
 use crate::stake::ValidatorSet;
 use crate::{
     AppliedBlock, ChainConfig, ChainRule, ConsensusParameters, LaneTiming, MAX_BODY_BYTES,
-    MAX_BUNDLE_BYTES, MAX_TRANSACTION_BYTES, ParameterUpdate, Parameters, PraosState, Timestamp,
+    MAX_BUNDLE_BYTES, ParameterUpdate, Parameters, PraosState, Timestamp,
 };
 
 /// Version of the genesis format and of the consensus rules.
@@ -25,11 +25,16 @@ pub enum GenesisError {
     #[error("genesis version {0} is not supported; expected {GENESIS_VERSION}")]
     Version(u32),
     #[error("`{name}` is {actual}; it must be from {minimum} to {maximum}")]
-    OutOfRange { name: &'static str, actual: u64, minimum: u64, maximum: u64 },
+    OutOfRange {
+        name: &'static str,
+        actual: u64,
+        minimum: u64,
+        maximum: u64,
+    },
     #[error("no pool has stake")]
     NoStake,
-    #[error("invalid `ledger`: {0}")]
-    Ledger(#[from] surge_ledger::GenesisError),
+    #[error(transparent)]
+    Ledger(#[from] surge_ledger::StateError),
     #[error("cannot serialize genesis: {0}")]
     Serialization(#[from] serde_json::Error),
 }
@@ -88,14 +93,34 @@ impl Genesis {
 
     /// Validates the parameters and returns the chain's constants, without building the ledger.
     pub fn build_config(&self) -> Result<Arc<ChainConfig>, GenesisError> {
-        let Self { version, start_time_s, chain_rule, consensus, lane, parameters, ledger, .. } = self;
+        let Self {
+            version,
+            start_time_s,
+            chain_rule,
+            consensus,
+            lane,
+            parameters,
+            ledger,
+            ..
+        } = self;
         ensure!(*version == GENESIS_VERSION, GenesisError::Version(*version));
         check_consensus(consensus)?;
         check_lane(lane)?;
         check_parameters(parameters)?;
-        let hashed_fields = (version, start_time_s, chain_rule, consensus, lane, parameters, ledger);
+        let hashed_fields = (
+            version,
+            start_time_s,
+            chain_rule,
+            consensus,
+            lane,
+            parameters,
+            ledger,
+        );
         Ok(Arc::new(ChainConfig {
-            genesis_hash: Hash32::digest_parts("surge/genesis", &[&serde_json::to_vec(&hashed_fields)?]),
+            genesis_hash: Hash32::digest_parts(
+                "surge/genesis",
+                &[&serde_json::to_vec(&hashed_fields)?],
+            ),
             start_time: Timestamp::from_secs(*start_time_s),
             chain_rule: *chain_rule,
             consensus: consensus.clone(),
@@ -106,9 +131,21 @@ impl Genesis {
     }
 }
 
-fn check_range(name: &'static str, actual: u64, range: RangeInclusive<u64>) -> Result<(), GenesisError> {
+fn check_range(
+    name: &'static str,
+    actual: u64,
+    range: RangeInclusive<u64>,
+) -> Result<(), GenesisError> {
     let (minimum, maximum) = (*range.start(), *range.end());
-    ensure!(range.contains(&actual), GenesisError::OutOfRange { name, actual, minimum, maximum });
+    ensure!(
+        range.contains(&actual),
+        GenesisError::OutOfRange {
+            name,
+            actual,
+            minimum,
+            maximum
+        }
+    );
     Ok(())
 }
 
@@ -129,7 +166,10 @@ fn check_consensus(consensus: &ConsensusParameters) -> Result<(), GenesisError> 
     check_field!(consensus.slots_per_block, at least 4 * consensus.delta_slots);
     check_field!(consensus.epoch_length_slots, at least consensus.slots_per_block);
     check_field!(consensus.security_parameter, at least 1);
-    check_field!(consensus.confirmation_depth, 1..=consensus.security_parameter);
+    check_field!(
+        consensus.confirmation_depth,
+        1..=consensus.security_parameter
+    );
     check_field!(consensus.checkpoint_round_ms, at least consensus.slot_length_ms);
     check_field!(consensus.committee_size, 1..=u16::MAX.into());
     check_field!(consensus.kes_period_slots, at least 1);
@@ -149,9 +189,12 @@ fn check_lane(lane: &LaneTiming) -> Result<(), GenesisError> {
 
 fn check_parameters(parameters: &Parameters) -> Result<(), GenesisError> {
     let max_bundle_bytes = MAX_BUNDLE_BYTES as u64;
+    parameters.ledger.validate()?;
     // Each lane must be able to carry the largest transaction.
-    check_field!(parameters.ledger.max_transaction_bytes, 1..=MAX_TRANSACTION_BYTES as u64);
-    check_field!(parameters.max_body_bytes, max_bundle_bytes..=MAX_BODY_BYTES as u64);
+    check_field!(
+        parameters.max_body_bytes,
+        max_bundle_bytes..=MAX_BODY_BYTES as u64
+    );
     check_field!(parameters.max_eb_bytes, at least 2 * max_bundle_bytes);
     check_field!(parameters.max_commit_bytes, at least parameters.max_eb_bytes);
     check_field!(parameters.budget_depth_bytes, at least 2 * max_bundle_bytes);
@@ -160,11 +203,17 @@ fn check_parameters(parameters: &Parameters) -> Result<(), GenesisError> {
     Ok(())
 }
 
-fn index_updates(updates: &[ParameterUpdate]) -> Result<BTreeMap<Epoch, Arc<Parameters>>, GenesisError> {
+fn index_updates(
+    updates: &[ParameterUpdate],
+) -> Result<BTreeMap<Epoch, Arc<Parameters>>, GenesisError> {
     let mut parameters_by_epoch = BTreeMap::new();
     let mut previous_epoch = 0;
     for update in updates {
-        check_range("parameter_updates.epoch", update.epoch, previous_epoch + 1..=MAX_PARAMETER)?;
+        check_range(
+            "parameter_updates.epoch",
+            update.epoch,
+            previous_epoch + 1..=MAX_PARAMETER,
+        )?;
         check_parameters(&update.parameters)?;
         parameters_by_epoch.insert(update.epoch, Arc::new(update.parameters.clone()));
         previous_epoch = update.epoch;

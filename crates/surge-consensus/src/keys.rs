@@ -66,20 +66,36 @@ struct KeyFile {
 
 impl From<NodeKeys> for KeyFile {
     fn from(NodeKeys { node_key, pool }: NodeKeys) -> Self {
-        Self { version: KEY_FILE_VERSION, node_key, pool }
+        Self {
+            version: KEY_FILE_VERSION,
+            node_key,
+            pool,
+        }
     }
 }
 
 impl TryFrom<KeyFile> for NodeKeys {
     type Error = KeyFileError;
 
-    fn try_from(KeyFile { version, node_key, pool }: KeyFile) -> Result<Self, KeyFileError> {
+    fn try_from(
+        KeyFile {
+            version,
+            node_key,
+            pool,
+        }: KeyFile,
+    ) -> Result<Self, KeyFileError> {
         ensure!(version == KEY_FILE_VERSION, KeyFileError::Version(version));
         if let Some(pool) = &pool {
             let certificate = &pool.operational_certificate;
             certificate.verify()?;
-            ensure!(certificate.pool_id() == pool.pool_id, KeyFileError::Mismatch("pool_id"));
-            ensure!(certificate.kes_key == pool.kes.public_key(), KeyFileError::Mismatch("kes"));
+            ensure!(
+                certificate.pool_id() == pool.pool_id,
+                KeyFileError::Mismatch("pool_id")
+            );
+            ensure!(
+                certificate.kes_key == pool.kes.public_key(),
+                KeyFileError::Mismatch("kes")
+            );
         }
         Ok(Self { node_key, pool })
     }
@@ -116,14 +132,26 @@ pub fn generate_pool(seed: &[u8; 32], stake: Coin) -> GeneratedPool {
     let voting_key = bls::SecretKey::from_seed(&derive_seed("surge/seed/voting"));
     let operational_certificate = OperationalCertificate::sign(&cold_key, kes.public_key(), 0, 0);
     let pool_id = operational_certificate.pool_id();
-    let genesis_pool = GenesisPool {
-        id: pool_id,
+    let genesis_pool = GenesisPool::new(
+        pool_id,
         stake,
-        vrf_key_hash: vrf.public_key().hash(),
-        voting_key: voting_key.public_key(),
-        possession_proof: voting_key.prove_possession(),
-        node_key: node_key.public_key(),
+        vrf.public_key().hash(),
+        &voting_key,
+        &node_key,
+    );
+    let pool = PoolKeys {
+        pool_id,
+        vrf,
+        kes,
+        operational_certificate,
+        voting_keys: vec![voting_key],
     };
-    let pool = PoolKeys { pool_id, vrf, kes, operational_certificate, voting_keys: vec![voting_key] };
-    GeneratedPool { cold_key, keys: NodeKeys { node_key, pool: Some(pool) }, genesis_pool }
+    GeneratedPool {
+        cold_key,
+        keys: NodeKeys {
+            node_key,
+            pool: Some(pool),
+        },
+        genesis_pool,
+    }
 }

@@ -1,11 +1,78 @@
-//! Praos, the chain rules, certificates and checkpoints.
+//! Praos, the chain rules, certificates and checkpoints, as pure functions on immutable values.
+//!
+//! [`Genesis::build`] yields the first [`AppliedBlock`], and [`apply_block`] each later one. A
+//! transaction reaches the ledger in the [`BlockBody`] of a ranking block, or in the second lane:
+//!
+//! 1. A pool signs it into a [`Bundle`].
+//! 2. A producer selects it in the [`Manifest`] of an endorser block, and signs an [`Announcement`].
+//! 3. The [`Committee`] runs [`validate_endorser_block`], and its votes form a [`Certificate`].
+//! 4. A later ranking block carries that certificate in an [`EbCommit`].
+//!
+//! The crate has no clock, disk or thread of its own.
 
+/// Returns `error` unless `condition` holds.
+macro_rules! ensure {
+    ($condition:expr, $error:expr) => {
+        if !$condition {
+            return Err($error);
+        }
+    };
+}
+
+pub mod budget;
+
+mod announcement;
+mod bitmap;
+mod body;
+mod bundle;
+mod chain;
+mod checkpoint;
+mod committee;
 mod config;
+mod endorser_block;
+mod format;
+mod genesis;
+mod header;
 mod ids;
+mod keys;
+mod manifest;
+mod operational_certificate;
 mod parameters;
+mod praos;
+mod stake;
 mod time;
+mod vote;
 
+pub use announcement::{
+    Announcement, EbProposal, EbReference, FollowUp, FollowUpError, Replacement,
+};
+pub use bitmap::Bitmap;
+pub use body::{BODY_CHUNK_BYTES, BlockBody, EbCommit, MAX_BODY_BYTES, TRANSACTION_FRAMING_BYTES};
+pub use bundle::{
+    BUNDLE_OVERHEAD_BYTES, Bundle, BundleError, MAX_BUNDLE_BYTES, VerifiedBundle, verify_bundles,
+};
+pub use chain::{
+    Anchor, AppliedBlock, AppliedEb, BlockError, BlockSummary, ChainSummary, CommitError,
+    CommittedEb, EbInput, RestoreError, VerifiedCommit, apply_block, count_committable,
+    verify_commits,
+};
+pub use checkpoint::{
+    Checkpoint, CheckpointCertificate, CheckpointLink, CheckpointVoter, FinalityState, select_link,
+};
+pub use committee::{Committee, Seat};
 pub use config::ChainConfig;
+pub use endorser_block::{EbData, EbError, ValidatedEb, validate_endorser_block};
+pub use format::FormatError;
+pub use genesis::{GENESIS_VERSION, Genesis, GenesisError};
+pub use header::{Header, HeaderDraft, HeaderFields, MAX_HEADER_BYTES};
 pub use ids::{AnnouncementId, BlockHash, BundleHash, EbHash, Height, Round, SeatIndex};
+pub use keys::{GeneratedPool, KEY_FILE_VERSION, NodeKeys, PoolKeys, generate_pool};
+pub use manifest::{MAX_MANIFEST_BYTES, Manifest, ManifestEntry};
+pub use operational_certificate::{KesError, OperationalCertificate};
 pub use parameters::{ChainRule, ConsensusParameters, LaneTiming, ParameterUpdate, Parameters};
+pub use praos::{
+    HeaderError, LeaderProof, PraosState, evaluate_leadership, is_preferred, verify_issuer,
+};
+pub use stake::{EpochContext, StakeDistribution, StakeSnapshot};
 pub use time::Timestamp;
+pub use vote::{Certificate, CertificateError, Vote, VoteSubject, verify_votes};

@@ -1,11 +1,13 @@
 //! Manifests: an endorser block's list of bundles and of the transactions selected from each.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
-use surge_crypto::Sealed;
+use surge_crypto::{Hash32, codec};
 
 use crate::format::{check_size, impl_byte_string_codec};
-use crate::{Bitmap, BundleHash, EbHash, FormatError};
+use crate::{BODY_CHUNK_BYTES, Bitmap, BundleHash, EbHash, FormatError};
 
 /// Maximum size of an encoded manifest: about 12,000 entries.
 pub const MAX_MANIFEST_BYTES: usize = 512_000;
@@ -27,7 +29,9 @@ pub struct ManifestEntry {
 impl ManifestEntry {
     /// Iterates over the selected elements of `transactions`, which are those of the bundle.
     pub fn select_from<'a, T>(&'a self, transactions: &'a [T]) -> impl Iterator<Item = &'a T> {
-        self.selection.iter_ones().filter_map(|index| transactions.get(index))
+        self.selection
+            .iter_ones()
+            .filter_map(|index| transactions.get(index))
     }
 }
 
@@ -35,33 +39,67 @@ impl ManifestEntry {
 ///
 /// A bundle appears in several entries when dependencies interleave it with other bundles.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Manifest(Sealed<Vec<ManifestEntry>>);
+pub struct Manifest(Arc<ManifestContent>);
+
+#[derive(Debug, PartialEq, Eq)]
+struct ManifestContent {
+    hash: EbHash,
+    chunk_hashes: Vec<Hash32>,
+    bytes: Bytes,
+    entries: Vec<ManifestEntry>,
+}
+
+impl EbHash {
+    /// Computes a manifest's hash from the hashes of its chunks, so that a node can authenticate
+    /// and relay each chunk before it has the rest.
+    pub fn from_chunk_hashes(chunk_hashes: &[Hash32]) -> Self {
+        let parts: Vec<&[u8]> = chunk_hashes.iter().map(AsRef::as_ref).collect();
+        Self(Hash32::digest_parts("surge/manifest", &parts))
+    }
+}
 
 impl Manifest {
     /// Encodes a manifest. Peers reject it if it exceeds [`MAX_MANIFEST_BYTES`].
     pub fn new(entries: Vec<ManifestEntry>) -> Self {
-        Self(Sealed::new(entries))
+        Self::from_parts(codec::encode(&entries).into_boxed_slice().into(), entries)
     }
 
     /// Decodes the result of [`Manifest::bytes`].
     pub fn from_bytes(bytes: Bytes) -> Result<Self, FormatError> {
         check_size(&bytes, MAX_MANIFEST_BYTES)?;
-        Ok(Self(Sealed::from_bytes(bytes)?))
+        let entries = codec::decode(&bytes)?;
+        Ok(Self::from_parts(bytes, entries))
+    }
+
+    fn from_parts(bytes: Bytes, entries: Vec<ManifestEntry>) -> Self {
+        let chunk_hashes: Vec<_> = bytes.chunks(BODY_CHUNK_BYTES).map(Hash32::digest).collect();
+        let hash = EbHash::from_chunk_hashes(&chunk_hashes);
+        Self(Arc::new(ManifestContent {
+            hash,
+            chunk_hashes,
+            bytes,
+            entries,
+        }))
+    }
+
+    /// Returns the hashes of consecutive chunks of [`BODY_CHUNK_BYTES`].
+    pub fn chunk_hashes(&self) -> &[Hash32] {
+        &self.0.chunk_hashes
     }
 
     /// Returns the encoding that the hash covers.
     pub fn bytes(&self) -> &Bytes {
-        self.0.bytes()
+        &self.0.bytes
     }
 
     /// Returns the endorser block's hash.
     pub fn hash(&self) -> EbHash {
-        EbHash(self.0.digest())
+        self.0.hash
     }
 
     /// Returns the entries in ledger order.
     pub fn entries(&self) -> &[ManifestEntry] {
-        &self.0
+        &self.0.entries
     }
 }
 

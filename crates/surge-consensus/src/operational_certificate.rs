@@ -74,7 +74,10 @@ impl OperationalCertificate {
             .checked_sub(start_period)
             .and_then(|evolution| u32::try_from(evolution).ok())
             .filter(|evolution| *evolution < kes::PERIOD_COUNT)
-            .ok_or(KesError::PeriodOutOfRange { period, start_period })
+            .ok_or(KesError::PeriodOutOfRange {
+                period,
+                start_period,
+            })
     }
 
     /// Verifies the cold key's signature.
@@ -94,7 +97,11 @@ impl OperationalCertificate {
         signature: &kes::Signature,
     ) -> Result<(), KesError> {
         self.kes_key
-            .verify(self.get_evolution(config, slot)?, digest.as_ref(), signature)
+            .verify(
+                self.get_evolution(config, slot)?,
+                digest.as_ref(),
+                signature,
+            )
             .map_err(|_| KesError::InvalidSignature)
     }
 }

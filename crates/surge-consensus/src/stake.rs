@@ -36,7 +36,10 @@ impl StakeDistribution {
             }
         }
         Self {
-            total_stake: pools.iter().map(|pool| pool.stake).fold(0, Coin::saturating_add),
+            total_stake: pools
+                .iter()
+                .map(|pool| pool.stake)
+                .fold(0, Coin::saturating_add),
             pools: Sealed::new(pools),
             index_by_node_key,
         }

@@ -33,25 +33,42 @@ pub fn apply_block(
 ) -> Result<Arc<AppliedBlock>, BlockError> {
     let mut praos = parent.praos.apply_header(config, header)?;
     let (actual, expected) = (header.parent_state_hash, parent.state_hash);
-    ensure!(actual == expected, BlockError::ParentStateHash { actual, expected });
+    ensure!(
+        actual == expected,
+        BlockError::ParentStateHash { actual, expected }
+    );
     ensure!(body.matches(header), BlockError::BodyMismatch);
     let (actual, expected) = (inputs.len(), body.commits().len());
-    ensure!(actual == expected, BlockError::InputCount { actual, expected });
+    ensure!(
+        actual == expected,
+        BlockError::InputCount { actual, expected }
+    );
 
     let verified_commits = verify_commits(config, parent, header.slot, body.commits())?;
-    let commits = body.commits().iter().map(|commit| &commit.announcement).zip(&verified_commits);
-    let newest_commit = commits.clone().next_back().map(|(announcement, verified)| CommittedEb {
-        id: verified.id,
-        slot: verified.slot,
-        budget_level: announcement.proposal.budget_level,
-    });
+    let commits = body
+        .commits()
+        .iter()
+        .map(|commit| &commit.announcement)
+        .zip(&verified_commits);
+    let newest_commit = commits
+        .clone()
+        .next_back()
+        .map(|(announcement, verified)| CommittedEb {
+            id: verified.id,
+            slot: verified.slot,
+            budget_level: announcement.proposal.budget_level,
+        });
     let last_committed_eb = newest_commit.or(parent.last_committed_eb);
     check_lane_fields(config, header, body, last_committed_eb)?;
 
-    let mut ledger = parent.get_ledger_at(config, header.slot);
+    let mut ledger = parent
+        .get_ledger_at(config, header.slot)
+        .record_block(&header.issuer());
     // The snapshot precedes the block's transactions, so all first blocks of an epoch on one
     // parent agree on it.
-    praos.next_validators.get_or_insert_with(|| ValidatorSet::new(config, ledger.get_pool_stakes()));
+    praos
+        .next_validators
+        .get_or_insert_with(|| ValidatorSet::new(config, ledger.get_pool_stakes()));
     let mut endorser_blocks = Vec::with_capacity(inputs.len());
     for (index, ((announcement, verified), input)) in commits.zip(inputs).enumerate() {
         let applied = apply_commit(config, &mut ledger, announcement, verified, input)
@@ -60,7 +77,10 @@ pub fn apply_block(
     }
     let (ledger, body_diff) = apply_transactions(&ledger, praos.context(), header.slot, body)?;
 
-    let anchor = Anchor { header: header.clone(), context: praos.context().clone() };
+    let anchor = Anchor {
+        header: header.clone(),
+        context: praos.context().clone(),
+    };
     let anchors = extend_anchors(config, parent.anchors(), anchor);
     Ok(Arc::new(AppliedBlock {
         body: body.clone(),
@@ -97,13 +117,24 @@ fn apply_commit(
     verified: &VerifiedCommit,
     input: &EbInput,
 ) -> Result<AppliedEb, CommitError> {
-    let VerifiedCommit { id, slot, ref context, signer_stake } = *verified;
+    let VerifiedCommit {
+        id,
+        slot,
+        ref context,
+        signer_stake,
+    } = *verified;
     let reference = announcement.proposal.eb;
     let (next_ledger, eb) = match input {
         EbInput::Validated(eb) => {
-            ensure!(eb.scope == (reference, slot, context.epoch), CommitError::InputMismatch);
+            ensure!(
+                eb.scope == (reference, slot, context.epoch),
+                CommitError::InputMismatch
+            );
             let next_ledger = ledger.apply_diff(&eb.diff);
-            (next_ledger.map_err(|error| CommitError::Conflict(Box::new(error)))?, eb.clone())
+            (
+                next_ledger.map_err(|error| CommitError::Conflict(Box::new(error)))?,
+                eb.clone(),
+            )
         }
         EbInput::Data(data) => {
             let expected_hashes = data.manifest.entries().iter().map(|entry| entry.bundle);
@@ -132,12 +163,22 @@ fn apply_transactions(
     slot: Slot,
     body: &BlockBody,
 ) -> Result<(LedgerState, Arc<LedgerDiff>), BlockError> {
-    let batch_context = BatchContext { slot, epoch: context.epoch, lane: Lane::Ranking };
+    let batch_context = BatchContext {
+        slot,
+        epoch: context.epoch,
+        lane: Lane::Ranking,
+    };
     let mut batch = ledger.begin_batch(&context.parameters.ledger, batch_context);
-    for (index, result) in verify_transactions(body.transactions()).into_iter().enumerate() {
+    for (index, result) in verify_transactions(body.transactions())
+        .into_iter()
+        .enumerate()
+    {
         result
             .and_then(|transaction| batch.apply(&transaction))
-            .map_err(|error| BlockError::Transaction { index, error: Box::new(error) })?;
+            .map_err(|error| BlockError::Transaction {
+                index,
+                error: Box::new(error),
+            })?;
     }
     Ok(batch.finish())
 }
@@ -147,5 +188,10 @@ fn extend_anchors(config: &ChainConfig, anchors: &[Anchor], newest: Anchor) -> V
     let max_age_slots = config.count_slots(config.lane.max_commit_age_ms);
     let window_start = newest.header.slot.saturating_sub(max_age_slots);
     let old_count = anchors.partition_point(|anchor| anchor.header.slot < window_start);
-    anchors.iter().skip(old_count.saturating_sub(1)).cloned().chain([newest]).collect()
+    anchors
+        .iter()
+        .skip(old_count.saturating_sub(1))
+        .cloned()
+        .chain([newest])
+        .collect()
 }

@@ -32,7 +32,9 @@ pub fn verify_commits(
 ) -> Result<Vec<VerifiedCommit>, BlockError> {
     let mut sequence = CommitSequence::new(config, parent, slot);
     let results = commits.iter().enumerate().map(|(index, commit)| {
-        sequence.verify_commit(commit).map_err(|error| BlockError::Commit { index, error })
+        sequence
+            .verify_commit(commit)
+            .map_err(|error| BlockError::Commit { index, error })
     });
     results.collect()
 }
@@ -64,7 +66,13 @@ struct CommitSequence<'a> {
 impl<'a> CommitSequence<'a> {
     fn new(config: &'a ChainConfig, parent: &'a AppliedBlock, slot: Slot) -> Self {
         let last_id = parent.last_committed_eb.map(|eb| eb.id);
-        Self { config, parent, slot, last_id, referenced_bytes: 0 }
+        Self {
+            config,
+            parent,
+            slot,
+            last_id,
+            referenced_bytes: 0,
+        }
     }
 
     fn verify_commit(&mut self, commit: &EbCommit) -> Result<VerifiedCommit, CommitError> {
@@ -73,8 +81,15 @@ impl<'a> CommitSequence<'a> {
         let context = anchor.context.clone();
         let subject = VoteSubject::EndorserBlock(id);
         let signer_stake =
-            commit.certificate.verify(&self.config.genesis_hash, &subject, &context.committee)?;
-        Ok(VerifiedCommit { id, slot, context, signer_stake })
+            commit
+                .certificate
+                .verify(&self.config.genesis_hash, &subject, &context.committee)?;
+        Ok(VerifiedCommit {
+            id,
+            slot,
+            context,
+            signer_stake,
+        })
     }
 
     /// Checks `announcement` as the next commit, and returns its anchor and its slot.
@@ -85,7 +100,10 @@ impl<'a> CommitSequence<'a> {
         let (actual, expected) = (announcement.parent, self.last_id);
         ensure!(actual == expected, CommitError::Parent { actual, expected });
         let hash = announcement.anchor;
-        let anchor = self.parent.get_anchor(&hash).ok_or(CommitError::UnknownAnchor(hash))?;
+        let anchor = self
+            .parent
+            .get_anchor(&hash)
+            .ok_or(CommitError::UnknownAnchor(hash))?;
         // A certificate for index 0 signs the header's hash, not this copy of the announcement.
         ensure!(
             announcement.index > 0 || anchor.header.announcement().as_ref() == Some(announcement),
@@ -94,7 +112,9 @@ impl<'a> CommitSequence<'a> {
         if self.config.chain_rule == ChainRule::Cip164 {
             self.check_direct_successor(announcement, anchor)?;
         }
-        let slot = self.config.get_announcement_slot(anchor.header.slot, announcement.index);
+        let slot = self
+            .config
+            .get_announcement_slot(anchor.header.slot, announcement.index);
         self.check_window(slot)?;
 
         let actual = self.referenced_bytes + announcement.proposal.eb.referenced_bytes();
@@ -116,7 +136,13 @@ impl<'a> CommitSequence<'a> {
             CommitError::NotDirectSuccessor
         );
         let (epoch, anchor_epoch) = (self.config.get_epoch(self.slot), anchor.context.epoch);
-        ensure!(epoch == anchor_epoch, CommitError::EpochBoundary { epoch, anchor_epoch });
+        ensure!(
+            epoch == anchor_epoch,
+            CommitError::EpochBoundary {
+                epoch,
+                anchor_epoch
+            }
+        );
         Ok(())
     }
 
@@ -127,7 +153,11 @@ impl<'a> CommitSequence<'a> {
         let latest = add_age(config.lane.max_commit_age_ms);
         ensure!(
             (earliest..=latest).contains(&slot),
-            CommitError::OutsideWindow { slot, earliest, latest }
+            CommitError::OutsideWindow {
+                slot,
+                earliest,
+                latest
+            }
         );
         Ok(())
     }

@@ -19,11 +19,17 @@ pub enum BlockError {
     #[error("chain rule cip164 does not permit transactions beside a certificate")]
     TransactionsWithCertificate,
     #[error("eb_tip is {actual:?}, but the last committed announcement is {committed:?}")]
-    EbTip { actual: Option<AnnouncementId>, committed: Option<AnnouncementId> },
+    EbTip {
+        actual: Option<AnnouncementId>,
+        committed: Option<AnnouncementId>,
+    },
     #[error("commit {index} is invalid: {error}")]
     Commit { index: usize, error: CommitError },
     #[error("transaction {index} of the body is invalid: {error}")]
-    Transaction { index: usize, error: Box<TransactionError> },
+    Transaction {
+        index: usize,
+        error: Box<TransactionError>,
+    },
 }
 
 impl BlockError {
@@ -35,7 +41,10 @@ impl BlockError {
             Self::Header(HeaderError::ParentHash { .. })
                 | Self::BodyMismatch
                 | Self::InputCount { .. }
-                | Self::Commit { error: CommitError::InputMismatch, .. }
+                | Self::Commit {
+                    error: CommitError::InputMismatch,
+                    ..
+                }
         )
     }
 }
@@ -44,16 +53,25 @@ impl BlockError {
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum CommitError {
     #[error("the announcement's parent is {actual:?}; expected {expected:?}")]
-    Parent { actual: Option<AnnouncementId>, expected: Option<AnnouncementId> },
+    Parent {
+        actual: Option<AnnouncementId>,
+        expected: Option<AnnouncementId>,
+    },
     #[error("anchor {0} is not a recent block of this chain")]
     UnknownAnchor(BlockHash),
     #[error("the announcement differs from the one in header {0}")]
     HeaderMismatch(BlockHash),
     #[error("the block's slot is {slot}; the commit window is slots {earliest} to {latest}")]
-    OutsideWindow { slot: Slot, earliest: Slot, latest: Slot },
+    OutsideWindow {
+        slot: Slot,
+        earliest: Slot,
+        latest: Slot,
+    },
     #[error("chain rule cip164 permits only the announcement in the parent's header")]
     NotDirectSuccessor,
-    #[error("chain rule cip164 does not permit a commit in epoch {epoch} of an announcement in epoch {anchor_epoch}")]
+    #[error(
+        "chain rule cip164 does not permit a commit in epoch {epoch} of an announcement in epoch {anchor_epoch}"
+    )]
     EpochBoundary { epoch: Epoch, anchor_epoch: Epoch },
     #[error("the block's endorser blocks reference {actual} bytes; the maximum is {maximum}")]
     TooLarge { actual: u64, maximum: u64 },

@@ -128,7 +128,8 @@ impl AppliedBlock {
     pub fn get_ledger_at(&self, config: &ChainConfig, slot: Slot) -> LedgerState {
         let epoch = config.get_epoch(slot);
         if epoch > self.praos.context().epoch {
-            self.ledger.begin_epoch(epoch, &config.get_parameters(epoch).ledger)
+            self.ledger
+                .begin_epoch(epoch, &config.get_parameters(epoch).ledger)
         } else {
             self.ledger.clone()
         }
@@ -144,6 +145,8 @@ impl AppliedBlock {
 
     /// Looks up one of [`AppliedBlock::anchors`].
     pub fn get_anchor(&self, hash: &BlockHash) -> Option<&Anchor> {
-        self.anchors.iter().rfind(|anchor| anchor.header.hash() == *hash)
+        self.anchors
+            .iter()
+            .rfind(|anchor| anchor.header.hash() == *hash)
     }
 }

@@ -22,7 +22,7 @@ use crate::{
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum RestoreError {
     #[error("invalid ledger state: {0}")]
-    Ledger(#[from] surge_ledger::RestoreError),
+    Ledger(#[from] surge_ledger::StateError),
     #[error("stake snapshot {0} is missing")]
     MissingSnapshot(u64),
     #[error("the body does not match the header")]
@@ -100,11 +100,18 @@ struct ValidatorSets(BTreeMap<u64, ValidatorSet>);
 impl ValidatorSets {
     fn new(config: &ChainConfig, snapshots: BTreeMap<u64, StakeSnapshot>) -> Self {
         let snapshots = snapshots.into_iter();
-        Self(snapshots.map(|(index, pools)| (index, ValidatorSet::new(config, pools.to_vec()))).collect())
+        Self(
+            snapshots
+                .map(|(index, pools)| (index, ValidatorSet::new(config, pools.to_vec())))
+                .collect(),
+        )
     }
 
     fn get_set(&self, index: u64) -> Result<ValidatorSet, RestoreError> {
-        self.0.get(&index).cloned().ok_or(RestoreError::MissingSnapshot(index))
+        self.0
+            .get(&index)
+            .cloned()
+            .ok_or(RestoreError::MissingSnapshot(index))
     }
 
     fn restore_anchor(
@@ -112,7 +119,11 @@ impl ValidatorSets {
         config: &ChainConfig,
         summary: &AnchorSummary,
     ) -> Result<Anchor, RestoreError> {
-        let AnchorSummary { header, snapshot_index, epoch_nonce } = summary.clone();
+        let AnchorSummary {
+            header,
+            snapshot_index,
+            epoch_nonce,
+        } = summary.clone();
         let epoch = config.get_epoch(header.slot);
         let validators = self.get_set(snapshot_index)?;
         let context = EpochContext::new(config, epoch, snapshot_index, epoch_nonce, validators);
@@ -134,7 +145,9 @@ impl ValidatorSets {
             height: header.height,
             slot: header.slot,
             context: context.clone(),
-            previous_validators: previous_index.map(|index| self.get_set(index)).transpose()?,
+            previous_validators: previous_index
+                .map(|index| self.get_set(index))
+                .transpose()?,
             next_validators: Some(self.get_set(context.snapshot_index.saturating_add(1))?),
             nonces: summary.nonces,
             counters: Arc::new(summary.counters.clone()),
@@ -173,7 +186,10 @@ impl AppliedBlock {
     ) -> Result<Arc<Self>, RestoreError> {
         let sets = ValidatorSets::new(config, summary.snapshots);
         let summary = summary.block;
-        let anchors = summary.anchors.iter().map(|anchor| sets.restore_anchor(config, anchor));
+        let anchors = summary
+            .anchors
+            .iter()
+            .map(|anchor| sets.restore_anchor(config, anchor));
         let anchors: Vec<Anchor> = anchors.collect::<Result<_, _>>()?;
         let praos = sets.restore_praos(config, &summary, anchors.last())?;
         let is_body_authentic = match summary.header() {
@@ -185,17 +201,27 @@ impl AppliedBlock {
         let ledger = LedgerState::restore(summary.ledger, outputs)?;
         let block = Self::from_state(ledger, praos, summary.last_committed_eb, anchors);
         let (actual, expected) = (block.state_hash, summary.state_hash);
-        ensure!(actual == expected, RestoreError::StateHash { actual, expected });
-        Ok(Arc::new(Self { body: summary.body, ..block }))
+        ensure!(
+            actual == expected,
+            RestoreError::StateHash { actual, expected }
+        );
+        Ok(Arc::new(Self {
+            body: summary.body,
+            ..block
+        }))
     }
 
     pub(super) fn compute_state_hash(&self) -> Hash32 {
         let snapshots = self.collect_snapshots().into_iter();
-        let snapshots: Vec<_> = snapshots.map(|(index, pools)| (index, pools.digest())).collect();
+        let snapshots: Vec<_> = snapshots
+            .map(|(index, pools)| (index, pools.digest()))
+            .collect();
         let anchors: Vec<_> = self
             .anchors
             .iter()
-            .map(|Anchor { header, context }| (header.hash(), context.snapshot_index, context.nonce))
+            .map(|Anchor { header, context }| {
+                (header.hash(), context.snapshot_index, context.nonce)
+            })
             .collect();
         let content = codec::encode(&(
             self.hash,

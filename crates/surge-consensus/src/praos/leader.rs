@@ -28,11 +28,6 @@ pub struct LeaderProof {
 }
 
 impl LeaderProof {
-    pub(crate) fn new(context: &EpochContext, key: &vrf::SecretKey, slot: Slot) -> Self {
-        let (proof, output) = key.prove(compute_vrf_input(context, slot).as_ref());
-        Self { vrf_key: key.public_key(), proof, randomness: compute_randomness(&output) }
-    }
-
     pub(crate) fn verify(
         &self,
         config: &ChainConfig,
@@ -40,15 +35,24 @@ impl LeaderProof {
         pool: &PoolStake,
         slot: Slot,
     ) -> Result<(), HeaderError> {
-        ensure!(self.vrf_key.hash() == pool.vrf_key_hash, HeaderError::UnregisteredVrfKey(pool.id));
+        ensure!(
+            self.vrf_key.hash() == pool.vrf_key_hash,
+            HeaderError::UnregisteredVrfKey(pool.id)
+        );
         let output = self
             .vrf_key
             .verify(compute_vrf_input(context, slot).as_ref(), &self.proof)
             .map_err(|_| HeaderError::InvalidVrfProof)?;
-        ensure!(compute_randomness(&output) == self.randomness, HeaderError::InvalidVrfProof);
+        ensure!(
+            compute_randomness(&output) == self.randomness,
+            HeaderError::InvalidVrfProof
+        );
         ensure!(
             is_below_threshold(config, context, pool, &output),
-            HeaderError::NotLeader { pool_id: pool.id, slot }
+            HeaderError::NotLeader {
+                pool_id: pool.id,
+                slot
+            }
         );
         Ok(())
     }
@@ -63,14 +67,22 @@ pub fn evaluate_leadership(
     slot: Slot,
 ) -> Option<LeaderProof> {
     let pool = context.stake.get_pool(pool_id)?;
-    let output = key.evaluate(compute_vrf_input(context, slot).as_ref());
-    is_below_threshold(config, context, pool, &output)
-        .then(|| LeaderProof::new(context, key, slot))
-        .filter(|proof| proof.vrf_key.hash() == pool.vrf_key_hash)
+    let (proof, output) = key.prove(compute_vrf_input(context, slot).as_ref());
+    let vrf_key = key.public_key();
+    let is_leader =
+        is_below_threshold(config, context, pool, &output) && vrf_key.hash() == pool.vrf_key_hash;
+    is_leader.then(|| LeaderProof {
+        vrf_key,
+        proof,
+        randomness: compute_randomness(&output),
+    })
 }
 
 fn compute_vrf_input(context: &EpochContext, slot: Slot) -> Hash32 {
-    Hash32::digest_parts("surge/vrf/input", &[context.nonce.as_ref(), &slot.to_be_bytes()])
+    Hash32::digest_parts(
+        "surge/vrf/input",
+        &[context.nonce.as_ref(), &slot.to_be_bytes()],
+    )
 }
 
 fn compute_randomness(output: &vrf::Output) -> Hash32 {
@@ -111,7 +123,11 @@ pub(super) fn compute_threshold(stake: Coin, total_stake: Coin, slots_per_block:
     let mut term = exponent;
     let mut order = 1;
     while term > 0 {
-        threshold = if order % 2 == 1 { threshold + term } else { threshold - term };
+        threshold = if order % 2 == 1 {
+            threshold + term
+        } else {
+            threshold - term
+        };
         order += 1;
         term = term * exponent / FIXED_POINT_ONE / order;
     }

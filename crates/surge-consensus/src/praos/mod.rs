@@ -24,7 +24,10 @@ pub enum HeaderError {
     #[error("the stake snapshot for slot {0} is unknown until an ancestor is applied")]
     BeyondHorizon(Slot),
     #[error("parent_hash is {actual}; expected {expected}")]
-    ParentHash { actual: BlockHash, expected: BlockHash },
+    ParentHash {
+        actual: BlockHash,
+        expected: BlockHash,
+    },
     #[error("height is {actual}; expected {expected}")]
     Height { actual: Height, expected: Height },
     #[error("slot {slot} is not after the parent's slot {parent_slot}")]
@@ -63,10 +66,15 @@ pub(crate) struct Nonces {
 impl Nonces {
     fn apply_header(self, config: &ChainConfig, header: &Header) -> Self {
         let randomness = header.leader_proof.randomness;
-        let evolving =
-            Hash32::digest_parts("surge/nonce/evolving", &[self.evolving.as_ref(), randomness.as_ref()]);
+        let evolving = Hash32::digest_parts(
+            "surge/nonce/evolving",
+            &[self.evolving.as_ref(), randomness.as_ref()],
+        );
         let is_frozen = is_in_stability_window(config, header.slot);
-        Self { evolving, candidate: if is_frozen { self.candidate } else { evolving } }
+        Self {
+            evolving,
+            candidate: if is_frozen { self.candidate } else { evolving },
+        }
     }
 }
 
@@ -105,7 +113,10 @@ impl PraosState {
             context: EpochContext::new(config, 0, 0, nonce, validators.clone()),
             previous_validators: None,
             next_validators: Some(validators),
-            nonces: Nonces { evolving: nonce, candidate: nonce },
+            nonces: Nonces {
+                evolving: nonce,
+                candidate: nonce,
+            },
             counters: Arc::default(),
         }
     }
@@ -126,7 +137,13 @@ impl PraosState {
         let parts = [self.nonces.candidate.as_ref(), self.context.nonce.as_ref()];
         let nonce = Hash32::digest_parts("surge/nonce/epoch", &parts);
         let snapshot_index = self.context.snapshot_index + 1;
-        Some(EpochContext::new(config, epoch, snapshot_index, nonce, validators))
+        Some(EpochContext::new(
+            config,
+            epoch,
+            snapshot_index,
+            nonce,
+            validators,
+        ))
     }
 
     /// Returns the committee of the previous, current or next snapshot.
@@ -141,7 +158,9 @@ impl PraosState {
         let index = self.context.snapshot_index;
         let previous = index.checked_sub(1).zip(self.previous_validators.clone());
         let next = index.checked_add(1).zip(self.next_validators.clone());
-        [previous, Some((index, self.context.get_validators())), next].into_iter().flatten()
+        [previous, Some((index, self.context.get_validators())), next]
+            .into_iter()
+            .flatten()
     }
 
     /// Validates `header` as the next one and returns the state after it.
@@ -157,7 +176,10 @@ impl PraosState {
         verify_issuer(config, &context, header)?;
 
         let (previous_validators, next_validators) = if context.epoch == self.context.epoch {
-            (self.previous_validators.clone(), self.next_validators.clone())
+            (
+                self.previous_validators.clone(),
+                self.next_validators.clone(),
+            )
         } else {
             (Some(self.context.get_validators()), None)
         };
@@ -175,11 +197,17 @@ impl PraosState {
 
     fn check_position(&self, header: &Header) -> Result<(), HeaderError> {
         let (actual, expected) = (header.parent_hash, self.hash);
-        ensure!(actual == expected, HeaderError::ParentHash { actual, expected });
+        ensure!(
+            actual == expected,
+            HeaderError::ParentHash { actual, expected }
+        );
         let (actual, expected) = (header.height, self.height + 1);
         ensure!(actual == expected, HeaderError::Height { actual, expected });
         let (slot, parent_slot) = (header.slot, self.slot);
-        ensure!(slot > parent_slot, HeaderError::SlotNotIncreasing { slot, parent_slot });
+        ensure!(
+            slot > parent_slot,
+            HeaderError::SlotNotIncreasing { slot, parent_slot }
+        );
         Ok(())
     }
 
@@ -187,7 +215,10 @@ impl PraosState {
         let issuer = header.issuer();
         let actual = header.operational_certificate.counter;
         let minimum = self.counters.get(&issuer).copied().unwrap_or(0);
-        ensure!(actual >= minimum, HeaderError::RevokedCertificate { actual, minimum });
+        ensure!(
+            actual >= minimum,
+            HeaderError::RevokedCertificate { actual, minimum }
+        );
         let mut counters = self.counters.clone();
         if actual > minimum {
             Arc::make_mut(&mut counters).insert(issuer, actual);
@@ -203,9 +234,14 @@ pub fn verify_issuer(
     header: &Header,
 ) -> Result<(), HeaderError> {
     let issuer = header.issuer();
-    let pool = context.stake.get_pool(&issuer).ok_or(HeaderError::UnknownPool(issuer))?;
+    let pool = context
+        .stake
+        .get_pool(&issuer)
+        .ok_or(HeaderError::UnknownPool(issuer))?;
     header.verify_signature(config)?;
-    header.leader_proof.verify(config, context, pool, header.slot)
+    header
+        .leader_proof
+        .verify(config, context, pool, header.slot)
 }
 
 /// Checks what the header declares. As in CIP-164, wrong endorser block sizes leave the header
@@ -216,11 +252,20 @@ fn check_declarations(
     header: &Header,
 ) -> Result<(), HeaderError> {
     let (actual, maximum) = (u64::from(header.body_bytes), parameters.max_body_bytes);
-    ensure!(actual <= maximum, HeaderError::BodyTooLarge { actual, maximum });
+    ensure!(
+        actual <= maximum,
+        HeaderError::BodyTooLarge { actual, maximum }
+    );
     let actual = header.body_chunk_hashes.len();
     let expected = (header.body_bytes as usize).div_ceil(BODY_CHUNK_BYTES);
-    ensure!(actual == expected, HeaderError::ChunkCount { actual, expected });
-    let has_replacement = header.proposal.as_ref().is_some_and(|proposal| proposal.replaces.is_some());
+    ensure!(
+        actual == expected,
+        HeaderError::ChunkCount { actual, expected }
+    );
+    let has_replacement = header
+        .proposal
+        .as_ref()
+        .is_some_and(|proposal| proposal.replaces.is_some());
     ensure!(
         !has_replacement || config.chain_rule == ChainRule::Pipelined,
         HeaderError::ReplacementNotPermitted
