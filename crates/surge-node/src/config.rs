@@ -1,0 +1,182 @@
+//! The node's configuration file. `docs/operating.md` is the reference for its keys.
+
+use std::{
+    fs, io,
+    net::SocketAddr,
+    ops::RangeInclusive,
+    path::{Path, PathBuf},
+};
+
+use serde::{Deserialize, Serialize};
+
+use crate::api::ApiConfig;
+
+const LINK_MBIT_S_RANGE: RangeInclusive<f64> = 0.1..=100_000.0;
+const DELAY_MS_RANGE: RangeInclusive<f64> = 0.0..=2_000.0;
+
+/// Why a configuration file was rejected.
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    #[error("cannot read {path}: {cause}")]
+    Read { path: PathBuf, cause: io::Error },
+    #[error("{path}: {cause}")]
+    Parse {
+        path: PathBuf,
+        cause: Box<toml::de::Error>,
+    },
+    #[error("{path}: {key} is {value}, but must be from {} to {}", range.start(), range.end())]
+    OutOfRange {
+        path: PathBuf,
+        key: &'static str,
+        value: f64,
+        range: RangeInclusive<f64>,
+    },
+}
+
+/// Everything that `surge node` needs to start.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    /// JSON of [`Genesis`](surge_consensus::Genesis).
+    pub genesis_file: PathBuf,
+    /// JSON of [`NodeKeys`](surge_consensus::NodeKeys), accessible to its owner only.
+    pub keys_file: PathBuf,
+    pub data_directory: PathBuf,
+    pub peers: PeerConfig,
+    #[serde(default)]
+    pub api: ApiConfig,
+    /// For test networks on one machine. It only slows a node down, so it is off by default.
+    pub link_emulation: Option<LinkEmulation>,
+}
+
+/// The node's link to its peers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct PeerConfig {
+    /// Address of the UDP socket for all peer traffic.
+    pub listen_address: SocketAddr,
+    /// `host:port` at which other nodes reach this one. Defaults to `listen_address` if that has a
+    /// specific IP address; otherwise the node is not advertised.
+    pub public_address: Option<String>,
+    /// `host:port` of the nodes from which peer discovery starts.
+    pub bootstrap_addresses: Vec<String>,
+    /// Capacity for peer traffic in each direction, counted in IP bytes.
+    pub link_mbit_s: f64,
+    pub target_peer_count: usize,
+}
+
+impl Default for PeerConfig {
+    fn default() -> Self {
+        Self {
+            listen_address: ([0, 0, 0, 0], 3001).into(),
+            public_address: None,
+            bootstrap_addresses: Vec::new(),
+            link_mbit_s: 10.0,
+            target_peer_count: 12,
+        }
+    }
+}
+
+/// An emulated wide-area link between QUIC and the socket.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LinkEmulation {
+    /// Capacity in each direction, shared by all peers and counted in IP bytes.
+    pub mbit_s: f64,
+    /// Share of sent datagrams that are dropped at random.
+    #[serde(default)]
+    pub loss_percent: f64,
+    /// One-way delay to a destination that `delays` does not list.
+    #[serde(default)]
+    pub default_delay_ms: f64,
+    #[serde(default)]
+    pub delays: Vec<DelayGroup>,
+    /// A JSON array of peer socket addresses; all datagrams to and from them are dropped. The node
+    /// reads it every 100 ms, so replace it by renaming. A missing file blocks no address.
+    pub partition_file: Option<PathBuf>,
+}
+
+/// Destinations that share a one-way delay.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DelayGroup {
+    pub delay_ms: f64,
+    pub addresses: Vec<SocketAddr>,
+}
+
+impl NodeConfig {
+    /// Reads and validates the file at `path`, and resolves its paths against its directory.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let text = fs::read_to_string(path).map_err(|cause| ConfigError::Read {
+            path: path.into(),
+            cause,
+        })?;
+        let mut config: Self = toml::from_str(&text).map_err(|cause| ConfigError::Parse {
+            path: path.into(),
+            cause: Box::new(cause),
+        })?;
+        config.check_ranges(path)?;
+        config.resolve_paths(path.parent().unwrap_or(path));
+        Ok(config)
+    }
+
+    fn check_ranges(&self, path: &Path) -> Result<(), ConfigError> {
+        let check_range = |key, value, range: RangeInclusive<f64>| {
+            if range.contains(&value) {
+                return Ok(());
+            }
+            Err(ConfigError::OutOfRange {
+                path: path.into(),
+                key,
+                value,
+                range,
+            })
+        };
+        let peers = &self.peers;
+        check_range("peers.link_mbit_s", peers.link_mbit_s, LINK_MBIT_S_RANGE)?;
+        check_range(
+            "peers.target_peer_count",
+            peers.target_peer_count as f64,
+            1.0..=64.0,
+        )?;
+        let Some(link) = &self.link_emulation else {
+            return Ok(());
+        };
+        check_range("link_emulation.mbit_s", link.mbit_s, LINK_MBIT_S_RANGE)?;
+        check_range(
+            "link_emulation.loss_percent",
+            link.loss_percent,
+            0.0..=100.0,
+        )?;
+        check_range(
+            "link_emulation.default_delay_ms",
+            link.default_delay_ms,
+            DELAY_MS_RANGE,
+        )?;
+        link.delays.iter().try_for_each(|group| {
+            check_range(
+                "link_emulation.delays.delay_ms",
+                group.delay_ms,
+                DELAY_MS_RANGE,
+            )
+        })
+    }
+
+    fn resolve_paths(&mut self, directory: &Path) {
+        let paths = [
+            &mut self.genesis_file,
+            &mut self.keys_file,
+            &mut self.data_directory,
+        ];
+        let link = self.link_emulation.as_mut();
+        let partition_file = link.and_then(|link| link.partition_file.as_mut());
+        for path in paths.into_iter().chain(partition_file) {
+            *path = directory.join(&path);
+        }
+    }
+}
+
+/// Converts a rate in Mb/s.
+pub(crate) fn convert_to_bytes_per_s(mbit_s: f64) -> u64 {
+    (mbit_s * 125_000.0) as u64
+}
