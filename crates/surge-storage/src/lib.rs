@@ -1,1 +1,30 @@
-//! The embedded store.
+//! The disk of one node. Read [`Database`] first.
+//!
+//! A data directory holds:
+//!
+//! | Entry | Content |
+//! |---|---|
+//! | `format` | The format version and the genesis hash |
+//! | `store/tables` | An LSM tree with every [`Record`](surge_protocol::Record) and the indexes |
+//! | `store/utxo` | A recent snapshot of the UTxO set; `tables` has the changes since |
+//! | `replica` | A second copy of what no peer can supply: admissions and the signing record |
+//!
+//! One write is one atomic batch, so a block and its effects become visible together. Objects are
+//! checked against their hashes, the ledger state against the state hash, and all else against the
+//! LSM tree's checksums.
+
+mod database;
+mod directory;
+mod error;
+mod frame;
+mod reader;
+mod recovery;
+mod replica;
+mod schema;
+mod utxo;
+mod writer;
+
+pub use database::Database;
+pub use error::StorageError;
+pub use reader::Reader;
+pub use schema::{BlockRecord, CommitRecord};

@@ -150,6 +150,8 @@ fn apply_commit(
     Ok(AppliedEb {
         id,
         announcement: announcement.clone(),
+        slot,
+        snapshot_index: context.snapshot_index,
         eb,
         signer_stake,
         total_stake: context.committee.total_stake(),

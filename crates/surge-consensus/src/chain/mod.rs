@@ -44,6 +44,10 @@ pub struct AppliedEb {
     pub id: AnnouncementId,
     /// The certified announcement.
     pub announcement: Announcement,
+    /// The announcement's slot.
+    pub slot: Slot,
+    /// The stake snapshot that seats `committee`.
+    pub snapshot_index: u64,
     /// The manifest and its effect on the ledger.
     pub eb: Arc<ValidatedEb>,
     /// Stake of the certificate's signers.

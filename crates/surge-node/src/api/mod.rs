@@ -1,3 +1,29 @@
-//! The HTTP API.
+//! The HTTP API: `/v1`, the Blockfrost subset under `/api/v0`, metrics and the dashboard.
+//!
+//! The state machine publishes immutable views to [`ApiState`]. Queries read those views and the
+//! store on blocking threads, so they never delay consensus. Only a [`Submission`] travels back,
+//! after its signatures have been verified here.
 
 pub mod types;
+
+mod access;
+mod activity;
+mod address_index;
+mod blockfrost;
+mod chain;
+mod config;
+mod error;
+mod events;
+mod outputs;
+mod paths;
+mod pending;
+mod routes;
+mod server;
+mod state;
+mod submit;
+mod v1;
+
+pub use config::{ApiConfig, ApiToken, RateLimit, Secret};
+pub use server::serve;
+pub use state::ApiState;
+pub use submit::Submission;

@@ -259,3 +259,80 @@ pub struct UnspentOutput {
     /// Whether no block includes the transaction yet.
     pub pending: bool,
 }
+
+/// A registered pool at the tip.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Pool {
+    #[schema(value_type = String)]
+    pub id: PoolId,
+    /// The stake that the next snapshot would record.
+    pub live_stake: u64,
+    /// The stake that elects leaders and votes in this epoch.
+    pub active_stake: u64,
+    /// The registered key, which the next snapshot records.
+    #[schema(value_type = Option<String>)]
+    pub voting_key: Option<bls::PublicKey>,
+    pub reward_address: String,
+    pub delegator_count: u64,
+    /// Blocks forged in this epoch.
+    pub block_count: u64,
+    pub retirement_epoch: Option<u64>,
+}
+
+/// A registered stake account at the tip.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Account {
+    pub deposit: u64,
+    pub stake: u64,
+    /// The amount that a withdrawal must take.
+    pub rewards: u64,
+    #[schema(value_type = Option<String>)]
+    pub pool_id: Option<PoolId>,
+}
+
+/// What the node has seen recently.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ActivityReport {
+    /// The latest announcements, newest first.
+    pub endorser_blocks: Vec<EbProgress>,
+    /// Null until a transaction that was submitted to this node has landed.
+    pub latency: Option<Latency>,
+    pub peers: Vec<Peer>,
+}
+
+/// The Unix times at which an endorser block reached each stage on this node.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct EbProgress {
+    #[schema(value_type = String)]
+    pub announcement_id: AnnouncementId,
+    pub slot: u64,
+    #[schema(value_type = String)]
+    pub issuer: PoolId,
+    pub transaction_bytes: u32,
+    pub transaction_count: Option<usize>,
+    /// The share of all stake that signed the certificate.
+    pub signer_fraction: Option<f64>,
+    pub block_height: Option<u64>,
+    pub announced_at_ms: u64,
+    pub validated_at_ms: Option<u64>,
+    pub voted_at_ms: Option<u64>,
+    pub certified_at_ms: Option<u64>,
+    pub committed_at_ms: Option<u64>,
+}
+
+/// Time from admission to inclusion of the latest transactions that were submitted to this node.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Latency {
+    pub sample_count: usize,
+    pub p50_ms: u32,
+    pub p99_ms: u32,
+}
+
+/// A connected peer.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Peer {
+    pub node_key: String,
+    pub address: String,
+    pub outbound: bool,
+    pub round_trip_ms: u64,
+}

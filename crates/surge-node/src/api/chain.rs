@@ -1,0 +1,355 @@
+//! Queries on the whole selected chain: the unconfirmed blocks in memory, and the store below them.
+
+use std::{fmt, sync::Arc};
+
+use bytes::Bytes;
+use serde::Deserialize;
+use surge_consensus::{
+    AppliedBlock, BlockBody, BlockHash, EbHash, Height, Manifest, ManifestEntry,
+};
+use surge_ledger::{
+    Output, OutputReference, TransactionId, VerifiedTransaction, verify_transaction,
+};
+use surge_protocol::{AdmissionStatus, ChainView, Expiry, Object, ObjectKey, TransactionLocation};
+use surge_storage::{BlockRecord, Reader};
+
+use super::ApiState;
+use super::error::{ApiError, ApiResult};
+use super::types::{BlockPoint, Inclusion, TransactionStatus};
+
+/// Names a block in a path.
+#[derive(Clone, Copy, Deserialize)]
+#[serde(try_from = "String")]
+pub enum BlockSelector {
+    Latest,
+    Height(Height),
+    Hash(BlockHash),
+}
+
+impl TryFrom<String> for BlockSelector {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        if text == "latest" {
+            return Ok(Self::Latest);
+        }
+        let selector = text
+            .parse()
+            .map(Self::Hash)
+            .or_else(|_| text.parse().map(Self::Height));
+        selector.map_err(|_| "expected a block height, a block hash or `latest`")
+    }
+}
+
+impl fmt::Display for BlockSelector {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Latest => formatter.write_str("latest"),
+            Self::Height(height) => height.fmt(formatter),
+            Self::Hash(hash) => hash.fmt(formatter),
+        }
+    }
+}
+
+impl From<&AppliedBlock> for BlockPoint {
+    fn from(block: &AppliedBlock) -> Self {
+        Self {
+            height: block.height,
+            slot: block.slot,
+            hash: block.hash,
+            state_hash: block.state_hash,
+        }
+    }
+}
+
+impl From<&BlockRecord> for BlockPoint {
+    fn from(record: &BlockRecord) -> Self {
+        Self {
+            height: record.height(),
+            slot: record.slot(),
+            hash: record.block.hash,
+            state_hash: record.block.state_hash,
+        }
+    }
+}
+
+/// Returns the height of the newest block that both views hold.
+pub fn find_fork_height(previous: &ChainView, view: &ChainView) -> Option<Height> {
+    let mut blocks = view.unconfirmed.iter().rev().chain([&view.confirmed]);
+    let is_shared = |block: &&Arc<AppliedBlock>| {
+        previous
+            .get_block(block.height)
+            .is_some_and(|other| other.hash == block.hash)
+    };
+    Some(blocks.find(is_shared)?.height)
+}
+
+/// Returns the unconfirmed blocks above `height`, oldest first.
+pub fn get_blocks_after(view: &ChainView, height: Height) -> &[Arc<AppliedBlock>] {
+    &view.unconfirmed[view
+        .unconfirmed
+        .partition_point(|block| block.height <= height)..]
+}
+
+/// One consistent state of the chain.
+pub struct Chain<'a> {
+    pub state: &'a ApiState,
+    pub view: Arc<ChainView>,
+    /// Taken after `view`, so it has every block up to `view.confirmed`. Any later block that it
+    /// has counts as absent, because its confirmation may not be durable.
+    pub store: Reader,
+}
+
+impl<'a> Chain<'a> {
+    pub fn new(state: &'a ApiState, view: Arc<ChainView>) -> ApiResult<Self> {
+        Ok(Self {
+            state,
+            view,
+            store: state.database.read()?,
+        })
+    }
+
+    pub fn get_block(&self, height: Height) -> ApiResult<BlockRecord> {
+        if height <= self.view.confirmed.height {
+            return self
+                .store
+                .get_block(height)?
+                .ok_or_else(|| report_missing_data(height));
+        }
+        let block = self
+            .view
+            .get_block(height)
+            .map(|block| block.as_ref().into());
+        block.ok_or_else(|| {
+            ApiError::not_found(format!(
+                "height {height} is above the tip, {}",
+                self.view.tip().height
+            ))
+        })
+    }
+
+    pub fn select_block(&self, selector: BlockSelector) -> ApiResult<BlockRecord> {
+        let height = match selector {
+            BlockSelector::Latest => Some(self.view.tip().height),
+            BlockSelector::Height(height) => Some(height),
+            BlockSelector::Hash(hash) => match self
+                .view
+                .unconfirmed
+                .iter()
+                .find(|block| block.hash == hash)
+            {
+                Some(block) => Some(block.height),
+                None => self
+                    .store
+                    .get_block_height(&hash)?
+                    .filter(|height| *height <= self.view.confirmed.height),
+            },
+        };
+        self.get_block(
+            height.ok_or_else(|| {
+                ApiError::not_found(format!("block {selector} is not on the chain"))
+            })?,
+        )
+    }
+
+    /// Returns the ids of the transactions that the existing block at `height` applies, in ledger order.
+    pub fn get_transaction_ids(&self, height: Height) -> ApiResult<Vec<TransactionId>> {
+        match self.get_unconfirmed_block(height) {
+            Some(block) => Ok(block
+                .diffs()
+                .flat_map(|diff| diff.transaction_ids())
+                .copied()
+                .collect()),
+            None => self
+                .store
+                .get_transaction_ids(height)?
+                .ok_or_else(|| report_missing_data(height)),
+        }
+    }
+
+    pub fn locate_transaction(&self, id: &TransactionId) -> ApiResult<Option<TransactionLocation>> {
+        for block in self.view.unconfirmed.iter().rev() {
+            let mut offset = 0;
+            for ids in block.diffs().map(|diff| diff.transaction_ids()) {
+                if let Some(index) = ids.get_index_of(id) {
+                    return Ok(Some(TransactionLocation {
+                        height: block.height,
+                        index: (offset + index) as u32,
+                    }));
+                }
+                offset += ids.len();
+            }
+        }
+        match self.store.get_transaction_location(id)? {
+            // The confirmation has deleted the admission, so `None` would report the transaction unknown.
+            Some(location) if location.height > self.view.confirmed.height => {
+                Err(report_missing_data(location.height))
+            }
+            location => Ok(location),
+        }
+    }
+
+    pub fn get_transaction_status(&self, id: &TransactionId) -> ApiResult<TransactionStatus> {
+        let Some(TransactionLocation { height, index }) = self.locate_transaction(id)? else {
+            return Ok(
+                match self
+                    .store
+                    .get_admission(id)?
+                    .map(|admission| admission.status)
+                {
+                    Some(AdmissionStatus::Pending) => TransactionStatus::Pending,
+                    Some(AdmissionStatus::Expired(Expiry { reason, is_final })) => {
+                        TransactionStatus::Expired { reason, is_final }
+                    }
+                    None => TransactionStatus::Unknown,
+                },
+            );
+        };
+        let depth = self.view.tip().height - height;
+        let create_inclusion = |block_hash| Inclusion {
+            block_height: height,
+            block_hash,
+            index,
+            depth,
+        };
+        Ok(match self.get_unconfirmed_block(height) {
+            Some(block) => TransactionStatus::Included(create_inclusion(block.hash)),
+            None => {
+                TransactionStatus::Confirmed(create_inclusion(self.get_block(height)?.block.hash))
+            }
+        })
+    }
+
+    /// Returns a transaction of the chain with its block and its index in that block.
+    pub fn get_transaction(
+        &self,
+        id: &TransactionId,
+    ) -> ApiResult<(Arc<VerifiedTransaction>, BlockRecord, u32)> {
+        let location = self.locate_transaction(id)?;
+        let location = location
+            .ok_or_else(|| ApiError::not_found(format!("transaction {id} is not on the chain")))?;
+        let record = self.get_block(location.height)?;
+        let bytes = self.get_transaction_bytes(&record, location.index as usize)?;
+        let transaction = bytes.and_then(|bytes| verify_transaction(&bytes).ok());
+        let transaction = transaction.filter(|transaction| transaction.id() == *id);
+        Ok((
+            transaction.ok_or_else(|| report_missing_data(location.height))?,
+            record,
+            location.index,
+        ))
+    }
+
+    /// Returns the outputs, spent or not, of a transaction or of a genesis entry.
+    pub fn get_transaction_outputs(&self, id: &TransactionId) -> ApiResult<Vec<Output>> {
+        match self.state.get_genesis_outputs(id) {
+            Some(outputs) => Ok(outputs),
+            None => Ok(self.get_transaction(id)?.0.outputs().to_vec()),
+        }
+    }
+
+    pub fn find_spender(&self, reference: &OutputReference) -> ApiResult<Option<TransactionId>> {
+        if self.view.tip().ledger.get_output(reference).is_some() {
+            return Ok(None);
+        }
+        let mut diffs = self.view.unconfirmed.iter().flat_map(|block| block.diffs());
+        if let Some(id) = diffs.find_map(|diff| diff.get_spender(reference)) {
+            return Ok(Some(id));
+        }
+        let Some(location) = self.store.get_spender_location(reference)? else {
+            return Ok(None);
+        };
+        Ok(self
+            .get_transaction_ids(location.height)?
+            .get(location.index as usize)
+            .copied())
+    }
+
+    pub fn get_body(&self, record: &BlockRecord) -> ApiResult<BlockBody> {
+        if let Some(block) = self.view.get_block(record.height()) {
+            return Ok(block.body.clone());
+        }
+        let Some(header) = record
+            .block
+            .header
+            .as_ref()
+            .filter(|header| header.body_bytes > 0)
+        else {
+            return Ok(BlockBody::default());
+        };
+        match self.store.get_object(&ObjectKey::Body(record.block.hash)) {
+            Some(Object::Body(_, body)) if body.matches(header) => Ok(body),
+            _ => Err(self.report_missing_object(record)),
+        }
+    }
+
+    /// Returns the bytes of every transaction that a block applies, in ledger order.
+    pub fn get_block_transactions(&self, record: &BlockRecord) -> ApiResult<Vec<Bytes>> {
+        let mut transactions = Vec::new();
+        for eb in &record.block.endorser_blocks {
+            for entry in self.get_manifest(record, eb.hash)?.entries() {
+                transactions.extend(self.get_selection(record, entry)?);
+            }
+        }
+        transactions.extend_from_slice(self.get_body(record)?.transactions());
+        Ok(transactions)
+    }
+
+    /// Reads only the manifest and the bundle that hold the transaction at `index`.
+    fn get_transaction_bytes(
+        &self,
+        record: &BlockRecord,
+        mut index: usize,
+    ) -> ApiResult<Option<Bytes>> {
+        for eb in &record.block.endorser_blocks {
+            if let Some(remainder) = index.checked_sub(eb.transaction_count as usize) {
+                index = remainder;
+                continue;
+            }
+            for entry in self.get_manifest(record, eb.hash)?.entries() {
+                match index.checked_sub(entry.selection.count_ones()) {
+                    Some(remainder) => index = remainder,
+                    None => return Ok(self.get_selection(record, entry)?.into_iter().nth(index)),
+                }
+            }
+        }
+        Ok(self.get_body(record)?.transactions().get(index).cloned())
+    }
+
+    fn get_manifest(&self, record: &BlockRecord, hash: EbHash) -> ApiResult<Manifest> {
+        match self.store.get_object(&ObjectKey::Manifest(hash)) {
+            Some(Object::Manifest(manifest)) => Ok(manifest),
+            _ => Err(self.report_missing_object(record)),
+        }
+    }
+
+    fn get_selection(&self, record: &BlockRecord, entry: &ManifestEntry) -> ApiResult<Vec<Bytes>> {
+        match self.store.get_object(&ObjectKey::Bundle(entry.bundle)) {
+            Some(Object::Bundle(bundle)) => {
+                Ok(entry.select_from(bundle.transactions()).cloned().collect())
+            }
+            _ => Err(self.report_missing_object(record)),
+        }
+    }
+
+    fn get_unconfirmed_block(&self, height: Height) -> Option<&Arc<AppliedBlock>> {
+        self.view
+            .get_block(height)
+            .filter(|_| height > self.view.confirmed.height)
+    }
+
+    fn report_missing_object(&self, record: &BlockRecord) -> ApiError {
+        match self.store.get_pruned_height() {
+            Ok(pruned_height) if record.height() <= pruned_height => ApiError::new(
+                axum::http::StatusCode::GONE,
+                format!("this node has pruned the transactions up to height {pruned_height}"),
+            ),
+            _ => report_missing_data(record.height()),
+        }
+    }
+}
+
+fn report_missing_data(height: Height) -> ApiError {
+    ApiError::unavailable(format!(
+        "this node does not have the data of height {height} yet"
+    ))
+}

@@ -1,0 +1,114 @@
+//! Error responses. Every one is JSON, because some SDKs check the body and not the status.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use surge_protocol::SubmitError;
+use surge_storage::StorageError;
+
+use super::types::ErrorBody;
+
+/// Longest text of a framework rejection that becomes the `message`.
+const MAX_REJECTION_BYTES: usize = 4_096;
+
+pub type ApiResult<T> = Result<T, ApiError>;
+
+#[derive(Debug)]
+pub struct ApiError {
+    pub status: StatusCode,
+    pub message: String,
+    pub retry_after_s: Option<u64>,
+}
+
+impl ApiError {
+    pub fn new(status: StatusCode, message: impl ToString) -> Self {
+        Self {
+            status,
+            message: message.to_string(),
+            retry_after_s: None,
+        }
+    }
+
+    pub fn bad_request(message: impl ToString) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, message)
+    }
+
+    pub fn not_found(message: impl ToString) -> Self {
+        Self::new(StatusCode::NOT_FOUND, message)
+    }
+
+    pub fn unavailable(message: impl ToString) -> Self {
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, message).with_retry_after(Duration::from_secs(1))
+    }
+
+    pub fn with_retry_after(self, delay: Duration) -> Self {
+        Self {
+            retry_after_s: Some((delay.as_millis() as u64).div_ceil(1_000).max(1)),
+            ..self
+        }
+    }
+}
+
+/// Refuses a request whose list `name` has more than `maximum` elements.
+pub fn check_count(name: &str, actual: usize, maximum: usize) -> ApiResult<()> {
+    if actual > maximum {
+        return Err(ApiError::bad_request(format!(
+            "{name} is {actual}; the maximum is {maximum}"
+        )));
+    }
+    Ok(())
+}
+
+impl From<StorageError> for ApiError {
+    fn from(error: StorageError) -> Self {
+        Self::unavailable(error)
+    }
+}
+
+impl From<tokio::task::JoinError> for ApiError {
+    fn from(error: tokio::task::JoinError) -> Self {
+        Self::unavailable(error)
+    }
+}
+
+impl From<SubmitError> for ApiError {
+    fn from(error: SubmitError) -> Self {
+        match error {
+            SubmitError::Invalid(_) | SubmitError::Conflict(_) => Self::bad_request(error),
+            SubmitError::Overloaded { retry_after } => {
+                Self::new(StatusCode::TOO_EARLY, error).with_retry_after(retry_after)
+            }
+            SubmitError::NotSynced | SubmitError::DiskFull => Self::unavailable(error),
+        }
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let body = ErrorBody {
+            status_code: self.status.as_u16(),
+            error: self.status.canonical_reason().unwrap_or("Error").into(),
+            message: self.message,
+        };
+        let retry_after = self
+            .retry_after_s
+            .map(|seconds| [(header::RETRY_AFTER, seconds)]);
+        (self.status, retry_after, Json(body)).into_response()
+    }
+}
+
+/// Rewrites the framework's plain-text rejections as JSON.
+pub async fn convert_rejection(response: Response) -> Response {
+    let content_type = response.headers().get(header::CONTENT_TYPE);
+    let is_text = content_type.is_some_and(|value| value.as_bytes().starts_with(b"text/plain"));
+    let status = match response.status() {
+        StatusCode::UNPROCESSABLE_ENTITY => StatusCode::BAD_REQUEST,
+        status if is_text && !status.is_success() => status,
+        _ => return response,
+    };
+    let text = axum::body::to_bytes(response.into_body(), MAX_REJECTION_BYTES).await;
+    let text = text.unwrap_or("the request is malformed".into());
+    ApiError::new(status, String::from_utf8_lossy(&text)).into_response()
+}

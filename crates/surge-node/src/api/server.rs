@@ -1,0 +1,127 @@
+//! Accepts connections and runs the API's background tasks.
+
+use std::net::IpAddr;
+use std::{io, pin::pin, sync::Arc, time::Duration};
+
+use axum::Router;
+use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::server::graceful::{GracefulShutdown, Watcher};
+use hyper_util::service::TowerToHyperService;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use super::access::AccessControl;
+use super::submit::Submitter;
+use super::{ApiConfig, ApiState, outputs, routes};
+
+/// Most open connections. Above half of this, a new connection closes after one response, so any
+/// number of polling clients is served in bounded memory.
+const MAX_CONNECTION_COUNT: u64 = 8_192;
+/// File descriptors that clients must leave to the store and the peer transport.
+const RESERVED_DESCRIPTOR_COUNT: u64 = 512;
+/// Closes a connection that is idle or sends its headers too slowly.
+const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
+/// Bounds a connection's buffers, and with them the size of the request headers.
+const MAX_BUFFER_BYTES: usize = 32 << 10;
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(10);
+const IDLE_CLIENT_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Serves the API until `shutdown` completes, then lets running requests finish.
+pub async fn serve(
+    listener: TcpListener,
+    config: ApiConfig,
+    state: Arc<ApiState>,
+    shutdown: impl Future<Output = ()>,
+) -> io::Result<()> {
+    let descriptor_limit =
+        rlimit::increase_nofile_limit(MAX_CONNECTION_COUNT + RESERVED_DESCRIPTOR_COUNT)?;
+    let connection_limit = descriptor_limit
+        .saturating_sub(RESERVED_DESCRIPTOR_COUNT)
+        .clamp(16, MAX_CONNECTION_COUNT);
+    let access = Arc::new(AccessControl::new(&config));
+    let (submitter, verifier) = Submitter::new(state.clone());
+    let router = routes::create_router(state.clone(), submitter, access.clone());
+    let mut tasks = JoinSet::new();
+    tasks.spawn(verifier);
+    tasks.spawn(outputs::maintain_indexes(state.clone()));
+    tasks.spawn(async move {
+        loop {
+            sleep(IDLE_CLIENT_INTERVAL).await;
+            access.remove_idle_clients();
+        }
+    });
+
+    let connections = GracefulShutdown::new();
+    tokio::select! {
+        () = accept_connections(listener, router, connection_limit as usize, &connections) => {}
+        () = pin!(shutdown) => {}
+    }
+    state.view.send_modify(|view| view.is_stopping = true);
+    if timeout(SHUTDOWN_TIMEOUT, connections.shutdown())
+        .await
+        .is_err()
+    {
+        tracing::warn!("closing API connections that are still busy after {SHUTDOWN_TIMEOUT:?}");
+    }
+    Ok(())
+}
+
+async fn accept_connections(
+    listener: TcpListener,
+    router: Router,
+    connection_limit: usize,
+    connections: &GracefulShutdown,
+) {
+    let permits = Arc::new(Semaphore::new(connection_limit));
+    while let Ok(permit) = permits.clone().acquire_owned().await {
+        match listener.accept().await {
+            Ok((stream, address)) => {
+                let is_persistent = permits.available_permits() > connection_limit / 2;
+                let connection = serve_connection(
+                    stream,
+                    address.ip(),
+                    router.clone(),
+                    is_persistent,
+                    connections.watcher(),
+                );
+                tokio::spawn(async move {
+                    if let Err(error) = connection.await {
+                        tracing::debug!(%address, %error, "API connection failed");
+                    }
+                    drop(permit);
+                });
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept an API connection");
+                sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
+    }
+}
+
+async fn serve_connection(
+    stream: TcpStream,
+    address: IpAddr,
+    router: Router,
+    is_persistent: bool,
+    watcher: Watcher,
+) -> io::Result<()> {
+    stream.set_nodelay(true)?;
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(move |mut request: hyper::Request<hyper::body::Incoming>| {
+        request.extensions_mut().insert(address);
+        router.call(request)
+    });
+    let connection = http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(HEADER_TIMEOUT)
+        .max_buf_size(MAX_BUFFER_BYTES)
+        .keep_alive(is_persistent)
+        .serve_connection(TokioIo::new(stream), service);
+    watcher.watch(connection).await.map_err(io::Error::other)
+}

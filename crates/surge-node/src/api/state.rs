@@ -1,0 +1,194 @@
+//! What the API knows of the node, and the threads on which queries run.
+
+use std::collections::HashMap;
+use std::sync::{Arc, OnceLock};
+use std::time::SystemTime;
+
+use parking_lot::Mutex;
+use surge_consensus::{AppliedBlock, ChainConfig, EpochContext, Genesis, Timestamp};
+use surge_ledger::{Output, Slot, TransactionId};
+use surge_protocol::{BranchView, ChainView, Notification, SubmitError};
+use surge_storage::Database;
+use tokio::sync::{Semaphore, mpsc, watch};
+
+use super::Submission;
+use super::activity::Activity;
+use super::address_index::AddressIndex;
+use super::chain::Chain;
+use super::error::ApiResult;
+use super::pending::PendingTransactions;
+use crate::metrics::Metrics;
+
+/// Most queries of one [`QueryClass`] that run at once.
+const QUERY_THREAD_COUNT: usize = 4;
+
+/// The state machine's latest publication.
+#[derive(Clone)]
+pub struct NodeView {
+    pub chain: Arc<ChainView>,
+    pub branch: Arc<BranchView>,
+    pub is_synced: bool,
+    pub is_stopping: bool,
+}
+
+/// Each class has its own threads, so that a status lookup never waits behind a slow query.
+#[derive(Clone, Copy)]
+pub enum QueryClass {
+    Lookup,
+    Address,
+    Bulk,
+}
+
+/// The state that all requests share.
+pub struct ApiState {
+    pub(super) config: Arc<ChainConfig>,
+    pub(super) genesis: Arc<Genesis>,
+    pub(super) database: Arc<Database>,
+    pub(super) submissions: mpsc::Sender<Submission>,
+    pub(super) metrics: Arc<Metrics>,
+    pub(super) view: watch::Sender<NodeView>,
+    pub(super) activity: Mutex<Activity>,
+    pub(super) address_index: Mutex<AddressIndex>,
+    pub(super) pending: PendingTransactions,
+    genesis_entry_indexes: OnceLock<HashMap<TransactionId, usize>>,
+    query_permits: [Arc<Semaphore>; 3],
+}
+
+impl ApiState {
+    /// Creates the state of an unsynced node whose tip is `confirmed`.
+    pub fn new(
+        config: Arc<ChainConfig>,
+        genesis: Arc<Genesis>,
+        database: Arc<Database>,
+        confirmed: Arc<AppliedBlock>,
+        submissions: mpsc::Sender<Submission>,
+        metrics: Arc<Metrics>,
+    ) -> Arc<Self> {
+        let view = NodeView {
+            branch: Arc::new(BranchView::new(&confirmed.ledger, Vec::new())),
+            chain: Arc::new(ChainView {
+                confirmed,
+                unconfirmed: Vec::new(),
+            }),
+            is_synced: false,
+            is_stopping: false,
+        };
+        Arc::new(Self {
+            config,
+            genesis,
+            database,
+            submissions,
+            metrics,
+            view: watch::Sender::new(view),
+            activity: Mutex::default(),
+            address_index: Mutex::default(),
+            pending: PendingTransactions::default(),
+            genesis_entry_indexes: OnceLock::new(),
+            query_permits: std::array::from_fn(|_| Arc::new(Semaphore::new(QUERY_THREAD_COUNT))),
+        })
+    }
+
+    /// Publishes a change. It does no work per transaction, so the state machine's thread may call it.
+    pub fn handle_notification(&self, now: Timestamp, notification: Notification) {
+        self.activity
+            .lock()
+            .handle_notification(to_unix_ms(now), &notification);
+        match notification {
+            Notification::ChainChanged(chain) => {
+                let previous = self.get_view().chain;
+                self.activity
+                    .lock()
+                    .handle_chain_change(to_unix_ms(now), &previous, &chain);
+                self.view.send_modify(|view| view.chain = chain);
+            }
+            Notification::BranchChanged(branch) => {
+                self.view.send_modify(|view| view.branch = branch)
+            }
+            Notification::SyncChanged { is_synced } => {
+                self.view.send_modify(|view| view.is_synced = is_synced)
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn get_view(&self) -> NodeView {
+        self.view.borrow().clone()
+    }
+
+    /// Fails with 503 while the node catches up, because any answer could be stale.
+    pub(super) fn get_synced_view(&self) -> ApiResult<NodeView> {
+        Some(self.get_view())
+            .filter(|view| view.is_synced)
+            .ok_or_else(|| SubmitError::NotSynced.into())
+    }
+
+    pub(super) fn get_current_slot(&self) -> Slot {
+        self.config.get_slot(get_time())
+    }
+
+    /// Returns the context in which a block forged now would be validated.
+    pub(super) fn get_epoch_context(&self) -> ApiResult<Arc<EpochContext>> {
+        let tip = self.get_synced_view()?.chain.tip().clone();
+        let context = tip
+            .praos
+            .get_epoch_context(&self.config, self.get_current_slot().max(tip.slot));
+        Ok(context.unwrap_or_else(|| tip.praos.context().clone()))
+    }
+
+    /// Returns the outputs of the genesis entry whose references have `id`.
+    pub(super) fn get_genesis_outputs(&self, id: &TransactionId) -> Option<Vec<Output>> {
+        let entries = &self.genesis.ledger.outputs;
+        let indexes = self.genesis_entry_indexes.get_or_init(|| {
+            let get_id =
+                |index: usize| Some(entries[index].iter_outputs(index).next()?.0.transaction_id);
+            (0..entries.len())
+                .filter_map(|index| Some((get_id(index)?, index)))
+                .collect()
+        });
+        let &index = indexes.get(id)?;
+        Some(
+            entries[index]
+                .iter_outputs(index)
+                .map(|(_, output)| output)
+                .collect(),
+        )
+    }
+
+    /// Runs `task` on a blocking thread of `class`.
+    pub(super) async fn run_blocking<T: Send + 'static>(
+        self: Arc<Self>,
+        class: QueryClass,
+        task: impl FnOnce(&Self) -> ApiResult<T> + Send + 'static,
+    ) -> ApiResult<T> {
+        let permit = self.query_permits[class as usize]
+            .clone()
+            .acquire_owned()
+            .await;
+        tokio::task::spawn_blocking(move || {
+            // The task owns the permit, because it outlives a request whose client disconnects.
+            let _permit = permit;
+            task(&self)
+        })
+        .await?
+    }
+
+    /// Runs `query` on the chain of a synced node.
+    pub(super) async fn query_chain<T: Send + 'static>(
+        self: Arc<Self>,
+        class: QueryClass,
+        query: impl FnOnce(&Chain) -> ApiResult<T> + Send + 'static,
+    ) -> ApiResult<T> {
+        self.run_blocking(class, |state| {
+            query(&Chain::new(state, state.get_synced_view()?.chain)?)
+        })
+        .await
+    }
+}
+
+pub fn get_time() -> Timestamp {
+    Timestamp::default() + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+pub fn to_unix_ms(time: Timestamp) -> u64 {
+    time.0 / 1_000
+}

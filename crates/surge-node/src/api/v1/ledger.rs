@@ -1,0 +1,208 @@
+//! The ledger state at the tip: outputs, parameters and stake.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use axum::response::{IntoResponse, Response};
+use serde::Deserialize;
+use surge_consensus::{Committee, Parameters};
+use surge_ledger::{LedgerState, PoolId, RewardAddress};
+use utoipa::IntoParams;
+
+use crate::api::chain::Chain;
+use crate::api::error::{ApiError, ApiResult};
+use crate::api::outputs::{ListedOutput, OutputFilter, Paging, list_outputs};
+use crate::api::paths::AddressPath;
+use crate::api::routes::SharedState;
+use crate::api::state::{ApiState, QueryClass};
+use crate::api::types::{
+    Account, CommitteeReport, CommitteeSeat, Fees, HexBytes, Pool, UnspentOutput,
+};
+
+const MAX_PAGE_SIZE: usize = 1_000;
+
+impl From<ListedOutput> for UnspentOutput {
+    fn from(
+        ListedOutput {
+            reference,
+            output,
+            is_pending,
+        }: ListedOutput,
+    ) -> Self {
+        let assets = output.value().assets.into_iter();
+        Self {
+            transaction_id: reference.transaction_id,
+            index: reference.index,
+            address: output.address().to_string(),
+            lovelace: output.coin(),
+            assets: assets
+                .map(|(asset, quantity)| (asset.to_string(), quantity))
+                .collect(),
+            cbor: HexBytes(output.bytes().to_vec()),
+            pending: is_pending,
+        }
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct OutputQuery {
+    /// Also applies this node's pending transactions and the uncommitted endorser blocks.
+    #[serde(default)]
+    pending: bool,
+}
+
+/// Lists the unspent outputs of an address in chain order.
+#[utoipa::path(get, path = "/v1/addresses/{address}/utxos", params(AddressPath, Paging, OutputQuery), responses((status = 200, body = Vec<UnspentOutput>)))]
+pub async fn list_unspent_outputs(
+    State(state): SharedState,
+    Path(path): Path<AddressPath>,
+    Query(paging): Query<Paging>,
+    Query(query): Query<OutputQuery>,
+) -> ApiResult<Response> {
+    let filter = if query.pending {
+        OutputFilter::WithPending
+    } else {
+        OutputFilter::All
+    };
+    let create_page = move |state: &ApiState| {
+        let outputs = list_outputs(
+            state,
+            &path.address,
+            &filter,
+            paging.limit_size(MAX_PAGE_SIZE)?,
+        )?;
+        Ok(Json(
+            outputs
+                .into_iter()
+                .map(UnspentOutput::from)
+                .collect::<Vec<_>>(),
+        )
+        .into_response())
+    };
+    state.run_blocking(QueryClass::Address, create_page).await
+}
+
+/// Returns the parameters of the current epoch, in the format of the genesis file.
+#[utoipa::path(get, path = "/v1/parameters", responses((status = 200, body = Object)))]
+pub async fn get_parameters(State(state): SharedState) -> ApiResult<Json<Arc<Parameters>>> {
+    Ok(Json(state.get_epoch_context()?.parameters.clone()))
+}
+
+/// Returns the minimum fee and the fee that currently lands in time.
+#[utoipa::path(get, path = "/v1/fees", responses((status = 200, body = Fees)))]
+pub async fn get_fees(State(state): SharedState) -> ApiResult<Json<Fees>> {
+    let parameters = &state.get_epoch_context()?.parameters.ledger;
+    Ok(Json(Fees {
+        min_fee_constant: parameters.fee_constant,
+        min_fee_per_byte: parameters.fee_per_byte,
+        recommended_fee_per_byte: state
+            .metrics
+            .get_protocol_metric("mempool_fee_per_byte")
+            .unwrap_or(0)
+            .max(parameters.fee_per_byte),
+    }))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct CommitteeQuery {
+    /// The tip's snapshot by default.
+    snapshot_index: Option<u64>,
+}
+
+/// Returns the voting committee of a stake snapshot.
+#[utoipa::path(get, path = "/v1/committee", params(CommitteeQuery), responses((status = 200, body = CommitteeReport)))]
+pub async fn get_committee(
+    State(state): SharedState,
+    Query(query): Query<CommitteeQuery>,
+) -> ApiResult<Json<CommitteeReport>> {
+    let create_report = move |chain: &Chain| {
+        let snapshot_index = query
+            .snapshot_index
+            .unwrap_or(chain.view.tip().praos.context().snapshot_index);
+        let committee = find_committee(chain, snapshot_index)?;
+        let seats = committee.seats().iter().map(|seat| CommitteeSeat {
+            pool_id: seat.pool_id,
+            stake: seat.stake,
+            voting_key: seat.voting_key,
+        });
+        Ok(Json(CommitteeReport {
+            snapshot_index,
+            total_stake: committee.total_stake(),
+            seats: seats.collect(),
+        }))
+    };
+    state.query_chain(QueryClass::Bulk, create_report).await
+}
+
+fn find_committee(chain: &Chain, snapshot_index: u64) -> ApiResult<Arc<Committee>> {
+    let mut blocks = chain.view.unconfirmed.iter().chain([&chain.view.confirmed]);
+    if let Some(committee) = blocks.find_map(|block| block.praos.get_committee(snapshot_index)) {
+        return Ok(committee);
+    }
+    let pools = chain.store.get_stake_snapshot(snapshot_index)?;
+    let pools = pools.ok_or_else(|| {
+        ApiError::not_found(format!("the chain has no stake snapshot {snapshot_index}"))
+    })?;
+    Ok(Arc::new(Committee::new(
+        &pools,
+        chain.state.config.consensus.committee_size,
+    )))
+}
+
+/// Returns the state that a transaction submitted now would meet.
+fn get_current_ledger(chain: &Chain) -> LedgerState {
+    chain
+        .view
+        .tip()
+        .get_ledger_at(&chain.state.config, chain.state.get_current_slot())
+}
+
+/// Returns a registered pool.
+#[utoipa::path(get, path = "/v1/pools/{id}", params(("id" = String, Path, description = "The pool's id")), responses((status = 200, body = Pool)))]
+pub async fn get_pool(State(state): SharedState, Path(id): Path<PoolId>) -> ApiResult<Json<Pool>> {
+    let describe_pool = move |chain: &Chain| {
+        let pool = get_current_ledger(chain).get_pool(&id);
+        let pool =
+            pool.ok_or_else(|| ApiError::not_found(format!("pool {id} is not registered")))?;
+        Ok(Json(Pool {
+            id,
+            live_stake: pool.live.stake,
+            active_stake: chain
+                .state
+                .get_epoch_context()?
+                .stake
+                .get_pool(&id)
+                .map_or(0, |active| active.stake),
+            voting_key: pool.live.voting_key,
+            reward_address: pool.parameters.reward_address.to_string(),
+            delegator_count: pool.delegator_count,
+            block_count: pool.block_count,
+            retirement_epoch: pool.retirement_epoch,
+        }))
+    };
+    state.query_chain(QueryClass::Bulk, describe_pool).await
+}
+
+/// Returns a registered stake account.
+#[utoipa::path(get, path = "/v1/accounts/{address}", params(("address" = String, Path, description = "A bech32 stake address")), responses((status = 200, body = Account)))]
+pub async fn get_account(
+    State(state): SharedState,
+    Path(address): Path<String>,
+) -> ApiResult<Json<Account>> {
+    let address: RewardAddress = address.parse().map_err(ApiError::bad_request)?;
+    let describe_account = move |chain: &Chain| {
+        let account = get_current_ledger(chain).get_account(&address.credential);
+        let account = account
+            .ok_or_else(|| ApiError::not_found(format!("account {address} is not registered")))?;
+        Ok(Json(Account {
+            deposit: account.deposit,
+            stake: account.stake,
+            rewards: account.rewards,
+            pool_id: account.pool_id,
+        }))
+    };
+    state.query_chain(QueryClass::Bulk, describe_account).await
+}

@@ -1,0 +1,29 @@
+//! The native routes.
+
+mod blocks;
+mod ledger;
+mod node;
+mod transactions;
+
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+use super::routes::RouterState;
+
+pub fn create_router() -> OpenApiRouter<RouterState> {
+    OpenApiRouter::new()
+        .routes(routes!(node::get_status))
+        .routes(routes!(node::get_events))
+        .routes(routes!(node::get_activity))
+        .routes(routes!(blocks::get_block))
+        .routes(routes!(blocks::get_block_transactions))
+        .routes(routes!(blocks::get_raw_block))
+        .routes(routes!(transactions::submit_batch))
+        .routes(routes!(transactions::get_transaction_status))
+        .routes(routes!(transactions::get_batch_status))
+        .routes(routes!(ledger::list_unspent_outputs))
+        .routes(routes!(ledger::get_parameters))
+        .routes(routes!(ledger::get_fees))
+        .routes(routes!(ledger::get_committee))
+        .routes(routes!(ledger::get_pool))
+        .routes(routes!(ledger::get_account))
+}

@@ -1,0 +1,103 @@
+//! Submission and status of transactions.
+
+use axum::extract::{Path, State};
+use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
+use surge_ledger::compute_transaction_id;
+
+use crate::api::access::Client;
+use crate::api::chain::Chain;
+use crate::api::error::{ApiError, ApiResult, check_count};
+use crate::api::paths::TransactionPath;
+use crate::api::routes::SharedState;
+use crate::api::state::QueryClass;
+use crate::api::submit::Submitter;
+use crate::api::types::{
+    MAX_STATUS_BATCH_COUNT, MAX_SUBMIT_BATCH_COUNT, StatusBatchRequest, SubmitBatchRequest,
+    SubmitOutcome, TransactionReport, TransactionStatus,
+};
+
+/// Submits up to 1,000 transactions in order. Each is admitted or refused by itself.
+#[utoipa::path(post, path = "/v1/transactions", request_body = SubmitBatchRequest, responses((status = 200, body = Vec<SubmitOutcome>)))]
+pub async fn submit_batch(
+    State(submitter): State<Submitter>,
+    Extension(client): Extension<Client>,
+    Json(request): Json<SubmitBatchRequest>,
+) -> ApiResult<Json<Vec<SubmitOutcome>>> {
+    let transactions: Vec<&[u8]> = request
+        .transactions
+        .iter()
+        .map(|bytes| &bytes.0[..])
+        .collect();
+    check_count(
+        "the number of transactions",
+        transactions.len(),
+        MAX_SUBMIT_BATCH_COUNT,
+    )?;
+    client.charge_requests(transactions.len().saturating_sub(1) as u32)?;
+    let results = submitter.submit_batch(&transactions).await;
+    let outcomes = results
+        .into_iter()
+        .zip(transactions)
+        .map(|(result, bytes)| match result {
+            Ok(id) => SubmitOutcome {
+                id: Some(id),
+                status_code: 200,
+                message: None,
+                retry_after_s: None,
+            },
+            Err(error) => SubmitOutcome {
+                id: compute_transaction_id(bytes).ok(),
+                status_code: error.status.as_u16(),
+                message: Some(error.message),
+                retry_after_s: error.retry_after_s,
+            },
+        });
+    Ok(Json(outcomes.collect()))
+}
+
+/// Returns the status of a transaction that is on the chain or that this node has admitted.
+#[utoipa::path(get, path = "/v1/transactions/{id}", params(TransactionPath), responses((status = 200, body = TransactionReport)))]
+pub async fn get_transaction_status(
+    State(state): SharedState,
+    Path(TransactionPath { id }): Path<TransactionPath>,
+) -> ApiResult<Json<TransactionReport>> {
+    match state
+        .query_chain(QueryClass::Lookup, move |chain| {
+            chain.get_transaction_status(&id)
+        })
+        .await?
+    {
+        TransactionStatus::Unknown => Err(ApiError::not_found(format!(
+            "transaction {id} is not on the chain, and this node has not admitted it"
+        ))),
+        status => Ok(Json(TransactionReport { id, status })),
+    }
+}
+
+/// Returns the status of up to 10,000 transactions at one tip.
+#[utoipa::path(post, path = "/v1/transactions/status", request_body = StatusBatchRequest, responses((status = 200, body = Vec<TransactionReport>)))]
+pub async fn get_batch_status(
+    State(state): SharedState,
+    Extension(client): Extension<Client>,
+    Json(request): Json<StatusBatchRequest>,
+) -> ApiResult<Response> {
+    /// Ids that count as one request toward the rate limit.
+    const IDS_PER_REQUEST: usize = 100;
+    check_count(
+        "the number of ids",
+        request.ids.len(),
+        MAX_STATUS_BATCH_COUNT,
+    )?;
+    client.charge_requests((request.ids.len().saturating_sub(1) / IDS_PER_REQUEST) as u32)?;
+    let create_reports = move |chain: &Chain| {
+        let reports = request.ids.into_iter().map(|id| {
+            Ok(TransactionReport {
+                id,
+                status: chain.get_transaction_status(&id)?,
+            })
+        });
+        Ok(Json(reports.collect::<ApiResult<Vec<_>>>()?).into_response())
+    };
+    state.query_chain(QueryClass::Bulk, create_reports).await
+}

@@ -1,0 +1,182 @@
+//! The handle that threads share.
+
+use std::fs::File;
+use std::path::Path;
+use std::sync::Arc;
+
+use parking_lot::{Mutex, RwLock};
+use surge_consensus::{AppliedBlock, ChainConfig, CheckpointCertificate, Height};
+use surge_ledger::TransactionId;
+use surge_protocol::{
+    Admission, ConfirmedBlock, Object, ObjectKey, Record, RecoveredState, Store,
+    TransactionLocation,
+};
+
+use crate::directory::{Directory, Format};
+use crate::error::{Result, StorageError};
+use crate::reader::{CorruptionFlag, Reader};
+use crate::recovery::Opener;
+use crate::replica::Replica;
+use crate::schema::Tables;
+use crate::writer::Writer;
+
+/// Free space below which a failed store is not reopened, and so stays readable.
+const MIN_REOPEN_FREE_BYTES: u64 = 16 << 20;
+
+/// The store of one node. Reads never wait for a write.
+///
+/// A failed [`write`](Self::write) or [`sync`](Self::sync) can be retried, and loses none of the
+/// earlier writes, unless the error is [`StorageError::Corrupt`].
+pub struct Database {
+    pub(crate) opener: Opener,
+    corruption: Arc<CorruptionFlag>,
+    /// `None` while the store is closed or being reopened.
+    tables: RwLock<Option<Arc<Tables>>>,
+    /// `None` once the store is closed.
+    pub(crate) write_state: Mutex<Option<WriteState>>,
+}
+
+pub(crate) struct WriteState {
+    /// `None` after a failure.
+    pub engines: Option<(Writer, Replica)>,
+    /// The writes since the last sync, which a reopened store may lack.
+    unsynced: Vec<Vec<Record>>,
+    _directory_lock: File,
+}
+
+impl Database {
+    /// Opens or creates the data directory at `path`, and reads the state to start from.
+    pub fn open(
+        path: &Path,
+        config: &ChainConfig,
+        genesis_block: &Arc<AppliedBlock>,
+    ) -> Result<(Self, RecoveredState)> {
+        let opener = Opener {
+            directory: Directory::new(path),
+            config: config.clone(),
+        };
+        let lock = opener.directory.lock(&Format::new(config.genesis_hash))?;
+        let (writer, replica, recovered) = opener.recover(genesis_block)?;
+        let database = Self {
+            opener,
+            corruption: writer.corruption.clone(),
+            tables: RwLock::new(Some(writer.tables.clone())),
+            write_state: Mutex::new(Some(WriteState {
+                engines: Some((writer, replica)),
+                unsynced: Vec::new(),
+                _directory_lock: lock,
+            })),
+        };
+        Ok((database, recovered))
+    }
+
+    /// Returns a snapshot that contains every completed write.
+    pub fn read(&self) -> Result<Reader> {
+        self.corruption.check()?;
+        let tables = self.tables.read().clone().ok_or(StorageError::Closed)?;
+        Ok(Reader::new(tables, self.corruption.clone()))
+    }
+
+    /// Applies `records` atomically. They are visible at once, and durable after [`Self::sync`].
+    pub fn write(&self, records: &[Record]) -> Result<()> {
+        self.run_writer(|writer, _, unsynced| {
+            writer.write(records)?;
+            unsynced.push(records.to_vec());
+            Ok(())
+        })
+    }
+
+    /// Makes every earlier write durable.
+    pub fn sync(&self) -> Result<()> {
+        self.run_writer(|writer, replica, unsynced| {
+            writer.sync(replica)?;
+            let newest_block = unsynced
+                .drain(..)
+                .flatten()
+                .rev()
+                .find_map(|record| match record {
+                    Record::Confirm(block) => Some(block),
+                    _ => None,
+                });
+            if let Some(block) = newest_block {
+                writer.snapshotter.handle_durable_block(&block);
+            }
+            Ok(())
+        })
+    }
+
+    /// Returns the space that the file system of the data directory has available.
+    pub fn get_free_bytes(&self) -> Result<u64> {
+        Ok(fs4::available_space(&self.opener.directory.root)?)
+    }
+
+    /// Releases the data directory. Every later operation fails with [`StorageError::Closed`].
+    pub fn close(&self) {
+        let mut write_state = self.write_state.lock();
+        *self.tables.write() = None;
+        *write_state = None;
+    }
+
+    /// Runs `operation`, after reopening the store if the previous one failed.
+    pub(crate) fn run_writer<T>(
+        &self,
+        operation: impl FnOnce(&mut Writer, &Replica, &mut Vec<Vec<Record>>) -> Result<T>,
+    ) -> Result<T> {
+        let mut state = self.write_state.lock();
+        let state = state.as_mut().ok_or(StorageError::Closed)?;
+        self.corruption.check()?;
+        let (mut writer, replica) = match state.engines.take() {
+            Some(engines) => engines,
+            None => self.corruption.observe(self.reopen(&state.unsynced))?,
+        };
+        let result =
+            self.corruption
+                .observe(operation(&mut writer, &replica, &mut state.unsynced))?;
+        state.engines = Some((writer, replica));
+        Ok(result)
+    }
+
+    fn reopen(&self, unsynced: &[Vec<Record>]) -> Result<(Writer, Replica)> {
+        if self.get_free_bytes()? < MIN_REOPEN_FREE_BYTES {
+            return Err(StorageError::Io(std::io::ErrorKind::StorageFull.into()));
+        }
+        *self.tables.write() = None;
+        let (mut writer, replica) = self.opener.reopen()?;
+        unsynced
+            .iter()
+            .try_for_each(|records| writer.write(records))?;
+        *self.tables.write() = Some(writer.tables.clone());
+        Ok((writer, replica))
+    }
+
+    /// Maps a failure to `None`, as [`Store`] requires. No client sees an answer that rests on
+    /// it: the API uses [`Self::read`], and the writer repeats the lookups that its records need.
+    fn read_or_log<T>(&self, lookup: impl FnOnce(Reader) -> Result<Option<T>>) -> Option<T> {
+        self.read().and_then(lookup).unwrap_or_else(|error| {
+            tracing::warn!(%error, "cannot read the store");
+            None
+        })
+    }
+}
+
+impl Store for Database {
+    fn get_object(&self, key: &ObjectKey) -> Option<Object> {
+        self.read_or_log(|reader| Ok(reader.get_object(key)))
+    }
+
+    fn get_confirmed_block(&self, height: Height) -> Option<ConfirmedBlock> {
+        Some(self.read_or_log(|reader| reader.get_block(height))?.block)
+    }
+
+    fn get_transaction_location(&self, id: &TransactionId) -> Option<TransactionLocation> {
+        self.read_or_log(|reader| reader.get_transaction_location(id))
+    }
+
+    fn get_admission(&self, id: &TransactionId) -> Option<Admission> {
+        self.read_or_log(|reader| reader.get_admission(id))
+    }
+
+    fn get_finality_proof(&self, max_height: Height) -> Option<CheckpointCertificate> {
+        self.read_or_log(|reader| reader.get_finality_proof(max_height))
+    }
+}

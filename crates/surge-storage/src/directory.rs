@@ -1,0 +1,155 @@
+//! The layout, the lock and the format file of a data directory.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, BufWriter, Write};
+use std::path::{Path, PathBuf};
+
+use minicbor::{Decode, Encode};
+use surge_crypto::{Hash32, codec};
+
+use crate::error::{Result, StorageError};
+
+const FORMAT_VERSION: u32 = 1;
+
+/// Binds a data directory or a backup to a format version and a chain.
+#[derive(Clone, Copy, Encode, Decode)]
+pub struct Format {
+    #[n(0)]
+    version: u32,
+    #[n(1)]
+    genesis_hash: Hash32,
+    /// Distinguishes a damaged file from the intact file of another chain or version.
+    #[n(2)]
+    checksum: Hash32,
+}
+
+impl Format {
+    pub fn new(genesis_hash: Hash32) -> Self {
+        Self {
+            version: FORMAT_VERSION,
+            genesis_hash,
+            checksum: compute_checksum(FORMAT_VERSION, genesis_hash),
+        }
+    }
+
+    /// Checks that the stored format `actual` equals this one.
+    pub fn check(&self, actual: &Self) -> Result<()> {
+        if actual.checksum != compute_checksum(actual.version, actual.genesis_hash) {
+            Err(StorageError::Corrupt(
+                "the format record has a wrong checksum".into(),
+            ))
+        } else if actual.version != self.version {
+            Err(StorageError::UnsupportedVersion {
+                actual: actual.version,
+                expected: self.version,
+            })
+        } else if actual.genesis_hash != self.genesis_hash {
+            Err(StorageError::GenesisMismatch {
+                actual: actual.genesis_hash,
+                expected: self.genesis_hash,
+            })
+        } else {
+            Ok(())
+        }
+    }
+}
+
+fn compute_checksum(version: u32, genesis_hash: Hash32) -> Hash32 {
+    Hash32::digest(&codec::encode(&(version, genesis_hash)))
+}
+
+/// The paths of a data directory.
+pub struct Directory {
+    pub root: PathBuf,
+    pub store: PathBuf,
+    pub replica: PathBuf,
+}
+
+impl Directory {
+    pub fn new(root: &Path) -> Self {
+        Self {
+            root: root.into(),
+            store: root.join("store"),
+            replica: root.join("replica"),
+        }
+    }
+
+    /// Creates the directory or checks its format. It stays locked until the result is dropped.
+    pub fn lock(&self, format: &Format) -> Result<File> {
+        fs::create_dir_all(&self.root)?;
+        let lock = File::open(&self.root)?;
+        lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => StorageError::Locked(self.root.clone()),
+            TryLockError::Error(error) => error.into(),
+        })?;
+        let path = self.root.join("format");
+        if path.try_exists()? {
+            let actual = codec::decode(&fs::read(&path)?).map_err(StorageError::from);
+            match actual.and_then(|actual| format.check(&actual)) {
+                Err(StorageError::Corrupt(cause)) => {
+                    tracing::warn!(cause, "replacing a damaged format file")
+                }
+                result => return result.map(|()| lock),
+            }
+        }
+        replace_file(&path, |file| Ok(file.write_all(&codec::encode(format))?))?;
+        sync_parent(&self.root)?;
+        Ok(lock)
+    }
+
+    /// Returns the file whose presence makes the next start set the store aside.
+    pub fn get_corruption_flag(&self) -> PathBuf {
+        self.store.join("corrupt")
+    }
+
+    /// Creates the store atomically from what `populate` writes to a temporary directory.
+    pub fn create_store(&self, populate: impl FnOnce(&Path) -> Result<()>) -> Result<()> {
+        let temporary_path = self.store.with_extension("tmp");
+        remove_directory(&temporary_path)?;
+        fs::create_dir(&temporary_path)?;
+        populate(&temporary_path)?;
+        File::open(&temporary_path)?.sync_all()?;
+        fs::rename(temporary_path, &self.store)?;
+        Ok(sync_parent(&self.store)?)
+    }
+
+    /// Renames the store, replacing any that was set aside earlier.
+    pub fn set_store_aside(&self) -> Result<PathBuf> {
+        let destination = self.root.join("store.corrupt");
+        remove_directory(&destination)?;
+        fs::rename(&self.store, &destination)?;
+        sync_parent(&destination)?;
+        Ok(destination)
+    }
+}
+
+/// Removes the directory `path` if it exists.
+pub fn remove_directory(path: &Path) -> io::Result<()> {
+    if path.try_exists()? {
+        fs::remove_dir_all(path)
+    } else {
+        Ok(())
+    }
+}
+
+/// Makes the directory entry of `path` durable.
+pub fn sync_parent(path: &Path) -> io::Result<()> {
+    path.canonicalize()?
+        .parent()
+        .map_or(Ok(()), |parent| File::open(parent)?.sync_all())
+}
+
+/// Replaces the file at `path` atomically and durably.
+pub fn replace_file(
+    path: &Path,
+    write_content: impl FnOnce(&mut BufWriter<File>) -> Result<()>,
+) -> Result<()> {
+    // A fixed name, so that the next attempt overwrites what a crash leaves behind.
+    let temporary_path = tempfile::TempPath::try_from_path(path.with_extension("tmp"))?;
+    let mut file = BufWriter::new(File::create(&temporary_path)?);
+    write_content(&mut file)?;
+    file.flush()?;
+    file.get_ref().sync_all()?;
+    temporary_path.persist(path).map_err(io::Error::from)?;
+    Ok(sync_parent(path)?)
+}

@@ -1,0 +1,68 @@
+//! Failures of the store.
+
+use std::{io, path::PathBuf};
+
+use surge_consensus::Height;
+use surge_crypto::{Hash32, codec::DecodeError};
+
+pub(crate) type Result<T> = std::result::Result<T, StorageError>;
+
+/// Why an operation on the store failed.
+#[derive(Debug, thiserror::Error)]
+pub enum StorageError {
+    /// The operation may succeed later, for example when the disk has space again.
+    #[error("disk operation failed: {0}")]
+    Io(io::Error),
+    /// No later write succeeds. The next [`Database::open`](crate::Database::open) sets the store aside.
+    #[error("the store is corrupt: {0}")]
+    Corrupt(String),
+    #[error("the store is closed")]
+    Closed,
+    #[error("another process uses data directory {0}")]
+    Locked(PathBuf),
+    #[error("the data has format version {actual}; this program reads version {expected}")]
+    UnsupportedVersion { actual: u32, expected: u32 },
+    #[error("the data belongs to genesis {actual}, but the configured genesis is {expected}")]
+    GenesisMismatch { actual: Hash32, expected: Hash32 },
+    #[error("cannot confirm height {actual}; the next height is {expected}")]
+    HeightGap { actual: Height, expected: Height },
+    #[error("data directory {0} already has a store; restore into an empty directory")]
+    NotEmpty(PathBuf),
+    #[error("the backup is damaged or incomplete: {0}")]
+    InvalidBackup(String),
+}
+
+impl From<io::Error> for StorageError {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::UnexpectedEof | io::ErrorKind::InvalidData => {
+                Self::Corrupt(error.to_string())
+            }
+            _ => Self::Io(error),
+        }
+    }
+}
+
+impl From<fjall::Error> for StorageError {
+    fn from(error: fjall::Error) -> Self {
+        use fjall::{Error, LsmError};
+        match error {
+            Error::Io(error) | Error::Storage(LsmError::Io(error)) => match error.kind() {
+                // A table file is missing, or a stored offset lies outside its file.
+                io::ErrorKind::NotFound | io::ErrorKind::InvalidInput => {
+                    Self::Corrupt(error.to_string())
+                }
+                _ => error.into(),
+            },
+            Error::Poisoned => Self::Io(io::Error::other("an earlier write failed")),
+            Error::Locked => Self::Io(io::ErrorKind::ResourceBusy.into()),
+            error => Self::Corrupt(error.to_string()),
+        }
+    }
+}
+
+impl From<DecodeError> for StorageError {
+    fn from(error: DecodeError) -> Self {
+        Self::Corrupt(error.to_string())
+    }
+}

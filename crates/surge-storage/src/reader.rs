@@ -1,0 +1,216 @@
+//! Typed reads from one consistent snapshot of the store.
+
+use std::fmt::Display;
+use std::fs::File;
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use fjall::{Keyspace, Readable, Slice, Snapshot};
+use minicbor::Decode;
+use surge_consensus::{
+    BlockBody, BlockHash, Bundle, CheckpointCertificate, Height, Manifest, StakeSnapshot,
+};
+use surge_crypto::codec;
+use surge_ledger::{OutputReference, TransactionId};
+use surge_protocol::{Admission, Object, ObjectKey, TransactionLocation};
+
+use crate::error::{Result, StorageError};
+use crate::schema::{BlockRecord, Prefix, Tables, get_spender_key};
+
+/// Converts the absence of a record that must exist to [`StorageError::Corrupt`].
+pub(crate) fn require<T>(value: Option<T>, name: impl Display) -> Result<T> {
+    value.ok_or_else(|| StorageError::Corrupt(format!("{name} is missing")))
+}
+
+/// Records, in memory and on disk, that an operation found the store corrupt.
+pub(crate) struct CorruptionFlag {
+    path: PathBuf,
+    cause: OnceLock<String>,
+}
+
+impl CorruptionFlag {
+    pub fn new(path: PathBuf) -> Arc<Self> {
+        Arc::new(Self {
+            path,
+            cause: OnceLock::new(),
+        })
+    }
+
+    /// Sets the flag if `result` reports corruption.
+    pub fn observe<T>(&self, result: Result<T>) -> Result<T> {
+        if let Err(StorageError::Corrupt(cause)) = &result
+            && self.cause.set(cause.clone()).is_ok()
+            && let Err(error) = File::create(&self.path)
+        {
+            tracing::error!(%error, cause, "cannot mark the store as corrupt");
+        }
+        result
+    }
+
+    pub fn check(&self) -> Result<()> {
+        self.cause
+            .get()
+            .map_or(Ok(()), |cause| Err(StorageError::Corrupt(cause.clone())))
+    }
+}
+
+/// A consistent snapshot of the store. Unlike [`Store`](surge_protocol::Store), it distinguishes
+/// an absent record from one that cannot be read. Hold it briefly: it keeps old data alive.
+pub struct Reader {
+    snapshot: Snapshot,
+    pub(crate) tables: Arc<Tables>,
+    corruption: Arc<CorruptionFlag>,
+}
+
+impl Reader {
+    pub(crate) fn new(tables: Arc<Tables>, corruption: Arc<CorruptionFlag>) -> Self {
+        Self {
+            snapshot: tables.engine.snapshot(),
+            tables,
+            corruption,
+        }
+    }
+
+    /// Returns an object, or `None` if it is absent, pruned or damaged. Writing it again repairs it.
+    pub fn get_object(&self, key: &ObjectKey) -> Option<Object> {
+        self.read_object(key).unwrap_or_else(|error| {
+            tracing::warn!(?key, %error, "cannot read a stored object");
+            None
+        })
+    }
+
+    /// Returns the confirmed block at `height`.
+    pub fn get_block(&self, height: Height) -> Result<Option<BlockRecord>> {
+        self.get_value(&self.tables.chain, Prefix::Block.join_number(height))
+    }
+
+    /// Returns the height of a confirmed block.
+    pub fn get_block_height(&self, hash: &BlockHash) -> Result<Option<Height>> {
+        self.get_value(&self.tables.chain, Prefix::BlockHeight.join(hash))
+    }
+
+    /// Returns the ids of the transactions that the confirmed block at `height` applies, in ledger order.
+    pub fn get_transaction_ids(&self, height: Height) -> Result<Option<Vec<TransactionId>>> {
+        self.get_value(
+            &self.tables.objects,
+            Prefix::TransactionIds.join_number(height),
+        )
+    }
+
+    /// Returns the position of a confirmed transaction.
+    pub fn get_transaction_location(
+        &self,
+        id: &TransactionId,
+    ) -> Result<Option<TransactionLocation>> {
+        self.get_value(&self.tables.transactions, id)
+    }
+
+    /// Returns the position of the confirmed transaction that spends `reference`.
+    pub fn get_spender_location(
+        &self,
+        reference: &OutputReference,
+    ) -> Result<Option<TransactionLocation>> {
+        self.get_value(&self.tables.spenders, get_spender_key(reference))
+    }
+
+    /// Returns the admission of a transaction that is not confirmed.
+    pub fn get_admission(&self, id: &TransactionId) -> Result<Option<Admission>> {
+        match self.get_value(&self.tables.local.live, Prefix::Admission.join(id))? {
+            None => self.get_value(&self.tables.local.expired, id),
+            admission => Ok(admission),
+        }
+    }
+
+    /// Iterates over the admissions that are neither confirmed nor finally expired.
+    pub fn iter_open_admissions(&self) -> impl Iterator<Item = Result<Admission>> {
+        self.iter_values(&self.tables.local.live, Prefix::Admission)
+    }
+
+    /// Returns the finalizing certificate with the greatest source height up to `max_height`.
+    pub fn get_finality_proof(&self, max_height: Height) -> Result<Option<CheckpointCertificate>> {
+        let range = Prefix::Finalized.join_number(0)..=Prefix::Finalized.join_number(max_height);
+        let entry = self.snapshot.range(&self.tables.chain, range).next_back();
+        self.corruption.observe(
+            entry
+                .map(|entry| Ok(codec::decode(&entry.value()?)?))
+                .transpose(),
+        )
+    }
+
+    /// Returns a stake snapshot that a confirmed block has used or taken.
+    pub fn get_stake_snapshot(&self, snapshot_index: u64) -> Result<Option<StakeSnapshot>> {
+        self.get_value(
+            &self.tables.objects,
+            Prefix::Stake.join_number(snapshot_index),
+        )
+    }
+
+    /// Returns the greatest height whose objects were pruned, or 0.
+    pub fn get_pruned_height(&self) -> Result<Height> {
+        Ok(self
+            .get_value(&self.tables.chain, Prefix::Pruned.to_key())?
+            .unwrap_or(0))
+    }
+
+    pub(crate) fn get_bytes(
+        &self,
+        keyspace: &Keyspace,
+        key: impl AsRef<[u8]>,
+    ) -> Result<Option<Slice>> {
+        Ok(self.snapshot.get(keyspace, key)?)
+    }
+
+    pub(crate) fn get_value<T: for<'b> Decode<'b, ()>>(
+        &self,
+        keyspace: &Keyspace,
+        key: impl AsRef<[u8]>,
+    ) -> Result<Option<T>> {
+        let decode_value =
+            |bytes: Option<Slice>| Ok(bytes.as_deref().map(codec::decode).transpose()?);
+        self.corruption
+            .observe(self.get_bytes(keyspace, key).and_then(decode_value))
+    }
+
+    /// Iterates in key order over the entries whose keys start with `prefix`.
+    pub(crate) fn scan_prefix(&self, keyspace: &Keyspace, prefix: impl AsRef<[u8]>) -> fjall::Iter {
+        self.snapshot.prefix(keyspace, prefix)
+    }
+
+    pub(crate) fn collect_values<T: for<'b> Decode<'b, ()>>(
+        &self,
+        keyspace: &Keyspace,
+        prefix: Prefix,
+    ) -> Result<Vec<T>> {
+        self.iter_values(keyspace, prefix).collect()
+    }
+
+    fn iter_values<T: for<'b> Decode<'b, ()>>(
+        &self,
+        keyspace: &Keyspace,
+        prefix: Prefix,
+    ) -> impl Iterator<Item = Result<T>> {
+        self.scan_prefix(keyspace, prefix.to_key())
+            .map(|entry| Ok(codec::decode(&entry.value()?)?))
+    }
+
+    /// Fails for an object that is present but damaged.
+    pub(crate) fn read_object(&self, key: &ObjectKey) -> Result<Option<Object>> {
+        let Some(bytes) = self.get_bytes(&self.tables.objects, codec::encode(key))? else {
+            return Ok(None);
+        };
+        let bytes = Bytes::copy_from_slice(&bytes);
+        let object = match key {
+            ObjectKey::Body(hash) => {
+                BlockBody::from_bytes(bytes).map(|body| Object::Body(*hash, body))
+            }
+            ObjectKey::Manifest(_) => Manifest::from_bytes(bytes).map(Object::Manifest),
+            ObjectKey::Bundle(_) => Bundle::from_bytes(bytes).map(Object::Bundle),
+        };
+        require(
+            object.ok().filter(|object| object.key() == *key),
+            "content that matches the hash",
+        )
+        .map(Some)
+    }
+}

@@ -1,0 +1,227 @@
+//! Opens a data directory: checks the store, reads the node's state and replaces what is corrupt.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use fjall::PersistMode;
+use minicbor::bytes::ByteVec;
+use surge_consensus::{AppliedBlock, BlockSummary, ChainConfig, ChainSummary, Height};
+use surge_crypto::codec;
+use surge_ledger::Slot;
+use surge_protocol::RecoveredState;
+
+use crate::directory::Directory;
+use crate::error::{Result, StorageError};
+use crate::reader::{CorruptionFlag, Reader, require};
+use crate::replica::Replica;
+use crate::schema::{MARKER_PREFIX, Prefix, Tables, get_header_key, get_marker_key};
+use crate::utxo::{Snapshotter, get_snapshot_path, write_snapshot};
+use crate::writer::{Writer, index_block, store_summary};
+
+/// What is needed to open, or reopen, a data directory.
+pub struct Opener {
+    pub directory: Directory,
+    pub config: ChainConfig,
+}
+
+impl Opener {
+    /// Opens the store. A corrupt one is set aside, and its successor starts from `genesis` and
+    /// the replica.
+    pub fn recover(
+        &self,
+        genesis: &Arc<AppliedBlock>,
+    ) -> Result<(Writer, Replica, RecoveredState)> {
+        let replica = Replica::open(&self.directory.replica)?;
+        let open_or_create = |replica| {
+            if !self.directory.store.try_exists()? {
+                self.create_store(genesis, replica)?;
+            }
+            self.open_store(replica)
+        };
+        let (writer, mut state) = match open_or_create(&replica) {
+            Err(StorageError::Corrupt(cause)) => {
+                let path = self.directory.set_store_aside()?;
+                tracing::error!(cause, path = %path.display(), "the store is corrupt and was set aside; fetching the chain from peers");
+                open_or_create(&replica)?
+            }
+            result => result?,
+        };
+        if state.confirmed.height == 0 {
+            // Shares the caller's copy of the genesis outputs.
+            state.confirmed = genesis.clone();
+        }
+        let replica = self.update_replica(replica, &writer)?;
+        Ok((writer, replica, state))
+    }
+
+    /// Opens the store after a failed write. A background compaction reports a corrupt table only
+    /// as such a failure, so this also reads every key.
+    pub fn reopen(&self) -> Result<(Writer, Replica)> {
+        let mut replica = Replica::open(&self.directory.replica)?;
+        let (writer, _) = self.open_store(&replica)?;
+        for keyspace in writer.tables.all() {
+            keyspace.len()?;
+        }
+        if let Err(error) = replica.tables.live.len().and(replica.tables.expired.len()) {
+            drop(replica);
+            replica = Replica::recreate(&self.directory.replica, &error.to_string())?;
+        }
+        let replica = self.update_replica(replica, &writer)?;
+        Ok((writer, replica))
+    }
+
+    fn update_replica(&self, mut replica: Replica, writer: &Writer) -> Result<Replica> {
+        // After a process crash, the journal's tail is readable but not yet durable.
+        writer.tables.engine.persist(PersistMode::SyncData)?;
+        match replica.catch_up(&writer.tables.local) {
+            Err(StorageError::Corrupt(cause)) => {
+                drop(replica);
+                replica = Replica::recreate(&self.directory.replica, &cause)?;
+                writer
+                    .corruption
+                    .observe(replica.catch_up(&writer.tables.local))?;
+            }
+            result => result?,
+        }
+        Ok(replica)
+    }
+
+    fn create_store(&self, genesis: &Arc<AppliedBlock>, replica: &Replica) -> Result<()> {
+        self.directory.create_store(|path| {
+            let tables = Tables::open(path)?;
+            match tables.local.copy_from(&replica.tables) {
+                Err(StorageError::Corrupt(cause)) => {
+                    tracing::error!(
+                        cause,
+                        "the replica is corrupt too; some admissions are lost"
+                    );
+                    let sequence = codec::encode(&(replica.tables.get_sequence()? + 1));
+                    tables
+                        .local
+                        .live
+                        .insert(Prefix::LocalSequence.to_key(), sequence)?;
+                }
+                result => result?,
+            }
+            let mut batch = tables.engine.batch().durability(Some(PersistMode::SyncAll));
+            index_block(&mut batch, &tables, genesis);
+            store_summary(&mut batch, &tables, genesis, &mut 0);
+            batch.commit()?;
+            write_snapshot(&get_snapshot_path(path), genesis)
+        })
+    }
+
+    fn open_store(&self, replica: &Replica) -> Result<(Writer, RecoveredState)> {
+        if self.directory.get_corruption_flag().try_exists()? {
+            return Err(StorageError::Corrupt(
+                "an earlier read failed its integrity check".into(),
+            ));
+        }
+        let (writer, state) = self.load_store(&self.directory.store)?;
+        let replica_sequence = replica.tables.get_sequence()?;
+        require(
+            writer.local_sequence.checked_sub(replica_sequence),
+            format_args!("acknowledged batch {replica_sequence}"),
+        )?;
+        Ok((writer, state))
+    }
+
+    /// Reads and checks the store at `store_path`.
+    pub fn load_store(&self, store_path: &Path) -> Result<(Writer, RecoveredState)> {
+        let tables = Arc::new(Tables::open(store_path)?);
+        let corruption = CorruptionFlag::new(self.directory.get_corruption_flag());
+        let reader = Reader::new(tables.clone(), corruption.clone());
+        let summary = read_summary(&reader)?;
+        let confirmed_height = summary.block.header().map_or(0, |header| header.height);
+        let next_snapshot_index = summary
+            .snapshots
+            .keys()
+            .next_back()
+            .map_or(0, |index| index + 1);
+        check_markers(&reader, confirmed_height)?;
+        let (snapshotter, outputs) = Snapshotter::load(&reader, store_path, confirmed_height)?;
+        let confirmed = AppliedBlock::restore(&self.config, summary, outputs.into_iter())
+            .map_err(|error| StorageError::Corrupt(error.to_string()))?;
+        let state = read_node_state(&reader, confirmed)?;
+        let headers = state
+            .headers
+            .iter()
+            .map(|header| (header.height, get_header_key(header.height, &header.hash())));
+        let writer = Writer {
+            confirmed_height,
+            first_delta_height: find_first_delta(&reader)?.unwrap_or(confirmed_height + 1),
+            next_snapshot_index,
+            leases: reader
+                .collect_values(&tables.unconfirmed, Prefix::Lease)?
+                .into_iter()
+                .collect(),
+            headers: headers.collect(),
+            open_admissions: state
+                .admissions
+                .iter()
+                .map(|admission| admission.id)
+                .collect(),
+            local_sequence: tables.local.get_sequence()?,
+            local_changes: Vec::new(),
+            snapshotter,
+            corruption,
+            tables,
+        };
+        Ok((writer, state))
+    }
+}
+
+fn read_summary(reader: &Reader) -> Result<ChainSummary> {
+    let block = reader.get_value(&reader.tables.ledger, Prefix::Summary.to_key())?;
+    let block: BlockSummary = require(block, "the summary of the confirmed block")?;
+    let snapshots = block.snapshot_indexes().iter().map(|&index| {
+        Ok((
+            index,
+            require(
+                reader.get_stake_snapshot(index)?,
+                format_args!("stake snapshot {index}"),
+            )?,
+        ))
+    });
+    Ok(ChainSummary {
+        snapshots: snapshots.collect::<Result<_>>()?,
+        block,
+    })
+}
+
+fn read_node_state(reader: &Reader, confirmed: Arc<AppliedBlock>) -> Result<RecoveredState> {
+    let live = &reader.tables.local.live;
+    let signed: Vec<(Slot, ByteVec)> = reader.collect_values(live, Prefix::Signed)?;
+    Ok(RecoveredState {
+        confirmed,
+        headers: reader.collect_values(&reader.tables.unconfirmed, Prefix::Header)?,
+        admissions: reader.collect_values(live, Prefix::Admission)?,
+        justified: reader.get_value(live, Prefix::Justified.to_key())?,
+        finalized: reader.get_finality_proof(Height::MAX)?,
+        last_signed_slot: signed.iter().map(|(slot, _)| *slot).max(),
+    })
+}
+
+fn find_first_delta(reader: &Reader) -> Result<Option<Height>> {
+    let entry = reader
+        .scan_prefix(&reader.tables.ledger, Prefix::Delta.to_key())
+        .next();
+    let key = entry.map(fjall::Guard::key).transpose()?;
+    Ok(key.and_then(|key| key.last_chunk().copied().map(Height::from_be_bytes)))
+}
+
+/// Checks that every keyspace has every confirmation up to `confirmed_height`, and no other.
+fn check_markers(reader: &Reader, confirmed_height: Height) -> Result<()> {
+    for keyspace in reader.tables.all() {
+        let markers = reader
+            .scan_prefix(keyspace, MARKER_PREFIX)
+            .map(fjall::Guard::key);
+        if markers.collect::<fjall::Result<Vec<_>>>()? != [get_marker_key(confirmed_height)] {
+            let name: &str = keyspace.name();
+            return Err(StorageError::Corrupt(format!(
+                "keyspace {name} is not at confirmed height {confirmed_height}"
+            )));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,129 @@
+//! The second copy of the records that no peer can supply.
+//!
+//! A change reaches the replica after it is durable in the store and before it is acknowledged.
+//! At most one of the two has unsynced writes at any time, so a power loss cannot tear both, and
+//! a replica that is ahead of the store proves that the store lost data.
+
+use std::path::Path;
+
+use fjall::{Keyspace, OwnedWriteBatch, PersistMode, Slice};
+use surge_crypto::codec;
+
+use crate::directory::{remove_directory, sync_parent};
+use crate::error::{Result, StorageError};
+use crate::schema::{LocalTables, MARKER_PREFIX, Prefix, open_engine};
+
+/// One change of the [`LocalTables`].
+pub enum LocalChange {
+    Insert(Slice, Slice),
+    Remove(Slice),
+    InsertExpired(Slice, Slice),
+}
+
+impl LocalChange {
+    pub fn add_to_batch(&self, batch: &mut OwnedWriteBatch, tables: &LocalTables) {
+        match self {
+            Self::Insert(key, value) => batch.insert(&tables.live, key.clone(), value.clone()),
+            Self::Remove(key) => batch.remove(&tables.live, key.clone()),
+            Self::InsertExpired(key, value) => {
+                batch.insert(&tables.expired, key.clone(), value.clone())
+            }
+        }
+    }
+}
+
+impl LocalTables {
+    /// Returns the number of the last batch of changes.
+    pub fn get_sequence(&self) -> Result<u64> {
+        let bytes = self.live.get(Prefix::LocalSequence.to_key())?;
+        Ok(bytes
+            .as_deref()
+            .map(codec::decode)
+            .transpose()?
+            .unwrap_or(0))
+    }
+
+    /// Inserts every record of `source`. The sequence number is last, so it proves completion.
+    pub fn copy_from(&self, source: &Self) -> Result<()> {
+        copy_keyspace(&source.expired, &self.expired)?;
+        copy_keyspace(&source.live, &self.live)
+    }
+}
+
+fn copy_keyspace(source: &Keyspace, destination: &Keyspace) -> Result<()> {
+    for entry in source.iter() {
+        let (key, value) = entry.into_inner()?;
+        if !key.starts_with(&MARKER_PREFIX) && destination.get(&key)?.as_ref() != Some(&value) {
+            destination.insert(key, value)?;
+        }
+    }
+    Ok(())
+}
+
+pub struct Replica {
+    engine: fjall::Database,
+    pub tables: LocalTables,
+}
+
+impl Replica {
+    /// Opens the replica, and replaces it with an empty one if it is corrupt.
+    pub fn open(path: &Path) -> Result<Self> {
+        match Self::open_existing(path) {
+            Err(StorageError::Corrupt(cause)) => Self::recreate(path, &cause),
+            result => result,
+        }
+    }
+
+    pub fn recreate(path: &Path, cause: &str) -> Result<Self> {
+        tracing::warn!(
+            cause,
+            "the replica is corrupt; rebuilding it from the store"
+        );
+        remove_directory(path)?;
+        Self::open_existing(path)
+    }
+
+    fn open_existing(path: &Path) -> Result<Self> {
+        let engine = open_engine(path)?;
+        let tables = LocalTables::open(&engine)?;
+        tables.get_sequence()?;
+        sync_parent(path)?;
+        Ok(Self { engine, tables })
+    }
+
+    /// Applies `changes` atomically and durably.
+    pub fn write(&self, changes: &[LocalChange]) -> Result<()> {
+        let mut batch = self.engine.batch().durability(Some(PersistMode::SyncData));
+        changes
+            .iter()
+            .for_each(|change| change.add_to_batch(&mut batch, &self.tables));
+        Ok(batch.commit()?)
+    }
+
+    /// Applies the changes of `source` that a crash or a failed write kept from the replica.
+    pub fn catch_up(&self, source: &LocalTables) -> Result<()> {
+        match self.tables.get_sequence()? {
+            sequence if sequence == source.get_sequence()? => return Ok(()),
+            0 => self.tables.copy_from(source)?,
+            _ => {
+                self.close_admissions(source)?;
+                copy_keyspace(&source.live, &self.tables.live)?;
+            }
+        }
+        Ok(self.engine.persist(PersistMode::SyncData)?)
+    }
+
+    /// Removes the admissions that `source` has confirmed or finally expired.
+    fn close_admissions(&self, source: &LocalTables) -> Result<()> {
+        for entry in self.tables.live.prefix(Prefix::Admission.to_key()) {
+            let key = entry.key()?;
+            if !source.live.contains_key(&key)? {
+                if let Some(admission) = source.expired.get(&key[1..])? {
+                    self.tables.expired.insert(&key[1..], admission)?;
+                }
+                self.tables.live.remove(key)?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,250 @@
+//! The keyspaces, their keys and their values. Values are CBOR; integers in keys are big-endian.
+
+use std::path::Path;
+
+use fjall::config::{FilterPolicy, PartitioningPolicy, PinningPolicy};
+use fjall::{Keyspace, KeyspaceCreateOptions, KvSeparationOptions};
+use minicbor::{Decode, Encode};
+use surge_consensus::{AppliedBlock, BlockHash, Certificate, Height};
+use surge_ledger::{OutputReference, Slot};
+use surge_protocol::{ConfirmedBlock, SignedKind};
+
+use crate::error::Result;
+
+/// Size of the store's block cache. It also holds the filters and indexes of large tables.
+const CACHE_BYTES: u64 = 16 << 20;
+/// Size at which a keyspace's write buffer is flushed.
+const MEMTABLE_BYTES: u64 = 4 << 20;
+/// The smallest journal size that the engine accepts. A restart replays at most twice this.
+const JOURNAL_BYTES: u64 = 64 << 20;
+
+/// A block as the index stores it.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct BlockRecord {
+    #[n(0)]
+    pub block: ConfirmedBlock,
+    /// One per element of `block.endorser_blocks`.
+    #[n(1)]
+    pub commits: Vec<CommitRecord>,
+}
+
+/// The evidence for one committed EB.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct CommitRecord {
+    /// The announcement's slot.
+    #[n(0)]
+    pub slot: Slot,
+    /// The stake snapshot that seats the committee.
+    #[n(1)]
+    pub snapshot_index: u64,
+    #[n(2)]
+    pub certificate: Certificate,
+}
+
+impl BlockRecord {
+    pub fn height(&self) -> Height {
+        self.block.header.as_ref().map_or(0, |header| header.height)
+    }
+
+    pub fn slot(&self) -> Slot {
+        self.block.header.as_ref().map_or(0, |header| header.slot)
+    }
+}
+
+impl From<&AppliedBlock> for BlockRecord {
+    fn from(block: &AppliedBlock) -> Self {
+        let commits = block.endorser_blocks.iter().zip(block.body.commits());
+        let commits = commits.map(|(applied, commit)| CommitRecord {
+            slot: applied.slot,
+            snapshot_index: applied.snapshot_index,
+            certificate: commit.certificate.clone(),
+        });
+        Self {
+            block: block.into(),
+            commits: commits.collect(),
+        }
+    }
+}
+
+/// The first byte of a key in a keyspace that holds several kinds of record. No value equals the
+/// first byte of an encoded `ObjectKey`, which is a CBOR array header.
+#[derive(Clone, Copy)]
+#[repr(u8)]
+pub enum Prefix {
+    /// `chain`: height to [`BlockRecord`].
+    Block = 0,
+    /// `chain`: block hash to height.
+    BlockHeight = 1,
+    /// `chain`: source height to finalizing certificate.
+    Finalized = 2,
+    /// `objects`: snapshot index to stake snapshot.
+    Stake = 3,
+    /// `objects`: height to the ids of the block's transactions.
+    TransactionIds = 4,
+    /// `unconfirmed`: height and hash to header.
+    Header = 5,
+    /// `unconfirmed`: object key to expiry slot, for objects that no confirmed block references.
+    Lease = 6,
+    /// `ledger`: the summary of the confirmed block.
+    Summary = 7,
+    /// `ledger`: height to the block's change of the UTxO set.
+    Delta = 8,
+    /// `live`: transaction id to admission.
+    Admission = 9,
+    /// `live`: the certificate of the newest justified checkpoint.
+    Justified = 10,
+    /// `live`: kind to the slot and bytes of the newest signed message.
+    Signed = 11,
+    /// `live`: the number of the last batch that changed the local keyspaces.
+    LocalSequence = 12,
+    /// `chain`: the greatest pruned height.
+    Pruned = 13,
+    /// Every keyspace of the store: see [`Tables::all`].
+    Marker = 14,
+}
+
+impl Prefix {
+    pub fn to_key(self) -> [u8; 1] {
+        [self as u8]
+    }
+
+    pub fn join(self, suffix: impl AsRef<[u8]>) -> Vec<u8> {
+        [&self.to_key(), suffix.as_ref()].concat()
+    }
+
+    pub fn join_number(self, number: u64) -> Vec<u8> {
+        self.join(number.to_be_bytes())
+    }
+}
+
+/// Starts the key of a marker. It is too long for a transaction id to match it.
+pub const MARKER_PREFIX: [u8; 33] = [Prefix::Marker as u8; 33];
+
+pub fn get_marker_key(height: Height) -> Vec<u8> {
+    [&MARKER_PREFIX[..], &height.to_be_bytes()].concat()
+}
+
+pub fn get_header_key(height: Height, hash: &BlockHash) -> Vec<u8> {
+    [&Prefix::Header.join_number(height), hash.as_ref()].concat()
+}
+
+pub fn get_signed_key(kind: SignedKind) -> Vec<u8> {
+    Prefix::Signed.join(match kind {
+        SignedKind::Header => "header",
+        SignedKind::FollowUp => "follow_up",
+        SignedKind::Vote => "vote",
+    })
+}
+
+/// Shortens the transaction id to 144 bits, so that the engine stores the key without allocating.
+pub fn get_spender_key(reference: &OutputReference) -> [u8; 20] {
+    let mut key = [0; 20];
+    key[..18].copy_from_slice(&reference.transaction_id.as_ref()[..18]);
+    key[18..].copy_from_slice(&reference.index.to_be_bytes());
+    key
+}
+
+pub fn open_engine(path: &Path) -> Result<fjall::Database> {
+    let builder = fjall::Database::builder(path)
+        .worker_threads(1)
+        .cache_size(CACHE_BYTES)
+        .max_cached_files(Some(128))
+        .max_journaling_size(JOURNAL_BYTES)
+        .manual_journal_persist(true);
+    Ok(builder.open()?)
+}
+
+/// Only the small tables of level 0 pin their filters and indexes, so memory is independent of history.
+fn create_options() -> KeyspaceCreateOptions {
+    KeyspaceCreateOptions::default()
+        .max_memtable_size(MEMTABLE_BYTES)
+        .index_block_pinning_policy(PinningPolicy::new([true, false]))
+        .index_block_partitioning_policy(PartitioningPolicy::new([false, true]))
+        .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))
+}
+
+/// Compaction does not rewrite the large values of such a keyspace.
+fn create_blob_options() -> KeyspaceCreateOptions {
+    create_options().with_kv_separation(Some(KvSeparationOptions::default()))
+}
+
+/// The keyspaces that both the store and the replica have.
+pub struct LocalTables {
+    /// Open admissions, the signing record and the justified checkpoint.
+    pub live: Keyspace,
+    /// Transaction id to finally expired admission.
+    pub expired: Keyspace,
+}
+
+impl LocalTables {
+    pub fn open(engine: &fjall::Database) -> Result<Self> {
+        Ok(Self {
+            live: engine.keyspace("live", create_options)?,
+            expired: engine.keyspace("expired", create_options)?,
+        })
+    }
+}
+
+/// The keyspaces of the store.
+pub struct Tables {
+    pub engine: fjall::Database,
+    /// Bodies, manifests and bundles by their encoded key, and other large, immutable values.
+    pub objects: Keyspace,
+    /// The index of confirmed blocks.
+    pub chain: Keyspace,
+    /// Transaction id to location.
+    pub transactions: Keyspace,
+    /// Spent output to the location of its spender.
+    pub spenders: Keyspace,
+    /// The state at the confirmed block.
+    pub ledger: Keyspace,
+    /// Headers and leases above the confirmed block.
+    pub unconfirmed: Keyspace,
+    pub local: LocalTables,
+}
+
+impl Tables {
+    pub fn open(store_path: &Path) -> Result<Self> {
+        let engine = open_engine(&store_path.join("tables"))?;
+        // This index is written for every input and rarely read, so a filter would not repay its cost.
+        let create_spender_options = || create_options().filter_policy(FilterPolicy::disabled());
+        Ok(Self {
+            objects: engine.keyspace("objects", create_blob_options)?,
+            chain: engine.keyspace("chain", create_options)?,
+            transactions: engine.keyspace("transactions", create_options)?,
+            spenders: engine.keyspace("spenders", create_spender_options)?,
+            ledger: engine.keyspace("ledger", create_blob_options)?,
+            unconfirmed: engine.keyspace("unconfirmed", create_options)?,
+            local: LocalTables::open(&engine)?,
+            engine,
+        })
+    }
+
+    /// Returns every keyspace, in the order in which a backup holds them.
+    ///
+    /// The engine silently truncates a damaged journal, and flushes each keyspace separately, so
+    /// one keyspace can lose batches that another keeps. Every confirmation therefore replaces a
+    /// marker key in each keyspace, and a lost batch leaves an old marker behind.
+    pub fn all(&self) -> [&Keyspace; 8] {
+        let Self {
+            objects,
+            chain,
+            transactions,
+            spenders,
+            ledger,
+            unconfirmed,
+            local,
+            ..
+        } = self;
+        [
+            objects,
+            chain,
+            transactions,
+            spenders,
+            ledger,
+            unconfirmed,
+            &local.live,
+            &local.expired,
+        ]
+    }
+}

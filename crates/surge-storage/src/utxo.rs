@@ -1,0 +1,168 @@
+//! The UTxO set on disk: a snapshot file, and one delta per block confirmed since.
+//!
+//! Only a restart reads the set, so it needs no index. A block costs one sequential write instead
+//! of one tree update per output. A new snapshot bounds the deltas that a restart reads.
+
+use std::collections::HashSet;
+use std::fs::File;
+use std::io::{BufReader, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+
+use surge_consensus::{AppliedBlock, Height};
+use surge_crypto::codec;
+use surge_ledger::{Output, OutputReference};
+
+use crate::directory::replace_file;
+use crate::error::Result;
+use crate::frame::{read_frame, write_frame};
+use crate::reader::{Reader, require};
+use crate::schema::Prefix;
+
+/// A snapshot is due when the deltas have this many times its size.
+const DELTA_TO_SNAPSHOT_RATIO: u64 = 3;
+/// Deltas below this total never trigger a snapshot.
+const MIN_DELTA_BYTES: u64 = 16 << 20;
+const OUTPUTS_PER_FRAME: usize = 4_096;
+
+type Entries = Vec<(OutputReference, Output)>;
+
+pub fn get_snapshot_path(store_path: &Path) -> PathBuf {
+    store_path.join("utxo")
+}
+
+/// Encodes the references that `block` spends and the outputs that it creates.
+pub fn encode_delta(block: &AppliedBlock) -> Vec<u8> {
+    let spent: Vec<_> = block
+        .diffs()
+        .flat_map(|diff| diff.spent())
+        .map(|(reference, _)| reference)
+        .collect();
+    let created: Vec<_> = block.diffs().flat_map(|diff| diff.created()).collect();
+    codec::encode(&(spent, created))
+}
+
+/// Decides when to write a snapshot, and writes it on a thread of its own.
+pub struct Snapshotter {
+    path: PathBuf,
+    /// Height of the durable snapshot.
+    height: Height,
+    snapshot_bytes: u64,
+    delta_bytes: u64,
+    task: Option<JoinHandle<Result<(Height, u64)>>>,
+}
+
+impl Snapshotter {
+    /// Reads the UTxO set at `confirmed_height`.
+    pub fn load(
+        reader: &Reader,
+        store_path: &Path,
+        confirmed_height: Height,
+    ) -> Result<(Self, Entries)> {
+        let path = get_snapshot_path(store_path);
+        let metadata = require(
+            path.try_exists()?.then(|| path.metadata()),
+            "the UTxO snapshot",
+        )??;
+        let mut file = BufReader::new(File::open(&path)?);
+        let height = read_frame(&mut file)?;
+        let mut this = Self {
+            path,
+            height,
+            snapshot_bytes: metadata.len(),
+            delta_bytes: 0,
+            task: None,
+        };
+        require(
+            confirmed_height.checked_sub(this.height),
+            "the block of the UTxO snapshot",
+        )?;
+
+        // Newest first, so that an output that was spent later is dropped as soon as it is read.
+        let (mut spent, mut outputs) = (HashSet::<OutputReference>::new(), Entries::new());
+        let mut add_unspent = |spent: &mut HashSet<_>, entries: Entries| {
+            outputs.extend(
+                entries
+                    .into_iter()
+                    .filter(|(reference, _)| !spent.remove(reference)),
+            );
+        };
+        for height in (this.height + 1..=confirmed_height).rev() {
+            let delta =
+                reader.get_bytes(&reader.tables.ledger, Prefix::Delta.join_number(height))?;
+            let delta = require(delta, format_args!("the UTxO delta of height {height}"))?;
+            this.delta_bytes += delta.len() as u64;
+            let (references, created): (Vec<OutputReference>, Entries) = codec::decode(&delta)?;
+            spent.extend(references);
+            add_unspent(&mut spent, created);
+        }
+        while let Some(entries) = read_frame(&mut file)? {
+            add_unspent(&mut spent, entries);
+        }
+        Ok((this, outputs))
+    }
+
+    /// Returns the greatest height whose delta is obsolete.
+    pub fn height(&self) -> Height {
+        self.height
+    }
+
+    pub fn add_delta_bytes(&mut self, byte_count: usize) {
+        self.delta_bytes += byte_count as u64;
+    }
+
+    /// Starts a snapshot of `block` if one is due. The block's confirmation must be durable.
+    pub fn handle_durable_block(&mut self, block: &Arc<AppliedBlock>) {
+        if self.task.as_ref().is_some_and(JoinHandle::is_finished) {
+            self.join_task();
+        }
+        let threshold = MIN_DELTA_BYTES.max(self.snapshot_bytes * DELTA_TO_SNAPSHOT_RATIO);
+        if self.task.is_none() && self.delta_bytes >= threshold {
+            self.start_task(block.clone());
+        }
+    }
+
+    pub fn start_task(&mut self, block: Arc<AppliedBlock>) {
+        let path = self.path.clone();
+        self.delta_bytes = 0;
+        self.task = Some(thread::spawn(move || {
+            write_snapshot(&path, &block)?;
+            Ok((block.height, path.metadata()?.len()))
+        }));
+    }
+
+    /// Waits for the running snapshot, if there is one.
+    pub fn join_task(&mut self) {
+        match self.task.take().map(JoinHandle::join) {
+            Some(Ok(Ok(result))) => (self.height, self.snapshot_bytes) = result,
+            Some(Ok(Err(error))) => {
+                tracing::warn!(%error, "cannot write the UTxO snapshot; keeping the deltas")
+            }
+            Some(Err(panic)) => std::panic::resume_unwind(panic),
+            None => {}
+        }
+    }
+}
+
+impl Drop for Snapshotter {
+    fn drop(&mut self) {
+        self.join_task();
+    }
+}
+
+/// Replaces the file at `path` with the UTxO set after `block`.
+pub fn write_snapshot(path: &Path, block: &AppliedBlock) -> Result<()> {
+    replace_file(path, |file| {
+        write_frame(file, &block.height)?;
+        let mut outputs = block.ledger.iter_outputs().peekable();
+        while outputs.peek().is_some() {
+            let entries: Entries = outputs.by_ref().take(OUTPUTS_PER_FRAME).collect();
+            write_frame(file, &entries)?;
+            // Small syncs keep an urgent sync of the journal from queueing behind the whole file.
+            file.flush()?;
+            file.get_ref().sync_data()?;
+        }
+        write_frame(file, &None::<Entries>)
+    })
+}

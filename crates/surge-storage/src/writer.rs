@@ -1,0 +1,350 @@
+//! Turns records into atomic batches.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use fjall::{OwnedWriteBatch, PersistMode};
+use minicbor::bytes::ByteSlice;
+use surge_consensus::{AppliedBlock, Height, Manifest};
+use surge_crypto::codec;
+use surge_ledger::{Slot, TransactionId};
+use surge_protocol::{Admission, AdmissionStatus, Object, ObjectKey, Record, TransactionLocation};
+
+use crate::error::{Result, StorageError};
+use crate::reader::{CorruptionFlag, Reader};
+use crate::replica::{LocalChange, Replica};
+use crate::schema::{
+    BlockRecord, Prefix, Tables, get_header_key, get_marker_key, get_signed_key, get_spender_key,
+};
+use crate::utxo::{Snapshotter, encode_delta};
+
+/// The only mutator of the store. After any error, drop it and recover another from the disk.
+pub struct Writer {
+    pub tables: Arc<Tables>,
+    pub corruption: Arc<CorruptionFlag>,
+    pub snapshotter: Snapshotter,
+    pub confirmed_height: Height,
+    /// The smallest height whose UTxO delta may be stored.
+    pub first_delta_height: Height,
+    /// The smallest snapshot index that is not stored yet.
+    pub next_snapshot_index: u64,
+    /// The expiry slots of the stored objects that no confirmed block references.
+    pub leases: HashMap<ObjectKey, Slot>,
+    /// The keys of the stored headers.
+    pub headers: Vec<(Height, Vec<u8>)>,
+    /// The admissions that are neither confirmed nor finally expired.
+    pub open_admissions: HashSet<TransactionId>,
+    pub local_sequence: u64,
+    /// Changes that the replica does not have yet.
+    pub local_changes: Vec<LocalChange>,
+}
+
+impl Writer {
+    pub fn create_reader(&self) -> Reader {
+        Reader::new(self.tables.clone(), self.corruption.clone())
+    }
+
+    /// Applies `records` atomically. Repeating the latest writes in their order changes nothing.
+    pub fn write(&mut self, records: &[Record]) -> Result<()> {
+        let change_count = self.local_changes.len();
+        let mut builder = BatchBuilder {
+            batch: self.tables.engine.batch(),
+            reader: self.create_reader(),
+            confirmed_blocks: Vec::new(),
+            confirmed_objects: HashSet::new(),
+            writer: self,
+        };
+        records
+            .iter()
+            .try_for_each(|record| builder.add_record(record))?;
+        if builder.writer.local_changes.len() > change_count {
+            builder.writer.local_sequence += 1;
+            let sequence = codec::encode(&builder.writer.local_sequence);
+            builder.insert_live(Prefix::LocalSequence.to_key().into(), sequence);
+        }
+        Ok(builder.batch.commit()?)
+    }
+
+    /// Makes every write durable, first in the store and then in `replica`.
+    pub fn sync(&mut self, replica: &Replica) -> Result<()> {
+        self.tables.engine.persist(PersistMode::SyncData)?;
+        // Reopening rebuilds a corrupt replica, so its errors must not condemn the store.
+        replica.write(&self.local_changes).map_err(|error| {
+            StorageError::Io(std::io::Error::other(format!("replica: {error}")))
+        })?;
+        self.local_changes.clear();
+        Ok(())
+    }
+}
+
+/// Iterates over the keys of `manifest` and its bundles.
+pub fn iter_object_keys(manifest: &Manifest) -> impl Iterator<Item = ObjectKey> {
+    let bundles = manifest
+        .entries()
+        .iter()
+        .map(|entry| ObjectKey::Bundle(entry.bundle));
+    bundles.chain([ObjectKey::Manifest(manifest.hash())])
+}
+
+/// Adds `block` and its transactions to the indexes, and advances the markers.
+pub fn index_block(batch: &mut OwnedWriteBatch, tables: &Tables, block: &AppliedBlock) {
+    let height = block.height;
+    let encode_location = |index: usize| {
+        codec::encode(&TransactionLocation {
+            height,
+            index: index as u32,
+        })
+    };
+    let (mut ids, mut spenders) = (Vec::<TransactionId>::new(), Vec::new());
+    for diff in block.diffs() {
+        spenders.extend(
+            diff.iter_spenders()
+                .map(|(reference, index)| (get_spender_key(reference), ids.len() + index)),
+        );
+        ids.extend(diff.transaction_ids());
+    }
+    batch.insert(
+        &tables.chain,
+        Prefix::Block.join_number(height),
+        codec::encode(&BlockRecord::from(block)),
+    );
+    batch.insert(
+        &tables.chain,
+        Prefix::BlockHeight.join(block.hash),
+        codec::encode(&height),
+    );
+    batch.insert(
+        &tables.objects,
+        Prefix::TransactionIds.join_number(height),
+        codec::encode(&ids),
+    );
+
+    // Sorted keys share their search paths in the write buffer, which avoids most cache misses.
+    let mut locations: Vec<_> = ids.iter().zip(0..).collect();
+    locations.sort_unstable();
+    spenders.sort_unstable();
+    for (id, index) in locations {
+        batch.insert(&tables.transactions, id.as_ref(), encode_location(index));
+    }
+    for (key, index) in spenders {
+        batch.insert(&tables.spenders, key, encode_location(index));
+    }
+    for keyspace in tables.all() {
+        batch.insert(keyspace, get_marker_key(height), []);
+        if let Some(parent_height) = height.checked_sub(1) {
+            batch.remove(keyspace, get_marker_key(parent_height));
+        }
+    }
+}
+
+/// Stores the summary of `block`, with its stake snapshots from `next_snapshot_index` on.
+pub fn store_summary(
+    batch: &mut OwnedWriteBatch,
+    tables: &Tables,
+    block: &AppliedBlock,
+    next_snapshot_index: &mut u64,
+) {
+    let summary = block.get_summary();
+    batch.insert(
+        &tables.ledger,
+        Prefix::Summary.to_key(),
+        codec::encode(&summary.block),
+    );
+    for (index, snapshot) in summary.snapshots.range(*next_snapshot_index..) {
+        batch.insert(
+            &tables.objects,
+            Prefix::Stake.join_number(*index),
+            codec::encode(snapshot),
+        );
+        *next_snapshot_index = index + 1;
+    }
+}
+
+/// One batch under construction. `reader` does not see its earlier records.
+struct BatchBuilder<'a> {
+    writer: &'a mut Writer,
+    batch: OwnedWriteBatch,
+    reader: Reader,
+    confirmed_blocks: Vec<&'a AppliedBlock>,
+    confirmed_objects: HashSet<ObjectKey>,
+}
+
+impl<'a> BatchBuilder<'a> {
+    fn add_record(&mut self, record: &'a Record) -> Result<()> {
+        let tables = &self.reader.tables;
+        match record {
+            Record::Object {
+                object,
+                expiry_slot,
+            } => self.add_object(object, *expiry_slot),
+            Record::Confirm(block) => self.confirm_block(block)?,
+            Record::Admission(admission) => self.add_admission(admission)?,
+            Record::Header(header) if header.height <= self.writer.confirmed_height => {}
+            Record::Header(header) => {
+                let key = get_header_key(header.height, &header.hash());
+                self.batch
+                    .insert(&tables.unconfirmed, &key[..], codec::encode(header));
+                self.writer.headers.push((header.height, key));
+            }
+            Record::Finalized(certificate) => {
+                let key = Prefix::Finalized.join_number(certificate.link.source.height);
+                self.batch
+                    .insert(&tables.chain, key, codec::encode(certificate));
+            }
+            Record::Justified(certificate) => self.insert_live(
+                Prefix::Justified.to_key().into(),
+                codec::encode(certificate),
+            ),
+            Record::Signed { kind, slot, bytes } => {
+                self.insert_live(
+                    get_signed_key(*kind),
+                    codec::encode(&(slot, <&ByteSlice>::from(&bytes[..]))),
+                );
+            }
+        }
+        Ok(())
+    }
+
+    fn add_object(&mut self, object: &Object, expiry_slot: Slot) {
+        let (key, tables) = (object.key(), &self.reader.tables);
+        let stored = self.reader.read_object(&key);
+        if !matches!(stored, Ok(Some(_))) {
+            let bytes = match object {
+                Object::Body(_, body) => body.bytes(),
+                Object::Manifest(manifest) => manifest.bytes(),
+                Object::Bundle(bundle) => bundle.bytes(),
+            };
+            self.batch
+                .insert(&tables.objects, codec::encode(&key), &bytes[..]);
+        }
+        // A stored object without a lease, intact or not, belongs to a confirmed block.
+        let needs_lease = match self.writer.leases.get(&key) {
+            Some(&lease_slot) => lease_slot < expiry_slot,
+            None => matches!(stored, Ok(None)) && !self.confirmed_objects.contains(&key),
+        };
+        if needs_lease {
+            self.writer.leases.insert(key, expiry_slot);
+            self.batch.insert(
+                &tables.unconfirmed,
+                get_lease_key(&key),
+                codec::encode(&(key, expiry_slot)),
+            );
+        }
+    }
+
+    fn add_admission(&mut self, admission: &Admission) -> Result<()> {
+        let id = admission.id;
+        if !self.writer.open_admissions.contains(&id) && self.is_confirmed(&id)? {
+            return Ok(());
+        }
+        let value = codec::encode(admission);
+        if matches!(&admission.status, AdmissionStatus::Expired(expiry) if expiry.is_final) {
+            self.close_admission(&id);
+            self.change_local(LocalChange::InsertExpired(id.as_ref().into(), value.into()));
+        } else {
+            self.writer.open_admissions.insert(id);
+            self.insert_live(Prefix::Admission.join(id), value);
+        }
+        Ok(())
+    }
+
+    fn is_confirmed(&self, id: &TransactionId) -> Result<bool> {
+        let mut diffs = self.confirmed_blocks.iter().flat_map(|block| block.diffs());
+        Ok(diffs.any(|diff| diff.transaction_ids().contains(id))
+            || self.reader.get_transaction_location(id)?.is_some())
+    }
+
+    fn close_admission(&mut self, id: &TransactionId) {
+        if self.writer.open_admissions.remove(id) {
+            self.change_local(LocalChange::Remove(Prefix::Admission.join(id).into()));
+        }
+    }
+
+    fn confirm_block(&mut self, block: &'a AppliedBlock) -> Result<()> {
+        let (actual, expected) = (block.height, self.writer.confirmed_height + 1);
+        if actual != expected {
+            return if actual < expected {
+                Ok(())
+            } else {
+                Err(StorageError::HeightGap { actual, expected })
+            };
+        }
+        self.writer.confirmed_height = block.height;
+        self.confirmed_blocks.push(block);
+        index_block(&mut self.batch, &self.reader.tables, block);
+        self.store_state(block);
+        self.end_leases(block);
+        for (_, key) in self
+            .writer
+            .headers
+            .extract_if(.., |(height, _)| *height <= block.height)
+        {
+            self.batch.remove(&self.reader.tables.unconfirmed, key);
+        }
+        block
+            .diffs()
+            .flat_map(|diff| diff.transaction_ids())
+            .for_each(|id| self.close_admission(id));
+        Ok(())
+    }
+
+    fn store_state(&mut self, block: &AppliedBlock) {
+        let (writer, tables) = (&mut *self.writer, &self.reader.tables);
+        store_summary(
+            &mut self.batch,
+            tables,
+            block,
+            &mut writer.next_snapshot_index,
+        );
+        let delta = encode_delta(block);
+        writer.snapshotter.add_delta_bytes(delta.len());
+        self.batch.insert(
+            &tables.ledger,
+            Prefix::Delta.join_number(block.height),
+            delta,
+        );
+        while writer.first_delta_height <= writer.snapshotter.height() {
+            self.batch.remove(
+                &tables.ledger,
+                Prefix::Delta.join_number(writer.first_delta_height),
+            );
+            writer.first_delta_height += 1;
+        }
+    }
+
+    /// Keeps the objects of `block` for good, and deletes those that no later block can reference.
+    fn end_leases(&mut self, block: &AppliedBlock) {
+        let tables = &self.reader.tables;
+        let eb_keys = block
+            .endorser_blocks
+            .iter()
+            .flat_map(|applied| iter_object_keys(&applied.eb.manifest));
+        for key in eb_keys.chain([ObjectKey::Body(block.hash)]) {
+            self.confirmed_objects.insert(key);
+            if self.writer.leases.remove(&key).is_some() {
+                self.batch.remove(&tables.unconfirmed, get_lease_key(&key));
+            }
+        }
+        for (key, _) in self
+            .writer
+            .leases
+            .extract_if(|_, expiry_slot| *expiry_slot < block.slot)
+        {
+            self.batch.remove(&tables.unconfirmed, get_lease_key(&key));
+            self.batch.remove(&tables.objects, codec::encode(&key));
+        }
+    }
+
+    fn insert_live(&mut self, key: Vec<u8>, value: Vec<u8>) {
+        self.change_local(LocalChange::Insert(key.into(), value.into()));
+    }
+
+    fn change_local(&mut self, change: LocalChange) {
+        change.add_to_batch(&mut self.batch, &self.reader.tables.local);
+        self.writer.local_changes.push(change);
+    }
+}
+
+fn get_lease_key(key: &ObjectKey) -> Vec<u8> {
+    Prefix::Lease.join(codec::encode(key))
+}
