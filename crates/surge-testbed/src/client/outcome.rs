@@ -5,7 +5,7 @@ use serde::Serialize;
 use crate::record::{Answer, BlockPoint, NodeEventKind, NodeRecord, ReportedStatus, RowRecord, RunRecord, RunTime, Submission};
 
 /// What became of a row. Everything but `Landed` is a miss.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Outcome {
     /// The winning chain applies one of the row's transactions.

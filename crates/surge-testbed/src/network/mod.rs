@@ -81,6 +81,11 @@ impl NetworkPlan {
         self.genesis.consensus.slot_length_ms
     }
 
+    /// Returns the time at which `slot` begins.
+    pub fn get_slot_start_ms(&self, slot: u64) -> RunTime {
+        convert_to_run_time(Duration::from_millis(slot.saturating_mul(self.slot_length_ms())))
+    }
+
     /// The time at which the load ends.
     pub fn load_end_ms(&self) -> RunTime {
         LOAD_START_MS.saturating_add(convert_to_run_time(self.workload.duration()))

@@ -1,0 +1,122 @@
+//! `report.html`: one page with no script and no outside asset.
+
+use std::cmp::Reverse;
+
+use anyhow::Result;
+use itertools::Itertools;
+use maud::{DOCTYPE, Markup, PreEscaped, html};
+
+use super::{
+    LoadInterval, Report,
+    load::TARGET_LATENCY_MS,
+    plot::{Plot, Series},
+    statistics::convert_to_seconds,
+    summary::{format_percent, format_percentile},
+};
+
+/// The link plot shows this many message kinds: those with the most bytes.
+const PLOTTED_KIND_COUNT: usize = 7;
+
+pub(super) fn render_page(report: &Report) -> Result<String> {
+    let load = &report.load;
+    let headlines = [
+        (format_percentile(load.latency_s.p99), "p99 latency"),
+        (format_percentile(load.latency_s.p50), "median latency"),
+        (format_percent(load.within_60_s_fraction), "landed within 60 s"),
+        (format!("{:.0} tx/s", load.landed_tx_per_s), "landed while the load ran"),
+    ];
+    let page = html! {
+        (DOCTYPE)
+        html lang="en" {
+            head {
+                meta charset="utf-8";
+                meta name="viewport" content="width=device-width, initial-scale=1";
+                title { "surge report" }
+                style { (PreEscaped(include_str!("report.css"))) }
+            }
+            body {
+                h1 { "surge report" }
+                p { (report.format_title()) }
+                div.verdict.failed[!report.has_passed()] {
+                    strong { (report.format_verdict()) }
+                    @for failure in report.list_failures() { p { (failure) } }
+                }
+                div.headlines {
+                    @for (value, label) in headlines { div { strong { (value) } (label) } }
+                }
+                @for plot in create_plots(report) { (render_plot(report, &plot)?) }
+                h2 { "Figures" }
+                table {
+                    @for (label, text) in report.list_lines() { tr { th { (label) } td { (text) } } }
+                }
+                h2 { "Latency by kind" }
+                table {
+                    @for (kind, latency) in &load.latency_by_kind_s {
+                        tr { th { (kind) } td { (latency) } }
+                    }
+                }
+            }
+        }
+    };
+    Ok(page.into_string())
+}
+
+fn render_plot(report: &Report, plot: &Plot) -> Result<Markup> {
+    let end_s = report.load.load_intervals.last().map_or(0.0, |interval| interval.start_s);
+    Ok(html! {
+        h2 { (plot.title) }
+        div.legend {
+            @for (series, color) in plot.iter_colored_series() {
+                span style={ "border-color: rgb(" (color.0) "," (color.1) "," (color.2) ")" } {
+                    (series.label)
+                }
+            }
+        }
+        (PreEscaped(plot.render_svg(end_s.max(1.0), &report.chain.faults)?))
+    })
+}
+
+fn create_plots(report: &Report) -> [Plot; 3] {
+    let create_series = |label: &str, get_value: fn(&LoadInterval) -> Option<f64>| {
+        let intervals = report.load.load_intervals.iter();
+        let points = intervals.filter_map(|interval| Some((interval.start_s, get_value(interval)?)));
+        Series { label: label.into(), points: points.collect() }
+    };
+    let rates = vec![
+        create_series("offered", |interval| Some(interval.offered_tx_per_s)),
+        smooth_series(create_series("landed, mean of 30 s", |interval| Some(interval.landed_tx_per_s))),
+        create_series("refused, expired or unresolved", |interval| Some(interval.missed_tx_per_s)),
+    ];
+    let latencies = vec![
+        create_series("p50", |interval| interval.landed_latency_s.p50),
+        create_series("p99", |interval| interval.landed_latency_s.p99),
+    ];
+    [
+        Plot { title: "Offered and landed rate", unit: "tx/s", series: rates, limit: None },
+        Plot { title: "Latency of landed transactions, by time of submission", unit: "seconds", series: latencies, limit: Some(convert_to_seconds(TARGET_LATENCY_MS)) },
+        Plot { title: "Downlink of the median node, by message kind", unit: "Mb/s", series: create_link_series(report), limit: Some(report.link_mbit_s) },
+    ]
+}
+
+/// Averages each point with its neighbours, because blocks land transactions in bursts.
+fn smooth_series(series: Series) -> Series {
+    let points = series.points.iter().enumerate().map(|(index, &(time_s, _))| {
+        let window = &series.points[index.saturating_sub(1)..series.points.len().min(index + 2)];
+        (time_s, window.iter().map(|point| point.1).sum::<f64>() / window.len() as f64)
+    });
+    Series { points: points.collect(), label: series.label }
+}
+
+fn create_link_series(report: &Report) -> Vec<Series> {
+    let create_series = |kind: Option<&String>| {
+        let intervals = report.resources.link_intervals.iter().filter(|interval| interval.start_s >= 0.0);
+        let points = intervals.map(|interval| {
+            let rates = interval.received_mbit_s_by_kind.iter().filter(|(name, _)| kind.is_none_or(|kind| kind == *name));
+            (interval.start_s, rates.map(|(_, rate)| rate).sum())
+        });
+        Series { label: kind.map_or("total", String::as_str).into(), points: points.collect() }
+    };
+    let kinds = report.resources.received_bytes_by_kind.iter().sorted_by_key(|(_, bytes)| Reverse(**bytes));
+    let kinds = kinds.take(PLOTTED_KIND_COUNT).map(|(kind, _)| Some(kind));
+    std::iter::once(None).chain(kinds).map(create_series).collect()
+}

@@ -1,0 +1,132 @@
+//! Figures about the rows of the load: counts, rates and latencies.
+
+use itertools::Itertools;
+use serde::Serialize;
+
+use super::{ByKind, Percentiles, statistics::{compute_ratio, convert_to_seconds}};
+use crate::{
+    client::{Outcome, Timeline},
+    network::{LOAD_START_MS, NetworkPlan},
+    record::{Answer, RowRecord, RunRecord, RunTime},
+};
+
+/// Length of a [`LoadInterval`].
+const INTERVAL_MS: RunTime = 10_000;
+/// The latency within which a row counts as on time.
+pub(super) const TARGET_LATENCY_MS: RunTime = 60_000;
+
+/// What became of the load.
+#[derive(Clone, Debug, Serialize)]
+pub struct LoadFigures {
+    pub submitted_count: usize,
+    pub landed_count: usize,
+    pub refused_count: usize,
+    pub expired_count: usize,
+    /// Rows that were still pending when the run ended.
+    pub unresolved_count: usize,
+    pub landed_bytes: u64,
+    pub offered_tx_per_s: f64,
+    pub landed_tx_per_s: f64,
+    pub latency_s: Percentiles,
+    /// Like `latency_s`, but without the misses.
+    pub landed_latency_s: Percentiles,
+    pub latency_by_kind_s: ByKind<Percentiles>,
+    pub confirmation_latency_s: Percentiles,
+    /// From the scheduled time to the first request. Large values mean a slow load generator.
+    pub send_delay_s: Percentiles,
+    /// From a request to its answer, for transactions that were admitted or refused as overload.
+    pub answer_latency_s: Percentiles,
+    pub within_60_s_fraction: Option<f64>,
+    pub ranking_block_fraction: Option<f64>,
+    pub load_intervals: Vec<LoadInterval>,
+}
+
+/// Ten seconds of a run.
+#[derive(Clone, Debug, Serialize)]
+pub struct LoadInterval {
+    /// From the start of the load.
+    pub start_s: f64,
+    pub offered_tx_per_s: f64,
+    /// Rows in the winning blocks that were forged in the interval.
+    pub landed_tx_per_s: f64,
+    /// Rows scheduled in the interval that never landed.
+    pub missed_tx_per_s: f64,
+    /// Of the rows scheduled in the interval that landed.
+    pub landed_latency_s: Percentiles,
+}
+
+struct LandedRow {
+    forged_ms: RunTime,
+    size_bytes: u32,
+    is_in_body: bool,
+}
+
+impl LoadFigures {
+    pub(super) fn new(plan: &NetworkPlan, record: &RunRecord, timeline: &Timeline) -> Self {
+        let rows = &record.rows;
+        let outcome_counts = rows.iter().map(Outcome::of_row).counts();
+        let count_rows = |outcome| outcome_counts.get(&outcome).copied().unwrap_or(0);
+        let latencies: Vec<_> = rows.iter().map(|row| timeline.get_latency_ms(row)).collect();
+        let latencies_by_kind = rows.iter().map(|row| row.kind).zip(latencies.iter().copied()).into_grouping_map().collect::<Vec<_>>();
+        let on_time_count = latencies.iter().flatten().filter(|&&latency| latency <= TARGET_LATENCY_MS).count();
+        let landed: Vec<_> = rows.iter().filter_map(|row| find_landing(plan, record, row)).collect();
+        let load_end_ms = plan.load_end_ms();
+        let compute_rate = |count: usize| compute_ratio(count as f64, plan.workload.duration().as_secs_f64()).unwrap_or(0.0);
+        let attempts = rows.iter().flat_map(|row| &row.submissions).flat_map(|submission| &submission.attempts);
+        let answered = attempts.filter(|attempt| matches!(attempt.answer, Answer::Admitted | Answer::Overloaded));
+        Self {
+            submitted_count: rows.len(),
+            landed_count: count_rows(Outcome::Landed),
+            refused_count: count_rows(Outcome::Refused),
+            expired_count: count_rows(Outcome::Expired),
+            unresolved_count: count_rows(Outcome::Unresolved),
+            landed_bytes: landed.iter().map(|row| u64::from(row.size_bytes)).sum(),
+            offered_tx_per_s: compute_rate(rows.len()),
+            landed_tx_per_s: compute_rate(landed.iter().filter(|row| row.forged_ms <= load_end_ms).count()),
+            latency_s: latencies.iter().copied().collect(),
+            landed_latency_s: latencies.iter().copied().filter(Option::is_some).collect(),
+            latency_by_kind_s: latencies_by_kind.into_iter().map(|(kind, samples)| (kind.to_string(), samples.into_iter().collect())).collect(),
+            confirmation_latency_s: rows.iter().map(|row| timeline.get_confirmation_latency_ms(row)).collect(),
+            send_delay_s: rows.iter().map(get_send_delay_ms).collect(),
+            answer_latency_s: answered.map(|attempt| Some(attempt.answered_ms.saturating_sub(attempt.sent_ms))).collect(),
+            within_60_s_fraction: compute_ratio(on_time_count as f64, rows.len() as f64),
+            ranking_block_fraction: compute_ratio(landed.iter().filter(|row| row.is_in_body).count() as f64, landed.len() as f64),
+            load_intervals: compute_intervals(record, &latencies, &landed),
+        }
+    }
+}
+
+fn find_landing(plan: &NetworkPlan, record: &RunRecord, row: &RowRecord) -> Option<LandedRow> {
+    row.submissions.iter().find_map(|submission| {
+        let landing = submission.landing?;
+        let block = record.chain.get(landing.position.height as usize - 1)?;
+        Some(LandedRow {
+            forged_ms: plan.get_slot_start_ms(block.point.slot),
+            size_bytes: submission.size_bytes,
+            is_in_body: landing.is_in_body,
+        })
+    })
+}
+
+fn get_send_delay_ms(row: &RowRecord) -> Option<RunTime> {
+    Some(row.submissions.first()?.attempts.first()?.sent_ms.saturating_sub(row.scheduled_ms))
+}
+
+fn compute_intervals(record: &RunRecord, latencies: &[Option<RunTime>], landed: &[LandedRow]) -> Vec<LoadInterval> {
+    let get_index = |time_ms: RunTime| time_ms.saturating_sub(LOAD_START_MS) / INTERVAL_MS;
+    let compute_rate = |count: usize| count as f64 / convert_to_seconds(INTERVAL_MS);
+    let indexes = record.rows.iter().map(|row| get_index(row.scheduled_ms));
+    let mut latencies_by_index = indexes.zip(latencies.iter().copied()).into_group_map();
+    let landed_counts = landed.iter().counts_by(|row| get_index(row.forged_ms));
+    let create_interval = |index| {
+        let latencies = latencies_by_index.remove(&index).unwrap_or_default();
+        LoadInterval {
+            start_s: convert_to_seconds(index * INTERVAL_MS),
+            offered_tx_per_s: compute_rate(latencies.len()),
+            landed_tx_per_s: compute_rate(landed_counts.get(&index).copied().unwrap_or(0)),
+            missed_tx_per_s: compute_rate(latencies.iter().filter(|latency| latency.is_none()).count()),
+            landed_latency_s: latencies.into_iter().filter(Option::is_some).collect(),
+        }
+    };
+    (0..=get_index(record.end_ms)).map(create_interval).collect()
+}

@@ -1,0 +1,115 @@
+//! Turns a [`RunRecord`] into `report.json`, `transactions.csv`, `report.html` and a terminal
+//! summary. `docs/testbed.md` defines each figure.
+
+mod chain;
+mod html;
+mod load;
+mod plot;
+mod resources;
+mod statistics;
+mod summary;
+mod transactions;
+
+use std::{collections::BTreeMap, fs, path::Path};
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+use surge_consensus::ChainRule;
+
+use crate::{
+    client::Timeline,
+    network::NetworkPlan,
+    record::{Mode, RunRecord, Violation},
+    scenario::Expectations,
+};
+pub use chain::{ChainFigures, FaultFigures};
+pub use load::{LoadFigures, LoadInterval};
+pub use resources::{LinkInterval, ResourceFigures};
+pub use statistics::Percentiles;
+
+/// Values by message kind or row kind.
+pub type ByKind<T> = BTreeMap<String, T>;
+
+/// The contents of `report.json`. Its `Display` form is the terminal summary.
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    pub mode: Mode,
+    pub chain_rule: ChainRule,
+    pub node_count: usize,
+    pub seed: u64,
+    pub link_mbit_s: f64,
+    pub violations: Vec<Violation>,
+    /// One sentence per threshold of the scenario's `[expect]` table that the run missed.
+    pub missed_expectations: Vec<String>,
+    #[serde(flatten)]
+    pub chain: ChainFigures,
+    #[serde(flatten)]
+    pub load: LoadFigures,
+    #[serde(flatten)]
+    pub resources: ResourceFigures,
+}
+
+impl Report {
+    /// Computes every figure of `record`.
+    pub fn new(plan: &NetworkPlan, record: &RunRecord, violations: Vec<Violation>) -> Self {
+        let timeline = Timeline::new(record);
+        let load = LoadFigures::new(plan, record, &timeline);
+        let mut report = Self {
+            mode: record.mode,
+            chain_rule: plan.scenario.chain.rule,
+            node_count: plan.nodes.len(),
+            seed: plan.scenario.seed,
+            link_mbit_s: plan.scenario.network.link_mbit_s,
+            violations,
+            missed_expectations: Vec::new(),
+            chain: ChainFigures::new(plan, record, &timeline),
+            resources: ResourceFigures::new(plan, record, load.landed_bytes),
+            load,
+        };
+        report.missed_expectations = report.list_missed_expectations(&plan.scenario.expect);
+        report
+    }
+
+    /// Whether every promise held and every threshold was met.
+    pub fn has_passed(&self) -> bool {
+        self.violations.is_empty() && self.missed_expectations.is_empty()
+    }
+
+    fn list_missed_expectations(&self, expect: &Expectations) -> Vec<String> {
+        let mut misses = Vec::new();
+        macro_rules! check_threshold {
+            ($actual:expr, $comparison:tt $key:ident) => {
+                let actual: Option<f64> = $actual.into();
+                if let Some(limit) = expect.$key && !actual.is_some_and(|actual| actual $comparison limit) {
+                    let actual = serde_json::Value::from(actual);
+                    misses.push(format!("{} is {limit}, but the run measured {actual}", stringify!($key)));
+                }
+            };
+        }
+        let Self { load, chain, resources, .. } = self;
+        check_threshold!(load.latency_s.p50, <= max_latency_p50_s);
+        check_threshold!(load.latency_s.p99, <= max_latency_p99_s);
+        check_threshold!(load.confirmation_latency_s.p99, <= max_confirmation_latency_p99_s);
+        check_threshold!(chain.block_adoption_s.p95, <= max_block_adoption_p95_s);
+        check_threshold!(chain.max_convergence_s, <= max_convergence_s);
+        check_threshold!(load.refused_count as f64, <= max_refused_count);
+        check_threshold!(resources.wire_bytes_per_payload_byte, <= max_wire_bytes_per_payload_byte);
+        check_threshold!(load.landed_tx_per_s, >= min_landed_tx_per_s);
+        check_threshold!(load.within_60_s_fraction, >= min_within_60_s_fraction);
+        check_threshold!(load.ranking_block_fraction, >= min_ranking_block_fraction);
+        misses
+    }
+}
+
+/// Writes the three report files into `output_directory`.
+pub fn write_report(plan: &NetworkPlan, record: &RunRecord, violations: Vec<Violation>, output_directory: &Path) -> Result<Report> {
+    let report = Report::new(plan, record, violations);
+    let write_files = || -> Result<()> {
+        fs::create_dir_all(output_directory)?;
+        fs::write(output_directory.join("report.json"), serde_json::to_vec_pretty(&report)?)?;
+        fs::write(output_directory.join("report.html"), html::render_page(&report)?)?;
+        transactions::write_transactions(record, &output_directory.join("transactions.csv"))
+    };
+    write_files().with_context(|| format!("cannot write the report to {}", output_directory.display()))?;
+    Ok(report)
+}

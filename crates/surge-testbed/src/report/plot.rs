@@ -1,0 +1,77 @@
+//! Draws values over the time of a run as SVG, with the faults marked.
+
+use anyhow::Result;
+use plotters::prelude::*;
+
+use super::FaultFigures;
+
+const SIZE: (u32, u32) = (960, 280);
+/// Colours of the series, in order. They repeat in a plot with more series.
+const COLORS: [RGBColor; 8] = [
+    RGBColor(0, 114, 178),
+    RGBColor(230, 159, 0),
+    RGBColor(213, 60, 40),
+    RGBColor(0, 158, 115),
+    RGBColor(204, 121, 167),
+    RGBColor(86, 180, 233),
+    RGBColor(117, 84, 170),
+    RGBColor(120, 120, 120),
+];
+
+/// One line of a plot.
+pub(super) struct Series {
+    pub label: String,
+    /// Seconds from the start of the load, and values.
+    pub points: Vec<(f64, f64)>,
+}
+
+pub(super) struct Plot {
+    pub title: &'static str,
+    pub unit: &'static str,
+    pub series: Vec<Series>,
+    /// A value to mark with a dashed line.
+    pub limit: Option<f64>,
+}
+
+impl Plot {
+    pub fn iter_colored_series(&self) -> impl Iterator<Item = (&Series, RGBColor)> {
+        self.series.iter().zip(COLORS.into_iter().cycle())
+    }
+
+    pub fn render_svg(&self, end_s: f64, faults: &[FaultFigures]) -> Result<String> {
+        let mut svg = String::new();
+        self.draw_chart(SVGBackend::with_string(&mut svg, SIZE), end_s, faults)?;
+        Ok(svg)
+    }
+
+    fn draw_chart(&self, backend: SVGBackend, end_s: f64, faults: &[FaultFigures]) -> Result<()> {
+        let values = self.series.iter().flat_map(|series| &series.points).map(|point| point.1);
+        let max_value = values.chain(self.limit).fold(1.0, f64::max) * 1.1;
+        let font = ("sans-serif", 15);
+        let area = backend.into_drawing_area();
+        let mut chart = ChartBuilder::on(&area).margin(12).x_label_area_size(40).y_label_area_size(60).build_cartesian_2d(0.0..end_s, 0.0..max_value)?;
+        let format_label = |value: &f64| ((value * 100.0).round() / 100.0).to_string();
+        chart.configure_mesh()
+            .max_light_lines(0)
+            .bold_line_style(BLACK.mix(0.07))
+            .y_labels(6)
+            .label_style(font)
+            .x_label_formatter(&format_label)
+            .y_label_formatter(&format_label)
+            .x_desc("seconds from the start of the load")
+            .y_desc(self.unit)
+            .draw()?;
+        for (fault, level) in faults.iter().zip([0.99, 0.92, 0.85].into_iter().cycle()) {
+            let corners = [(fault.start_s, 0.0), (fault.end_s, max_value)];
+            chart.draw_series([Rectangle::new(corners, RED.mix(0.1).filled())])?;
+            chart.draw_series([Text::new(fault.kind.to_string(), (fault.start_s, max_value * level), font)])?;
+        }
+        if let Some(limit) = self.limit {
+            chart.draw_series(DashedLineSeries::new([(0.0, limit), (end_s, limit)], 6, 6, BLACK.mix(0.5).into()))?;
+        }
+        for (series, color) in self.iter_colored_series() {
+            chart.draw_series(LineSeries::new(series.points.iter().copied(), color.stroke_width(2)))?;
+        }
+        Ok(area.present()?)
+    }
+}
