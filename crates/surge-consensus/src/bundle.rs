@@ -22,11 +22,14 @@ pub const BUNDLE_OVERHEAD_BYTES: usize = 115;
 pub const MAX_BUNDLE_BYTES: usize =
     BUNDLE_OVERHEAD_BYTES + TRANSACTION_FRAMING_BYTES + MAX_TRANSACTION_BYTES;
 
+/// Maximum number of transactions in a bundle.
+pub const MAX_BUNDLE_TRANSACTIONS: usize = 128;
+
 /// Why a well-formed bundle is invalid.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum BundleError {
-    #[error("the bundle has no transaction")]
-    Empty,
+    #[error("the bundle has {0} transactions; it must have 1 to {MAX_BUNDLE_TRANSACTIONS}")]
+    TransactionCount(usize),
     #[error("the origin's signature is invalid")]
     InvalidSignature,
     #[error("transaction {index} of the bundle is invalid: {error}")]
@@ -162,7 +165,11 @@ impl Bundle {
             ..
         } = *self.0;
         let transactions = borrow_transactions(self.transactions());
-        ensure!(!transactions.is_empty(), BundleError::Empty);
+        let count = transactions.len();
+        ensure!(
+            (1..=MAX_BUNDLE_TRANSACTIONS).contains(&count),
+            BundleError::TransactionCount(count)
+        );
         let fields = BundleFields {
             origin,
             slot,

@@ -20,6 +20,7 @@ macro_rules! ensure {
 }
 
 pub mod budget;
+pub mod testing;
 
 mod announcement;
 mod bitmap;
@@ -49,7 +50,8 @@ pub use announcement::{
 pub use bitmap::Bitmap;
 pub use body::{BODY_CHUNK_BYTES, BlockBody, EbCommit, MAX_BODY_BYTES, TRANSACTION_FRAMING_BYTES};
 pub use bundle::{
-    BUNDLE_OVERHEAD_BYTES, Bundle, BundleError, MAX_BUNDLE_BYTES, VerifiedBundle, verify_bundles,
+    BUNDLE_OVERHEAD_BYTES, Bundle, BundleError, MAX_BUNDLE_BYTES, MAX_BUNDLE_TRANSACTIONS,
+    VerifiedBundle, verify_bundles,
 };
 pub use chain::{
     Anchor, AppliedBlock, AppliedEb, BlockError, BlockSummary, ChainSummary, CommitError,

@@ -7,7 +7,7 @@ use minicbor::{CborLen, Decode, Encode};
 use surge_crypto::{Hash32, codec};
 
 use crate::format::{check_size, impl_byte_string_codec};
-use crate::{BODY_CHUNK_BYTES, Bitmap, BundleHash, EbHash, FormatError};
+use crate::{BODY_CHUNK_BYTES, Bitmap, Bundle, BundleHash, EbHash, FormatError};
 
 /// Maximum size of an encoded manifest: about 12,000 entries.
 pub const MAX_MANIFEST_BYTES: usize = 512_000;
@@ -27,6 +27,15 @@ pub struct ManifestEntry {
 }
 
 impl ManifestEntry {
+    /// Selects the transactions of `bundle` at `indexes`.
+    pub fn new(bundle: &Bundle, indexes: impl IntoIterator<Item = usize>) -> Self {
+        Self {
+            bundle: bundle.hash(),
+            bundle_bytes: bundle.size(),
+            selection: Bitmap::from_ones(bundle.transactions().len(), indexes),
+        }
+    }
+
     /// Iterates over the selected elements of `transactions`, which are those of the bundle.
     pub fn select_from<'a, T>(&'a self, transactions: &'a [T]) -> impl Iterator<Item = &'a T> {
         self.selection

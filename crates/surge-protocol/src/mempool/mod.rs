@@ -1,7 +1,384 @@
-//! Interface of the component.
+//! Admission, bundling and selection of transactions.
+//!
+//! A transaction passes through the modules in this order:
+//!
+//! 1. `admission` validates it and writes it to disk. `local` tracks it from then on.
+//! 2. `release` takes it from the fee queue when `flow` permits, and `claims` checks that no other
+//!    node is about to bundle it. A node without stake hands it to a pool in `forwarding`.
+//! 3. Its bundle reaches the `pool` of every node, from which a producer's `selection` reads.
+//! 4. `settlement` follows it through commits, rollbacks and confirmation, and `expiry` handles
+//!    every other outcome.
+//!
+//! A node keeps state per transaction only for those that it admitted, and per bundle otherwise.
+
+mod admission;
+mod claims;
+mod expiry;
+mod fees;
+mod flow;
+mod forwarding;
+mod local;
+mod pool;
+mod release;
+mod segments;
+mod selection;
+mod settlement;
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use minicbor::{CborLen, Decode, Encode};
+use surge_consensus::{BlockHash, ChainConfig, Parameters, Timestamp, VerifiedBundle};
+use surge_crypto::ed25519;
+use surge_ledger::{Slot, TransactionError, TransactionId, VerifiedTransaction};
+
+pub use self::{claims::ClaimKey, forwarding::EncodedTransaction, selection::MempoolSnapshot};
+use self::{
+    claims::ClaimTree,
+    expiry::FinalOutcome,
+    flow::FlowControl,
+    forwarding::Forwarder,
+    local::{LocalTransactions, Stage},
+    pool::BundlePool,
+    release::Staging,
+    segments::Views,
+    settlement::{Recovery, Settlements},
+};
+use crate::{
+    Admission, BranchView, ChainView, Effects, Metric, NodeSettings, Output, PeerId, PeerInfo,
+    SubmissionId, SubmitError, WriteTicket,
+};
+
+/// Period of releasing, sealing and sending claims.
+const SERVICE_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A message between the mempools of two peers.
 #[derive(Clone, Debug, Encode, Decode, CborLen)]
-pub struct MempoolMessage;
+pub enum MempoolMessage {
+    /// Asks a pool to admit transactions for a node without stake.
+    #[n(0)]
+    Forward(#[n(0)] Vec<EncodedTransaction>),
+    /// The forwarded transactions that the pool did not admit.
+    #[n(1)]
+    Refuse(#[n(0)] Vec<TransactionId>),
+    /// The sender has a path to the issuer of block `root`, with this round-trip time.
+    #[n(2)]
+    Route {
+        #[n(0)]
+        root: BlockHash,
+        #[n(1)]
+        delay_ms: u16,
+    },
+    /// The sender, or a node below it in the claim tree, is about to bundle these transactions.
+    #[n(3)]
+    Claim(#[n(0)] Vec<ClaimKey>),
+    /// Another node claimed these transactions first.
+    #[n(4)]
+    Deny(#[n(0)] Vec<ClaimKey>),
+}
+
+/// The result of a job that the mempool spawned.
 #[derive(Clone, Debug)]
-pub struct MempoolJobResult;
+pub struct MempoolJobResult(JobOutput);
+
+#[derive(Clone, Debug)]
+enum JobOutput {
+    /// The store was searched for a submitted transaction whose input is missing.
+    Submission(SubmissionId, Result<(), SubmitError>),
+    Forwarded(
+        PeerId,
+        Result<Vec<Arc<VerifiedTransaction>>, TransactionError>,
+    ),
+    /// The bundles of a lost EB were read back.
+    Bundles(Vec<Arc<VerifiedBundle>>),
+    /// Admissions were read back after a restart or a deep rollback.
+    Admissions(Vec<(Admission, Arc<VerifiedTransaction>, Option<FinalOutcome>)>),
+    Outcomes(Vec<(TransactionId, FinalOutcome)>),
+}
+
+#[derive(Debug, Default)]
+struct Counters {
+    admitted: u64,
+    refused: u64,
+    replaced: u64,
+    denied: u64,
+    rebundled: u64,
+    bundled_bytes: u64,
+}
+
+/// The transactions that this node admitted, and the bundles from which it can forge.
+#[derive(Debug)]
+pub struct Mempool {
+    config: Arc<ChainConfig>,
+    node_key: ed25519::SecretKey,
+    views: Views,
+    is_synced: bool,
+    /// Whether peers accept bundles that `node_key` signs.
+    has_stake: bool,
+    local: LocalTransactions,
+    settlements: Settlements,
+    /// Admissions from before the start, until the node has caught up.
+    recovery: Option<Recovery>,
+    /// Submissions that are answered once their write is durable, in ticket order.
+    unanswered: VecDeque<(WriteTicket, SubmissionId)>,
+    /// The newest write of a pending admission.
+    admission_ticket: WriteTicket,
+    flow: FlowControl,
+    claims: ClaimTree,
+    forwarder: Forwarder,
+    staging: Staging,
+    sealed: VecDeque<Arc<VerifiedBundle>>,
+    pool: BundlePool,
+    next_service_time: Timestamp,
+    counters: Counters,
+}
+
+impl Mempool {
+    /// Creates a mempool that resumes `admissions` once the node has caught up.
+    pub fn new(
+        effects: &mut Effects,
+        config: Arc<ChainConfig>,
+        settings: &NodeSettings,
+        node_key: ed25519::SecretKey,
+        admissions: Vec<Admission>,
+        chain: Arc<ChainView>,
+    ) -> Self {
+        let branch = Arc::new(BranchView::new(&chain.tip().ledger, Vec::new()));
+        let mut mempool = Self {
+            node_key,
+            is_synced: false,
+            has_stake: false,
+            local: LocalTransactions::default(),
+            settlements: Settlements::default(),
+            recovery: Some(Recovery::new(&admissions, &chain)),
+            unanswered: VecDeque::new(),
+            admission_ticket: WriteTicket::default(),
+            flow: FlowControl::new(settings.link_bytes_per_s),
+            claims: ClaimTree::default(),
+            forwarder: Forwarder::default(),
+            staging: Staging::default(),
+            sealed: VecDeque::new(),
+            pool: BundlePool::new(config.clone()),
+            next_service_time: effects.now,
+            counters: Counters::default(),
+            views: Views { chain, branch },
+            config,
+        };
+        mempool.update_role(effects);
+        mempool
+    }
+
+    pub fn add_peer(&mut self, effects: &mut Effects, peer: PeerId, info: &PeerInfo) {
+        self.claims.add_peer(effects, peer, info.round_trip_time);
+        self.forwarder.add_peer(peer, info.identity);
+    }
+
+    pub fn remove_peer(&mut self, effects: &mut Effects, peer: PeerId) {
+        self.claims.remove_peer(effects, peer);
+        self.forwarder.remove_peer(peer);
+        let ids = self
+            .local
+            .collect_ids(|entry| entry.stage() == Stage::Forwarded(peer));
+        self.retry_forwarding(effects, peer, &ids);
+    }
+
+    pub fn handle_message(&mut self, effects: &mut Effects, peer: PeerId, message: MempoolMessage) {
+        match message {
+            MempoolMessage::Forward(batch) => self.forwarder.verify_batch(effects, peer, batch),
+            MempoolMessage::Refuse(ids) => self.retry_forwarding(effects, peer, &ids),
+            MempoolMessage::Route { root, delay_ms } => {
+                self.claims.handle_route(effects, peer, root, delay_ms)
+            }
+            MempoolMessage::Claim(keys) => self.claims.handle_claims(effects, peer, keys),
+            MempoolMessage::Deny(keys) => {
+                for id in self.claims.handle_denials(effects, peer, keys) {
+                    self.hold_duplicate(effects, &id);
+                }
+            }
+        }
+    }
+
+    pub fn handle_job_result(&mut self, effects: &mut Effects, result: MempoolJobResult) {
+        match result.0 {
+            JobOutput::Submission(id, result) => effects.emit(Output::SubmitResult { id, result }),
+            JobOutput::Forwarded(peer, result) => self.admit_forwarded(effects, peer, result),
+            JobOutput::Bundles(bundles) => {
+                self.pool.restore_bundles(effects.now, bundles, &self.views)
+            }
+            JobOutput::Admissions(admissions) => self.resume_admissions(effects, admissions),
+            JobOutput::Outcomes(outcomes) => self.apply_outcomes(effects, outcomes),
+        }
+    }
+
+    pub fn handle_tick(&mut self, effects: &mut Effects) {
+        if effects.now < self.next_service_time {
+            return;
+        }
+        // Ticks jitter, so a whole interval from now would often skip the tick that is due.
+        self.next_service_time = effects.now + (SERVICE_INTERVAL - crate::TICK_INTERVAL / 2);
+        self.flow
+            .advance_time(effects.now, self.local.queued_bytes() > 0);
+        self.pool.check_bundles(effects.now, &self.views);
+        if self.is_synced {
+            self.handle_deadlines(effects);
+            self.release_transactions(effects);
+            self.seal_bundles(effects);
+        }
+        self.claims.flush_claims(effects);
+    }
+
+    /// Answers the submissions whose admissions have become durable.
+    pub fn handle_written(&mut self, effects: &mut Effects) {
+        let written_ticket = effects.written_ticket;
+        while let Some((_, id)) = self
+            .unanswered
+            .pop_front_if(|(ticket, _)| *ticket <= written_ticket)
+        {
+            effects.emit(Output::SubmitResult { id, result: Ok(()) });
+        }
+    }
+
+    /// Pauses or resumes bundling and expiry, which need a current ledger state.
+    pub fn set_synced(&mut self, effects: &mut Effects, is_synced: bool) {
+        self.is_synced = is_synced;
+        if let Some(recovery) = self.recovery.take_if(|_| is_synced) {
+            self.recover_admissions(effects, recovery);
+        }
+    }
+
+    /// Follows a change of the selected chain or of the live branch.
+    pub fn set_chain(
+        &mut self,
+        effects: &mut Effects,
+        chain: Arc<ChainView>,
+        branch: Arc<BranchView>,
+    ) {
+        let previous = std::mem::replace(&mut self.views, Views { chain, branch });
+        let change = self.views.compute_change(&previous);
+        self.pool.apply_change(effects, &change, &self.views);
+        self.settle_transactions(effects, &change);
+        self.update_role(effects);
+    }
+
+    /// Makes the transactions of `bundle` selectable. Adding a bundle again has no effect.
+    pub fn add_bundle(&mut self, effects: &mut Effects, bundle: Arc<VerifiedBundle>) {
+        if !self.pool.insert_bundle(effects.now, bundle.clone()) {
+            return;
+        }
+        let age = effects
+            .now
+            .duration_since(self.config.get_slot_start(bundle.bundle.slot()));
+        self.flow
+            .record_arrival(effects.now, bundle.bundle.size().into(), age);
+        self.local.mark_bundled(effects.now, &bundle.transactions);
+    }
+
+    /// Returns the next bundle that this node has sealed.
+    pub fn poll_bundle(&mut self) -> Option<Arc<VerifiedBundle>> {
+        self.sealed.pop_front()
+    }
+
+    /// Returns what a forging job selects from. The cost is one reference count per bundle.
+    pub fn get_snapshot(&self) -> MempoolSnapshot {
+        MempoolSnapshot {
+            candidates: self.pool.collect_candidates(),
+            branch: self.views.branch.clone(),
+            arrival_bytes_per_s: self.flow.get_arrival_rate(),
+            is_lane_stalled: self.pool.is_lane_stalled(),
+        }
+    }
+
+    pub fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
+        let Self {
+            local, counters, ..
+        } = self;
+        let pending_count = local.pending_count() + self.settlements.count_uncommitted(&self.views);
+        let refused_level = local.find_full_level(self.flow.get_queue_limit(local.in_flight()));
+        let fee_per_byte = self.get_parameters().ledger.fee_per_byte
+            + refused_level.map_or(0, |level| level.get_outbidding_surplus());
+        let samples = [
+            (
+                "mempool_pending_transactions",
+                "Admitted transactions that are neither included nor expired",
+                pending_count as u64,
+            ),
+            (
+                "mempool_fee_per_byte",
+                "Lowest fee per byte, beyond the constant fee, that is admitted",
+                fee_per_byte,
+            ),
+            (
+                "mempool_queued_bytes",
+                "Admitted transactions that wait for release",
+                local.queued_bytes(),
+            ),
+            (
+                "mempool_in_flight_bytes",
+                "Released transactions that no block has selected",
+                local.in_flight().get_total(),
+            ),
+            (
+                "mempool_loose_bytes",
+                "Selectable bundles that no live EB references",
+                self.pool.count_loose_bytes(),
+            ),
+            (
+                "mempool_congested",
+                "1 while the release window is enforced",
+                self.flow.is_congested().into(),
+            ),
+            (
+                "mempool_admitted_total",
+                "Transactions admitted",
+                counters.admitted,
+            ),
+            (
+                "mempool_refused_total",
+                "Transactions refused for overload",
+                counters.refused,
+            ),
+            (
+                "mempool_replaced_total",
+                "Transactions replaced by a higher fee",
+                counters.replaced,
+            ),
+            (
+                "mempool_denied_claims_total",
+                "Transactions that another node claimed first",
+                counters.denied,
+            ),
+            (
+                "mempool_rebundled_total",
+                "Transactions queued again because producers skipped their bundle",
+                counters.rebundled,
+            ),
+            (
+                "mempool_bundled_bytes_total",
+                "Transaction bytes in the bundles that this node sealed",
+                counters.bundled_bytes,
+            ),
+        ];
+        metrics.extend(samples.map(|(name, help, value)| Metric::new(name, help, value)));
+    }
+
+    fn get_slot(&self, effects: &Effects) -> Slot {
+        self.config.get_slot(effects.now)
+    }
+
+    fn get_parameters(&self) -> &Parameters {
+        &self.views.get_context().parameters
+    }
+
+    /// Updates what depends on the tip's stake distribution.
+    fn update_role(&mut self, effects: &mut Effects) {
+        let context = self.views.get_context();
+        let own_pool = self.views.find_pool(&self.node_key.public_key());
+        self.has_stake = own_pool.is_some();
+        self.flow
+            .set_context(context, own_pool.map_or(0, |pool| pool.stake));
+        self.claims.set_tip(
+            effects,
+            self.views.chain.tip(),
+            own_pool.map(|pool| pool.id),
+        );
+    }
+}

@@ -1,0 +1,305 @@
+//! A deterministic fixture with real keys, for the tests of this crate and of its dependents.
+//! Its functions panic on misuse.
+
+use std::sync::Arc;
+
+use surge_crypto::{Hash32, ed25519};
+use surge_ledger::{
+    Address, Coin, GenesisOutput, LedgerGenesis, Output, OutputReference, Slot, TEST_NETWORK_ID,
+    TransactionBuilder, Value, VerifiedTransaction, verify_transaction,
+};
+
+use crate::{
+    Announcement, AnnouncementId, AppliedBlock, BlockBody, BlockError, Bundle, Certificate,
+    ChainConfig, ChainRule, Committee, EbCommit, EbData, EbInput, EbProposal, GeneratedPool,
+    Genesis, Header, HeaderDraft, LeaderProof, Manifest, ManifestEntry, PoolKeys, VerifiedBundle,
+    Vote, VoteSubject, apply_block, evaluate_leadership, generate_pool,
+};
+
+/// Number of genesis outputs that the fixture's wallet owns.
+pub const FUNDED_OUTPUT_COUNT: u16 = 4_096;
+
+/// What [`TestNetwork::forge_block`] puts in a block.
+#[derive(Clone, Debug, Default)]
+pub struct BlockContent {
+    /// The block takes the first slot from this one that follows the parent and has a leader.
+    pub min_slot: Slot,
+    pub commits: Vec<(EbCommit, EbInput)>,
+    pub transactions: Vec<Arc<VerifiedTransaction>>,
+    /// Defaults to the last committed announcement.
+    pub eb_tip: Option<AnnouncementId>,
+    pub proposal: Option<EbProposal>,
+}
+
+/// A signed block with the inputs of [`apply_block`].
+#[derive(Clone, Debug)]
+pub struct ForgedBlock {
+    pub header: Header,
+    pub body: BlockBody,
+    pub inputs: Vec<EbInput>,
+}
+
+/// A genesis with every secret key of its pools and of one funded wallet.
+#[derive(Clone, Debug)]
+pub struct TestNetwork {
+    pub genesis: Genesis,
+    pub config: Arc<ChainConfig>,
+    pub genesis_block: Arc<AppliedBlock>,
+    pub pools: Vec<GeneratedPool>,
+    pub wallet_key: ed25519::SecretKey,
+    pub wallet_address: Address,
+    /// The genesis outputs.
+    pub funds: Vec<(OutputReference, Output)>,
+}
+
+impl TestNetwork {
+    /// Creates a network with one pool per element of `stakes`.
+    pub fn new(chain_rule: ChainRule, stakes: &[Coin]) -> Self {
+        Self::with_genesis(chain_rule, stakes, |_| {})
+    }
+
+    /// Creates a network whose genesis `edit_genesis` has changed.
+    pub fn with_genesis(
+        chain_rule: ChainRule,
+        stakes: &[Coin],
+        edit_genesis: impl FnOnce(&mut Genesis),
+    ) -> Self {
+        let create_pool = |(index, stake): (u64, &Coin)| {
+            generate_pool(&Hash32::digest(&index.to_be_bytes()).0, *stake)
+        };
+        let pools: Vec<_> = (0..).zip(stakes).map(create_pool).collect();
+        let wallet_key = ed25519::SecretKey::from_seed(&[1; 32]);
+        let wallet_address = Address::from_key(TEST_NETWORK_ID, &wallet_key.public_key());
+        let value = Value::from_coin(1_000_000_000);
+        let ledger = LedgerGenesis {
+            outputs: vec![GenesisOutput::new(
+                wallet_address.clone(),
+                value,
+                FUNDED_OUTPUT_COUNT,
+            )],
+            pools: pools.iter().map(|pool| pool.genesis_pool.clone()).collect(),
+        };
+        let mut genesis = Genesis::new(chain_rule, 1_800_000_000, ledger);
+        edit_genesis(&mut genesis);
+        let (config, genesis_block) = genesis.build().expect("the genesis is valid");
+        let funds = genesis.ledger.iter_outputs().collect();
+        Self {
+            genesis,
+            config,
+            genesis_block,
+            pools,
+            wallet_key,
+            wallet_address,
+            funds,
+        }
+    }
+
+    /// Returns a copy of the keys of the pool at `pool_index`.
+    pub fn get_pool_keys(&self, pool_index: usize) -> PoolKeys {
+        self.pools[pool_index]
+            .keys
+            .pool
+            .clone()
+            .expect("a generated pool has pool keys")
+    }
+
+    /// Returns the index of the pool that issued `header`.
+    pub fn find_issuer(&self, header: &Header) -> usize {
+        let mut pools = self.pools.iter();
+        pools
+            .position(|pool| pool.genesis_pool.id == header.issuer())
+            .expect("the issuer is a genesis pool")
+    }
+
+    /// Starts a transaction that spends the genesis output at `fund_index`.
+    pub fn begin_payment(&self, fund_index: usize) -> TransactionBuilder {
+        let (reference, output) = &self.funds[fund_index];
+        TransactionBuilder::new().add_input(*reference, output)
+    }
+
+    /// Balances `builder` with change to the wallet, and signs it.
+    pub fn sign_transaction(&self, builder: TransactionBuilder) -> Arc<VerifiedTransaction> {
+        let built = builder.build(
+            &self.genesis.parameters.ledger,
+            &self.wallet_address,
+            &[&self.wallet_key],
+        );
+        verify_transaction(&built.expect("the inputs cover the outputs").bytes)
+            .expect("the transaction is well-formed")
+    }
+
+    /// Creates a 500 B payment that spends the genesis output at `fund_index`.
+    pub fn create_payment(&self, fund_index: usize) -> Arc<VerifiedTransaction> {
+        self.sign_transaction(self.begin_payment(fund_index).pad_to(500))
+    }
+
+    /// Creates a payment that spends the change of `parent`.
+    pub fn create_child(&self, parent: &VerifiedTransaction) -> Arc<VerifiedTransaction> {
+        let (reference, output) = parent.iter_outputs().last().expect("the parent has change");
+        self.sign_transaction(TransactionBuilder::new().add_input(reference, output))
+    }
+
+    /// Signs a bundle with the node key of the first pool.
+    pub fn create_bundle(
+        &self,
+        slot: Slot,
+        transactions: &[Arc<VerifiedTransaction>],
+    ) -> Arc<VerifiedBundle> {
+        let encodings = transactions
+            .iter()
+            .map(|transaction| transaction.bytes().clone())
+            .collect();
+        let bundle = Bundle::sign(
+            &self.config,
+            &self.pools[0].keys.node_key,
+            slot,
+            false,
+            encodings,
+        );
+        Arc::new(VerifiedBundle {
+            bundle,
+            transactions: transactions.to_vec(),
+        })
+    }
+
+    /// Creates an endorser block that selects all of `transactions`, bundled in groups of 16.
+    pub fn create_endorser_block(
+        &self,
+        slot: Slot,
+        transactions: &[Arc<VerifiedTransaction>],
+    ) -> Arc<EbData> {
+        select_bundles(
+            transactions
+                .chunks(16)
+                .map(|chunk| self.create_bundle(slot, chunk))
+                .collect(),
+        )
+    }
+
+    /// Aggregates the votes of the pools at `pool_indexes`, whether or not they form a quorum.
+    pub fn create_certificate(
+        &self,
+        committee: &Committee,
+        subject: VoteSubject,
+        pool_indexes: impl IntoIterator<Item = usize>,
+    ) -> Certificate {
+        let cast_vote = |keys: PoolKeys| Vote {
+            seat: committee
+                .find_seat(&keys.pool_id)
+                .expect("the pool has a seat"),
+            signature: subject.sign(&self.config.genesis_hash, &keys.voting_keys[0]),
+        };
+        let votes: Vec<_> = pool_indexes
+            .into_iter()
+            .map(|index| cast_vote(self.get_pool_keys(index)))
+            .collect();
+        Certificate::aggregate(committee, &votes).expect("the votes are well-formed")
+    }
+
+    /// Certifies `announcement` with the votes of the whole genesis committee.
+    pub fn create_commit(&self, announcement: Announcement) -> EbCommit {
+        let committee = &self.genesis_block.praos.context().committee;
+        let subject = VoteSubject::EndorserBlock(announcement.id());
+        let certificate = self.create_certificate(committee, subject, 0..self.pools.len());
+        EbCommit {
+            announcement,
+            certificate,
+        }
+    }
+
+    /// Returns the first slot from `min_slot` in which a pool may extend `parent`, that pool's
+    /// index and its proof.
+    pub fn find_leader(&self, parent: &AppliedBlock, min_slot: Slot) -> (Slot, usize, LeaderProof) {
+        let find_in_slot = |slot| {
+            let context = parent.praos.get_epoch_context(&self.config, slot)?;
+            self.pools.iter().enumerate().find_map(|(index, pool)| {
+                let keys = pool.keys.pool.as_ref()?;
+                Some((
+                    slot,
+                    index,
+                    evaluate_leadership(&self.config, &context, &keys.pool_id, &keys.vrf, slot)?,
+                ))
+            })
+        };
+        (min_slot.max(parent.slot + 1)..Slot::MAX)
+            .find_map(find_in_slot)
+            .expect("some slot has a leader")
+    }
+
+    /// Signs a child of `parent`, without checking `content`.
+    pub fn forge_block(&self, parent: &AppliedBlock, content: BlockContent) -> ForgedBlock {
+        let (slot, pool_index, proof) = self.find_leader(parent, content.min_slot);
+        let (commits, inputs): (Vec<_>, Vec<_>) = content.commits.into_iter().unzip();
+        let newest_commit = commits.last().map(|commit| commit.announcement.id());
+        let draft = HeaderDraft {
+            slot,
+            height: parent.height + 1,
+            parent_hash: parent.hash,
+            parent_state_hash: parent.state_hash,
+            eb_tip: content
+                .eb_tip
+                .or(newest_commit)
+                .or(parent.last_committed_eb.map(|eb| eb.id)),
+            proposal: content.proposal,
+        };
+        let encodings = content
+            .transactions
+            .iter()
+            .map(|transaction| transaction.bytes().clone());
+        let body = BlockBody::new(commits, encodings.collect());
+        let header = Header::sign(
+            &self.config,
+            draft,
+            &body,
+            proof,
+            &mut self.get_pool_keys(pool_index),
+        );
+        ForgedBlock {
+            header: header.expect("the KES key covers the slot"),
+            body,
+            inputs,
+        }
+    }
+
+    /// Applies `block` to `parent`.
+    pub fn apply_block(
+        &self,
+        parent: &AppliedBlock,
+        block: &ForgedBlock,
+    ) -> Result<Arc<AppliedBlock>, BlockError> {
+        apply_block(
+            &self.config,
+            parent,
+            &block.header,
+            &block.body,
+            &block.inputs,
+        )
+    }
+
+    /// Forges and applies a valid child of `parent`.
+    pub fn extend_chain(&self, parent: &AppliedBlock, content: BlockContent) -> Arc<AppliedBlock> {
+        self.apply_block(parent, &self.forge_block(parent, content))
+            .expect("the block is valid")
+    }
+}
+
+/// Creates an endorser block that selects every transaction of `bundles`.
+pub fn select_bundles(bundles: Vec<Arc<VerifiedBundle>>) -> Arc<EbData> {
+    let entries = bundles.iter().map(|verified| {
+        let count = verified.transactions.len();
+        ManifestEntry::new(&verified.bundle, 0..count)
+    });
+    Arc::new(EbData {
+        manifest: Manifest::new(entries.collect()),
+        bundles,
+    })
+}
+
+/// Creates a proposal of `data` with an empty token bucket and no reuse credit.
+pub fn create_proposal(data: &EbData) -> EbProposal {
+    EbProposal {
+        eb: data.get_reference(),
+        budget_level: 0,
+        replaces: None,
+    }
+}

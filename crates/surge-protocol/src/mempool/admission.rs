@@ -1,0 +1,232 @@
+//! Decides whether a submitted transaction becomes pending.
+
+use std::{sync::Arc, time::Duration};
+
+use indexmap::IndexSet;
+use surge_consensus::Timestamp;
+use surge_ledger::{
+    BatchContext, Coin, Lane, TransactionError, TransactionId, VerifiedTransaction,
+};
+
+use super::{
+    JobOutput, Mempool, MempoolJobResult,
+    fees::{self, FeeLevel},
+    local::{Admitted, Entry, Rank, Stage},
+};
+use crate::{AdmissionStatus, Effects, Job, JobClass, Output, SubmissionId, SubmitError, cost};
+
+/// Size of all tracked transactions above which ordinary ones are refused.
+const MAX_ORDINARY_BYTES: u64 = 56_000_000;
+/// Size of all tracked transactions above which urgent ones are refused too.
+const MAX_TOTAL_BYTES: u64 = 64_000_000;
+/// Most submissions that wait for the disk.
+const MAX_UNANSWERED_SUBMISSIONS: usize = 65_536;
+const OVERLOADED: SubmitError = SubmitError::Overloaded {
+    retry_after: Duration::from_secs(5),
+};
+
+impl Mempool {
+    /// Answers a client with [`Output::SubmitResult`]: `Ok` only once the transaction is durable.
+    pub fn submit(
+        &mut self,
+        effects: &mut Effects,
+        id: SubmissionId,
+        transaction: Arc<VerifiedTransaction>,
+    ) {
+        let transaction_id = transaction.id();
+        let result = if self.unanswered.len() < MAX_UNANSWERED_SUBMISSIONS {
+            self.admit_transaction(effects, transaction)
+        } else {
+            Err(OVERLOADED)
+        };
+        match result {
+            Ok(()) => {
+                self.unanswered.push_back((self.admission_ticket, id));
+                self.handle_written(effects);
+            }
+            // The transaction itself may have spent the input, in a confirmed block.
+            Err(
+                error @ SubmitError::Invalid(
+                    TransactionError::MissingInput(_) | TransactionError::Expired { .. },
+                ),
+            ) => {
+                effects.spawn(Job::new(
+                    "find_submission",
+                    JobClass::Lane,
+                    cost::READ_RECORD,
+                    move |context| {
+                        let location = context.store.get_transaction_location(&transaction_id);
+                        MempoolJobResult(JobOutput::Submission(id, location.map(drop).ok_or(error)))
+                    },
+                ));
+            }
+            result => effects.emit(Output::SubmitResult { id, result }),
+        }
+    }
+
+    /// Makes `transaction` pending, unless it already is. On error nothing has changed.
+    pub(super) fn admit_transaction(
+        &mut self,
+        effects: &mut Effects,
+        transaction: Arc<VerifiedTransaction>,
+    ) -> Result<(), SubmitError> {
+        let id = transaction.id();
+        if self.local.get_entry(&id).is_some_and(Entry::is_pending) {
+            return Ok(());
+        }
+        let validity = self.validate_transaction(effects, &transaction);
+        let admitted = Admitted {
+            transaction,
+            slot: self.get_slot(effects),
+            was_selected: false,
+        };
+        let record = admitted.create_record(AdmissionStatus::Pending);
+        match validity {
+            Ok(()) => self.enqueue_transaction(effects, admitted)?,
+            Err(error) => {
+                // It is recorded even if a block has it, because that block may be rolled back.
+                let segment = self
+                    .views
+                    .iter_unconfirmed()
+                    .rfind(|segment| segment.contains(&id))
+                    .ok_or(error)?;
+                self.settlements
+                    .add_included(segment.id, id, Some(admitted));
+            }
+        }
+        self.admission_ticket = effects.write_urgently(vec![record]);
+        Ok(())
+    }
+
+    /// Checks `transaction` on the live branch, plus the outputs of pending transactions.
+    pub(super) fn validate_transaction(
+        &mut self,
+        effects: &Effects,
+        transaction: &VerifiedTransaction,
+    ) -> Result<(), TransactionError> {
+        let slot = self.get_slot(effects);
+        let context = BatchContext {
+            slot,
+            epoch: self.config.get_epoch(slot),
+            lane: Lane::Ranking,
+        };
+        let batch = self
+            .views
+            .branch
+            .ledger
+            .begin_batch(&self.get_parameters().ledger, context);
+        batch.check_transaction(transaction, |reference| {
+            if let Some(output) = self.local.get_output(reference) {
+                return Some(output.clone());
+            }
+            // A loose bundle may hold a copy of a transaction that has landed, with its output spent.
+            let is_spent = || {
+                self.views
+                    .iter_unconfirmed()
+                    .any(|segment| segment.diff.get_spender(reference).is_some())
+            };
+            batch
+                .get_output(reference)
+                .or_else(|| self.pool.find_output(reference).filter(|_| !is_spent()))
+        })
+    }
+
+    /// Ranks `transaction` no higher than its queued parents, so that it is released after them.
+    pub(super) fn rank_transaction(&self, transaction: &VerifiedTransaction) -> Rank {
+        let parameters = &self.get_parameters().ledger;
+        let own_rank = Rank {
+            level: FeeLevel::new(parameters, transaction),
+            is_urgent: fees::is_urgent(parameters, transaction),
+        };
+        let queued_parents = self
+            .local
+            .iter_parents(transaction)
+            .filter(|parent| parent.stage() == Stage::Queued);
+        queued_parents.fold(own_rank, |rank, parent| Rank {
+            level: rank.level.min(parent.rank.level),
+            is_urgent: rank.is_urgent && parent.rank.is_urgent,
+        })
+    }
+
+    /// Returns when a queued transaction expires.
+    pub(super) fn get_queue_deadline(&self, transaction: &VerifiedTransaction) -> Timestamp {
+        self.config
+            .get_slot_start(transaction.ttl().unwrap_or(u64::MAX))
+    }
+
+    fn enqueue_transaction(
+        &mut self,
+        effects: &mut Effects,
+        admitted: Admitted,
+    ) -> Result<(), SubmitError> {
+        let transaction = &admitted.transaction;
+        let replaced_ids = self.collect_replaced(transaction)?;
+        let rank = self.rank_transaction(transaction);
+        let memory_limit = if rank.is_urgent {
+            MAX_TOTAL_BYTES
+        } else {
+            MAX_ORDINARY_BYTES
+        };
+        let queue_limit = self.flow.get_queue_limit(self.local.in_flight());
+        if self.local.total_bytes() >= memory_limit
+            || self.local.count_bytes_ahead(rank.level) >= queue_limit
+        {
+            self.counters.refused += 1;
+            return Err(OVERLOADED);
+        }
+        for id in &replaced_ids {
+            let reason = format!(
+                "it or an ancestor was replaced by transaction {}, which pays a higher fee",
+                transaction.id()
+            );
+            self.expire_transaction(effects, id, reason);
+        }
+        self.counters.replaced += replaced_ids.len() as u64;
+        self.counters.admitted += 1;
+        let deadline = self.get_queue_deadline(transaction);
+        self.local
+            .insert_entry(admitted, rank, Stage::Queued, deadline);
+        Ok(())
+    }
+
+    /// Returns the pending rivals of `transaction` and their descendants, if it may replace them.
+    fn collect_replaced(
+        &self,
+        transaction: &VerifiedTransaction,
+    ) -> Result<IndexSet<TransactionId>, SubmitError> {
+        let rivals = transaction
+            .inputs()
+            .iter()
+            .filter_map(|input| self.local.get_spender(input));
+        let ids = self.local.collect_descendants(rivals);
+        let Some(rival) = ids.first() else {
+            return Ok(ids);
+        };
+        let mut entries = ids.iter().filter_map(|id| self.local.get_entry(id));
+        let replaced_fee = entries
+            .clone()
+            .map(|entry| entry.transaction().fee())
+            .fold(0, Coin::saturating_add);
+        let (fee, minimum_fee) = (
+            transaction.fee(),
+            fees::compute_replacement_fee(replaced_fee),
+        );
+        let obstacle = if entries
+            .any(|entry| matches!(entry.stage(), Stage::Forwarded(_) | Stage::Bundled(_)))
+        {
+            "it has already been sent to the network".to_owned()
+        } else if transaction
+            .iter_dependencies()
+            .any(|input| ids.contains(&input.transaction_id))
+        {
+            "this transaction depends on it".to_owned()
+        } else if fee < minimum_fee {
+            format!("the fee is {fee} lovelace, and a replacement needs at least {minimum_fee}")
+        } else {
+            return Ok(ids);
+        };
+        Err(SubmitError::Conflict(format!(
+            "pending transaction {rival} spends the same input: {obstacle}"
+        )))
+    }
+}

@@ -1,0 +1,231 @@
+//! Arbitrates which node bundles a transaction that clients sent to several.
+//!
+//! The mesh forms a spanning tree whose root is the issuer of a recent block. Before a node bundles
+//! a transaction, it sends a short key toward the root. The first node at which two claims of one
+//! key meet denies the later one. Claims are advisory: silence grants a claim, and a denial only
+//! delays bundling, so a faulty node on the path cannot censor.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use foldhash::HashMap;
+use surge_consensus::{AppliedBlock, BlockHash, Timestamp};
+use surge_crypto::{Hash32, codec};
+use surge_ledger::{PoolId, TransactionId, VerifiedTransaction};
+
+use super::{MempoolMessage, SERVICE_INTERVAL};
+use crate::{Effects, PeerId, Priority};
+
+/// Blocks between changes of the root. Claims that cross a change can miss each other.
+const ROOT_INTERVAL_BLOCKS: u64 = 12;
+/// A claim is remembered for one to two of these periods; after that its bundle has arrived.
+const GENERATION_PERIOD: Duration = Duration::from_secs(6);
+/// Most keys in one message, and so sent per [`SERVICE_INTERVAL`]. It also bounds a generation.
+const MAX_KEYS_PER_MESSAGE: usize = 800;
+/// Longest wait for a denial, whatever delay the parent advertises.
+const MAX_CLAIM_WAIT: Duration = Duration::from_secs(2);
+/// Queueing delay that one hop adds to a claim and its denial on a loaded link.
+const HOP_QUEUE_DELAY: Duration = Duration::from_millis(50);
+
+/// Hash of a transaction's first input and fee. Copies and equal-fee rivals share a key, whereas
+/// a rival with a higher fee is not delayed.
+pub type ClaimKey = u32;
+
+fn compute_claim_key(transaction: &VerifiedTransaction) -> ClaimKey {
+    let digest = Hash32::digest(&codec::encode(&(
+        transaction.inputs().first(),
+        transaction.fee(),
+    )));
+    ClaimKey::from_be_bytes(std::array::from_fn(|index| digest.0[index]))
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Claimant {
+    Local(TransactionId),
+    Peer(PeerId),
+}
+
+#[derive(Debug)]
+struct Neighbor {
+    hop_delay_ms: u16,
+    /// The root and delay that it advertised last.
+    route: Option<(BlockHash, u16)>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct ClaimTree {
+    neighbors: BTreeMap<PeerId, Neighbor>,
+    root: Option<BlockHash>,
+    /// The delay that this node advertised for `root`. A parent's is lower, which excludes cycles.
+    advertised_delay_ms: Option<u16>,
+    /// The next hop, and the delay through it.
+    parent: Option<(PeerId, u16)>,
+    /// The first claimant of each key, newest generation first.
+    generations: [HashMap<ClaimKey, Claimant>; 2],
+    next_rotation_time: Timestamp,
+    unsent_keys: Vec<ClaimKey>,
+}
+
+impl ClaimTree {
+    pub fn add_peer(&mut self, effects: &mut Effects, peer: PeerId, round_trip_time: Duration) {
+        let hop_delay = (round_trip_time + SERVICE_INTERVAL + HOP_QUEUE_DELAY).min(MAX_CLAIM_WAIT);
+        self.neighbors.insert(
+            peer,
+            Neighbor {
+                hop_delay_ms: hop_delay.as_millis() as u16,
+                route: None,
+            },
+        );
+        self.send_route(effects, peer);
+    }
+
+    pub fn remove_peer(&mut self, effects: &mut Effects, peer: PeerId) {
+        self.neighbors.remove(&peer);
+        self.select_parent(effects);
+    }
+
+    /// Moves to the tree of the newest root block on the chain that ends in `tip`.
+    pub fn set_tip(&mut self, effects: &mut Effects, tip: &AppliedBlock, own_pool: Option<PoolId>) {
+        let mut headers = tip.anchors().iter().map(|anchor| &anchor.header);
+        let root_header = headers.rfind(|header| header.height % ROOT_INTERVAL_BLOCKS == 1);
+        let Some(header) = root_header.filter(|header| self.root != Some(header.hash())) else {
+            return;
+        };
+        self.root = Some(header.hash());
+        self.advertised_delay_ms = None;
+        if own_pool == Some(header.issuer()) {
+            self.advertise_route(effects, 0);
+        }
+        self.select_parent(effects);
+    }
+
+    pub fn handle_route(
+        &mut self,
+        effects: &mut Effects,
+        peer: PeerId,
+        root: BlockHash,
+        delay_ms: u16,
+    ) {
+        if let Some(neighbor) = self.neighbors.get_mut(&peer) {
+            neighbor.route = Some((root, delay_ms));
+            self.select_parent(effects);
+        }
+    }
+
+    /// Claims a local transaction. Returns `false` if another claim has already passed this node.
+    pub fn claim_transaction(&mut self, transaction: &VerifiedTransaction) -> bool {
+        self.register_claim(
+            compute_claim_key(transaction),
+            Claimant::Local(transaction.id()),
+        )
+    }
+
+    /// Returns how long a denial takes to arrive.
+    pub fn get_claim_wait(&self) -> Duration {
+        let delay_ms = self.parent.map_or(0, |(_, delay_ms)| delay_ms);
+        MAX_CLAIM_WAIT.min(Duration::from_millis(delay_ms.into()))
+    }
+
+    pub fn handle_claims(&mut self, effects: &mut Effects, peer: PeerId, mut keys: Vec<ClaimKey>) {
+        if keys.len() > MAX_KEYS_PER_MESSAGE {
+            let reason = format!(
+                "claim has {} keys; the maximum is {MAX_KEYS_PER_MESSAGE}",
+                keys.len()
+            );
+            return effects.report_violation(peer, reason);
+        }
+        keys.retain(|key| !self.register_claim(*key, Claimant::Peer(peer)));
+        if !keys.is_empty() {
+            effects.send(peer, Priority::Vote, MempoolMessage::Deny(keys));
+        }
+    }
+
+    /// Relays the parent's denials to their claimants, and returns the local transactions among them.
+    pub fn handle_denials(
+        &mut self,
+        effects: &mut Effects,
+        peer: PeerId,
+        keys: Vec<ClaimKey>,
+    ) -> Vec<TransactionId> {
+        let mut denied_ids = Vec::new();
+        if self.parent.is_none_or(|(parent, _)| parent != peer) {
+            return denied_ids;
+        }
+        let mut keys_by_child: BTreeMap<PeerId, Vec<ClaimKey>> = BTreeMap::new();
+        for key in keys.into_iter().take(MAX_KEYS_PER_MESSAGE) {
+            let claimant = self
+                .generations
+                .iter_mut()
+                .find_map(|claims| claims.get_mut(&key));
+            // The key now belongs to the parent, so a repeated denial is not relayed again.
+            match claimant.map(|claimant| std::mem::replace(claimant, Claimant::Peer(peer))) {
+                Some(Claimant::Local(id)) => denied_ids.push(id),
+                Some(Claimant::Peer(child))
+                    if child != peer && self.neighbors.contains_key(&child) =>
+                {
+                    keys_by_child.entry(child).or_default().push(key);
+                }
+                _ => {}
+            }
+        }
+        for (child, keys) in keys_by_child {
+            effects.send(child, Priority::Vote, MempoolMessage::Deny(keys));
+        }
+        denied_ids
+    }
+
+    /// Sends the new claims to the parent, and forgets old ones.
+    pub fn flush_claims(&mut self, effects: &mut Effects) {
+        let keys = std::mem::take(&mut self.unsent_keys);
+        if let Some((parent, _)) = self.parent.filter(|_| !keys.is_empty()) {
+            effects.send(parent, Priority::Vote, MempoolMessage::Claim(keys));
+        }
+        if effects.now >= self.next_rotation_time {
+            self.next_rotation_time = effects.now + GENERATION_PERIOD;
+            self.generations[1] = std::mem::take(&mut self.generations[0]);
+        }
+    }
+
+    /// Returns whether `claimant` is the first to claim `key` here.
+    fn register_claim(&mut self, key: ClaimKey, claimant: Claimant) -> bool {
+        if let Some(first) = self.generations.iter().find_map(|claims| claims.get(&key)) {
+            return *first == claimant;
+        }
+        if self.unsent_keys.len() < MAX_KEYS_PER_MESSAGE {
+            self.generations[0].insert(key, claimant);
+            self.unsent_keys.push(key);
+        }
+        true
+    }
+
+    fn select_parent(&mut self, effects: &mut Effects) {
+        let routes = self.neighbors.iter().filter_map(|(peer, neighbor)| {
+            let (root, delay_ms) = neighbor.route?;
+            let is_closer = self
+                .advertised_delay_ms
+                .is_none_or(|own_delay_ms| delay_ms < own_delay_ms);
+            (self.root == Some(root) && is_closer)
+                .then_some((*peer, delay_ms.saturating_add(neighbor.hop_delay_ms)))
+        });
+        self.parent = routes.min_by_key(|(_, delay_ms)| *delay_ms);
+        if let (None, Some((_, delay_ms))) = (self.advertised_delay_ms, self.parent) {
+            self.advertise_route(effects, delay_ms);
+        }
+    }
+
+    fn advertise_route(&mut self, effects: &mut Effects, delay_ms: u16) {
+        self.advertised_delay_ms = Some(delay_ms);
+        for peer in self.neighbors.keys() {
+            self.send_route(effects, *peer);
+        }
+    }
+
+    fn send_route(&self, effects: &mut Effects, peer: PeerId) {
+        if let Some((root, delay_ms)) = self.root.zip(self.advertised_delay_ms) {
+            effects.send(
+                peer,
+                Priority::Control,
+                MempoolMessage::Route { root, delay_ms },
+            );
+        }
+    }
+}

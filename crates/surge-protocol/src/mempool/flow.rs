@@ -1,0 +1,237 @@
+//! Congestion control for an entry node: how much it releases, and how much it queues.
+//!
+//! A producer's selection acknowledges a transaction. Under congestion, a node keeps in flight what
+//! producers took from it in the last [`TARGET_DELAY`], plus its share of a fixed reserve. As in
+//! FAST TCP, the shares then converge to a split of the capacity among the nodes that want it.
+//! Without congestion there is no window, so a surge needs no slow start.
+
+use std::{collections::VecDeque, time::Duration};
+
+use surge_consensus::{EpochContext, MAX_BUNDLE_BYTES, Timestamp};
+use surge_ledger::Coin;
+
+use super::local::ByUrgency;
+
+/// Time from sealing to selection above which windows shrink.
+const TARGET_DELAY: Duration = Duration::from_secs(9);
+/// The reserve that all nodes share, as time at the budget rate.
+const RESERVE_DURATION: Duration = Duration::from_secs(3);
+/// Period over which the selection rate is measured. It spans several EBs.
+const SELECTION_PERIOD: Duration = Duration::from_secs(20);
+/// Period over which the arrival rate of bundles is measured.
+const ARRIVAL_PERIOD: Duration = Duration::from_secs(5);
+/// Age at arrival from which a bundle indicates congestion. Diffusion normally takes under 2 s.
+const LATE_ARRIVAL_AGE: Duration = Duration::from_secs(4);
+/// Excess of late over timely arrivals that signals congestion.
+const LATE_ARRIVAL_THRESHOLD: u32 = 32;
+/// Minimum time for which one signal keeps the window enforced.
+const CONGESTION_HOLD: Duration = Duration::from_secs(10);
+/// A queue that has not emptied for this long holds overload, not a burst.
+const BURST_DURATION: Duration = Duration::from_secs(40);
+/// Queueing delay that is admitted during a burst.
+const BURST_QUEUE_DELAY: Duration = Duration::from_secs(22);
+/// Queueing delay that is admitted under sustained overload.
+const OVERLOAD_QUEUE_DELAY: Duration = Duration::from_secs(10);
+/// Largest release after an idle period, as time at the pacing rate.
+const PACING_BURST: Duration = Duration::from_millis(250);
+/// Wait for a bundle to fill, per pool. It limits the network to about 150 partial bundles a second.
+const SEAL_DELAY_PER_POOL: Duration = Duration::from_millis(7);
+const MAX_SEAL_DELAY: Duration = Duration::from_secs(4);
+
+fn count_bytes(bytes_per_s: u64, duration: Duration) -> u64 {
+    bytes_per_s * duration.as_millis() as u64 / 1_000
+}
+
+/// Bytes over a sliding period.
+#[derive(Debug)]
+struct RateMeter {
+    period: Duration,
+    samples: VecDeque<(Timestamp, u64)>,
+    total_bytes: u64,
+}
+
+impl RateMeter {
+    const RESOLUTION: Duration = Duration::from_millis(250);
+
+    fn new(period: Duration) -> Self {
+        Self {
+            period,
+            samples: VecDeque::new(),
+            total_bytes: 0,
+        }
+    }
+
+    fn record_bytes(&mut self, now: Timestamp, bytes: u64) {
+        self.total_bytes += bytes;
+        match self.samples.back_mut() {
+            Some((time, sum)) if now < *time + Self::RESOLUTION => *sum += bytes,
+            _ => self.samples.push_back((now, bytes)),
+        }
+    }
+
+    fn advance_time(&mut self, now: Timestamp) {
+        while let Some((_, bytes)) = self
+            .samples
+            .pop_front_if(|(time, _)| *time + self.period < now)
+        {
+            self.total_bytes -= bytes;
+        }
+    }
+
+    fn get_rate(&self) -> u64 {
+        self.total_bytes / self.period.as_secs()
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct FlowControl {
+    link_bytes_per_s: u64,
+    budget_bytes_per_s: u64,
+    /// The node's part of the budget rate when every node is saturated.
+    share_bytes_per_s: u64,
+    pool_count: u32,
+    now: Timestamp,
+    arrivals: RateMeter,
+    selections: ByUrgency<RateMeter>,
+    late_arrival_excess: u32,
+    /// The newest congestion signal, while the window is enforced.
+    congestion_time: Option<Timestamp>,
+    queue_empty_time: Timestamp,
+    /// When the bytes released so far will have left at the pacing rate.
+    pacing_time: Timestamp,
+}
+
+impl FlowControl {
+    pub fn new(link_bytes_per_s: u64) -> Self {
+        Self {
+            link_bytes_per_s,
+            budget_bytes_per_s: 0,
+            share_bytes_per_s: 0,
+            pool_count: 0,
+            now: Timestamp::default(),
+            arrivals: RateMeter::new(ARRIVAL_PERIOD),
+            selections: ByUrgency {
+                ordinary: RateMeter::new(SELECTION_PERIOD),
+                urgent: RateMeter::new(SELECTION_PERIOD),
+            },
+            late_arrival_excess: 0,
+            congestion_time: None,
+            queue_empty_time: Timestamp::default(),
+            pacing_time: Timestamp::default(),
+        }
+    }
+
+    /// Sets the node's share: half by stake, and half equal, so that a node without stake has one.
+    pub fn set_context(&mut self, context: &EpochContext, own_stake: Coin) {
+        let rate = context.parameters.budget_rate_bytes_s;
+        let stake_share = u128::from(rate) * u128::from(own_stake)
+            / u128::from(context.stake.total_stake().max(1));
+        self.budget_bytes_per_s = rate;
+        self.pool_count = context.committee.seats().len().max(1) as u32;
+        self.share_bytes_per_s = (stake_share as u64).midpoint(rate / u64::from(self.pool_count));
+    }
+
+    pub fn advance_time(&mut self, now: Timestamp, has_queue: bool) {
+        self.now = now;
+        self.arrivals.advance_time(now);
+        self.selections.ordinary.advance_time(now);
+        self.selections.urgent.advance_time(now);
+        self.pacing_time = self.pacing_time.max(now - PACING_BURST);
+        // The window stays until the queue is empty, or all nodes would release theirs at once.
+        if !has_queue {
+            self.queue_empty_time = now;
+            self.congestion_time
+                .take_if(|time| *time + CONGESTION_HOLD <= now);
+        }
+    }
+
+    /// Records a bundle of any origin that arrived `age` after it was sealed.
+    pub fn record_arrival(&mut self, now: Timestamp, bytes: u64, age: Duration) {
+        self.arrivals.record_bytes(now, bytes);
+        if age < LATE_ARRIVAL_AGE {
+            self.late_arrival_excess = self.late_arrival_excess.saturating_sub(1);
+        } else if self.late_arrival_excess < LATE_ARRIVAL_THRESHOLD {
+            self.late_arrival_excess += 1;
+        } else {
+            self.record_delay(now);
+        }
+    }
+
+    /// Records that data is overdue. On an idle link, that only means a long gap between blocks.
+    pub fn record_delay(&mut self, now: Timestamp) {
+        if self.is_link_busy() {
+            self.congestion_time = Some(now);
+        }
+    }
+
+    /// Records that a producer selected a local transaction, or one that conflicts with it.
+    pub fn record_selection(&mut self, now: Timestamp, is_urgent: bool, bytes: u64) {
+        self.selections.get_mut(is_urgent).record_bytes(now, bytes);
+    }
+
+    pub fn record_release(&mut self, bytes: u64) {
+        self.pacing_time += Duration::from_micros(bytes * 1_000_000 / self.get_pacing_rate());
+    }
+
+    /// Returns whether another transaction may leave the queue.
+    pub fn can_release(&self, is_urgent: bool, in_flight: ByUrgency<u64>) -> bool {
+        self.pacing_time < self.now
+            && (!self.is_congested()
+                || *in_flight.get(is_urgent) <= self.get_window(is_urgent, in_flight))
+    }
+
+    /// Returns how many queued bytes may precede a newly admitted transaction.
+    pub fn get_queue_limit(&self, in_flight: ByUrgency<u64>) -> u64 {
+        let selection_rate =
+            self.selections.ordinary.get_rate() + self.selections.urgent.get_rate();
+        let drain_rate = selection_rate.max(self.share_bytes_per_s);
+        if self.now > self.queue_empty_time + BURST_DURATION {
+            return count_bytes(drain_rate, OVERLOAD_QUEUE_DELAY).max(1);
+        }
+        let maximum = count_bytes(self.get_pacing_rate(), BURST_QUEUE_DELAY);
+        if !self.is_congested() {
+            return maximum;
+        }
+        // At the start of a surge, only the bytes in flight indicate the node's part of the load.
+        let estimate = count_bytes(drain_rate, BURST_QUEUE_DELAY).max(2 * in_flight.get_total());
+        maximum.min(estimate + 4 * MAX_BUNDLE_BYTES as u64)
+    }
+
+    /// Returns how long a transaction waits for its bundle to fill.
+    pub fn get_seal_delay(&self) -> Duration {
+        if self.is_link_busy() {
+            MAX_SEAL_DELAY.min(SEAL_DELAY_PER_POOL * self.pool_count)
+        } else {
+            Duration::ZERO
+        }
+    }
+
+    /// Returns the network's load: bundle bytes per second, of all origins.
+    pub fn get_arrival_rate(&self) -> u64 {
+        self.arrivals.get_rate()
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.congestion_time.is_some()
+    }
+
+    fn is_link_busy(&self) -> bool {
+        self.get_arrival_rate() > self.get_pacing_rate() / 8
+    }
+
+    /// A tenth of the link remains for packet headers, blocks and votes.
+    fn get_pacing_rate(&self) -> u64 {
+        self.budget_bytes_per_s
+            .min(self.link_bytes_per_s / 10 * 9)
+            .max(1)
+    }
+
+    /// Urgent transactions have their own window, which a stalled lane cannot fill with others.
+    fn get_window(&self, is_urgent: bool, in_flight: ByUrgency<u64>) -> u64 {
+        let selection_rate = self.selections.get(is_urgent).get_rate();
+        let urgent_bytes = if is_urgent { in_flight.ordinary / 4 } else { 0 };
+        count_bytes(selection_rate, TARGET_DELAY + self.get_seal_delay() / 2)
+            + count_bytes(self.share_bytes_per_s, RESERVE_DURATION)
+            + urgent_bytes
+    }
+}

@@ -1,0 +1,264 @@
+//! A node without stake cannot sign bundles, so it submits its transactions to the pools among its
+//! peers. It stays responsible for them, and sends again whatever no bundle carries in time.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use minicbor::{CborLen, Decode, Encode};
+use surge_consensus::{MAX_BUNDLE_BYTES, MAX_BUNDLE_TRANSACTIONS, Timestamp};
+use surge_crypto::ed25519;
+use surge_ledger::{
+    TransactionError, TransactionId, VerifiedTransaction, compute_transaction_id,
+    verify_transactions,
+};
+
+use super::{JobOutput, Mempool, MempoolJobResult, MempoolMessage, local::Stage, segments::Views};
+use crate::{Effects, Job, JobClass, PeerId, Priority, cost};
+
+/// Wait for a bundle with a forwarded transaction, before another pool is tried.
+const FORWARD_TIMEOUT: Duration = Duration::from_secs(20);
+/// Period of retries. They are aligned to it, so that a chain of transactions is retried in order.
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// Most batches of one peer that are being verified. Further ones are refused.
+const MAX_VERIFYING_BATCHES: usize = 32;
+
+/// A transaction as its client encoded it.
+#[derive(Clone, Debug, Encode, Decode, CborLen)]
+#[cbor(transparent)]
+pub struct EncodedTransaction(#[cbor(n(0), with = "surge_crypto::codec::bytes")] pub Bytes);
+
+fn count_batch_bytes(batch: &[EncodedTransaction]) -> usize {
+    batch.iter().map(|transaction| transaction.0.len()).sum()
+}
+
+#[derive(Debug)]
+struct PeerState {
+    identity: ed25519::PublicKey,
+    /// At most one bundle's worth of transactions.
+    unsent: Vec<EncodedTransaction>,
+    /// Other pools are preferred until this time.
+    backoff_time: Timestamp,
+    verifying_count: usize,
+}
+
+impl PeerState {
+    fn flush_batch(&mut self, effects: &mut Effects, peer: PeerId) {
+        if !self.unsent.is_empty() {
+            // Peers can fetch EB data from others, but these transactions only from this node.
+            effects.send(
+                peer,
+                Priority::Committed,
+                MempoolMessage::Forward(std::mem::take(&mut self.unsent)),
+            );
+        }
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Forwarder {
+    peers: BTreeMap<PeerId, PeerState>,
+    /// The pools that take turns to receive a batch.
+    targets: Vec<PeerId>,
+    /// Bytes assigned by turn, which determine whose turn it is.
+    assigned_bytes: usize,
+}
+
+impl Forwarder {
+    pub fn add_peer(&mut self, peer: PeerId, identity: ed25519::PublicKey) {
+        let state = PeerState {
+            identity,
+            unsent: Vec::new(),
+            backoff_time: Timestamp::default(),
+            verifying_count: 0,
+        };
+        self.peers.insert(peer, state);
+    }
+
+    pub fn remove_peer(&mut self, peer: PeerId) {
+        self.peers.remove(&peer);
+    }
+
+    /// Chooses the pools for the next batches, and returns whether there is one.
+    pub fn select_targets(&mut self, now: Timestamp, views: &Views) -> bool {
+        let pools = self
+            .peers
+            .iter()
+            .filter(|(_, state)| views.find_pool(&state.identity).is_some());
+        let earliest_time = pools
+            .clone()
+            .map(|(_, state)| state.backoff_time.max(now))
+            .min();
+        let available = pools.filter(|(_, state)| Some(state.backoff_time) <= earliest_time);
+        self.targets = available.map(|(peer, _)| *peer).collect();
+        !self.targets.is_empty()
+    }
+
+    /// Avoids a pool that neither bundled nor refused a transaction.
+    pub fn record_timeout(&mut self, now: Timestamp, peer: PeerId) {
+        self.extend_backoff(peer, now + 3 * FORWARD_TIMEOUT);
+    }
+
+    pub fn flush_batches(&mut self, effects: &mut Effects) {
+        for (peer, state) in &mut self.peers {
+            state.flush_batch(effects, *peer);
+        }
+    }
+
+    /// Starts the stateless checks of a batch that `peer` forwarded.
+    pub fn verify_batch(
+        &mut self,
+        effects: &mut Effects,
+        peer: PeerId,
+        batch: Vec<EncodedTransaction>,
+    ) {
+        let Some(state) = self.peers.get_mut(&peer) else {
+            return;
+        };
+        let (count, size) = (batch.len(), count_batch_bytes(&batch));
+        if count > MAX_BUNDLE_TRANSACTIONS || size > MAX_BUNDLE_BYTES {
+            let reason = format!(
+                "forwarded {count} transactions of {size} bytes; the maximum is {MAX_BUNDLE_TRANSACTIONS} of {MAX_BUNDLE_BYTES} bytes"
+            );
+            return effects.report_violation(peer, reason);
+        }
+        let encodings: Vec<Bytes> = batch.into_iter().map(|transaction| transaction.0).collect();
+        if state.verifying_count == MAX_VERIFYING_BATCHES {
+            let ids = encodings
+                .iter()
+                .flat_map(|bytes| compute_transaction_id(bytes))
+                .collect();
+            return effects.send(peer, Priority::Committed, MempoolMessage::Refuse(ids));
+        }
+        state.verifying_count += 1;
+        let cost = cost::VERIFY_TRANSACTION * count as u32;
+        effects.spawn(Job::new(
+            "verify_forwarded",
+            JobClass::Lane,
+            cost,
+            move |_| {
+                MempoolJobResult(JobOutput::Forwarded(
+                    peer,
+                    verify_transactions(&encodings).into_iter().collect(),
+                ))
+            },
+        ));
+    }
+
+    fn extend_backoff(&mut self, peer: PeerId, time: Timestamp) {
+        if let Some(state) = self.peers.get_mut(&peer) {
+            state.backoff_time = state.backoff_time.max(time);
+        }
+    }
+
+    /// Adds `bytes` to the batch for `required_peer`, or else for the pool whose turn it is.
+    fn append_transaction(
+        &mut self,
+        effects: &mut Effects,
+        required_peer: Option<PeerId>,
+        bytes: &Bytes,
+    ) -> Option<PeerId> {
+        let peer = required_peer.or_else(|| {
+            self.assigned_bytes += bytes.len();
+            let turn = (self.assigned_bytes / MAX_BUNDLE_BYTES).checked_rem(self.targets.len())?;
+            Some(self.targets[turn])
+        })?;
+        let state = self.peers.get_mut(&peer)?;
+        if state.unsent.len() == MAX_BUNDLE_TRANSACTIONS
+            || count_batch_bytes(&state.unsent) + bytes.len() > MAX_BUNDLE_BYTES
+        {
+            state.flush_batch(effects, peer);
+        }
+        state.unsent.push(EncodedTransaction(bytes.clone()));
+        Some(peer)
+    }
+}
+
+impl Mempool {
+    /// Sends `transaction` to a pool that knows all its parents, or holds it until one does.
+    pub(super) fn forward_transaction(
+        &mut self,
+        effects: &mut Effects,
+        transaction: &VerifiedTransaction,
+    ) {
+        let mut required_peer = None;
+        let has_known_parents =
+            self.local
+                .iter_parents(transaction)
+                .all(|parent| match parent.stage() {
+                    Stage::Bundled(_) => true,
+                    Stage::Forwarded(peer) => *required_peer.get_or_insert(peer) == peer,
+                    _ => false,
+                });
+        if has_known_parents
+            && let Some(peer) =
+                self.forwarder
+                    .append_transaction(effects, required_peer, transaction.bytes())
+        {
+            self.flow.record_release(transaction.size() as u64);
+            self.local.set_stage(
+                &transaction.id(),
+                Stage::Forwarded(peer),
+                effects.now + FORWARD_TIMEOUT,
+            );
+        } else {
+            self.local
+                .set_stage(&transaction.id(), Stage::Held, get_retry_time(effects.now));
+        }
+    }
+
+    /// Schedules another attempt for transactions that `peer` will not bundle.
+    pub(super) fn retry_forwarding(
+        &mut self,
+        effects: &Effects,
+        peer: PeerId,
+        ids: &[TransactionId],
+    ) {
+        let retry_time = get_retry_time(effects.now);
+        self.forwarder
+            .extend_backoff(peer, retry_time + RETRY_INTERVAL);
+        for id in ids {
+            if self.local.get_stage(id) == Some(Stage::Forwarded(peer)) {
+                self.local.set_stage(id, Stage::Held, retry_time);
+            }
+        }
+    }
+
+    /// Admits a peer's transactions under the same rules as a client's.
+    pub(super) fn admit_forwarded(
+        &mut self,
+        effects: &mut Effects,
+        peer: PeerId,
+        result: Result<Vec<Arc<VerifiedTransaction>>, TransactionError>,
+    ) {
+        let Some(state) = self.forwarder.peers.get_mut(&peer) else {
+            return;
+        };
+        state.verifying_count = state.verifying_count.saturating_sub(1);
+        let transactions = match result {
+            Ok(transactions) => transactions,
+            Err(error) => {
+                return effects
+                    .report_violation(peer, format!("forwarded an invalid transaction: {error}"));
+            }
+        };
+        let can_bundle = self.is_synced && self.has_stake;
+        let mut refused_ids = Vec::new();
+        for transaction in transactions {
+            let id = transaction.id();
+            if !can_bundle || self.admit_transaction(effects, transaction).is_err() {
+                refused_ids.push(id);
+            }
+        }
+        if !refused_ids.is_empty() {
+            effects.send(
+                peer,
+                Priority::Committed,
+                MempoolMessage::Refuse(refused_ids),
+            );
+        }
+    }
+}
+
+fn get_retry_time(now: Timestamp) -> Timestamp {
+    Timestamp((now.0 + 1).next_multiple_of(RETRY_INTERVAL.as_micros() as u64))
+}

@@ -1,0 +1,363 @@
+//! The bundles of all origins that still hold a transaction which a block might select.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use foldhash::fast::RandomState;
+use indexmap::{IndexMap, IndexSet};
+use surge_consensus::{
+    AppliedBlock, BundleHash, ChainConfig, MAX_BUNDLE_TRANSACTIONS, Manifest, ManifestEntry,
+    Timestamp, VerifiedBundle, verify_bundles,
+};
+use surge_ledger::{Output, OutputReference, Slot, TransactionId, VerifiedTransaction};
+
+use super::{
+    JobOutput, MempoolJobResult,
+    segments::{Change, Segment, Views, iter_block_segments},
+};
+use crate::{Effects, Job, JobClass, Object, ObjectKey, cost};
+
+/// Wire size of all bundles above which ordinary ones are ignored. A surge holds about 35 MB.
+const MAX_ORDINARY_BYTES: u64 = 96_000_000;
+/// Wire size of all bundles above which urgent ones are ignored too.
+const MAX_TOTAL_BYTES: u64 = 112_000_000;
+/// Period at which each bundle is checked for transactions that can no longer be selected.
+const CHECK_INTERVAL: Duration = Duration::from_secs(8);
+/// Blocks against which a check compares. Far fewer arrive in one [`CHECK_INTERVAL`].
+const CHECK_BLOCK_COUNT: usize = 12;
+/// A bundle that producers have skipped for this long is dropped. Entry nodes bundle its valid
+/// transactions again before then.
+const SKIP_TIMEOUT: Duration = Duration::from_secs(40);
+
+/// One bit per transaction of a bundle.
+pub(super) type Mask = u128;
+const _: () = assert!(MAX_BUNDLE_TRANSACTIONS <= Mask::BITS as usize);
+
+pub(super) fn get_selection_mask(entry: &ManifestEntry) -> Mask {
+    entry
+        .selection
+        .iter_ones()
+        .fold(0, |mask, index| mask | 1 << index)
+}
+
+/// A bundle, with the transactions that are worth trying.
+#[derive(Clone, Debug)]
+pub(super) struct Candidate {
+    pub bundle: Arc<VerifiedBundle>,
+    pub arrival_time: Timestamp,
+    pub mask: Mask,
+}
+
+/// Iterates over the transactions of `bundle` that are in `mask`, with their indexes.
+pub(super) fn iter_masked(
+    bundle: &VerifiedBundle,
+    mut mask: Mask,
+) -> impl Iterator<Item = (usize, &Arc<VerifiedTransaction>)> {
+    std::iter::from_fn(move || {
+        let index = mask.trailing_zeros() as usize;
+        mask &= mask.checked_sub(1)?;
+        Some((index, bundle.transactions.get(index)?))
+    })
+}
+
+#[derive(Debug)]
+struct PoolEntry {
+    bundle: Arc<VerifiedBundle>,
+    arrival_time: Timestamp,
+    sequence: u64,
+    /// Transactions that no EB of the chain selects.
+    uncommitted: Mask,
+    /// Transactions that no EB of the chain or of the live branch selects.
+    unselected: Mask,
+    /// Transactions that landed by another path, lost a conflict or expired.
+    obsolete: Mask,
+}
+
+impl PoolEntry {
+    fn get_open_mask(&self) -> Mask {
+        self.unselected & !self.obsolete
+    }
+
+    /// Marks leading transactions as obsolete. It stops at the first selectable one, which keeps
+    /// the bundle in the pool anyway, so the cost per check is constant when amortized.
+    fn mark_obsolete(&mut self, slot: Slot, views: &Views) {
+        for (index, transaction) in iter_masked(&self.bundle, self.get_open_mask()) {
+            let mut segments = views.iter_recent(CHECK_BLOCK_COUNT).rev();
+            let is_obsolete = transaction.ttl().is_some_and(|ttl| ttl <= slot)
+                || segments.any(|segment| segment.find_spent_input(transaction).is_some());
+            if !is_obsolete {
+                return;
+            }
+            self.obsolete |= 1 << index;
+        }
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct BundlePool {
+    config: Arc<ChainConfig>,
+    entries: IndexMap<BundleHash, PoolEntry, RandomState>,
+    /// Every entry once, in order of its next check.
+    checks: VecDeque<(Timestamp, BundleHash)>,
+    total_bytes: u64,
+    next_sequence: u64,
+    /// Producers have taken what they could of the bundles that arrived before this time.
+    selection_horizon: Timestamp,
+    is_lane_stalled: bool,
+    /// Open transactions by id. Built on the first lookup after a change of the chain, so that
+    /// only a node whose clients spend other nodes' pending outputs pays for it.
+    transaction_index: Option<foldhash::HashMap<TransactionId, Arc<VerifiedTransaction>>>,
+}
+
+impl BundlePool {
+    pub fn new(config: Arc<ChainConfig>) -> Self {
+        Self {
+            config,
+            entries: IndexMap::default(),
+            checks: VecDeque::new(),
+            total_bytes: 0,
+            next_sequence: 0,
+            selection_horizon: Timestamp::default(),
+            is_lane_stalled: false,
+            transaction_index: None,
+        }
+    }
+
+    /// Returns whether the bundle is new and was stored.
+    pub fn insert_bundle(&mut self, now: Timestamp, bundle: Arc<VerifiedBundle>) -> bool {
+        let hash = bundle.bundle.hash();
+        let limit = if bundle.bundle.is_urgent() {
+            MAX_TOTAL_BYTES
+        } else {
+            MAX_ORDINARY_BYTES
+        };
+        if self.total_bytes >= limit || self.entries.contains_key(&hash) {
+            return false;
+        }
+        if let Some(index) = &mut self.transaction_index {
+            index.extend(
+                bundle
+                    .transactions
+                    .iter()
+                    .map(|transaction| (transaction.id(), transaction.clone())),
+            );
+        }
+        self.total_bytes += u64::from(bundle.bundle.size());
+        self.next_sequence += 1;
+        let all = !Mask::MAX.unbounded_shl(bundle.transactions.len() as u32);
+        let sequence = self.next_sequence;
+        let entry = PoolEntry {
+            bundle,
+            arrival_time: now,
+            sequence,
+            uncommitted: all,
+            unselected: all,
+            obsolete: 0,
+        };
+        self.entries.insert(hash, entry);
+        self.checks.push_back((now + CHECK_INTERVAL, hash));
+        true
+    }
+
+    /// Inserts the bundles of a lost EB, which a newer EB may have selected while they were read.
+    pub fn restore_bundles(
+        &mut self,
+        now: Timestamp,
+        bundles: Vec<Arc<VerifiedBundle>>,
+        views: &Views,
+    ) {
+        for bundle in bundles {
+            let (hash, seal_time) = (
+                bundle.bundle.hash(),
+                self.config.get_slot_start(bundle.bundle.slot()),
+            );
+            if self.insert_bundle(now, bundle) {
+                self.entries[&hash].arrival_time = seal_time.min(now);
+            }
+        }
+        self.update_entries(views.iter_uncommitted(), |entry, mask| {
+            entry.unselected &= !mask
+        });
+    }
+
+    pub fn apply_change(&mut self, effects: &mut Effects, change: &Change, views: &Views) {
+        self.transaction_index = None;
+        self.update_entries(iter_block_segments(&change.old.blocks), |entry, mask| {
+            entry.uncommitted |= mask
+        });
+        self.update_entries(iter_block_segments(&change.new.blocks), |entry, mask| {
+            entry.uncommitted &= !mask
+        });
+        for block in &change.new.blocks {
+            self.record_block(block, views);
+        }
+        if change.iter_removed().next().is_some() {
+            self.reopen_removed(effects, change);
+        }
+        for segment in change.iter_added() {
+            let mut arrival_times = Vec::new();
+            self.update_entries([segment].into_iter(), |entry, mask| {
+                entry.unselected &= !mask;
+                arrival_times
+                    .extend((!entry.bundle.bundle.is_urgent()).then_some(entry.arrival_time));
+            });
+            arrival_times.sort_unstable();
+            if let Some(median) = arrival_times.get(arrival_times.len() / 2) {
+                self.selection_horizon = *median;
+            }
+        }
+    }
+
+    /// Checks the bundles that are due, and drops those with nothing left to select.
+    pub fn check_bundles(&mut self, now: Timestamp, views: &Views) {
+        let slot = self.config.get_slot(now);
+        while let Some((_, hash)) = self.checks.pop_front_if(|(time, _)| *time <= now) {
+            let entry = &mut self.entries[&hash];
+            // Judged before this check's marks, so that a shallow rollback still finds the bundle.
+            if entry.uncommitted & !entry.obsolete == 0
+                || entry.bundle.bundle.is_expired(&self.config, slot)
+            {
+                self.total_bytes -= u64::from(entry.bundle.bundle.size());
+                self.entries.swap_remove(&hash);
+                continue;
+            }
+            if entry.arrival_time + SKIP_TIMEOUT < self.selection_horizon {
+                entry.obsolete |= entry.unselected;
+            }
+            entry.mark_obsolete(slot, views);
+            self.checks.push_back((now + CHECK_INTERVAL, hash));
+        }
+    }
+
+    /// Returns an output of a transaction in a loose bundle.
+    pub fn find_output(&mut self, reference: &OutputReference) -> Option<Output> {
+        let index = self.transaction_index.get_or_insert_with(|| {
+            let open = self
+                .entries
+                .values()
+                .flat_map(|entry| iter_masked(&entry.bundle, entry.get_open_mask()));
+            open.map(|(_, transaction)| (transaction.id(), transaction.clone()))
+                .collect()
+        });
+        index
+            .get(&reference.transaction_id)?
+            .outputs()
+            .get(usize::from(reference.index))
+            .cloned()
+    }
+
+    /// Returns the uncommitted transactions in order of arrival, including those of the live
+    /// branch, which the producer may cut.
+    pub fn collect_candidates(&self) -> Vec<Candidate> {
+        let mut entries: Vec<_> = self.entries.values().collect();
+        entries.sort_unstable_by_key(|entry| (entry.arrival_time, entry.sequence));
+        let candidates = entries.into_iter().map(|entry| Candidate {
+            bundle: entry.bundle.clone(),
+            arrival_time: entry.arrival_time,
+            mask: entry.uncommitted & !entry.obsolete,
+        });
+        candidates.filter(|candidate| candidate.mask != 0).collect()
+    }
+
+    pub fn count_loose_bytes(&self) -> u64 {
+        let is_loose = |entry: &&PoolEntry| {
+            entry.get_open_mask().count_ones() as usize == entry.bundle.transactions.len()
+        };
+        self.entries
+            .values()
+            .filter(is_loose)
+            .map(|entry| u64::from(entry.bundle.bundle.size()))
+            .sum()
+    }
+
+    pub fn selection_horizon(&self) -> Timestamp {
+        self.selection_horizon
+    }
+
+    /// Whether an EB was lost since the last commit.
+    pub fn is_lane_stalled(&self) -> bool {
+        self.is_lane_stalled
+    }
+
+    fn record_block(&mut self, block: &AppliedBlock, views: &Views) {
+        let has_commits = !block.endorser_blocks.is_empty();
+        self.is_lane_stalled &= !has_commits;
+        let has_announcement = block
+            .header
+            .as_ref()
+            .is_some_and(|header| header.proposal.is_some());
+        let is_lane_active =
+            has_commits || has_announcement || !views.branch.endorser_blocks.is_empty();
+        let has_free_space =
+            u64::from(block.body.size()) < views.get_context().parameters.max_body_bytes / 2;
+        if has_free_space && !is_lane_active {
+            self.selection_horizon = self.config.get_slot_start(block.slot);
+        }
+    }
+
+    /// Makes the transactions of rolled-back bodies and of lost EBs selectable again.
+    fn reopen_removed(&mut self, effects: &mut Effects, change: &Change) {
+        self.entries
+            .values_mut()
+            .for_each(|entry| entry.obsolete = 0);
+        let mut horizon = self.selection_horizon;
+        self.update_entries(change.iter_removed(), |entry, mask| {
+            entry.unselected |= mask;
+            horizon = horizon.min(entry.arrival_time);
+        });
+        self.selection_horizon = horizon;
+        for manifest in change.iter_removed().filter_map(|segment| segment.manifest) {
+            self.is_lane_stalled = true;
+            self.load_dropped_bundles(effects, manifest);
+        }
+    }
+
+    fn load_dropped_bundles(&self, effects: &mut Effects, manifest: &Manifest) {
+        let dropped = manifest
+            .entries()
+            .iter()
+            .filter(|entry| !self.entries.contains_key(&entry.bundle));
+        let transaction_count: usize = dropped.clone().map(|entry| entry.selection.len()).sum();
+        let keys: IndexSet<_> = dropped
+            .map(|entry| ObjectKey::Bundle(entry.bundle))
+            .collect();
+        if keys.is_empty() {
+            return;
+        }
+        let (config, slot) = (self.config.clone(), self.config.get_slot(effects.now));
+        let cost = cost::VERIFY_TRANSACTION * transaction_count as u32;
+        effects.spawn(Job::new(
+            "load_lost_bundles",
+            JobClass::Lane,
+            cost,
+            move |context| {
+                let read_bundle = |key| match context.store.get_object(key)? {
+                    Object::Bundle(bundle) if !bundle.is_expired(&config, slot) => Some(bundle),
+                    _ => None,
+                };
+                let bundles: Vec<_> = keys.iter().filter_map(read_bundle).collect();
+                MempoolJobResult(JobOutput::Bundles(
+                    verify_bundles(&config, &bundles)
+                        .into_iter()
+                        .flatten()
+                        .collect(),
+                ))
+            },
+        ));
+    }
+
+    /// Calls `update` with each stored bundle that `segments` reference, and their selection from it.
+    fn update_entries<'a>(
+        &mut self,
+        segments: impl Iterator<Item = Segment<'a>>,
+        mut update: impl FnMut(&mut PoolEntry, Mask),
+    ) {
+        for manifest_entry in segments
+            .filter_map(|segment| segment.manifest)
+            .flat_map(Manifest::entries)
+        {
+            if let Some(entry) = self.entries.get_mut(&manifest_entry.bundle) {
+                update(entry, get_selection_mask(manifest_entry));
+            }
+        }
+    }
+}

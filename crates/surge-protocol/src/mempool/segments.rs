@@ -1,0 +1,184 @@
+//! The selected chain and the live branch as one sequence of ledger diffs, and the change between
+//! two such sequences.
+
+use std::sync::Arc;
+
+use foldhash::HashSet;
+use surge_consensus::{
+    AnnouncementId, AppliedBlock, BlockHash, EpochContext, Manifest, ValidatedEb,
+};
+use surge_crypto::ed25519;
+use surge_ledger::{LedgerDiff, OutputReference, PoolStake, TransactionId, VerifiedTransaction};
+
+use crate::{BranchView, ChainView};
+
+/// Identifies a [`Segment`]. An EB keeps its id when it is committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) enum SegmentId {
+    EndorserBlock(AnnouncementId),
+    Body(BlockHash),
+}
+
+/// The transactions of one EB or of one ranking block's body.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Segment<'a> {
+    pub id: SegmentId,
+    pub diff: &'a LedgerDiff,
+    /// `None` for a body.
+    pub manifest: Option<&'a Manifest>,
+}
+
+impl<'a> Segment<'a> {
+    fn from_endorser_block(id: AnnouncementId, eb: &'a ValidatedEb) -> Self {
+        Self {
+            id: SegmentId::EndorserBlock(id),
+            diff: &eb.diff,
+            manifest: Some(&eb.manifest),
+        }
+    }
+
+    pub fn contains(&self, id: &TransactionId) -> bool {
+        self.diff.transaction_ids().contains(id)
+    }
+
+    /// Returns an input of `transaction` that the segment spends, with its spender, which may be
+    /// `transaction` itself.
+    pub fn find_spent_input(
+        &self,
+        transaction: &VerifiedTransaction,
+    ) -> Option<(OutputReference, TransactionId)> {
+        transaction
+            .iter_dependencies()
+            .find_map(|input| Some((*input, self.diff.get_spender(input)?)))
+    }
+}
+
+/// Iterates over the non-empty segments of `blocks` in ledger order.
+pub(super) fn iter_block_segments(
+    blocks: &[Arc<AppliedBlock>],
+) -> impl DoubleEndedIterator<Item = Segment<'_>> {
+    let segments = blocks.iter().flat_map(|block| {
+        let body = Segment {
+            id: SegmentId::Body(block.hash),
+            diff: &block.body_diff,
+            manifest: None,
+        };
+        let committed = block.endorser_blocks.iter();
+        committed
+            .map(|applied| Segment::from_endorser_block(applied.id, &applied.eb))
+            .chain([body])
+    });
+    segments.filter(|segment| !segment.diff.transaction_ids().is_empty())
+}
+
+/// Iterates over the segments of `blocks`, then over those of `branch`.
+fn iter_segments<'a>(
+    blocks: &'a [Arc<AppliedBlock>],
+    branch: &'a BranchView,
+) -> impl DoubleEndedIterator<Item = Segment<'a>> {
+    let pending = branch
+        .endorser_blocks
+        .iter()
+        .map(|(id, eb)| Segment::from_endorser_block(*id, eb));
+    iter_block_segments(blocks).chain(pending)
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Views {
+    pub chain: Arc<ChainView>,
+    pub branch: Arc<BranchView>,
+}
+
+impl Views {
+    pub fn get_context(&self) -> &EpochContext {
+        self.chain.tip().praos.context()
+    }
+
+    /// Returns the pool with active stake that runs the node `identity`.
+    pub fn find_pool(&self, identity: &ed25519::PublicKey) -> Option<&PoolStake> {
+        self.get_context()
+            .stake
+            .find_by_node_key(identity)
+            .filter(|pool| pool.stake > 0)
+    }
+
+    /// Iterates over all unconfirmed segments in ledger order.
+    pub fn iter_unconfirmed(&self) -> impl DoubleEndedIterator<Item = Segment<'_>> {
+        iter_segments(&self.chain.unconfirmed, &self.branch)
+    }
+
+    /// Iterates over the segments of the newest `block_count` blocks and of the live branch.
+    pub fn iter_recent(&self, block_count: usize) -> impl DoubleEndedIterator<Item = Segment<'_>> {
+        let blocks = &self.chain.unconfirmed;
+        iter_segments(
+            &blocks[blocks.len().saturating_sub(block_count)..],
+            &self.branch,
+        )
+    }
+
+    /// Iterates over the EBs of the live branch.
+    pub fn iter_uncommitted(&self) -> impl Iterator<Item = Segment<'_>> {
+        self.iter_recent(0)
+    }
+
+    pub fn compute_change(&self, previous: &Self) -> Change {
+        let (old, new) = (&previous.chain, &self.chain);
+        let contains_block = |chain: &ChainView, block: &AppliedBlock| {
+            chain
+                .get_block(block.height)
+                .is_some_and(|other| other.hash == block.hash)
+        };
+        // Every block is in `unconfirmed` of some view before it is confirmed.
+        let confirmed_count = old
+            .unconfirmed
+            .partition_point(|block| block.height <= new.confirmed.height);
+        let (confirmed, unconfirmed) = old.unconfirmed.split_at(confirmed_count);
+        let common_count = unconfirmed.partition_point(|block| contains_block(new, block));
+        Change {
+            confirmed: confirmed.to_vec(),
+            old: Suffix {
+                blocks: unconfirmed[common_count..].to_vec(),
+                branch: previous.branch.clone(),
+            },
+            new: Suffix {
+                blocks: new.unconfirmed[common_count..].to_vec(),
+                branch: self.branch.clone(),
+            },
+        }
+    }
+}
+
+/// The blocks and the live branch after the common ancestor of two views.
+pub(super) struct Suffix {
+    pub blocks: Vec<Arc<AppliedBlock>>,
+    branch: Arc<BranchView>,
+}
+
+impl Suffix {
+    fn iter_difference<'a>(&'a self, other: &Self) -> impl Iterator<Item = Segment<'a>> + use<'a> {
+        let other_ids: HashSet<_> = iter_segments(&other.blocks, &other.branch)
+            .map(|segment| segment.id)
+            .collect();
+        iter_segments(&self.blocks, &self.branch)
+            .filter(move |segment| !other_ids.contains(&segment.id))
+    }
+}
+
+/// What differs between two consecutive views.
+pub(super) struct Change {
+    /// The newly confirmed blocks.
+    pub confirmed: Vec<Arc<AppliedBlock>>,
+    pub old: Suffix,
+    pub new: Suffix,
+}
+
+impl Change {
+    /// Iterates over the segments that a rollback or a cut removed.
+    pub fn iter_removed(&self) -> impl Iterator<Item = Segment<'_>> {
+        self.old.iter_difference(&self.new)
+    }
+
+    pub fn iter_added(&self) -> impl Iterator<Item = Segment<'_>> {
+        self.new.iter_difference(&self.old)
+    }
+}

@@ -1,0 +1,256 @@
+//! Builds an EB's manifest: urgent bundles by fee, then the others in order of arrival.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeSet, HashSet},
+};
+
+use foldhash::HashMap;
+use surge_consensus::{
+    BundleHash, ChainConfig, EbData, EpochContext, MAX_MANIFEST_BYTES, Manifest, ManifestEntry,
+    Parameters, budget,
+};
+use surge_ledger::{Lane, LedgerBatch, Slot, TransactionError, TransactionId};
+
+use super::{MAX_ATTEMPTS, MempoolSnapshot, begin_batch};
+use crate::{
+    BranchView,
+    mempool::{
+        fees::FeeLevel,
+        pool::{Candidate, iter_masked},
+    },
+};
+
+/// Upper bound on the encoding of one manifest entry, and of the array header with the first.
+const MAX_ENTRY_BYTES: u64 = 64;
+
+impl MempoolSnapshot {
+    /// Returns an EB that is valid on `pending.ledger` and is charged at most `available_bytes`,
+    /// or `None` if it would be empty. The bundles in `paid` are free.
+    pub fn select_endorser_block(
+        &self,
+        config: &ChainConfig,
+        context: &EpochContext,
+        slot: Slot,
+        pending: &BranchView,
+        available_bytes: u64,
+        paid: &HashSet<BundleHash>,
+    ) -> Option<EbData> {
+        let mut candidates = self.collect_unselected(context, pending);
+        candidates.retain(|candidate| !candidate.bundle.bundle.is_expired(config, slot));
+        candidates.sort_by_cached_key(|candidate| {
+            Reverse(compute_priority(&context.parameters, candidate))
+        });
+        let mut builder = ManifestBuilder {
+            parameters: &context.parameters,
+            candidates: &candidates,
+            paid,
+            available_bytes,
+            batch: begin_batch(&pending.ledger, context, slot, Lane::Endorser),
+            is_referenced: vec![false; candidates.len()],
+            sizes: Sizes::default(),
+            selected: Vec::new(),
+            justified_count: 0,
+            children: HashMap::default(),
+            attempt_count: 0,
+        };
+        (0..candidates.len()).for_each(|index| builder.add_candidate(index));
+        builder.build_data()
+    }
+}
+
+/// An origin sets the urgent flag freely, so the lowest fee in the bundle determines its priority.
+fn compute_priority(parameters: &Parameters, candidate: &Candidate) -> FeeLevel {
+    if !candidate.bundle.bundle.is_urgent() {
+        return FeeLevel::default();
+    }
+    let transactions = candidate.bundle.transactions.iter();
+    transactions
+        .map(|transaction| FeeLevel::new(&parameters.ledger, transaction))
+        .min()
+        .unwrap_or_default()
+}
+
+/// Locates a transaction among the candidates.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Position {
+    candidate_index: usize,
+    transaction_index: usize,
+}
+
+impl Position {
+    /// Returns whether one manifest entry can select `self` and then `next`.
+    fn shares_entry_with(&self, next: &Self) -> bool {
+        self.candidate_index == next.candidate_index
+            && self.transaction_index < next.transaction_index
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct Sizes {
+    manifest_bytes: u64,
+    bundle_bytes: u64,
+    unpaid_bundle_bytes: u64,
+    /// Size of the transactions selected from unpaid bundles.
+    unpaid_selected_bytes: u64,
+}
+
+impl Sizes {
+    fn get_charge(&self) -> u64 {
+        self.manifest_bytes + self.unpaid_bundle_bytes
+    }
+}
+
+struct ManifestBuilder<'a> {
+    parameters: &'a Parameters,
+    candidates: &'a [Candidate],
+    paid: &'a HashSet<BundleHash>,
+    available_bytes: u64,
+    batch: LedgerBatch,
+    /// By candidate index.
+    is_referenced: Vec<bool>,
+    sizes: Sizes,
+    /// In ledger order.
+    selected: Vec<Position>,
+    /// Length of the longest prefix of `selected` that selects enough of what it pays for.
+    justified_count: usize,
+    /// Transactions that wait for a parent, which may be in a later bundle.
+    children: HashMap<TransactionId, Vec<Position>>,
+    attempt_count: usize,
+}
+
+impl ManifestBuilder<'_> {
+    /// Selects what it can of one bundle, then the transactions that waited for those.
+    fn add_candidate(&mut self, candidate_index: usize) {
+        let candidate = &self.candidates[candidate_index];
+        let mut ready = BTreeSet::new();
+        for (transaction_index, _) in iter_masked(&candidate.bundle, candidate.mask) {
+            if !self.try_transaction(
+                Position {
+                    candidate_index,
+                    transaction_index,
+                },
+                &mut ready,
+            ) {
+                break;
+            }
+        }
+        while let Some(position) = ready.pop_first() {
+            self.try_transaction(position, &mut ready);
+        }
+    }
+
+    /// Selects a transaction if it is valid, and adds its children to `ready`. Returns `false` if a
+    /// limit prevented the attempt.
+    fn try_transaction(&mut self, position: Position, ready: &mut BTreeSet<Position>) -> bool {
+        let sizes = self.compute_sizes(position);
+        if self.attempt_count == MAX_ATTEMPTS || !self.is_within_limits(&sizes, position) {
+            return false;
+        }
+        self.attempt_count += 1;
+        let transaction = &self.candidates[position.candidate_index]
+            .bundle
+            .transactions[position.transaction_index];
+        match self.batch.apply(transaction) {
+            Ok(()) => {
+                self.sizes = sizes;
+                self.is_referenced[position.candidate_index] = true;
+                self.selected.push(position);
+                if sizes.get_charge()
+                    <= budget::compute_max_charge(self.parameters, sizes.unpaid_selected_bytes)
+                {
+                    self.justified_count = self.selected.len();
+                }
+                ready.extend(
+                    self.children
+                        .remove(&transaction.id())
+                        .into_iter()
+                        .flatten(),
+                );
+            }
+            Err(TransactionError::MissingInput(input)) => self
+                .children
+                .entry(input.transaction_id)
+                .or_default()
+                .push(position),
+            Err(_) => {}
+        }
+        true
+    }
+
+    /// Returns the EB's sizes after selecting the transaction at `position`.
+    fn compute_sizes(&self, position: Position) -> Sizes {
+        let bundle = &self.candidates[position.candidate_index].bundle.bundle;
+        let added_bytes = if self.is_referenced[position.candidate_index] {
+            0
+        } else {
+            u64::from(bundle.size())
+        };
+        let mut sizes = self.sizes;
+        if !self
+            .selected
+            .last()
+            .is_some_and(|last| last.shares_entry_with(&position))
+        {
+            sizes.manifest_bytes += MAX_ENTRY_BYTES;
+        }
+        sizes.bundle_bytes += added_bytes;
+        if !self.paid.contains(&bundle.hash()) {
+            sizes.unpaid_bundle_bytes += added_bytes;
+            sizes.unpaid_selected_bytes +=
+                bundle.transactions()[position.transaction_index].len() as u64;
+        }
+        sizes
+    }
+
+    fn is_within_limits(&self, sizes: &Sizes, position: Position) -> bool {
+        let charge = sizes.get_charge();
+        let is_justified_by =
+            |selected_bytes| charge <= budget::compute_max_charge(self.parameters, selected_bytes);
+        charge <= self.available_bytes
+            && sizes.manifest_bytes <= MAX_MANIFEST_BYTES as u64
+            && sizes.manifest_bytes + sizes.bundle_bytes <= self.parameters.max_eb_bytes
+            && (is_justified_by(sizes.unpaid_selected_bytes)
+                || is_justified_by(
+                    self.sizes.unpaid_selected_bytes + self.estimate_valid_bytes(position),
+                ))
+    }
+
+    /// Returns the size of the independent, valid transactions from `position` to the end of its
+    /// bundle. Junk that has used up the allowance must not block the good bundles after it.
+    fn estimate_valid_bytes(&self, position: Position) -> u64 {
+        let candidate = &self.candidates[position.candidate_index];
+        let mut inputs = foldhash::HashSet::default();
+        iter_masked(&candidate.bundle, candidate.mask)
+            .filter(|(index, transaction)| {
+                *index >= position.transaction_index
+                    && transaction
+                        .iter_dependencies()
+                        .all(|input| inputs.insert(*input))
+                    && self
+                        .batch
+                        .check_transaction(transaction, |input| self.batch.get_output(input))
+                        .is_ok()
+            })
+            .map(|(_, transaction)| transaction.size() as u64)
+            .sum()
+    }
+
+    fn build_data(self) -> Option<EbData> {
+        let runs = self.selected[..self.justified_count].chunk_by(Position::shares_entry_with);
+        let (entries, bundles): (Vec<_>, Vec<_>) = runs
+            .map(|run| {
+                let verified = &self.candidates[run[0].candidate_index].bundle;
+                let indexes = run.iter().map(|position| position.transaction_index);
+                (
+                    ManifestEntry::new(&verified.bundle, indexes),
+                    verified.clone(),
+                )
+            })
+            .unzip();
+        (!entries.is_empty()).then(|| EbData {
+            manifest: Manifest::new(entries),
+            bundles,
+        })
+    }
+}

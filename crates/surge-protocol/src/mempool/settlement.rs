@@ -1,0 +1,358 @@
+//! Follows admitted transactions from the segment that decides them until it is confirmed.
+//!
+//! A segment decides a transaction by including it or by spending one of its inputs. If a rollback
+//! or a cut removes the segment, exactly those transactions become pending again.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use foldhash::fast::RandomState;
+use indexmap::{IndexMap, IndexSet};
+use surge_ledger::{LedgerState, TransactionId, VerifiedTransaction, verify_transactions};
+
+use super::{
+    JobOutput, Mempool, MempoolJobResult,
+    expiry::{FinalOutcome, FinalityCheck},
+    local::{Admitted, SELECTION_TIMEOUT, Stage},
+    release::HOLD_TIMEOUT,
+    segments::{Change, Segment, SegmentId, Views, iter_block_segments},
+};
+use crate::{Admission, AdmissionStatus, ChainView, Effects, Job, JobClass, Record, cost};
+
+/// Depth below which included transactions stay in memory. A deeper rollback reads them from disk.
+const RETAINED_BLOCK_COUNT: usize = 2;
+
+/// The admitted transactions that one segment decides.
+#[derive(Debug, Default)]
+struct Settlement {
+    included: IndexMap<TransactionId, Option<Admitted>, RandomState>,
+    /// Transactions that the segment invalidates, each with the reason.
+    conflicting: Vec<(Admitted, String)>,
+}
+
+impl Settlement {
+    fn create_expiry_records(&self, is_final: bool) -> impl Iterator<Item = Record> {
+        self.conflicting
+            .iter()
+            .map(move |(admitted, reason)| admitted.create_expiry_record(reason.clone(), is_final))
+    }
+}
+
+/// The settlements of all unconfirmed segments.
+#[derive(Debug, Default)]
+pub(super) struct Settlements(BTreeMap<SegmentId, Settlement>);
+
+impl Settlements {
+    pub fn add_included(
+        &mut self,
+        segment: SegmentId,
+        id: TransactionId,
+        admitted: Option<Admitted>,
+    ) {
+        self.0
+            .entry(segment)
+            .or_default()
+            .included
+            .insert(id, admitted);
+    }
+
+    /// Returns the records that report the losers of a segment that is now in a block.
+    fn report_conflicts(&self, segment: SegmentId) -> impl Iterator<Item = Record> {
+        self.0
+            .get(&segment)
+            .into_iter()
+            .flat_map(|settlement| settlement.create_expiry_records(false))
+    }
+
+    /// Counts the transactions that only the live branch has decided, which are still pending.
+    pub fn count_uncommitted(&self, views: &Views) -> usize {
+        let settlements = views
+            .iter_uncommitted()
+            .filter_map(|segment| self.0.get(&segment.id));
+        settlements
+            .map(|settlement| settlement.included.len() + settlement.conflicting.len())
+            .sum()
+    }
+}
+
+/// The admissions that were on disk when the node started.
+#[derive(Debug)]
+pub(super) struct Recovery {
+    ids: IndexSet<TransactionId, RandomState>,
+    /// The confirmed state at the start.
+    ledger: LedgerState,
+}
+
+impl Recovery {
+    pub fn new(admissions: &[Admission], chain: &ChainView) -> Self {
+        Self {
+            ids: admissions.iter().map(|admission| admission.id).collect(),
+            ledger: chain.confirmed.ledger.clone(),
+        }
+    }
+}
+
+impl Mempool {
+    pub(super) fn settle_transactions(&mut self, effects: &mut Effects, change: &Change) {
+        let mut records = Vec::new();
+        let mut revived_ids = Vec::new();
+        for segment in change.iter_removed() {
+            let settlement = self.settlements.0.remove(&segment.id).unwrap_or_default();
+            let conflicting = settlement.conflicting.iter();
+            records.extend(
+                conflicting.map(|(admitted, _)| admitted.create_record(AdmissionStatus::Pending)),
+            );
+            revived_ids.extend(self.revive_settlement(effects, settlement));
+        }
+        for segment in change.iter_added() {
+            let ids = self
+                .local
+                .collect_ids(|entry| segment.find_spent_input(entry.transaction()).is_some());
+            self.settle_in_segment(effects, segment, &ids);
+        }
+        records.extend(self.settle_in_history(effects, &revived_ids));
+        // A conflict is reported once a block has it, because a pending EB is cut more easily.
+        for segment in iter_block_segments(&change.new.blocks) {
+            records.extend(self.settlements.report_conflicts(segment.id));
+        }
+        for segment in iter_block_segments(&change.confirmed) {
+            records.extend(
+                self.settlements
+                    .0
+                    .remove(&segment.id)
+                    .unwrap_or_default()
+                    .create_expiry_records(true),
+            );
+        }
+        self.release_buried_transactions(change.new.blocks.len());
+        write_records(effects, records);
+    }
+
+    /// Reads back the admissions from before the start that the chain does not include.
+    pub(super) fn recover_admissions(
+        &mut self,
+        effects: &mut Effects,
+        Recovery { mut ids, ledger }: Recovery,
+    ) {
+        if ids.is_empty() {
+            return;
+        }
+        for segment in self.views.iter_unconfirmed() {
+            for id in segment
+                .diff
+                .transaction_ids()
+                .iter()
+                .filter(|id| ids.swap_remove(*id))
+            {
+                self.settlements.add_included(segment.id, *id, None);
+            }
+        }
+        self.load_admissions(effects, ids.into_iter().collect(), Some(ledger));
+    }
+
+    /// Tracks admissions that were read from disk. Their bundles may still be in other nodes'
+    /// pools, so they are held before they are bundled again.
+    pub(super) fn resume_admissions(
+        &mut self,
+        effects: &mut Effects,
+        admissions: Vec<(Admission, Arc<VerifiedTransaction>, Option<FinalOutcome>)>,
+    ) {
+        let mut ids = Vec::new();
+        let mut outcomes = Vec::new();
+        for (
+            Admission {
+                id,
+                admitted_slot,
+                status,
+                ..
+            },
+            transaction,
+            outcome,
+        ) in admissions
+        {
+            if self.local.get_entry(&id).is_some() {
+                continue;
+            }
+            let stage = match status {
+                AdmissionStatus::Pending => Stage::Held,
+                AdmissionStatus::Expired(_) => Stage::Expired(effects.now),
+            };
+            let rank = self.rank_transaction(&transaction);
+            let admitted = Admitted {
+                transaction,
+                slot: admitted_slot,
+                was_selected: false,
+            };
+            self.local
+                .insert_entry(admitted, rank, stage, effects.now + HOLD_TIMEOUT / 2);
+            ids.push(id);
+            outcomes.extend(outcome.map(|outcome| (id, outcome)));
+        }
+        self.apply_outcomes(effects, outcomes);
+        let records = self.settle_in_history(effects, &ids);
+        write_records(effects, records);
+    }
+
+    /// Makes the transactions of a removed segment pending, and returns those that were in memory.
+    fn revive_settlement(
+        &mut self,
+        effects: &mut Effects,
+        settlement: Settlement,
+    ) -> Vec<TransactionId> {
+        let stored_ids = settlement
+            .included
+            .iter()
+            .filter(|(_, admitted)| admitted.is_none())
+            .map(|(id, _)| *id);
+        self.load_admissions(effects, stored_ids.collect(), None);
+        let conflicting = settlement
+            .conflicting
+            .into_iter()
+            .map(|(admitted, _)| admitted);
+        let mut ids = Vec::new();
+        for admitted in settlement
+            .included
+            .into_values()
+            .flatten()
+            .chain(conflicting)
+        {
+            ids.push(admitted.transaction.id());
+            // Producers still hold its bundle, or that of its rival.
+            let rank = self.rank_transaction(&admitted.transaction);
+            self.local.insert_entry(
+                admitted,
+                rank,
+                Stage::Bundled(effects.now),
+                effects.now + SELECTION_TIMEOUT,
+            );
+        }
+        ids
+    }
+
+    /// Settles transactions that were not tracked while the current segments were added, and
+    /// returns the records of those that lost a conflict in a block.
+    fn settle_in_history(&mut self, effects: &Effects, ids: &[TransactionId]) -> Vec<Record> {
+        let views = self.views.clone();
+        let mut records = Vec::new();
+        if ids.is_empty() {
+            return records;
+        }
+        for segment in iter_block_segments(&views.chain.unconfirmed) {
+            self.settle_in_segment(effects, segment, ids);
+            records.extend(self.settlements.report_conflicts(segment.id));
+        }
+        for segment in views.iter_uncommitted() {
+            self.settle_in_segment(effects, segment, ids);
+        }
+        records
+    }
+
+    /// Moves those of `ids` that `segment` decides into its settlement.
+    fn settle_in_segment(&mut self, effects: &Effects, segment: Segment, ids: &[TransactionId]) {
+        for id in ids {
+            if segment.contains(id) {
+                if let Some(admitted) = self.remove_decided(effects, id) {
+                    self.settlements
+                        .add_included(segment.id, *id, Some(admitted));
+                }
+                continue;
+            }
+            let entry = self.local.get_entry(id);
+            let Some((input, spender)) =
+                entry.and_then(|entry| segment.find_spent_input(entry.transaction()))
+            else {
+                continue;
+            };
+            for invalid_id in self.local.collect_descendants([*id]) {
+                let reason = if invalid_id == *id {
+                    format!("input {input} was spent by transaction {spender}")
+                } else {
+                    format!("input {input} of its ancestor {id} was spent by transaction {spender}")
+                };
+                let conflicting = self
+                    .remove_decided(effects, &invalid_id)
+                    .map(|admitted| (admitted, reason));
+                self.settlements
+                    .0
+                    .entry(segment.id)
+                    .or_default()
+                    .conflicting
+                    .extend(conflicting);
+            }
+        }
+    }
+
+    fn remove_decided(&mut self, effects: &Effects, id: &TransactionId) -> Option<Admitted> {
+        let is_urgent = self.local.get_entry(id)?.rank.is_urgent;
+        let admitted = self.local.remove_entry(id)?;
+        if !admitted.was_selected {
+            self.flow
+                .record_selection(effects.now, is_urgent, admitted.transaction.size() as u64);
+        }
+        Some(Admitted {
+            was_selected: true,
+            ..admitted
+        })
+    }
+
+    /// Keeps only the ids of the transactions that `new_block_count` blocks have just buried.
+    fn release_buried_transactions(&mut self, new_block_count: usize) {
+        let blocks = &self.views.chain.unconfirmed;
+        let end = blocks.len().saturating_sub(RETAINED_BLOCK_COUNT);
+        for segment in iter_block_segments(&blocks[end.saturating_sub(new_block_count)..end]) {
+            if let Some(settlement) = self.settlements.0.get_mut(&segment.id) {
+                settlement
+                    .included
+                    .values_mut()
+                    .for_each(|admitted| *admitted = None);
+            }
+        }
+    }
+
+    fn load_admissions(
+        &self,
+        effects: &mut Effects,
+        ids: Vec<TransactionId>,
+        earlier_ledger: Option<LedgerState>,
+    ) {
+        if ids.is_empty() {
+            return;
+        }
+        let check = FinalityCheck {
+            earlier_ledger,
+            ..self.create_finality_check()
+        };
+        let cost = (cost::READ_RECORD + cost::VERIFY_TRANSACTION) * ids.len() as u32;
+        effects.spawn(Job::new(
+            "load_admissions",
+            JobClass::Background,
+            cost,
+            move |context| {
+                // The store deletes the admission of a confirmed transaction.
+                let mut admissions: Vec<_> = ids
+                    .iter()
+                    .filter_map(|id| context.store.get_admission(id))
+                    .collect();
+                admissions.sort_by_key(|admission| admission.admitted_slot);
+                let encodings: Vec<_> = admissions
+                    .iter()
+                    .map(|admission| admission.bytes.clone())
+                    .collect();
+                let loaded = admissions
+                    .into_iter()
+                    .zip(verify_transactions(&encodings))
+                    .filter_map(|(admission, result)| {
+                        let transaction = result.ok()?;
+                        let outcome = check.find_outcome(context.store, &transaction);
+                        Some((admission, transaction, outcome))
+                    });
+                MempoolJobResult(JobOutput::Admissions(loaded.collect()))
+            },
+        ));
+    }
+}
+
+pub(super) fn write_records(effects: &mut Effects, records: Vec<Record>) {
+    if !records.is_empty() {
+        effects.write(records);
+    }
+}
