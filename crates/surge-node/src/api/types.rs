@@ -229,8 +229,9 @@ pub struct CommitteeSeat {
     #[schema(value_type = String)]
     pub pool_id: PoolId,
     pub stake: u64,
-    #[schema(value_type = String)]
-    pub voting_key: bls::PublicKey,
+    /// Null if the pool has registered none, and so cannot vote.
+    #[schema(value_type = Option<String>)]
+    pub voting_key: Option<bls::PublicKey>,
 }
 
 /// Fees in lovelace. A transaction of `size` bytes should pay the greater of
