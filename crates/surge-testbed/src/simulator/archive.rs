@@ -1,0 +1,64 @@
+//! The one copy of the immutable data to which every simulated disk refers.
+
+use std::collections::HashMap;
+
+use indexmap::IndexMap;
+use parking_lot::RwLock;
+use surge_consensus::{AppliedBlock, Height};
+use surge_ledger::TransactionId;
+use surge_protocol::{ConfirmedBlock, Object, ObjectKey, TransactionLocation};
+
+/// Identifies an object in the archive. Its value depends on thread scheduling, so nothing that a
+/// node can observe may depend on it.
+pub type ObjectIndex = usize;
+
+#[derive(Default)]
+struct ConfirmedChain {
+    /// By height: each block, and the objects that it references.
+    blocks: Vec<(ConfirmedBlock, Vec<ObjectIndex>)>,
+    locations: HashMap<TransactionId, TransactionLocation>,
+}
+
+/// Every object that any node has written, and the chain that any node has confirmed.
+#[derive(Default)]
+pub struct Archive {
+    objects: RwLock<IndexMap<ObjectKey, Object>>,
+    chain: RwLock<ConfirmedChain>,
+}
+
+impl Archive {
+    pub fn insert_object(&self, object: Object) -> ObjectIndex {
+        let key = object.key();
+        self.find_object(&key).unwrap_or_else(|| self.objects.write().insert_full(key, object).0)
+    }
+
+    pub fn find_object(&self, key: &ObjectKey) -> Option<ObjectIndex> {
+        self.objects.read().get_index_of(key)
+    }
+
+    pub fn get_object(&self, index: ObjectIndex) -> Object {
+        self.objects.read()[index].clone()
+    }
+
+    /// Indexes `block` unless another node has confirmed its height, and returns its objects.
+    pub fn confirm_block(&self, block: &AppliedBlock) -> Vec<ObjectIndex> {
+        let mut chain = self.chain.write();
+        let height = block.height;
+        if chain.blocks.len() as Height == height {
+            let ids = block.diffs().flat_map(|diff| diff.transaction_ids());
+            chain.locations.extend(ids.zip(0..).map(|(&id, index)| (id, TransactionLocation { height, index })));
+            let manifests = block.endorser_blocks.iter().map(|applied| &applied.eb.manifest);
+            let keys = manifests.flat_map(ObjectKey::iter_endorser_block).chain([ObjectKey::Body(block.hash)]);
+            chain.blocks.push((block.into(), keys.filter_map(|key| self.find_object(&key)).collect()));
+        }
+        chain.blocks[height as usize].1.clone()
+    }
+
+    pub fn get_confirmed_block(&self, height: Height) -> Option<ConfirmedBlock> {
+        self.chain.read().blocks.get(height as usize).map(|(block, _)| block.clone())
+    }
+
+    pub fn get_transaction_location(&self, id: &TransactionId) -> Option<TransactionLocation> {
+        self.chain.read().locations.get(id).copied()
+    }
+}

@@ -1,0 +1,118 @@
+//! Watches what an honest pool signs and sends, across restarts and lost disks.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use surge_consensus::{AnnouncementId, BlockHash, FollowUp, Round, VoteSubject};
+use surge_crypto::{Hash32, codec};
+use surge_ledger::{PoolId, Slot};
+use surge_protocol::{
+    Message, Notification, Record, SignedKind, chain::ChainMessage, lane::LaneMessage, votes::VoteMessage,
+};
+
+use crate::record::Violation;
+
+/// Something for which a pool may sign at most one message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Duty {
+    Header(Slot),
+    FollowUp { anchor: BlockHash, index: u16 },
+    EbVote { issuer: PoolId, slot: Slot },
+    CheckpointVote(Round),
+}
+
+/// The signing history of one pool.
+pub struct SigningAudit {
+    pub violations: Vec<Violation>,
+    node: usize,
+    pool_id: PoolId,
+    digests_by_duty: BTreeMap<Duty, Hash32>,
+    /// The digests of all signed messages that have been durable.
+    durable_digests: HashSet<Hash32>,
+    vote_duties: HashMap<AnnouncementId, Duty>,
+    /// The source round of the last checkpoint vote on the current disk.
+    source_round: Round,
+}
+
+impl SigningAudit {
+    pub fn new(node: usize, pool_id: PoolId) -> Self {
+        Self {
+            violations: Vec::new(),
+            node,
+            pool_id,
+            digests_by_duty: BTreeMap::new(),
+            durable_digests: HashSet::new(),
+            vote_duties: HashMap::new(),
+            source_round: 0,
+        }
+    }
+
+    /// A pool without its disk cannot know its last source; the protocol counts it as faulty for that.
+    pub fn handle_disk_loss(&mut self) {
+        self.source_round = 0;
+    }
+
+    pub fn handle_notification(&mut self, notification: &Notification) {
+        if let &Notification::EbAnnounced { id, slot, issuer, .. } = notification {
+            self.vote_duties.insert(id, Duty::EbVote { issuer, slot });
+        }
+    }
+
+    /// Checks a record that has become durable against all earlier signatures.
+    pub fn check_record(&mut self, record: &Record) {
+        let Record::Signed { kind, slot, bytes } = record else { return };
+        let digest = Hash32::digest(bytes);
+        self.durable_digests.insert(digest);
+        let Some(duty) = self.decode_duty(*kind, *slot, bytes) else {
+            return self.report_violation("signs_once", format!("signed a {kind:?} on an unknown subject in slot {slot}"));
+        };
+        if *self.digests_by_duty.entry(duty).or_insert(digest) != digest {
+            self.report_violation("signs_once", format!("signed two different messages for {duty:?}"));
+        }
+    }
+
+    /// Checks that an outgoing message has been durable, if this pool signed it.
+    pub fn check_message(&mut self, message: &Message) {
+        let digest = match message {
+            Message::Chain(ChainMessage::Header(header)) if header.issuer() == self.pool_id => header.hash().0,
+            Message::Lane(LaneMessage::FollowUp(follow_up)) if self.durable_digests.contains(&follow_up.announcement().anchor.0) => {
+                Hash32::digest(&codec::encode(follow_up))
+            }
+            Message::Votes(vote @ VoteMessage::OwnVote { .. }) => Hash32::digest(&codec::encode(vote)),
+            _ => return,
+        };
+        if self.durable_digests.insert(digest) {
+            let evidence = format!("sent the {} message {digest} before it was on disk", message.kind());
+            self.report_violation("durable_before_sent", evidence);
+        }
+    }
+
+    fn decode_duty(&mut self, kind: SignedKind, slot: Slot, bytes: &[u8]) -> Option<Duty> {
+        match kind {
+            SignedKind::Header => Some(Duty::Header(slot)),
+            SignedKind::FollowUp => {
+                let follow_up: FollowUp = codec::decode(bytes).ok()?;
+                let announcement = follow_up.announcement();
+                Some(Duty::FollowUp { anchor: announcement.anchor, index: announcement.index })
+            }
+            SignedKind::Vote => match codec::decode(bytes).ok()? {
+                VoteMessage::OwnVote { subject: VoteSubject::EndorserBlock(id), .. } => self.vote_duties.get(&id).copied(),
+                VoteMessage::OwnVote { subject: VoteSubject::Checkpoint(link), .. } => {
+                    self.check_source_round(link.source.round);
+                    Some(Duty::CheckpointVote(link.target.round))
+                }
+                _ => None,
+            },
+        }
+    }
+
+    fn check_source_round(&mut self, round: Round) {
+        let previous_round = std::mem::replace(&mut self.source_round, round);
+        if round < previous_round {
+            self.report_violation("signs_once", format!("voted from source round {round} after source round {previous_round}"));
+        }
+    }
+
+    fn report_violation(&mut self, promise: &'static str, evidence: String) {
+        self.violations.push(Violation { promise, evidence: format!("node {} {evidence}", self.node) });
+    }
+}

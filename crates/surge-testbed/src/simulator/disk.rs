@@ -1,0 +1,153 @@
+//! The durable contents of one node's store.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+};
+
+use fixedbitset::FixedBitSet;
+use surge_consensus::{AppliedBlock, BlockBody, BlockHash, CheckpointCertificate, Header, Height};
+use surge_crypto::{Hash32, codec};
+use surge_ledger::{Slot, TransactionId};
+use surge_protocol::{
+    Admission, AdmissionStatus, ConfirmedBlock, Object, ObjectKey, Record, RecoveredState, Store,
+    TransactionLocation,
+};
+
+use super::archive::{Archive, ObjectIndex};
+
+/// One in this many objects and headers is lost when a disk is corrupted.
+const CORRUPTION_PERIOD: u8 = 3;
+
+/// An in-memory store with the semantics of [`Record`]. It holds one bit per stored object.
+#[derive(Clone)]
+pub struct Disk {
+    archive: Arc<Archive>,
+    objects: FixedBitSet,
+    /// The expiry slots of the objects that no confirmed block references.
+    leases: HashMap<ObjectIndex, Slot>,
+    confirmed: Arc<AppliedBlock>,
+    headers: BTreeMap<(Height, BlockHash), Header>,
+    open_admissions: BTreeMap<TransactionId, Admission>,
+    expired_admissions: HashMap<TransactionId, Admission>,
+    justified: Option<CheckpointCertificate>,
+    finality_proofs: BTreeMap<Height, CheckpointCertificate>,
+    last_signed_slot: Option<Slot>,
+}
+
+impl Disk {
+    pub fn new(archive: Arc<Archive>, genesis_block: Arc<AppliedBlock>) -> Self {
+        archive.confirm_block(&genesis_block);
+        Self {
+            archive,
+            objects: FixedBitSet::new(),
+            leases: HashMap::new(),
+            confirmed: genesis_block,
+            headers: BTreeMap::new(),
+            open_admissions: BTreeMap::new(),
+            expired_admissions: HashMap::new(),
+            justified: None,
+            finality_proofs: BTreeMap::new(),
+            last_signed_slot: None,
+        }
+    }
+
+    pub fn apply_record(&mut self, record: Record) {
+        match record {
+            Record::Object { object, expiry_slot } => self.insert_object(object, expiry_slot),
+            Record::Header(header) if header.height <= self.confirmed.height => {}
+            Record::Header(header) => {
+                self.headers.insert((header.height, header.hash()), header);
+            }
+            Record::Confirm(block) => self.confirm_block(block),
+            Record::Admission(admission) => self.insert_admission(admission),
+            Record::Justified(certificate) => self.justified = Some(certificate),
+            Record::Finalized(certificate) => {
+                self.finality_proofs.insert(certificate.link.source.height, certificate);
+            }
+            Record::Signed { slot, .. } => self.last_signed_slot = self.last_signed_slot.max(Some(slot)),
+        }
+    }
+
+    /// Returns what a starting node reads.
+    pub fn recover_state(&self) -> RecoveredState {
+        // Equal to the result of `AppliedBlock::restore`, without a copy of the UTxO set.
+        let mut confirmed = AppliedBlock::clone(&self.confirmed);
+        confirmed.body = BlockBody::default();
+        confirmed.body_diff = Arc::default();
+        confirmed.endorser_blocks.clear();
+        RecoveredState {
+            confirmed: Arc::new(confirmed),
+            headers: self.headers.values().cloned().collect(),
+            admissions: self.open_admissions.values().cloned().collect(),
+            justified: self.justified.clone(),
+            finalized: self.get_finality_proof(Height::MAX),
+            last_signed_slot: self.last_signed_slot,
+        }
+    }
+
+    /// Makes the objects and headers that `salt` selects read as missing.
+    pub fn corrupt_records(&mut self, salt: u64) {
+        let is_corrupt = |key: ObjectKey| Hash32::digest(&codec::encode(&(salt, key))).0[0].is_multiple_of(CORRUPTION_PERIOD);
+        self.objects = self.objects.ones().filter(|&index| !is_corrupt(self.archive.get_object(index).key())).collect();
+        self.headers.retain(|_, header| !is_corrupt(ObjectKey::Body(header.parent_hash)));
+    }
+
+    fn insert_object(&mut self, object: Object, expiry_slot: Slot) {
+        let index = self.archive.insert_object(object);
+        if !self.objects.contains(index) || self.leases.get(&index).is_some_and(|&slot| slot < expiry_slot) {
+            self.objects.grow_and_insert(index);
+            self.leases.insert(index, expiry_slot);
+        }
+    }
+
+    fn confirm_block(&mut self, block: Arc<AppliedBlock>) {
+        let parent_hash = block.header.as_ref().map(|header| header.parent_hash);
+        assert_eq!(parent_hash, Some(self.confirmed.hash), "a confirmed block must extend the previous one");
+        for index in self.archive.confirm_block(&block) {
+            self.leases.remove(&index);
+        }
+        for (index, _) in self.leases.extract_if(|_, expiry_slot| *expiry_slot < block.slot) {
+            self.objects.grow(index + 1);
+            self.objects.remove(index);
+        }
+        self.headers.retain(|&(height, _), _| height > block.height);
+        self.open_admissions.retain(|id, _| !block.diffs().any(|diff| diff.transaction_ids().contains(id)));
+        self.confirmed = block;
+    }
+
+    fn insert_admission(&mut self, admission: Admission) {
+        if self.get_transaction_location(&admission.id).is_some() {
+            return;
+        }
+        if matches!(&admission.status, AdmissionStatus::Expired(expiry) if expiry.is_final) {
+            self.open_admissions.remove(&admission.id);
+            self.expired_admissions.insert(admission.id, admission);
+        } else {
+            self.open_admissions.insert(admission.id, admission);
+        }
+    }
+}
+
+impl Store for Disk {
+    fn get_object(&self, key: &ObjectKey) -> Option<Object> {
+        let index = self.archive.find_object(key).filter(|&index| self.objects.contains(index))?;
+        Some(self.archive.get_object(index))
+    }
+
+    fn get_confirmed_block(&self, height: Height) -> Option<ConfirmedBlock> {
+        self.archive.get_confirmed_block(height).filter(|_| height <= self.confirmed.height)
+    }
+
+    fn get_transaction_location(&self, id: &TransactionId) -> Option<TransactionLocation> {
+        self.archive.get_transaction_location(id).filter(|location| location.height <= self.confirmed.height)
+    }
+
+    fn get_admission(&self, id: &TransactionId) -> Option<Admission> {
+        self.open_admissions.get(id).or_else(|| self.expired_admissions.get(id)).cloned()
+    }
+
+    fn get_finality_proof(&self, max_height: Height) -> Option<CheckpointCertificate> {
+        self.finality_proofs.range(..=max_height).next_back().map(|(_, certificate)| certificate.clone())
+    }
+}

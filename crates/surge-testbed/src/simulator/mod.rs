@@ -1,0 +1,188 @@
+//! Runs a whole network of production state machines in virtual time.
+//!
+//! Time advances in windows as long as the shortest one-way delay. No packet arrives in the window
+//! in which it was sent, so the hosts run each window in parallel, and the result depends on the
+//! seed alone. The clients run between windows. `docs/simulator.md` describes the model.
+
+mod api;
+mod archive;
+mod audit;
+mod chain;
+mod disk;
+mod event_queue;
+mod host;
+mod metrics;
+mod process;
+mod transport;
+mod workers;
+mod world;
+
+use std::{num::NonZeroUsize, thread, time::Duration};
+
+use anyhow::Result;
+use rayon::prelude::*;
+use surge_consensus::Timestamp;
+
+use self::{
+    api::Api,
+    host::Host,
+    world::{START_TIME_S, World},
+};
+pub use self::{
+    chain::{SimulatedBlock, SimulatedChain},
+    metrics::MetricTotals,
+};
+use crate::{
+    client::{Progress, SAMPLE_INTERVAL},
+    network::{NetworkPlan, get_load_start},
+    record::{Mode, RunRecord, Violation},
+};
+
+/// Period of the clients' timers and of progress reports.
+const CLIENT_TICK_INTERVAL: Duration = Duration::from_secs(1);
+/// By default, each thread runs at least this many hosts.
+const MIN_HOSTS_PER_THREAD: usize = 8;
+/// More threads spend most of each window waiting for its longest job.
+const MAX_DEFAULT_THREAD_COUNT: usize = 16;
+
+/// The properties of the simulated hosts that a scenario does not describe.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// Has no effect on the result. `None` selects it from the node count.
+    pub thread_count: Option<NonZeroUsize>,
+    /// Whether nodes share the results of keyed jobs. Has no effect on the result if all keys are correct.
+    pub shares_job_results: bool,
+    /// Multiplies the estimated CPU time of every job.
+    pub job_cost_factor: u32,
+    /// Duration of one `fsync`.
+    pub disk_sync_duration: Duration,
+    /// Upper bound on the difference between the clocks of two hosts without a `clock_skew` fault.
+    pub max_clock_offset: Duration,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            thread_count: None,
+            shares_job_results: true,
+            job_cost_factor: 1,
+            disk_sync_duration: Duration::from_millis(3),
+            max_clock_offset: Duration::from_millis(10),
+        }
+    }
+}
+
+/// The result of a simulation.
+pub struct Simulation {
+    /// What the clients observed.
+    pub record: RunRecord,
+    /// The contents of `record.chain`.
+    pub chain: SimulatedChain,
+    /// The protocol metrics of all nodes.
+    pub metrics: MetricTotals,
+    /// Breaches of the signing rules by honest pools, which clients cannot observe.
+    pub violations: Vec<Violation>,
+}
+
+/// Runs `plan` until its load has drained. Calls `on_progress` once per virtual second.
+pub fn simulate(plan: &NetworkPlan, settings: &Settings, mut on_progress: impl FnMut(Progress) + Send) -> Result<Simulation> {
+    let default_thread_count = (plan.nodes.len() / MIN_HOSTS_PER_THREAD)
+        .min(thread::available_parallelism()?.get())
+        .clamp(1, MAX_DEFAULT_THREAD_COUNT);
+    let thread_count = settings.thread_count.map_or(default_thread_count, NonZeroUsize::get);
+    let seed = plan.scenario.seed;
+    // A panic message names its thread, and so the seed that replays it.
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).thread_name(move |_| format!("seed {seed}")).build()?;
+    pool.install(|| {
+        let world = World::new(plan, settings)?;
+        let mut simulator = Simulator::new(&world);
+        while !simulator.api.client.is_drained(world.get_run_time(simulator.now)) {
+            on_progress(simulator.run_client_tick());
+        }
+        Ok(simulator.finish())
+    })
+}
+
+struct Simulator<'a> {
+    world: &'a World<'a>,
+    now: Timestamp,
+    hosts: Vec<Host<'a>>,
+    api: Api<'a>,
+    load: crate::workload::LoadGenerator<'a>,
+    next_sample_time: Timestamp,
+}
+
+impl<'a> Simulator<'a> {
+    fn new(world: &'a World<'a>) -> Self {
+        Self {
+            world,
+            now: world.config.start_time,
+            hosts: (0..world.plan.nodes.len()).map(|index| Host::new(world, index)).collect(),
+            api: Api::new(world),
+            load: world.plan.workload.generate(&world.config, get_load_start(&world.config), None),
+            next_sample_time: world.config.start_time,
+        }
+    }
+
+    /// Advances virtual time by [`CLIENT_TICK_INTERVAL`].
+    fn run_client_tick(&mut self) -> Progress {
+        let (tick_time, lookahead) = (self.now + CLIENT_TICK_INTERVAL, self.world.compute_lookahead());
+        while self.now < tick_time {
+            self.run_window(tick_time.min(self.now + lookahead));
+        }
+        if self.now >= self.next_sample_time {
+            self.next_sample_time += SAMPLE_INTERVAL;
+            self.sample_counters();
+            self.world.jobs.evict_results(self.now);
+        }
+        let run_time = self.world.get_run_time(self.now);
+        self.api.client.handle_tick(run_time);
+        self.api.answer_queries(self.now, &self.hosts);
+        self.api.client.get_progress(run_time)
+    }
+
+    fn run_window(&mut self, end_time: Timestamp) {
+        self.send_load(end_time);
+        self.hosts.par_iter_mut().with_max_len(MIN_HOSTS_PER_THREAD / 2).for_each(|host| host.run_until(end_time));
+        self.now = end_time;
+        self.api.collect_observations(end_time, &mut self.hosts);
+    }
+
+    /// Schedules the clients' retries, and the rows that are due before `end_time`.
+    fn send_load(&mut self, end_time: Timestamp) {
+        while let Some(row_index) = self.api.client.poll_refusal() {
+            self.load.report_refusal(row_index);
+        }
+        self.api.send_requests(self.now, &mut self.hosts);
+        let load_start = get_load_start(&self.world.config);
+        for item in self.load.generate_until(end_time.duration_since(load_start).as_millis() as u64) {
+            let time = load_start + Duration::from_millis(item.offset_ms);
+            self.api.client.start_row(item);
+            self.api.send_requests(time, &mut self.hosts);
+        }
+    }
+
+    fn sample_counters(&mut self) {
+        for host in &self.hosts {
+            if let Some(sample) = host.sample_counters() {
+                self.api.client.add_sample(host.index, sample);
+            }
+        }
+    }
+
+    fn finish(mut self) -> Simulation {
+        self.sample_counters();
+        self.api.client.start_final_queries();
+        self.api.answer_queries(self.now, &self.hosts);
+        let record = self.api.client.finish(Mode::Simulation, START_TIME_S, self.world.get_run_time(self.now));
+        let blocks = record.chain.iter().filter_map(|block| self.api.blocks.remove(&block.point.hash)).collect();
+        let (mut metrics, mut violations) = (MetricTotals::default(), Vec::new());
+        for host in &mut self.hosts {
+            host.accumulate_metrics(true);
+            metrics.merge(&host.metrics);
+            violations.extend(host.audit.take().into_iter().flat_map(|audit| audit.violations));
+        }
+        self.hosts.into_par_iter().for_each(drop);
+        Simulation { record, chain: SimulatedChain { blocks, archive: self.world.archive.clone() }, metrics, violations }
+    }
+}
