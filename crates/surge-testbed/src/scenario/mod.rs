@@ -134,7 +134,7 @@ impl Scenario {
 }
 
 impl NetworkSettings {
-    fn validate(&self) -> Result<()> {
+    pub(crate) fn validate(&self) -> Result<()> {
         check_range("network.node_count", self.node_count, 1..=MAX_NODE_COUNT)?;
         check_range("network.relay_count", self.relay_count, 0..=self.node_count - 1)?;
         check_range("network.link_mbit_s", self.link_mbit_s, 0.1..=100_000.0)?;

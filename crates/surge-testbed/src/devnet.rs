@@ -1,0 +1,199 @@
+//! A local network for development: equal stake, fresh keys and a funded faucet.
+
+use std::{
+    fs::File,
+    os::unix::fs::OpenOptionsExt,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Serialize};
+use surge_consensus::{ChainRule, Genesis};
+use surge_crypto::ed25519;
+use surge_ledger::{Address, Coin, GenesisOutput, LedgerGenesis, Value};
+use surge_node::{NodeConfig, read_json};
+
+use crate::{
+    driver::{NodeApi, get_unix_time_s},
+    network::plan_nodes,
+    process::{self, NetworkLayout, NodeFiles, NodeProcess},
+    scenario::NetworkSettings,
+};
+
+/// The file that describes a running devnet.
+pub const MANIFEST_FILE: &str = "devnet.json";
+/// The manifest without process ids. It marks a directory whose creation has finished.
+const LAYOUT_FILE: &str = "layout.json";
+const FAUCET_KEY_FILE: &str = "faucet.skey";
+/// Several outputs let clients pay from the faucet in parallel.
+const FAUCET_OUTPUT_COUNT: u16 = 50;
+const FAUCET_OUTPUT_COIN: Coin = 20_000_000_000_000;
+const DEFAULT_NODE_COUNT: usize = 3;
+const DEFAULT_LINK_MBIT_S: f64 = 1_000.0;
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const START_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// The options of `surge devnet`. On an existing directory, each that is set must be unchanged.
+#[derive(Clone, Debug)]
+pub struct DevnetOptions {
+    pub directory: PathBuf,
+    pub node_count: Option<usize>,
+    pub chain_rule: Option<ChainRule>,
+    pub confirmation_depth: Option<u64>,
+    pub epoch_length_slots: Option<u64>,
+    pub link_mbit_s: Option<f64>,
+    pub rtt_ms: Option<f64>,
+}
+
+/// The contents of `devnet.json`. Paths are relative to that file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DevnetManifest {
+    pub faucet: Faucet,
+    pub nodes: Vec<DevnetNode>,
+}
+
+/// The key that owns all funds at genesis.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Faucet {
+    pub address: Address,
+    /// A cardano-cli text envelope.
+    pub signing_key_file: PathBuf,
+}
+
+/// One node of a devnet.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DevnetNode {
+    pub index: usize,
+    pub api_url: String,
+    pub peer_address: std::net::SocketAddr,
+    pub pid: Option<u32>,
+    pub config_file: PathBuf,
+    pub data_directory: PathBuf,
+}
+
+/// Runs a devnet until SIGINT or SIGTERM. Calls `on_ready` once every node is synced.
+pub async fn run_devnet(options: &DevnetOptions, on_ready: impl FnOnce(&DevnetManifest)) -> Result<()> {
+    let shutdown = process::listen_for_shutdown()?;
+    let directory = &options.directory;
+    let _lock = process::lock_directory(directory)?;
+    let manifest_path = directory.join(MANIFEST_FILE);
+    let mut manifest = match directory.join(LAYOUT_FILE).exists() {
+        true => open_network(options)?,
+        false => create_network(options)?,
+    };
+    // Clients wait for this file, so one from an earlier run must not tell them to start.
+    if manifest_path.exists() {
+        std::fs::remove_file(&manifest_path)?;
+    }
+    let start_node = |node: &DevnetNode| NodeProcess::start(NodeFiles::new(directory, node.index));
+    let mut processes = manifest.nodes.iter().map(start_node).collect::<Result<Vec<_>>>()?;
+    let supervise_nodes = async {
+        tokio::time::timeout(START_TIMEOUT, wait_until_synced(&manifest, &mut processes))
+            .await
+            .with_context(|| format!("the nodes in {} did not sync within {START_TIMEOUT:?}", directory.display()))??;
+        for (node, process) in manifest.nodes.iter_mut().zip(&processes) {
+            node.pid = process.pid();
+        }
+        process::write_json(&manifest_path, &manifest)?;
+        on_ready(&manifest);
+        process::log_exits(&mut processes).await
+    };
+    let result = tokio::select! {
+        result = supervise_nodes => result,
+        () = shutdown => Ok(()),
+    };
+    process::stop_nodes(&mut processes).await?;
+    result
+}
+
+async fn wait_until_synced(manifest: &DevnetManifest, processes: &mut [NodeProcess]) -> Result<()> {
+    for api in NodeApi::connect_all(manifest.nodes.iter().map(|node| node.api_url.clone()))? {
+        while !api.get_status().await.is_ok_and(|status| status.synced) {
+            if let Some(exit) = processes.iter_mut().find_map(NodeProcess::poll_exit) {
+                bail!(exit);
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+    Ok(())
+}
+
+fn create_network(options: &DevnetOptions) -> Result<DevnetManifest> {
+    let settings = NetworkSettings {
+        node_count: options.node_count.unwrap_or(DEFAULT_NODE_COUNT),
+        link_mbit_s: options.link_mbit_s.unwrap_or(DEFAULT_LINK_MBIT_S),
+        region_weights: vec![1.0],
+        region_rtt_ms: vec![vec![options.rtt_ms.unwrap_or(0.0)]],
+        ..NetworkSettings::default()
+    };
+    settings.validate().context("invalid --nodes, --link-mbit-s or --rtt-ms")?;
+    let (nodes, pools) = plan_nodes(&settings, &rand::random::<[u8; 32]>());
+    let faucet_key = ed25519::SecretKey::from_seed(&rand::random());
+    let mut genesis = create_genesis(options, LedgerGenesis { outputs: Vec::new(), pools })?;
+    let address = Address::from_key(genesis.parameters.ledger.network_id, &faucet_key.public_key());
+    genesis.ledger.outputs.push(GenesisOutput::new(address.clone(), Value::from_coin(FAUCET_OUTPUT_COIN), FAUCET_OUTPUT_COUNT));
+
+    let endpoints = process::allocate_loopback_endpoints(nodes.iter().map(|node| node.region))?;
+    let layout = NetworkLayout {
+        directory: &options.directory,
+        settings: &settings,
+        endpoints: &endpoints,
+        is_emulated: options.link_mbit_s.is_some() || options.rtt_ms.is_some(),
+    };
+    let mut manifest = DevnetManifest { faucet: Faucet { address, signing_key_file: FAUCET_KEY_FILE.into() }, nodes: Vec::new() };
+    write_signing_key(&options.directory.join(FAUCET_KEY_FILE), &faucet_key)?;
+    layout.write_genesis(&genesis)?;
+    for (index, (node, endpoint)) in nodes.iter().zip(&endpoints).enumerate() {
+        layout.write_node(index, &node.keys, &[])?;
+        let NodeFiles { config_file, data_directory, .. } = NodeFiles::new(Path::new(""), index);
+        let (api_url, peer_address) = (endpoint.api_url(), endpoint.peer_address);
+        manifest.nodes.push(DevnetNode { index, api_url, peer_address, pid: None, config_file, data_directory });
+    }
+    process::write_json(&options.directory.join(LAYOUT_FILE), &manifest)?;
+    Ok(manifest)
+}
+
+fn create_genesis(options: &DevnetOptions, ledger: LedgerGenesis) -> Result<Genesis> {
+    let mut genesis = Genesis::new(options.chain_rule.unwrap_or_default(), get_unix_time_s(), ledger);
+    let consensus = &mut genesis.consensus;
+    consensus.confirmation_depth = options.confirmation_depth.unwrap_or(consensus.confirmation_depth);
+    consensus.epoch_length_slots = options.epoch_length_slots.unwrap_or(consensus.epoch_length_slots);
+    genesis.build_config().context("invalid --confirmation-depth or --epoch-length-slots")?;
+    Ok(genesis)
+}
+
+fn write_signing_key(path: &Path, key: &ed25519::SecretKey) -> Result<()> {
+    let envelope = serde_json::json!({
+        "type": "PaymentSigningKeyShelley_ed25519",
+        "description": "Payment Signing Key",
+        "cborHex": format!("5820{}", hex::encode(key.to_bytes())),
+    });
+    let file = File::options().write(true).create_new(true).mode(0o600).open(path);
+    let file = file.with_context(|| format!("cannot create {}", path.display()))?;
+    Ok(serde_json::to_writer_pretty(file, &envelope)?)
+}
+
+fn open_network(options: &DevnetOptions) -> Result<DevnetManifest> {
+    let manifest: DevnetManifest = read_json(&options.directory.join(LAYOUT_FILE))?;
+    let config = NodeConfig::load(&NodeFiles::new(&options.directory, 0).config_file)?;
+    let genesis: Genesis = read_json(&config.genesis_file)?;
+    let delay_group = config.link_emulation.as_ref().and_then(|link| link.delays.first());
+    check_unchanged("--nodes", options.node_count, manifest.nodes.len())?;
+    check_unchanged("--chain-rule", options.chain_rule, genesis.chain_rule)?;
+    check_unchanged("--confirmation-depth", options.confirmation_depth, genesis.consensus.confirmation_depth)?;
+    check_unchanged("--epoch-length-slots", options.epoch_length_slots, genesis.consensus.epoch_length_slots)?;
+    check_unchanged("--link-mbit-s", options.link_mbit_s, config.peers.link_mbit_s)?;
+    check_unchanged("--rtt-ms", options.rtt_ms, delay_group.map_or(0.0, |group| group.delay_ms * 2.0))?;
+    Ok(manifest)
+}
+
+fn check_unchanged<T: PartialEq + std::fmt::Display>(flag: &str, requested: Option<T>, existing: T) -> Result<()> {
+    if let Some(requested) = requested {
+        ensure!(
+            requested == existing,
+            "{flag} is {requested}, but the devnet in this directory was created with {existing}; omit {flag} to resume it, or choose another --dir"
+        );
+    }
+    Ok(())
+}

@@ -1,0 +1,132 @@
+//! A client of one node's HTTP API.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, bail};
+use bytes::Bytes;
+use eventsource_stream::Eventsource;
+use futures_util::{Stream, StreamExt};
+use reqwest::{RequestBuilder, Response, header::CONTENT_TYPE};
+use serde::de::DeserializeOwned;
+use surge_consensus::BlockHash;
+use surge_ledger::TransactionId;
+use surge_node::api::types::{Block, ChainEvent, HexBytes, NodeStatus, StatusBatchRequest, SubmitBatchRequest, SubmitOutcome, TransactionReport};
+
+use crate::{
+    client::{BlockContents, REQUEST_TIMEOUT},
+    record::{Answer, ReportedStatus},
+};
+
+/// Timeout of requests for whole blocks and status batches.
+const BULK_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The HTTP API of one node. Clones share a connection pool.
+#[derive(Clone, Debug)]
+pub struct NodeApi {
+    http: reqwest::Client,
+    url: Arc<str>,
+}
+
+impl NodeApi {
+    /// Creates one client per base URL. Connections open on first use.
+    pub fn connect_all(urls: impl IntoIterator<Item = String>) -> Result<Vec<Self>> {
+        let http = reqwest::Client::builder().no_proxy().connect_timeout(REQUEST_TIMEOUT).pool_idle_timeout(REQUEST_TIMEOUT).build()?;
+        let create_api = |url: String| Self { http: http.clone(), url: url.trim_end_matches('/').into() };
+        Ok(urls.into_iter().map(create_api).collect())
+    }
+
+    /// Returns `/v1/status`, or fails after [`REQUEST_TIMEOUT`].
+    pub async fn get_status(&self) -> Result<NodeStatus> {
+        let request = self.create_get("/v1/status").timeout(REQUEST_TIMEOUT);
+        Ok(send_request(request).await?.json().await?)
+    }
+
+    /// Returns the body of `path`.
+    pub async fn get_bytes(&self, path: &str) -> Result<Bytes> {
+        Ok(send_request(self.create_get(path).timeout(BULK_TIMEOUT)).await?.bytes().await?)
+    }
+
+    /// Returns the JSON body of `path`.
+    pub async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+        serde_json::from_slice(&self.get_bytes(path).await?).with_context(|| format!("{}{path} returned unexpected JSON", self.url))
+    }
+
+    pub(super) async fn get_block_contents(&self, hash: BlockHash) -> Result<BlockContents> {
+        let block: Block = self.get_json(&format!("/v1/blocks/{hash}")).await?;
+        Ok(BlockContents {
+            height: block.height,
+            eb_count: block.endorser_blocks.len(),
+            eb_transaction_count: block.endorser_blocks.iter().map(|eb| eb.transaction_count as usize).sum(),
+            transaction_ids: self.get_json(&format!("/v1/blocks/{hash}/transactions")).await?,
+        })
+    }
+
+    /// Returns the status of each of `ids`.
+    pub async fn get_statuses(&self, ids: &[TransactionId]) -> Result<Vec<ReportedStatus>> {
+        let request = self.create_post("/v1/transactions/status").json(&StatusBatchRequest { ids: ids.to_vec() });
+        let reports: Vec<TransactionReport> = send_request(request).await?.json().await?;
+        Ok(reports.iter().map(|report| (&report.status).into()).collect())
+    }
+
+    /// Submits `transactions` in order, and returns one answer for each.
+    pub async fn submit_transactions(&self, transactions: &[Bytes]) -> Vec<Answer> {
+        let status_codes = match transactions {
+            [transaction] => self.post_transaction(transaction.clone()).await.map(|code| vec![code]),
+            _ => self.post_batch(transactions).await,
+        };
+        let answers = status_codes.unwrap_or_default().into_iter().map(|code| match code {
+            200 => Answer::Admitted,
+            400 | 413 => Answer::Invalid,
+            425 | 429 => Answer::Overloaded,
+            503 => Answer::Unavailable,
+            _ => Answer::NoResponse,
+        });
+        answers.chain(std::iter::repeat(Answer::NoResponse)).take(transactions.len()).collect()
+    }
+
+    async fn post_transaction(&self, transaction: Bytes) -> Result<u16> {
+        let request = self.create_post("/api/v0/tx/submit").header(CONTENT_TYPE, "application/cbor");
+        let response = request.body(transaction).send().await?;
+        let status = response.status();
+        // Reading the body returns the connection to the pool.
+        let body = response.text().await?;
+        if !status.is_success() {
+            tracing::debug!(url = %self.url, body, "a submission was refused");
+        }
+        Ok(status.as_u16())
+    }
+
+    async fn post_batch(&self, transactions: &[Bytes]) -> Result<Vec<u16>> {
+        let body = SubmitBatchRequest { transactions: transactions.iter().map(|bytes| HexBytes(bytes.to_vec())).collect() };
+        let response = self.create_post("/v1/transactions").json(&body).send().await?;
+        if !response.status().is_success() {
+            return Ok(vec![response.status().as_u16(); transactions.len()]);
+        }
+        let outcomes: Vec<SubmitOutcome> = response.json().await?;
+        Ok(outcomes.iter().map(|outcome| outcome.status_code).collect())
+    }
+
+    /// Opens the event stream, which first replays the node's whole chain.
+    pub(super) async fn stream_events(&self) -> Result<impl Stream<Item = Result<ChainEvent>> + use<>> {
+        let response = send_request(self.create_get("/v1/events?from_height=1")).await?;
+        Ok(response.bytes_stream().eventsource().map(|event| Ok(serde_json::from_str(&event?.data)?)))
+    }
+
+    fn create_get(&self, path: &str) -> RequestBuilder {
+        self.http.get(format!("{}{path}", self.url))
+    }
+
+    fn create_post(&self, path: &str) -> RequestBuilder {
+        self.http.post(format!("{}{path}", self.url)).timeout(REQUEST_TIMEOUT)
+    }
+}
+
+async fn send_request(request: RequestBuilder) -> Result<Response> {
+    let response = request.send().await?;
+    if !response.status().is_success() {
+        let (url, status) = (response.url().clone(), response.status());
+        let body = response.text().await?;
+        bail!("{url} answered {status}: {body}");
+    }
+    Ok(response)
+}

@@ -1,0 +1,133 @@
+//! One `surge node` child process. No child outlives its parent.
+
+use std::{
+    fs::File,
+    process::{self, Stdio},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Signal};
+use tokio::process::{Child, Command};
+
+use super::NodeFiles;
+
+/// Time from SIGTERM to SIGKILL.
+const STOP_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A node that this process can start, signal and stop.
+pub struct NodeProcess {
+    pub files: NodeFiles,
+    child: Option<Child>,
+}
+
+impl NodeProcess {
+    /// Starts the node. Call it on the main thread: Linux kills the child when the thread that
+    /// started it ends.
+    pub fn start(files: NodeFiles) -> Result<Self> {
+        let mut process = Self { files, child: None };
+        process.ensure_started()?;
+        Ok(process)
+    }
+
+    /// Starts the node again if it was killed.
+    pub fn ensure_started(&mut self) -> Result<()> {
+        if self.child.is_none() {
+            let child = self.spawn_child().with_context(|| format!("cannot start the node in {}", self.files.directory.display()))?;
+            self.child = Some(child);
+        }
+        Ok(())
+    }
+
+    fn spawn_child(&self) -> std::io::Result<Child> {
+        let log = File::options().create(true).append(true).open(&self.files.log_file)?;
+        let mut command = Command::new(std::env::current_exe()?);
+        match self.files.faults_file.exists() {
+            true => command.args(["faulty-node", "--faults"]).arg(&self.files.faults_file),
+            false => command.arg("node"),
+        };
+        command.arg("--config").arg(&self.files.config_file);
+        command.args(["--parent-pid", &process::id().to_string()]);
+        // In its own process group, a node does not get the terminal's SIGINT before its parent.
+        command.process_group(0).kill_on_drop(true);
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn()
+    }
+
+    /// Ends the node with SIGKILL.
+    pub async fn kill(&mut self) -> Result<()> {
+        if let Some(mut child) = self.child.take() {
+            child.kill().await?;
+        }
+        Ok(())
+    }
+
+    /// Suspends or resumes the node.
+    pub fn set_paused(&self, is_paused: bool) -> Result<()> {
+        self.send_signal(if is_paused { Signal::STOP } else { Signal::CONT })
+    }
+
+    /// Describes the exit of a node that ended without this process asking it to, once.
+    pub fn poll_exit(&mut self) -> Option<String> {
+        let status = self.child.as_mut()?.try_wait().ok()??;
+        self.child = None;
+        let log = std::fs::read_to_string(&self.files.log_file).unwrap_or_default();
+        let last_line = log.lines().rfind(|line| !line.is_empty() && !line.starts_with("note:")).unwrap_or_default();
+        Some(format!("a node ended with {status}; {} ends with: {last_line}", self.files.log_file.display()))
+    }
+
+    async fn stop(&mut self) -> Result<()> {
+        self.send_signal(Signal::TERM)?;
+        self.set_paused(false)?;
+        if let Some(child) = &mut self.child
+            && tokio::time::timeout(STOP_TIMEOUT, child.wait()).await.is_err()
+        {
+            child.kill().await?;
+        }
+        self.child = None;
+        Ok(())
+    }
+
+    fn send_signal(&self, signal: Signal) -> Result<()> {
+        if let Some(pid) = self.pid().and_then(|id| Pid::from_raw(id.cast_signed())) {
+            rustix::process::kill_process(pid, signal)?;
+        }
+        Ok(())
+    }
+
+    /// The process id, unless the node has ended.
+    pub fn pid(&self) -> Option<u32> {
+        self.child.as_ref()?.id()
+    }
+}
+
+/// Stops all `nodes` at once and waits for them.
+pub async fn stop_nodes(nodes: &mut [NodeProcess]) -> Result<()> {
+    futures_util::future::try_join_all(nodes.iter_mut().map(NodeProcess::stop)).await?;
+    Ok(())
+}
+
+/// Makes the calling node end with its parent, even if the parent is killed or the node is paused.
+pub fn exit_with_parent(parent_pid: u32) -> Result<()> {
+    let is_parent_running = move || std::os::unix::process::parent_id() == parent_pid;
+    #[cfg(target_os = "linux")]
+    rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+    #[cfg(not(target_os = "linux"))]
+    std::thread::spawn(move || {
+        while is_parent_running() {
+            std::thread::sleep(Duration::from_millis(200));
+        }
+        process::exit(1);
+    });
+    ensure!(is_parent_running(), "the parent process {parent_pid} has already ended");
+    Ok(())
+}
+
+/// Reaps and logs each of `nodes` that ends. Never returns.
+pub async fn log_exits(nodes: &mut [NodeProcess]) -> ! {
+    loop {
+        for exit in nodes.iter_mut().filter_map(NodeProcess::poll_exit) {
+            tracing::warn!("{exit}");
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}

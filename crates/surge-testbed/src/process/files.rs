@@ -1,0 +1,153 @@
+//! The directory of a test network: `genesis.json`, and one `node-INDEX` directory per node.
+
+use std::{
+    fs::{self, File},
+    net::{Ipv4Addr, SocketAddr},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+use surge_consensus::{Genesis, NodeKeys};
+use surge_node::{DelayGroup, LinkEmulation, NodeConfig, PeerConfig, api::ApiConfig};
+
+use crate::{network::list_bootstrap_nodes, record::FaultRecord, scenario::NetworkSettings};
+
+const GENESIS_FILE: &str = "genesis.json";
+const KEYS_FILE: &str = "keys.json";
+const PARTITION_FILE: &str = "partition.json";
+const DATA_DIRECTORY: &str = "data";
+
+/// Where one node can be reached.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Endpoint {
+    pub peer_address: SocketAddr,
+    pub api_address: SocketAddr,
+    pub region: usize,
+}
+
+impl Endpoint {
+    /// The base URL of the node's HTTP API.
+    pub fn api_url(&self) -> String {
+        format!("http://{}", self.api_address)
+    }
+}
+
+/// The paths of one node.
+#[derive(Clone, Debug)]
+pub struct NodeFiles {
+    pub directory: PathBuf,
+    pub config_file: PathBuf,
+    pub data_directory: PathBuf,
+    pub log_file: PathBuf,
+    /// Lists the peer addresses that a partition cuts off.
+    pub partition_file: PathBuf,
+    /// Exists only for a node that runs faulty behaviours.
+    pub faults_file: PathBuf,
+}
+
+impl NodeFiles {
+    /// Returns the paths of node `index` under `network_directory`.
+    pub fn new(network_directory: &Path, index: usize) -> Self {
+        let directory = network_directory.join(format!("node-{index}"));
+        Self {
+            config_file: directory.join("config.toml"),
+            data_directory: directory.join(DATA_DIRECTORY),
+            log_file: directory.join("node.log"),
+            partition_file: directory.join(PARTITION_FILE),
+            faults_file: directory.join("faults.json"),
+            directory,
+        }
+    }
+}
+
+/// Writes the files of a network.
+pub struct NetworkLayout<'a> {
+    pub directory: &'a Path,
+    pub settings: &'a NetworkSettings,
+    pub endpoints: &'a [Endpoint],
+    /// Whether the nodes themselves apply the link limits of `settings`.
+    pub is_emulated: bool,
+}
+
+impl NetworkLayout<'_> {
+    /// Writes the genesis file that all configurations name.
+    pub fn write_genesis(&self, genesis: &Genesis) -> Result<()> {
+        write_json(&self.directory.join(GENESIS_FILE), genesis)
+    }
+
+    /// Writes the keys and the configuration of node `index`, and the faults that it must run.
+    pub fn write_node(&self, index: usize, keys: &NodeKeys, wrapper_faults: &[FaultRecord]) -> Result<()> {
+        let files = NodeFiles::new(self.directory, index);
+        let write_files = || -> Result<()> {
+            fs::create_dir_all(&files.directory)?;
+            surge_node::write_keys(&files.directory.join(KEYS_FILE), keys)?;
+            fs::write(&files.config_file, toml::to_string(&self.create_config(index))?)?;
+            if !wrapper_faults.is_empty() {
+                write_json(&files.faults_file, &wrapper_faults)?;
+            }
+            Ok(())
+        };
+        write_files().with_context(|| format!("cannot write {}", files.directory.display()))
+    }
+
+    fn create_config(&self, index: usize) -> NodeConfig {
+        let endpoint = &self.endpoints[index];
+        let bootstrap_nodes = list_bootstrap_nodes(index, self.endpoints.len());
+        NodeConfig {
+            genesis_file: Path::new("..").join(GENESIS_FILE),
+            keys_file: KEYS_FILE.into(),
+            data_directory: DATA_DIRECTORY.into(),
+            peers: PeerConfig {
+                listen_address: get_listen_address(endpoint.peer_address),
+                public_address: Some(endpoint.peer_address.to_string()),
+                bootstrap_addresses: bootstrap_nodes.map(|node| self.endpoints[node].peer_address.to_string()).collect(),
+                link_mbit_s: self.settings.link_mbit_s,
+                target_peer_count: self.settings.target_peer_count,
+            },
+            api: ApiConfig::new(get_listen_address(endpoint.api_address)),
+            link_emulation: self.is_emulated.then(|| self.create_link_emulation(endpoint.region)),
+        }
+    }
+
+    fn create_link_emulation(&self, own_region: usize) -> LinkEmulation {
+        let mut addresses_by_region = self.endpoints.iter().map(|endpoint| (endpoint.region, endpoint.peer_address)).into_group_map();
+        let delays = self.settings.region_rtt_ms[own_region].iter().enumerate().map(|(region, rtt_ms)| DelayGroup {
+            delay_ms: rtt_ms / 2.0,
+            addresses: addresses_by_region.remove(&region).unwrap_or_default(),
+        });
+        LinkEmulation {
+            mbit_s: self.settings.link_mbit_s,
+            loss_percent: self.settings.loss_percent,
+            default_delay_ms: 0.0,
+            delays: delays.collect(),
+            partition_file: Some(PARTITION_FILE.into()),
+        }
+    }
+}
+
+/// A host's public address may belong to a NAT gateway, so its node listens on all interfaces.
+fn get_listen_address(public_address: SocketAddr) -> SocketAddr {
+    match public_address.ip().is_loopback() {
+        true => public_address,
+        false => (Ipv4Addr::UNSPECIFIED, public_address.port()).into(),
+    }
+}
+
+/// Replaces the file at `path` in one step, so that a reader never sees a part of it.
+pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
+    let temporary_path = path.with_extension("tmp");
+    fs::write(&temporary_path, serde_json::to_vec_pretty(value)?)
+        .and_then(|()| fs::rename(&temporary_path, path))
+        .with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Creates `directory` and keeps other processes from using it until the result is dropped.
+pub fn lock_directory(directory: &Path) -> Result<File> {
+    let lock = fs::create_dir_all(directory)
+        .and_then(|()| File::open(directory))
+        .with_context(|| format!("cannot create the directory {}", directory.display()))?;
+    lock.try_lock().with_context(|| format!("another process is using {}", directory.display()))?;
+    Ok(lock)
+}

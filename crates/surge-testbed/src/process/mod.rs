@@ -1,0 +1,24 @@
+//! Node processes on this machine: their files, ports and lifetimes.
+
+mod child;
+mod files;
+mod ports;
+
+use anyhow::Result;
+use tokio::signal::unix::{SignalKind, signal};
+
+pub use child::{NodeProcess, exit_with_parent, log_exits, stop_nodes};
+pub use files::{Endpoint, NetworkLayout, NodeFiles, lock_directory, write_json};
+pub use ports::allocate_loopback_endpoints;
+
+/// Starts to catch SIGINT and SIGTERM, and returns a future that ends at the first of them.
+pub fn listen_for_shutdown() -> Result<impl Future<Output = ()>> {
+    let mut interrupts = signal(SignalKind::interrupt())?;
+    let mut terminations = signal(SignalKind::terminate())?;
+    Ok(async move {
+        tokio::select! {
+            _ = interrupts.recv() => {}
+            _ = terminations.recv() => {}
+        }
+    })
+}
