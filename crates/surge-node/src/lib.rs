@@ -1,8 +1,18 @@
-//! The Tokio driver: QUIC, link emulation, HTTP API, metrics and worker threads.
+//! The production driver of the protocol state machine: QUIC, link emulation, worker threads, disk
+//! writes, metrics and the HTTP API. Start with [`run_node`] and [`NodeConfig`].
 
 pub mod api;
 pub mod metrics;
 
+mod clock;
 mod config;
+mod driver;
+mod error;
+mod files;
+mod network;
 
+pub use clock::get_time;
 pub use config::{ConfigError, DelayGroup, LinkEmulation, NodeConfig, PeerConfig};
+pub use driver::{DriverHooks, NodeWrapper, run_node};
+pub use error::NodeError;
+pub use files::{read_json, read_keys, write_keys};

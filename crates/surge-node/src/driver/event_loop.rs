@@ -1,0 +1,295 @@
+//! Feeds events to the state machine and routes its outputs to the other threads.
+
+use std::{
+    collections::{HashMap, HashSet, VecDeque},
+    mem,
+    sync::{
+        atomic::Ordering,
+        mpsc::{Receiver, Sender},
+    },
+    time::{Duration, Instant},
+};
+
+use surge_crypto::codec;
+use surge_protocol::{
+    Event, JobClass, MAX_MESSAGE_BYTES, Message, Notification, Output, PeerId, Priority,
+    StateMachine, SubmissionId, SubmitError, TICK_INTERVAL, WriteTicket,
+};
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
+
+use super::{Shared, disk::WriteRequest};
+use crate::{
+    api::{ApiState, Submission},
+    clock,
+    network::{Command, Network, NetworkEvent},
+};
+
+/// Period at which the protocol's metrics are copied for the API.
+const METRICS_INTERVAL: Duration = Duration::from_millis(250);
+/// While a write has waited this long, the node takes no messages, which bounds the write queue.
+const MAX_WRITE_DELAY: Duration = Duration::from_secs(30);
+
+/// What other threads send to the event loop. Each source bounds its own share of the channel.
+pub enum Input {
+    Network(Vec<NetworkEvent>),
+    /// The permit counts the submission as outstanding until it is answered.
+    Submission(Submission, OwnedSemaphorePermit),
+    Event(Event),
+    Stop,
+}
+
+type Reply = (
+    oneshot::Sender<Result<(), SubmitError>>,
+    OwnedSemaphorePermit,
+);
+
+/// Owns the state machine. Dropping it ends the network and disk threads.
+pub struct EventLoop<'a> {
+    machine: Box<dyn StateMachine>,
+    shared: &'a Shared,
+    api: &'a ApiState,
+    network: Network,
+    disk: Sender<WriteRequest>,
+    commands: Vec<Command>,
+    replies: HashMap<SubmissionId, Reply>,
+    last_submission: SubmissionId,
+    pending_writes: VecDeque<(WriteTicket, Instant)>,
+    /// Peers of which a message was dropped, so that no later one may be delivered.
+    closing_peers: HashSet<PeerId>,
+}
+
+impl<'a> EventLoop<'a> {
+    pub fn new(
+        machine: Box<dyn StateMachine>,
+        shared: &'a Shared,
+        api: &'a ApiState,
+        network: Network,
+        disk: Sender<WriteRequest>,
+    ) -> Self {
+        Self {
+            machine,
+            shared,
+            api,
+            network,
+            disk,
+            commands: Vec::new(),
+            replies: HashMap::new(),
+            last_submission: SubmissionId(0),
+            pending_writes: VecDeque::new(),
+            closing_peers: HashSet::new(),
+        }
+    }
+
+    /// Runs until [`Input::Stop`].
+    pub fn run(mut self, inputs: &Receiver<Input>) {
+        let tick_us = TICK_INTERVAL.as_micros() as u64;
+        let metrics = &self.shared.metrics;
+        let mut last_tick_index = 0;
+        let mut next_metrics_update = Instant::now();
+        loop {
+            let tick_index = clock::get_time().0 / tick_us;
+            if mem::replace(&mut last_tick_index, tick_index) != tick_index {
+                self.handle_event(Event::Tick {
+                    uplink_queue_bytes: metrics.uplink_queue_bytes.get() as u64,
+                });
+                self.submit_commands();
+                if Instant::now() >= next_metrics_update {
+                    next_metrics_update = Instant::now() + METRICS_INTERVAL;
+                    metrics.set_protocol_metrics(self.machine.collect_metrics());
+                }
+            }
+            let timeout_us = ((tick_index + 1) * tick_us).saturating_sub(clock::get_time().0);
+            match inputs.recv_timeout(Duration::from_micros(timeout_us).min(TICK_INTERVAL)) {
+                Ok(Input::Network(events)) => events
+                    .into_iter()
+                    .for_each(|event| self.handle_network_event(event)),
+                Ok(Input::Submission(Submission { transaction, reply }, permit)) => {
+                    self.last_submission.0 += 1;
+                    self.replies.insert(self.last_submission, (reply, permit));
+                    self.handle_event(Event::Submit {
+                        id: self.last_submission,
+                        transaction,
+                    });
+                }
+                Ok(Input::Event(event)) => self.handle_event(event),
+                Ok(Input::Stop) => return,
+                Err(_) => {}
+            }
+            self.submit_commands();
+        }
+    }
+
+    fn submit_commands(&mut self) {
+        if !self.commands.is_empty() {
+            self.network.submit_commands(mem::take(&mut self.commands));
+        }
+    }
+
+    fn handle_network_event(&mut self, event: NetworkEvent) {
+        match event {
+            NetworkEvent::Connected(peer, info) => {
+                self.shared.metrics.add_peer(peer, info.clone());
+                self.handle_event(Event::PeerConnected { peer, info });
+            }
+            NetworkEvent::Disconnected(peer) => {
+                self.shared.metrics.remove_peer(peer);
+                self.closing_peers.remove(&peer);
+                self.handle_event(Event::PeerDisconnected { peer });
+            }
+            NetworkEvent::ConnectFailed(address) => {
+                self.handle_event(Event::ConnectFailed { address })
+            }
+            NetworkEvent::Message {
+                peer,
+                message,
+                permit,
+            } => {
+                if !self.closing_peers.contains(&peer) {
+                    self.receive_message(peer, &message);
+                }
+                drop(permit);
+            }
+        }
+    }
+
+    fn receive_message(&mut self, peer: PeerId, bytes: &[u8]) {
+        let oldest_write = self.pending_writes.front();
+        if oldest_write.is_some_and(|(_, queued_at)| queued_at.elapsed() > MAX_WRITE_DELAY) {
+            return self.close_connection(peer, "the node's disk is stalled".into());
+        }
+        match codec::decode::<Message>(bytes) {
+            Ok(message) => {
+                self.count_message("received", &message, bytes.len());
+                self.handle_event(Event::Message { peer, message });
+            }
+            Err(error) => self.close_connection(peer, format!("undecodable message: {error}")),
+        }
+    }
+
+    fn send_message(&mut self, peer: PeerId, priority: Priority, message: &Message) {
+        let bytes = codec::encode(message);
+        if bytes.len() > MAX_MESSAGE_BYTES {
+            let reason = format!(
+                "an outgoing {} message exceeds {MAX_MESSAGE_BYTES} bytes",
+                message.kind()
+            );
+            return self.close_connection(peer, reason);
+        }
+        self.count_message("sent", message, bytes.len());
+        self.commands.push(Command::Send {
+            peer,
+            priority,
+            message: bytes.into(),
+        });
+    }
+
+    fn close_connection(&mut self, peer: PeerId, reason: String) {
+        tracing::warn!(peer = peer.0, reason, "closing a connection");
+        self.closing_peers.insert(peer);
+        self.commands.push(Command::Disconnect { peer, reason });
+    }
+
+    fn count_message(&self, direction: &str, message: &Message, byte_count: usize) {
+        let labels = [direction, message.kind()];
+        self.shared
+            .metrics
+            .messages
+            .with_label_values(&labels)
+            .inc();
+        self.shared
+            .metrics
+            .message_bytes
+            .with_label_values(&labels)
+            .inc_by(byte_count as u64);
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        let _timer = self
+            .shared
+            .metrics
+            .event_seconds
+            .with_label_values(&[get_event_label(&event)])
+            .start_timer();
+        if let Event::Written(written) = event {
+            self.pending_writes.retain(|(ticket, _)| *ticket > written);
+        }
+        self.machine.handle_event(clock::get_time(), event);
+        while let Some(output) = self.machine.poll_output() {
+            self.route_output(output);
+        }
+    }
+
+    fn route_output(&mut self, output: Output) {
+        match output {
+            Output::Send {
+                peer,
+                priority,
+                message,
+            } => self.send_message(peer, priority, &message),
+            Output::Connect { address } => self.commands.push(Command::Connect(address)),
+            Output::Disconnect { peer, reason } => {
+                self.commands.push(Command::Disconnect { peer, reason })
+            }
+            Output::Job(job) if job.class == JobClass::Block => {
+                self.shared.block_jobs.push_job(job)
+            }
+            Output::Job(job) => self.shared.other_jobs.push_job(job),
+            Output::Write {
+                ticket,
+                records,
+                is_urgent,
+            } => {
+                self.pending_writes.push_back((ticket, Instant::now()));
+                // A disk thread that has failed has sent `Input::Stop`.
+                let _ = self.disk.send(WriteRequest {
+                    ticket,
+                    records,
+                    is_urgent,
+                });
+            }
+            Output::SubmitResult { id, result } => {
+                if let Some((reply, _permit)) = self.replies.remove(&id) {
+                    // The client may have disconnected.
+                    let _ = reply.send(result);
+                }
+            }
+            Output::Notify(notification) => {
+                self.observe_notification(&notification);
+                self.api
+                    .handle_notification(clock::get_time(), notification);
+            }
+        }
+    }
+
+    fn observe_notification(&self, notification: &Notification) {
+        match notification {
+            Notification::ChainChanged(view) => {
+                self.shared
+                    .confirmed_slot
+                    .store(view.confirmed.slot, Ordering::Relaxed);
+                let tip = view.tip();
+                tracing::info!(height = tip.height, slot = tip.slot, hash = %tip.hash, confirmed_height = view.confirmed.height, "chain changed");
+            }
+            Notification::SyncChanged { is_synced } => {
+                tracing::info!(is_synced, "sync state changed")
+            }
+            Notification::BlockForged(header) => {
+                tracing::info!(height = header.height, slot = header.slot, hash = %header.hash(), "forged a block")
+            }
+            _ => {}
+        }
+    }
+}
+
+fn get_event_label(event: &Event) -> &'static str {
+    match event {
+        Event::Tick { .. } => "tick",
+        Event::PeerConnected { .. }
+        | Event::PeerDisconnected { .. }
+        | Event::ConnectFailed { .. } => "connection",
+        Event::Message { .. } => "message",
+        Event::Submit { .. } => "submission",
+        Event::JobFinished(_) => "job_result",
+        Event::Written(_) | Event::DiskSpace { .. } => "disk",
+    }
+}

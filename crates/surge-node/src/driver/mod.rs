@@ -1,0 +1,316 @@
+//! Runs the state machine on real sockets, clocks and disks.
+//!
+//! | Thread | Work |
+//! |---|---|
+//! | the caller's | [`event_loop`]: the state machine, and encoding and decoding of messages |
+//! | `network` | QUIC |
+//! | `block-worker`, `worker` | [`workers`]: jobs of the block class, and all others |
+//! | `disk` | [`disk`]: writes |
+//! | `api` | HTTP, and [`tasks`] |
+
+mod disk;
+mod event_loop;
+mod settings;
+mod tasks;
+mod workers;
+
+use std::{
+    io,
+    net::UdpSocket,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering},
+        mpsc,
+    },
+    thread::{self, Scope},
+    time::{Duration, Instant},
+};
+
+use futures_util::FutureExt;
+use surge_consensus::{ChainConfig, Genesis, NodeKeys};
+use surge_protocol::{Event, JobContext, Node, StateMachine, votes::VoteCache};
+use surge_storage::{Database, StorageError};
+use tokio::{
+    net::TcpListener,
+    runtime::{self, Runtime},
+};
+
+use self::{
+    disk::DiskWriter,
+    event_loop::{EventLoop, Input},
+    workers::JobQueue,
+};
+use crate::{
+    NodeConfig, NodeError,
+    api::{self, ApiState},
+    clock, files,
+    metrics::Metrics,
+    network::{self, Network, Transport},
+};
+
+/// Time for which a stopping node finishes the HTTP requests in progress.
+const API_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Turns a new [`Node`] into the state machine that the driver runs.
+pub type NodeWrapper =
+    dyn Fn(Node, &Arc<ChainConfig>, &NodeKeys) -> Box<dyn StateMachine> + Send + Sync;
+
+/// Lets a test network wrap the node in a faulty behaviour. The default runs it unchanged.
+#[derive(Clone)]
+pub struct DriverHooks {
+    pub wrap_node: Arc<NodeWrapper>,
+}
+
+impl Default for DriverHooks {
+    fn default() -> Self {
+        Self {
+            wrap_node: Arc::new(|node, _, _| Box::new(node)),
+        }
+    }
+}
+
+/// Runs a node until SIGINT or SIGTERM. If its store turns out to be corrupt, it starts again.
+pub fn run_node(config: NodeConfig, hooks: DriverHooks) -> Result<(), NodeError> {
+    loop {
+        let runtime = runtime::Builder::new_multi_thread()
+            .worker_threads(workers::count_shared_workers())
+            .thread_name("api")
+            .enable_all()
+            .build()?;
+        let result =
+            Instance::start(&config, &hooks, &runtime).and_then(|instance| instance.run(&config));
+        runtime.shutdown_timeout(API_SHUTDOWN_TIMEOUT);
+        match result? {
+            Exit::Stopped => return Ok(()),
+            Exit::StoreCorrupt(reason) => {
+                tracing::error!(reason, "the store is corrupt; restarting to recover")
+            }
+        }
+    }
+}
+
+enum Exit {
+    Stopped,
+    StoreCorrupt(String),
+}
+
+/// What the driver's threads share.
+struct Shared {
+    inputs: mpsc::Sender<Input>,
+    database: Arc<Database>,
+    metrics: Arc<Metrics>,
+    vote_cache: VoteCache,
+    block_jobs: JobQueue,
+    other_jobs: JobQueue,
+    confirmed_slot: AtomicU64,
+    is_stopping: AtomicBool,
+}
+
+impl Shared {
+    fn send_input(&self, input: Input) {
+        // This fails only after the event loop has ended.
+        let _ = self.inputs.send(input);
+    }
+
+    fn run_jobs(&self, queue: &JobQueue) {
+        let context = JobContext {
+            store: &*self.database,
+            vote_cache: &self.vote_cache,
+        };
+        queue.run_jobs(&context, &self.metrics, |result| {
+            self.send_input(Input::Event(Event::JobFinished(result)))
+        });
+    }
+
+    fn spawn_workers<'scope>(&'scope self, scope: &'scope Scope<'scope, '_>) -> io::Result<()> {
+        name_thread("block-worker").spawn_scoped(scope, || self.run_jobs(&self.block_jobs))?;
+        for _ in 0..workers::count_shared_workers() {
+            name_thread("worker").spawn_scoped(scope, || {
+                workers::lower_thread_priority();
+                self.run_jobs(&self.other_jobs);
+            })?;
+        }
+        Ok(())
+    }
+
+    fn run_disk_writer(
+        &self,
+        requests: &mpsc::Receiver<disk::WriteRequest>,
+    ) -> Result<Exit, NodeError> {
+        let deliver_event = |event| self.send_input(Input::Event(event));
+        let result = DiskWriter::new(
+            &self.database,
+            &self.metrics,
+            &self.is_stopping,
+            &deliver_event,
+        )
+        .run(requests);
+        let is_stopping = self.is_stopping.load(Ordering::Relaxed);
+        self.send_input(Input::Stop);
+        match result {
+            Ok(()) => Ok(Exit::Stopped),
+            Err(StorageError::Corrupt(reason)) if !is_stopping => Ok(Exit::StoreCorrupt(reason)),
+            Err(error) => Err(error.into()),
+        }
+    }
+}
+
+fn name_thread(name: &str) -> thread::Builder {
+    thread::Builder::new().name(name.into())
+}
+
+/// A node whose store is open, whose sockets are bound and whose API answers.
+struct Instance {
+    shared: Arc<Shared>,
+    inputs: mpsc::Receiver<Input>,
+    machine: Box<dyn StateMachine>,
+    api: Arc<ApiState>,
+    socket: UdpSocket,
+    transport: Transport,
+}
+
+impl Instance {
+    fn start(
+        config: &NodeConfig,
+        hooks: &DriverHooks,
+        runtime: &Runtime,
+    ) -> Result<Self, NodeError> {
+        let keys = files::read_keys(&config.keys_file)?;
+        let (socket, listener) = bind_sockets(config, runtime)?;
+        let local_address = socket.local_addr()?;
+        let settings = settings::build_settings(&config.peers, local_address)?;
+        let genesis: Genesis = files::read_json(&config.genesis_file)?;
+        let (chain, genesis_block) = genesis
+            .build()
+            .map_err(|error| NodeError::in_file(&config.genesis_file, error))?;
+        let (database, recovered) = Database::open(&config.data_directory, &chain, &genesis_block)?;
+        tracing::info!(genesis_hash = %chain.genesis_hash, confirmed_height = recovered.confirmed.height, peer_address = %local_address, api_address = %listener.local_addr()?, "starting");
+
+        let (input_sender, inputs) = mpsc::channel();
+        let shared = Arc::new(Shared {
+            inputs: input_sender,
+            database: Arc::new(database),
+            metrics: Arc::default(),
+            vote_cache: VoteCache::default(),
+            block_jobs: JobQueue::default(),
+            other_jobs: JobQueue::default(),
+            confirmed_slot: AtomicU64::default(),
+            is_stopping: AtomicBool::default(),
+        });
+        let (submission_sender, submissions) =
+            tokio::sync::mpsc::channel(tasks::MAX_OUTSTANDING_SUBMISSION_COUNT);
+        let api = ApiState::new(
+            chain.clone(),
+            Arc::new(genesis),
+            shared.database.clone(),
+            recovered.confirmed.clone(),
+            submission_sender,
+            shared.metrics.clone(),
+        );
+        let _context = runtime.enter();
+        spawn_api(config, listener, api.clone(), shared.clone())?;
+        tokio::spawn(tasks::forward_submissions(shared.clone(), submissions));
+        tokio::spawn(tasks::run_maintenance(
+            shared.clone(),
+            chain.clone(),
+            config.keys_file.clone(),
+        ));
+
+        let transport = Transport::new(
+            &keys.node_key,
+            &chain.genesis_hash,
+            settings.link_bytes_per_s,
+            local_address.is_ipv4(),
+            Instant::now(),
+        );
+        let node = Node::new(
+            chain.clone(),
+            settings,
+            keys.clone(),
+            recovered,
+            clock::get_time(),
+        );
+        let machine = (hooks.wrap_node)(node, &chain, &keys);
+        Ok(Self {
+            shared,
+            inputs,
+            machine,
+            api,
+            socket,
+            transport,
+        })
+    }
+
+    fn run(self, config: &NodeConfig) -> Result<Exit, NodeError> {
+        let shared = &*self.shared;
+        let result = thread::scope(|scope| {
+            let run_event_loop = || -> io::Result<_> {
+                shared.spawn_workers(scope)?;
+                let (disk, requests) = mpsc::channel();
+                let disk_thread = name_thread("disk")
+                    .spawn_scoped(scope, move || shared.run_disk_writer(&requests))?;
+                let deliver_events = |events| shared.send_input(Input::Network(events));
+                let network = Network::spawn(
+                    scope,
+                    self.socket,
+                    self.transport,
+                    config.link_emulation.as_ref(),
+                    &shared.metrics,
+                    deliver_events,
+                )?;
+                EventLoop::new(self.machine, shared, &self.api, network, disk).run(&self.inputs);
+                Ok(disk_thread)
+            };
+            let disk_thread = run_event_loop();
+            shared.is_stopping.store(true, Ordering::Relaxed);
+            shared.block_jobs.close();
+            shared.other_jobs.close();
+            disk_thread?
+                .join()
+                .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        });
+        shared.database.close();
+        result
+    }
+}
+
+fn bind_sockets(
+    config: &NodeConfig,
+    runtime: &Runtime,
+) -> Result<(UdpSocket, TcpListener), NodeError> {
+    let address = config.peers.listen_address;
+    let socket = network::bind_socket(address).map_err(|cause| NodeError::Bind {
+        key: "peers.listen_address",
+        address,
+        cause,
+    })?;
+    let address = config.api.listen_address;
+    let listener = runtime
+        .block_on(TcpListener::bind(address))
+        .map_err(|cause| NodeError::Bind {
+            key: "api.listen_address",
+            address,
+            cause,
+        })?;
+    Ok((socket, listener))
+}
+
+/// Serves the API until a signal arrives. The state machine stops only after the API, so that the
+/// submissions in progress get their answers.
+fn spawn_api(
+    config: &NodeConfig,
+    listener: TcpListener,
+    api: Arc<ApiState>,
+    shared: Arc<Shared>,
+) -> io::Result<()> {
+    let signal = tasks::listen_for_signals()?.shared();
+    let server = api::serve(listener, config.api.clone(), api, signal.clone());
+    tokio::spawn(async move {
+        tokio::select! {
+            result = server => result.unwrap_or_else(|error| tracing::error!(%error, "the API failed")),
+            () = signal.then(|()| tokio::time::sleep(API_SHUTDOWN_TIMEOUT)) => {}
+        }
+        shared.send_input(Input::Stop);
+    });
+    Ok(())
+}

@@ -1,0 +1,66 @@
+//! The driver's small asynchronous tasks, which share the API's runtime.
+
+use std::{
+    io,
+    path::PathBuf,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
+
+use surge_consensus::ChainConfig;
+use tokio::{
+    signal::unix::{SignalKind, signal},
+    sync::{Semaphore, mpsc},
+};
+
+use super::{Input, Shared};
+use crate::{api::Submission, files};
+
+/// Bound on the submissions that the state machine has not answered. As many more may be queued.
+pub const MAX_OUTSTANDING_SUBMISSION_COUNT: usize = 8192;
+const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(30);
+/// The node warns when its clock differs from the median of its peers' by more than this.
+const MAX_CLOCK_OFFSET_S: f64 = 0.25;
+
+/// Installs the handlers of SIGINT and SIGTERM, and returns a future that waits for either.
+pub fn listen_for_signals() -> io::Result<impl Future<Output = ()>> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+        tracing::info!("shutting down");
+    })
+}
+
+pub async fn forward_submissions(shared: Arc<Shared>, mut submissions: mpsc::Receiver<Submission>) {
+    let permits = Arc::new(Semaphore::new(MAX_OUTSTANDING_SUBMISSION_COUNT));
+    while let Ok(permit) = permits.clone().acquire_owned().await
+        && let Some(submission) = submissions.recv().await
+    {
+        shared.send_input(Input::Submission(submission, permit));
+    }
+}
+
+/// Warns of clock drift, and evolves the KES key on disk.
+pub async fn run_maintenance(shared: Arc<Shared>, chain: Arc<ChainConfig>, keys_file: PathBuf) {
+    loop {
+        tokio::time::sleep(MAINTENANCE_INTERVAL).await;
+        let offset_s = shared.metrics.clock_offset_seconds.get();
+        if offset_s.abs() > MAX_CLOCK_OFFSET_S {
+            tracing::warn!(
+                offset_s,
+                "the local clock differs from the peers' median; check NTP"
+            );
+        }
+        // Evolution is irreversible, so it follows the confirmed chain and not the local clock.
+        let slot = shared.confirmed_slot.load(Ordering::Relaxed);
+        if let Err(error) =
+            tokio::task::block_in_place(|| files::evolve_key_file(&keys_file, &chain, slot))
+        {
+            tracing::warn!(%error, "cannot evolve the KES key on disk");
+        }
+    }
+}

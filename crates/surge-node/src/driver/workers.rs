@@ -1,0 +1,97 @@
+//! The threads that run the state machine's jobs.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    thread,
+    time::Instant,
+};
+
+use parking_lot::{Condvar, Mutex};
+use surge_protocol::{Job, JobClass, JobContext, JobResult};
+
+use crate::metrics::Metrics;
+
+/// Two workers verify several times the link's capacity, and more would only use memory.
+const MAX_SHARED_WORKER_COUNT: usize = 2;
+/// Added to the nice value of the shared workers. On a busy core, packets and blocks then go first.
+#[cfg(target_os = "linux")]
+const SHARED_WORKER_NICE_INCREMENT: i32 = 5;
+
+/// Jobs that wait for a worker. Each component bounds the jobs that it has outstanding.
+#[derive(Default)]
+pub struct JobQueue {
+    state: Mutex<QueueState>,
+    changed: Condvar,
+}
+
+#[derive(Default)]
+struct QueueState {
+    jobs: BTreeMap<JobClass, VecDeque<(Job, Instant)>>,
+    is_closed: bool,
+}
+
+impl JobQueue {
+    pub fn push_job(&self, job: Job) {
+        self.state
+            .lock()
+            .jobs
+            .entry(job.class)
+            .or_default()
+            .push_back((job, Instant::now()));
+        self.changed.notify_one();
+    }
+
+    /// Makes every worker return after its current job.
+    pub fn close(&self) {
+        self.state.lock().is_closed = true;
+        self.changed.notify_all();
+    }
+
+    /// Runs jobs until the queue is closed.
+    pub fn run_jobs(
+        &self,
+        context: &JobContext,
+        metrics: &Metrics,
+        deliver_result: impl Fn(JobResult),
+    ) {
+        while let Some((job, queued_at)) = self.wait_for_job() {
+            let class = match job.class {
+                JobClass::Block => "block",
+                JobClass::Lane => "lane",
+                JobClass::Background => "background",
+            };
+            metrics
+                .job_wait_seconds
+                .with_label_values(&[class])
+                .observe(queued_at.elapsed().as_secs_f64());
+            let run_time = metrics.job_seconds.with_label_values(&[job.name]);
+            deliver_result(run_time.observe_closure_duration(|| job.run(context)));
+        }
+    }
+
+    fn wait_for_job(&self) -> Option<(Job, Instant)> {
+        let mut state = self.state.lock();
+        while !state.is_closed {
+            if let Some(job) = state.jobs.values_mut().find_map(VecDeque::pop_front) {
+                return Some(job);
+            }
+            self.changed.wait(&mut state);
+        }
+        None
+    }
+}
+
+/// Returns the number of workers for the classes other than [`JobClass::Block`].
+pub fn count_shared_workers() -> usize {
+    thread::available_parallelism()
+        .map_or(1, usize::from)
+        .min(MAX_SHARED_WORKER_COUNT)
+}
+
+/// Lowers the scheduling priority of the calling thread. Only Linux has a nice value per thread.
+pub fn lower_thread_priority() {
+    #[cfg(target_os = "linux")]
+    if let Err(error) = rustix::process::nice(SHARED_WORKER_NICE_INCREMENT) {
+        tracing::warn!(%error, "cannot lower the priority of a worker");
+    }
+}

@@ -1,0 +1,72 @@
+//! The genesis file and the key file.
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    os::unix::fs::PermissionsExt,
+    path::{self, Path},
+};
+
+use serde::de::DeserializeOwned;
+use surge_consensus::{ChainConfig, NodeKeys};
+use surge_ledger::Slot;
+
+use crate::NodeError;
+
+/// Reads a JSON file, which may start with the byte order mark that Windows editors write.
+pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, NodeError> {
+    let text = fs::read_to_string(path).map_err(|error| NodeError::in_file(path, error))?;
+    serde_json::from_str(text.trim_start_matches('\u{feff}'))
+        .map_err(|error| NodeError::in_file(path, error))
+}
+
+/// Reads a key file, and refuses one to which other users have access.
+pub fn read_keys(path: &Path) -> Result<NodeKeys, NodeError> {
+    let metadata = fs::metadata(path).map_err(|error| NodeError::in_file(path, error))?;
+    let mode = metadata.permissions().mode() & 0o777;
+    if mode & 0o077 != 0 {
+        return Err(NodeError::KeyFileMode {
+            path: path.into(),
+            mode,
+        });
+    }
+    read_json(path)
+}
+
+/// Creates or replaces a key file, atomically and with mode 0600.
+pub fn write_keys(path: &Path, keys: &NodeKeys) -> Result<(), NodeError> {
+    let replace_file = || -> io::Result<()> {
+        let path = path::absolute(path)?;
+        let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
+        let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        file.write_all(&serde_json::to_vec_pretty(keys)?)?;
+        file.as_file().sync_all()?;
+        file.persist(&path)?;
+        File::open(directory)?.sync_all()
+    };
+    replace_file().map_err(|error| NodeError::in_file(path, error))
+}
+
+/// Erases the KES periods before that of `slot` from the key file, so that a stolen file cannot
+/// sign old blocks. It reads the file again, because the operator may have installed new keys.
+pub(crate) fn evolve_key_file(
+    path: &Path,
+    config: &ChainConfig,
+    slot: Slot,
+) -> Result<(), NodeError> {
+    // Replacing a symbolic link would leave the old key in its target.
+    let path = &path
+        .canonicalize()
+        .map_err(|error| NodeError::in_file(path, error))?;
+    let mut keys = read_keys(path)?;
+    let Some(pool) = &mut keys.pool else {
+        return Ok(());
+    };
+    let old_period = pool.kes.period();
+    // A key that is not valid at `slot`, such as a newly installed one, stays as it is.
+    if pool.evolve_kes_key(config, slot).is_ok() && pool.kes.period() > old_period {
+        tracing::info!(period = pool.kes.period(), "evolving the KES key on disk");
+        write_keys(path, &keys)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,139 @@
+//! An emulated link: a rate cap with a bounded queue in each direction, and delay and random loss
+//! on the way out.
+
+use std::{
+    collections::{BTreeMap, HashMap, HashSet},
+    fs, io,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    time::{Duration, Instant},
+};
+
+use super::{Datagram, rate_limiter::RateLimiter};
+use crate::config::{LinkEmulation, convert_to_bytes_per_s};
+
+/// A datagram that would wait longer than this for the link is dropped.
+pub const MAX_QUEUE_DELAY: Duration = Duration::from_millis(250);
+const PARTITION_READ_INTERVAL: Duration = Duration::from_millis(100);
+
+/// One direction of the link.
+pub struct LinkQueue {
+    limiter: RateLimiter,
+    /// By delivery time, then arrival order.
+    datagrams: BTreeMap<(Instant, u64), Datagram>,
+    arrival_count: u64,
+}
+
+impl LinkQueue {
+    fn new(mbit_s: f64, now: Instant) -> Self {
+        let limiter = RateLimiter::new(convert_to_bytes_per_s(mbit_s), now);
+        Self {
+            limiter,
+            datagrams: BTreeMap::new(),
+            arrival_count: 0,
+        }
+    }
+
+    /// Returns the time at which `datagram` has passed the cap, or `None` if the queue is full.
+    fn reserve_capacity(&mut self, now: Instant, datagram: &Datagram) -> Option<Instant> {
+        (self.limiter.ready_at() <= now + MAX_QUEUE_DELAY).then(|| {
+            self.limiter.consume_bytes(now, datagram.ip_bytes());
+            self.limiter.ready_at().max(now)
+        })
+    }
+
+    fn schedule_delivery(&mut self, time: Instant, datagram: Datagram) {
+        self.arrival_count += 1;
+        self.datagrams.insert((time, self.arrival_count), datagram);
+    }
+
+    /// Returns the next datagram that is due at `now`.
+    pub fn poll_datagram(&mut self, now: Instant) -> Option<Datagram> {
+        let entry = self.datagrams.first_entry()?;
+        (entry.key().0 <= now).then(|| entry.remove())
+    }
+}
+
+/// Both directions of a node's emulated link.
+pub struct EmulatedLink {
+    pub uplink: LinkQueue,
+    pub downlink: LinkQueue,
+    loss_probability: f64,
+    default_delay_ms: f64,
+    delays_ms: HashMap<SocketAddr, f64>,
+    partition_file: Option<PathBuf>,
+    next_partition_read: Instant,
+    blocked_addresses: HashSet<SocketAddr>,
+}
+
+impl EmulatedLink {
+    pub fn new(config: &LinkEmulation, now: Instant) -> Self {
+        let delays_ms = config.delays.iter().flat_map(|group| {
+            group
+                .addresses
+                .iter()
+                .map(|address| (*address, group.delay_ms))
+        });
+        Self {
+            uplink: LinkQueue::new(config.mbit_s, now),
+            downlink: LinkQueue::new(config.mbit_s, now),
+            loss_probability: config.loss_percent / 100.0,
+            default_delay_ms: config.default_delay_ms,
+            delays_ms: delays_ms.collect(),
+            partition_file: config.partition_file.clone(),
+            next_partition_read: now,
+            blocked_addresses: HashSet::new(),
+        }
+    }
+
+    pub fn enqueue_outgoing(&mut self, now: Instant, datagram: Datagram) {
+        // A datagram that is lost on the way has still used the uplink.
+        if let Some(sent_at) = self.uplink.reserve_capacity(now, &datagram)
+            && !self.blocked_addresses.contains(&datagram.address)
+            && !rand::random_bool(self.loss_probability)
+        {
+            let delay_ms = self
+                .delays_ms
+                .get(&datagram.address)
+                .unwrap_or(&self.default_delay_ms);
+            let delay = Duration::from_secs_f64(delay_ms / 1e3);
+            self.uplink.schedule_delivery(sent_at + delay, datagram);
+        }
+    }
+
+    pub fn enqueue_incoming(&mut self, now: Instant, datagram: Datagram) {
+        if !self.blocked_addresses.contains(&datagram.address)
+            && let Some(received_at) = self.downlink.reserve_capacity(now, &datagram)
+        {
+            self.downlink.schedule_delivery(received_at, datagram);
+        }
+    }
+
+    /// Returns the time at which the next datagram is due in either direction.
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        let queues = [&self.uplink, &self.downlink].into_iter();
+        queues
+            .filter_map(|queue| Some(queue.datagrams.keys().next()?.0))
+            .min()
+    }
+
+    /// Reads the partition file if that is due.
+    pub fn refresh_partition(&mut self, now: Instant) {
+        if let Some(path) = &self.partition_file
+            && now >= self.next_partition_read
+        {
+            self.next_partition_read = now + PARTITION_READ_INTERVAL;
+            match read_addresses(path) {
+                Ok(addresses) => self.blocked_addresses = addresses,
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                    self.blocked_addresses.clear()
+                }
+                Err(error) => tracing::warn!(?path, %error, "cannot read the partition file"),
+            }
+        }
+    }
+}
+
+fn read_addresses(path: &Path) -> io::Result<HashSet<SocketAddr>> {
+    Ok(serde_json::from_slice(&fs::read(path)?)?)
+}

@@ -1,0 +1,274 @@
+//! The thread that moves datagrams between the UDP socket and the transport.
+
+use std::{
+    io, iter,
+    net::{SocketAddr, UdpSocket},
+    sync::{
+        Arc,
+        mpsc::{self, TryRecvError},
+    },
+    thread::{self, Scope},
+    time::{Duration, Instant},
+};
+
+use mio::{Events, Interest, Poll, Token, Waker};
+use prometheus::IntCounter;
+
+use super::{Command, Datagram, NetworkEvent, Transport, emulation::EmulatedLink};
+use crate::{LinkEmulation, metrics::Metrics};
+
+/// The thread wakes at most this often. A wakeup costs more CPU than a packet, and messages that
+/// are queued in the meantime share a packet.
+const MIN_WAKE_INTERVAL: Duration = Duration::from_millis(2);
+/// Period at which the connections' statistics are copied to the metrics.
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// Time for which a stopping node tries to tell its peers.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_millis(500);
+/// Bound on the datagrams that one iteration reads, so that a flood cannot stop transmission.
+const MAX_READ_COUNT: usize = 1024;
+/// Requested size of each kernel buffer. The kernel caps it at `net.core.rmem_max` and `wmem_max`.
+const SOCKET_BUFFER_BYTES: usize = 2 << 20;
+
+/// Binds the socket for peer traffic.
+pub fn bind_socket(address: SocketAddr) -> io::Result<UdpSocket> {
+    let socket = socket2::Socket::from(UdpSocket::bind(address)?);
+    socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
+    socket.set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
+    socket.set_nonblocking(true)?;
+    Ok(socket.into())
+}
+
+/// The handle of the network thread. Dropping it closes all connections and ends the thread.
+pub struct Network {
+    /// `None` stops the thread.
+    commands: mpsc::Sender<Option<Vec<Command>>>,
+    waker: Arc<Waker>,
+}
+
+impl Network {
+    /// Starts the thread, which passes each batch of events to `deliver_events`.
+    pub fn spawn<'scope>(
+        scope: &'scope Scope<'scope, '_>,
+        socket: UdpSocket,
+        transport: Transport,
+        emulation: Option<&LinkEmulation>,
+        metrics: &'scope Metrics,
+        deliver_events: impl FnMut(Vec<NetworkEvent>) + Send + 'scope,
+    ) -> io::Result<Self> {
+        let is_ipv6 = socket.local_addr()?.is_ipv6();
+        let mut socket = mio::net::UdpSocket::from_std(socket);
+        let poll = Poll::new()?;
+        poll.registry()
+            .register(&mut socket, Token(0), Interest::READABLE)?;
+        let waker = Arc::new(Waker::new(poll.registry(), Token(1))?);
+        let (commands, command_receiver) = mpsc::channel();
+        let socket_loop = SocketLoop {
+            socket,
+            is_ipv6,
+            poll,
+            _waker: waker.clone(),
+            transport,
+            link: emulation.map(|config| EmulatedLink::new(config, Instant::now())),
+            metrics,
+            sent: TrafficCounters::new(metrics, "sent"),
+            received: TrafficCounters::new(metrics, "received"),
+        };
+        let thread = thread::Builder::new().name("network".into());
+        thread.spawn_scoped(scope, move || {
+            socket_loop.run(&command_receiver, deliver_events)
+        })?;
+        Ok(Self { commands, waker })
+    }
+
+    /// Submits `commands` together, so that their messages can share packets.
+    pub fn submit_commands(&self, commands: Vec<Command>) {
+        self.notify_thread(Some(commands));
+    }
+
+    fn notify_thread(&self, commands: Option<Vec<Command>>) {
+        if self.commands.send(commands).is_ok()
+            && let Err(error) = self.waker.wake()
+        {
+            tracing::error!(%error, "cannot wake the network thread");
+        }
+    }
+}
+
+impl Drop for Network {
+    fn drop(&mut self) {
+        self.notify_thread(None);
+    }
+}
+
+struct TrafficCounters {
+    ip_bytes: IntCounter,
+    datagrams: IntCounter,
+}
+
+impl TrafficCounters {
+    fn new(metrics: &Metrics, direction: &str) -> Self {
+        Self {
+            ip_bytes: metrics.ip_bytes.with_label_values(&[direction]),
+            datagrams: metrics.datagrams.with_label_values(&[direction]),
+        }
+    }
+
+    fn count_datagram(&self, datagram: &Datagram) {
+        self.ip_bytes.inc_by(datagram.ip_bytes());
+        self.datagrams.inc();
+    }
+}
+
+struct SocketLoop<'a> {
+    socket: mio::net::UdpSocket,
+    is_ipv6: bool,
+    poll: Poll,
+    /// A wakeup is lost if the waker is closed before this thread has polled.
+    _waker: Arc<Waker>,
+    transport: Transport,
+    link: Option<EmulatedLink>,
+    metrics: &'a Metrics,
+    sent: TrafficCounters,
+    received: TrafficCounters,
+}
+
+impl SocketLoop<'_> {
+    fn run(
+        mut self,
+        commands: &mpsc::Receiver<Option<Vec<Command>>>,
+        mut deliver_events: impl FnMut(Vec<NetworkEvent>),
+    ) {
+        let mut readiness = Events::with_capacity(2);
+        let mut next_sample = Instant::now();
+        loop {
+            let now = Instant::now();
+            if !self.handle_commands(now, commands) {
+                return self.shut_down();
+            }
+            let is_drained = self.receive_datagrams(now);
+            self.transport.advance(now);
+            let events: Vec<_> = iter::from_fn(|| self.transport.poll_event()).collect();
+            if !events.is_empty() {
+                deliver_events(events);
+            }
+            self.send_datagrams(now);
+            self.metrics
+                .uplink_queue_bytes
+                .set(self.transport.get_queued_bytes() as i64);
+            if now >= next_sample {
+                next_sample = now + SAMPLE_INTERVAL;
+                self.metrics
+                    .lost_packets
+                    .inc_by(self.transport.take_lost_packet_count());
+                self.metrics
+                    .clock_offset_seconds
+                    .set(self.transport.get_clock_offset_s().unwrap_or(0.0));
+            }
+
+            let link_timeout = self.link.as_ref().and_then(EmulatedLink::poll_timeout);
+            let timeouts = [self.transport.poll_timeout(now), link_timeout];
+            let deadline = timeouts
+                .into_iter()
+                .flatten()
+                .fold(next_sample, Instant::min);
+            thread::sleep(MIN_WAKE_INTERVAL.saturating_sub(now.elapsed()));
+            if is_drained
+                && let Some(timeout) = deadline.checked_duration_since(Instant::now())
+                && let Err(error) = self.poll.poll(&mut readiness, Some(timeout))
+                && error.kind() != io::ErrorKind::Interrupted
+            {
+                tracing::error!(%error, "cannot poll the peer socket");
+            }
+        }
+    }
+
+    /// Returns whether the thread keeps running.
+    fn handle_commands(
+        &mut self,
+        now: Instant,
+        commands: &mpsc::Receiver<Option<Vec<Command>>>,
+    ) -> bool {
+        loop {
+            match commands.try_recv() {
+                Ok(Some(batch)) => batch
+                    .into_iter()
+                    .for_each(|command| self.transport.handle_command(now, command)),
+                Err(TryRecvError::Empty) => return true,
+                Ok(None) | Err(TryRecvError::Disconnected) => return false,
+            }
+        }
+    }
+
+    /// Returns whether the socket is empty.
+    fn receive_datagrams(&mut self, now: Instant) -> bool {
+        let mut buffer = [0; 1500];
+        let mut datagrams = Vec::new();
+        let is_drained = (0..MAX_READ_COUNT).any(|_| match self.socket.recv_from(&mut buffer) {
+            Ok((length, mut address)) => {
+                address.set_ip(address.ip().to_canonical());
+                datagrams.push(Datagram {
+                    address,
+                    payload: buffer[..length].into(),
+                });
+                false
+            }
+            Err(error) => error.kind() == io::ErrorKind::WouldBlock,
+        });
+        if let Some(link) = &mut self.link {
+            link.refresh_partition(now);
+            datagrams
+                .drain(..)
+                .for_each(|datagram| link.enqueue_incoming(now, datagram));
+            datagrams.extend(iter::from_fn(|| link.downlink.poll_datagram(now)));
+        }
+        for datagram in datagrams {
+            self.received.count_datagram(&datagram);
+            self.transport.handle_datagram(now, datagram);
+        }
+        is_drained
+    }
+
+    fn send_datagrams(&mut self, now: Instant) {
+        while let Some(datagram) = self.transport.poll_transmit(now) {
+            self.sent.count_datagram(&datagram);
+            match &mut self.link {
+                Some(link) => link.enqueue_outgoing(now, datagram),
+                None => self.write_datagram(datagram),
+            }
+        }
+        while let Some(datagram) = self
+            .link
+            .as_mut()
+            .and_then(|link| link.uplink.poll_datagram(now))
+        {
+            self.write_datagram(datagram);
+        }
+    }
+
+    /// A datagram that the kernel refuses is lost, and QUIC retransmits its content.
+    fn write_datagram(
+        &self,
+        Datagram {
+            mut address,
+            payload,
+        }: Datagram,
+    ) {
+        if let (true, SocketAddr::V4(ipv4)) = (self.is_ipv6, address) {
+            address.set_ip(ipv4.ip().to_ipv6_mapped().into());
+        }
+        if let Err(error) = self.socket.send_to(&payload, address) {
+            tracing::debug!(%address, %error, "cannot send a datagram");
+        }
+    }
+
+    fn shut_down(mut self) {
+        let start = Instant::now();
+        self.transport.close_connections(start);
+        while start.elapsed() < SHUTDOWN_TIMEOUT
+            && (self.transport.has_pending_transmit() || self.link.is_some())
+        {
+            self.send_datagrams(Instant::now());
+            thread::sleep(MIN_WAKE_INTERVAL);
+        }
+    }
+}
