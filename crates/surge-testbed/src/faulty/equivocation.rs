@@ -1,0 +1,120 @@
+//! Signs a second version of each header and follow-up, and sends it to every other peer.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use rand::Rng;
+use surge_consensus::{
+    Announcement, BlockBody, EbData, EbProposal, FollowUp, Header, HeaderDraft, Manifest, Timestamp,
+};
+use surge_protocol::{
+    Event, JobResult, Message, ObjectKey, Output, PeerId, Priority, chain::ChainMessage, lane::LaneMessage,
+    production::Draft,
+};
+
+use super::{Behavior, Context, chunk_server::ChunkServer};
+
+/// The second version of the node's newest draft.
+#[derive(Clone)]
+struct Variant {
+    message: Message,
+    objects: Vec<ObjectKey>,
+    /// Time by which the variant follows the original.
+    delay: Duration,
+}
+
+#[derive(Default)]
+pub struct Equivocation {
+    variant: Option<Variant>,
+    scheduled_variants: BTreeMap<(Timestamp, PeerId), Variant>,
+    server: ChunkServer,
+}
+
+impl Behavior for Equivocation {
+    fn filter_event(&mut self, context: &mut Context, event: Event) -> Option<Event> {
+        if let Event::JobFinished(JobResult::Production(result)) = &event {
+            self.variant = result.draft.as_deref().and_then(|draft| self.create_variant(context, draft));
+        }
+        self.send_due_variants(context);
+        (!self.server.try_answer(context, &event)).then_some(event)
+    }
+
+    fn filter_output(&mut self, context: &mut Context, output: Output) -> Option<Output> {
+        if let (Output::Send { peer, message, .. }, Some(variant)) = (&output, &self.variant)
+            && has_same_position(message, &variant.message)
+            && context.peer_salts.range(..peer).count() % 2 == 1
+        {
+            self.scheduled_variants.insert((context.now + variant.delay, *peer), variant.clone());
+            self.send_due_variants(context);
+            return None;
+        }
+        Some(output)
+    }
+}
+
+impl Equivocation {
+    fn send_due_variants(&mut self, context: &mut Context) {
+        let now = context.now;
+        for ((_, peer), variant) in self.scheduled_variants.extract_if(.., |&(time, _), _| time <= now) {
+            context.send_message(peer, Priority::Control, variant.message);
+            context.count_action("equivocation");
+            for key in variant.objects {
+                self.server.offer_object(context, peer, key);
+            }
+        }
+    }
+
+    fn create_variant(&mut self, context: &mut Context, draft: &Draft) -> Option<Variant> {
+        let mut objects = Vec::new();
+        let message = match draft {
+            Draft::Block { header, body, leader_proof, data } => {
+                let proposal = self.vary_proposal(context, header.proposal.as_ref().zip(data.as_ref()), &mut objects);
+                let draft = HeaderDraft { proposal: Some(proposal), ..header.clone() };
+                let header = Header::sign(&context.config, draft, body, leader_proof.clone(), context.keys.pool.as_mut()?).ok()?;
+                objects.push(self.insert_body(&header, body));
+                ChainMessage::Header(header).into()
+            }
+            Draft::FollowUp { announcement, anchor, data } => {
+                let proposal = self.vary_proposal(context, Some((&announcement.proposal, data)), &mut objects);
+                let announcement = Announcement { proposal, ..announcement.clone() };
+                LaneMessage::FollowUp(FollowUp::sign(&context.config, announcement, anchor, context.keys.pool.as_mut()?).ok()?).into()
+            }
+        };
+        // Half of the variants split the network. The rest arrive during or after the voters' wait of 3 L_hdr.
+        let max_delay_ms = if context.rng.random() { 4 * context.config.lane.header_diffusion_ms } else { 0 };
+        Some(Variant { message, objects, delay: Duration::from_millis(context.rng.random_range(0..=max_delay_ms)) })
+    }
+
+    fn insert_body(&mut self, header: &Header, body: &BlockBody) -> ObjectKey {
+        let key = ObjectKey::Body(header.hash());
+        self.server.insert_object(key, body.bytes().clone());
+        key
+    }
+
+    /// Proposes the valid EB that lacks the last entry of `original`, or junk if there is none.
+    fn vary_proposal(&mut self, context: &mut Context, original: Option<(&EbProposal, &Arc<EbData>)>, objects: &mut Vec<ObjectKey>) -> EbProposal {
+        let Some((proposal, data)) = original.filter(|(_, data)| data.bundles.len() > 1) else {
+            return context.create_junk_proposal();
+        };
+        let entry_count = data.bundles.len() - 1;
+        let manifest = Manifest::new(data.manifest.entries()[..entry_count].to_vec());
+        let key = ObjectKey::Manifest(manifest.hash());
+        self.server.insert_object(key, manifest.bytes().clone());
+        objects.push(key);
+        let shortened = EbData { manifest, bundles: data.bundles[..entry_count].to_vec() };
+        EbProposal { eb: shortened.get_reference(), ..proposal.clone() }
+    }
+}
+
+/// Whether two messages are announcements for one election and index.
+fn has_same_position(left: &Message, right: &Message) -> bool {
+    match (left, right) {
+        (Message::Chain(ChainMessage::Header(left)), Message::Chain(ChainMessage::Header(right))) => {
+            left.slot == right.slot && left.issuer() == right.issuer()
+        }
+        (Message::Lane(LaneMessage::FollowUp(left)), Message::Lane(LaneMessage::FollowUp(right))) => {
+            let (left, right) = (left.announcement(), right.announcement());
+            (left.anchor, left.index) == (right.anchor, right.index)
+        }
+        _ => false,
+    }
+}

@@ -1,0 +1,108 @@
+//! Byzantine behaviours and clock skew, as a wrapper around an unmodified [`Node`].
+//!
+//! A behaviour filters the node's events and outputs, and sends messages of its own with the
+//! node's keys. The simulator and the benchmark's faulty processes run the same wrapper. Each
+//! behaviour counts what it did in the `faulty_actions_total` metric.
+
+mod chunk_server;
+mod conflicting_block;
+mod context;
+mod equivocation;
+mod spam;
+mod withholding;
+
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use surge_consensus::{ChainConfig, NodeKeys, Timestamp};
+use surge_protocol::{Event, Metric, Node, Output, StateMachine};
+
+use self::context::Context;
+use crate::{record::FaultRecord, scenario::FaultKind};
+
+/// One deviation from the protocol. It is called only while its fault is active.
+trait Behavior: Send {
+    /// Returns the event that the node receives in place of `event`.
+    fn filter_event(&mut self, context: &mut Context, event: Event) -> Option<Event>;
+
+    /// Returns the output that the driver receives in place of `output`.
+    fn filter_output(&mut self, _context: &mut Context, output: Output) -> Option<Output> {
+        Some(output)
+    }
+
+    /// Sees every output of the node until the fault ends, also before it starts.
+    fn observe_output(&mut self, _context: &Context, _output: &Output) {}
+}
+
+struct ScheduledFault {
+    period: Range<Timestamp>,
+    skew_ms: i64,
+    behavior: Option<Box<dyn Behavior>>,
+}
+
+struct FaultyNode {
+    node: Node,
+    context: Context,
+    faults: Vec<ScheduledFault>,
+}
+
+/// Returns `node`, with each of `faults` active between its start and end.
+pub fn wrap_node(node: Node, config: Arc<ChainConfig>, keys: NodeKeys, faults: Vec<FaultRecord>) -> Box<dyn StateMachine> {
+    if faults.is_empty() {
+        return Box::new(node);
+    }
+    let get_timestamp = |run_time| config.start_time + Duration::from_millis(u64::from(run_time));
+    let faults = faults.into_iter().map(|fault| ScheduledFault {
+        period: get_timestamp(fault.start_ms)..get_timestamp(fault.end_ms),
+        skew_ms: fault.skew_ms,
+        behavior: create_behavior(fault.kind),
+    });
+    Box::new(FaultyNode { node, faults: faults.collect(), context: Context::new(config, keys) })
+}
+
+fn create_behavior(kind: FaultKind) -> Option<Box<dyn Behavior>> {
+    Some(match kind {
+        FaultKind::Equivocate => Box::new(equivocation::Equivocation::default()),
+        FaultKind::WithholdVotes => Box::new(withholding::VoteWithholding),
+        FaultKind::WithholdData => Box::new(withholding::DataWithholding::default()),
+        FaultKind::ConflictingBlock => Box::new(conflicting_block::ConflictingBlocks::default()),
+        FaultKind::Spam => Box::new(spam::Spam::default()),
+        _ => return None,
+    })
+}
+
+fn iter_active_behaviors(faults: &mut [ScheduledFault], now: Timestamp) -> impl Iterator<Item = &mut Box<dyn Behavior>> {
+    faults.iter_mut().filter(move |fault| fault.period.contains(&now)).filter_map(|fault| fault.behavior.as_mut())
+}
+
+impl StateMachine for FaultyNode {
+    fn handle_event(&mut self, now: Timestamp, event: Event) {
+        let Self { node, context, faults } = self;
+        faults.retain(|fault| now < fault.period.end);
+        let skew_ms: i64 = faults.iter().filter(|fault| fault.period.contains(&now)).map(|fault| fault.skew_ms).sum();
+        context.now = Timestamp(now.0.saturating_add_signed(skew_ms * 1_000));
+        context.observe_event(&event);
+        if let Some(event) = iter_active_behaviors(faults, now).try_fold(event, |event, behavior| behavior.filter_event(context, event)) {
+            node.handle_event(context.now, event);
+        }
+        while let Some(output) = node.poll_output() {
+            context.observe_output(&output);
+            for behavior in faults.iter_mut().filter_map(|fault| fault.behavior.as_mut()) {
+                behavior.observe_output(context, &output);
+            }
+            let output = iter_active_behaviors(faults, now).try_fold(output, |output, behavior| behavior.filter_output(context, output));
+            context.outputs.extend(output);
+        }
+    }
+
+    fn poll_output(&mut self) -> Option<Output> {
+        self.context.outputs.pop_front()
+    }
+
+    fn collect_metrics(&self) -> Vec<Metric> {
+        let mut metrics = self.node.collect_metrics();
+        metrics.extend(self.context.action_counts.iter().map(|(action, &count)| {
+            Metric::new("faulty_actions_total", "Deliberate deviations from the protocol", count).with_label("action", action)
+        }));
+        metrics
+    }
+}
