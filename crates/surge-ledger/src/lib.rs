@@ -1,1 +1,46 @@
 //! Conway transactions, the UTxO set, stake and the state hash.
+//!
+//! A transaction passes two stages. [`verify_transactions`] decodes it and checks everything that
+//! needs no state, including signatures, once. [`LedgerBatch::apply`] checks the resulting
+//! [`VerifiedTransaction`] against a [`LedgerState`] and is cheap enough to repeat. A finished
+//! batch yields a new state and a [`LedgerDiff`], which can be applied to another state without
+//! its transactions.
+//!
+//! The crate has no clock, disk or thread of its own.
+
+mod address;
+mod builder;
+mod cbor;
+mod error;
+mod genesis;
+mod output;
+mod parameters;
+mod rules;
+mod script;
+mod stake;
+mod state;
+mod transaction;
+mod types;
+mod value;
+
+pub use address::{Address, AddressError, Credential, RewardAddress};
+pub use builder::{BuildError, BuiltTransaction, TransactionBuilder, UnsignedTransaction};
+pub use error::{StakeError, StateError, TransactionError, UnsupportedFeature};
+pub use genesis::{GenesisOutput, GenesisPool, LedgerGenesis};
+pub use output::{Datum, Output};
+pub use pallas_primitives::Metadatum;
+pub use parameters::{LedgerParameters, TEST_NETWORK_ID};
+pub use script::{NativeScript, ScriptExpression};
+pub use stake::{
+    AccountStatus, Margin, POOL_METADATA_LABEL, ParameterProposal, PoolKeyRegistration,
+    PoolParameters, PoolStake, PoolStatus, PoolUpdate, Pots, StakeAction,
+};
+pub use state::{
+    BatchContext, Lane, LedgerBatch, LedgerDiff, LedgerState, LedgerSummary, TransactionIdSet,
+};
+pub use transaction::{
+    MAX_TRANSACTION_BYTES, VerifiedTransaction, compute_transaction_id, verify_transaction,
+    verify_transactions,
+};
+pub use types::{Coin, Epoch, OutputReference, PoolId, Slot, TransactionId};
+pub use value::{AssetId, Value};

@@ -1,0 +1,277 @@
+//! Builds, balances and signs transactions.
+
+mod encoding;
+mod padding;
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+pub use encoding::UnsignedTransaction;
+use surge_crypto::{Hash28, codec, ed25519};
+
+use crate::cbor::Raw;
+use crate::{
+    Address, AssetId, Coin, LedgerParameters, Metadatum, NativeScript, Output, OutputReference,
+    POOL_METADATA_LABEL, Slot, StakeAction, TransactionId, Value, stake,
+};
+
+/// Why a transaction cannot be balanced.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BuildError {
+    #[error(
+        "inputs hold {available} lovelace, but outputs, deposits, fee and minimum change need {required}"
+    )]
+    InsufficientCoin { available: Coin, required: Coin },
+    #[error("inputs hold {available} of asset {asset}, but outputs need {required}")]
+    InsufficientAsset {
+        asset: AssetId,
+        available: u64,
+        required: u64,
+    },
+    #[error("the total of a quantity exceeds 64 bits")]
+    Overflow,
+}
+
+/// A signed transaction.
+#[derive(Clone, Debug)]
+pub struct BuiltTransaction {
+    pub id: TransactionId,
+    pub bytes: Bytes,
+    pub fee: Coin,
+    /// The outputs in order, with the change output last.
+    pub outputs: Vec<(OutputReference, Output)>,
+}
+
+/// The contents of a transaction. The builder does not check the ledger's rules.
+#[derive(Clone, Debug, Default)]
+#[must_use]
+pub struct TransactionBuilder {
+    inputs: BTreeMap<OutputReference, Output>,
+    reference_inputs: BTreeMap<OutputReference, Output>,
+    outputs: Vec<Output>,
+    valid_from: Option<Slot>,
+    ttl: Option<Slot>,
+    mint: BTreeMap<AssetId, i64>,
+    scripts: Vec<NativeScript>,
+    required_signers: Vec<Hash28>,
+    metadata: BTreeMap<u64, Raw<Vec<u8>>>,
+    stake_actions: Vec<StakeAction>,
+    implicit_deposit: Coin,
+    fee_percent: u64,
+    target_size: usize,
+}
+
+impl TransactionBuilder {
+    /// Starts an empty transaction.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Spends `output`, which is at `reference`.
+    pub fn add_input(mut self, reference: OutputReference, output: &Output) -> Self {
+        self.inputs.insert(reference, output.clone());
+        self
+    }
+
+    /// Reads `output`, which is at `reference`, without spending it.
+    pub fn add_reference_input(mut self, reference: OutputReference, output: &Output) -> Self {
+        self.reference_inputs.insert(reference, output.clone());
+        self
+    }
+
+    /// Appends an output.
+    pub fn add_output(mut self, output: Output) -> Self {
+        self.outputs.push(output);
+        self
+    }
+
+    /// Sets the first slot in which the transaction is valid.
+    pub fn set_valid_from(mut self, slot: Slot) -> Self {
+        self.valid_from = Some(slot);
+        self
+    }
+
+    /// Sets the first slot in which the transaction is no longer valid.
+    pub fn set_ttl(mut self, slot: Slot) -> Self {
+        self.ttl = Some(slot);
+        self
+    }
+
+    /// Mints `quantity` of `asset`, or burns it if negative. The policy's script is added separately.
+    pub fn mint_asset(mut self, asset: AssetId, quantity: i64) -> Self {
+        self.mint.insert(asset, quantity);
+        self
+    }
+
+    /// Adds `script` to the witness set, unless it is already there.
+    pub fn add_script(mut self, script: NativeScript) -> Self {
+        if !self
+            .scripts
+            .iter()
+            .any(|other| other.bytes() == script.bytes())
+        {
+            self.scripts.push(script);
+        }
+        self
+    }
+
+    /// Makes the transaction invalid without a signature by the key with `key_hash`.
+    pub fn add_required_signer(mut self, key_hash: Hash28) -> Self {
+        self.required_signers.push(key_hash);
+        self
+    }
+
+    /// Sets the metadatum at `label`.
+    pub fn set_metadata(mut self, label: u64, metadatum: &Metadatum) -> Self {
+        self.metadata.insert(label, Raw(codec::encode(metadatum)));
+        self
+    }
+
+    /// Adds a withdrawal or certificate, or sets the transaction's only pool update.
+    pub fn add_stake_action(mut self, action: StakeAction) -> Self {
+        if let StakeAction::UpdatePool { pool_id, update } = &action {
+            self.metadata.insert(
+                POOL_METADATA_LABEL,
+                Raw(stake::encode_pool_update(*pool_id, update)),
+            );
+        }
+        self.stake_actions.push(action);
+        self
+    }
+
+    /// Pays a deposit that no certificate states, such as that of a pool's first registration.
+    pub fn add_deposit(mut self, deposit: Coin) -> Self {
+        self.implicit_deposit += deposit;
+        self
+    }
+
+    /// Pays `percent` of the minimum fee; values below 100 pay the minimum.
+    pub fn set_fee_percent(mut self, percent: u64) -> Self {
+        self.fee_percent = percent;
+        self
+    }
+
+    /// Adds incompressible metadata so that the transaction has exactly `size` bytes. Metadata and
+    /// its hash take about 42 bytes, so a transaction closer to `size` than that is not padded.
+    pub fn pad_to(mut self, size: usize) -> Self {
+        self.target_size = size;
+        self
+    }
+
+    /// Computes the fee, sends the remainder to `change_address` and signs with `keys`.
+    pub fn build(
+        self,
+        parameters: &LedgerParameters,
+        change_address: &Address,
+        keys: &[&ed25519::SecretKey],
+    ) -> Result<BuiltTransaction, BuildError> {
+        Ok(self
+            .balance(parameters, change_address, keys.len())?
+            .sign(keys))
+    }
+
+    /// Signs the transaction with exactly its outputs and `fee`, whether or not it balances.
+    pub fn build_with_fee(self, fee: Coin, keys: &[&ed25519::SecretKey]) -> BuiltTransaction {
+        self.encode_padded(fee, keys.len()).sign(keys)
+    }
+
+    /// Like [`Self::build`], but leaves the signing by `signer_count` keys for later.
+    pub fn balance(
+        mut self,
+        parameters: &LedgerParameters,
+        change_address: &Address,
+        signer_count: usize,
+    ) -> Result<UnsignedTransaction, BuildError> {
+        let (consumed, produced) = self.sum_values().ok_or(BuildError::Overflow)?;
+        let mut change = subtract_assets(&consumed, &produced)?;
+        let scripts = self
+            .inputs
+            .values()
+            .chain(self.reference_inputs.values())
+            .filter_map(Output::reference_script);
+        let script_bytes = scripts.map(|script| script.len() as u64).sum();
+        let fee_percent = self.fee_percent.max(100);
+        let compute_fee = |size| {
+            parameters
+                .compute_min_fee(size, script_bytes)
+                .saturating_mul(fee_percent)
+                .div_ceil(100)
+        };
+        // The size depends on the fee and the fee on the size; the fee only grows, so this ends.
+        let mut fee = compute_fee(self.target_size);
+        loop {
+            change.coin = consumed
+                .coin
+                .saturating_sub(produced.coin)
+                .saturating_sub(fee);
+            let change_output = Output::new(change_address, &change);
+            let required = produced
+                .coin
+                .saturating_add(fee)
+                .saturating_add(parameters.compute_min_coin(&change_output));
+            if consumed.coin < required {
+                return Err(BuildError::InsufficientCoin {
+                    available: consumed.coin,
+                    required,
+                });
+            }
+            self.outputs.push(change_output);
+            let transaction = self.encode_padded(fee, signer_count);
+            let required_fee = compute_fee(transaction.compute_size(signer_count));
+            if required_fee <= fee {
+                return Ok(transaction);
+            }
+            self.outputs.pop();
+            fee = required_fee;
+        }
+    }
+
+    /// Returns what the transaction consumes and what it produces, without fee and change.
+    fn sum_values(&self) -> Option<(Value, Value)> {
+        let mut consumed: Vec<_> = self.inputs.values().map(Output::value).collect();
+        let mut produced: Vec<_> = self.outputs.iter().map(Output::value).collect();
+        produced.push(Value::from_coin(self.implicit_deposit));
+        for (asset, &quantity) in &self.mint {
+            let side = if quantity > 0 {
+                &mut consumed
+            } else {
+                &mut produced
+            };
+            side.push(Value::default().with_asset(asset.clone(), quantity.unsigned_abs()));
+        }
+        for action in &self.stake_actions {
+            match *action {
+                StakeAction::Withdraw { amount, .. }
+                | StakeAction::Deregister {
+                    refund: Some(amount),
+                    ..
+                } => consumed.push(Value::from_coin(amount)),
+                StakeAction::Register {
+                    deposit: Some(amount),
+                    ..
+                } => produced.push(Value::from_coin(amount)),
+                _ => {}
+            }
+        }
+        let sum = |values: Vec<Value>| values.iter().try_fold(Value::default(), Value::checked_add);
+        sum(consumed).zip(sum(produced))
+    }
+}
+
+/// Returns the native assets of `consumed` that `produced` leaves over.
+fn subtract_assets(consumed: &Value, produced: &Value) -> Result<Value, BuildError> {
+    produced
+        .assets
+        .iter()
+        .try_fold(consumed.clone(), |change, (asset, &required)| {
+            let (asset, available) = (asset.clone(), change.get_quantity(asset));
+            match available.checked_sub(required) {
+                Some(quantity) => Ok(change.with_asset(asset, quantity)),
+                None => Err(BuildError::InsufficientAsset {
+                    asset,
+                    available,
+                    required,
+                }),
+            }
+        })
+}

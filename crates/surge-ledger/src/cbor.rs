@@ -1,0 +1,291 @@
+//! Strict CBOR framing around pallas's decoders.
+//!
+//! Pallas ignores unknown and duplicate map keys and surplus array elements, and builds trees of
+//! any depth. A ledger must reject those, so containers are split here and only their items go to
+//! pallas.
+
+use minicbor::data::{IanaTag, Tag, Type};
+use minicbor::{Decode, Decoder, Encode};
+use surge_crypto::codec::{self, DecodeError};
+
+/// Bound on nested arrays, maps and tags, and so on every recursion over decoded values.
+const MAX_NESTING_DEPTH: usize = 256;
+
+/// Bound on a string in metadata, and on a chunk of a byte string in a datum.
+pub(crate) const MAX_CHUNK_BYTES: usize = 64;
+
+/// The optional tag of an array that is a set.
+const SET_TAG: Tag = Tag::new(258);
+
+pub(crate) type Result<T> = std::result::Result<T, DecodeError>;
+
+/// Returns a decoding failure with `message`.
+pub(crate) fn reject<T>(message: impl ToString) -> Result<T> {
+    Err(DecodeError::Malformed(message.to_string()))
+}
+
+/// Calls `visit` for each entry of a container whose header, with `length`, has just been read.
+pub(crate) fn visit_entries<'b>(
+    decoder: &mut Decoder<'b>,
+    length: Option<u64>,
+    mut visit: impl FnMut(&mut Decoder<'b>) -> Result<()>,
+) -> Result<()> {
+    if let Some(length) = length {
+        return (0..length).try_for_each(|_| visit(decoder));
+    }
+    while decoder.datatype()? != Type::Break {
+        visit(decoder)?;
+    }
+    decoder.set_position(decoder.position() + 1);
+    Ok(())
+}
+
+fn skip_item(decoder: &mut Decoder<'_>, depth: usize, max_chunk_bytes: usize) -> Result<()> {
+    if depth > MAX_NESTING_DEPTH {
+        return reject(format!(
+            "nesting exceeds the maximum depth of {MAX_NESTING_DEPTH}"
+        ));
+    }
+    let skip_child = |decoder: &mut Decoder<'_>| skip_item(decoder, depth + 1, max_chunk_bytes);
+    match decoder.datatype()? {
+        Type::Array | Type::ArrayIndef => {
+            let length = decoder.array()?;
+            visit_entries(decoder, length, skip_child)
+        }
+        Type::Map | Type::MapIndef => {
+            let length = decoder.map()?;
+            visit_entries(decoder, length, |decoder| {
+                skip_child(decoder)?;
+                skip_child(decoder)
+            })
+        }
+        Type::Tag => {
+            decoder.tag()?;
+            skip_child(decoder)
+        }
+        Type::Bytes | Type::BytesIndef => decoder.bytes_iter()?.try_for_each(|chunk| match chunk?
+            .len()
+        {
+            size if size > max_chunk_bytes => reject(format!(
+                "byte string has {size} bytes, the maximum is {max_chunk_bytes}"
+            )),
+            _ => Ok(()),
+        }),
+        Type::Break => reject("unexpected break code"),
+        _ => Ok(decoder.skip()?),
+    }
+}
+
+/// Returns the bytes of the next item, which must be well formed and of bounded depth.
+pub(crate) fn read_item<'b>(decoder: &mut Decoder<'b>) -> Result<&'b [u8]> {
+    let start = decoder.position();
+    skip_item(decoder, 0, usize::MAX)?;
+    Ok(&decoder.input()[start..decoder.position()])
+}
+
+/// Runs `read` on `bytes`, all of which it must consume.
+fn read_exact<'b, T>(
+    bytes: &'b [u8],
+    read: impl FnOnce(&mut Decoder<'b>) -> Result<T>,
+) -> Result<T> {
+    let mut decoder = Decoder::new(bytes);
+    let value = read(&mut decoder)?;
+    match bytes.len() - decoder.position() {
+        0 => Ok(value),
+        count => reject(format!("{count} trailing bytes follow the value")),
+    }
+}
+
+/// Checks that `bytes` are one Plutus data value.
+pub(crate) fn check_datum(bytes: &[u8]) -> Result<()> {
+    read_exact(bytes, |decoder| skip_item(decoder, 0, MAX_CHUNK_BYTES))?;
+    codec::decode::<pallas_primitives::PlutusData>(bytes).map(drop)
+}
+
+/// Returns the contents of a byte string with tag 24 (embedded CBOR).
+pub(crate) fn unwrap_embedded(bytes: &[u8]) -> Result<&[u8]> {
+    read_exact(bytes, |decoder| match decoder.tag()? {
+        tag if tag == IanaTag::Cbor.tag() => Ok(decoder.bytes()?),
+        tag => reject(format!("embedded CBOR has tag {tag}, expected 24")),
+    })
+}
+
+/// Encodes `bytes` as embedded CBOR.
+pub(crate) fn wrap_embedded(bytes: &[u8]) -> Vec<u8> {
+    let contents: &minicbor::bytes::ByteSlice = bytes.into();
+    codec::encode(&minicbor::data::Tagged::<24, _>::new(contents))
+}
+
+/// Converts each element of an array with `convert`.
+pub(crate) fn read_array<'b, T, E: From<DecodeError>>(
+    bytes: &'b [u8],
+    convert: impl FnMut(&'b [u8]) -> std::result::Result<T, E>,
+) -> std::result::Result<Vec<T>, E> {
+    let mut items = Vec::new();
+    read_exact(bytes, |decoder| {
+        let length = decoder.array()?;
+        visit_entries(decoder, length, |decoder| {
+            read_item(decoder).map(|item| items.push(item))
+        })
+    })?;
+    // The exact capacity matters: verified transactions keep these vectors.
+    let mut elements = Vec::with_capacity(items.len());
+    for element in items.into_iter().map(convert) {
+        elements.push(element?);
+    }
+    Ok(elements)
+}
+
+/// Splits a map, whose keys must be distinct, into entries in ascending key order.
+pub(crate) fn read_map<'b, K: Decode<'b, ()> + Ord>(
+    name: &str,
+    bytes: &'b [u8],
+) -> Result<Vec<(K, &'b [u8])>> {
+    let mut entries: Vec<(K, &[u8])> = Vec::new();
+    read_exact(bytes, |decoder| {
+        let length = decoder.map()?;
+        visit_entries(decoder, length, |decoder| {
+            entries.push((decoder.decode()?, read_item(decoder)?));
+            Ok(())
+        })
+    })?;
+    entries.sort_unstable();
+    if entries.windows(2).any(|pair| pair[0].0 == pair[1].0) {
+        return reject(format!("{name} has a duplicate key"));
+    }
+    Ok(entries)
+}
+
+/// Sorts `elements`, which must be distinct.
+pub(crate) fn sort_set<T: Ord>(name: &str, elements: &mut [T]) -> Result<()> {
+    elements.sort_unstable();
+    if elements.windows(2).any(|pair| pair[0] == pair[1]) {
+        return reject(format!("duplicate element in {name}"));
+    }
+    Ok(())
+}
+
+/// The undecoded fields of an array, or of a map with integer keys, indexed from 0 to `N - 1`.
+pub(crate) struct Fields<'b, const N: usize> {
+    name: &'static str,
+    items: [Option<&'b [u8]>; N],
+}
+
+impl<'b, const N: usize> Fields<'b, N> {
+    /// Splits an array of at most `N` elements. `name` appears in errors.
+    pub fn from_array(name: &'static str, bytes: &'b [u8]) -> Result<Self> {
+        Self::split(name, bytes, false)
+    }
+
+    /// Splits a map whose keys are distinct and below `N`. `name` appears in errors.
+    pub fn from_map(name: &'static str, bytes: &'b [u8]) -> Result<Self> {
+        Self::split(name, bytes, true)
+    }
+
+    fn split(name: &'static str, bytes: &'b [u8], is_map: bool) -> Result<Self> {
+        let mut items = [None; N];
+        let mut count = 0;
+        let result = read_exact(bytes, |decoder| {
+            let length = if is_map {
+                decoder.map()?
+            } else {
+                decoder.array()?
+            };
+            visit_entries(decoder, length, |decoder| {
+                let key: usize = if is_map { decoder.decode()? } else { count };
+                count += 1;
+                match items.get_mut(key) {
+                    None => reject(format!("field {key} is unknown")),
+                    Some(Some(_)) => reject(format!("field {key} appears twice")),
+                    Some(item) => read_item(decoder).map(|bytes| *item = Some(bytes)),
+                }
+            })
+        });
+        result.or_else(|error| add_context(name, error))?;
+        Ok(Self { name, items })
+    }
+
+    /// Returns the bytes of an optional field.
+    pub fn get(&self, key: usize) -> Option<&'b [u8]> {
+        self.items[key]
+    }
+
+    /// Returns whether any of `keys` is present.
+    pub fn contains_any(&self, keys: &[usize]) -> bool {
+        keys.iter().any(|&key| self.get(key).is_some())
+    }
+
+    /// Returns the bytes of a mandatory field.
+    pub fn require(&self, key: usize) -> Result<&'b [u8]> {
+        self.get(key).map_or_else(
+            || reject(format!("{}: field {key} is missing", self.name)),
+            Ok,
+        )
+    }
+
+    /// Decodes a mandatory field.
+    pub fn decode<T: Decode<'b, ()>>(&self, key: usize) -> Result<T> {
+        codec::decode(self.require(key)?)
+            .or_else(|error| add_context(&format!("{} field {key}", self.name), error))
+    }
+
+    /// Decodes an optional field.
+    pub fn decode_optional<T: Decode<'b, ()>>(&self, key: usize) -> Result<Option<T>> {
+        self.get(key).map(|_| self.decode(key)).transpose()
+    }
+
+    /// Converts each element of an optional set, which must not be empty when present.
+    pub fn read_optional_set<T, E: From<DecodeError>>(
+        &self,
+        key: usize,
+        convert: impl FnMut(&'b [u8]) -> std::result::Result<T, E>,
+    ) -> std::result::Result<Vec<T>, E> {
+        let Some(bytes) = self.get(key) else {
+            return Ok(Vec::new());
+        };
+        let elements = read_array(strip_set_tag(bytes), convert)?;
+        if elements.is_empty() {
+            reject::<()>(format!("{}: field {key} is an empty set", self.name))?;
+        }
+        Ok(elements)
+    }
+}
+
+/// Returns the array of a set, with or without tag 258.
+pub(crate) fn strip_set_tag(bytes: &[u8]) -> &[u8] {
+    let mut decoder = Decoder::new(bytes);
+    if matches!(decoder.datatype(), Ok(Type::Tag)) && decoder.tag().is_ok_and(|tag| tag == SET_TAG)
+    {
+        return &bytes[decoder.position()..];
+    }
+    bytes
+}
+
+/// Returns the type of the item that `bytes` start with.
+pub(crate) fn get_type(bytes: &[u8]) -> Result<Type> {
+    Ok(Decoder::new(bytes).datatype()?)
+}
+
+fn add_context<T>(context: &str, error: DecodeError) -> Result<T> {
+    match error {
+        DecodeError::Malformed(message) => reject(format!("{context}: {message}")),
+        error => reject(format!("{context}: {error}")),
+    }
+}
+
+/// An encoded item, which is written verbatim.
+#[derive(Clone, Debug)]
+pub(crate) struct Raw<T>(pub T);
+
+impl<C, T: AsRef<[u8]>> Encode<C> for Raw<T> {
+    fn encode<W: minicbor::encode::Write>(
+        &self,
+        encoder: &mut minicbor::Encoder<W>,
+        _: &mut C,
+    ) -> std::result::Result<(), minicbor::encode::Error<W::Error>> {
+        encoder
+            .writer_mut()
+            .write_all(self.0.as_ref())
+            .map_err(minicbor::encode::Error::write)
+    }
+}

@@ -1,0 +1,121 @@
+//! Fees, limits and deposits.
+
+use minicbor::{CborLen, Decode, Encode};
+use serde::{Deserialize, Serialize};
+
+use crate::{Coin, MAX_TRANSACTION_BYTES, StateError};
+
+/// The network id of addresses that start with `addr_test`.
+pub const TEST_NETWORK_ID: u8 = 0;
+
+/// Upper bound of every price and deposit, which keeps fee arithmetic within 64 bits.
+const MAX_PRICE: Coin = 1_000_000_000_000;
+
+/// The parameters of the transaction rules. Default prices are those of Cardano mainnet.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LedgerParameters {
+    #[n(0)]
+    pub network_id: u8,
+    /// Cardano's `min_fee_a`.
+    #[n(1)]
+    pub fee_per_byte: Coin,
+    /// Cardano's `min_fee_b`.
+    #[n(2)]
+    pub fee_constant: Coin,
+    #[n(3)]
+    pub fee_per_reference_script_byte: Coin,
+    /// As on Cardano, this size excludes the one-byte `is_valid` flag.
+    #[n(4)]
+    pub max_transaction_bytes: u64,
+    /// Limit on the encoded value of one output.
+    #[n(5)]
+    pub max_value_bytes: u64,
+    /// Limit on the scripts in all the outputs that one transaction spends or references.
+    #[n(6)]
+    pub max_reference_script_bytes: u64,
+    #[n(7)]
+    pub coins_per_utxo_byte: Coin,
+    #[n(8)]
+    pub key_deposit: Coin,
+    #[n(9)]
+    pub pool_deposit: Coin,
+    #[n(10)]
+    pub min_pool_cost: Coin,
+    /// How many epochs ahead a retirement may be scheduled.
+    #[n(11)]
+    pub max_retirement_epochs: u64,
+}
+
+impl Default for LedgerParameters {
+    fn default() -> Self {
+        Self {
+            network_id: TEST_NETWORK_ID,
+            fee_per_byte: 44,
+            fee_constant: 155_381,
+            fee_per_reference_script_byte: 15,
+            max_transaction_bytes: 16_384,
+            max_value_bytes: 5_000,
+            // Cardano allows 200 KiB, for Plutus. An endorser block has no script budget of its
+            // own, so this limit bounds the work that one small transaction can cause.
+            max_reference_script_bytes: 4_096,
+            coins_per_utxo_byte: 4_310,
+            key_deposit: 2_000_000,
+            pool_deposit: 500_000_000,
+            min_pool_cost: 170_000_000,
+            max_retirement_epochs: 18,
+        }
+    }
+}
+
+impl LedgerParameters {
+    /// Checks that every parameter is in the range in which the chain stays usable.
+    pub fn validate(&self) -> Result<(), StateError> {
+        let max_size = MAX_TRANSACTION_BYTES as u64 - 1;
+        let limits = [
+            ("network_id", u64::from(self.network_id), 0..=1),
+            ("fee_per_byte", self.fee_per_byte, 0..=MAX_PRICE),
+            ("fee_constant", self.fee_constant, 0..=MAX_PRICE),
+            (
+                "fee_per_reference_script_byte",
+                self.fee_per_reference_script_byte,
+                0..=MAX_PRICE,
+            ),
+            (
+                "max_transaction_bytes",
+                self.max_transaction_bytes,
+                2_048..=max_size,
+            ),
+            ("max_value_bytes", self.max_value_bytes, 128..=max_size),
+            (
+                "max_reference_script_bytes",
+                self.max_reference_script_bytes,
+                0..=204_800,
+            ),
+            (
+                "coins_per_utxo_byte",
+                self.coins_per_utxo_byte,
+                0..=MAX_PRICE,
+            ),
+            ("key_deposit", self.key_deposit, 0..=MAX_PRICE),
+            ("pool_deposit", self.pool_deposit, 0..=MAX_PRICE),
+            ("min_pool_cost", self.min_pool_cost, 0..=MAX_PRICE),
+            (
+                "max_retirement_epochs",
+                self.max_retirement_epochs,
+                1..=1_000_000,
+            ),
+        ];
+        match limits
+            .into_iter()
+            .find(|(_, actual, permitted)| !permitted.contains(actual))
+        {
+            Some((name, actual, permitted)) => Err(StateError::ParameterOutOfRange {
+                name,
+                actual,
+                permitted,
+            }),
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,55 @@
+//! Conservation of lovelace and of every native asset.
+//!
+//! Sums have 128 bits, which the 64-bit quantities of one transaction cannot overflow.
+
+use super::ResolvedTransaction;
+use crate::stake::StakeFlows;
+use crate::value::{self, AssetEntry};
+use crate::{Output, TransactionError};
+
+pub fn check_balance(
+    resolved: &ResolvedTransaction<'_>,
+    flows: StakeFlows,
+) -> Result<(), TransactionError> {
+    let transaction = resolved.transaction;
+    let consumed = sum_coins(resolved.spent) + flows.released;
+    let produced =
+        sum_coins(transaction.outputs()) + u128::from(transaction.fee()) + flows.deposited;
+    if consumed != produced {
+        return Err(TransactionError::CoinNotConserved { consumed, produced });
+    }
+    check_asset_balance(resolved)
+}
+
+fn sum_coins(outputs: &[Output]) -> u128 {
+    outputs.iter().map(|output| u128::from(output.coin())).sum()
+}
+
+fn check_asset_balance(resolved: &ResolvedTransaction<'_>) -> Result<(), TransactionError> {
+    let mut entries = Vec::new();
+    value::visit_assets(&resolved.transaction.extras().mint, |entry| {
+        entries.push(entry)
+    });
+    for output in resolved.spent {
+        output.visit_assets(|entry| entries.push(entry));
+    }
+    for output in resolved.transaction.outputs() {
+        output.visit_assets(|entry| {
+            entries.push(AssetEntry {
+                quantity: -entry.quantity,
+                ..entry
+            })
+        });
+    }
+    entries.sort_unstable();
+    for group in entries.chunk_by(|left, right| left.key == right.key) {
+        let difference = group.iter().map(|entry| entry.quantity).sum();
+        if difference != 0 {
+            return Err(TransactionError::AssetNotConserved {
+                asset: group[0].to_asset_id(),
+                difference,
+            });
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,43 @@
+//! The rules that depend on the UTxO set or on parameters, one module per family. The rules for
+//! accounts and pools are in [`crate::stake`].
+
+mod balance;
+mod fees;
+mod network;
+mod outputs;
+mod validity_interval;
+mod witnesses;
+
+use crate::stake::StakeFlows;
+use crate::{LedgerParameters, Output, TransactionError, VerifiedTransaction};
+
+pub(crate) use validity_interval::check_validity_interval;
+
+/// A transaction with the outputs that it spends and references.
+pub(crate) struct ResolvedTransaction<'a> {
+    pub transaction: &'a VerifiedTransaction,
+    pub spent: &'a [Output],
+    pub referenced: &'a [Output],
+}
+
+impl ResolvedTransaction<'_> {
+    /// Checks every rule that needs the resolved outputs or `parameters`.
+    pub fn check_rules(
+        &self,
+        parameters: &LedgerParameters,
+        flows: StakeFlows,
+    ) -> Result<(), TransactionError> {
+        network::check_network_ids(self.transaction, parameters.network_id)?;
+        fees::check_size_and_fee(self, parameters)?;
+        outputs::check_outputs(self.transaction.outputs(), parameters)?;
+        balance::check_balance(self, flows)?;
+        witnesses::check_witnesses(self)
+    }
+
+    fn iter_reference_scripts(&self) -> impl Iterator<Item = &[u8]> {
+        self.spent
+            .iter()
+            .chain(self.referenced)
+            .filter_map(Output::reference_script)
+    }
+}

@@ -1,0 +1,136 @@
+//! Applies transactions one by one on top of a state.
+
+use std::fmt;
+use std::sync::Arc;
+
+use super::utxo::UtxoView;
+use super::{LedgerDiff, LedgerState};
+use crate::rules::{self, ResolvedTransaction};
+use crate::stake::{StakeEnvironment, StakeFlows, StakeState};
+use crate::{
+    Epoch, LedgerParameters, Output, OutputReference, Slot, TransactionError, VerifiedTransaction,
+};
+
+/// The kind of block that carries a transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    Ranking,
+    Endorser,
+}
+
+/// Where on the chain a batch is applied.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BatchContext {
+    pub slot: Slot,
+    pub epoch: Epoch,
+    pub lane: Lane,
+}
+
+/// A state under construction; see [`LedgerState::begin_batch`].
+#[derive(Clone)]
+pub struct LedgerBatch {
+    /// The starting state, with the batch's stake actions applied.
+    state: LedgerState,
+    view: UtxoView,
+    diff: LedgerDiff,
+    parameters: LedgerParameters,
+    context: BatchContext,
+}
+
+impl LedgerState {
+    /// Starts applying transactions on top of this state, which stays unchanged.
+    pub fn begin_batch(&self, parameters: &LedgerParameters, context: BatchContext) -> LedgerBatch {
+        LedgerBatch {
+            state: self.clone(),
+            view: self.utxo.get_view(),
+            diff: LedgerDiff::default(),
+            parameters: parameters.clone(),
+            context,
+        }
+    }
+}
+
+impl LedgerBatch {
+    /// Checks `transaction` and applies it. On error the batch is unchanged.
+    pub fn apply(&mut self, transaction: &VerifiedTransaction) -> Result<(), TransactionError> {
+        rules::check_validity_interval(transaction, self.context.slot)?;
+        let spent = self.resolve_inputs(transaction.inputs())?;
+        let referenced = self.resolve_inputs(transaction.reference_inputs())?;
+        let resolved = ResolvedTransaction {
+            transaction,
+            spent: &spent,
+            referenced: &referenced,
+        };
+        if transaction.is_ranking_block_only() {
+            let (stake, flows) = self.run_stake_actions(transaction)?;
+            resolved.check_rules(&self.parameters, flows)?;
+            self.state.stake = Arc::new(stake);
+        } else {
+            resolved.check_rules(&self.parameters, StakeFlows::default())?;
+        }
+        self.diff.push(transaction, spent);
+        Ok(())
+    }
+
+    /// Returns the output at `reference` if it is unspent after the transactions applied so far.
+    pub fn get_output(&self, reference: &OutputReference) -> Option<Output> {
+        self.diff
+            .get_effect(reference)
+            .unwrap_or_else(|| self.view.get_output(reference))
+            .cloned()
+    }
+
+    /// The ids of the transactions applied so far.
+    pub fn transaction_ids(&self) -> &super::TransactionIdSet {
+        self.diff.transaction_ids()
+    }
+
+    /// Hashes the net change and returns the new state with its diff.
+    pub fn finish(mut self) -> (LedgerState, Arc<LedgerDiff>) {
+        self.diff.seal();
+        let diff = Arc::new(self.diff);
+        (self.state.commit_diff(&diff), diff)
+    }
+
+    fn resolve_inputs(
+        &self,
+        references: &[OutputReference],
+    ) -> Result<Vec<Output>, TransactionError> {
+        references
+            .iter()
+            .map(|reference| {
+                self.get_output(reference)
+                    .ok_or(TransactionError::MissingInput(*reference))
+            })
+            .collect()
+    }
+
+    /// Applies the stake actions of `transaction` to a copy of the stake state.
+    fn run_stake_actions(
+        &self,
+        transaction: &VerifiedTransaction,
+    ) -> Result<(StakeState, StakeFlows), TransactionError> {
+        if self.context.lane == Lane::Endorser {
+            return Err(TransactionError::RankingBlockOnly);
+        }
+        let environment = StakeEnvironment {
+            parameters: &self.parameters,
+            epoch: self.context.epoch,
+            // Accounts hold their stake as of the start of the batch until `finish` adds its change.
+            get_utxo_stake: &|credential| self.view.get_stake(credential),
+        };
+        let mut stake = StakeState::clone(&self.state.stake);
+        let flows = stake.apply_actions(transaction.stake_actions(), &environment)?;
+        Ok((stake, flows))
+    }
+}
+
+impl fmt::Debug for LedgerBatch {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "LedgerBatch({} transactions)",
+            self.transaction_ids().len()
+        )
+    }
+}

@@ -1,0 +1,175 @@
+//! Immutable ledger states that share structure, so that a rollback is dropping a value.
+
+mod batch;
+mod diff;
+mod summary;
+mod utxo;
+
+use std::fmt;
+use std::sync::Arc;
+
+pub use batch::{BatchContext, Lane, LedgerBatch};
+use diff::OutputTotals;
+pub use diff::{LedgerDiff, TransactionIdSet};
+pub use summary::LedgerSummary;
+use surge_crypto::{Hash32, LatticeHash};
+use utxo::{FlatUtxo, UtxoSet};
+
+use crate::stake::StakeState;
+use crate::{
+    AccountStatus, Coin, Credential, Epoch, LedgerGenesis, LedgerParameters, Output,
+    OutputReference, ParameterProposal, PoolId, PoolStake, PoolStatus, Pots, StateError,
+    TransactionError,
+};
+
+/// The UTxO set, accounts, pools and pots after some sequence of transactions. Cloning is O(1).
+#[derive(Clone)]
+pub struct LedgerState {
+    utxo: Arc<UtxoSet>,
+    utxo_hash: Arc<LatticeHash>,
+    /// Collected fees that no epoch transition has distributed yet.
+    fees: Coin,
+    stake: Arc<StakeState>,
+}
+
+impl LedgerState {
+    /// Validates `genesis`, including each pool's proofs of possession, and creates the first state.
+    pub fn from_genesis(genesis: &LedgerGenesis) -> Result<Self, StateError> {
+        genesis.check_funds()?;
+        let mut state = Self::from_outputs(genesis.iter_outputs());
+        let view = state.utxo.get_view();
+        state.stake = Arc::new(StakeState::from_genesis(&genesis.pools, |credential| {
+            view.get_stake(credential)
+        })?);
+        Ok(state)
+    }
+
+    fn from_outputs(outputs: impl IntoIterator<Item = (OutputReference, Output)>) -> Self {
+        let mut flat = FlatUtxo::default();
+        let mut totals = OutputTotals::default();
+        for (reference, output) in outputs {
+            totals.insert(&reference, &output);
+            flat.outputs.insert(reference, output);
+        }
+        flat.add_stake(&totals);
+        Self {
+            utxo: UtxoSet::new(flat),
+            utxo_hash: Arc::new(totals.hash),
+            fees: 0,
+            stake: Arc::default(),
+        }
+    }
+
+    /// A commitment to the whole state, independent of the history that led to it.
+    pub fn state_hash(&self) -> Hash32 {
+        let (utxo, stake) = (self.utxo_hash.digest(), self.stake.compute_hash());
+        Hash32::digest_parts(
+            "surge/ledger-state/v1",
+            &[utxo.as_ref(), stake.as_ref(), &self.fees.to_be_bytes()],
+        )
+    }
+
+    /// Returns the output at `reference` if it is unspent. For many lookups, a batch is faster.
+    pub fn get_output(&self, reference: &OutputReference) -> Option<Output> {
+        self.utxo.get_view().get_output(reference).cloned()
+    }
+
+    /// Returns all unspent outputs in ascending order of reference.
+    pub fn iter_outputs(&self) -> impl Iterator<Item = (OutputReference, Output)> + use<> {
+        self.utxo.get_view().into_flat().outputs.into_iter()
+    }
+
+    /// Applies an endorser-lane diff that was made on another state, with the same result as
+    /// applying its transactions here. A reference determines the contents of its output, so only
+    /// the existence of the outputs that the diff spends or reads needs checking again.
+    pub fn apply_diff(&self, diff: &Arc<LedgerDiff>) -> Result<Self, TransactionError> {
+        if diff.has_stake_actions {
+            return Err(TransactionError::RankingBlockOnly);
+        }
+        let view = self.utxo.get_view();
+        match diff
+            .iter_dependencies()
+            .find(|reference| view.get_output(reference).is_none())
+        {
+            Some(reference) => Err(TransactionError::MissingInput(reference)),
+            None => Ok(self.commit_diff(diff)),
+        }
+    }
+
+    /// Applies `diff` to the UTxO set alone, unchecked and in constant time. The result serves to
+    /// validate further transactions; its hash, pots and stake are not those of any chain.
+    pub fn assume_diff(&self, diff: &Arc<LedgerDiff>) -> Self {
+        Self {
+            utxo: self.utxo.add_layer(diff),
+            ..self.clone()
+        }
+    }
+
+    fn commit_diff(&self, diff: &Arc<LedgerDiff>) -> Self {
+        let mut state = self.assume_diff(diff);
+        Arc::make_mut(&mut state.utxo_hash).add(&diff.totals.hash);
+        state.fees += diff.fees;
+        for (credential, &delta) in &diff.totals.stake {
+            if state.stake.has_account(credential) {
+                Arc::make_mut(&mut state.stake).add_utxo_stake(credential, delta);
+            }
+        }
+        state
+    }
+
+    /// Merges this state's layers into one map and releases its ancestors, which also shortens
+    /// lookups in its descendants. Readers are blocked only while a pointer is replaced.
+    pub fn flatten(&self) {
+        self.utxo.flatten();
+    }
+
+    /// Counts a ranking block toward the reward of the pool that forged it.
+    pub fn record_block(&self, pool_id: &PoolId) -> Self {
+        let mut state = self.clone();
+        Arc::make_mut(&mut state.stake).record_block(pool_id);
+        state
+    }
+
+    /// Distributes the collected fees, then applies pending pool parameters and the retirements due
+    /// by `epoch`. The cost depends on the number of pools, not on accounts or outputs.
+    pub fn begin_epoch(&self, epoch: Epoch, _parameters: &LedgerParameters) -> Self {
+        let mut state = self.clone();
+        state.fees = Arc::make_mut(&mut state.stake).begin_epoch(epoch, self.fees);
+        state
+    }
+
+    /// Returns the current stake and keys of every registered pool, in ascending order of id.
+    pub fn get_pool_stakes(&self) -> Vec<PoolStake> {
+        self.stake.get_pool_stakes()
+    }
+
+    /// Returns the pool with `pool_id` if it is registered.
+    pub fn get_pool(&self, pool_id: &PoolId) -> Option<PoolStatus> {
+        self.stake.get_pool_status(pool_id)
+    }
+
+    /// Returns the account of the stake `credential` if it is registered.
+    pub fn get_account(&self, credential: &Credential) -> Option<AccountStatus> {
+        self.stake.get_account_status(credential)
+    }
+
+    /// Returns the parameter proposal that each pool endorsed last.
+    pub fn iter_endorsements(&self) -> impl Iterator<Item = (PoolId, &ParameterProposal)> {
+        self.stake.iter_endorsements()
+    }
+
+    /// Returns the lovelace held outside the UTxO set.
+    pub fn get_pots(&self) -> Pots {
+        Pots {
+            fees: self.fees,
+            deposits: self.stake.deposits,
+            rewards: self.stake.rewards,
+        }
+    }
+}
+
+impl fmt::Debug for LedgerState {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "LedgerState({})", self.state_hash())
+    }
+}

@@ -1,0 +1,131 @@
+//! Decoding, and the checks that need neither state nor parameters.
+
+pub(crate) mod body;
+pub(crate) mod certificate;
+mod metadata;
+mod verify;
+pub(crate) mod witness_set;
+
+use bytes::Bytes;
+use surge_crypto::{Hash28, Hash32};
+pub use verify::{compute_transaction_id, verify_transaction, verify_transactions};
+
+use crate::script::ScriptContext;
+use crate::{Coin, Credential, Output, OutputReference, Slot, StakeAction, TransactionId};
+
+/// Bound on an encoded transaction under any parameters: 16 KiB plus the `is_valid` flag.
+pub const MAX_TRANSACTION_BYTES: usize = 16_385;
+
+/// A decoded transaction whose signatures and stateless rules have been checked.
+#[derive(Clone, Debug)]
+pub struct VerifiedTransaction {
+    id: TransactionId,
+    bytes: Bytes,
+    fee: Coin,
+    valid_from: Option<Slot>,
+    ttl: Option<Slot>,
+    inputs: Box<[OutputReference]>,
+    outputs: Box<[Output]>,
+    /// Sorted hashes of the keys that signed.
+    pub(crate) signers: Box<[Hash28]>,
+    /// Sorted hashes of the scripts in the witness set, all of which are satisfied.
+    pub(crate) scripts: Box<[Hash28]>,
+    pub(crate) network_id: Option<u8>,
+    extras: Option<Box<Extras>>,
+}
+
+/// Fields that most transactions lack, kept apart so that they cost those only a pointer.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Extras {
+    pub reference_inputs: Vec<OutputReference>,
+    /// The encoded mint field, or empty.
+    pub mint: Vec<u8>,
+    /// Credentials that must authorize minting and stake actions, and the required signers.
+    pub authorizers: Vec<Credential>,
+    /// Hashes of witness datums that no output names, so that a reference input must.
+    pub unmatched_datums: Vec<Hash32>,
+    /// In order of application: withdrawals, certificates, pool updates.
+    pub stake_actions: Vec<StakeAction>,
+}
+
+static NO_EXTRAS: Extras = Extras {
+    reference_inputs: Vec::new(),
+    mint: Vec::new(),
+    authorizers: Vec::new(),
+    unmatched_datums: Vec::new(),
+    stake_actions: Vec::new(),
+};
+
+impl VerifiedTransaction {
+    /// The hash of the body. Encodings with different witnesses share it.
+    pub fn id(&self) -> TransactionId {
+        self.id
+    }
+
+    /// The encoding, exactly as it was received.
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    /// The length of [`Self::bytes`].
+    pub fn size(&self) -> usize {
+        self.bytes.len()
+    }
+
+    /// The declared fee.
+    pub fn fee(&self) -> Coin {
+        self.fee
+    }
+
+    /// The outputs that the transaction spends: at least one, distinct and sorted.
+    pub fn inputs(&self) -> &[OutputReference] {
+        &self.inputs
+    }
+
+    /// The outputs that must exist but are not spent.
+    pub fn reference_inputs(&self) -> &[OutputReference] {
+        &self.extras().reference_inputs
+    }
+
+    /// The outputs that the transaction creates.
+    pub fn outputs(&self) -> &[Output] {
+        &self.outputs
+    }
+
+    /// The outputs that the transaction creates, with their references.
+    pub fn iter_outputs(&self) -> impl Iterator<Item = (OutputReference, &Output)> {
+        self.id.enumerate_outputs(&self.outputs)
+    }
+
+    /// The first slot in which the transaction is valid.
+    pub fn valid_from(&self) -> Option<Slot> {
+        self.valid_from
+    }
+
+    /// The first slot in which the transaction is no longer valid.
+    pub fn ttl(&self) -> Option<Slot> {
+        self.ttl
+    }
+
+    /// Whether the transaction changes accounts or pools, which an endorser block may not do.
+    pub fn is_ranking_block_only(&self) -> bool {
+        !self.stake_actions().is_empty()
+    }
+
+    /// Withdrawals, certificates and pool updates, in order of application.
+    pub fn stake_actions(&self) -> &[StakeAction] {
+        &self.extras().stake_actions
+    }
+
+    pub(crate) fn extras(&self) -> &Extras {
+        self.extras.as_deref().unwrap_or(&NO_EXTRAS)
+    }
+
+    pub(crate) fn script_context(&self) -> ScriptContext<'_> {
+        ScriptContext {
+            signers: &self.signers,
+            valid_from: self.valid_from,
+            ttl: self.ttl,
+        }
+    }
+}
