@@ -4,7 +4,7 @@ use std::{fmt, time::Duration};
 
 use surge_crypto::Hash32;
 
-use crate::{Store, diffusion, finality, mempool, votes};
+use crate::{Store, chain, diffusion, finality, lane, mempool, production, votes};
 
 /// CPU time of unit operations on one core. The simulator charges these for each job.
 pub mod cost {
@@ -47,6 +47,7 @@ pub struct JobContext<'a> {
 /// The result of a job, addressed to the component that spawned it.
 #[derive(Clone, Debug, derive_more::From)]
 pub enum JobResult {
+Chain(chain::ChainJobResult),Lane(lane::LaneJobResult),Production(production::ProductionJobResult),
     Diffusion(diffusion::DiffusionJobResult),
     Mempool(mempool::MempoolJobResult),
     Votes(votes::VoteJobResult),

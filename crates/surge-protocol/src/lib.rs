@@ -14,8 +14,10 @@
 //! 6. [`finality`] finalizes a checkpoint over that block, which confirms the transaction.
 #![deny(clippy::iter_over_hash_type)]
 
+pub mod chain;
 pub mod diffusion;
 pub mod finality;
+pub mod lane;
 pub mod mempool;
 pub mod peers;
 pub mod votes;
@@ -25,7 +27,9 @@ mod effects;
 mod event;
 mod job;
 mod message;
+mod node;
 mod notification;
+mod production;
 mod store;
 mod view;
 
@@ -36,6 +40,7 @@ pub use event::{
 };
 pub use job::{Job, JobClass, JobContext, JobResult, cost};
 pub use message::{MAX_MESSAGE_BYTES, Message, Priority, WIRE_VERSION};
+pub use node::Node;
 pub use notification::{Metric, Notification};
 pub use store::{
     Admission, AdmissionStatus, ConfirmedBlock, ConfirmedEb, Expiry, Object, ObjectKey, Record,

@@ -1,0 +1,174 @@
+//! Turns verified headers into applied blocks: demands their data and spawns their validation.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use surge_consensus::{
+    AppliedBlock, BlockBody, BlockHash, ChainConfig, EbCommit, EbInput, Header, Height,
+    apply_block, verify_commits,
+};
+
+use super::{ChainJobResult, tree::BlockTree};
+use crate::{
+    Effects, Job, JobClass, Priority, cost,
+    diffusion::{Demand, Diffusion, EbDemand, EbStatus},
+    lane::Lane,
+};
+
+/// Blocks of one fork whose bodies are fetched ahead of validation.
+pub(super) const MAX_PREFETCH_BLOCK_COUNT: usize = 32;
+/// EB data that is fetched ahead of validation.
+const MAX_PREFETCH_BYTES: u64 = 16_000_000;
+/// EBs are fetched before their certificates are verified only under this many verified headers.
+const MIN_PREFETCH_DEPTH: Height = 3;
+/// Older blocks are history, which peers serve only with spare capacity.
+pub(super) const RECENT_BLOCK_AGE: Duration = Duration::from_secs(6);
+
+/// The unapplied blocks that the node works on.
+#[derive(Debug)]
+pub(super) struct Adoption {
+    config: Arc<ChainConfig>,
+    /// Parents before children, and the best fork first.
+    candidates: Vec<Header>,
+    /// Height of the best header that descends from a candidate.
+    target_height: Height,
+    /// Blocks with a running job.
+    busy_blocks: BTreeSet<BlockHash>,
+    /// Candidates whose certificates are valid, so that their EBs are worth fetching.
+    certified_blocks: BTreeSet<BlockHash>,
+}
+
+/// What [`Adoption::advance`] found.
+#[derive(Debug, Default)]
+pub(super) struct AdoptionStep {
+    pub demand: Demand,
+    pub invalid_blocks: Vec<(BlockHash, String)>,
+}
+
+impl Adoption {
+    pub fn new(config: Arc<ChainConfig>) -> Self {
+        Self {
+            config,
+            candidates: Vec::new(),
+            target_height: 0,
+            busy_blocks: BTreeSet::new(),
+            certified_blocks: BTreeSet::new(),
+        }
+    }
+
+    /// Works toward each of `targets`, which are in order of preference.
+    pub fn set_targets(&mut self, tree: &BlockTree, targets: impl Iterator<Item = BlockHash>) {
+        self.candidates.clear();
+        self.target_height = 0;
+        let mut visited = BTreeSet::new();
+        for target in targets {
+            let unapplied: Vec<_> = tree
+                .iter_ancestry(&target)
+                .take_while(|header| tree.get_applied(&header.hash()).is_none() && visited.insert(header.hash()))
+                .collect();
+            self.target_height = self.target_height.max(unapplied.first().map_or(0, |header| header.height));
+            self.candidates.extend(unapplied.into_iter().rev().take(MAX_PREFETCH_BLOCK_COUNT).cloned());
+        }
+        self.certified_blocks.retain(|hash| visited.contains(hash));
+    }
+
+    pub fn finish_job(&mut self, hash: BlockHash) {
+        self.busy_blocks.remove(&hash);
+    }
+
+    pub fn mark_certified(&mut self, hash: BlockHash) {
+        self.certified_blocks.insert(hash);
+    }
+
+    /// Spawns a job for each candidate that is ready, and lists the data that the candidates need.
+    pub fn advance(
+        &mut self,
+        effects: &mut Effects,
+        tree: &BlockTree,
+        diffusion: &Diffusion,
+        lane: &Lane,
+    ) -> AdoptionStep {
+        let mut step = AdoptionStep::default();
+        let mut demanded_bytes = 0;
+        for header in &self.candidates {
+            let hash = header.hash();
+            let is_recent = effects.now <= self.config.get_slot_start(header.slot) + RECENT_BLOCK_AGE;
+            let select_priority = |priority| if is_recent { priority } else { Priority::History };
+            step.demand.bodies.push((header.clone(), select_priority(Priority::Block)));
+            let Some(body) = diffusion.get_body(&hash) else { continue };
+
+            let is_certified = self.certified_blocks.contains(&hash);
+            let is_buried = header.height + MIN_PREFETCH_DEPTH <= self.target_height;
+            let mut inputs = Vec::new();
+            for commit in body.commits() {
+                let eb = commit.announcement.proposal.eb;
+                if let Some(validated) = lane.get_validated(&commit.announcement) {
+                    inputs.push(EbInput::Validated(validated.clone()));
+                    continue;
+                }
+                demanded_bytes += eb.referenced_bytes();
+                if is_certified || is_buried && demanded_bytes <= MAX_PREFETCH_BYTES {
+                    let priority = select_priority(Priority::Committed);
+                    step.demand.endorser_blocks.push(EbDemand { eb, slot: header.slot, priority });
+                    match diffusion.get_endorser_block(&eb) {
+                        EbStatus::Complete { data, .. } => inputs.push(EbInput::Data(data)),
+                        EbStatus::Invalid(reason) => step.invalid_blocks.push((hash, reason)),
+                        EbStatus::Missing => {}
+                    }
+                }
+            }
+
+            let Some(parent) = tree.get_applied(&header.parent_hash) else { continue };
+            let is_complete = inputs.len() == body.commits().len();
+            if (is_complete || !is_certified) && self.busy_blocks.insert(hash) {
+                let block = Block { config: self.config.clone(), parent: parent.clone(), header: header.clone(), body };
+                effects.spawn(if is_complete { block.into_apply_job(inputs) } else { block.into_commit_job() });
+            }
+        }
+        step
+    }
+}
+
+/// A block and its parent, as a job captures them.
+struct Block {
+    config: Arc<ChainConfig>,
+    parent: Arc<AppliedBlock>,
+    header: Header,
+    body: BlockBody,
+}
+
+impl Block {
+    fn into_commit_job(self) -> Job {
+        let Self { config, parent, header, body } = self;
+        let hash = header.hash();
+        Job::new("verify_commits", JobClass::Block, estimate_certificate_cost(body.commits()), move |_| {
+            let result = verify_commits(&config, &parent, header.slot, body.commits());
+            ChainJobResult::CommitsVerified { hash, result: result.map(drop).map_err(Box::new) }
+        })
+        .with_key(&[hash.as_ref()])
+    }
+
+    fn into_apply_job(self, inputs: Vec<EbInput>) -> Job {
+        let Self { config, parent, header, body } = self;
+        let hash = header.hash();
+        let cost = cost::VERIFY_HEADER
+            + estimate_certificate_cost(body.commits())
+            + inputs.iter().map(estimate_input_cost).sum::<Duration>()
+            + (cost::VERIFY_TRANSACTION + cost::APPLY_TRANSACTION) * body.transactions().len() as u32;
+        Job::new("apply_block", JobClass::Block, cost, move |_| {
+            let result = apply_block(&config, &parent, &header, &body, &inputs).map_err(Box::new);
+            ChainJobResult::BlockApplied { hash, result }
+        })
+        .with_key(&[hash.as_ref()])
+    }
+}
+
+fn estimate_certificate_cost(commits: &[EbCommit]) -> Duration {
+    cost::VERIFY_CERTIFICATE * commits.len() as u32
+}
+
+fn estimate_input_cost(input: &EbInput) -> Duration {
+    match input {
+        EbInput::Validated(eb) => cost::COMMIT_TRANSACTION * eb.diff.transaction_ids().len() as u32,
+        EbInput::Data(data) => cost::APPLY_TRANSACTION * data.manifest.count_transactions() as u32,
+    }
+}

@@ -1,0 +1,281 @@
+//! Fills the block tree with headers: floods recent ones and requests missing ancestors.
+
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+
+use surge_consensus::{BlockHash, ChainConfig, Header, HeaderError, Height, Timestamp};
+use surge_ledger::{PoolId, Slot};
+
+use super::{
+    ChainMessage, ChainPoint, MAX_HEADER_BATCH_COUNT,
+    tree::{BlockTree, InsertError},
+};
+use crate::{ChainView, Effects, PeerId, Priority};
+
+/// Headers older than this are fetched on demand instead of flooded.
+const FLOOD_WINDOW: Duration = Duration::from_secs(12);
+/// Two headers prove equivocation. Further ones are fetched only if a peer builds on them.
+const MAX_FLOODED_HEADERS_PER_ELECTION: usize = 2;
+/// Headers per peer that wait for their slot to begin on the local clock.
+const MAX_EARLY_HEADER_COUNT: usize = 4;
+/// How far headers are fetched beyond the selected tip.
+const MAX_LOOKAHEAD_HEIGHT: Height = 128;
+/// Most forks are shallow, so a first request starts only this far below the tip.
+const SHALLOW_FORK_DEPTH: Height = 2;
+const MAX_CONCURRENT_REQUEST_COUNT: usize = 2;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+/// Delay before the next request to a peer. It bounds the verification work that a peer causes.
+const REQUEST_INTERVAL: Duration = Duration::from_millis(100);
+/// Replaces [`REQUEST_INTERVAL`] after a response that could not be used.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Default)]
+struct PeerChain {
+    /// The tip that the peer claims to have applied.
+    tip: Option<ChainPoint>,
+    /// The newest block that the peer named, in a tip or a header.
+    target: Option<ChainPoint>,
+    /// The last verified header of the peer's previous response, from which the next continues.
+    cursor: Option<ChainPoint>,
+    /// The previous response did not connect, so the next request starts at the confirmed block.
+    is_deep_fork: bool,
+    /// The header after `cursor` needs a stake snapshot that only applying `cursor` gives.
+    is_beyond_horizon: bool,
+    is_awaiting_response: bool,
+    next_request_time: Timestamp,
+    early_headers: Vec<Header>,
+}
+
+/// What the node knows about each peer's chain.
+#[derive(Debug)]
+pub(super) struct HeaderSync {
+    config: Arc<ChainConfig>,
+    peers: BTreeMap<PeerId, PeerChain>,
+    /// Flooded headers of each election inside [`FLOOD_WINDOW`].
+    elections: BTreeMap<(Slot, PoolId), Vec<BlockHash>>,
+    new_headers: Vec<Header>,
+    /// Headers from the node's own disk whose blocks have not been applied again, by height.
+    stored_headers: Vec<Header>,
+}
+
+impl HeaderSync {
+    pub fn new(config: Arc<ChainConfig>) -> Self {
+        Self { config, peers: BTreeMap::new(), elections: BTreeMap::new(), new_headers: Vec::new(), stored_headers: Vec::new() }
+    }
+
+    /// Starts to reinsert the headers that the node had applied before it stopped.
+    pub fn restore_headers(&mut self, tree: &mut BlockTree, headers: Vec<Header>) {
+        self.stored_headers = headers;
+        self.resume_restore(tree);
+    }
+
+    /// Inserts the stored headers whose stake snapshot is known by now.
+    pub fn resume_restore(&mut self, tree: &mut BlockTree) {
+        let mut headers = mem::take(&mut self.stored_headers);
+        headers.retain(|header| {
+            header.height > tree.root().height
+                && tree.get_applied(&header.hash()).is_none()
+                && !matches!(self.insert_header(tree, header), Err(InsertError::InvalidBlock))
+        });
+        self.stored_headers = headers;
+    }
+
+    /// Returns whether the disk holds a longer chain than the one that has been applied again.
+    pub fn is_restoring(&self, tip_height: Height) -> bool {
+        self.stored_headers.last().is_some_and(|header| header.height > tip_height)
+    }
+
+    pub fn add_peer(&mut self, peer: PeerId) {
+        self.peers.insert(peer, PeerChain::default());
+    }
+
+    pub fn remove_peer(&mut self, peer: PeerId) {
+        self.peers.remove(&peer);
+    }
+
+    pub fn broadcast(&self, effects: &mut Effects, message: &ChainMessage, source: Option<PeerId>) {
+        for &peer in self.peers.keys().filter(|&&peer| Some(peer) != source) {
+            effects.send(peer, Priority::Control, message.clone());
+        }
+    }
+
+    /// Returns the headers that entered the tree since the previous call.
+    pub fn take_new_headers(&mut self) -> Vec<Header> {
+        mem::take(&mut self.new_headers)
+    }
+
+    pub fn iter_peer_tips(&self) -> impl Iterator<Item = ChainPoint> {
+        self.peers.values().filter_map(|state| state.tip)
+    }
+
+    /// Iterates over the blocks that must be applied before more of a peer's headers verify.
+    pub fn iter_horizon_blocks(&self) -> impl Iterator<Item = BlockHash> {
+        let blocked = self.peers.values().filter(|state| state.is_beyond_horizon);
+        blocked.filter_map(|state| Some(state.cursor?.hash))
+    }
+
+    /// Iterates over the blocks that a peer or a recent election still refers to.
+    pub fn iter_referenced_blocks(&self) -> impl Iterator<Item = BlockHash> {
+        let points = self.peers.values().flat_map(|state| [state.tip, state.target, state.cursor]);
+        points.flatten().map(|point| point.hash).chain(self.elections.values().flatten().copied()).chain(self.stored_headers.iter().map(Header::hash))
+    }
+
+    /// Discards every peer's tip and asks for it again, because they may all be outdated.
+    pub fn refresh_tips(&mut self, effects: &mut Effects) {
+        self.peers.values_mut().for_each(|state| state.tip = None);
+        self.broadcast(effects, &ChainMessage::GetTip, None);
+    }
+
+    pub fn handle_tip(&mut self, effects: &mut Effects, tree: &BlockTree, peer: PeerId, tip: ChainPoint) {
+        if tree.is_invalid(&tip.hash) {
+            return effects.report_violation(peer, format!("adopted the invalid block {}", tip.hash));
+        }
+        if let Some(state) = self.peers.get_mut(&peer) {
+            (state.tip, state.target) = (Some(tip), Some(tip));
+        }
+    }
+
+    pub fn handle_header(&mut self, effects: &mut Effects, tree: &mut BlockTree, peer: PeerId, header: Header) {
+        let Some(state) = self.peers.get_mut(&peer) else { return };
+        let slot_start = self.config.get_slot_start(header.slot);
+        if slot_start > effects.now {
+            if state.early_headers.len() < MAX_EARLY_HEADER_COUNT {
+                state.early_headers.push(header);
+            }
+            return;
+        }
+        if effects.now.duration_since(slot_start) > FLOOD_WINDOW {
+            return;
+        }
+        if !tree.contains(&header.parent_hash) {
+            state.target = Some(ChainPoint::from(&header));
+            return;
+        }
+        match self.flood_header(effects, tree, Some(peer), header) {
+            Err(InsertError::Header(HeaderError::BeyondHorizon(_))) => {}
+            Err(InsertError::Header(error)) => effects.report_violation(peer, error),
+            Ok(()) | Err(InsertError::UnknownParent | InsertError::InvalidBlock) => {}
+        }
+    }
+
+    /// Inserts a recent header and sends it to every peer except `source`.
+    pub fn flood_header(
+        &mut self,
+        effects: &mut Effects,
+        tree: &mut BlockTree,
+        source: Option<PeerId>,
+        header: Header,
+    ) -> Result<(), InsertError> {
+        let election = (header.slot, header.issuer());
+        let flooded = self.elections.get(&election).map_or(&[][..], Vec::as_slice);
+        if flooded.len() == MAX_FLOODED_HEADERS_PER_ELECTION || flooded.contains(&header.hash()) {
+            return Ok(());
+        }
+        self.insert_header(tree, &header)?;
+        self.elections.entry(election).or_default().push(header.hash());
+        self.broadcast(effects, &ChainMessage::Header(header), source);
+        Ok(())
+    }
+
+    pub fn insert_header(&mut self, tree: &mut BlockTree, header: &Header) -> Result<(), InsertError> {
+        if tree.insert_header(&self.config, header)? {
+            self.new_headers.push(header.clone());
+        }
+        Ok(())
+    }
+
+    pub fn handle_response(
+        &mut self,
+        effects: &mut Effects,
+        tree: &mut BlockTree,
+        peer: PeerId,
+        headers: &[Header],
+    ) {
+        if headers.len() > MAX_HEADER_BATCH_COUNT {
+            let reason = format!("sent {} headers; the maximum is {MAX_HEADER_BATCH_COUNT}", headers.len());
+            return effects.report_violation(peer, reason);
+        }
+        if !self.peers.get(&peer).is_some_and(|state| state.is_awaiting_response) {
+            return;
+        }
+        let current_slot = self.config.get_slot(effects.now);
+        let mut cursor = None;
+        let result = headers.iter().take_while(|header| header.slot <= current_slot).try_for_each(|header| {
+            self.insert_header(tree, header).map(|()| cursor = Some(ChainPoint::from(header)))
+        });
+        let Some(state) = self.peers.get_mut(&peer) else { return };
+        let is_disconnected = matches!(result, Err(InsertError::UnknownParent));
+        let has_advanced = cursor.is_some() && result.is_ok() || is_disconnected && !state.is_deep_fork;
+        state.next_request_time = effects.now + if has_advanced { REQUEST_INTERVAL } else { RETRY_INTERVAL };
+        state.is_awaiting_response = false;
+        state.is_deep_fork = is_disconnected;
+        state.is_beyond_horizon = false;
+        state.cursor = cursor;
+        match result {
+            Err(InsertError::Header(HeaderError::BeyondHorizon(_))) => {
+                state.is_beyond_horizon = true;
+                let parent = headers.first().and_then(|first| tree.get_header(&first.parent_hash));
+                state.cursor = cursor.or(parent.map(ChainPoint::from));
+            }
+            Err(InsertError::Header(error)) => effects.report_violation(peer, error),
+            Ok(()) | Err(InsertError::UnknownParent | InsertError::InvalidBlock) => {}
+        }
+    }
+
+    /// Processes the headers whose slot has begun, and forgets old elections.
+    pub fn handle_tick(&mut self, effects: &mut Effects, tree: &mut BlockTree) {
+        let current_slot = self.config.get_slot(effects.now);
+        let mut due_headers = Vec::new();
+        for (&peer, state) in &mut self.peers {
+            let due = state.early_headers.extract_if(.., |header| header.slot <= current_slot);
+            due_headers.extend(due.map(|header| (peer, header)));
+        }
+        for (peer, header) in due_headers {
+            self.handle_header(effects, tree, peer, header);
+        }
+        let oldest_slot = self.config.get_slot(effects.now - FLOOD_WINDOW);
+        self.elections.retain(|&(slot, _), _| slot >= oldest_slot);
+    }
+
+    /// Requests headers from peers whose unknown chain claims at least `min_height`.
+    pub fn request_headers(
+        &mut self,
+        effects: &mut Effects,
+        tree: &BlockTree,
+        view: &ChainView,
+        min_height: Height,
+    ) {
+        let now = effects.now;
+        let is_in_flight = |state: &&PeerChain| state.is_awaiting_response && state.next_request_time > now;
+        if self.peers.values().filter(is_in_flight).count() >= MAX_CONCURRENT_REQUEST_COUNT {
+            return;
+        }
+        let due_peers = self.peers.iter_mut().filter(|(_, state)| state.next_request_time <= now);
+        let request = due_peers
+            .filter_map(|(&peer, state)| Some((state.plan_request(tree, view, min_height)?, peer, state)))
+            .min_by_key(|(_, _, state)| state.next_request_time);
+        if let Some((message, peer, state)) = request {
+            state.is_awaiting_response = true;
+            state.next_request_time = now + REQUEST_TIMEOUT;
+            effects.send(peer, Priority::Control, message);
+        }
+    }
+}
+
+impl PeerChain {
+    fn plan_request(&mut self, tree: &BlockTree, view: &ChainView, min_height: Height) -> Option<ChainMessage> {
+        let target = self.target?;
+        if target.height < min_height || target.hash == view.tip().hash || tree.contains(&target.hash) {
+            (self.cursor, self.is_deep_fork, self.is_beyond_horizon) = (None, false, false);
+            return None;
+        }
+        let known_height = match self.cursor.filter(|cursor| tree.contains(&cursor.hash)) {
+            Some(cursor) if self.is_beyond_horizon => tree.get_applied(&cursor.hash)?.height,
+            Some(cursor) => cursor.height,
+            None if self.is_deep_fork => 0,
+            None => target.height.min(view.tip().height).saturating_sub(SHALLOW_FORK_DEPTH),
+        };
+        let from_height = known_height.max(view.confirmed.height) + 1;
+        (from_height <= view.tip().height + MAX_LOOKAHEAD_HEIGHT)
+            .then_some(ChainMessage::GetHeaders { from_height, target: target.hash })
+    }
+}

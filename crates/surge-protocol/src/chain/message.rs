@@ -1,0 +1,55 @@
+//! Peer messages about ranking block headers.
+
+use minicbor::{CborLen, Decode, Encode};
+use surge_consensus::{AppliedBlock, BlockHash, Header, Height};
+
+/// Upper bound on the headers in one [`ChainMessage::Headers`]. The state machine verifies them
+/// on its own thread, so a batch must take well under a tick.
+pub const MAX_HEADER_BATCH_COUNT: usize = 32;
+
+/// A position in the block tree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct ChainPoint {
+    #[n(0)]
+    pub height: Height,
+    #[n(1)]
+    pub hash: BlockHash,
+}
+
+impl From<&Header> for ChainPoint {
+    fn from(header: &Header) -> Self {
+        Self { height: header.height, hash: header.hash() }
+    }
+}
+
+impl From<&AppliedBlock> for ChainPoint {
+    fn from(block: &AppliedBlock) -> Self {
+        Self { height: block.height, hash: block.hash }
+    }
+}
+
+/// A peer message about ranking block headers.
+#[derive(Clone, Debug, Encode, Decode, CborLen)]
+pub enum ChainMessage {
+    /// A recent header, flooded before its body is validated.
+    #[n(0)]
+    Header(#[n(0)] Header),
+    /// The tip that the sender has applied and selected.
+    #[n(1)]
+    Tip(#[n(0)] ChainPoint),
+    /// Asks for [`ChainMessage::Tip`].
+    #[n(2)]
+    GetTip,
+    /// Asks for the ancestry of `target` from `from_height` upward. A receiver that does not know
+    /// `target` answers with its selected chain.
+    #[n(3)]
+    GetHeaders {
+        #[n(0)]
+        from_height: Height,
+        #[n(1)]
+        target: BlockHash,
+    },
+    /// Answers [`ChainMessage::GetHeaders`] with consecutive headers, oldest first.
+    #[n(4)]
+    Headers(#[n(0)] Vec<Header>),
+}

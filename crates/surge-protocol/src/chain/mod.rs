@@ -1,0 +1,361 @@
+//! The chain of ranking blocks: header sync, block adoption, fork choice and confirmation.
+//!
+//! Fork choice is the longest applied chain through the newest justified checkpoint. A block is
+//! confirmed once it is `confirmation_depth` deep, a finalized checkpoint covers it, and its
+//! effects are on disk. It then becomes the root of the block tree and can never be rolled back.
+
+mod adoption;
+mod header_server;
+mod header_sync;
+mod message;
+mod sync_status;
+mod tree;
+
+use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
+
+use surge_consensus::{
+    Anchor, AppliedBlock, BlockError, BlockHash, ChainConfig, Checkpoint, Header, Timestamp,
+    is_preferred,
+};
+use surge_ledger::PoolId;
+use tracing::{debug, error, warn};
+
+pub use self::message::{ChainMessage, ChainPoint, MAX_HEADER_BATCH_COUNT};
+use self::{
+    adoption::{Adoption, RECENT_BLOCK_AGE},
+    header_server::HeaderServer,
+    header_sync::HeaderSync,
+    sync_status::{SyncEvidence, SyncStatus},
+    tree::BlockTree,
+};
+use crate::{
+    ChainView, Effects, Job, JobClass, Metric, PeerId, Priority, Record, RecoveredState,
+    WriteTicket, cost,
+    diffusion::{Demand, Diffusion},
+    lane::Lane,
+};
+
+/// How often headers that nothing refers to are removed from the tree.
+const PRUNE_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The result of a job of the chain component.
+#[derive(Clone, Debug)]
+pub enum ChainJobResult {
+    HeadersRead { peer: PeerId, headers: Vec<Header> },
+    CommitsVerified { hash: BlockHash, result: Result<(), Box<BlockError>> },
+    BlockApplied { hash: BlockHash, result: Result<Arc<AppliedBlock>, Box<BlockError>> },
+}
+
+/// What the chain reports to the other components.
+#[derive(Debug)]
+pub(crate) enum ChainEvent {
+    /// A verified header entered the tree. Its block may still be invalid.
+    HeaderVerified(Anchor),
+    ViewChanged(Arc<ChainView>),
+    SyncChanged(bool),
+}
+
+/// The checkpoints that constrain fork choice and confirmation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Checkpoints {
+    pub justified: Checkpoint,
+    pub finalized: Checkpoint,
+}
+
+#[derive(Debug)]
+pub(crate) struct Chain {
+    config: Arc<ChainConfig>,
+    pool_id: Option<PoolId>,
+    tree: BlockTree,
+    view: Arc<ChainView>,
+    checkpoints: Checkpoints,
+    /// The newest justified block that has been applied. The selected chain contains it.
+    base: BlockHash,
+    header_sync: HeaderSync,
+    header_server: HeaderServer,
+    adoption: Adoption,
+    sync_status: SyncStatus,
+    /// The newest block whose confirmation is being written.
+    confirming: Option<(WriteTicket, Arc<AppliedBlock>)>,
+    next_prune_time: Timestamp,
+    is_dirty: bool,
+    events: VecDeque<ChainEvent>,
+    rolled_back_count: u64,
+    invalid_count: u64,
+}
+
+impl Chain {
+    pub fn new(
+        config: Arc<ChainConfig>,
+        pool_id: Option<PoolId>,
+        recovered: &RecoveredState,
+        checkpoints: Checkpoints,
+        now: Timestamp,
+    ) -> Self {
+        let confirmed = recovered.confirmed.clone();
+        let mut tree = BlockTree::new(confirmed.clone());
+        let mut header_sync = HeaderSync::new(config.clone());
+        header_sync.restore_headers(&mut tree, recovered.headers.clone());
+        Self {
+            pool_id,
+            tree,
+            checkpoints,
+            base: confirmed.hash,
+            view: Arc::new(ChainView { confirmed, unconfirmed: Vec::new() }),
+            header_sync,
+            header_server: HeaderServer::default(),
+            adoption: Adoption::new(config.clone()),
+            sync_status: SyncStatus::new(now),
+            confirming: None,
+            next_prune_time: now,
+            is_dirty: true,
+            events: VecDeque::new(),
+            rolled_back_count: 0,
+            invalid_count: 0,
+            config,
+        }
+    }
+
+    pub fn view(&self) -> &Arc<ChainView> {
+        &self.view
+    }
+
+    pub fn is_synced(&self) -> bool {
+        self.sync_status.is_synced()
+    }
+
+    /// Looks up a verified header on any fork, or a recent confirmed one.
+    pub fn get_anchor(&self, hash: &BlockHash) -> Option<Anchor> {
+        match self.tree.get_header(hash).zip(self.tree.get_praos_state(hash)) {
+            Some((header, praos)) => Some(Anchor { header: header.clone(), context: praos.context().clone() }),
+            None => self.view.confirmed.get_anchor(hash).cloned(),
+        }
+    }
+
+    pub fn poll_event(&mut self) -> Option<ChainEvent> {
+        for header in self.header_sync.take_new_headers() {
+            self.events.extend(self.get_anchor(&header.hash()).map(ChainEvent::HeaderVerified));
+            self.is_dirty = true;
+        }
+        self.events.pop_front()
+    }
+
+    pub fn add_peer(&mut self, effects: &mut Effects, peer: PeerId) {
+        self.header_sync.add_peer(peer);
+        effects.send(peer, Priority::Control, self.create_tip_message());
+    }
+
+    pub fn remove_peer(&mut self, peer: PeerId) {
+        self.header_sync.remove_peer(peer);
+        self.header_server.remove_peer(peer);
+    }
+
+    pub fn handle_message(&mut self, effects: &mut Effects, peer: PeerId, message: ChainMessage) {
+        let tree = &mut self.tree;
+        match message {
+            ChainMessage::Header(header) => self.header_sync.handle_header(effects, tree, peer, header),
+            ChainMessage::Tip(tip) => self.header_sync.handle_tip(effects, tree, peer, tip),
+            ChainMessage::GetTip => effects.send(peer, Priority::Vote, self.create_tip_message()),
+            ChainMessage::GetHeaders { from_height, target } => {
+                self.header_server.handle_request(effects, tree, &self.view, peer, from_height, target);
+            }
+            ChainMessage::Headers(headers) => {
+                self.header_sync.handle_response(effects, tree, peer, &headers);
+                self.is_dirty = true;
+            }
+        }
+    }
+
+    /// Floods a header that this node has signed and stored.
+    pub fn publish_header(&mut self, effects: &mut Effects, header: Header) {
+        if let Err(error) = self.header_sync.flood_header(effects, &mut self.tree, None, header) {
+            error!(?error, "the forged header was rejected");
+        }
+    }
+
+    pub fn handle_job_result(&mut self, effects: &mut Effects, result: ChainJobResult) {
+        let (hash, result) = match result {
+            ChainJobResult::HeadersRead { peer, headers } => {
+                return effects.send(peer, Priority::Vote, ChainMessage::Headers(headers));
+            }
+            ChainJobResult::CommitsVerified { hash, result } => {
+                (hash, result.map(|()| self.adoption.mark_certified(hash)))
+            }
+            ChainJobResult::BlockApplied { hash, result } => {
+                (hash, result.map(|block| self.insert_applied(effects, block)))
+            }
+        };
+        self.adoption.finish_job(hash);
+        self.is_dirty = true;
+        if let Err(error) = result {
+            assert!(!error.is_input_mismatch(), "block {hash} was applied to the wrong inputs: {error}");
+            self.invalidate_block(hash, &error.to_string());
+        }
+    }
+
+    pub fn handle_written(&mut self, effects: &mut Effects) {
+        let Some((_, block)) = self.confirming.take_if(|(ticket, _)| *ticket <= effects.written_ticket) else {
+            return;
+        };
+        let newly_confirmed = self.view.unconfirmed.iter().take_while(|other| other.height <= block.height);
+        let transaction_count: usize =
+            newly_confirmed.flat_map(|other| other.diffs()).map(|diff| diff.transaction_ids().len()).sum();
+        let cost = cost::APPLY_TRANSACTION * transaction_count as u32;
+        let ledger = block.ledger.clone();
+        effects.spawn(Job::new("flatten_ledger", JobClass::Background, cost, move |_| ledger.flatten()));
+        self.tree.advance_root(block);
+        self.select_chain(effects);
+    }
+
+    /// `has_peer_checkpoints` tells whether the node has the checkpoints that most peers claim.
+    pub fn handle_tick(&mut self, effects: &mut Effects, has_peer_checkpoints: bool) {
+        self.header_sync.handle_tick(effects, &mut self.tree);
+        let justified = self.checkpoints.justified;
+        // The chain through a missing justified block wins even if it is shorter.
+        let min_height = if self.has_justified_block() { self.view.tip().height } else { justified.height };
+        self.header_sync.request_headers(effects, &self.tree, &self.view, min_height);
+        if effects.now >= self.next_prune_time {
+            self.next_prune_time = effects.now + PRUNE_INTERVAL;
+            self.tree.prune_unapplied(self.header_sync.iter_referenced_blocks().chain([justified.block]));
+            self.is_dirty = true;
+        }
+        self.update_sync_status(effects.now, has_peer_checkpoints);
+    }
+
+    /// Discards what the node believed about its peers before it was suspended.
+    pub fn handle_resume(&mut self, effects: &mut Effects) {
+        self.header_sync.refresh_tips(effects);
+        self.update_sync_status(effects.now, false);
+    }
+
+    /// Tells the chain that a body or an EB has arrived or been validated.
+    pub fn handle_data_progress(&mut self) {
+        self.is_dirty = true;
+    }
+
+    pub fn set_checkpoints(&mut self, effects: &mut Effects, checkpoints: Checkpoints) {
+        if mem::replace(&mut self.checkpoints, checkpoints) != checkpoints {
+            self.select_chain(effects);
+        }
+    }
+
+    pub fn invalidate_block(&mut self, hash: BlockHash, reason: &str) {
+        warn!(%hash, reason, "rejected an invalid block");
+        self.tree.invalidate(hash);
+        self.invalid_count += 1;
+        self.is_dirty = true;
+    }
+
+    /// Starts the validation of every block that is ready. Returns the demand if it may have changed.
+    pub fn advance(&mut self, effects: &mut Effects, diffusion: &Diffusion, lane: &Lane) -> Option<Demand> {
+        if !mem::take(&mut self.is_dirty) {
+            return None;
+        }
+        let justified = self.checkpoints.justified.block;
+        let (base, tip) = match self.tree.get_header(&justified) {
+            Some(_) if justified != self.base => (justified, None),
+            _ => (self.base, self.view.tip().header.as_ref()),
+        };
+        let descendants = self.tree.collect_descendants(base).into_iter().rev();
+        let preferred = descendants.filter(|header| is_preferred(&self.config, header, tip));
+        let targets = preferred.map(Header::hash).chain([base]).chain(self.header_sync.iter_horizon_blocks());
+        self.adoption.set_targets(&self.tree, targets);
+        let step = self.adoption.advance(effects, &self.tree, diffusion, lane);
+        for (hash, reason) in step.invalid_blocks {
+            self.invalidate_block(hash, &reason);
+        }
+        Some(step.demand)
+    }
+
+    pub fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
+        metrics.extend([
+            Metric::new("synced", "Whether the node has caught up", self.is_synced().into()),
+            Metric::new("tip_height", "Height of the selected tip", self.view.tip().height),
+            Metric::new("confirmed_height", "Height of the newest confirmed block", self.view.confirmed.height),
+            Metric::new("rolled_back_blocks_total", "Blocks undone by a fork switch", self.rolled_back_count),
+            Metric::new("invalid_blocks_total", "Blocks with a valid header that failed validation", self.invalid_count),
+        ]);
+    }
+
+    fn create_tip_message(&self) -> ChainMessage {
+        ChainMessage::Tip(ChainPoint::from(&**self.view.tip()))
+    }
+
+    fn has_justified_block(&self) -> bool {
+        let justified = self.checkpoints.justified;
+        justified.block == self.base || justified.height <= self.view.confirmed.height
+    }
+
+    fn insert_applied(&mut self, effects: &mut Effects, block: Arc<AppliedBlock>) {
+        if !self.tree.insert_applied(block.clone()) {
+            return;
+        }
+        if effects.now > self.config.get_slot_start(block.slot) + RECENT_BLOCK_AGE {
+            self.sync_status.record_progress(effects.now);
+        }
+        effects.write(block.header.iter().cloned().map(Record::Header).collect());
+        self.header_sync.resume_restore(&mut self.tree);
+        self.select_chain(effects);
+    }
+
+    fn select_chain(&mut self, effects: &mut Effects) {
+        self.is_dirty = true;
+        let Checkpoints { justified, finalized } = self.checkpoints;
+        let mut bases = [justified.block, finalized.block, self.base].into_iter();
+        self.base = bases.find(|hash| self.tree.get_applied(hash).is_some()).unwrap_or(self.tree.root().hash);
+
+        let old_tip = self.view.tip().hash;
+        let view = self.tree.select_chain(&self.config, self.base, old_tip);
+        let has_new_tip = view.tip().hash != old_tip;
+        if has_new_tip || view.confirmed.hash != self.view.confirmed.hash {
+            let is_undone = |old: &&Arc<AppliedBlock>| {
+                old.height > view.confirmed.height && view.get_block(old.height).is_none_or(|new| new.hash != old.hash)
+            };
+            let undone_count = self.view.unconfirmed.iter().rev().take_while(is_undone).count();
+            self.rolled_back_count += undone_count as u64;
+            debug!(height = view.tip().height, hash = %view.tip().hash, undone_count, confirmed_height = view.confirmed.height, "selected a chain");
+            self.view = Arc::new(view);
+            self.events.push_back(ChainEvent::ViewChanged(self.view.clone()));
+        }
+        if has_new_tip {
+            self.header_sync.broadcast(effects, &self.create_tip_message(), None);
+        }
+        self.confirm_blocks(effects);
+    }
+
+    fn confirm_blocks(&mut self, effects: &mut Effects) {
+        let finalized = self.checkpoints.finalized;
+        let is_on_chain = self.view.get_block(finalized.height).is_some_and(|block| block.hash == finalized.block);
+        if !is_on_chain || self.confirming.is_some() {
+            return;
+        }
+        let deep_height = self.view.tip().height.saturating_sub(self.config.consensus.confirmation_depth);
+        let height = finalized.height.min(deep_height);
+        let blocks = self.view.unconfirmed.iter().take_while(|block| block.height <= height).cloned();
+        if let Some(newest) = blocks.clone().last() {
+            // One write per block bounds the size of an atomic batch.
+            let ticket = blocks.map(|block| effects.write(vec![Record::Confirm(block)])).max();
+            self.confirming = ticket.zip(Some(newest));
+        }
+    }
+
+    fn update_sync_status(&mut self, now: Timestamp, has_peer_checkpoints: bool) {
+        let tip = self.view.tip();
+        let stake = &tip.praos.context().stake;
+        let own_pool = self.pool_id.and_then(|id| stake.get_pool(&id));
+        let evidence = SyncEvidence {
+            tip_height: tip.height,
+            header_height: self.tree.iter_from_height(tip.height).next_back().map_or(0, |header| header.height),
+            peer_heights: self.header_sync.iter_peer_tips().map(|point| point.height).collect(),
+            is_restoring: self.header_sync.is_restoring(tip.height),
+            has_justified_block: self.has_justified_block(),
+            has_peer_checkpoints: has_peer_checkpoints && self.confirming.is_none(),
+            is_only_pool: own_pool.is_some_and(|pool| pool.stake == stake.total_stake()),
+        };
+        let was_synced = self.is_synced();
+        self.sync_status.update(now, &evidence);
+        if self.is_synced() != was_synced {
+            self.events.push_back(ChainEvent::SyncChanged(!was_synced));
+        }
+    }
+}

@@ -1,0 +1,151 @@
+//! The announcements that the node knows, linked by their parents, and the branches among them.
+
+use std::{collections::BTreeMap, iter, sync::Arc, time::Duration};
+
+use surge_consensus::{
+    Anchor, Announcement, AnnouncementId, AppliedBlock, Certificate, ChainConfig, EbData, FollowUp,
+    Header, Timestamp, ValidatedEb,
+};
+use surge_ledger::Slot;
+
+use super::voting::VoteState;
+use crate::{ChainView, WriteTicket};
+
+/// How long after the vote deadline a producer still expects a certificate.
+const QUORUM_GRACE_PERIOD: Duration = Duration::from_secs(2);
+
+/// Progress of an EB's validation.
+#[derive(Debug)]
+pub(super) enum Validation {
+    Waiting,
+    Running { data: Arc<EbData>, view: Arc<ChainView> },
+    Valid(Arc<ValidatedEb>),
+    Invalid,
+}
+
+/// An announcement with a valid signature, and all that the node knows about its EB.
+#[derive(Debug)]
+pub(super) struct PendingEb {
+    pub id: AnnouncementId,
+    pub announcement: Announcement,
+    pub anchor: Anchor,
+    pub slot: Slot,
+    /// The start of `slot`.
+    pub time: Timestamp,
+    /// `None` for the announcement in the anchor's header.
+    pub follow_up: Option<FollowUp>,
+    pub validation: Validation,
+    /// The EB's data is on disk once this is written.
+    pub data_ticket: WriteTicket,
+    /// The ranking block whose own transactions spend an input of the EB.
+    pub conflicting_block: Option<Header>,
+    pub certificate: Option<Certificate>,
+    pub vote: VoteState,
+}
+
+impl PendingEb {
+    pub fn new(config: &ChainConfig, announcement: Announcement, anchor: Anchor, follow_up: Option<FollowUp>) -> Self {
+        let slot = config.get_announcement_slot(anchor.header.slot, announcement.index);
+        Self {
+            id: announcement.id(),
+            announcement,
+            anchor,
+            slot,
+            time: config.get_slot_start(slot),
+            follow_up,
+            validation: Validation::Waiting,
+            data_ticket: WriteTicket::default(),
+            conflicting_block: None,
+            certificate: None,
+            vote: VoteState::Undecided,
+        }
+    }
+
+    pub fn validated(&self) -> Option<&Arc<ValidatedEb>> {
+        match &self.validation {
+            Validation::Valid(eb) => Some(eb),
+            _ => None,
+        }
+    }
+
+    pub fn get_vote_deadline(&self, config: &ChainConfig) -> Timestamp {
+        self.time + Duration::from_millis(config.lane.vote_deadline_ms)
+    }
+
+    pub fn get_quorum_deadline(&self, config: &ChainConfig) -> Timestamp {
+        self.get_vote_deadline(config) + QUORUM_GRACE_PERIOD
+    }
+
+    pub fn get_commit_deadline(&self, config: &ChainConfig) -> Timestamp {
+        self.time + Duration::from_millis(config.lane.max_commit_age_ms)
+    }
+
+    pub fn has_missed_quorum(&self, config: &ChainConfig, now: Timestamp) -> bool {
+        self.certificate.is_none() && now >= self.get_quorum_deadline(config)
+    }
+
+    /// Returns whether a descendant of `tip` could commit the EB, given its ancestors and a certificate.
+    pub fn is_viable(&self, config: &ChainConfig, tip: &AppliedBlock, now: Timestamp) -> bool {
+        !matches!(self.validation, Validation::Invalid)
+            && now <= self.get_commit_deadline(config)
+            && self.conflicting_block.is_none()
+            && tip.get_anchor(&self.announcement.anchor).is_some()
+    }
+}
+
+/// An ancestor whose announcement the node does not have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct MissingAncestor(pub AnnouncementId);
+
+#[derive(Debug, Default)]
+pub(super) struct AnnouncementGraph {
+    pub entries: BTreeMap<AnnouncementId, PendingEb>,
+}
+
+impl AnnouncementGraph {
+    /// Iterates from `id` through its known ancestors.
+    pub fn iter_ancestry(&self, id: Option<AnnouncementId>) -> impl Iterator<Item = &PendingEb> {
+        let get_entry = |id: Option<AnnouncementId>| self.entries.get(&id?);
+        iter::successors(get_entry(id), move |entry| get_entry(entry.announcement.parent))
+    }
+
+    /// Returns the EBs after the last one that `tip` has committed, up to `end`, in ledger order.
+    /// The branch is empty if `end` does not descend from that EB, and stops before an EB that
+    /// precedes its parent in time or on the chain.
+    pub fn collect_branch(
+        &self,
+        tip: &AppliedBlock,
+        end: Option<AnnouncementId>,
+    ) -> Result<Vec<&PendingEb>, MissingAncestor> {
+        let committed_id = tip.last_committed_eb.map(|eb| eb.id);
+        let committed_slot = tip.last_committed_eb.map_or(0, |eb| eb.slot);
+        let mut branch: Vec<&PendingEb> = Vec::new();
+        let mut next = end;
+        while next != committed_id {
+            let Some(id) = next else { return Ok(Vec::new()) };
+            let entry = self.entries.get(&id).ok_or(MissingAncestor(id))?;
+            if entry.slot < committed_slot {
+                return Ok(Vec::new());
+            }
+            let is_out_of_order = branch.last().is_some_and(|child| {
+                child.slot < entry.slot || child.anchor.header.height < entry.anchor.header.height
+            });
+            if is_out_of_order {
+                branch.clear();
+            }
+            branch.push(entry);
+            next = entry.announcement.parent;
+        }
+        branch.reverse();
+        Ok(branch)
+    }
+
+    /// Returns the end of the live branch: `eb_tip` followed by the tip's own announcements.
+    pub fn find_live_end(&self, tip: &AppliedBlock) -> Option<AnnouncementId> {
+        let mut own: Vec<_> = self.entries.values().filter(|entry| entry.announcement.anchor == tip.hash).collect();
+        own.sort_by_key(|entry| (entry.announcement.index, entry.certificate.is_none()));
+        own.into_iter().fold(tip.header.as_ref()?.eb_tip, |end, entry| {
+            if entry.announcement.parent == end { Some(entry.id) } else { end }
+        })
+    }
+}

@@ -1,0 +1,349 @@
+//! Owns the components of a node and routes events among them.
+
+use std::{sync::Arc, time::Duration};
+
+use surge_consensus::{ChainConfig, CheckpointCertificate, NodeKeys, PoolKeys, Timestamp, VoteSubject};
+use surge_ledger::VerifiedTransaction;
+
+use crate::{
+    Effects, Event, JobResult, Message, Metric, NodeSettings, Notification, Output, PeerId,
+    RecoveredState, StateMachine, SubmissionId, SubmitError,
+    chain::{Chain, ChainEvent, Checkpoints},
+    diffusion::{Demand, Diffusion, DiffusionEvent, EbDemand},
+    finality::Finality,
+    lane::{Lane, LaneEvent},
+    mempool::Mempool,
+    peers::{PeerEvent, PeerManager},
+    production::{Producer, Product, Sources},
+    votes::{VoteEvent, VotePool},
+};
+
+/// A gap this long between events means that the process was suspended, so its view is stale.
+const SUSPENSION_THRESHOLD: Duration = Duration::from_secs(4);
+
+/// A pool or relay. See [`StateMachine`] for how to drive it.
+pub struct Node {
+    effects: Effects,
+    /// `None` for a relay.
+    pool_keys: Option<PoolKeys>,
+    peers: PeerManager,
+    diffusion: Diffusion,
+    mempool: Mempool,
+    chain: Chain,
+    lane: Lane,
+    votes: VotePool,
+    finality: Finality,
+    producer: Producer,
+    chain_demand: Demand,
+    lane_demand: Vec<EbDemand>,
+    is_disk_low: bool,
+}
+
+impl Node {
+    /// Creates an unsynced node from what its store held at `now`.
+    pub fn new(
+        config: Arc<ChainConfig>,
+        settings: NodeSettings,
+        keys: NodeKeys,
+        recovered: RecoveredState,
+        now: Timestamp,
+    ) -> Self {
+        // The start time protects a node that lost its disk, and the disk one whose clock stepped back.
+        let signing_floor = recovered.last_signed_slot.map_or(now, |slot| now.max(config.get_slot_start(slot + 1)));
+        let mut effects = Effects::new(now, settings.random_seed);
+        let finality = Finality::new(config.clone(), &recovered, signing_floor);
+        let pool_id = keys.pool.as_ref().map(|pool| pool.pool_id);
+        let chain = Chain::new(config.clone(), pool_id, &recovered, get_checkpoints(&finality), now);
+        let view = chain.view().clone();
+        effects.notify(Notification::ChainChanged(view.clone()));
+        Self {
+            peers: PeerManager::new(&settings, keys.node_key.public_key()),
+            diffusion: Diffusion::new(config.clone(), &settings, view.clone()),
+            lane: Lane::new(config.clone(), view.clone(), signing_floor),
+            mempool: Mempool::new(&mut effects, config.clone(), &settings, keys.node_key, recovered.admissions, view),
+            votes: VotePool::new(config.clone()),
+            producer: Producer::new(config, signing_floor),
+            pool_keys: keys.pool,
+            effects,
+            chain,
+            finality,
+            chain_demand: Demand::default(),
+            lane_demand: Vec::new(),
+            is_disk_low: false,
+        }
+    }
+
+    fn handle_tick(&mut self) {
+        let effects = &mut self.effects;
+        self.peers.handle_tick(effects);
+        self.chain.handle_tick(effects, self.finality.is_caught_up());
+        // Signing decisions below must see the chain's newest view and sync status.
+        self.route_internal_events();
+        let effects = &mut self.effects;
+        let signing_keys = self.pool_keys.as_ref().filter(|_| self.chain.is_synced());
+        if let Some(keys) = signing_keys {
+            let sources = Sources { view: self.chain.view(), lane: &self.lane, mempool: &self.mempool };
+            self.producer.handle_tick(effects, sources, keys);
+        }
+        self.finality.handle_tick(effects, self.chain.view(), &mut self.votes, signing_keys);
+        self.lane.handle_tick(effects);
+        self.votes.handle_tick(effects);
+        self.mempool.handle_tick(effects);
+        self.diffusion.handle_tick(effects);
+    }
+
+    fn handle_message(&mut self, peer: PeerId, message: Message) {
+        let effects = &mut self.effects;
+        match message {
+            Message::Peers(message) => self.peers.handle_message(effects, peer, message),
+            _ if !self.peers.is_active(peer) => {}
+            Message::Chain(message) => self.chain.handle_message(effects, peer, message),
+            Message::Lane(message) => self.lane.handle_message(effects, &self.chain, peer, message),
+            Message::Diffusion(message) => self.diffusion.handle_message(effects, peer, message),
+            Message::Votes(message) => self.votes.handle_message(effects, peer, message),
+            Message::Finality(message) => self.finality.handle_message(effects, peer, message, self.chain.view()),
+            Message::Mempool(message) => self.mempool.handle_message(effects, peer, message),
+        }
+    }
+
+    fn handle_submission(&mut self, id: SubmissionId, transaction: Arc<VerifiedTransaction>) {
+        let error = if !self.chain.is_synced() {
+            SubmitError::NotSynced
+        } else if self.is_disk_low {
+            SubmitError::DiskFull
+        } else {
+            return self.mempool.submit(&mut self.effects, id, transaction);
+        };
+        self.effects.emit(Output::SubmitResult { id, result: Err(error) });
+    }
+
+    fn handle_job_result(&mut self, result: JobResult) {
+        let effects = &mut self.effects;
+        match result {
+            JobResult::Chain(result) => self.chain.handle_job_result(effects, result),
+            JobResult::Lane(result) => self.lane.handle_job_result(effects, result),
+            JobResult::Production(result) => {
+                let sources = Sources { view: self.chain.view(), lane: &self.lane, mempool: &self.mempool };
+                if let Some(keys) = &mut self.pool_keys {
+                    self.producer.handle_job_result(effects, sources, keys, result);
+                }
+            }
+            JobResult::Diffusion(result) => self.diffusion.handle_job_result(effects, result),
+            JobResult::Mempool(result) => self.mempool.handle_job_result(effects, result),
+            JobResult::Votes(result) => self.votes.handle_job_result(effects, result),
+            JobResult::Finality(result) => self.finality.handle_job_result(effects, result),
+            JobResult::Done(()) => {}
+        }
+    }
+
+    fn handle_written(&mut self) {
+        while let Some(product) = self.producer.poll_product(&self.effects) {
+            self.publish_product(product);
+        }
+        let effects = &mut self.effects;
+        self.votes.handle_written(effects);
+        self.finality.handle_written(effects);
+        self.chain.handle_written(effects);
+        self.mempool.handle_written(effects);
+    }
+
+    fn publish_product(&mut self, product: Product) {
+        let effects = &mut self.effects;
+        match product {
+            Product::Block { header, body, data } => {
+                tracing::info!(height = header.height, slot = header.slot, hash = %header.hash(), "forged a block");
+                self.chain.publish_header(effects, header.clone());
+                self.diffusion.publish_body(effects, &header, body);
+                if let Some(data) = data {
+                    self.diffusion.publish_endorser_block(effects, header.slot, data);
+                }
+                effects.notify(Notification::BlockForged(header));
+            }
+            Product::FollowUp { follow_up, slot, data } => {
+                self.lane.handle_follow_up(effects, &self.chain, None, follow_up);
+                self.diffusion.publish_endorser_block(effects, slot, data);
+            }
+        }
+    }
+
+    /// Delivers the components' events to each other until none is left.
+    fn route_internal_events(&mut self) {
+        loop {
+            self.chain.set_checkpoints(&mut self.effects, get_checkpoints(&self.finality));
+            if let Some((peer, reason)) = self.effects.poll_violation() {
+                self.peers.ban_peer(&mut self.effects, peer, reason);
+            } else if let Some(event) = self.peers.poll_event() {
+                self.route_peer_event(event);
+            } else if let Some(event) = self.lane.poll_event() {
+                self.route_lane_event(event);
+            } else if let Some(event) = self.chain.poll_event() {
+                self.route_chain_event(event);
+            } else if let Some(event) = self.votes.poll_event() {
+                self.route_vote_event(event);
+            } else if let Some(event) = self.diffusion.poll_event() {
+                self.route_diffusion_event(event);
+            } else if let Some(bundle) = self.mempool.poll_bundle() {
+                self.diffusion.publish_bundle(&mut self.effects, bundle);
+            } else if !self.advance_validation() {
+                return;
+            }
+        }
+    }
+
+    /// Lets the chain and the lane act on new data. Returns false if neither had anything new.
+    fn advance_validation(&mut self) -> bool {
+        let chain_demand = self.chain.advance(&mut self.effects, &self.diffusion, &self.lane);
+        let lane_demand = self.lane.advance(&mut self.effects, &self.diffusion);
+        if chain_demand.is_none() && lane_demand.is_none() {
+            return false;
+        }
+        if let Some(demand) = chain_demand {
+            self.chain_demand = demand;
+        }
+        if let Some(demand) = lane_demand {
+            self.lane_demand = demand;
+        }
+        let mut demand = self.chain_demand.clone();
+        demand.endorser_blocks.extend_from_slice(&self.lane_demand);
+        self.diffusion.set_demand(&mut self.effects, demand);
+        true
+    }
+
+    fn route_peer_event(&mut self, event: PeerEvent) {
+        let effects = &mut self.effects;
+        match event {
+            PeerEvent::Added(peer, info) => {
+                self.finality.add_peer(effects, peer);
+                self.chain.add_peer(effects, peer);
+                self.lane.add_peer(effects, peer);
+                self.diffusion.add_peer(effects, peer, &info);
+                self.votes.add_peer(effects, peer, &info);
+                self.mempool.add_peer(effects, peer, &info);
+            }
+            PeerEvent::Removed(peer) => {
+                self.finality.remove_peer(effects, peer);
+                self.chain.remove_peer(peer);
+                self.lane.remove_peer(peer);
+                self.diffusion.remove_peer(effects, peer);
+                self.votes.remove_peer(effects, peer);
+                self.mempool.remove_peer(effects, peer);
+            }
+        }
+    }
+
+    fn route_chain_event(&mut self, event: ChainEvent) {
+        let effects = &mut self.effects;
+        match event {
+            ChainEvent::HeaderVerified(anchor) => self.lane.handle_header(effects, anchor),
+            ChainEvent::ViewChanged(view) => {
+                effects.notify(Notification::ChainChanged(view.clone()));
+                self.diffusion.set_chain(effects, view.clone());
+                self.lane.set_chain(effects, view);
+            }
+            ChainEvent::SyncChanged(is_synced) => {
+                tracing::info!(is_synced, height = self.chain.view().tip().height, "the sync status changed");
+                self.lane.set_synced(is_synced);
+                self.diffusion.set_synced(effects, is_synced);
+                self.mempool.set_synced(effects, is_synced);
+                effects.notify(Notification::SyncChanged { is_synced });
+            }
+        }
+    }
+
+    fn route_lane_event(&mut self, event: LaneEvent) {
+        let effects = &mut self.effects;
+        match event {
+            LaneEvent::Announced { id, committee, voting_ends, expires } => {
+                self.votes.open_subject(effects, VoteSubject::EndorserBlock(id), committee, voting_ends, expires);
+            }
+            LaneEvent::Validated => self.chain.handle_data_progress(),
+            LaneEvent::Vote(id) => {
+                if let Some(keys) = &self.pool_keys
+                    && self.votes.cast_vote(effects, VoteSubject::EndorserBlock(id), keys)
+                {
+                    effects.notify(Notification::EbVoted { id });
+                }
+            }
+            LaneEvent::BranchChanged(view, branch) => {
+                self.mempool.set_chain(effects, view, branch.clone());
+                effects.notify(Notification::BranchChanged(branch));
+            }
+        }
+    }
+
+    fn route_vote_event(&mut self, event: VoteEvent) {
+        let effects = &mut self.effects;
+        let VoteEvent::Certified { subject, certificate, signer_stake } = event;
+        match subject {
+            VoteSubject::EndorserBlock(id) => self.lane.handle_certificate(effects, id, certificate, signer_stake),
+            VoteSubject::Checkpoint(link) => {
+                self.finality.handle_certificate(effects, CheckpointCertificate { link, certificate });
+            }
+        }
+    }
+
+    fn route_diffusion_event(&mut self, event: DiffusionEvent) {
+        match event {
+            DiffusionEvent::Bundle(bundle) => self.mempool.add_bundle(&mut self.effects, bundle),
+            DiffusionEvent::Progress => {
+                self.chain.handle_data_progress();
+                self.lane.handle_data_progress();
+            }
+            DiffusionEvent::InvalidBody(hash) => self.chain.invalidate_block(hash, "the body does not decode"),
+            DiffusionEvent::SlowPeer(peer) => {
+                self.peers.replace_peer(&mut self.effects, peer, "requests timed out".to_owned());
+            }
+        }
+    }
+}
+
+impl StateMachine for Node {
+    fn handle_event(&mut self, now: Timestamp, event: Event) {
+        let was_suspended = now.duration_since(self.effects.now) >= SUSPENSION_THRESHOLD;
+        self.effects.now = self.effects.now.max(now);
+        if was_suspended {
+            self.chain.handle_resume(&mut self.effects);
+            self.route_internal_events();
+        }
+        let effects = &mut self.effects;
+        match event {
+            Event::Tick { uplink_queue_bytes } => {
+                effects.uplink_queue_bytes = uplink_queue_bytes;
+                self.handle_tick();
+            }
+            Event::PeerConnected { peer, info } => self.peers.handle_connected(effects, peer, info),
+            Event::PeerDisconnected { peer } => self.peers.handle_disconnected(effects, peer),
+            Event::ConnectFailed { address } => self.peers.handle_connect_failed(effects, address),
+            Event::Message { peer, message } => self.handle_message(peer, message),
+            Event::Submit { id, transaction } => self.handle_submission(id, transaction),
+            Event::JobFinished(result) => self.handle_job_result(result),
+            Event::Written(ticket) => {
+                effects.written_ticket = ticket;
+                self.handle_written();
+            }
+            Event::DiskSpace { is_low } => self.is_disk_low = is_low,
+        }
+        self.route_internal_events();
+    }
+
+    fn poll_output(&mut self) -> Option<Output> {
+        self.effects.poll_output()
+    }
+
+    fn collect_metrics(&self) -> Vec<Metric> {
+        let mut metrics = Vec::new();
+        self.peers.collect_metrics(&mut metrics);
+        self.diffusion.collect_metrics(&mut metrics);
+        self.mempool.collect_metrics(&mut metrics);
+        self.chain.collect_metrics(&mut metrics);
+        self.lane.collect_metrics(&mut metrics);
+        self.votes.collect_metrics(&mut metrics);
+        self.finality.collect_metrics(&mut metrics);
+        self.producer.collect_metrics(&mut metrics);
+        metrics
+    }
+}
+
+fn get_checkpoints(finality: &Finality) -> Checkpoints {
+    Checkpoints { justified: finality.justified(), finalized: finality.finalized() }
+}
