@@ -47,7 +47,9 @@ pub struct JobContext<'a> {
 /// The result of a job, addressed to the component that spawned it.
 #[derive(Clone, Debug, derive_more::From)]
 pub enum JobResult {
-Chain(chain::ChainJobResult),Lane(lane::LaneJobResult),Production(production::ProductionJobResult),
+    Chain(chain::ChainJobResult),
+    Lane(lane::LaneJobResult),
+    Production(production::ProductionJobResult),
     Diffusion(diffusion::DiffusionJobResult),
     Mempool(mempool::MempoolJobResult),
     Votes(votes::VoteJobResult),

@@ -2,7 +2,7 @@
 
 use minicbor::{CborLen, Decode, Encode};
 
-use crate::{chain, lane, diffusion, finality, mempool, peers, votes};
+use crate::{chain, diffusion, finality, lane, mempool, peers, votes};
 
 /// Version of the wire format. Peers agree on it, and on the genesis hash, in the handshake.
 pub const WIRE_VERSION: u16 = 1;
@@ -56,7 +56,10 @@ impl Priority {
 pub enum Message {
     #[n(0)]
     Peers(#[n(0)] peers::PeerMessage),
-#[n(1)] Chain(#[n(0)] chain::ChainMessage), #[n(2)] Lane(#[n(0)] lane::LaneMessage),
+    #[n(1)]
+    Chain(#[n(0)] chain::ChainMessage),
+    #[n(2)]
+    Lane(#[n(0)] lane::LaneMessage),
     #[n(3)]
     Diffusion(#[n(0)] diffusion::DiffusionMessage),
     #[n(4)]
@@ -71,7 +74,9 @@ impl Message {
     /// Label under which metrics and reports count this message's bytes.
     pub fn kind(&self) -> &'static str {
         match self {
-            Self::Peers(_) => "peers", Self::Chain(_) => "header", Self::Lane(_) => "announcement",
+            Self::Peers(_) => "peers",
+            Self::Chain(_) => "header",
+            Self::Lane(_) => "announcement",
             Self::Diffusion(message) => message.kind(),
             Self::Votes(_) => "vote",
             Self::Finality(_) => "checkpoint",

@@ -2,7 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use surge_consensus::{ChainConfig, CheckpointCertificate, NodeKeys, PoolKeys, Timestamp, VoteSubject};
+use surge_consensus::{
+    ChainConfig, CheckpointCertificate, NodeKeys, PoolKeys, Timestamp, VoteSubject,
+};
 use surge_ledger::VerifiedTransaction;
 
 use crate::{
@@ -49,18 +51,33 @@ impl Node {
         now: Timestamp,
     ) -> Self {
         // The start time protects a node that lost its disk, and the disk one whose clock stepped back.
-        let signing_floor = recovered.last_signed_slot.map_or(now, |slot| now.max(config.get_slot_start(slot + 1)));
+        let signing_floor = recovered
+            .last_signed_slot
+            .map_or(now, |slot| now.max(config.get_slot_start(slot + 1)));
         let mut effects = Effects::new(now, settings.random_seed);
         let finality = Finality::new(config.clone(), &recovered, signing_floor);
         let pool_id = keys.pool.as_ref().map(|pool| pool.pool_id);
-        let chain = Chain::new(config.clone(), pool_id, &recovered, get_checkpoints(&finality), now);
+        let chain = Chain::new(
+            config.clone(),
+            pool_id,
+            &recovered,
+            get_checkpoints(&finality),
+            now,
+        );
         let view = chain.view().clone();
         effects.notify(Notification::ChainChanged(view.clone()));
         Self {
             peers: PeerManager::new(&settings, keys.node_key.public_key()),
             diffusion: Diffusion::new(config.clone(), &settings, view.clone()),
             lane: Lane::new(config.clone(), view.clone(), signing_floor),
-            mempool: Mempool::new(&mut effects, config.clone(), &settings, keys.node_key, recovered.admissions, view),
+            mempool: Mempool::new(
+                &mut effects,
+                config.clone(),
+                &settings,
+                keys.node_key,
+                recovered.admissions,
+                view,
+            ),
             votes: VotePool::new(config.clone()),
             producer: Producer::new(config, signing_floor),
             pool_keys: keys.pool,
@@ -76,16 +93,22 @@ impl Node {
     fn handle_tick(&mut self) {
         let effects = &mut self.effects;
         self.peers.handle_tick(effects);
-        self.chain.handle_tick(effects, self.finality.is_caught_up());
+        self.chain
+            .handle_tick(effects, self.finality.is_caught_up());
         // Signing decisions below must see the chain's newest view and sync status.
         self.route_internal_events();
         let effects = &mut self.effects;
         let signing_keys = self.pool_keys.as_ref().filter(|_| self.chain.is_synced());
         if let Some(keys) = signing_keys {
-            let sources = Sources { view: self.chain.view(), lane: &self.lane, mempool: &self.mempool };
+            let sources = Sources {
+                view: self.chain.view(),
+                lane: &self.lane,
+                mempool: &self.mempool,
+            };
             self.producer.handle_tick(effects, sources, keys);
         }
-        self.finality.handle_tick(effects, self.chain.view(), &mut self.votes, signing_keys);
+        self.finality
+            .handle_tick(effects, self.chain.view(), &mut self.votes, signing_keys);
         self.lane.handle_tick(effects);
         self.votes.handle_tick(effects);
         self.mempool.handle_tick(effects);
@@ -98,10 +121,15 @@ impl Node {
             Message::Peers(message) => self.peers.handle_message(effects, peer, message),
             _ if !self.peers.is_active(peer) => {}
             Message::Chain(message) => self.chain.handle_message(effects, peer, message),
-            Message::Lane(message) => self.lane.handle_message(effects, &self.chain, peer, message),
+            Message::Lane(message) => self
+                .lane
+                .handle_message(effects, &self.chain, peer, message),
             Message::Diffusion(message) => self.diffusion.handle_message(effects, peer, message),
             Message::Votes(message) => self.votes.handle_message(effects, peer, message),
-            Message::Finality(message) => self.finality.handle_message(effects, peer, message, self.chain.view()),
+            Message::Finality(message) => {
+                self.finality
+                    .handle_message(effects, peer, message, self.chain.view())
+            }
             Message::Mempool(message) => self.mempool.handle_message(effects, peer, message),
         }
     }
@@ -114,7 +142,10 @@ impl Node {
         } else {
             return self.mempool.submit(&mut self.effects, id, transaction);
         };
-        self.effects.emit(Output::SubmitResult { id, result: Err(error) });
+        self.effects.emit(Output::SubmitResult {
+            id,
+            result: Err(error),
+        });
     }
 
     fn handle_job_result(&mut self, result: JobResult) {
@@ -123,9 +154,14 @@ impl Node {
             JobResult::Chain(result) => self.chain.handle_job_result(effects, result),
             JobResult::Lane(result) => self.lane.handle_job_result(effects, result),
             JobResult::Production(result) => {
-                let sources = Sources { view: self.chain.view(), lane: &self.lane, mempool: &self.mempool };
+                let sources = Sources {
+                    view: self.chain.view(),
+                    lane: &self.lane,
+                    mempool: &self.mempool,
+                };
                 if let Some(keys) = &mut self.pool_keys {
-                    self.producer.handle_job_result(effects, sources, keys, result);
+                    self.producer
+                        .handle_job_result(effects, sources, keys, result);
                 }
             }
             JobResult::Diffusion(result) => self.diffusion.handle_job_result(effects, result),
@@ -155,12 +191,18 @@ impl Node {
                 self.chain.publish_header(effects, header.clone());
                 self.diffusion.publish_body(effects, &header, body);
                 if let Some(data) = data {
-                    self.diffusion.publish_endorser_block(effects, header.slot, data);
+                    self.diffusion
+                        .publish_endorser_block(effects, header.slot, data);
                 }
                 effects.notify(Notification::BlockForged(header));
             }
-            Product::FollowUp { follow_up, slot, data } => {
-                self.lane.handle_follow_up(effects, &self.chain, None, follow_up);
+            Product::FollowUp {
+                follow_up,
+                slot,
+                data,
+            } => {
+                self.lane
+                    .handle_follow_up(effects, &self.chain, None, follow_up);
                 self.diffusion.publish_endorser_block(effects, slot, data);
             }
         }
@@ -169,7 +211,8 @@ impl Node {
     /// Delivers the components' events to each other until none is left.
     fn route_internal_events(&mut self) {
         loop {
-            self.chain.set_checkpoints(&mut self.effects, get_checkpoints(&self.finality));
+            self.chain
+                .set_checkpoints(&mut self.effects, get_checkpoints(&self.finality));
             if let Some((peer, reason)) = self.effects.poll_violation() {
                 self.peers.ban_peer(&mut self.effects, peer, reason);
             } else if let Some(event) = self.peers.poll_event() {
@@ -192,7 +235,9 @@ impl Node {
 
     /// Lets the chain and the lane act on new data. Returns false if neither had anything new.
     fn advance_validation(&mut self) -> bool {
-        let chain_demand = self.chain.advance(&mut self.effects, &self.diffusion, &self.lane);
+        let chain_demand = self
+            .chain
+            .advance(&mut self.effects, &self.diffusion, &self.lane);
         let lane_demand = self.lane.advance(&mut self.effects, &self.diffusion);
         if chain_demand.is_none() && lane_demand.is_none() {
             return false;
@@ -241,7 +286,11 @@ impl Node {
                 self.lane.set_chain(effects, view);
             }
             ChainEvent::SyncChanged(is_synced) => {
-                tracing::info!(is_synced, height = self.chain.view().tip().height, "the sync status changed");
+                tracing::info!(
+                    is_synced,
+                    height = self.chain.view().tip().height,
+                    "the sync status changed"
+                );
                 self.lane.set_synced(is_synced);
                 self.diffusion.set_synced(effects, is_synced);
                 self.mempool.set_synced(effects, is_synced);
@@ -253,13 +302,26 @@ impl Node {
     fn route_lane_event(&mut self, event: LaneEvent) {
         let effects = &mut self.effects;
         match event {
-            LaneEvent::Announced { id, committee, voting_ends, expires } => {
-                self.votes.open_subject(effects, VoteSubject::EndorserBlock(id), committee, voting_ends, expires);
+            LaneEvent::Announced {
+                id,
+                committee,
+                voting_ends,
+                expires,
+            } => {
+                self.votes.open_subject(
+                    effects,
+                    VoteSubject::EndorserBlock(id),
+                    committee,
+                    voting_ends,
+                    expires,
+                );
             }
             LaneEvent::Validated => self.chain.handle_data_progress(),
             LaneEvent::Vote(id) => {
                 if let Some(keys) = &self.pool_keys
-                    && self.votes.cast_vote(effects, VoteSubject::EndorserBlock(id), keys)
+                    && self
+                        .votes
+                        .cast_vote(effects, VoteSubject::EndorserBlock(id), keys)
                 {
                     effects.notify(Notification::EbVoted { id });
                 }
@@ -273,11 +335,19 @@ impl Node {
 
     fn route_vote_event(&mut self, event: VoteEvent) {
         let effects = &mut self.effects;
-        let VoteEvent::Certified { subject, certificate, signer_stake } = event;
+        let VoteEvent::Certified {
+            subject,
+            certificate,
+            signer_stake,
+        } = event;
         match subject {
-            VoteSubject::EndorserBlock(id) => self.lane.handle_certificate(effects, id, certificate, signer_stake),
+            VoteSubject::EndorserBlock(id) => {
+                self.lane
+                    .handle_certificate(effects, id, certificate, signer_stake)
+            }
             VoteSubject::Checkpoint(link) => {
-                self.finality.handle_certificate(effects, CheckpointCertificate { link, certificate });
+                self.finality
+                    .handle_certificate(effects, CheckpointCertificate { link, certificate });
             }
         }
     }
@@ -289,9 +359,12 @@ impl Node {
                 self.chain.handle_data_progress();
                 self.lane.handle_data_progress();
             }
-            DiffusionEvent::InvalidBody(hash) => self.chain.invalidate_block(hash, "the body does not decode"),
+            DiffusionEvent::InvalidBody(hash) => self
+                .chain
+                .invalidate_block(hash, "the body does not decode"),
             DiffusionEvent::SlowPeer(peer) => {
-                self.peers.replace_peer(&mut self.effects, peer, "requests timed out".to_owned());
+                self.peers
+                    .replace_peer(&mut self.effects, peer, "requests timed out".to_owned());
             }
         }
     }
@@ -345,5 +418,8 @@ impl StateMachine for Node {
 }
 
 fn get_checkpoints(finality: &Finality) -> Checkpoints {
-    Checkpoints { justified: finality.justified(), finalized: finality.finalized() }
+    Checkpoints {
+        justified: finality.justified(),
+        finalized: finality.finalized(),
+    }
 }

@@ -63,10 +63,20 @@ impl Adoption {
         for target in targets {
             let unapplied: Vec<_> = tree
                 .iter_ancestry(&target)
-                .take_while(|header| tree.get_applied(&header.hash()).is_none() && visited.insert(header.hash()))
+                .take_while(|header| {
+                    tree.get_applied(&header.hash()).is_none() && visited.insert(header.hash())
+                })
                 .collect();
-            self.target_height = self.target_height.max(unapplied.first().map_or(0, |header| header.height));
-            self.candidates.extend(unapplied.into_iter().rev().take(MAX_PREFETCH_BLOCK_COUNT).cloned());
+            self.target_height = self
+                .target_height
+                .max(unapplied.first().map_or(0, |header| header.height));
+            self.candidates.extend(
+                unapplied
+                    .into_iter()
+                    .rev()
+                    .take(MAX_PREFETCH_BLOCK_COUNT)
+                    .cloned(),
+            );
         }
         self.certified_blocks.retain(|hash| visited.contains(hash));
     }
@@ -91,10 +101,21 @@ impl Adoption {
         let mut demanded_bytes = 0;
         for header in &self.candidates {
             let hash = header.hash();
-            let is_recent = effects.now <= self.config.get_slot_start(header.slot) + RECENT_BLOCK_AGE;
-            let select_priority = |priority| if is_recent { priority } else { Priority::History };
-            step.demand.bodies.push((header.clone(), select_priority(Priority::Block)));
-            let Some(body) = diffusion.get_body(&hash) else { continue };
+            let is_recent =
+                effects.now <= self.config.get_slot_start(header.slot) + RECENT_BLOCK_AGE;
+            let select_priority = |priority| {
+                if is_recent {
+                    priority
+                } else {
+                    Priority::History
+                }
+            };
+            step.demand
+                .bodies
+                .push((header.clone(), select_priority(Priority::Block)));
+            let Some(body) = diffusion.get_body(&hash) else {
+                continue;
+            };
 
             let is_certified = self.certified_blocks.contains(&hash);
             let is_buried = header.height + MIN_PREFETCH_DEPTH <= self.target_height;
@@ -108,7 +129,11 @@ impl Adoption {
                 demanded_bytes += eb.referenced_bytes();
                 if is_certified || is_buried && demanded_bytes <= MAX_PREFETCH_BYTES {
                     let priority = select_priority(Priority::Committed);
-                    step.demand.endorser_blocks.push(EbDemand { eb, slot: header.slot, priority });
+                    step.demand.endorser_blocks.push(EbDemand {
+                        eb,
+                        slot: header.slot,
+                        priority,
+                    });
                     match diffusion.get_endorser_block(&eb) {
                         EbStatus::Complete { data, .. } => inputs.push(EbInput::Data(data)),
                         EbStatus::Invalid(reason) => step.invalid_blocks.push((hash, reason)),
@@ -117,11 +142,22 @@ impl Adoption {
                 }
             }
 
-            let Some(parent) = tree.get_applied(&header.parent_hash) else { continue };
+            let Some(parent) = tree.get_applied(&header.parent_hash) else {
+                continue;
+            };
             let is_complete = inputs.len() == body.commits().len();
             if (is_complete || !is_certified) && self.busy_blocks.insert(hash) {
-                let block = Block { config: self.config.clone(), parent: parent.clone(), header: header.clone(), body };
-                effects.spawn(if is_complete { block.into_apply_job(inputs) } else { block.into_commit_job() });
+                let block = Block {
+                    config: self.config.clone(),
+                    parent: parent.clone(),
+                    header: header.clone(),
+                    body,
+                };
+                effects.spawn(if is_complete {
+                    block.into_apply_job(inputs)
+                } else {
+                    block.into_commit_job()
+                });
             }
         }
         step
@@ -138,22 +174,41 @@ struct Block {
 
 impl Block {
     fn into_commit_job(self) -> Job {
-        let Self { config, parent, header, body } = self;
+        let Self {
+            config,
+            parent,
+            header,
+            body,
+        } = self;
         let hash = header.hash();
-        Job::new("verify_commits", JobClass::Block, estimate_certificate_cost(body.commits()), move |_| {
-            let result = verify_commits(&config, &parent, header.slot, body.commits());
-            ChainJobResult::CommitsVerified { hash, result: result.map(drop).map_err(Box::new) }
-        })
+        Job::new(
+            "verify_commits",
+            JobClass::Block,
+            estimate_certificate_cost(body.commits()),
+            move |_| {
+                let result = verify_commits(&config, &parent, header.slot, body.commits());
+                ChainJobResult::CommitsVerified {
+                    hash,
+                    result: result.map(drop).map_err(Box::new),
+                }
+            },
+        )
         .with_key(&[hash.as_ref()])
     }
 
     fn into_apply_job(self, inputs: Vec<EbInput>) -> Job {
-        let Self { config, parent, header, body } = self;
+        let Self {
+            config,
+            parent,
+            header,
+            body,
+        } = self;
         let hash = header.hash();
         let cost = cost::VERIFY_HEADER
             + estimate_certificate_cost(body.commits())
             + inputs.iter().map(estimate_input_cost).sum::<Duration>()
-            + (cost::VERIFY_TRANSACTION + cost::APPLY_TRANSACTION) * body.transactions().len() as u32;
+            + (cost::VERIFY_TRANSACTION + cost::APPLY_TRANSACTION)
+                * body.transactions().len() as u32;
         Job::new("apply_block", JobClass::Block, cost, move |_| {
             let result = apply_block(&config, &parent, &header, &body, &inputs).map_err(Box::new);
             ChainJobResult::BlockApplied { hash, result }
@@ -169,6 +224,6 @@ fn estimate_certificate_cost(commits: &[EbCommit]) -> Duration {
 fn estimate_input_cost(input: &EbInput) -> Duration {
     match input {
         EbInput::Validated(eb) => cost::COMMIT_TRANSACTION * eb.diff.transaction_ids().len() as u32,
-        EbInput::Data(data) => cost::APPLY_TRANSACTION * data.manifest.count_transactions() as u32,
+        EbInput::Data(data) => cost::APPLY_TRANSACTION * data.count_transactions() as u32,
     }
 }

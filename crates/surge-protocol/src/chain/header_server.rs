@@ -42,23 +42,41 @@ impl HeaderServer {
             return;
         }
         let end_height = from_height.saturating_add(MAX_HEADER_BATCH_COUNT as Height);
-        let target = if tree.contains(&target) { target } else { view.tip().hash };
+        let target = if tree.contains(&target) {
+            target
+        } else {
+            view.tip().hash
+        };
         let in_range = |header: &&Header| (from_height..end_height).contains(&header.height);
-        let recent: Vec<_> = tree.iter_ancestry(&target).filter(in_range).cloned().collect();
+        let recent: Vec<_> = tree
+            .iter_ancestry(&target)
+            .filter(in_range)
+            .cloned()
+            .collect();
         let stored_heights = from_height..end_height.min(view.confirmed.height + 1);
         let stored_count = stored_heights.clone().count() as u32;
         *busy_time = effects.now.max(*busy_time)
             + MIN_REQUEST_INTERVAL
             + REQUEST_INTERVAL_PER_HEADER * (stored_count + recent.len() as u32);
 
-        let class = if stored_count == 0 { JobClass::Block } else { JobClass::Background };
-        effects.spawn(Job::new("read_headers", class, cost::READ_RECORD * stored_count, move |context| {
-            let stored = stored_heights.map_while(|height| context.store.get_confirmed_block(height)?.header);
-            let mut headers: Vec<_> = stored.collect();
-            if headers.len() == stored_count as usize {
-                headers.extend(recent.into_iter().rev());
-            }
-            ChainJobResult::HeadersRead { peer, headers }
-        }));
+        let class = if stored_count == 0 {
+            JobClass::Block
+        } else {
+            JobClass::Background
+        };
+        effects.spawn(Job::new(
+            "read_headers",
+            class,
+            cost::READ_RECORD * stored_count,
+            move |context| {
+                let stored = stored_heights
+                    .map_while(|height| context.store.get_confirmed_block(height)?.header);
+                let mut headers: Vec<_> = stored.collect();
+                if headers.len() == stored_count as usize {
+                    headers.extend(recent.into_iter().rev());
+                }
+                ChainJobResult::HeadersRead { peer, headers }
+            },
+        ));
     }
 }

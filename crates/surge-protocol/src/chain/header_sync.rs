@@ -59,7 +59,13 @@ pub(super) struct HeaderSync {
 
 impl HeaderSync {
     pub fn new(config: Arc<ChainConfig>) -> Self {
-        Self { config, peers: BTreeMap::new(), elections: BTreeMap::new(), new_headers: Vec::new(), stored_headers: Vec::new() }
+        Self {
+            config,
+            peers: BTreeMap::new(),
+            elections: BTreeMap::new(),
+            new_headers: Vec::new(),
+            stored_headers: Vec::new(),
+        }
     }
 
     /// Starts to reinsert the headers that the node had applied before it stopped.
@@ -74,14 +80,19 @@ impl HeaderSync {
         headers.retain(|header| {
             header.height > tree.root().height
                 && tree.get_applied(&header.hash()).is_none()
-                && !matches!(self.insert_header(tree, header), Err(InsertError::InvalidBlock))
+                && !matches!(
+                    self.insert_header(tree, header),
+                    Err(InsertError::InvalidBlock)
+                )
         });
         self.stored_headers = headers;
     }
 
     /// Returns whether the disk holds a longer chain than the one that has been applied again.
     pub fn is_restoring(&self, tip_height: Height) -> bool {
-        self.stored_headers.last().is_some_and(|header| header.height > tip_height)
+        self.stored_headers
+            .last()
+            .is_some_and(|header| header.height > tip_height)
     }
 
     pub fn add_peer(&mut self, peer: PeerId) {
@@ -115,8 +126,15 @@ impl HeaderSync {
 
     /// Iterates over the blocks that a peer or a recent election still refers to.
     pub fn iter_referenced_blocks(&self) -> impl Iterator<Item = BlockHash> {
-        let points = self.peers.values().flat_map(|state| [state.tip, state.target, state.cursor]);
-        points.flatten().map(|point| point.hash).chain(self.elections.values().flatten().copied()).chain(self.stored_headers.iter().map(Header::hash))
+        let points = self
+            .peers
+            .values()
+            .flat_map(|state| [state.tip, state.target, state.cursor]);
+        points
+            .flatten()
+            .map(|point| point.hash)
+            .chain(self.elections.values().flatten().copied())
+            .chain(self.stored_headers.iter().map(Header::hash))
     }
 
     /// Discards every peer's tip and asks for it again, because they may all be outdated.
@@ -125,17 +143,32 @@ impl HeaderSync {
         self.broadcast(effects, &ChainMessage::GetTip, None);
     }
 
-    pub fn handle_tip(&mut self, effects: &mut Effects, tree: &BlockTree, peer: PeerId, tip: ChainPoint) {
+    pub fn handle_tip(
+        &mut self,
+        effects: &mut Effects,
+        tree: &BlockTree,
+        peer: PeerId,
+        tip: ChainPoint,
+    ) {
         if tree.is_invalid(&tip.hash) {
-            return effects.report_violation(peer, format!("adopted the invalid block {}", tip.hash));
+            return effects
+                .report_violation(peer, format!("adopted the invalid block {}", tip.hash));
         }
         if let Some(state) = self.peers.get_mut(&peer) {
             (state.tip, state.target) = (Some(tip), Some(tip));
         }
     }
 
-    pub fn handle_header(&mut self, effects: &mut Effects, tree: &mut BlockTree, peer: PeerId, header: Header) {
-        let Some(state) = self.peers.get_mut(&peer) else { return };
+    pub fn handle_header(
+        &mut self,
+        effects: &mut Effects,
+        tree: &mut BlockTree,
+        peer: PeerId,
+        header: Header,
+    ) {
+        let Some(state) = self.peers.get_mut(&peer) else {
+            return;
+        };
         let slot_start = self.config.get_slot_start(header.slot);
         if slot_start > effects.now {
             if state.early_headers.len() < MAX_EARLY_HEADER_COUNT {
@@ -171,12 +204,19 @@ impl HeaderSync {
             return Ok(());
         }
         self.insert_header(tree, &header)?;
-        self.elections.entry(election).or_default().push(header.hash());
+        self.elections
+            .entry(election)
+            .or_default()
+            .push(header.hash());
         self.broadcast(effects, &ChainMessage::Header(header), source);
         Ok(())
     }
 
-    pub fn insert_header(&mut self, tree: &mut BlockTree, header: &Header) -> Result<(), InsertError> {
+    pub fn insert_header(
+        &mut self,
+        tree: &mut BlockTree,
+        header: &Header,
+    ) -> Result<(), InsertError> {
         if tree.insert_header(&self.config, header)? {
             self.new_headers.push(header.clone());
         }
@@ -191,21 +231,40 @@ impl HeaderSync {
         headers: &[Header],
     ) {
         if headers.len() > MAX_HEADER_BATCH_COUNT {
-            let reason = format!("sent {} headers; the maximum is {MAX_HEADER_BATCH_COUNT}", headers.len());
+            let reason = format!(
+                "sent {} headers; the maximum is {MAX_HEADER_BATCH_COUNT}",
+                headers.len()
+            );
             return effects.report_violation(peer, reason);
         }
-        if !self.peers.get(&peer).is_some_and(|state| state.is_awaiting_response) {
+        if !self
+            .peers
+            .get(&peer)
+            .is_some_and(|state| state.is_awaiting_response)
+        {
             return;
         }
         let current_slot = self.config.get_slot(effects.now);
         let mut cursor = None;
-        let result = headers.iter().take_while(|header| header.slot <= current_slot).try_for_each(|header| {
-            self.insert_header(tree, header).map(|()| cursor = Some(ChainPoint::from(header)))
-        });
-        let Some(state) = self.peers.get_mut(&peer) else { return };
+        let result = headers
+            .iter()
+            .take_while(|header| header.slot <= current_slot)
+            .try_for_each(|header| {
+                self.insert_header(tree, header)
+                    .map(|()| cursor = Some(ChainPoint::from(header)))
+            });
+        let Some(state) = self.peers.get_mut(&peer) else {
+            return;
+        };
         let is_disconnected = matches!(result, Err(InsertError::UnknownParent));
-        let has_advanced = cursor.is_some() && result.is_ok() || is_disconnected && !state.is_deep_fork;
-        state.next_request_time = effects.now + if has_advanced { REQUEST_INTERVAL } else { RETRY_INTERVAL };
+        let has_advanced =
+            cursor.is_some() && result.is_ok() || is_disconnected && !state.is_deep_fork;
+        state.next_request_time = effects.now
+            + if has_advanced {
+                REQUEST_INTERVAL
+            } else {
+                RETRY_INTERVAL
+            };
         state.is_awaiting_response = false;
         state.is_deep_fork = is_disconnected;
         state.is_beyond_horizon = false;
@@ -213,7 +272,9 @@ impl HeaderSync {
         match result {
             Err(InsertError::Header(HeaderError::BeyondHorizon(_))) => {
                 state.is_beyond_horizon = true;
-                let parent = headers.first().and_then(|first| tree.get_header(&first.parent_hash));
+                let parent = headers
+                    .first()
+                    .and_then(|first| tree.get_header(&first.parent_hash));
                 state.cursor = cursor.or(parent.map(ChainPoint::from));
             }
             Err(InsertError::Header(error)) => effects.report_violation(peer, error),
@@ -226,7 +287,9 @@ impl HeaderSync {
         let current_slot = self.config.get_slot(effects.now);
         let mut due_headers = Vec::new();
         for (&peer, state) in &mut self.peers {
-            let due = state.early_headers.extract_if(.., |header| header.slot <= current_slot);
+            let due = state
+                .early_headers
+                .extract_if(.., |header| header.slot <= current_slot);
             due_headers.extend(due.map(|header| (peer, header)));
         }
         for (peer, header) in due_headers {
@@ -245,13 +308,19 @@ impl HeaderSync {
         min_height: Height,
     ) {
         let now = effects.now;
-        let is_in_flight = |state: &&PeerChain| state.is_awaiting_response && state.next_request_time > now;
+        let is_in_flight =
+            |state: &&PeerChain| state.is_awaiting_response && state.next_request_time > now;
         if self.peers.values().filter(is_in_flight).count() >= MAX_CONCURRENT_REQUEST_COUNT {
             return;
         }
-        let due_peers = self.peers.iter_mut().filter(|(_, state)| state.next_request_time <= now);
+        let due_peers = self
+            .peers
+            .iter_mut()
+            .filter(|(_, state)| state.next_request_time <= now);
         let request = due_peers
-            .filter_map(|(&peer, state)| Some((state.plan_request(tree, view, min_height)?, peer, state)))
+            .filter_map(|(&peer, state)| {
+                Some((state.plan_request(tree, view, min_height)?, peer, state))
+            })
             .min_by_key(|(_, _, state)| state.next_request_time);
         if let Some((message, peer, state)) = request {
             state.is_awaiting_response = true;
@@ -262,9 +331,17 @@ impl HeaderSync {
 }
 
 impl PeerChain {
-    fn plan_request(&mut self, tree: &BlockTree, view: &ChainView, min_height: Height) -> Option<ChainMessage> {
+    fn plan_request(
+        &mut self,
+        tree: &BlockTree,
+        view: &ChainView,
+        min_height: Height,
+    ) -> Option<ChainMessage> {
         let target = self.target?;
-        if target.height < min_height || target.hash == view.tip().hash || tree.contains(&target.hash) {
+        if target.height < min_height
+            || target.hash == view.tip().hash
+            || tree.contains(&target.hash)
+        {
             (self.cursor, self.is_deep_fork, self.is_beyond_horizon) = (None, false, false);
             return None;
         }
@@ -272,10 +349,17 @@ impl PeerChain {
             Some(cursor) if self.is_beyond_horizon => tree.get_applied(&cursor.hash)?.height,
             Some(cursor) => cursor.height,
             None if self.is_deep_fork => 0,
-            None => target.height.min(view.tip().height).saturating_sub(SHALLOW_FORK_DEPTH),
+            None => target
+                .height
+                .min(view.tip().height)
+                .saturating_sub(SHALLOW_FORK_DEPTH),
         };
         let from_height = known_height.max(view.confirmed.height) + 1;
-        (from_height <= view.tip().height + MAX_LOOKAHEAD_HEIGHT)
-            .then_some(ChainMessage::GetHeaders { from_height, target: target.hash })
+        (from_height <= view.tip().height + MAX_LOOKAHEAD_HEIGHT).then_some(
+            ChainMessage::GetHeaders {
+                from_height,
+                target: target.hash,
+            },
+        )
     }
 }

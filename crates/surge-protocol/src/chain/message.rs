@@ -18,13 +18,19 @@ pub struct ChainPoint {
 
 impl From<&Header> for ChainPoint {
     fn from(header: &Header) -> Self {
-        Self { height: header.height, hash: header.hash() }
+        Self {
+            height: header.height,
+            hash: header.hash(),
+        }
     }
 }
 
 impl From<&AppliedBlock> for ChainPoint {
     fn from(block: &AppliedBlock) -> Self {
-        Self { height: block.height, hash: block.hash }
+        Self {
+            height: block.height,
+            hash: block.hash,
+        }
     }
 }
 

@@ -41,9 +41,18 @@ const PRUNE_INTERVAL: Duration = Duration::from_secs(5);
 /// The result of a job of the chain component.
 #[derive(Clone, Debug)]
 pub enum ChainJobResult {
-    HeadersRead { peer: PeerId, headers: Vec<Header> },
-    CommitsVerified { hash: BlockHash, result: Result<(), Box<BlockError>> },
-    BlockApplied { hash: BlockHash, result: Result<Arc<AppliedBlock>, Box<BlockError>> },
+    HeadersRead {
+        peer: PeerId,
+        headers: Vec<Header>,
+    },
+    CommitsVerified {
+        hash: BlockHash,
+        result: Result<(), Box<BlockError>>,
+    },
+    BlockApplied {
+        hash: BlockHash,
+        result: Result<Arc<AppliedBlock>, Box<BlockError>>,
+    },
 }
 
 /// What the chain reports to the other components.
@@ -101,7 +110,10 @@ impl Chain {
             tree,
             checkpoints,
             base: confirmed.hash,
-            view: Arc::new(ChainView { confirmed, unconfirmed: Vec::new() }),
+            view: Arc::new(ChainView {
+                confirmed,
+                unconfirmed: Vec::new(),
+            }),
             header_sync,
             header_server: HeaderServer::default(),
             adoption: Adoption::new(config.clone()),
@@ -126,15 +138,25 @@ impl Chain {
 
     /// Looks up a verified header on any fork, or a recent confirmed one.
     pub fn get_anchor(&self, hash: &BlockHash) -> Option<Anchor> {
-        match self.tree.get_header(hash).zip(self.tree.get_praos_state(hash)) {
-            Some((header, praos)) => Some(Anchor { header: header.clone(), context: praos.context().clone() }),
+        match self
+            .tree
+            .get_header(hash)
+            .zip(self.tree.get_praos_state(hash))
+        {
+            Some((header, praos)) => Some(Anchor {
+                header: header.clone(),
+                context: praos.context().clone(),
+            }),
             None => self.view.confirmed.get_anchor(hash).cloned(),
         }
     }
 
     pub fn poll_event(&mut self) -> Option<ChainEvent> {
         for header in self.header_sync.take_new_headers() {
-            self.events.extend(self.get_anchor(&header.hash()).map(ChainEvent::HeaderVerified));
+            self.events.extend(
+                self.get_anchor(&header.hash())
+                    .map(ChainEvent::HeaderVerified),
+            );
             self.is_dirty = true;
         }
         self.events.pop_front()
@@ -153,14 +175,27 @@ impl Chain {
     pub fn handle_message(&mut self, effects: &mut Effects, peer: PeerId, message: ChainMessage) {
         let tree = &mut self.tree;
         match message {
-            ChainMessage::Header(header) => self.header_sync.handle_header(effects, tree, peer, header),
+            ChainMessage::Header(header) => {
+                self.header_sync.handle_header(effects, tree, peer, header)
+            }
             ChainMessage::Tip(tip) => self.header_sync.handle_tip(effects, tree, peer, tip),
             ChainMessage::GetTip => effects.send(peer, Priority::Vote, self.create_tip_message()),
-            ChainMessage::GetHeaders { from_height, target } => {
-                self.header_server.handle_request(effects, tree, &self.view, peer, from_height, target);
+            ChainMessage::GetHeaders {
+                from_height,
+                target,
+            } => {
+                self.header_server.handle_request(
+                    effects,
+                    tree,
+                    &self.view,
+                    peer,
+                    from_height,
+                    target,
+                );
             }
             ChainMessage::Headers(headers) => {
-                self.header_sync.handle_response(effects, tree, peer, &headers);
+                self.header_sync
+                    .handle_response(effects, tree, peer, &headers);
                 self.is_dirty = true;
             }
         }
@@ -168,7 +203,10 @@ impl Chain {
 
     /// Floods a header that this node has signed and stored.
     pub fn publish_header(&mut self, effects: &mut Effects, header: Header) {
-        if let Err(error) = self.header_sync.flood_header(effects, &mut self.tree, None, header) {
+        if let Err(error) = self
+            .header_sync
+            .flood_header(effects, &mut self.tree, None, header)
+        {
             error!(?error, "the forged header was rejected");
         }
     }
@@ -181,28 +219,46 @@ impl Chain {
             ChainJobResult::CommitsVerified { hash, result } => {
                 (hash, result.map(|()| self.adoption.mark_certified(hash)))
             }
-            ChainJobResult::BlockApplied { hash, result } => {
-                (hash, result.map(|block| self.insert_applied(effects, block)))
-            }
+            ChainJobResult::BlockApplied { hash, result } => (
+                hash,
+                result.map(|block| self.insert_applied(effects, block)),
+            ),
         };
         self.adoption.finish_job(hash);
         self.is_dirty = true;
         if let Err(error) = result {
-            assert!(!error.is_input_mismatch(), "block {hash} was applied to the wrong inputs: {error}");
+            assert!(
+                !error.is_input_mismatch(),
+                "block {hash} was applied to the wrong inputs: {error}"
+            );
             self.invalidate_block(hash, &error.to_string());
         }
     }
 
     pub fn handle_written(&mut self, effects: &mut Effects) {
-        let Some((_, block)) = self.confirming.take_if(|(ticket, _)| *ticket <= effects.written_ticket) else {
+        let Some((_, block)) = self
+            .confirming
+            .take_if(|(ticket, _)| *ticket <= effects.written_ticket)
+        else {
             return;
         };
-        let newly_confirmed = self.view.unconfirmed.iter().take_while(|other| other.height <= block.height);
-        let transaction_count: usize =
-            newly_confirmed.flat_map(|other| other.diffs()).map(|diff| diff.transaction_ids().len()).sum();
+        let newly_confirmed = self
+            .view
+            .unconfirmed
+            .iter()
+            .take_while(|other| other.height <= block.height);
+        let transaction_count: usize = newly_confirmed
+            .flat_map(|other| other.diffs())
+            .map(|diff| diff.transaction_ids().len())
+            .sum();
         let cost = cost::APPLY_TRANSACTION * transaction_count as u32;
         let ledger = block.ledger.clone();
-        effects.spawn(Job::new("flatten_ledger", JobClass::Background, cost, move |_| ledger.flatten()));
+        effects.spawn(Job::new(
+            "flatten_ledger",
+            JobClass::Background,
+            cost,
+            move |_| ledger.flatten(),
+        ));
         self.tree.advance_root(block);
         self.select_chain(effects);
     }
@@ -212,11 +268,20 @@ impl Chain {
         self.header_sync.handle_tick(effects, &mut self.tree);
         let justified = self.checkpoints.justified;
         // The chain through a missing justified block wins even if it is shorter.
-        let min_height = if self.has_justified_block() { self.view.tip().height } else { justified.height };
-        self.header_sync.request_headers(effects, &self.tree, &self.view, min_height);
+        let min_height = if self.has_justified_block() {
+            self.view.tip().height
+        } else {
+            justified.height
+        };
+        self.header_sync
+            .request_headers(effects, &self.tree, &self.view, min_height);
         if effects.now >= self.next_prune_time {
             self.next_prune_time = effects.now + PRUNE_INTERVAL;
-            self.tree.prune_unapplied(self.header_sync.iter_referenced_blocks().chain([justified.block]));
+            self.tree.prune_unapplied(
+                self.header_sync
+                    .iter_referenced_blocks()
+                    .chain([justified.block]),
+            );
             self.is_dirty = true;
         }
         self.update_sync_status(effects.now, has_peer_checkpoints);
@@ -247,7 +312,12 @@ impl Chain {
     }
 
     /// Starts the validation of every block that is ready. Returns the demand if it may have changed.
-    pub fn advance(&mut self, effects: &mut Effects, diffusion: &Diffusion, lane: &Lane) -> Option<Demand> {
+    pub fn advance(
+        &mut self,
+        effects: &mut Effects,
+        diffusion: &Diffusion,
+        lane: &Lane,
+    ) -> Option<Demand> {
         if !mem::take(&mut self.is_dirty) {
             return None;
         }
@@ -258,7 +328,10 @@ impl Chain {
         };
         let descendants = self.tree.collect_descendants(base).into_iter().rev();
         let preferred = descendants.filter(|header| is_preferred(&self.config, header, tip));
-        let targets = preferred.map(Header::hash).chain([base]).chain(self.header_sync.iter_horizon_blocks());
+        let targets = preferred
+            .map(Header::hash)
+            .chain([base])
+            .chain(self.header_sync.iter_horizon_blocks());
         self.adoption.set_targets(&self.tree, targets);
         let step = self.adoption.advance(effects, &self.tree, diffusion, lane);
         for (hash, reason) in step.invalid_blocks {
@@ -269,11 +342,31 @@ impl Chain {
 
     pub fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
         metrics.extend([
-            Metric::new("synced", "Whether the node has caught up", self.is_synced().into()),
-            Metric::new("tip_height", "Height of the selected tip", self.view.tip().height),
-            Metric::new("confirmed_height", "Height of the newest confirmed block", self.view.confirmed.height),
-            Metric::new("rolled_back_blocks_total", "Blocks undone by a fork switch", self.rolled_back_count),
-            Metric::new("invalid_blocks_total", "Blocks with a valid header that failed validation", self.invalid_count),
+            Metric::new(
+                "synced",
+                "Whether the node has caught up",
+                self.is_synced().into(),
+            ),
+            Metric::new(
+                "tip_height",
+                "Height of the selected tip",
+                self.view.tip().height,
+            ),
+            Metric::new(
+                "confirmed_height",
+                "Height of the newest confirmed block",
+                self.view.confirmed.height,
+            ),
+            Metric::new(
+                "rolled_back_blocks_total",
+                "Blocks undone by a fork switch",
+                self.rolled_back_count,
+            ),
+            Metric::new(
+                "invalid_blocks_total",
+                "Blocks with a valid header that failed validation",
+                self.invalid_count,
+            ),
         ]);
     }
 
@@ -300,41 +393,71 @@ impl Chain {
 
     fn select_chain(&mut self, effects: &mut Effects) {
         self.is_dirty = true;
-        let Checkpoints { justified, finalized } = self.checkpoints;
+        let Checkpoints {
+            justified,
+            finalized,
+        } = self.checkpoints;
         let mut bases = [justified.block, finalized.block, self.base].into_iter();
-        self.base = bases.find(|hash| self.tree.get_applied(hash).is_some()).unwrap_or(self.tree.root().hash);
+        self.base = bases
+            .find(|hash| self.tree.get_applied(hash).is_some())
+            .unwrap_or(self.tree.root().hash);
 
         let old_tip = self.view.tip().hash;
         let view = self.tree.select_chain(&self.config, self.base, old_tip);
         let has_new_tip = view.tip().hash != old_tip;
         if has_new_tip || view.confirmed.hash != self.view.confirmed.hash {
             let is_undone = |old: &&Arc<AppliedBlock>| {
-                old.height > view.confirmed.height && view.get_block(old.height).is_none_or(|new| new.hash != old.hash)
+                old.height > view.confirmed.height
+                    && view
+                        .get_block(old.height)
+                        .is_none_or(|new| new.hash != old.hash)
             };
-            let undone_count = self.view.unconfirmed.iter().rev().take_while(is_undone).count();
+            let undone_count = self
+                .view
+                .unconfirmed
+                .iter()
+                .rev()
+                .take_while(is_undone)
+                .count();
             self.rolled_back_count += undone_count as u64;
             debug!(height = view.tip().height, hash = %view.tip().hash, undone_count, confirmed_height = view.confirmed.height, "selected a chain");
             self.view = Arc::new(view);
-            self.events.push_back(ChainEvent::ViewChanged(self.view.clone()));
+            self.events
+                .push_back(ChainEvent::ViewChanged(self.view.clone()));
         }
         if has_new_tip {
-            self.header_sync.broadcast(effects, &self.create_tip_message(), None);
+            self.header_sync
+                .broadcast(effects, &self.create_tip_message(), None);
         }
         self.confirm_blocks(effects);
     }
 
     fn confirm_blocks(&mut self, effects: &mut Effects) {
         let finalized = self.checkpoints.finalized;
-        let is_on_chain = self.view.get_block(finalized.height).is_some_and(|block| block.hash == finalized.block);
+        let is_on_chain = self
+            .view
+            .get_block(finalized.height)
+            .is_some_and(|block| block.hash == finalized.block);
         if !is_on_chain || self.confirming.is_some() {
             return;
         }
-        let deep_height = self.view.tip().height.saturating_sub(self.config.consensus.confirmation_depth);
+        let deep_height = self
+            .view
+            .tip()
+            .height
+            .saturating_sub(self.config.consensus.confirmation_depth);
         let height = finalized.height.min(deep_height);
-        let blocks = self.view.unconfirmed.iter().take_while(|block| block.height <= height).cloned();
+        let blocks = self
+            .view
+            .unconfirmed
+            .iter()
+            .take_while(|block| block.height <= height)
+            .cloned();
         if let Some(newest) = blocks.clone().last() {
             // One write per block bounds the size of an atomic batch.
-            let ticket = blocks.map(|block| effects.write(vec![Record::Confirm(block)])).max();
+            let ticket = blocks
+                .map(|block| effects.write(vec![Record::Confirm(block)]))
+                .max();
             self.confirming = ticket.zip(Some(newest));
         }
     }
@@ -345,8 +468,16 @@ impl Chain {
         let own_pool = self.pool_id.and_then(|id| stake.get_pool(&id));
         let evidence = SyncEvidence {
             tip_height: tip.height,
-            header_height: self.tree.iter_from_height(tip.height).next_back().map_or(0, |header| header.height),
-            peer_heights: self.header_sync.iter_peer_tips().map(|point| point.height).collect(),
+            header_height: self
+                .tree
+                .iter_from_height(tip.height)
+                .next_back()
+                .map_or(0, |header| header.height),
+            peer_heights: self
+                .header_sync
+                .iter_peer_tips()
+                .map(|point| point.height)
+                .collect(),
             is_restoring: self.header_sync.is_restoring(tip.height),
             has_justified_block: self.has_justified_block(),
             has_peer_checkpoints: has_peer_checkpoints && self.confirming.is_none(),

@@ -45,7 +45,11 @@ pub(super) struct SyncStatus {
 impl SyncStatus {
     /// Creates the status of a node that has just started or resumed.
     pub fn new(now: Timestamp) -> Self {
-        Self { is_synced: false, isolated_time: now, progress_time: now }
+        Self {
+            is_synced: false,
+            isolated_time: now,
+            progress_time: now,
+        }
     }
 
     pub fn is_synced(&self) -> bool {
@@ -63,11 +67,16 @@ impl SyncStatus {
             return;
         }
         let count_ahead = |lag: Height| {
-            evidence.peer_heights.iter().filter(|&&height| height > evidence.tip_height + lag).count()
+            evidence
+                .peer_heights
+                .iter()
+                .filter(|&&height| height > evidence.tip_height + lag)
+                .count()
         };
         let is_current = if self.is_synced {
             // Claims alone cannot stop a pool from forging, nor can headers whose bodies are withheld.
-            evidence.header_height <= evidence.tip_height + MAX_LAG || count_ahead(MAX_LAG) * 2 <= peer_count
+            evidence.header_height <= evidence.tip_height + MAX_LAG
+                || count_ahead(MAX_LAG) * 2 <= peer_count
         } else {
             let has_enough_peers =
                 peer_count >= PREFERRED_PEER_COUNT || now >= self.isolated_time + PEER_WAIT;

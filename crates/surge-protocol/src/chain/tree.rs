@@ -75,21 +75,29 @@ impl BlockTree {
 
     pub fn get_applied(&self, hash: &BlockHash) -> Option<&Arc<AppliedBlock>> {
         match self.entries.get(hash) {
-            Some(Entry { state: EntryState::Applied(block), .. }) => Some(block),
+            Some(Entry {
+                state: EntryState::Applied(block),
+                ..
+            }) => Some(block),
             _ => (*hash == self.root.hash).then_some(&self.root),
         }
     }
 
     pub fn get_praos_state(&self, hash: &BlockHash) -> Option<&PraosState> {
         match self.entries.get(hash) {
-            Some(Entry { state: EntryState::Verified(praos), .. }) => Some(praos),
+            Some(Entry {
+                state: EntryState::Verified(praos),
+                ..
+            }) => Some(praos),
             _ => self.get_applied(hash).map(|block| &block.praos),
         }
     }
 
     /// Iterates from the header of `hash` down to the root's child.
     pub fn iter_ancestry(&self, hash: &BlockHash) -> impl Iterator<Item = &Header> + use<'_> {
-        iter::successors(self.get_header(hash), |header| self.get_header(&header.parent_hash))
+        iter::successors(self.get_header(hash), |header| {
+            self.get_header(&header.parent_hash)
+        })
     }
 
     /// Iterates over the headers at `min_height` and above, parents before children.
@@ -100,7 +108,9 @@ impl BlockTree {
 
     /// Returns the headers that descend from `ancestor`, parents before children.
     pub fn collect_descendants(&self, ancestor: BlockHash) -> Vec<&Header> {
-        let height = self.get_header(&ancestor).map_or(self.root.height, |header| header.height);
+        let height = self
+            .get_header(&ancestor)
+            .map_or(self.root.height, |header| header.height);
         let mut hashes = BTreeSet::from([ancestor]);
         self.iter_from_height(height + 1)
             .filter(|header| hashes.contains(&header.parent_hash) && hashes.insert(header.hash()))
@@ -108,7 +118,11 @@ impl BlockTree {
     }
 
     /// Verifies `header` on its parent's state and inserts it. Returns whether it was new.
-    pub fn insert_header(&mut self, config: &ChainConfig, header: &Header) -> Result<bool, InsertError> {
+    pub fn insert_header(
+        &mut self,
+        config: &ChainConfig,
+        header: &Header,
+    ) -> Result<bool, InsertError> {
         let hash = header.hash();
         if self.contains(&hash) {
             return Ok(false);
@@ -116,10 +130,20 @@ impl BlockTree {
         if self.is_invalid(&hash) || self.is_invalid(&header.parent_hash) {
             return Err(InsertError::InvalidBlock);
         }
-        let parent = self.get_praos_state(&header.parent_hash).ok_or(InsertError::UnknownParent)?;
-        let praos = parent.apply_header(config, header).map_err(InsertError::Header)?;
+        let parent = self
+            .get_praos_state(&header.parent_hash)
+            .ok_or(InsertError::UnknownParent)?;
+        let praos = parent
+            .apply_header(config, header)
+            .map_err(InsertError::Header)?;
         let state = EntryState::Verified(Box::new(praos));
-        self.entries.insert(hash, Entry { header: header.clone(), state });
+        self.entries.insert(
+            hash,
+            Entry {
+                header: header.clone(),
+                state,
+            },
+        );
         self.heights.insert((header.height, hash));
         Ok(true)
     }
@@ -154,7 +178,8 @@ impl BlockTree {
     pub fn prune_unapplied(&mut self, leaves: impl Iterator<Item = BlockHash>) {
         let mut reachable = BTreeSet::new();
         for leaf in leaves {
-            self.iter_ancestry(&leaf).find(|header| !reachable.insert(header.hash()));
+            self.iter_ancestry(&leaf)
+                .find(|header| !reachable.insert(header.hash()));
         }
         self.retain_entries(|hash, entry| {
             matches!(entry.state, EntryState::Applied(_)) || reachable.contains(hash)
@@ -162,26 +187,46 @@ impl BlockTree {
     }
 
     /// Returns the best applied chain through the applied block `base`. A tie keeps `current_tip`.
-    pub fn select_chain(&self, config: &ChainConfig, base: BlockHash, current_tip: BlockHash) -> ChainView {
+    pub fn select_chain(
+        &self,
+        config: &ChainConfig,
+        base: BlockHash,
+        current_tip: BlockHash,
+    ) -> ChainView {
         let mut candidates = self.collect_descendants(base);
         candidates.retain(|header| self.get_applied(&header.hash()).is_some());
-        let current = candidates.iter().copied().find(|header| header.hash() == current_tip);
+        let current = candidates
+            .iter()
+            .copied()
+            .find(|header| header.hash() == current_tip);
         let best = candidates.into_iter().fold(current, |best, candidate| {
-            if is_preferred(config, candidate, best) { Some(candidate) } else { best }
+            if is_preferred(config, candidate, best) {
+                Some(candidate)
+            } else {
+                best
+            }
         });
         let ancestry = self.iter_ancestry(&best.map_or(base, Header::hash));
-        let mut unconfirmed: Vec<_> =
-            ancestry.filter_map(|header| self.get_applied(&header.hash()).cloned()).collect();
+        let mut unconfirmed: Vec<_> = ancestry
+            .filter_map(|header| self.get_applied(&header.hash()).cloned())
+            .collect();
         unconfirmed.reverse();
-        ChainView { confirmed: self.root.clone(), unconfirmed }
+        ChainView {
+            confirmed: self.root.clone(),
+            unconfirmed,
+        }
     }
 
     fn collect_descendant_hashes(&self, ancestor: BlockHash) -> BTreeSet<BlockHash> {
-        self.collect_descendants(ancestor).into_iter().map(Header::hash).collect()
+        self.collect_descendants(ancestor)
+            .into_iter()
+            .map(Header::hash)
+            .collect()
     }
 
     fn retain_entries(&mut self, is_retained: impl Fn(&BlockHash, &Entry) -> bool) {
         self.entries.retain(|hash, entry| is_retained(hash, entry));
-        self.heights.retain(|(_, hash)| self.entries.contains_key(hash));
+        self.heights
+            .retain(|(_, hash)| self.entries.contains_key(hash));
     }
 }

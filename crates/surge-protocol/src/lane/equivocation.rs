@@ -26,17 +26,23 @@ pub(super) struct EquivocationDetector {
 impl EquivocationDetector {
     /// Returns whether another announcement for this election and index would add evidence.
     pub fn has_capacity(&self, anchor: &Header, index: u16) -> bool {
-        let ids = self.get_election(anchor).and_then(|election| election.ids_by_index.get(&index));
+        let ids = self
+            .get_election(anchor)
+            .and_then(|election| election.ids_by_index.get(&index));
         ids.is_none_or(|ids| ids.len() < MAX_ANNOUNCEMENTS_PER_INDEX)
     }
 
     pub fn has_equivocated(&self, anchor: &Header) -> bool {
-        self.get_election(anchor).is_some_and(|election| election.has_equivocated)
+        self.get_election(anchor)
+            .is_some_and(|election| election.has_equivocated)
     }
 
     /// Records a verified header (`index` 0) or follow-up.
     pub fn record_message(&mut self, anchor: &Header, index: u16, id: AnnouncementId) {
-        let election = self.elections.entry((anchor.slot, anchor.issuer())).or_default();
+        let election = self
+            .elections
+            .entry((anchor.slot, anchor.issuer()))
+            .or_default();
         let ids = election.ids_by_index.entry(index).or_default();
         if ids.len() < MAX_ANNOUNCEMENTS_PER_INDEX && !ids.contains(&id) {
             ids.push(id);
@@ -49,7 +55,8 @@ impl EquivocationDetector {
     }
 
     pub fn prune_before(&mut self, slot: Slot) {
-        self.elections.retain(|&(election_slot, _), _| election_slot >= slot);
+        self.elections
+            .retain(|&(election_slot, _), _| election_slot >= slot);
     }
 
     fn get_election(&self, anchor: &Header) -> Option<&Election> {

@@ -33,32 +33,64 @@ impl Lane {
         self.peers.remove(&peer);
     }
 
-    pub fn handle_message(&mut self, effects: &mut Effects, chain: &Chain, peer: PeerId, message: LaneMessage) {
+    pub fn handle_message(
+        &mut self,
+        effects: &mut Effects,
+        chain: &Chain,
+        peer: PeerId,
+        message: LaneMessage,
+    ) {
         match message {
-            LaneMessage::FollowUp(follow_up) => self.handle_follow_up(effects, chain, Some(peer), follow_up),
+            LaneMessage::FollowUp(follow_up) => {
+                self.handle_follow_up(effects, chain, Some(peer), follow_up)
+            }
             LaneMessage::GetAncestry(id) => self.serve_ancestry(effects, peer, id),
         }
     }
 
     /// Accepts a follow-up from a peer, or from this node if `source` is `None`.
-    pub fn handle_follow_up(&mut self, effects: &mut Effects, chain: &Chain, source: Option<PeerId>, follow_up: FollowUp) {
+    pub fn handle_follow_up(
+        &mut self,
+        effects: &mut Effects,
+        chain: &Chain,
+        source: Option<PeerId>,
+        follow_up: FollowUp,
+    ) {
         let announcement = follow_up.announcement();
         if self.graph.entries.contains_key(&announcement.id()) {
             return;
         }
-        let Some(anchor) = chain.get_anchor(&announcement.anchor) else { return };
-        let entry = PendingEb::new(&self.config, announcement.clone(), anchor, Some(follow_up.clone()));
+        let Some(anchor) = chain.get_anchor(&announcement.anchor) else {
+            return;
+        };
+        let entry = PendingEb::new(
+            &self.config,
+            announcement.clone(),
+            anchor,
+            Some(follow_up.clone()),
+        );
         let is_floodable = self.is_floodable(effects, &entry);
         if !is_floodable && self.missing_ancestor != Some(entry.id) {
             return;
         }
         if let Err(error) = follow_up.verify(&self.config, &entry.anchor.header) {
-            return source.into_iter().for_each(|peer| effects.report_violation(peer, &error));
+            return source
+                .into_iter()
+                .for_each(|peer| effects.report_violation(peer, &error));
         }
-        for &peer in self.peers.keys().filter(|&&peer| is_floodable && Some(peer) != source) {
-            effects.send(peer, Priority::Control, LaneMessage::FollowUp(follow_up.clone()));
+        for &peer in self
+            .peers
+            .keys()
+            .filter(|&&peer| is_floodable && Some(peer) != source)
+        {
+            effects.send(
+                peer,
+                Priority::Control,
+                LaneMessage::FollowUp(follow_up.clone()),
+            );
         }
-        self.equivocations.record_message(&entry.anchor.header, announcement.index, entry.id);
+        self.equivocations
+            .record_message(&entry.anchor.header, announcement.index, entry.id);
         self.insert_entry(effects, entry);
     }
 
@@ -73,12 +105,19 @@ impl Lane {
     }
 
     fn serve_ancestry(&mut self, effects: &mut Effects, peer: PeerId, id: AnnouncementId) {
-        let Some(next_serve_time) = self.peers.get_mut(&peer).filter(|time| **time <= effects.now) else {
+        let Some(next_serve_time) = self
+            .peers
+            .get_mut(&peer)
+            .filter(|time| **time <= effects.now)
+        else {
             return;
         };
         *next_serve_time = effects.now + REQUEST_INTERVAL / 2;
         // The requester has the announcements in headers, and asks again for what precedes one.
-        let follow_ups = self.graph.iter_ancestry(Some(id)).map_while(|entry| entry.follow_up.clone());
+        let follow_ups = self
+            .graph
+            .iter_ancestry(Some(id))
+            .map_while(|entry| entry.follow_up.clone());
         for follow_up in follow_ups.take(MAX_ANCESTRY_COUNT) {
             effects.send(peer, Priority::Vote, LaneMessage::FollowUp(follow_up));
         }
@@ -89,7 +128,9 @@ impl Lane {
         let clock_tolerance = Duration::from_millis(self.config.lane.header_diffusion_ms);
         entry.time <= effects.now + clock_tolerance
             && effects.now <= entry.get_vote_deadline(&self.config)
-            && self.equivocations.has_capacity(&entry.anchor.header, entry.announcement.index)
+            && self
+                .equivocations
+                .has_capacity(&entry.anchor.header, entry.announcement.index)
             && !self.is_superseded(&entry.anchor, entry.slot)
     }
 
@@ -97,6 +138,8 @@ impl Lane {
     fn is_superseded(&self, anchor: &Anchor, slot: surge_ledger::Slot) -> bool {
         let delta_slots = self.config.consensus.delta_slots;
         let mut headers = self.view.tip().anchors().iter().map(|other| &other.header);
-        headers.any(|header| header.height > anchor.header.height && header.slot + 2 * delta_slots < slot)
+        headers.any(|header| {
+            header.height > anchor.header.height && header.slot + 2 * delta_slots < slot
+        })
     }
 }

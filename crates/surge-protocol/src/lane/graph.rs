@@ -18,7 +18,10 @@ const QUORUM_GRACE_PERIOD: Duration = Duration::from_secs(2);
 #[derive(Debug)]
 pub(super) enum Validation {
     Waiting,
-    Running { data: Arc<EbData>, view: Arc<ChainView> },
+    Running {
+        data: Arc<EbData>,
+        view: Arc<ChainView>,
+    },
     Valid(Arc<ValidatedEb>),
     Invalid,
 }
@@ -44,7 +47,12 @@ pub(super) struct PendingEb {
 }
 
 impl PendingEb {
-    pub fn new(config: &ChainConfig, announcement: Announcement, anchor: Anchor, follow_up: Option<FollowUp>) -> Self {
+    pub fn new(
+        config: &ChainConfig,
+        announcement: Announcement,
+        anchor: Anchor,
+        follow_up: Option<FollowUp>,
+    ) -> Self {
         let slot = config.get_announcement_slot(anchor.header.slot, announcement.index);
         Self {
             id: announcement.id(),
@@ -106,7 +114,9 @@ impl AnnouncementGraph {
     /// Iterates from `id` through its known ancestors.
     pub fn iter_ancestry(&self, id: Option<AnnouncementId>) -> impl Iterator<Item = &PendingEb> {
         let get_entry = |id: Option<AnnouncementId>| self.entries.get(&id?);
-        iter::successors(get_entry(id), move |entry| get_entry(entry.announcement.parent))
+        iter::successors(get_entry(id), move |entry| {
+            get_entry(entry.announcement.parent)
+        })
     }
 
     /// Returns the EBs after the last one that `tip` has committed, up to `end`, in ledger order.
@@ -122,7 +132,9 @@ impl AnnouncementGraph {
         let mut branch: Vec<&PendingEb> = Vec::new();
         let mut next = end;
         while next != committed_id {
-            let Some(id) = next else { return Ok(Vec::new()) };
+            let Some(id) = next else {
+                return Ok(Vec::new());
+            };
             let entry = self.entries.get(&id).ok_or(MissingAncestor(id))?;
             if entry.slot < committed_slot {
                 return Ok(Vec::new());
@@ -142,10 +154,19 @@ impl AnnouncementGraph {
 
     /// Returns the end of the live branch: `eb_tip` followed by the tip's own announcements.
     pub fn find_live_end(&self, tip: &AppliedBlock) -> Option<AnnouncementId> {
-        let mut own: Vec<_> = self.entries.values().filter(|entry| entry.announcement.anchor == tip.hash).collect();
+        let mut own: Vec<_> = self
+            .entries
+            .values()
+            .filter(|entry| entry.announcement.anchor == tip.hash)
+            .collect();
         own.sort_by_key(|entry| (entry.announcement.index, entry.certificate.is_none()));
-        own.into_iter().fold(tip.header.as_ref()?.eb_tip, |end, entry| {
-            if entry.announcement.parent == end { Some(entry.id) } else { end }
-        })
+        own.into_iter()
+            .fold(tip.header.as_ref()?.eb_tip, |end, entry| {
+                if entry.announcement.parent == end {
+                    Some(entry.id)
+                } else {
+                    end
+                }
+            })
     }
 }

@@ -24,16 +24,16 @@ use surge_consensus::{
 };
 use surge_ledger::{Coin, PoolId};
 
-pub(crate) use self::{
-    budget::collect_bundles,
-    plan::{AnnouncementPlan, BlockPlan},
-};
 use self::{
     budget::TrafficBucket,
     equivocation::EquivocationDetector,
     graph::{AnnouncementGraph, MissingAncestor, PendingEb},
     validation::update_conflict,
     voting::Abstention,
+};
+pub(crate) use self::{
+    budget::collect_bundles,
+    plan::{AnnouncementPlan, BlockPlan},
 };
 pub use self::{gossip::LaneMessage, validation::LaneJobResult};
 use crate::{
@@ -48,7 +48,12 @@ const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 #[derive(Debug)]
 pub(crate) enum LaneEvent {
     /// Votes for an announcement count until `voting_ends`, and its certificate until `expires`.
-    Announced { id: AnnouncementId, committee: Arc<Committee>, voting_ends: Timestamp, expires: Timestamp },
+    Announced {
+        id: AnnouncementId,
+        committee: Arc<Committee>,
+        voting_ends: Timestamp,
+        expires: Timestamp,
+    },
     Validated,
     /// The announcement meets every voting condition.
     Vote(AnnouncementId),
@@ -85,7 +90,8 @@ pub(crate) struct Lane {
 
 impl Lane {
     pub fn new(config: Arc<ChainConfig>, view: Arc<ChainView>, signing_floor: Timestamp) -> Self {
-        Self { signing_floor,
+        Self {
+            signing_floor,
             config,
             view,
             is_synced: false,
@@ -113,7 +119,11 @@ impl Lane {
 
     /// Returns the result of validating exactly this announcement.
     pub fn get_validated(&self, announcement: &Announcement) -> Option<&Arc<ValidatedEb>> {
-        self.graph.entries.get(&announcement.id()).filter(|entry| entry.announcement == *announcement)?.validated()
+        self.graph
+            .entries
+            .get(&announcement.id())
+            .filter(|entry| entry.announcement == *announcement)?
+            .validated()
     }
 
     pub fn set_synced(&mut self, is_synced: bool) {
@@ -125,7 +135,12 @@ impl Lane {
         for entry in self.graph.entries.values_mut() {
             // An honest producer may not have seen an uncertified EB.
             if update_conflict(entry, &view) && entry.certificate.is_some() {
-                conflicting_blocks.extend(entry.conflicting_block.iter().map(|header| (header.hash(), header.issuer())));
+                conflicting_blocks.extend(
+                    entry
+                        .conflicting_block
+                        .iter()
+                        .map(|header| (header.hash(), header.issuer())),
+                );
             }
         }
         for (hash, pool) in conflicting_blocks {
@@ -149,18 +164,36 @@ impl Lane {
             && has_capacity
             && !self.graph.entries.contains_key(&id)
         {
-            self.insert_entry(effects, PendingEb::new(&self.config, announcement, anchor, None));
+            self.insert_entry(
+                effects,
+                PendingEb::new(&self.config, announcement, anchor, None),
+            );
         }
     }
 
     /// Records a verified certificate.
-    pub fn handle_certificate(&mut self, effects: &mut Effects, id: AnnouncementId, certificate: Certificate, signer_stake: Coin) {
-        let Some(entry) = self.graph.entries.get_mut(&id).filter(|entry| entry.certificate.is_none()) else {
+    pub fn handle_certificate(
+        &mut self,
+        effects: &mut Effects,
+        id: AnnouncementId,
+        certificate: Certificate,
+        signer_stake: Coin,
+    ) {
+        let Some(entry) = self
+            .graph
+            .entries
+            .get_mut(&id)
+            .filter(|entry| entry.certificate.is_none())
+        else {
             return;
         };
         entry.certificate = Some(certificate);
         let total_stake = entry.anchor.context.committee.total_stake();
-        effects.notify(Notification::EbCertified { id, signer_stake, total_stake });
+        effects.notify(Notification::EbCertified {
+            id,
+            signer_stake,
+            total_stake,
+        });
         self.certified_count += 1;
         self.is_dirty = true;
     }
@@ -176,7 +209,11 @@ impl Lane {
     }
 
     /// Recomputes the branches and starts validations. Returns the demand if it may have changed.
-    pub fn advance(&mut self, effects: &mut Effects, diffusion: &Diffusion) -> Option<Vec<EbDemand>> {
+    pub fn advance(
+        &mut self,
+        effects: &mut Effects,
+        diffusion: &Diffusion,
+    ) -> Option<Vec<EbDemand>> {
         if !mem::take(&mut self.is_dirty) {
             return None;
         }
@@ -191,19 +228,45 @@ impl Lane {
 
     pub fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
         metrics.extend([
-            Metric::new("ebs_announced_total", "EB announcements received", self.announced_count),
-            Metric::new("ebs_certified_total", "EB certificates received", self.certified_count),
-            Metric::new("live_branch_ebs", "Uncommitted EBs on the live branch", self.live_branch.len() as u64),
+            Metric::new(
+                "ebs_announced_total",
+                "EB announcements received",
+                self.announced_count,
+            ),
+            Metric::new(
+                "ebs_certified_total",
+                "EB certificates received",
+                self.certified_count,
+            ),
+            Metric::new(
+                "live_branch_ebs",
+                "Uncommitted EBs on the live branch",
+                self.live_branch.len() as u64,
+            ),
         ]);
         metrics.extend(self.abstention_counts.iter().map(|(reason, &count)| {
-            Metric::new("eb_abstentions_total", "EBs that failed a voting condition", count).with_label("reason", reason)
+            Metric::new(
+                "eb_abstentions_total",
+                "EBs that failed a voting condition",
+                count,
+            )
+            .with_label("reason", reason)
         }));
         metrics.extend(self.equivocations.counts.iter().map(|(pool, &count)| {
-            Metric::new("equivocations_total", "Elections with conflicting signatures", count).with_label("pool", pool)
+            Metric::new(
+                "equivocations_total",
+                "Elections with conflicting signatures",
+                count,
+            )
+            .with_label("pool", pool)
         }));
         metrics.extend(self.conflicting_block_counts.iter().map(|(pool, &count)| {
-            Metric::new("conflicting_blocks_total", "Ranking blocks that invalidated a certified EB", count)
-                .with_label("pool", pool)
+            Metric::new(
+                "conflicting_blocks_total",
+                "Ranking blocks that invalidated a certified EB",
+                count,
+            )
+            .with_label("pool", pool)
         }));
     }
 
@@ -213,11 +276,23 @@ impl Lane {
             return;
         }
         let (id, slot, eb) = (entry.id, entry.slot, entry.announcement.proposal.eb);
-        let is_late = entry.time <= self.signing_floor || effects.now > entry.time + Duration::from_millis(self.config.lane.header_diffusion_ms);
+        let is_late = entry.time <= self.signing_floor
+            || effects.now
+                > entry.time + Duration::from_millis(self.config.lane.header_diffusion_ms);
         let voting_ends = entry.get_quorum_deadline(&self.config);
         let committee = entry.anchor.context.committee.clone();
-        self.events.push_back(LaneEvent::Announced { id, committee, voting_ends, expires });
-        effects.notify(Notification::EbAnnounced { id, slot, issuer: entry.anchor.header.issuer(), eb });
+        self.events.push_back(LaneEvent::Announced {
+            id,
+            committee,
+            voting_ends,
+            expires,
+        });
+        effects.notify(Notification::EbAnnounced {
+            id,
+            slot,
+            issuer: entry.anchor.header.issuer(),
+            eb,
+        });
         self.adopt_replacement_certificate(effects, &entry.announcement);
         self.graph.entries.insert(id, entry);
         if is_late {
@@ -227,7 +302,11 @@ impl Lane {
         self.is_dirty = true;
     }
 
-    fn adopt_replacement_certificate(&mut self, effects: &mut Effects, announcement: &Announcement) {
+    fn adopt_replacement_certificate(
+        &mut self,
+        effects: &mut Effects,
+        announcement: &Announcement,
+    ) {
         if let Some(replacement) = &announcement.proposal.replaces
             && let Some(replaced) = self.graph.entries.get(&replacement.id)
             && replaced.certificate.is_none()
@@ -237,38 +316,67 @@ impl Lane {
                 &replaced.anchor.context.committee,
             )
         {
-            self.handle_certificate(effects, replacement.id, replacement.certificate.clone(), signer_stake);
+            self.handle_certificate(
+                effects,
+                replacement.id,
+                replacement.certificate.clone(),
+                signer_stake,
+            );
         }
     }
 
     fn update_branches(&mut self, now: Timestamp) {
         let tip = self.view.tip();
-        let live_branch = self.graph.collect_branch(tip, self.graph.find_live_end(tip));
-        let is_recent = |slot| now <= self.config.get_slot_start(slot) + Duration::from_millis(self.config.lane.max_commit_age_ms);
+        let live_branch = self
+            .graph
+            .collect_branch(tip, self.graph.find_live_end(tip));
+        let is_recent = |slot| {
+            now <= self.config.get_slot_start(slot)
+                + Duration::from_millis(self.config.lane.max_commit_age_ms)
+        };
         // A gap may lie below `eb_tip`, or among the tip's own follow-ups.
-        let own_entries = self.graph.entries.values().filter(|entry| entry.announcement.anchor == tip.hash);
-        let mut gaps = own_entries.filter_map(|entry| self.graph.collect_branch(tip, Some(entry.id)).err());
+        let own_entries = self
+            .graph
+            .entries
+            .values()
+            .filter(|entry| entry.announcement.anchor == tip.hash);
+        let mut gaps =
+            own_entries.filter_map(|entry| self.graph.collect_branch(tip, Some(entry.id)).err());
         let gap = live_branch.as_ref().err().copied().or_else(|| gaps.next());
-        self.missing_ancestor = gap.filter(|_| is_recent(tip.slot)).map(|MissingAncestor(id)| id);
-        let viable = live_branch.into_iter().flatten().take_while(|entry| entry.is_viable(&self.config, tip, now));
+        self.missing_ancestor = gap
+            .filter(|_| is_recent(tip.slot))
+            .map(|MissingAncestor(id)| id);
+        let viable = live_branch
+            .into_iter()
+            .flatten()
+            .take_while(|entry| entry.is_viable(&self.config, tip, now));
         self.live_branch = viable.map(|entry| entry.id).collect();
 
         let selected = self.select_branch(now, self.config.get_slot(now));
-        let validated: Vec<_> = selected.iter().map_while(|entry| Some((entry.id, entry.validated()?.clone()))).collect();
+        let validated: Vec<_> = selected
+            .iter()
+            .map_while(|entry| Some((entry.id, entry.validated()?.clone())))
+            .collect();
         let ids = Some(validated.iter().map(|(id, _)| *id).collect());
         if self.reported_branch != ids {
             self.reported_branch = ids;
             let branch = Arc::new(BranchView::new(&tip.ledger, validated));
-            self.events.push_back(LaneEvent::BranchChanged(self.view.clone(), branch));
+            self.events
+                .push_back(LaneEvent::BranchChanged(self.view.clone(), branch));
         }
     }
 
     /// Drops the EBs that no chain can commit any more, once no vote can need them for reuse credit.
     fn prune_entries(&mut self, now: Timestamp) {
-        let confirmed_slot = self.view.confirmed.last_committed_eb.map_or(0, |eb| eb.slot);
+        let confirmed_slot = self
+            .view
+            .confirmed
+            .last_committed_eb
+            .map_or(0, |eb| eb.slot);
         let vote_period = Duration::from_millis(self.config.lane.vote_deadline_ms);
         self.graph.entries.retain(|_, entry| {
-            entry.slot >= confirmed_slot && now <= entry.get_commit_deadline(&self.config) + vote_period
+            entry.slot >= confirmed_slot
+                && now <= entry.get_commit_deadline(&self.config) + vote_period
         });
     }
 }

@@ -41,12 +41,20 @@ impl Lane {
     pub fn plan_block(&self, now: Timestamp, parameters: &Parameters, slot: Slot) -> BlockPlan {
         let mut branch = self.select_branch(now, slot);
         let ready = branch.iter().map_while(|entry| {
-            let commit = EbCommit { announcement: entry.announcement.clone(), certificate: entry.certificate.clone()? };
+            let commit = EbCommit {
+                announcement: entry.announcement.clone(),
+                certificate: entry.certificate.clone()?,
+            };
             Some((commit, entry.validated()?.clone()))
         });
         let mut commits: Vec<_> = ready.collect();
         let announcements = commits.iter().map(|(commit, _)| &commit.announcement);
-        commits.truncate(count_committable(&self.config, self.view.tip(), slot, announcements));
+        commits.truncate(count_committable(
+            &self.config,
+            self.view.tip(),
+            slot,
+            announcements,
+        ));
         if self.config.chain_rule == ChainRule::Cip164 {
             branch.truncate(commits.len());
         }
@@ -59,13 +67,19 @@ impl Lane {
 
     /// Plans a follow-up of the tip at `slot`. Returns `None` if the live branch is not fully
     /// validated, or one of the tip's own announcements has failed.
-    pub fn plan_follow_up(&self, now: Timestamp, parameters: &Parameters, slot: Slot) -> Option<AnnouncementPlan> {
+    pub fn plan_follow_up(
+        &self,
+        now: Timestamp,
+        parameters: &Parameters,
+        slot: Slot,
+    ) -> Option<AnnouncementPlan> {
         let tip = self.view.tip();
         let end = self.graph.find_live_end(tip);
         let branch = self.graph.collect_branch(tip, end).ok()?;
         let has_failed = |entry: &&PendingEb| {
             !entry.is_viable(&self.config, tip, now)
-                || entry.announcement.anchor == tip.hash && entry.has_missed_quorum(&self.config, now)
+                || entry.announcement.anchor == tip.hash
+                    && entry.has_missed_quorum(&self.config, now)
         };
         if self.get_branch_end(&branch) != end || branch.iter().any(has_failed) {
             return None;
@@ -83,11 +97,14 @@ impl Lane {
                 && !entry.has_missed_quorum(&self.config, now)
                 && !entry.vote.is_over_budget()
                 && !self.equivocations.has_equivocated(&entry.anchor.header);
-            entry.slot <= slot && entry.is_viable(&self.config, tip, now) && (entry.certificate.is_some() || may_certify)
+            entry.slot <= slot
+                && entry.is_viable(&self.config, tip, now)
+                && (entry.certificate.is_some() || may_certify)
         };
         let compute_score = |branch: &Vec<&PendingEb>| -> u64 {
             let scores = branch.iter().map(|entry| {
-                u64::from(entry.announcement.proposal.eb.transaction_bytes) * (slot - entry.slot + 1)
+                u64::from(entry.announcement.proposal.eb.transaction_bytes)
+                    * (slot - entry.slot + 1)
             });
             scores.sum()
         };
@@ -109,7 +126,10 @@ impl Lane {
     }
 
     fn get_branch_end(&self, branch: &[&PendingEb]) -> Option<AnnouncementId> {
-        branch.last().map(|entry| entry.id).or(self.view.tip().last_committed_eb.map(|eb| eb.id))
+        branch
+            .last()
+            .map(|entry| entry.id)
+            .or(self.view.tip().last_committed_eb.map(|eb| eb.id))
     }
 
     fn plan_announcement(
@@ -120,18 +140,34 @@ impl Lane {
         branch: &[&PendingEb],
         committed_count: usize,
     ) -> Option<AnnouncementPlan> {
-        let pending = branch.iter().skip(committed_count).map(|entry| Some((entry.id, entry.validated()?.clone())));
+        let pending = branch
+            .iter()
+            .skip(committed_count)
+            .map(|entry| Some((entry.id, entry.validated()?.clone())));
         let parent = self.get_branch_end(branch);
-        let budget_level = budget::get_available_bytes(&self.config, parameters, self.get_budget_state(parent), slot);
+        let budget_level = budget::get_available_bytes(
+            &self.config,
+            parameters,
+            self.get_budget_state(parent),
+            slot,
+        );
         let replaces = self.select_replacement(branch);
         // Voters may have forgotten, or never seen, what precedes the last commit.
-        let min_slot = self.view.tip().last_committed_eb.map_or(0, |eb| eb.slot + 1);
+        let min_slot = self
+            .view
+            .tip()
+            .last_committed_eb
+            .map_or(0, |eb| eb.slot + 1);
         let roots = [parent, replaces.as_ref().map(|replacement| replacement.id)];
         Some(AnnouncementPlan {
             parent,
             pending: pending.collect::<Option<_>>()?,
             budget_level,
-            available_bytes: budget_level.min(self.traffic.get_available_bytes(&self.config, parameters, now)),
+            available_bytes: budget_level.min(self.traffic.get_available_bytes(
+                &self.config,
+                parameters,
+                now,
+            )),
             replaces,
             paid_manifests: self.graph.collect_paid_manifests(roots, min_slot),
         })
@@ -144,16 +180,33 @@ impl Lane {
         let is_credited = |entry: &PendingEb| {
             let names_entry = |other: &&PendingEb| {
                 other.id == entry.id
-                    || other.announcement.proposal.replaces.as_ref().is_some_and(|replaced| replaced.id == entry.id)
+                    || other
+                        .announcement
+                        .proposal
+                        .replaces
+                        .as_ref()
+                        .is_some_and(|replaced| replaced.id == entry.id)
             };
             committed.is_some_and(|eb| entry.slot <= eb.slot) || branch.iter().any(names_entry)
         };
         let candidates = self.graph.entries.values().filter_map(|entry| {
-            let abandoned = self.graph.iter_ancestry(Some(entry.id)).take_while(|other| !is_credited(other));
-            let credit: u64 = abandoned.map(|other| u64::from(other.announcement.proposal.eb.bundle_bytes)).sum();
-            (credit > 0 && entry.validated().is_some()).then_some((credit, entry.id, entry.certificate.as_ref()?))
+            let abandoned = self
+                .graph
+                .iter_ancestry(Some(entry.id))
+                .take_while(|other| !is_credited(other));
+            let credit: u64 = abandoned
+                .map(|other| u64::from(other.announcement.proposal.eb.bundle_bytes))
+                .sum();
+            (credit > 0 && entry.validated().is_some()).then_some((
+                credit,
+                entry.id,
+                entry.certificate.as_ref()?,
+            ))
         });
         let (_, id, certificate) = candidates.max_by_key(|&(credit, ..)| credit)?;
-        Some(Replacement { id, certificate: certificate.clone() })
+        Some(Replacement {
+            id,
+            certificate: certificate.clone(),
+        })
     }
 }

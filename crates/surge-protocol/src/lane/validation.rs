@@ -2,7 +2,9 @@
 
 use std::{mem, sync::Arc};
 
-use surge_consensus::{AnnouncementId, EbData, EbError, Header, ValidatedEb, validate_endorser_block};
+use surge_consensus::{
+    AnnouncementId, EbData, EbError, Header, ValidatedEb, validate_endorser_block,
+};
 use surge_ledger::LedgerState;
 
 use super::{
@@ -24,14 +26,28 @@ pub struct LaneJobResult {
 
 impl Lane {
     /// Starts the validation of every EB that is ready, and lists the EBs whose data is needed.
-    pub(super) fn start_validations(&mut self, effects: &mut Effects, diffusion: &Diffusion) -> Vec<EbDemand> {
+    pub(super) fn start_validations(
+        &mut self,
+        effects: &mut Effects,
+        diffusion: &Diffusion,
+    ) -> Vec<EbDemand> {
         let mut demand = Vec::new();
         let mut started = Vec::new();
         for entry in self.graph.entries.values() {
-            let Some(ancestors) = self.collect_needed_ancestors(effects, entry) else { continue };
+            let Some(ancestors) = self.collect_needed_ancestors(effects, entry) else {
+                continue;
+            };
             let eb = entry.announcement.proposal.eb;
-            let priority = if entry.certificate.is_some() { Priority::Certified } else { Priority::Uncertified };
-            demand.push(EbDemand { eb, slot: entry.slot, priority });
+            let priority = if entry.certificate.is_some() {
+                Priority::Certified
+            } else {
+                Priority::Uncertified
+            };
+            demand.push(EbDemand {
+                eb,
+                slot: entry.slot,
+                priority,
+            });
             if !matches!(entry.validation, Validation::Waiting) {
                 continue;
             }
@@ -43,9 +59,18 @@ impl Lane {
                     self.is_dirty = true;
                 }
                 EbStatus::Complete { data, ticket } => {
-                    let Some(ledger) = self.build_base_ledger(entry, &ancestors) else { continue };
+                    let Some(ledger) = self.build_base_ledger(entry, &ancestors) else {
+                        continue;
+                    };
                     effects.spawn(self.create_validation_job(entry, ledger, data.clone()));
-                    started.push((entry.id, Validation::Running { data, view: self.view.clone() }, ticket));
+                    started.push((
+                        entry.id,
+                        Validation::Running {
+                            data,
+                            view: self.view.clone(),
+                        },
+                        ticket,
+                    ));
                 }
             }
         }
@@ -58,9 +83,15 @@ impl Lane {
         demand
     }
 
-    pub fn handle_job_result(&mut self, effects: &mut Effects, LaneJobResult { id, result }: LaneJobResult) {
+    pub fn handle_job_result(
+        &mut self,
+        effects: &mut Effects,
+        LaneJobResult { id, result }: LaneJobResult,
+    ) {
         let entry = self.graph.entries.get_mut(&id);
-        let Some(entry) = entry.filter(|entry| matches!(entry.validation, Validation::Running { .. })) else {
+        let Some(entry) =
+            entry.filter(|entry| matches!(entry.validation, Validation::Running { .. }))
+        else {
             return;
         };
         self.is_dirty = true;
@@ -73,7 +104,10 @@ impl Lane {
                 entry.conflicting_block = find_conflicting_block(entry, &view);
                 update_conflict(entry, &self.view);
                 self.check_budgets(id, &data);
-                effects.notify(Notification::EbValidated { id, transaction_count });
+                effects.notify(Notification::EbValidated {
+                    id,
+                    transaction_count,
+                });
                 self.events.push_back(LaneEvent::Validated);
             }
             (result, _) => tracing::warn!(%id, error = ?result.err(), "rejected an invalid EB"),
@@ -82,7 +116,11 @@ impl Lane {
 
     /// Returns the uncommitted ancestors of `entry`, if its data is worth the bandwidth: it is
     /// certified or on the live branch, and its whole branch can be validated and committed.
-    fn collect_needed_ancestors(&self, effects: &Effects, entry: &PendingEb) -> Option<Vec<&PendingEb>> {
+    fn collect_needed_ancestors(
+        &self,
+        effects: &Effects,
+        entry: &PendingEb,
+    ) -> Option<Vec<&PendingEb>> {
         if entry.certificate.is_none() && !self.live_branch.contains(&entry.id) {
             return None;
         }
@@ -90,47 +128,80 @@ impl Lane {
         let mut branch = self.graph.collect_branch(tip, Some(entry.id)).ok()?;
         let is_usable = |other: &&PendingEb| {
             other.is_viable(&self.config, tip, effects.now)
-                && (other.validated().is_some() || !other.has_missed_quorum(&self.config, effects.now))
+                && (other.validated().is_some()
+                    || !other.has_missed_quorum(&self.config, effects.now))
         };
         (branch.iter().all(is_usable) && branch.pop()?.id == entry.id).then_some(branch)
     }
 
     /// Returns the anchor's ledger state after all ancestors, or `None` if one is not validated.
-    fn build_base_ledger(&self, entry: &PendingEb, ancestors: &[&PendingEb]) -> Option<LedgerState> {
+    fn build_base_ledger(
+        &self,
+        entry: &PendingEb,
+        ancestors: &[&PendingEb],
+    ) -> Option<LedgerState> {
         // An anchor below the confirmed block is too old to vote on. Its EB is validated only to
         // be built on or committed, and for that any later state of the chain serves.
-        let base = self.view.get_block(entry.anchor.header.height).unwrap_or(&self.view.confirmed);
-        let later_blocks = self.view.unconfirmed.iter().filter(|block| block.height > base.height);
-        let committed = later_blocks.flat_map(|block| &block.endorser_blocks).map(|applied| Some(&applied.eb));
+        let base = self
+            .view
+            .get_block(entry.anchor.header.height)
+            .unwrap_or(&self.view.confirmed);
+        let later_blocks = self
+            .view
+            .unconfirmed
+            .iter()
+            .filter(|block| block.height > base.height);
+        let committed = later_blocks
+            .flat_map(|block| &block.endorser_blocks)
+            .map(|applied| Some(&applied.eb));
         let mut ebs = committed.chain(ancestors.iter().map(|ancestor| ancestor.validated()));
-        ebs.try_fold(base.ledger.clone(), |ledger, eb| Some(ledger.assume_diff(&eb?.diff)))
+        ebs.try_fold(base.ledger.clone(), |ledger, eb| {
+            Some(ledger.assume_diff(&eb?.diff))
+        })
     }
 
-    fn create_validation_job(&self, entry: &PendingEb, ledger: LedgerState, data: Arc<EbData>) -> Job {
+    fn create_validation_job(
+        &self,
+        entry: &PendingEb,
+        ledger: LedgerState,
+        data: Arc<EbData>,
+    ) -> Job {
         let (config, context) = (self.config.clone(), entry.anchor.context.clone());
         let (id, slot, reference) = (entry.id, entry.slot, entry.announcement.proposal.eb);
         let base_height = entry.anchor.header.height.max(self.view.confirmed.height);
-        let cost = cost::APPLY_TRANSACTION * data.manifest.count_transactions() as u32;
+        let cost = cost::APPLY_TRANSACTION * data.count_transactions() as u32;
         Job::new("validate_eb", JobClass::Lane, cost, move |_| {
-            let result = validate_endorser_block(&config, &context, &ledger, slot, &reference, &data);
-            LaneJobResult { id, result: result.map_err(Box::new) }
+            let result =
+                validate_endorser_block(&config, &context, &ledger, slot, &reference, &data);
+            LaneJobResult {
+                id,
+                result: result.map_err(Box::new),
+            }
         })
         .with_key(&[id.as_ref(), &base_height.to_le_bytes()])
     }
 
     /// Abstains from a validated EB that exceeds either token bucket.
     fn check_budgets(&mut self, id: AnnouncementId, data: &EbData) {
-        let Some(entry) = self.graph.entries.get(&id) else { return };
+        let Some(entry) = self.graph.entries.get(&id) else {
+            return;
+        };
         let parameters = &entry.anchor.context.parameters;
         let parent = self.get_budget_state(entry.announcement.parent);
         let is_parent_known = parent.is_some() || entry.announcement.parent.is_none();
-        let abstention = if !is_parent_known || !self.graph.is_within_budget(&self.config, entry, data, parent) {
+        let abstention = if !is_parent_known
+            || !self
+                .graph
+                .is_within_budget(&self.config, entry, data, parent)
+        {
             Some(Abstention::OverBranchBudget)
         } else if entry.vote != VoteState::Undecided && entry.certificate.is_none() {
             // A late announcement that nobody votes for must not drain the bucket.
             None
         } else {
-            let is_charged = self.traffic.try_charge(&self.config, parameters, &data.manifest, entry.time);
+            let is_charged =
+                self.traffic
+                    .try_charge(&self.config, parameters, &data.manifest, entry.time);
             (!is_charged).then_some(Abstention::OverTrafficBudget)
         };
         if abstention.is_some() {
@@ -152,8 +223,13 @@ pub(super) fn update_conflict(entry: &mut PendingEb, view: &ChainView) -> bool {
 fn find_conflicting_block(entry: &PendingEb, view: &ChainView) -> Option<Header> {
     let diff = &entry.validated()?.diff;
     let mut later_blocks = view.unconfirmed.iter().filter(|block| {
-        let is_committed = block.last_committed_eb.is_some_and(|eb| eb.id == entry.id || eb.slot > entry.slot);
+        let is_committed = block
+            .last_committed_eb
+            .is_some_and(|eb| eb.id == entry.id || eb.slot > entry.slot);
         block.height > entry.anchor.header.height && !is_committed
     });
-    later_blocks.find(|block| diff.is_invalidated_by(&block.body_diff))?.header.clone()
+    later_blocks
+        .find(|block| diff.is_invalidated_by(&block.body_diff))?
+        .header
+        .clone()
 }

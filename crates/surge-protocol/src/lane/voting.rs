@@ -48,7 +48,9 @@ impl Lane {
     pub(super) fn decide_votes(&mut self, effects: &Effects) {
         let equivocation_wait = Duration::from_millis(3 * self.config.lane.header_diffusion_ms);
         let decisions: Vec<_> = (self.graph.entries.values())
-            .filter(|entry| entry.vote == VoteState::Undecided && effects.now >= entry.time + equivocation_wait)
+            .filter(|entry| {
+                entry.vote == VoteState::Undecided && effects.now >= entry.time + equivocation_wait
+            })
             .filter_map(|entry| {
                 let is_late = effects.now > entry.get_vote_deadline(&self.config);
                 match (self.find_unmet_condition(effects, entry), is_late) {
@@ -65,7 +67,12 @@ impl Lane {
 
     /// Votes for an undecided announcement, or abstains from it for good.
     pub(super) fn record_decision(&mut self, id: AnnouncementId, abstention: Option<Abstention>) {
-        let Some(entry) = self.graph.entries.get_mut(&id).filter(|entry| entry.vote == VoteState::Undecided) else {
+        let Some(entry) = self
+            .graph
+            .entries
+            .get_mut(&id)
+            .filter(|entry| entry.vote == VoteState::Undecided)
+        else {
             return;
         };
         entry.vote = abstention.map_or(VoteState::Voted, VoteState::Abstained);
@@ -82,11 +89,22 @@ impl Lane {
         let is_stored = entry.validated().is_some() && entry.data_ticket <= effects.written_ticket;
         let conditions = [
             (self.is_synced, Abstention::NotSynced),
-            (!self.equivocations.has_equivocated(&entry.anchor.header), Abstention::Equivocation),
-            (!matches!(entry.validation, Validation::Invalid), Abstention::InvalidEb),
-            (self.live_branch.contains(&entry.id), Abstention::NotOnLiveBranch),
+            (
+                !self.equivocations.has_equivocated(&entry.anchor.header),
+                Abstention::Equivocation,
+            ),
+            (
+                !matches!(entry.validation, Validation::Invalid),
+                Abstention::InvalidEb,
+            ),
+            (
+                self.live_branch.contains(&entry.id),
+                Abstention::NotOnLiveBranch,
+            ),
             (is_stored, Abstention::NotValidated),
         ];
-        conditions.into_iter().find_map(|(is_met, reason)| (!is_met).then_some(reason))
+        conditions
+            .into_iter()
+            .find_map(|(is_met, reason)| (!is_met).then_some(reason))
     }
 }

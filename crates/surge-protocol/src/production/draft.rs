@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use surge_consensus::{
-    Announcement, AppliedBlock, BlockBody, ChainConfig, ChainRule, EbData, EbProposal, EpochContext,
-    Header, HeaderDraft, LeaderProof, budget,
+    Announcement, AppliedBlock, BlockBody, ChainConfig, ChainRule, EbData, EbProposal,
+    EpochContext, Header, HeaderDraft, LeaderProof, budget,
 };
 use surge_ledger::{BatchContext, Lane, LedgerState, Slot};
 
@@ -20,8 +20,17 @@ const BODY_FRAMING_BYTES: u64 = 16;
 /// An unsigned block or follow-up.
 #[derive(Clone, Debug)]
 pub(super) enum Draft {
-    Block { header: HeaderDraft, body: BlockBody, leader_proof: LeaderProof, data: Option<Arc<EbData>> },
-    FollowUp { announcement: Announcement, anchor: Header, data: Arc<EbData> },
+    Block {
+        header: HeaderDraft,
+        body: BlockBody,
+        leader_proof: LeaderProof,
+        data: Option<Arc<EbData>>,
+    },
+    FollowUp {
+        announcement: Announcement,
+        anchor: Header,
+        data: Arc<EbData>,
+    },
 }
 
 /// The inputs that blocks and follow-ups share.
@@ -36,7 +45,9 @@ pub(super) struct Drafter {
 impl Drafter {
     pub fn draft_block(&self, plan: BlockPlan, leader_proof: LeaderProof) -> Draft {
         let parent_ledger = self.tip.get_ledger_at(&self.config, self.slot);
-        let ledger = plan.commits.iter().fold(parent_ledger, |ledger, (_, eb)| ledger.assume_diff(&eb.diff));
+        let ledger = plan.commits.iter().fold(parent_ledger, |ledger, (_, eb)| {
+            ledger.assume_diff(&eb.diff)
+        });
         let commits = plan.commits.into_iter().map(|(commit, _)| commit).collect();
         let mut body = BlockBody::new(commits, Vec::new());
         let announced = plan.announcement.and_then(|announcement| {
@@ -52,44 +63,102 @@ impl Drafter {
             eb_tip: plan.eb_tip,
             proposal,
         };
-        Draft::Block { header, body, leader_proof, data }
+        Draft::Block {
+            header,
+            body,
+            leader_proof,
+            data,
+        }
     }
 
     pub fn draft_follow_up(&self, plan: AnnouncementPlan, index: u16) -> Option<Draft> {
         let parent = plan.parent;
         let (proposal, data) = self.propose_endorser_block(&self.tip.ledger, plan)?;
-        let announcement = Announcement { anchor: self.tip.hash, index, parent, proposal };
-        Some(Draft::FollowUp { announcement, anchor: self.tip.header.clone()?, data })
+        let announcement = Announcement {
+            anchor: self.tip.hash,
+            index,
+            parent,
+            proposal,
+        };
+        Some(Draft::FollowUp {
+            announcement,
+            anchor: self.tip.header.clone()?,
+            data,
+        })
     }
 
     /// Adds transactions to `body`, and returns `ledger` after them.
-    fn fill_body(&self, body: &mut BlockBody, ledger: LedgerState, plan: &AnnouncementPlan) -> LedgerState {
-        let Self { config, context, slot, .. } = self;
+    fn fill_body(
+        &self,
+        body: &mut BlockBody,
+        ledger: LedgerState,
+        plan: &AnnouncementPlan,
+    ) -> LedgerState {
+        let Self {
+            config,
+            context,
+            slot,
+            ..
+        } = self;
         if config.chain_rule == ChainRule::Cip164 && !body.commits().is_empty() {
             return ledger;
         }
         let used_bytes = body.bytes().len() as u64 + BODY_FRAMING_BYTES;
         let max_bytes = context.parameters.max_body_bytes.saturating_sub(used_bytes);
         let pending = BranchView::new(&ledger, plan.pending.clone());
-        let mut transactions = self.mempool.select_body(config, context, *slot, &ledger, &pending, max_bytes);
-        let batch_context = BatchContext { slot: *slot, epoch: context.epoch, lane: Lane::Ranking };
+        let mut transactions = self
+            .mempool
+            .select_body(config, context, *slot, &ledger, &pending, max_bytes);
+        let batch_context = BatchContext {
+            slot: *slot,
+            epoch: context.epoch,
+            lane: Lane::Ranking,
+        };
         let mut batch = ledger.begin_batch(&context.parameters.ledger, batch_context);
         transactions.retain(|transaction| batch.apply(transaction).is_ok());
-        let encodings = transactions.iter().map(|transaction| transaction.bytes().clone()).collect();
+        let encodings = transactions
+            .iter()
+            .map(|transaction| transaction.bytes().clone())
+            .collect();
         *body = BlockBody::new(body.commits().to_vec(), encodings);
         batch.finish().0
     }
 
-    fn propose_endorser_block(&self, ledger: &LedgerState, plan: AnnouncementPlan) -> Option<(EbProposal, Arc<EbData>)> {
-        let Self { config, context, slot, mempool, .. } = self;
+    fn propose_endorser_block(
+        &self,
+        ledger: &LedgerState,
+        plan: AnnouncementPlan,
+    ) -> Option<(EbProposal, Arc<EbData>)> {
+        let Self {
+            config,
+            context,
+            slot,
+            mempool,
+            ..
+        } = self;
         let pending = BranchView::new(ledger, plan.pending);
         if !mempool.should_announce(config, context, &pending) {
             return None;
         }
         let paid = collect_bundles(&plan.paid_manifests);
-        let data = mempool.select_endorser_block(config, context, *slot, &pending, plan.available_bytes, &paid)?;
-        let charge = budget::compute_charge(&context.parameters, &data, |hash| paid.contains(hash)).ok()?;
+        let data = mempool.select_endorser_block(
+            config,
+            context,
+            *slot,
+            &pending,
+            plan.available_bytes,
+            &paid,
+        )?;
+        let charge =
+            budget::compute_charge(&context.parameters, &data, |hash| paid.contains(hash)).ok()?;
         let budget_level = plan.budget_level.checked_sub(charge)?;
-        Some((EbProposal { eb: data.get_reference(), budget_level, replaces: plan.replaces }, Arc::new(data)))
+        Some((
+            EbProposal {
+                eb: data.get_reference(),
+                budget_level,
+                replaces: plan.replaces,
+            },
+            Arc::new(data),
+        ))
     }
 }

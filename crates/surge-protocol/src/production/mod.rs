@@ -28,8 +28,16 @@ pub struct ProductionJobResult {
 /// A signed message that is on disk and may be sent.
 #[derive(Debug)]
 pub(crate) enum Product {
-    Block { header: Header, body: BlockBody, data: Option<Arc<EbData>> },
-    FollowUp { follow_up: FollowUp, slot: Slot, data: Arc<EbData> },
+    Block {
+        header: Header,
+        body: BlockBody,
+        data: Option<Arc<EbData>>,
+    },
+    FollowUp {
+        follow_up: FollowUp,
+        slot: Slot,
+        data: Arc<EbData>,
+    },
 }
 
 /// The components that a draft reads.
@@ -69,8 +77,13 @@ impl Producer {
     pub fn handle_tick(&mut self, effects: &mut Effects, sources: Sources, keys: &PoolKeys) {
         let current_slot = self.config.get_slot(effects.now);
         // A block that is later than Δ would only cause a fork.
-        self.checked_slot = self.checked_slot.max(current_slot.saturating_sub(self.config.consensus.delta_slots));
-        while self.checked_slot < current_slot && self.draft_start_time.is_none() && self.unwritten.is_empty() {
+        self.checked_slot = self
+            .checked_slot
+            .max(current_slot.saturating_sub(self.config.consensus.delta_slots));
+        while self.checked_slot < current_slot
+            && self.draft_start_time.is_none()
+            && self.unwritten.is_empty()
+        {
             self.checked_slot += 1;
             let slot = self.checked_slot;
             if self.start_block(effects, sources, keys, slot).is_none() {
@@ -88,23 +101,48 @@ impl Producer {
         ProductionJobResult { slot, draft }: ProductionJobResult,
     ) {
         let start_time = self.draft_start_time.take().unwrap_or(effects.now);
-        self.max_draft_duration = self.max_draft_duration.max(effects.now.duration_since(start_time));
+        self.max_draft_duration = self
+            .max_draft_duration
+            .max(effects.now.duration_since(start_time));
         let tip = sources.view.tip();
         let signed = match draft.map(|draft| *draft) {
-            Some(Draft::Block { header, .. }) if header.parent_hash != tip.hash && tip.slot < slot => {
+            Some(Draft::Block { header, .. })
+                if header.parent_hash != tip.hash && tip.slot < slot =>
+            {
                 self.start_block(effects, sources, keys, slot);
                 return;
             }
-            Some(Draft::Block { header, body, leader_proof, data }) => {
-                Header::sign(&self.config, header, &body, leader_proof, keys)
-                    .map(|header| (SignedKind::Header, header.bytes().clone(), Product::Block { header, body, data }))
-                    .map_err(|error| error.to_string())
-            }
-            Some(Draft::FollowUp { announcement, anchor, data }) if anchor.hash() == tip.hash => {
+            Some(Draft::Block {
+                header,
+                body,
+                leader_proof,
+                data,
+            }) => Header::sign(&self.config, header, &body, leader_proof, keys)
+                .map(|header| {
+                    (
+                        SignedKind::Header,
+                        header.bytes().clone(),
+                        Product::Block { header, body, data },
+                    )
+                })
+                .map_err(|error| error.to_string()),
+            Some(Draft::FollowUp {
+                announcement,
+                anchor,
+                data,
+            }) if anchor.hash() == tip.hash => {
                 FollowUp::sign(&self.config, announcement, &anchor, keys)
                     .map(|follow_up| {
                         let bytes = Bytes::from(codec::encode(&follow_up));
-                        (SignedKind::FollowUp, bytes, Product::FollowUp { follow_up, slot, data })
+                        (
+                            SignedKind::FollowUp,
+                            bytes,
+                            Product::FollowUp {
+                                follow_up,
+                                slot,
+                                data,
+                            },
+                        )
                     })
                     .map_err(|error| error.to_string())
             }
@@ -121,42 +159,77 @@ impl Producer {
     }
 
     pub fn poll_product(&mut self, effects: &Effects) -> Option<Product> {
-        let (_, product) = self.unwritten.pop_front_if(|(ticket, _)| *ticket <= effects.written_ticket)?;
+        let (_, product) = self
+            .unwritten
+            .pop_front_if(|(ticket, _)| *ticket <= effects.written_ticket)?;
         Some(product)
     }
 
     pub fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
         let duration_us = self.max_draft_duration.as_micros() as u64;
         metrics.extend([
-            Metric::new("forged_blocks_total", "Ranking blocks that this pool signed", self.forged_count),
-            Metric::new("max_forge_microseconds", "Longest selection of a block or follow-up", duration_us),
+            Metric::new(
+                "forged_blocks_total",
+                "Ranking blocks that this pool signed",
+                self.forged_count,
+            ),
+            Metric::new(
+                "max_forge_microseconds",
+                "Longest selection of a block or follow-up",
+                duration_us,
+            ),
         ]);
     }
 
     /// Returns `None` if the pool does not lead `slot` on the selected chain.
-    fn start_block(&mut self, effects: &mut Effects, sources: Sources, keys: &PoolKeys, slot: Slot) -> Option<()> {
+    fn start_block(
+        &mut self,
+        effects: &mut Effects,
+        sources: Sources,
+        keys: &PoolKeys,
+        slot: Slot,
+    ) -> Option<()> {
         let tip = Some(sources.view.tip()).filter(|tip| tip.slot < slot)?;
         let context = tip.praos.get_epoch_context(&self.config, slot)?;
-        let leader_proof = evaluate_leadership(&self.config, &context, &keys.pool_id, &keys.vrf, slot)?;
-        let plan = sources.lane.plan_block(effects.now, &context.parameters, slot);
-        self.spawn_draft(effects, sources, context, slot, |drafter| Some(drafter.draft_block(plan, leader_proof)));
+        let leader_proof =
+            evaluate_leadership(&self.config, &context, &keys.pool_id, &keys.vrf, slot)?;
+        let plan = sources
+            .lane
+            .plan_block(effects.now, &context.parameters, slot);
+        self.spawn_draft(effects, sources, context, slot, |drafter| {
+            Some(drafter.draft_block(plan, leader_proof))
+        });
         Some(())
     }
 
     /// Returns `None` if no follow-up is due at `slot`.
-    fn start_follow_up(&mut self, effects: &mut Effects, sources: Sources, keys: &PoolKeys, slot: Slot) -> Option<()> {
+    fn start_follow_up(
+        &mut self,
+        effects: &mut Effects,
+        sources: Sources,
+        keys: &PoolKeys,
+        slot: Slot,
+    ) -> Option<()> {
         let tip = sources.view.tip();
-        if self.config.chain_rule != ChainRule::Pipelined || tip.header.as_ref()?.issuer() != keys.pool_id {
+        if self.config.chain_rule != ChainRule::Pipelined
+            || tip.header.as_ref()?.issuer() != keys.pool_id
+        {
             return None;
         }
-        let interval_slots = self.config.count_slots(self.config.lane.follow_up_interval_ms);
+        let interval_slots = self
+            .config
+            .count_slots(self.config.lane.follow_up_interval_ms);
         let index = u16::try_from(slot.checked_sub(tip.slot)? / interval_slots).ok()?;
         if index == 0 || self.config.get_announcement_slot(tip.slot, index) != slot {
             return None;
         }
         let context = tip.praos.context().clone();
-        let plan = sources.lane.plan_follow_up(effects.now, &context.parameters, slot)?;
-        self.spawn_draft(effects, sources, context, slot, move |drafter| drafter.draft_follow_up(plan, index));
+        let plan = sources
+            .lane
+            .plan_follow_up(effects.now, &context.parameters, slot)?;
+        self.spawn_draft(effects, sources, context, slot, move |drafter| {
+            drafter.draft_follow_up(plan, index)
+        });
         Some(())
     }
 
@@ -170,11 +243,19 @@ impl Producer {
     ) {
         let mempool = sources.mempool.get_snapshot();
         let cost = cost::SELECT_TRANSACTION * mempool.estimate_transaction_count() as u32;
-        let drafter = Drafter { config: self.config.clone(), context, tip: sources.view.tip().clone(), slot, mempool };
-        self.draft_start_time = Some(effects.now);
-        effects.spawn(Job::new("draft", JobClass::Block, cost, move |_| ProductionJobResult {
+        let drafter = Drafter {
+            config: self.config.clone(),
+            context,
+            tip: sources.view.tip().clone(),
             slot,
-            draft: create_draft(&drafter).map(Box::new),
+            mempool,
+        };
+        self.draft_start_time = Some(effects.now);
+        effects.spawn(Job::new("draft", JobClass::Block, cost, move |_| {
+            ProductionJobResult {
+                slot,
+                draft: create_draft(&drafter).map(Box::new),
+            }
         }));
     }
 }
