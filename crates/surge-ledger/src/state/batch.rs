@@ -53,23 +53,24 @@ impl LedgerState {
 impl LedgerBatch {
     /// Checks `transaction` and applies it. On error the batch is unchanged.
     pub fn apply(&mut self, transaction: &VerifiedTransaction) -> Result<(), TransactionError> {
-        rules::check_validity_interval(transaction, self.context.slot)?;
-        let spent = self.resolve_inputs(transaction.inputs())?;
-        let referenced = self.resolve_inputs(transaction.reference_inputs())?;
-        let resolved = ResolvedTransaction {
-            transaction,
-            spent: &spent,
-            referenced: &referenced,
-        };
-        if transaction.is_ranking_block_only() {
-            let (stake, flows) = self.run_stake_actions(transaction)?;
-            resolved.check_rules(&self.parameters, flows)?;
-            self.state.stake = Arc::new(stake);
-        } else {
-            resolved.check_rules(&self.parameters, StakeFlows::default())?;
+        let (spent, stake) =
+            self.evaluate_transaction(transaction, |reference| self.get_output(reference))?;
+        if let Some(stake) = stake {
+            self.state.stake = stake;
         }
         self.diff.push(transaction, spent);
         Ok(())
+    }
+
+    /// Checks `transaction` without applying it. `resolve_input` takes the role of
+    /// [`Self::get_output`], so that a mempool can add the outputs of pending transactions.
+    pub fn check_transaction(
+        &self,
+        transaction: &VerifiedTransaction,
+        resolve_input: impl FnMut(&OutputReference) -> Option<Output>,
+    ) -> Result<(), TransactionError> {
+        self.evaluate_transaction(transaction, resolve_input)
+            .map(drop)
     }
 
     /// Returns the output at `reference` if it is unspent after the transactions applied so far.
@@ -92,17 +93,36 @@ impl LedgerBatch {
         (self.state.commit_diff(&diff), diff)
     }
 
-    fn resolve_inputs(
+    /// Checks every rule. Returns the spent outputs, and the new stake state if it changes.
+    fn evaluate_transaction(
         &self,
-        references: &[OutputReference],
-    ) -> Result<Vec<Output>, TransactionError> {
-        references
-            .iter()
-            .map(|reference| {
-                self.get_output(reference)
-                    .ok_or(TransactionError::MissingInput(*reference))
-            })
-            .collect()
+        transaction: &VerifiedTransaction,
+        mut resolve_input: impl FnMut(&OutputReference) -> Option<Output>,
+    ) -> Result<(Vec<Output>, Option<Arc<StakeState>>), TransactionError> {
+        rules::check_validity_interval(transaction, self.context.slot)?;
+        let mut resolve_inputs = |references: &[OutputReference]| -> Result<Vec<Output>, _> {
+            references
+                .iter()
+                .map(|reference| {
+                    resolve_input(reference).ok_or(TransactionError::MissingInput(*reference))
+                })
+                .collect()
+        };
+        let spent = resolve_inputs(transaction.inputs())?;
+        let referenced = resolve_inputs(transaction.reference_inputs())?;
+        let resolved = ResolvedTransaction {
+            transaction,
+            spent: &spent,
+            referenced: &referenced,
+        };
+        let (stake, flows) = if transaction.is_ranking_block_only() {
+            let (stake, flows) = self.run_stake_actions(transaction)?;
+            (Some(Arc::new(stake)), flows)
+        } else {
+            (None, StakeFlows::default())
+        };
+        resolved.check_rules(&self.parameters, flows)?;
+        Ok((spent, stake))
     }
 
     /// Applies the stake actions of `transaction` to a copy of the stake state.

@@ -74,9 +74,15 @@ impl LedgerDiff {
     /// Returns whether `other` spends an output that this diff spends or reads. The cost is
     /// proportional to the size of `other`.
     pub fn is_invalidated_by(&self, other: &Self) -> bool {
-        other.spenders.keys().any(|reference| {
-            self.spenders.contains_key(reference) || self.reads.contains(reference)
-        })
+        other
+            .spenders
+            .keys()
+            .any(|reference| self.depends_on(reference))
+    }
+
+    /// Returns whether the diff spends or reads `reference`.
+    pub fn depends_on(&self, reference: &OutputReference) -> bool {
+        self.spenders.contains_key(reference) || self.reads.contains(reference)
     }
 
     /// The outputs that must exist for the diff to apply.

@@ -87,6 +87,11 @@ impl VerifiedTransaction {
         &self.extras().reference_inputs
     }
 
+    /// The outputs that must exist for the transaction to apply: inputs, then reference inputs.
+    pub fn iter_dependencies(&self) -> impl Iterator<Item = &OutputReference> {
+        self.inputs().iter().chain(self.reference_inputs())
+    }
+
     /// The outputs that the transaction creates.
     pub fn outputs(&self) -> &[Output] {
         &self.outputs
