@@ -31,6 +31,7 @@ mod node;
 mod notification;
 mod production;
 mod store;
+mod token_bucket;
 mod view;
 
 pub use config::NodeSettings;

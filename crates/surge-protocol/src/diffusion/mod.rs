@@ -1,12 +1,359 @@
-//! Interface of the component.
+//! Carries bundles, bodies and manifests to every node, each byte about once per node.
+//!
+//! Bundles travel on a pull mesh. The origin pushes a few copies; every other node offers a bundle
+//! by short id once it has verified it (`relay`), and requests each offered bundle from one peer, at
+//! the rate of its own downlink (`offers`, `requests`). Bodies and manifests travel in verified
+//! chunks (`chunks`). The node states which bodies and EBs it needs with [`Diffusion::set_demand`];
+//! whatever is missing is read from disk or fetched by hash, with no offer needed (`assembly`).
+//!
+//! This component holds the only cache of these objects, and writes all that it accepts to disk.
 
-use minicbor::{CborLen, Decode, Encode};
-#[derive(Clone, Debug, Encode, Decode, CborLen)]
-pub struct DiffusionMessage;
+mod assembly;
+mod cache;
+mod chunks;
+mod demand;
+mod mesh;
+mod message;
+mod offers;
+mod origins;
+mod peer;
+mod relay;
+mod requests;
+mod serving;
+mod sources;
+#[cfg(test)]
+mod tests;
+mod writer;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use indexmap::IndexMap;
+use surge_consensus::{
+    BlockBody, BlockHash, Bundle, BundleError, BundleHash, ChainConfig, EbData, EbReference,
+    Timestamp, VerifiedBundle,
+};
+use surge_crypto::Hash32;
+
+pub use self::demand::{Demand, EbDemand};
+pub use self::message::{BundleOffer, ChunkMessage, DiffusionMessage, OriginHint, ShortId};
+use self::{
+    assembly::{Assembly, AssemblyState},
+    cache::BundleCache,
+    chunks::ChunkExchange,
+    mesh::Mesh,
+    offers::OfferTable,
+    origins::Origins,
+    relay::{MAX_PENDING_VERIFICATIONS, Verification},
+    requests::RequestTable,
+    writer::ObjectWriter,
+};
+use crate::{
+    ChainView, Effects, Metric, NodeSettings, Object, ObjectKey, PeerId, PeerInfo, Priority,
+    WriteTicket, token_bucket::TokenBucket,
+};
+
+/// Period of timeouts, evictions and batched writes.
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
+/// An origin pushes more than one copy of a bundle only while its pushes use less than this share
+/// of its uplink, or this burst size.
+const PUSH_LINK_DIVISOR: u64 = 2;
+const PUSH_BURST_BYTES: u64 = 100_000;
+
+/// The state of a demanded EB.
 #[derive(Clone, Debug)]
-pub struct DiffusionJobResult;
-impl DiffusionMessage {
-    pub fn kind(&self) -> &'static str {
-        "bundle"
+pub enum EbStatus {
+    Missing,
+    /// The data does not match the reference or fails a stateless check, so no node accepts it.
+    Invalid(String),
+    Complete {
+        data: Arc<EbData>,
+        /// The manifest and all bundles are on disk once this write is durable.
+        ticket: WriteTicket,
+    },
+}
+
+/// What diffusion tells the other components.
+#[derive(Clone, Debug)]
+pub enum DiffusionEvent {
+    /// A new unexpired bundle, including this node's own.
+    Bundle(Arc<VerifiedBundle>),
+    /// A demanded body or EB is now complete or invalid.
+    Progress,
+    /// The body matches its header but does not decode.
+    InvalidBody(BlockHash),
+    /// The peer's requests keep timing out, or it sends too much useless data.
+    SlowPeer(PeerId),
+}
+
+/// The result of a job that diffusion spawned.
+#[derive(Clone, Debug)]
+pub enum DiffusionJobResult {
+    BundleVerified(BundleHash, Result<Arc<VerifiedBundle>, BundleError>),
+    /// Those missing bundles of an EB that the disk holds.
+    BundlesRead(EbReference, Vec<Bundle>),
+    BundlesReadForPeer {
+        peer: PeerId,
+        priority: Priority,
+        replies: Vec<(ShortId, Option<Bundle>)>,
+    },
+    ObjectRead {
+        key: ObjectKey,
+        requester: Option<PeerId>,
+        object: Option<Object>,
+    },
+    ObjectDecoded(ObjectKey, Result<Object, String>),
+}
+
+/// The data path of one node.
+#[derive(Debug)]
+pub struct Diffusion {
+    config: Arc<ChainConfig>,
+    view: Arc<ChainView>,
+    mesh: Mesh,
+    cache: BundleCache,
+    offers: OfferTable,
+    requests: RequestTable,
+    verifications: BTreeMap<BundleHash, Verification>,
+    chunks: ChunkExchange,
+    /// The demanded bodies and EBs, most urgent first.
+    bodies: Vec<BlockHash>,
+    assemblies: IndexMap<EbReference, Assembly>,
+    /// Own bundles, with the time at which to offer each.
+    delayed_offers: VecDeque<(Timestamp, Bundle)>,
+    push_allowance: TokenBucket,
+    writer: ObjectWriter,
+    events: VecDeque<DiffusionEvent>,
+    maintain_at: Timestamp,
+    received_bundle_count: u64,
+}
+
+impl Diffusion {
+    pub fn new(config: Arc<ChainConfig>, settings: &NodeSettings, view: Arc<ChainView>) -> Self {
+        let salt = message::read_prefix(
+            &Hash32::digest_parts("surge/origin-salt", &[&settings.random_seed]).0,
+        );
+        let origins = Origins::new(salt, &view.tip().praos.context().stake);
+        Self {
+            mesh: Mesh::new(settings.link_bytes_per_s),
+            cache: BundleCache::new(
+                origins,
+                Duration::from_millis(config.lane.bundle_lifetime_ms),
+            ),
+            offers: OfferTable::new(),
+            requests: RequestTable::default(),
+            verifications: BTreeMap::new(),
+            chunks: ChunkExchange::new(settings.link_bytes_per_s),
+            bodies: Vec::new(),
+            assemblies: IndexMap::new(),
+            delayed_offers: VecDeque::new(),
+            push_allowance: TokenBucket::new(
+                settings.link_bytes_per_s / PUSH_LINK_DIVISOR,
+                PUSH_BURST_BYTES,
+            ),
+            writer: ObjectWriter::default(),
+            events: VecDeque::new(),
+            maintain_at: Timestamp::default(),
+            received_bundle_count: 0,
+            config,
+            view,
+        }
+    }
+
+    pub fn add_peer(&mut self, effects: &mut Effects, peer: PeerId, info: &PeerInfo) {
+        self.mesh.add_peer(peer, info);
+        let salt = self.cache.origins.salt();
+        effects.send(
+            peer,
+            Priority::Control,
+            DiffusionMessage::Subscribe { salt },
+        );
+    }
+
+    pub fn remove_peer(&mut self, _effects: &mut Effects, peer: PeerId) {
+        let Some(peer) = self.mesh.find_peer(peer) else {
+            return;
+        };
+        for (id, _) in self.requests.find_requests(|request| request.peer == peer) {
+            self.fail_request(id, peer);
+        }
+        self.verifications
+            .values_mut()
+            .for_each(|verification| verification.holders.remove(peer));
+        self.offers.remove_peer(peer);
+        self.chunks.remove_peer(peer);
+        self.mesh.remove_peer(peer);
+    }
+
+    pub fn handle_message(
+        &mut self,
+        effects: &mut Effects,
+        peer: PeerId,
+        message: DiffusionMessage,
+    ) {
+        let Some(peer) = self.mesh.find_peer(peer) else {
+            return;
+        };
+        if !matches!(
+            message,
+            DiffusionMessage::Bundle(_) | DiffusionMessage::Chunks(_, ChunkMessage::Data { .. })
+        ) {
+            self.mesh
+                .record_overhead(effects.now, peer, minicbor::len(&message) as u64);
+        }
+        match message {
+            DiffusionMessage::Subscribe { salt } => self.handle_subscription(effects, peer, salt),
+            DiffusionMessage::Inventory {
+                queue_delay_ms,
+                offers,
+                requests,
+            } => {
+                self.mesh[peer].queue_delay = Duration::from_millis(queue_delay_ms.into());
+                self.handle_offers(effects.now, peer, offers);
+                self.serve_by_id(effects, peer, &requests);
+            }
+            DiffusionMessage::GetBundles { priority, hashes } => {
+                self.serve_by_hash(effects, peer, priority, &hashes)
+            }
+            DiffusionMessage::Bundle(bundle) => self.handle_bundle(effects, peer, bundle),
+            DiffusionMessage::BundlesUnavailable(ids) => {
+                ids.into_iter().for_each(|id| self.fail_request(id, peer))
+            }
+            DiffusionMessage::Chunks(key, message) => {
+                self.chunks
+                    .handle_message(effects, &mut self.mesh, peer, key, message)
+            }
+        }
+    }
+
+    pub fn handle_job_result(&mut self, effects: &mut Effects, result: DiffusionJobResult) {
+        match result {
+            DiffusionJobResult::BundleVerified(hash, result) => {
+                self.finish_verification(effects, hash, result)
+            }
+            DiffusionJobResult::BundlesRead(eb, bundles) => {
+                self.finish_disk_check(effects, &eb, bundles)
+            }
+            DiffusionJobResult::BundlesReadForPeer {
+                peer,
+                priority,
+                replies,
+            } => self.finish_serving(effects, peer, priority, replies),
+            DiffusionJobResult::ObjectRead {
+                key,
+                requester,
+                object,
+            } => {
+                self.chunks
+                    .finish_read(effects, &mut self.mesh, key, requester, object);
+                self.report_object(effects, key);
+            }
+            DiffusionJobResult::ObjectDecoded(key, result) => {
+                self.chunks.finish_decoding(effects.now, key, result);
+                self.report_object(effects, key);
+            }
+        }
+    }
+
+    pub fn handle_tick(&mut self, effects: &mut Effects) {
+        let now = effects.now;
+        self.mesh.drain_uplink_queue(effects);
+        if self.maintain_at <= now {
+            self.maintain_at = now + MAINTENANCE_INTERVAL;
+            self.expire_requests(now);
+            self.cache.remove_expired(now);
+            self.chunks.remove_expired(now);
+            self.offers
+                .remove_expired(now, |offer| self.cache.origins.get_rank(offer).is_none());
+            self.writer.flush(effects);
+        }
+        self.chunks.handle_tick(effects, &mut self.mesh);
+        if self.verifications.len() < MAX_PENDING_VERIFICATIONS {
+            self.schedule_requests(effects);
+        }
+        self.send_inventories(effects);
+    }
+
+    /// Adopts the origins' stake from the new tip, and drops the bundles that new blocks commit.
+    pub fn set_chain(&mut self, effects: &mut Effects, view: Arc<ChainView>) {
+        let previous = std::mem::replace(&mut self.view, view.clone());
+        self.cache
+            .origins
+            .set_stake(&view.tip().praos.context().stake);
+        let new_blocks = view.unconfirmed.iter().rev().take_while(|block| {
+            previous
+                .get_block(block.height)
+                .is_none_or(|known| known.hash != block.hash)
+        });
+        for applied in new_blocks.flat_map(|block| &block.endorser_blocks) {
+            for entry in applied.eb.manifest.entries() {
+                self.mark_known(effects.now, entry.bundle.into());
+                self.cache.remove_bundle(entry.bundle.into());
+            }
+        }
+    }
+
+    pub fn get_body(&self, hash: &BlockHash) -> Option<BlockBody> {
+        match self.chunks.get_object(&ObjectKey::Body(*hash))? {
+            Ok(Object::Body(_, body)) => Some(body.clone()),
+            _ => None,
+        }
+    }
+
+    /// Returns the state of a demanded EB. Any other is reported as missing.
+    pub fn get_endorser_block(&self, eb: &EbReference) -> EbStatus {
+        match self.assemblies.get(eb).map(|assembly| &assembly.state) {
+            Some(AssemblyState::Finished(status)) => status.clone(),
+            _ => EbStatus::Missing,
+        }
+    }
+
+    pub fn poll_event(&mut self) -> Option<DiffusionEvent> {
+        self.events
+            .pop_front()
+            .or_else(|| self.mesh.poll_slow_peer().map(DiffusionEvent::SlowPeer))
+    }
+
+    pub fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
+        metrics.extend([
+            Metric::new(
+                "bundles_received_total",
+                "Bundles received from peers and verified",
+                self.received_bundle_count,
+            ),
+            Metric::new(
+                "cached_bundles",
+                "Bundles in memory",
+                self.cache.count_bundles() as u64,
+            ),
+            Metric::new(
+                "loose_bundle_bytes",
+                "Charge for bundles that no EB references",
+                self.cache.origins.count_loose_bytes(),
+            ),
+            Metric::new(
+                "offered_bundles",
+                "Offered bundles that have not arrived",
+                self.offers.count_offers() as u64,
+            ),
+            Metric::new(
+                "request_timeouts_total",
+                "Requests that a peer did not answer in time",
+                self.mesh.timeout_count,
+            ),
+            Metric::new(
+                "requests_refused_total",
+                "Requests refused because the uplink was busy",
+                self.mesh.refusal_count,
+            ),
+            Metric::new(
+                "wasted_bytes_total",
+                "Received data that was a duplicate or unusable",
+                self.mesh.wasted_bytes,
+            ),
+        ]);
     }
 }

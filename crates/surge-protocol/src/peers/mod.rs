@@ -1,5 +1,410 @@
-//! Interface of the component.
+//! Peer discovery and mesh membership.
+//!
+//! A connection joins the mesh when the dialer sends [`PeerMessage::Join`] and the other end
+//! accepts. Either answer carries a sample of known addresses, so a full bootstrap node still
+//! introduces newcomers to each other. A node dials half of its target peer count itself, which
+//! inbound connections can never displace; `dialing` chooses those peers.
 
+mod address_book;
+mod dialing;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    net::SocketAddr,
+    time::Duration,
+};
+
+use indexmap::IndexMap;
 use minicbor::{CborLen, Decode, Encode};
+use surge_consensus::Timestamp;
+use surge_crypto::ed25519;
+
+use self::address_book::{AddressBook, MAX_SHARED_ADDRESSES};
+use self::dialing::{DialSchedule, Role};
+use crate::{Effects, Metric, NodeSettings, Output, PeerId, PeerInfo, Priority};
+
+/// Upper bound on the number of active peers, whatever the configured target.
+pub const MAX_PEERS: usize = 64;
+const MAX_TARGET_PEERS: usize = 40;
+/// Most connections outside the mesh. A further one closes the oldest.
+const MAX_PENDING_CONNECTIONS: usize = 1024;
+/// Time for which a connection may stay open outside the mesh.
+const PENDING_TIMEOUT: Duration = Duration::from_secs(5);
+/// Most refused identities. A further one replaces the oldest.
+const MAX_REFUSED_IDENTITIES: usize = 1024;
+const BAN_DURATION: Duration = Duration::from_secs(600);
+/// Time for which a slow peer is refused, so that its replacement is another node.
+const REPLACEMENT_DELAY: Duration = Duration::from_secs(10);
+/// Time before a node that rejected this one is dialed again.
+const REJECTION_DELAY: Duration = Duration::from_secs(5);
+
+/// Messages that open and close mesh membership.
 #[derive(Clone, Debug, Encode, Decode, CborLen)]
-pub struct PeerMessage;
+pub enum PeerMessage {
+    /// The dialer asks to join the mesh, and names the address at which it accepts connections.
+    #[n(0)]
+    Join(#[n(0)] Option<SocketAddr>),
+    /// The answer to `Join`. After a rejection, the dialer closes the connection.
+    #[n(1)]
+    JoinReply {
+        #[n(0)]
+        is_accepted: bool,
+        #[n(1)]
+        addresses: Vec<SocketAddr>,
+    },
+    /// The sender has left on purpose, so the receiver closes the connection and does not redial.
+    #[n(2)]
+    Leave,
+}
+
+/// A change of mesh membership.
+#[derive(Clone, Debug)]
+pub enum PeerEvent {
+    Added(PeerId, PeerInfo),
+    Removed(PeerId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum ConnectionState {
+    Joining,
+    Active,
+    /// Waits for the other end to close, because closing here could discard the last message.
+    Closing,
+}
+
+#[derive(Debug)]
+struct Connection {
+    info: PeerInfo,
+    /// `None` for an inbound connection.
+    role: Option<Role>,
+    listen_address: Option<SocketAddr>,
+    state: ConnectionState,
+    state_changed_at: Timestamp,
+}
+
+/// Maintains the set of peers with which the other components exchange messages.
+#[derive(Debug)]
+pub struct PeerManager {
+    own_identity: ed25519::PublicKey,
+    own_address: Option<SocketAddr>,
+    target_peer_count: usize,
+    connections: BTreeMap<PeerId, Connection>,
+    address_book: AddressBook,
+    dial_schedule: DialSchedule,
+    refused_until: IndexMap<ed25519::PublicKey, Timestamp>,
+    events: VecDeque<PeerEvent>,
+    ban_count: u64,
+    replacement_count: u64,
+}
+
+impl PeerManager {
+    pub fn new(settings: &NodeSettings, own_identity: ed25519::PublicKey) -> Self {
+        Self {
+            own_identity,
+            own_address: settings.public_address,
+            target_peer_count: settings.target_peer_count.clamp(2, MAX_TARGET_PEERS),
+            connections: BTreeMap::new(),
+            address_book: AddressBook::new(&settings.bootstrap_addresses),
+            dial_schedule: DialSchedule::default(),
+            refused_until: IndexMap::new(),
+            events: VecDeque::new(),
+            ban_count: 0,
+            replacement_count: 0,
+        }
+    }
+
+    pub fn handle_connected(&mut self, effects: &mut Effects, peer: PeerId, info: PeerInfo) {
+        let role = info.is_outbound.then(|| self.complete_dial(&info));
+        if let Some(reason) = self.find_refusal_reason(effects.now, &info, role) {
+            self.address_book
+                .defer_address(info.address, effects.now + REJECTION_DELAY);
+            return self.close_connection(effects, peer, reason);
+        }
+        if self.connections.len() >= MAX_PEERS + MAX_PENDING_CONNECTIONS
+            && let Some(&oldest) = self.connections.keys().find(|&&id| !self.is_active(id))
+        {
+            self.close_connection(effects, oldest, "too many connections outside the mesh");
+        }
+        if info.is_outbound {
+            effects.send(peer, Priority::Control, PeerMessage::Join(self.own_address));
+        }
+        let connection = Connection {
+            listen_address: info.is_outbound.then_some(info.address),
+            info,
+            role,
+            state: ConnectionState::Joining,
+            state_changed_at: effects.now,
+        };
+        self.connections.insert(peer, connection);
+    }
+
+    pub fn handle_disconnected(&mut self, _effects: &mut Effects, peer: PeerId) {
+        if let Some(connection) = self.remove_connection(peer)
+            && connection.state == ConnectionState::Active
+            && let Some(address) = connection.listen_address
+        {
+            self.address_book.mark_unreachable(address);
+        }
+    }
+
+    pub fn handle_message(&mut self, effects: &mut Effects, peer: PeerId, message: PeerMessage) {
+        let Some(connection) = self.connections.get(&peer) else {
+            return;
+        };
+        match (message, connection.state, connection.info.is_outbound) {
+            (PeerMessage::Leave, ..) => self.close_connection(effects, peer, "the peer left"),
+            (PeerMessage::Join(address), ConnectionState::Joining, false) => {
+                self.handle_join(effects, peer, address);
+            }
+            (
+                PeerMessage::JoinReply {
+                    is_accepted,
+                    addresses,
+                },
+                ConnectionState::Joining,
+                true,
+            ) => {
+                let source = connection.info.address;
+                for address in addresses.into_iter().take(MAX_SHARED_ADDRESSES) {
+                    self.address_book.insert_address(effects, address, source);
+                }
+                if is_accepted {
+                    self.set_state(effects.now, peer, ConnectionState::Active);
+                    self.drop_excess_outbound(effects, peer);
+                } else {
+                    self.address_book
+                        .defer_address(source, effects.now + REJECTION_DELAY);
+                    self.close_connection(effects, peer, "the peer rejected the join request");
+                }
+            }
+            _ => effects.report_violation(peer, "join message out of sequence"),
+        }
+    }
+
+    pub fn handle_tick(&mut self, effects: &mut Effects) {
+        if !self.dial_schedule.begin_maintenance(effects.now) {
+            return;
+        }
+        let is_expired = |connection: &Connection| {
+            connection.state != ConnectionState::Active
+                && connection.state_changed_at + PENDING_TIMEOUT <= effects.now
+        };
+        let expired = self
+            .connections
+            .iter()
+            .filter(|(_, connection)| is_expired(connection));
+        for peer in expired.map(|(&peer, _)| peer).collect::<Vec<_>>() {
+            self.close_connection(effects, peer, "timeout outside the mesh");
+        }
+        self.start_dials(effects);
+    }
+
+    /// Disconnects a peer that broke the protocol, and refuses its identity for ten minutes.
+    pub fn ban_peer(&mut self, effects: &mut Effects, peer: PeerId, reason: String) {
+        if self.refuse_peer(peer, effects.now + BAN_DURATION) {
+            tracing::warn!(peer = peer.0, reason, "banned a peer");
+            self.ban_count += 1;
+            self.close_connection(effects, peer, &reason);
+        }
+    }
+
+    /// Removes a slow peer from the mesh, so that another takes its slot.
+    pub fn replace_peer(&mut self, effects: &mut Effects, peer: PeerId, reason: String) {
+        if self.is_active(peer) {
+            tracing::debug!(peer = peer.0, reason, "replaced a peer");
+            self.replacement_count += 1;
+            self.refuse_peer(peer, effects.now + REPLACEMENT_DELAY);
+            self.leave_peer(effects, peer);
+        }
+    }
+
+    pub fn is_active(&self, peer: PeerId) -> bool {
+        let connection = self.connections.get(&peer);
+        connection.is_some_and(|connection| connection.state == ConnectionState::Active)
+    }
+
+    pub fn poll_event(&mut self) -> Option<PeerEvent> {
+        self.events.pop_front()
+    }
+
+    pub fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
+        for (label, role) in [
+            ("inbound", None),
+            ("random", Some(Role::Random)),
+            ("near", Some(Role::Near)),
+        ] {
+            let count = self.iter_active(role).count() as u64;
+            metrics.push(
+                Metric::new("mesh_peers", "Peers in the mesh", count).with_label("role", label),
+            );
+        }
+        let address_count = self.address_book.count_addresses() as u64;
+        metrics.extend([
+            Metric::new(
+                "known_addresses",
+                "Addresses in the address book",
+                address_count,
+            ),
+            Metric::new(
+                "peer_bans_total",
+                "Peers banned for a protocol violation",
+                self.ban_count,
+            ),
+            Metric::new(
+                "peer_replacements_total",
+                "Peers replaced as slow",
+                self.replacement_count,
+            ),
+        ]);
+    }
+
+    fn find_refusal_reason(
+        &self,
+        now: Timestamp,
+        info: &PeerInfo,
+        role: Option<Role>,
+    ) -> Option<&'static str> {
+        if info.identity == self.own_identity {
+            Some("the peer has this node's identity")
+        } else if self.is_refused(now, &info.identity) {
+            Some("the peer was recently banned or replaced")
+        } else if info.is_outbound && self.find_member(&info.identity).is_some() {
+            Some("duplicate connection")
+        } else if role == Some(Role::Near) && info.round_trip_time >= self.get_near_threshold() {
+            Some("the peer is no nearer than the current ones")
+        } else {
+            None
+        }
+    }
+
+    fn handle_join(&mut self, effects: &mut Effects, peer: PeerId, address: Option<SocketAddr>) {
+        let addresses = self.address_book.sample_addresses(effects);
+        let Some(connection) = self.connections.get_mut(&peer) else {
+            return;
+        };
+        let PeerInfo {
+            identity,
+            address: source,
+            ..
+        } = connection.info;
+        let record =
+            address.and_then(|address| self.address_book.insert_address(effects, address, source));
+        if let Some(record) = record {
+            // The claim is unverified, so it never overrides the result of a handshake.
+            record.identity.get_or_insert(identity);
+            connection.listen_address = address;
+        }
+        let max_inbound_count = (self.target_peer_count * 5).div_ceil(6);
+        let is_accepted = self.resolve_duplicate(effects, &identity)
+            && self.iter_active(None).count() < max_inbound_count;
+        effects.send(
+            peer,
+            Priority::Control,
+            PeerMessage::JoinReply {
+                is_accepted,
+                addresses,
+            },
+        );
+        let state = if is_accepted {
+            ConnectionState::Active
+        } else {
+            ConnectionState::Closing
+        };
+        self.set_state(effects.now, peer, state);
+    }
+
+    /// Returns whether a join from `identity` may proceed, and closes the connection it replaces.
+    ///
+    /// When two nodes dial each other at once, both keep the connection that the smaller identity
+    /// dialed. Any other existing connection is stale, because its other end has dialed again.
+    fn resolve_duplicate(&mut self, effects: &mut Effects, identity: &ed25519::PublicKey) -> bool {
+        let Some((existing_peer, existing)) = self.find_member(identity) else {
+            return true;
+        };
+        let is_simultaneous =
+            existing.info.is_outbound && effects.now < existing.state_changed_at + PENDING_TIMEOUT;
+        if is_simultaneous && self.own_identity < *identity {
+            return false;
+        }
+        self.close_connection(effects, existing_peer, "replaced by a newer connection");
+        true
+    }
+
+    /// Returns the connection to `identity` that is active, or on which this node asked to join.
+    fn find_member(&self, identity: &ed25519::PublicKey) -> Option<(PeerId, &Connection)> {
+        self.connections
+            .iter()
+            .map(|(&peer, connection)| (peer, connection))
+            .find(|(_, connection)| {
+                connection.info.identity == *identity
+                    && match connection.state {
+                        ConnectionState::Joining => connection.info.is_outbound,
+                        ConnectionState::Active => true,
+                        ConnectionState::Closing => false,
+                    }
+            })
+    }
+
+    fn iter_active(&self, role: Option<Role>) -> impl Iterator<Item = (PeerId, &PeerInfo)> {
+        self.connections
+            .iter()
+            .filter(move |(_, connection)| {
+                connection.state == ConnectionState::Active && connection.role == role
+            })
+            .map(|(&peer, connection)| (peer, &connection.info))
+    }
+
+    fn is_refused(&self, now: Timestamp, identity: &ed25519::PublicKey) -> bool {
+        self.refused_until
+            .get(identity)
+            .is_some_and(|&until| now < until)
+    }
+
+    /// Refuses the identity of `peer` until `until`. Returns whether the peer is still connected.
+    fn refuse_peer(&mut self, peer: PeerId, until: Timestamp) -> bool {
+        let Some(connection) = self.connections.get(&peer) else {
+            return false;
+        };
+        if self.refused_until.len() >= MAX_REFUSED_IDENTITIES {
+            self.refused_until.shift_remove_index(0);
+        }
+        self.refused_until.insert(connection.info.identity, until);
+        true
+    }
+
+    fn set_state(&mut self, now: Timestamp, peer: PeerId, state: ConnectionState) {
+        let Some(connection) = self.connections.get_mut(&peer) else {
+            return;
+        };
+        if state == ConnectionState::Active {
+            self.events
+                .push_back(PeerEvent::Added(peer, connection.info.clone()));
+        } else if connection.state == ConnectionState::Active {
+            self.events.push_back(PeerEvent::Removed(peer));
+        }
+        connection.state = state;
+        connection.state_changed_at = now;
+    }
+
+    fn leave_peer(&mut self, effects: &mut Effects, peer: PeerId) {
+        effects.send(peer, Priority::Control, PeerMessage::Leave);
+        self.set_state(effects.now, peer, ConnectionState::Closing);
+    }
+
+    fn close_connection(&mut self, effects: &mut Effects, peer: PeerId, reason: &str) {
+        self.remove_connection(peer);
+        effects.emit(Output::Disconnect {
+            peer,
+            reason: reason.to_owned(),
+        });
+    }
+
+    fn remove_connection(&mut self, peer: PeerId) -> Option<Connection> {
+        if self.is_active(peer) {
+            self.events.push_back(PeerEvent::Removed(peer));
+        }
+        self.connections.remove(&peer)
+    }
+}

@@ -1,0 +1,248 @@
+//! Assembles each demanded EB from its manifest and bundles.
+
+use std::{sync::Arc, time::Duration};
+
+use foldhash::{HashMap, fast::RandomState};
+use indexmap::IndexMap;
+use surge_consensus::{
+    Bundle, BundleHash, EbData, EbReference, Manifest, Timestamp, VerifiedBundle,
+};
+use surge_ledger::Slot;
+
+use super::{
+    Diffusion, DiffusionEvent, DiffusionJobResult, EbStatus, relay::Verification,
+    serving::read_bundle, sources::Sources,
+};
+use crate::{Effects, Job, JobClass, Object, ObjectKey, Priority, cost};
+
+/// The newest bundles of a new EB are still spreading, and peers will offer them. Until the EB is
+/// this old, asking a peer that made no offer would mostly fail.
+const OFFER_WAIT: Duration = Duration::from_millis(2_500);
+
+#[derive(Debug)]
+pub(super) struct Assembly {
+    pub slot: Slot,
+    pub priority: Priority,
+    pub state: AssemblyState,
+}
+
+#[derive(Debug)]
+pub(super) enum AssemblyState {
+    AwaitingManifest,
+    Collecting(Box<Collection>),
+    Finished(EbStatus),
+}
+
+/// An EB whose manifest is known.
+#[derive(Debug)]
+pub(super) struct Collection {
+    manifest: Manifest,
+    found: HashMap<BundleHash, Arc<VerifiedBundle>>,
+    /// The size that the manifest declares for each bundle that has not arrived.
+    pub missing: IndexMap<BundleHash, u32, RandomState>,
+    pub sources: Sources,
+    is_disk_checked: bool,
+}
+
+impl Collection {
+    /// Returns whether bundles may be requested from peers that have not offered them.
+    pub fn is_offer_wait_over(
+        &self,
+        now: Timestamp,
+        announced_at: Timestamp,
+        priority: Priority,
+    ) -> bool {
+        self.is_disk_checked
+            && (priority != Priority::Uncertified || announced_at + OFFER_WAIT <= now)
+    }
+
+    fn build_data(&self) -> EbData {
+        let entries = self.manifest.entries().iter();
+        let bundles = entries
+            .filter_map(|entry| self.found.get(&entry.bundle).cloned())
+            .collect();
+        EbData {
+            manifest: self.manifest.clone(),
+            bundles,
+        }
+    }
+}
+
+impl Diffusion {
+    pub(super) fn get_collection(&mut self, eb: &EbReference) -> Option<&mut Collection> {
+        match &mut self.assemblies.get_mut(eb)?.state {
+            AssemblyState::Collecting(collection) => Some(collection),
+            _ => None,
+        }
+    }
+
+    pub(super) fn is_bundle_missing(&self, hash: BundleHash) -> bool {
+        self.iter_waiting_ebs(hash).next().is_some()
+    }
+
+    /// Starts collecting bundles for every EB whose manifest has become available.
+    pub(super) fn begin_collections(&mut self, effects: &mut Effects) {
+        let find_manifest = |(&eb, assembly): (&EbReference, &Assembly)| match (
+            &assembly.state,
+            self.chunks.get_object(&ObjectKey::Manifest(eb.hash))?,
+        ) {
+            (AssemblyState::AwaitingManifest, Ok(Object::Manifest(manifest))) => {
+                Some((eb, Ok(manifest.clone())))
+            }
+            (AssemblyState::AwaitingManifest, Err(reason)) => Some((eb, Err(reason.clone()))),
+            _ => None,
+        };
+        for (eb, manifest) in self
+            .assemblies
+            .iter()
+            .filter_map(find_manifest)
+            .collect::<Vec<_>>()
+        {
+            if let Err(reason) =
+                manifest.and_then(|manifest| self.begin_collection(effects, eb, manifest))
+            {
+                self.finish_assembly(&eb, EbStatus::Invalid(reason));
+            }
+        }
+    }
+
+    pub(super) fn finish_disk_check(
+        &mut self,
+        effects: &mut Effects,
+        eb: &EbReference,
+        bundles: Vec<Bundle>,
+    ) {
+        if let Some(collection) = self.get_collection(eb) {
+            collection.is_disk_checked = true;
+        }
+        for bundle in bundles {
+            if !self.verifications.contains_key(&bundle.hash())
+                && self.is_bundle_missing(bundle.hash())
+            {
+                self.start_verification(effects, bundle, Verification::default());
+            }
+        }
+    }
+
+    pub(super) fn add_to_assemblies(
+        &mut self,
+        effects: &mut Effects,
+        verified: &Arc<VerifiedBundle>,
+    ) {
+        let (hash, size) = (verified.bundle.hash(), verified.bundle.size());
+        for eb in self.iter_waiting_ebs(hash).collect::<Vec<_>>() {
+            self.cache.reference_bundle(effects.now, hash);
+            let Some(collection) = self.get_collection(&eb) else {
+                continue;
+            };
+            collection.found.insert(hash, verified.clone());
+            match collection.missing.swap_remove(&hash) {
+                Some(declared) if declared != size => {
+                    let reason = format!(
+                        "bundle {hash} has {size} bytes, but the manifest declares {declared}"
+                    );
+                    self.finish_assembly(&eb, EbStatus::Invalid(reason));
+                }
+                _ => self.finish_if_complete(effects, &eb),
+            }
+        }
+    }
+
+    pub(super) fn invalidate_assemblies(&mut self, hash: BundleHash, reason: &str) {
+        for eb in self.iter_waiting_ebs(hash).collect::<Vec<_>>() {
+            self.finish_assembly(&eb, EbStatus::Invalid(reason.to_owned()));
+        }
+    }
+
+    /// Iterates over the EBs that lack the bundle `hash`.
+    fn iter_waiting_ebs(&self, hash: BundleHash) -> impl Iterator<Item = EbReference> {
+        self.assemblies
+            .iter()
+            .filter_map(move |(&eb, assembly)| match &assembly.state {
+                AssemblyState::Collecting(collection) if collection.missing.contains_key(&hash) => {
+                    Some(eb)
+                }
+                _ => None,
+            })
+    }
+
+    fn begin_collection(
+        &mut self,
+        effects: &mut Effects,
+        eb: EbReference,
+        manifest: Manifest,
+    ) -> Result<(), String> {
+        let entries = manifest.entries().iter();
+        let mut missing: IndexMap<_, _, RandomState> = entries
+            .map(|entry| (entry.bundle, entry.bundle_bytes))
+            .collect();
+        // Checked before any download, because the announced sizes are what bounds it.
+        let manifest_bytes = manifest.bytes().len() as u64;
+        let bundle_bytes: u64 = missing.values().copied().map(u64::from).sum();
+        if (manifest_bytes, bundle_bytes) != (eb.manifest_bytes.into(), eb.bundle_bytes.into()) {
+            return Err(format!(
+                "the manifest has {manifest_bytes} bytes and lists {bundle_bytes} bundle bytes, but {eb:?} was announced"
+            ));
+        }
+        let mut found = HashMap::default();
+        missing.retain(|&hash, _| {
+            let Some(bundle) = self.cache.reference_bundle(effects.now, hash) else {
+                return true;
+            };
+            found.insert(hash, bundle);
+            false
+        });
+        if !missing.is_empty() {
+            effects.spawn(create_disk_check_job(eb, missing.keys().copied().collect()));
+        }
+        let collection = Collection {
+            manifest,
+            found,
+            missing,
+            sources: Sources::default(),
+            is_disk_checked: false,
+        };
+        self.assemblies[&eb].state = AssemblyState::Collecting(Box::new(collection));
+        self.finish_if_complete(effects, &eb);
+        Ok(())
+    }
+
+    fn finish_if_complete(&mut self, effects: &mut Effects, eb: &EbReference) {
+        let Some(collection) = self
+            .get_collection(eb)
+            .filter(|collection| collection.missing.is_empty())
+        else {
+            return;
+        };
+        let data = Arc::new(collection.build_data());
+        let status = match data.get_reference() {
+            actual if actual == *eb => EbStatus::Complete {
+                data,
+                ticket: self.writer.flush(effects),
+            },
+            actual => {
+                EbStatus::Invalid(format!("the data is {actual:?}, but {eb:?} was announced"))
+            }
+        };
+        self.finish_assembly(eb, status);
+    }
+
+    fn finish_assembly(&mut self, eb: &EbReference, status: EbStatus) {
+        self.assemblies[eb].state = AssemblyState::Finished(status);
+        self.events.push_back(DiffusionEvent::Progress);
+    }
+}
+
+fn create_disk_check_job(eb: EbReference, hashes: Vec<BundleHash>) -> Job {
+    Job::new(
+        "read_bundles",
+        JobClass::Lane,
+        cost::READ_RECORD * hashes.len() as u32,
+        move |context| {
+            let bundles = hashes
+                .into_iter()
+                .filter_map(|hash| read_bundle(context.store, hash));
+            DiffusionJobResult::BundlesRead(eb, bundles.collect())
+        },
+    )
+}

@@ -1,0 +1,224 @@
+//! The peer table and the two directions of the link that all peers share.
+
+use std::{
+    ops::{Index, IndexMut},
+    time::Duration,
+};
+
+use rand::seq::SliceRandom;
+use surge_consensus::Timestamp;
+
+use super::{
+    DiffusionMessage,
+    peer::{Peer, PeerIndex, PeerSet},
+};
+use crate::{Effects, PeerId, PeerInfo, Priority, TICK_INTERVAL, token_bucket::TokenBucket};
+
+/// Share of the link that is left for objects after packet headers, ACKs, offers and votes.
+const GOODPUT_PERCENT: u64 = 92;
+/// Requests for this much link time may be sent at once. It bounds the queue in front of the
+/// downlink, which has no priorities and therefore delays blocks.
+const REQUEST_BURST: Duration = Duration::from_millis(75);
+/// Requests for this much link time may be outstanding at one peer, or at all peers if that is more.
+const PEER_WINDOW: Duration = Duration::from_millis(55);
+const TOTAL_WINDOW: Duration = Duration::from_millis(600);
+/// Beyond this uplink queue, a peer that has used up its share is refused.
+const BUSY_QUEUE_DELAY: Duration = Duration::from_millis(700);
+/// Beyond this uplink queue, everything but bodies is refused.
+const MAX_QUEUE_DELAY: Duration = Duration::from_secs(2);
+
+#[derive(Debug)]
+pub(super) struct Mesh {
+    /// An entry outside `members` belongs to a peer that has left.
+    peers: Vec<Peer>,
+    members: PeerSet,
+    link_bytes_per_s: u64,
+    /// Paces requests to the rate of the downlink.
+    pub downlink: TokenBucket,
+    uplink_queue_bytes: u64,
+    slow_peers: Vec<PeerId>,
+    pub timeout_count: u64,
+    pub refusal_count: u64,
+    pub wasted_bytes: u64,
+}
+
+fn count_goodput_bytes(link_bytes_per_s: u64, duration: Duration) -> u64 {
+    link_bytes_per_s * GOODPUT_PERCENT / 100 * duration.as_millis() as u64 / 1_000
+}
+
+impl Mesh {
+    pub fn new(link_bytes_per_s: u64) -> Self {
+        let rate = count_goodput_bytes(link_bytes_per_s, Duration::from_secs(1));
+        Self {
+            peers: Vec::new(),
+            members: PeerSet::default(),
+            link_bytes_per_s,
+            downlink: TokenBucket::new(rate, count_goodput_bytes(link_bytes_per_s, REQUEST_BURST)),
+            uplink_queue_bytes: 0,
+            slow_peers: Vec::new(),
+            timeout_count: 0,
+            refusal_count: 0,
+            wasted_bytes: 0,
+        }
+    }
+
+    pub fn add_peer(&mut self, id: PeerId, info: &PeerInfo) {
+        let Some(index) = (!self.members).iter().next() else {
+            return;
+        };
+        let peer = Peer::new(id, info, self.link_bytes_per_s);
+        match self.peers.get_mut(index) {
+            Some(entry) => *entry = peer,
+            None => self.peers.push(peer),
+        }
+        self.members.insert(index);
+    }
+
+    pub fn remove_peer(&mut self, index: PeerIndex) {
+        self.members.remove(index);
+    }
+
+    pub fn members(&self) -> PeerSet {
+        self.members
+    }
+
+    pub fn find_peer(&self, id: PeerId) -> Option<PeerIndex> {
+        self.members.iter().find(|&index| self[index].id == id)
+    }
+
+    /// Returns the peers whose request window has room.
+    pub fn find_available_peers(&self, now: Timestamp) -> PeerSet {
+        let window = PEER_WINDOW.max(TOTAL_WINDOW / self.members.len().max(1));
+        let window_bytes = count_goodput_bytes(self.link_bytes_per_s, window);
+        self.members
+            .iter()
+            .filter(|&index| self[index].is_available(now, window_bytes))
+            .collect()
+    }
+
+    /// Returns the candidate that is expected to deliver a bundle first.
+    pub fn select_fastest_peer(&self, now: Timestamp, candidates: PeerSet) -> Option<PeerIndex> {
+        candidates.iter().min_by_key(|&index| {
+            let peer = &self[index];
+            let queue_delay = peer.queue_delay + self.get_transfer_time(peer.requested_bytes);
+            (peer.is_suspected(now), peer.round_trip_time + queue_delay)
+        })
+    }
+
+    /// Returns the candidates in random order, without the suspected ones unless all are.
+    pub fn shuffle_push_targets(
+        &self,
+        effects: &mut Effects,
+        candidates: PeerSet,
+    ) -> Vec<PeerIndex> {
+        let mut targets: Vec<_> = candidates
+            .iter()
+            .filter(|&index| !self[index].is_suspected(effects.now))
+            .collect();
+        if targets.is_empty() {
+            targets.extend(candidates.iter());
+        }
+        targets.shuffle(&mut effects.rng);
+        targets
+    }
+
+    pub fn get_transfer_time(&self, bytes: u64) -> Duration {
+        Duration::from_micros(bytes * 1_000_000 / self.link_bytes_per_s.max(1))
+    }
+
+    pub fn get_uplink_queue_delay(&self) -> Duration {
+        self.get_transfer_time(self.uplink_queue_bytes)
+    }
+
+    /// Updates the estimate of the uplink queue. The driver's figure alone would also count bytes
+    /// that wait for a stalled peer, although they delay no other peer.
+    pub fn drain_uplink_queue(&mut self, effects: &Effects) {
+        let sent_bytes = count_goodput_bytes(self.link_bytes_per_s, TICK_INTERVAL);
+        self.uplink_queue_bytes = self
+            .uplink_queue_bytes
+            .saturating_sub(sent_bytes)
+            .min(effects.uplink_queue_bytes);
+    }
+
+    pub fn send_control(&self, effects: &mut Effects, index: PeerIndex, message: DiffusionMessage) {
+        effects.send(self[index].id, Priority::Control, message);
+    }
+
+    pub fn send_data(
+        &mut self,
+        effects: &mut Effects,
+        index: PeerIndex,
+        priority: Priority,
+        message: DiffusionMessage,
+    ) {
+        self.uplink_queue_bytes += minicbor::len(&message) as u64;
+        effects.send(self[index].id, priority, message);
+    }
+
+    /// Charges `bytes` to the peer's share of the uplink, and returns the priority at which to send
+    /// them, or `None` to refuse. The peer chooses `priority`, so it holds only within its share.
+    pub fn admit_request(
+        &mut self,
+        now: Timestamp,
+        index: PeerIndex,
+        priority: Priority,
+        bytes: u64,
+    ) -> Option<Priority> {
+        let queue_delay = self.get_uplink_queue_delay();
+        let is_within_share = self[index]
+            .get_service_allowance(priority)
+            .try_take(now, bytes);
+        if is_within_share && (priority == Priority::Block || queue_delay < MAX_QUEUE_DELAY) {
+            Some(priority)
+        } else if queue_delay < BUSY_QUEUE_DELAY {
+            Some(priority.max(Priority::Loose))
+        } else {
+            self.refusal_count += 1;
+            None
+        }
+    }
+
+    pub fn record_timeout(&mut self, now: Timestamp, index: PeerIndex, priority: Priority) {
+        self.timeout_count += 1;
+        if self[index].record_timeout(now, priority) {
+            self.report_slow_peer(index);
+        }
+    }
+
+    /// Accounts for received data that this node already had or cannot use.
+    pub fn record_waste(&mut self, now: Timestamp, index: PeerIndex, bytes: u64) {
+        self.wasted_bytes += bytes;
+        self.record_overhead(now, index, bytes);
+    }
+
+    /// Accounts for received bytes that are not useful data. A peer that sends too many is replaced.
+    pub fn record_overhead(&mut self, now: Timestamp, index: PeerIndex, bytes: u64) {
+        if !self[index].overhead_allowance.try_take(now, bytes) {
+            self.report_slow_peer(index);
+        }
+    }
+
+    pub fn poll_slow_peer(&mut self) -> Option<PeerId> {
+        self.slow_peers.pop()
+    }
+
+    fn report_slow_peer(&mut self, index: PeerIndex) {
+        if !std::mem::replace(&mut self[index].is_reported, true) {
+            self.slow_peers.push(self[index].id);
+        }
+    }
+}
+
+impl Index<PeerIndex> for Mesh {
+    type Output = Peer;
+
+    fn index(&self, index: PeerIndex) -> &Peer {
+        &self.peers[index]
+    }
+}
+
+impl IndexMut<PeerIndex> for Mesh {
+    fn index_mut(&mut self, index: PeerIndex) -> &mut Peer {
+        &mut self.peers[index]
+    }
+}

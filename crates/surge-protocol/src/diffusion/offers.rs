@@ -1,0 +1,135 @@
+//! The bundles that peers have offered and this node lacks.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use surge_consensus::Timestamp;
+
+use super::{
+    BundleOffer, ShortId,
+    origins::Origins,
+    peer::{PeerIndex, PeerSet},
+};
+use crate::peers::MAX_PEERS;
+
+/// Most offers that are remembered per peer, and most that a new peer is sent.
+pub(super) const MAX_OFFERS_PER_PEER: usize = 4_096;
+/// An older offer is forgotten. Its bundle is fetched by hash if an EB references it.
+const OFFER_RETENTION: Duration = Duration::from_secs(25);
+/// An older offer is fetched before rarer ones, which bounds the tail latency.
+const OVERDUE_AGE: Duration = Duration::from_millis(1_500);
+
+#[derive(Debug)]
+struct Entry {
+    holders: PeerSet,
+    first_offered_at: Timestamp,
+}
+
+#[derive(Debug)]
+pub(super) struct OfferTable {
+    entries: BTreeMap<BundleOffer, Entry>,
+    counts_by_peer: [usize; MAX_PEERS],
+}
+
+impl OfferTable {
+    pub fn new() -> Self {
+        Self {
+            entries: BTreeMap::new(),
+            counts_by_peer: [0; MAX_PEERS],
+        }
+    }
+
+    pub fn insert_offer(&mut self, now: Timestamp, peer: PeerIndex, offer: BundleOffer) {
+        if self.counts_by_peer[peer] < MAX_OFFERS_PER_PEER {
+            let entry = Entry {
+                holders: PeerSet::default(),
+                first_offered_at: now,
+            };
+            let holders = &mut self.entries.entry(offer).or_insert(entry).holders;
+            self.counts_by_peer[peer] += usize::from(!holders.contains(peer));
+            holders.insert(peer);
+        }
+    }
+
+    pub fn get_holders(&self, id: ShortId) -> PeerSet {
+        let entries = self.entries.range(BundleOffer::get_range(id));
+        entries.fold(PeerSet::default(), |holders, (_, entry)| {
+            holders | entry.holders
+        })
+    }
+
+    /// Forgets that `peers` offered the bundle `id`.
+    pub fn remove_holders(&mut self, id: ShortId, peers: PeerSet) {
+        self.remove_offers(BundleOffer::get_range(id), |_, _| peers);
+    }
+
+    pub fn remove_peer(&mut self, peer: PeerIndex) {
+        self.remove_offers(.., |_, _| PeerSet::from_index(peer));
+    }
+
+    /// Forgets old offers and those that `is_obsolete` selects.
+    pub fn remove_expired(&mut self, now: Timestamp, is_obsolete: impl Fn(BundleOffer) -> bool) {
+        self.remove_offers(.., |offer, entry| {
+            let is_expired = entry.first_offered_at + OFFER_RETENTION <= now || is_obsolete(offer);
+            if is_expired {
+                entry.holders
+            } else {
+                PeerSet::default()
+            }
+        });
+    }
+
+    /// Lists the offers of `peers` that satisfy `is_needed`, with their holders, in fetch order:
+    /// by the origin's rank, then overdue, then rarest, then oldest.
+    pub fn list_candidates(
+        &self,
+        now: Timestamp,
+        peers: PeerSet,
+        origins: &Origins,
+        is_needed: impl Fn(ShortId) -> bool,
+    ) -> Vec<(BundleOffer, PeerSet)> {
+        let mut candidates: Vec<_> = self
+            .entries
+            .iter()
+            .filter(|(offer, entry)| !(entry.holders & peers).is_empty() && is_needed(offer.id()))
+            .filter_map(|(&offer, entry)| {
+                let is_overdue = entry.first_offered_at + OVERDUE_AGE <= now;
+                let holder_count = if is_overdue { 0 } else { entry.holders.len() };
+                Some((
+                    (
+                        origins.get_rank(offer)?,
+                        holder_count,
+                        entry.first_offered_at,
+                    ),
+                    offer,
+                    entry.holders,
+                ))
+            })
+            .collect();
+        candidates.sort_by_key(|&(order, ..)| order);
+        candidates
+            .into_iter()
+            .map(|(_, offer, holders)| (offer, holders))
+            .collect()
+    }
+
+    pub fn count_offers(&self) -> usize {
+        self.entries.len()
+    }
+
+    fn remove_offers(
+        &mut self,
+        range: impl std::ops::RangeBounds<BundleOffer>,
+        select_peers: impl Fn(BundleOffer, &Entry) -> PeerSet,
+    ) {
+        let remove_holders = |offer: &BundleOffer, entry: &mut Entry| {
+            for peer in (select_peers(*offer, entry) & entry.holders).iter() {
+                entry.holders.remove(peer);
+                self.counts_by_peer[peer] -= 1;
+            }
+            entry.holders.is_empty()
+        };
+        self.entries
+            .extract_if(range, remove_holders)
+            .for_each(drop);
+    }
+}

@@ -1,0 +1,59 @@
+//! Finds the peers that hold an EB's bundles when no offer names them.
+//!
+//! Each peer is first asked for one bundle, and gets further requests once it has delivered. An EB
+//! whose data nobody has therefore costs one small request per peer and retry.
+
+use std::time::Duration;
+
+use surge_consensus::Timestamp;
+
+use super::peer::{PeerIndex, PeerSet};
+use crate::Priority;
+
+/// Time after which peers that lacked a bundle of a certified EB are asked again.
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// The same for an uncertified EB, whose data may not exist.
+const UNCERTIFIED_RETRY_INTERVAL: Duration = Duration::from_secs(2);
+
+#[derive(Debug, Default)]
+pub(super) struct Sources {
+    /// Peers whose last request succeeded.
+    confirmed: PeerSet,
+    /// Peers with an unanswered probe or a failed request since the last retry.
+    excluded: PeerSet,
+    retry_at: Timestamp,
+}
+
+impl Sources {
+    pub fn get_candidates(&self) -> PeerSet {
+        !self.excluded
+    }
+
+    pub fn retry_failed_peers(&mut self, now: Timestamp, priority: Priority) {
+        if self.retry_at <= now {
+            self.excluded = PeerSet::default();
+            self.retry_at = now
+                + if priority == Priority::Uncertified {
+                    UNCERTIFIED_RETRY_INTERVAL
+                } else {
+                    RETRY_INTERVAL
+                };
+        }
+    }
+
+    pub fn record_probe(&mut self, peer: PeerIndex) {
+        if !self.confirmed.contains(peer) {
+            self.excluded.insert(peer);
+        }
+    }
+
+    pub fn record_success(&mut self, peer: PeerIndex) {
+        self.confirmed.insert(peer);
+        self.excluded.remove(peer);
+    }
+
+    pub fn record_failure(&mut self, peer: PeerIndex) {
+        self.confirmed.remove(peer);
+        self.excluded.insert(peer);
+    }
+}

@@ -1,0 +1,155 @@
+//! The addresses that a node has learned, and what it knows about each.
+
+use std::{collections::VecDeque, net::SocketAddr, time::Duration};
+
+use indexmap::IndexMap;
+use rand::{Rng, seq::index::sample};
+use surge_consensus::Timestamp;
+use surge_crypto::ed25519;
+
+use crate::Effects;
+
+/// Most learned addresses. A further one replaces a random one.
+const MAX_ADDRESSES: usize = 512;
+/// Most addresses in one message.
+pub(super) const MAX_SHARED_ADDRESSES: usize = 16;
+/// Most unreachable addresses that are redialed to detect the end of a partition.
+const MAX_UNREACHABLE_ADDRESSES: usize = 4;
+/// Delay before an address is dialed again. It doubles with each consecutive failure.
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+const MAX_RETRY_DOUBLINGS: u32 = 6;
+
+#[derive(Debug, Default)]
+pub(super) struct AddressRecord {
+    /// The identity that answered at this address most recently.
+    pub identity: Option<ed25519::PublicKey>,
+    pub round_trip_time: Option<Duration>,
+    failure_count: u32,
+    retry_at: Timestamp,
+}
+
+#[derive(Debug)]
+pub(super) struct AddressBook {
+    /// The bootstrap addresses come first and are never removed.
+    records: IndexMap<SocketAddr, AddressRecord>,
+    bootstrap_count: usize,
+    unreachable: VecDeque<SocketAddr>,
+}
+
+impl AddressBook {
+    pub fn new(bootstrap_addresses: &[SocketAddr]) -> Self {
+        let records: IndexMap<_, _> = bootstrap_addresses
+            .iter()
+            .map(|&address| (address, AddressRecord::default()))
+            .collect();
+        Self {
+            bootstrap_count: records.len(),
+            records,
+            unreachable: VecDeque::new(),
+        }
+    }
+
+    /// Adds an address that the peer at `source` named, unless no node could be listening there.
+    pub fn insert_address(
+        &mut self,
+        effects: &mut Effects,
+        address: SocketAddr,
+        source: SocketAddr,
+    ) -> Option<&mut AddressRecord> {
+        let ip = address.ip().to_canonical();
+        let is_foreign_loopback = ip.is_loopback() && !source.ip().to_canonical().is_loopback();
+        if address.port() == 0 || ip.is_unspecified() || ip.is_multicast() || is_foreign_loopback {
+            return None;
+        }
+        let is_full = self.records.len() >= self.bootstrap_count + MAX_ADDRESSES;
+        if is_full && !self.records.contains_key(&address) {
+            let index = effects
+                .rng
+                .random_range(self.bootstrap_count..self.records.len());
+            self.records.swap_remove_index(index);
+        }
+        Some(self.records.entry(address).or_default())
+    }
+
+    /// Records a completed outbound handshake.
+    pub fn record_success(
+        &mut self,
+        address: SocketAddr,
+        identity: ed25519::PublicKey,
+        round_trip_time: Duration,
+    ) {
+        self.unreachable.retain(|&other| other != address);
+        if let Some(record) = self.records.get_mut(&address) {
+            record.identity = Some(identity);
+            record.round_trip_time = Some(round_trip_time);
+            record.failure_count = 0;
+        }
+    }
+
+    /// Records a failed dial.
+    pub fn record_failure(&mut self, now: Timestamp, address: SocketAddr) {
+        if let Some(record) = self.records.get_mut(&address) {
+            record.retry_at = now + RETRY_DELAY * (1 << record.failure_count);
+            record.failure_count = (record.failure_count + 1).min(MAX_RETRY_DOUBLINGS);
+        }
+        if self.unreachable.len() < MAX_UNREACHABLE_ADDRESSES {
+            self.mark_unreachable(address);
+        }
+    }
+
+    /// Records that a connection ended without a `Leave` message, as it does when a partition begins.
+    pub fn mark_unreachable(&mut self, address: SocketAddr) {
+        if !self.unreachable.contains(&address) {
+            self.unreachable.push_front(address);
+            self.unreachable.truncate(MAX_UNREACHABLE_ADDRESSES);
+        }
+    }
+
+    pub fn defer_address(&mut self, address: SocketAddr, retry_at: Timestamp) {
+        if let Some(record) = self.records.get_mut(&address) {
+            record.retry_at = retry_at;
+        }
+    }
+
+    /// Returns the unreachable addresses in turn, and forgets those for which `is_connected` holds.
+    pub fn select_unreachable(
+        &mut self,
+        is_connected: impl Fn(SocketAddr) -> bool,
+    ) -> Option<SocketAddr> {
+        self.unreachable.retain(|&address| !is_connected(address));
+        let address = self.unreachable.pop_front()?;
+        self.unreachable.push_back(address);
+        Some(address)
+    }
+
+    /// Returns a random address that may be dialed now and satisfies `is_eligible`.
+    pub fn select_candidate(
+        &self,
+        effects: &mut Effects,
+        is_eligible: impl Fn(SocketAddr, &AddressRecord) -> bool,
+    ) -> Option<SocketAddr> {
+        let count = self.records.len();
+        sample(&mut effects.rng, count, count)
+            .into_iter()
+            .filter_map(|index| self.records.get_index(index))
+            .find(|&(&address, record)| {
+                record.retry_at <= effects.now && is_eligible(address, record)
+            })
+            .map(|(&address, _)| address)
+    }
+
+    /// Returns random addresses that are not known to be unreachable.
+    pub fn sample_addresses(&self, effects: &mut Effects) -> Vec<SocketAddr> {
+        let count = self.records.len();
+        sample(&mut effects.rng, count, count.min(MAX_SHARED_ADDRESSES))
+            .into_iter()
+            .filter_map(|index| self.records.get_index(index))
+            .filter(|(_, record)| record.failure_count == 0)
+            .map(|(&address, _)| address)
+            .collect()
+    }
+
+    pub fn count_addresses(&self) -> usize {
+        self.records.len()
+    }
+}

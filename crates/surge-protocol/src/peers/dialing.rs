@@ -1,0 +1,226 @@
+//! Chooses the outbound peers.
+//!
+//! Half are random, which keeps the mesh connected and its diameter small. The others start random
+//! and are replaced by nearer nodes as probes find them. Unreachable addresses are redialed even
+//! when every slot is filled, because the two sides of a partition would otherwise never rejoin.
+
+use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
+
+use rand::{Rng, seq::IteratorRandom};
+use surge_consensus::Timestamp;
+
+use super::{ConnectionState, PeerManager, address_book::AddressRecord};
+use crate::{Effects, Output, PeerId, PeerInfo};
+
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
+/// Minimum time between two dials of one address to fill a slot.
+const MIN_DIAL_INTERVAL: Duration = Duration::from_secs(1);
+const REDIAL_INTERVAL: Duration = Duration::from_secs(3);
+/// The first probes for near peers are this frequent, so that a new mesh settles quickly.
+const FAST_PROBE_INTERVAL: Duration = Duration::from_millis(750);
+const FAST_PROBE_COUNT: u32 = 16;
+const SLOW_PROBE_INTERVAL: Duration = Duration::from_secs(20);
+/// Smallest gain in round-trip time for which a near peer is replaced, besides a gain of a third.
+const MIN_ROUND_TRIP_GAIN: Duration = Duration::from_millis(15);
+/// Range of the time between two replacements of a random peer, which end any lasting eclipse.
+const ROTATION_INTERVAL: std::ops::Range<Duration> =
+    Duration::from_secs(120)..Duration::from_secs(480);
+
+/// Why an outbound peer was chosen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Role {
+    Random,
+    Near,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct DialSchedule {
+    pending: BTreeMap<SocketAddr, Dial>,
+    maintain_at: Timestamp,
+    redial_at: Timestamp,
+    probe_at: Timestamp,
+    probe_count: u32,
+    rotate_at: Option<Timestamp>,
+}
+
+#[derive(Debug)]
+struct Dial {
+    role: Role,
+    started_at: Timestamp,
+}
+
+impl DialSchedule {
+    /// Returns whether periodic maintenance is due, and if so schedules the next.
+    pub fn begin_maintenance(&mut self, now: Timestamp) -> bool {
+        let is_due = self.maintain_at <= now;
+        if is_due {
+            self.maintain_at = now + MAINTENANCE_INTERVAL;
+        }
+        is_due
+    }
+}
+
+impl PeerManager {
+    pub fn handle_connect_failed(&mut self, effects: &mut Effects, address: SocketAddr) {
+        self.dial_schedule.pending.remove(&address);
+        self.address_book.record_failure(effects.now, address);
+    }
+
+    /// Records a successful dial and returns the role for which it was made.
+    pub(super) fn complete_dial(&mut self, info: &PeerInfo) -> Role {
+        self.address_book
+            .record_success(info.address, info.identity, info.round_trip_time);
+        let dial = self.dial_schedule.pending.remove(&info.address);
+        dial.map_or(Role::Random, |dial| dial.role)
+    }
+
+    pub(super) fn start_dials(&mut self, effects: &mut Effects) {
+        let now = effects.now;
+        for role in [Role::Random, Role::Near] {
+            for _ in self.count_reserved_slots(now, role)..self.get_slot_count(role) {
+                self.dial_candidate(effects, role);
+            }
+        }
+        if self.dial_schedule.redial_at <= now {
+            self.redial_unreachable(effects);
+        }
+        if self.dial_schedule.probe_at <= now {
+            let schedule = &mut self.dial_schedule;
+            schedule.probe_count = schedule.probe_count.saturating_add(1);
+            let is_fast = schedule.probe_count < FAST_PROBE_COUNT;
+            schedule.probe_at = now
+                + if is_fast {
+                    FAST_PROBE_INTERVAL
+                } else {
+                    SLOW_PROBE_INTERVAL
+                };
+            self.dial_candidate(effects, Role::Near);
+        }
+        if self
+            .dial_schedule
+            .rotate_at
+            .take_if(|rotate_at| *rotate_at <= now)
+            .is_some()
+        {
+            self.dial_candidate(effects, Role::Random);
+        }
+        let rotate_at = &mut self.dial_schedule.rotate_at;
+        rotate_at.get_or_insert_with(|| now + effects.rng.random_range(ROTATION_INTERVAL));
+    }
+
+    /// Returns the round-trip time below which a node may take a near slot.
+    pub(super) fn get_near_threshold(&self) -> Duration {
+        let near_peers = self.iter_active(Some(Role::Near));
+        let times: Vec<_> = near_peers.map(|(_, info)| info.round_trip_time).collect();
+        match times.iter().max() {
+            Some(&longest) if times.len() >= self.get_slot_count(Role::Near) => {
+                longest.saturating_sub(MIN_ROUND_TRIP_GAIN.max(longest / 3))
+            }
+            _ => Duration::MAX,
+        }
+    }
+
+    /// Makes room for `new_peer` if its role now has more peers than slots.
+    pub(super) fn drop_excess_outbound(&mut self, effects: &mut Effects, new_peer: PeerId) {
+        let Some(role) = self
+            .connections
+            .get(&new_peer)
+            .and_then(|connection| connection.role)
+        else {
+            return;
+        };
+        if self.iter_active(Some(role)).count() <= self.get_slot_count(role) {
+            return;
+        }
+        let peers = self.iter_active(Some(role));
+        let excess = match role {
+            Role::Near => peers.max_by_key(|(_, info)| info.round_trip_time),
+            Role::Random => peers
+                .filter(|&(peer, _)| peer != new_peer)
+                .choose(&mut effects.rng),
+        };
+        if let Some((peer, _)) = excess {
+            self.leave_peer(effects, peer);
+        }
+    }
+
+    /// Returns the number of outbound peers to keep in `role`. A node with few inbound peers dials
+    /// more, because a low degree limits its download rate.
+    fn get_slot_count(&self, role: Role) -> usize {
+        let min_peer_count = self.target_peer_count - self.target_peer_count / 6;
+        let shortfall = min_peer_count.saturating_sub(self.iter_active(None).count());
+        // Inbound peers need a few seconds to find a new node.
+        let is_established = self.dial_schedule.probe_count >= FAST_PROBE_COUNT / 2;
+        let outbound_count =
+            self.target_peer_count
+                .div_ceil(2)
+                .max(if is_established { shortfall } else { 0 });
+        match role {
+            Role::Random => outbound_count.div_ceil(2),
+            Role::Near => (outbound_count / 2).max(1),
+        }
+    }
+
+    /// Counts the connections and recent dials in `role`. A slow dial releases its slot, so that
+    /// dead addresses do not delay the replacement of lost peers.
+    fn count_reserved_slots(&self, now: Timestamp, role: Role) -> usize {
+        let dials = self.dial_schedule.pending.values();
+        let dials =
+            dials.filter(|dial| dial.role == role && now < dial.started_at + MIN_DIAL_INTERVAL);
+        let connections = self.connections.values().filter(|connection| {
+            connection.role == Some(role) && connection.state != ConnectionState::Closing
+        });
+        dials.count() + connections.count()
+    }
+
+    fn redial_unreachable(&mut self, effects: &mut Effects) {
+        let is_connected = |address| {
+            let mut connections = self.connections.values();
+            connections.any(|connection| connection.listen_address == Some(address))
+        };
+        if let Some(address) = self.address_book.select_unreachable(is_connected) {
+            let is_isolated = self.connections.is_empty();
+            let interval = if is_isolated {
+                MAINTENANCE_INTERVAL
+            } else {
+                REDIAL_INTERVAL
+            };
+            self.dial_schedule.redial_at = effects.now + interval;
+            self.dial_address(effects, address, Role::Random);
+        }
+    }
+
+    fn dial_candidate(&mut self, effects: &mut Effects, role: Role) {
+        let now = effects.now;
+        let threshold = match role {
+            Role::Random => Duration::MAX,
+            Role::Near => self.get_near_threshold(),
+        };
+        let is_eligible = |address, record: &AddressRecord| {
+            Some(address) != self.own_address
+                && !self.dial_schedule.pending.contains_key(&address)
+                && record.round_trip_time.unwrap_or_default() < threshold
+                && record.identity.is_none_or(|identity| {
+                    identity != self.own_identity
+                        && !self.is_refused(now, &identity)
+                        && self.find_member(&identity).is_none()
+                })
+        };
+        if let Some(address) = self.address_book.select_candidate(effects, is_eligible) {
+            self.dial_address(effects, address, role);
+        }
+    }
+
+    fn dial_address(&mut self, effects: &mut Effects, address: SocketAddr, role: Role) {
+        let started_at = effects.now;
+        self.dial_schedule
+            .pending
+            .entry(address)
+            .or_insert_with(|| {
+                self.address_book
+                    .defer_address(address, started_at + MIN_DIAL_INTERVAL);
+                effects.emit(Output::Connect { address });
+                Dial { role, started_at }
+            });
+    }
+}
