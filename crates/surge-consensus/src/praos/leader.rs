@@ -106,7 +106,7 @@ fn is_below_threshold(
 ///
 /// Genesis validation ensures `slots_per_block >= 4`, so every operand is below 1 and no product
 /// overflows. Each series has at most 32 terms, so the error is below 2⁻⁵⁷.
-pub(super) fn compute_threshold(stake: Coin, total_stake: Coin, slots_per_block: u64) -> u128 {
+fn compute_threshold(stake: Coin, total_stake: Coin, slots_per_block: u64) -> u128 {
     // -ln(1 - f) = f + f²/2 + f³/3 + ...
     let mut logarithm = 0;
     let mut power = FIXED_POINT_ONE / u128::from(slots_per_block);
@@ -133,3 +133,6 @@ pub(super) fn compute_threshold(stake: Coin, total_stake: Coin, slots_per_block:
     }
     threshold
 }
+
+#[cfg(test)]
+mod tests;

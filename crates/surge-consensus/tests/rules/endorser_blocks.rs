@@ -1,0 +1,220 @@
+//! Bundle verification, endorser block validation and the byte budget.
+
+use bytes::Bytes;
+use surge_consensus::*;
+use surge_ledger::{Output, Value, verify_transaction};
+
+use crate::*;
+
+fn validate_at(
+    network: &TestNetwork,
+    slot: u64,
+    reference: EbReference,
+    data: &EbData,
+) -> Result<Arc<ValidatedEb>, EbError> {
+    let block = &network.genesis_block;
+    validate_endorser_block(
+        &network.config,
+        block.praos.context(),
+        &block.ledger,
+        slot,
+        &reference,
+        data,
+    )
+}
+
+fn validate_data(network: &TestNetwork, data: &EbData) -> Result<Arc<ValidatedEb>, EbError> {
+    validate_at(network, 10, data.get_reference(), data)
+}
+
+fn create_data(bundle: &Arc<VerifiedBundle>, entries: Vec<ManifestEntry>) -> EbData {
+    EbData {
+        bundles: vec![bundle.clone(); entries.len()],
+        manifest: Manifest::new(entries),
+    }
+}
+
+#[test]
+fn one_bad_transaction_or_signature_invalidates_only_its_bundle() {
+    let network = create_network();
+    let payment = network.create_payment(0).bytes().clone();
+    let mut forged = network
+        .sign_transaction(network.begin_payment(1))
+        .bytes()
+        .to_vec();
+    let signature_index = forged.len() - 40;
+    forged[signature_index] ^= 1;
+    let sign =
+        |config, transactions| Bundle::sign(config, &network.wallet_key, 0, false, transactions);
+    let other_chain = create_short_epoch_network(ChainRule::Pipelined);
+    let bundles = [
+        sign(&network.config, vec![forged.into(), payment.clone()]),
+        sign(
+            &network.config,
+            vec![payment.clone(), Bytes::from_static(b"undecodable")],
+        ),
+        sign(&other_chain.config, vec![payment.clone()]),
+        sign(&network.config, Vec::new()),
+        sign(
+            &network.config,
+            vec![payment.clone(); MAX_BUNDLE_TRANSACTIONS + 1],
+        ),
+        sign(&network.config, vec![payment.clone()]),
+    ];
+    let results = verify_bundles(&network.config, &bundles);
+    assert_error!(
+        results[0].clone(),
+        BundleError::InvalidTransaction { index: 0, .. }
+    );
+    assert_error!(
+        results[1].clone(),
+        BundleError::InvalidTransaction { index: 1, .. }
+    );
+    assert_error!(results[2].clone(), BundleError::InvalidSignature);
+    assert_error!(results[3].clone(), BundleError::TransactionCount(0));
+    assert_error!(results[4].clone(), BundleError::TransactionCount(129));
+    assert_eq!(
+        results[5].as_ref().unwrap().transactions[0].bytes(),
+        &payment
+    );
+}
+
+#[test]
+fn one_invalid_transaction_invalidates_the_endorser_block() {
+    let network = create_network();
+    let excess = Output::new(&network.wallet_address, &Value::from_coin(2_000_000_000));
+    let overspend = network
+        .begin_payment(1)
+        .add_output(excess)
+        .build_with_fee(200_000, &[&network.wallet_key]);
+    let wrong_key = [&network.pools[0].cold_key];
+    let unauthorized = network.begin_payment(1).build(
+        &network.genesis.parameters.ledger,
+        &network.wallet_address,
+        &wrong_key,
+    );
+    let invalid_transactions = [
+        verify_transaction(&overspend.bytes).unwrap(),
+        verify_transaction(&unauthorized.unwrap().bytes).unwrap(),
+        network.sign_transaction(network.begin_payment(0)),
+        network.create_payment(0),
+        network.sign_transaction(network.begin_payment(1).set_ttl(10)),
+    ];
+    for invalid in invalid_transactions {
+        let data = network.create_endorser_block(0, &[network.create_payment(0), invalid]);
+        assert_error!(
+            validate_data(&network, &data),
+            EbError::InvalidTransaction { .. }
+        );
+    }
+}
+
+#[test]
+fn a_manifest_must_describe_its_bundles() {
+    let network = create_network();
+    let bundle = network.create_bundle(0, &[network.create_payment(0)]);
+    let entry = ManifestEntry::new(&bundle.bundle, [0]);
+    let validate_entries = |entries| validate_data(&network, &create_data(&bundle, entries));
+    assert_error!(validate_entries(Vec::new()), EbError::Empty);
+    assert_error!(
+        validate_entries(vec![ManifestEntry::new(&bundle.bundle, [])]),
+        EbError::EmptyEntry(0)
+    );
+    assert_error!(
+        validate_entries(vec![ManifestEntry {
+            bundle_bytes: 1,
+            ..entry.clone()
+        }]),
+        EbError::EntryMismatch(0)
+    );
+    assert_error!(
+        validate_entries(vec![ManifestEntry {
+            selection: Bitmap::from_ones(200, [0, 199]),
+            ..entry
+        }]),
+        EbError::EntryMismatch(0)
+    );
+}
+
+#[test]
+fn declared_sizes_and_the_bundle_lifetime_are_exact() {
+    let network = create_network();
+    let data = network.create_endorser_block(0, &[network.create_payment(0)]);
+    let reference = data.get_reference();
+    assert!(validate_at(&network, 480, reference, &data).is_ok());
+    assert_error!(
+        validate_at(&network, 481, reference, &data),
+        EbError::ExpiredBundle { .. }
+    );
+    let understated = EbReference {
+        transaction_bytes: 1,
+        ..reference
+    };
+    assert_error!(
+        validate_at(&network, 0, understated, &data),
+        EbError::ReferenceMismatch { .. }
+    );
+    let oversized = EbReference {
+        bundle_bytes: 24_000_000,
+        ..reference
+    };
+    assert_error!(
+        validate_at(&network, 0, oversized, &data),
+        EbError::TooLarge { .. }
+    );
+}
+
+#[test]
+fn a_repeated_bundle_orders_dependencies_and_is_charged_once() {
+    let network = create_network();
+    let parent = network.create_payment(0);
+    let bundle = network.create_bundle(0, &[network.create_child(&parent), parent]);
+    let data = create_data(
+        &bundle,
+        [1, 0]
+            .map(|index| ManifestEntry::new(&bundle.bundle, [index]))
+            .into(),
+    );
+    assert_eq!(
+        validate_data(&network, &data)
+            .unwrap()
+            .diff
+            .transaction_ids()
+            .len(),
+        2
+    );
+    let manifest_bytes = data.manifest.bytes().len() as u64;
+    let compute_charge =
+        |is_paid| budget::compute_charge(&network.genesis.parameters, &data, |_| is_paid);
+    assert_eq!(
+        compute_charge(false),
+        Ok(manifest_bytes + u64::from(bundle.bundle.size()))
+    );
+    assert_eq!(compute_charge(true), Ok(manifest_bytes));
+}
+
+#[test]
+fn half_of_the_charge_beyond_the_allowance_must_be_selected() {
+    let network = create_network();
+    let payments: Vec<_> = (0..8).map(|index| network.create_payment(index)).collect();
+    let bundle = network.create_bundle(0, &payments);
+    let data = create_data(&bundle, vec![ManifestEntry::new(&bundle.bundle, [0])]);
+    let mut parameters = network.genesis.parameters.clone();
+    parameters.budget_allowance_bytes =
+        data.get_reference().referenced_bytes() - 2 * payments[0].size() as u64;
+    assert!(budget::compute_charge(&parameters, &data, |_| false).is_ok());
+    parameters.budget_allowance_bytes -= 1;
+    assert!(budget::compute_charge(&parameters, &data, |_| false).is_err());
+}
+
+#[test]
+fn the_bucket_refills_at_its_rate_up_to_its_depth() {
+    let network = create_network();
+    let get_available = |parent, slot| {
+        budget::get_available_bytes(&network.config, &network.genesis.parameters, parent, slot)
+    };
+    assert_eq!(get_available(None, 0), 12_000_000);
+    assert_eq!(get_available(Some((100, 7)), 116), 4_400_007);
+    assert_eq!(get_available(Some((100, 7)), 99), 7);
+    assert_eq!(get_available(Some((0, u64::MAX)), u64::MAX), 12_000_000);
+}

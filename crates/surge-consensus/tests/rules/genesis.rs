@@ -1,0 +1,90 @@
+//! Genesis validation, parameter updates and key files.
+
+use surge_consensus::*;
+
+use crate::*;
+
+#[test]
+fn an_unsafe_parameter_is_named_in_the_error() {
+    let network = create_network();
+    let unsafe_values = [
+        ("/version", 2),
+        ("/consensus/slot_length_ms", 0),
+        ("/consensus/slots_per_block", 19),
+        ("/consensus/epoch_length_slots", u64::MAX),
+        ("/consensus/delta_slots", u64::MAX),
+        ("/lane/vote_deadline_ms", 3_000),
+        ("/lane/min_commit_age_ms", 10_999),
+        ("/parameters/max_body_bytes", 1 << 20),
+        ("/parameters/max_commit_bytes", 1_000_000),
+    ];
+    for (pointer, value) in unsafe_values {
+        let mut json = serde_json::to_value(&network.genesis).unwrap();
+        *json.pointer_mut(pointer).unwrap() = value.into();
+        let message = serde_json::from_value::<Genesis>(json)
+            .unwrap()
+            .build()
+            .unwrap_err()
+            .to_string();
+        assert!(
+            message.contains(&pointer[1..].replace('/', ".")),
+            "{pointer}: {message}"
+        );
+    }
+    assert_error!(
+        Genesis::new(ChainRule::Pipelined, 0, Default::default()).build(),
+        GenesisError::NoStake
+    );
+}
+
+#[test]
+fn a_parameter_update_keeps_the_chain_and_applies_at_its_epoch() {
+    let network = create_short_epoch_network(ChainRule::Pipelined);
+    let mut updated = network.clone();
+    let parameters = Parameters {
+        budget_rate_bytes_s: 2_000_000,
+        ..network.genesis.parameters.clone()
+    };
+    updated.genesis.parameter_updates.push(ParameterUpdate {
+        epoch: 2,
+        parameters,
+    });
+    updated.config = updated.genesis.build_config().unwrap();
+    for (epoch, expected_rate) in [(1, 1_100_000), (2, 2_000_000)] {
+        let block = network.forge_block(
+            &network.genesis_block,
+            create_empty_content(epoch * SHORT_EPOCH_SLOTS),
+        );
+        let [old, new] = [&network, &updated]
+            .map(|node| node.apply_block(&network.genesis_block, &block).unwrap());
+        assert_eq!(
+            new.praos.context().parameters.budget_rate_bytes_s,
+            expected_rate
+        );
+        assert_eq!(old.state_hash == new.state_hash, epoch < 2);
+    }
+}
+
+#[test]
+fn a_key_file_is_checked_when_it_is_loaded() {
+    let [keys, other_keys] =
+        [1, 2].map(|seed| serde_json::to_value(generate_pool(&[seed; 32], 1).keys).unwrap());
+    let loaded: NodeKeys = serde_json::from_value(keys.clone()).unwrap();
+    assert_eq!(serde_json::to_value(loaded).unwrap(), keys);
+    for (pointer, value, expected) in [
+        ("/version", 2.into(), "version 2"),
+        ("/pool/kes", other_keys["pool"]["kes"].clone(), "`kes`"),
+        (
+            "/pool/pool_id",
+            other_keys["pool"]["pool_id"].clone(),
+            "`pool_id`",
+        ),
+    ] {
+        let mut edited = keys.clone();
+        *edited.pointer_mut(pointer).unwrap() = value;
+        let message = serde_json::from_value::<NodeKeys>(edited)
+            .unwrap_err()
+            .to_string();
+        assert!(message.contains(expected), "{message}");
+    }
+}
