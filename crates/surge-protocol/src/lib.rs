@@ -20,6 +20,7 @@ pub mod finality;
 pub mod lane;
 pub mod mempool;
 pub mod peers;
+pub mod production;
 pub mod votes;
 
 mod config;
@@ -29,7 +30,6 @@ mod job;
 mod message;
 mod node;
 mod notification;
-mod production;
 mod store;
 mod token_bucket;
 mod view;

@@ -26,6 +26,15 @@ pub enum ObjectKey {
     Bundle(#[n(0)] BundleHash),
 }
 
+impl ObjectKey {
+    /// Iterates over the keys of `manifest` and its bundles.
+    pub fn iter_endorser_block(manifest: &Manifest) -> impl Iterator<Item = Self> {
+        let entries = manifest.entries().iter();
+        let bundles = entries.map(|entry| Self::Bundle(entry.bundle));
+        bundles.chain([Self::Manifest(manifest.hash())])
+    }
+}
+
 /// An immutable object that peers fetch by hash.
 #[derive(Clone, Debug)]
 pub enum Object {

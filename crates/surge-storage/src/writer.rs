@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use fjall::{OwnedWriteBatch, PersistMode};
 use minicbor::bytes::ByteSlice;
-use surge_consensus::{AppliedBlock, Height, Manifest};
+use surge_consensus::{AppliedBlock, Height};
 use surge_crypto::codec;
 use surge_ledger::{Slot, TransactionId};
 use surge_protocol::{Admission, AdmissionStatus, Object, ObjectKey, Record, TransactionLocation};
@@ -75,15 +75,6 @@ impl Writer {
         self.local_changes.clear();
         Ok(())
     }
-}
-
-/// Iterates over the keys of `manifest` and its bundles.
-pub fn iter_object_keys(manifest: &Manifest) -> impl Iterator<Item = ObjectKey> {
-    let bundles = manifest
-        .entries()
-        .iter()
-        .map(|entry| ObjectKey::Bundle(entry.bundle));
-    bundles.chain([ObjectKey::Manifest(manifest.hash())])
 }
 
 /// Adds `block` and its transactions to the indexes, and advances the markers.
@@ -318,7 +309,7 @@ impl<'a> BatchBuilder<'a> {
         let eb_keys = block
             .endorser_blocks
             .iter()
-            .flat_map(|applied| iter_object_keys(&applied.eb.manifest));
+            .flat_map(|applied| ObjectKey::iter_endorser_block(&applied.eb.manifest));
         for key in eb_keys.chain([ObjectKey::Body(block.hash)]) {
             self.confirmed_objects.insert(key);
             if self.writer.leases.remove(&key).is_some() {

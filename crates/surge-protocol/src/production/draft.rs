@@ -19,7 +19,7 @@ const BODY_FRAMING_BYTES: u64 = 16;
 
 /// An unsigned block or follow-up.
 #[derive(Clone, Debug)]
-pub(super) enum Draft {
+pub enum Draft {
     Block {
         header: HeaderDraft,
         body: BlockBody,

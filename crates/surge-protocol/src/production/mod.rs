@@ -12,7 +12,8 @@ use surge_consensus::{
 use surge_crypto::codec;
 use surge_ledger::Slot;
 
-use self::draft::{Draft, Drafter};
+pub use self::draft::Draft;
+use self::draft::Drafter;
 use crate::{
     ChainView, Effects, Job, JobClass, Metric, Record, SignedKind, WriteTicket, cost, lane::Lane,
     mempool::Mempool,
@@ -22,7 +23,7 @@ use crate::{
 #[derive(Clone, Debug)]
 pub struct ProductionJobResult {
     slot: Slot,
-    draft: Option<Box<Draft>>,
+    pub draft: Option<Box<Draft>>,
 }
 
 /// A signed message that is on disk and may be sent.

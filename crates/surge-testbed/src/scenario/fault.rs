@@ -34,6 +34,10 @@ pub enum FaultKind {
     Partition,
     /// Like `Kill`, but the node restarts with an empty data directory.
     WipeDisk,
+    /// Like `Kill`, but the node restarts from a backup taken at half the run's age. Simulation only.
+    OldDisk,
+    /// Like `Kill`, but a third of the stored objects and headers are lost. Simulation only.
+    CorruptDisk,
     /// The targets send different announcements for one election to different peers.
     Equivocate,
     /// The targets cast no vote.
@@ -52,7 +56,17 @@ impl FaultKind {
     /// Whether the fault disconnects its targets, which must converge when it ends. All other
     /// kinds run inside the node's process, in a wrapper around its state machine.
     pub fn is_outage(self) -> bool {
-        matches!(self, Self::Kill | Self::Pause | Self::Partition | Self::WipeDisk)
+        self.is_crash() || matches!(self, Self::Pause | Self::Partition)
+    }
+
+    /// Whether the fault ends the process of each target, which restarts when the fault ends.
+    pub fn is_crash(self) -> bool {
+        self.is_disk_loss() || matches!(self, Self::Kill | Self::CorruptDisk)
+    }
+
+    /// Whether the targets lose durable writes that no peer can replace, such as admissions.
+    pub fn is_disk_loss(self) -> bool {
+        matches!(self, Self::WipeDisk | Self::OldDisk)
     }
 
     /// Whether the targets deviate from the protocol.
