@@ -76,6 +76,12 @@ impl EbData {
         }
     }
 
+    /// Returns the number of selected transactions.
+    pub fn count_transactions(&self) -> usize {
+        let entries = self.manifest.entries().iter();
+        entries.map(|entry| entry.selection.count_ones()).sum()
+    }
+
     /// Iterates over the selected transactions in ledger order.
     pub fn iter_transactions(&self) -> impl Iterator<Item = &Arc<VerifiedTransaction>> {
         let entries = self.manifest.entries().iter().zip(&self.bundles);

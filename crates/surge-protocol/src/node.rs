@@ -292,7 +292,6 @@ impl Node {
                     "the sync status changed"
                 );
                 self.lane.set_synced(is_synced);
-                self.diffusion.set_synced(effects, is_synced);
                 self.mempool.set_synced(effects, is_synced);
                 effects.notify(Notification::SyncChanged { is_synced });
             }
