@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use foldhash::{HashMap, fast::RandomState};
 use indexmap::IndexMap;
 use surge_consensus::{
-    Bundle, BundleHash, EbData, EbReference, Manifest, Timestamp, VerifiedBundle,
+    Bundle, BundleHash, EbData, EbReference, MAX_BUNDLE_BYTES, Manifest, Timestamp, VerifiedBundle,
 };
 use surge_ledger::Slot;
 
@@ -182,6 +182,14 @@ impl Diffusion {
         if (manifest_bytes, bundle_bytes) != (eb.manifest_bytes.into(), eb.bundle_bytes.into()) {
             return Err(format!(
                 "the manifest has {manifest_bytes} bytes and lists {bundle_bytes} bundle bytes, but {eb:?} was announced"
+            ));
+        }
+        if let Some((hash, bytes)) = missing
+            .iter()
+            .find(|&(_, &bytes)| bytes as usize > MAX_BUNDLE_BYTES)
+        {
+            return Err(format!(
+                "the manifest declares {bytes} bytes for bundle {hash}, but the limit is {MAX_BUNDLE_BYTES}"
             ));
         }
         let mut found = HashMap::default();

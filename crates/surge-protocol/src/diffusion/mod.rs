@@ -62,6 +62,9 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
 /// of its uplink, or this burst size.
 const PUSH_LINK_DIVISOR: u64 = 2;
 const PUSH_BURST_BYTES: u64 = 100_000;
+/// Share of the downlink, and burst size, that probes for the data of uncertified EBs may reserve.
+const PROBE_LINK_DIVISOR: u64 = 20;
+const PROBE_BURST_BYTES: u64 = 100_000;
 
 /// The state of a demanded EB.
 #[derive(Clone, Debug)]
@@ -125,6 +128,7 @@ pub struct Diffusion {
     /// Own bundles, with the time at which to offer each.
     delayed_offers: VecDeque<(Timestamp, Bundle)>,
     push_allowance: TokenBucket,
+    probe_allowance: TokenBucket,
     writer: ObjectWriter,
     events: VecDeque<DiffusionEvent>,
     maintain_at: Timestamp,
@@ -153,6 +157,10 @@ impl Diffusion {
             push_allowance: TokenBucket::new(
                 settings.link_bytes_per_s / PUSH_LINK_DIVISOR,
                 PUSH_BURST_BYTES,
+            ),
+            probe_allowance: TokenBucket::new(
+                settings.link_bytes_per_s / PROBE_LINK_DIVISOR,
+                PROBE_BURST_BYTES,
             ),
             writer: ObjectWriter::default(),
             events: VecDeque::new(),

@@ -149,15 +149,20 @@ impl Diffusion {
             }
             let holders = self.offers.get_holders(id);
             let sources = if needs_no_offer {
-                holders | collection.sources.get_candidates()
+                let may_probe =
+                    priority != Priority::Uncertified || self.probe_allowance.has_tokens(now);
+                holders | collection.sources.get_candidates(may_probe)
             } else {
                 holders
             };
             let Some(peer) = self.mesh.select_fastest_peer(now, sources & available) else {
                 continue;
             };
-            if !holders.contains(peer) {
-                collection.sources.record_probe(peer);
+            if !holders.contains(peer)
+                && collection.sources.record_request(peer)
+                && priority == Priority::Uncertified
+            {
+                self.probe_allowance.take(now, bytes.into());
             }
             let request = Request {
                 peer,

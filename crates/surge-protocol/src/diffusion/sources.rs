@@ -25,8 +25,13 @@ pub(super) struct Sources {
 }
 
 impl Sources {
-    pub fn get_candidates(&self) -> PeerSet {
-        !self.excluded
+    /// Returns the peers that may be asked: those that have delivered, and others if `may_probe`.
+    pub fn get_candidates(&self, may_probe: bool) -> PeerSet {
+        if may_probe {
+            !self.excluded
+        } else {
+            self.confirmed
+        }
     }
 
     pub fn retry_failed_peers(&mut self, now: Timestamp, priority: Priority) {
@@ -41,10 +46,13 @@ impl Sources {
         }
     }
 
-    pub fn record_probe(&mut self, peer: PeerIndex) {
-        if !self.confirmed.contains(peer) {
+    /// Records a request for a bundle that `peer` has not offered. Returns whether it is a probe.
+    pub fn record_request(&mut self, peer: PeerIndex) -> bool {
+        let is_probe = !self.confirmed.contains(peer);
+        if is_probe {
             self.excluded.insert(peer);
         }
+        is_probe
     }
 
     pub fn record_success(&mut self, peer: PeerIndex) {

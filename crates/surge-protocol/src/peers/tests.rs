@@ -1,1 +1,295 @@
+//! Peer managers joined by queues, in three regions.
 
+use std::collections::BTreeSet;
+
+use surge_crypto::Hash32;
+
+use super::*;
+use crate::{Event, Message, TICK_INTERVAL};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+const ROUND_TRIP_MS: [[u64; 3]; 3] = [[30, 100, 300], [100, 40, 200], [300, 200, 60]];
+
+fn get_address(node: usize) -> SocketAddr {
+    SocketAddr::from(([127, 0, 0, 1], node as u16 + 1))
+}
+
+fn get_identity(node: usize) -> ed25519::PublicKey {
+    ed25519::PublicKey(Hash32::digest(&node.to_be_bytes()).0)
+}
+
+fn get_round_trip_time(first: usize, second: usize) -> Duration {
+    Duration::from_millis(ROUND_TRIP_MS[first % 3][second % 3])
+}
+
+struct Network {
+    nodes: Vec<(PeerManager, Effects)>,
+    now: Timestamp,
+    /// The dialer and the listener of each open connection.
+    links: BTreeMap<PeerId, (usize, usize)>,
+    link_count: u64,
+    queue: BTreeMap<Timestamp, Vec<(usize, Event)>>,
+    /// Nodes below this index cannot reach the others.
+    partition_index: usize,
+}
+
+impl Network {
+    fn new(node_count: usize) -> Self {
+        let now = Timestamp::from_secs(1_000);
+        let create_node = |node| {
+            let settings = NodeSettings {
+                link_bytes_per_s: 1_250_000,
+                target_peer_count: 12,
+                public_address: Some(get_address(node)),
+                bootstrap_addresses: (0..node_count.min(3)).map(get_address).collect(),
+                random_seed: get_identity(node).0,
+            };
+            (
+                PeerManager::new(&settings, get_identity(node)),
+                Effects::new(now, settings.random_seed),
+            )
+        };
+        let nodes = (0..node_count).map(create_node).collect();
+        Self {
+            nodes,
+            now,
+            links: BTreeMap::new(),
+            link_count: 0,
+            queue: BTreeMap::new(),
+            partition_index: 0,
+        }
+    }
+
+    fn is_cut(&self, first: usize, second: usize) -> bool {
+        (first < self.partition_index) != (second < self.partition_index)
+    }
+
+    fn start_partition(&mut self, partition_index: usize) {
+        self.partition_index = partition_index;
+        for (peer, (dialer, listener)) in self.links.clone() {
+            if self.is_cut(dialer, listener) {
+                self.close_link(peer, CONNECT_TIMEOUT);
+            }
+        }
+    }
+
+    fn schedule_event(&mut self, delay: Duration, node: usize, event: Event) {
+        self.queue
+            .entry(self.now + delay)
+            .or_default()
+            .push((node, event));
+    }
+
+    fn close_link(&mut self, peer: PeerId, delay: Duration) {
+        for node in self
+            .links
+            .remove(&peer)
+            .into_iter()
+            .flat_map(<[usize; 2]>::from)
+        {
+            self.schedule_event(delay, node, Event::PeerDisconnected { peer });
+        }
+    }
+
+    fn open_link(&mut self, dialer: usize, address: SocketAddr) {
+        let listener = usize::from(address.port()) - 1;
+        if self.is_cut(dialer, listener) {
+            return self.schedule_event(CONNECT_TIMEOUT, dialer, Event::ConnectFailed { address });
+        }
+        self.link_count += 1;
+        let (peer, round_trip_time) = (
+            PeerId(self.link_count),
+            get_round_trip_time(dialer, listener),
+        );
+        self.links.insert(peer, (dialer, listener));
+        for (node, remote, is_outbound) in [(dialer, listener, true), (listener, dialer, false)] {
+            let info = PeerInfo {
+                identity: get_identity(remote),
+                address: get_address(remote),
+                is_outbound,
+                round_trip_time,
+            };
+            self.schedule_event(round_trip_time, node, Event::PeerConnected { peer, info });
+        }
+    }
+
+    fn deliver_event(&mut self, node: usize, event: Event) {
+        let (manager, effects) = &mut self.nodes[node];
+        effects.now = self.now;
+        match event {
+            Event::PeerConnected { peer, info } => manager.handle_connected(effects, peer, info),
+            Event::PeerDisconnected { peer } => manager.handle_disconnected(effects, peer),
+            Event::ConnectFailed { address } => manager.handle_connect_failed(effects, address),
+            Event::Message {
+                peer,
+                message: Message::Peers(message),
+            } => manager.handle_message(effects, peer, message),
+            _ => manager.handle_tick(effects),
+        }
+        assert_eq!(effects.poll_violation(), None);
+        while let Some(output) = self.nodes[node].1.poll_output() {
+            match output {
+                Output::Connect { address } => self.open_link(node, address),
+                Output::Disconnect { peer, .. } => {
+                    self.close_link(peer, Duration::from_millis(150))
+                }
+                Output::Send { peer, message, .. } => {
+                    if let Some(&(dialer, listener)) = self.links.get(&peer) {
+                        let delay = get_round_trip_time(dialer, listener) / 2;
+                        self.schedule_event(
+                            delay,
+                            dialer + listener - node,
+                            Event::Message { peer, message },
+                        );
+                    }
+                }
+                other => panic!("unexpected output {other:?}"),
+            }
+        }
+    }
+
+    fn run_for(&mut self, seconds: u64) {
+        let end = self.now + Duration::from_secs(seconds);
+        while self.now < end {
+            self.now += TICK_INTERVAL;
+            while let Some(due) = self
+                .queue
+                .first_entry()
+                .filter(|due| *due.key() <= self.now)
+            {
+                due.remove()
+                    .into_iter()
+                    .for_each(|(node, event)| self.deliver_event(node, event));
+            }
+            (0..self.nodes.len()).for_each(|node| {
+                self.deliver_event(
+                    node,
+                    Event::Tick {
+                        uplink_queue_bytes: 0,
+                    },
+                )
+            });
+        }
+    }
+
+    /// Returns each node's peers over the connections that both ends consider active.
+    fn list_neighbors(&self) -> Vec<Vec<usize>> {
+        let mut neighbors = vec![Vec::new(); self.nodes.len()];
+        for (&peer, &(dialer, listener)) in &self.links {
+            if self.nodes[dialer].0.is_active(peer) && self.nodes[listener].0.is_active(peer) {
+                neighbors[dialer].push(listener);
+                neighbors[listener].push(dialer);
+            }
+        }
+        neighbors
+    }
+
+    fn count_edges(&self, predicate: impl Fn(usize, usize) -> bool) -> usize {
+        let count_matches = |(node, peers): (usize, Vec<usize>)| {
+            peers
+                .into_iter()
+                .filter(|&peer| predicate(node, peer))
+                .count()
+        };
+        self.list_neighbors()
+            .into_iter()
+            .enumerate()
+            .map(count_matches)
+            .sum::<usize>()
+            / 2
+    }
+
+    fn is_connected(&self) -> bool {
+        let neighbors = self.list_neighbors();
+        let (mut visited, mut stack) = (BTreeSet::from([0]), vec![0]);
+        while let Some(node) = stack.pop() {
+            stack.extend(neighbors[node].iter().filter(|&&peer| visited.insert(peer)));
+        }
+        visited.len() == self.nodes.len()
+    }
+}
+
+#[test]
+fn thousand_nodes_form_one_mesh_from_three_bootstrap_addresses() {
+    let mut network = Network::new(1_000);
+    network.run_for(5);
+    assert!(network.is_connected());
+    network.run_for(15);
+    for peers in network.list_neighbors() {
+        assert!(
+            (9..=19).contains(&peers.len()),
+            "a node has {} peers",
+            peers.len()
+        );
+        assert_eq!(BTreeSet::from_iter(&peers).len(), peers.len());
+    }
+    let local_percent = 100 * network.count_edges(|node, peer| node % 3 == peer % 3)
+        / network.count_edges(|_, _| true);
+    assert!(
+        (50..=80).contains(&local_percent),
+        "{local_percent}% of the edges are inside a region"
+    );
+}
+
+#[test]
+fn partition_heals_within_ten_seconds_although_both_sides_are_full() {
+    let mut network = Network::new(100);
+    network.run_for(20);
+    network.start_partition(40);
+    network.run_for(600);
+    assert!(!network.is_connected());
+    assert!(
+        network
+            .list_neighbors()
+            .iter()
+            .all(|peers| peers.len() >= 9)
+    );
+    network.partition_index = 0;
+    network.run_for(10);
+    let crossing_count = network.count_edges(|node, peer| (node < 40) != (peer < 40));
+    assert!(
+        crossing_count >= 100,
+        "{crossing_count} edges cross the former partition"
+    );
+}
+
+#[test]
+fn isolated_node_rejoins_within_four_seconds() {
+    let mut network = Network::new(30);
+    network.run_for(20);
+    network.start_partition(29);
+    network.run_for(600);
+    network.partition_index = 0;
+    network.run_for(4);
+    assert!(network.list_neighbors()[29].len() >= 6);
+}
+
+#[test]
+fn simultaneous_dials_leave_one_connection() {
+    let mut network = Network::new(2);
+    network.run_for(1);
+    assert_eq!(network.list_neighbors(), [[1], [0]]);
+    network.run_for(30);
+    assert_eq!((network.links.len(), network.link_count), (1, 2));
+}
+
+#[test]
+fn node_dials_its_own_address_only_once() {
+    let mut network = Network::new(1);
+    network.nodes[0].0.own_address = None;
+    network.run_for(30);
+    assert_eq!((network.links.len(), network.link_count), (0, 1));
+}
+
+#[test]
+fn banned_peer_is_refused_until_the_ban_ends() {
+    let mut network = Network::new(2);
+    network.run_for(10);
+    let peer = *network.links.keys().next().unwrap();
+    let (manager, effects) = &mut network.nodes[0];
+    manager.ban_peer(effects, peer, "test".to_owned());
+    network.run_for(BAN_DURATION.as_secs() - 1);
+    assert!(!network.is_connected());
+    network.run_for(10);
+    assert!(network.is_connected());
+}

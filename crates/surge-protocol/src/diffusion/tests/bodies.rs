@@ -1,0 +1,124 @@
+use bytes::Bytes;
+use surge_consensus::testing::{BlockContent, ForgedBlock};
+
+use super::{network::Network, withhold_data};
+use crate::{
+    ObjectKey, PeerId, Priority,
+    diffusion::{ChunkMessage, Demand, DiffusionMessage},
+};
+
+/// Publishes a block at node 0, and lets the others demand its body once its chunks are under way.
+fn publish_block(network: &mut Network, transaction_count: usize) -> ForgedBlock {
+    let fixture = &network.fixture;
+    let transactions = (0..transaction_count)
+        .map(|index| fixture.create_payment(index))
+        .collect();
+    let block = fixture.forge_block(
+        &fixture.genesis_block,
+        BlockContent {
+            transactions,
+            ..BlockContent::default()
+        },
+    );
+    let producer = &mut network.nodes[0];
+    producer
+        .diffusion
+        .publish_body(&mut producer.effects, &block.header, block.body.clone());
+    network.run_for_ms(50);
+    for node in &mut network.nodes[1..] {
+        node.set_demand(Demand {
+            bodies: vec![(block.header.clone(), Priority::Block)],
+            ..Demand::default()
+        });
+    }
+    block
+}
+
+fn assert_delivered(network: &Network, block: &ForgedBlock) {
+    let hash = block.header.hash();
+    for node in &network.nodes[1..] {
+        assert_eq!(
+            node.diffusion
+                .get_body(&hash)
+                .expect("the body is complete")
+                .bytes(),
+            block.body.bytes()
+        );
+        assert!(node.store.0.contains_key(&ObjectKey::Body(hash)));
+    }
+}
+
+#[test]
+fn full_body_crosses_the_mesh_with_few_duplicates() {
+    let mut network = Network::create_ring(24, 3);
+    let block = publish_block(&mut network, 175);
+    network.run_for_ms(700);
+    assert_delivered(&network, &block);
+    let received_bytes: usize = network
+        .nodes
+        .iter()
+        .map(|node| node.get_received_bytes("body"))
+        .sum();
+    assert!(
+        received_bytes < 23 * block.body.bytes().len() * 5 / 4,
+        "{received_bytes} bytes were sent"
+    );
+}
+
+#[test]
+fn empty_body_needs_no_peer() {
+    let mut network = Network::new(2);
+    let block = publish_block(&mut network, 0);
+    network.run_for_ms(25);
+    assert_delivered(&network, &block);
+}
+
+#[test]
+fn body_arrives_although_a_third_of_the_nodes_withhold_chunks() {
+    let mut network = Network::create_ring(24, 3);
+    network
+        .nodes
+        .iter_mut()
+        .skip(1)
+        .step_by(3)
+        .for_each(|node| node.filter_message = withhold_data);
+    let block = publish_block(&mut network, 175);
+    network.run_for_ms(1_200);
+    assert_delivered(&network, &block);
+}
+
+#[test]
+fn corrupt_chunk_is_blamed_on_its_sender() {
+    let mut network = Network::create_ring(8, 2);
+    network.nodes[1].filter_message = |mut message| {
+        if let DiffusionMessage::Chunks(_, ChunkMessage::Data { bytes, .. }) = &mut message {
+            *bytes = Bytes::from(vec![0; bytes.len()]);
+        }
+        Some(message)
+    };
+    let block = publish_block(&mut network, 175);
+    network.run_for_ms(1_200);
+    assert_delivered(&network, &block);
+    let violations: Vec<_> = network
+        .nodes
+        .iter_mut()
+        .flat_map(|node| std::iter::from_fn(|| node.effects.poll_violation()))
+        .collect();
+    assert!(!violations.is_empty() && violations.iter().all(|(peer, _)| *peer == PeerId(1)));
+}
+
+#[test]
+fn late_node_fetches_a_body_from_a_peers_disk() {
+    let mut network = Network::new(2);
+    let block = publish_block(&mut network, 175);
+    network.run_for_ms(120_000);
+    assert!(
+        network.nodes[0]
+            .diffusion
+            .get_body(&block.header.hash())
+            .is_none()
+    );
+    network.connect_nodes(0, 1);
+    network.run_for_ms(500);
+    assert_delivered(&network, &block);
+}

@@ -1,0 +1,216 @@
+use std::sync::Arc;
+
+use bytes::Bytes;
+use surge_consensus::{Bundle, VerifiedBundle};
+
+use super::{network::Network, withhold_data};
+use crate::{
+    Output, PeerId, Priority,
+    diffusion::{
+        BundleOffer, DiffusionEvent, DiffusionMessage, offers::MAX_OFFERS_PER_PEER,
+        origins::Origins,
+    },
+};
+
+fn create_inventory(offers: impl IntoIterator<Item = BundleOffer>) -> DiffusionMessage {
+    DiffusionMessage::Inventory {
+        queue_delay_ms: 0,
+        offers: offers.into_iter().collect(),
+        requests: Vec::new(),
+    }
+}
+
+#[test]
+fn each_bundle_reaches_each_node_once() {
+    let mut network = Network::create_ring(20, 3);
+    for index in 0..60 {
+        let bundle = network.create_bundle(index % 2, 2);
+        network.nodes[index % 20].publish_bundle(bundle);
+        network.run_for_ms(25);
+    }
+    network.run_for_ms(3_000);
+    for node in &network.nodes {
+        assert_eq!((node.list_bundles().len(), node.store.0.len()), (60, 60));
+        assert_eq!(node.diffusion.mesh.wasted_bytes, 0);
+    }
+}
+
+#[test]
+fn new_peer_is_offered_the_loose_bundles() {
+    let mut network = Network::new(2);
+    let bundle = network.create_bundle(0, 1);
+    network.nodes[0].publish_bundle(bundle.clone());
+    network.run_for_ms(60_000);
+    network.connect_nodes(0, 1);
+    network.run_for_ms(300);
+    assert_eq!(network.nodes[1].list_bundles(), [bundle.bundle.hash()]);
+    network.run_for_ms(61_000);
+    assert_eq!(network.nodes[1].diffusion.cache.count_bundles(), 0);
+    assert_eq!(
+        network.nodes[1].diffusion.cache.origins.count_loose_bytes(),
+        0
+    );
+}
+
+#[test]
+fn false_offer_from_a_silent_peer_does_not_block_the_bundle() {
+    let mut network = Network::new(3);
+    network.nodes[1].filter_message = |_| None;
+    let bundle = network.create_bundle(0, 20);
+    network.nodes[2].publish_bundle(bundle.clone());
+    network.connect_nodes(0, 1);
+    let offer = BundleOffer::new(
+        &bundle.bundle,
+        network.nodes[0].diffusion.cache.origins.salt(),
+    );
+    network.nodes[0].receive_message(1, create_inventory([BundleOffer(offer.0 & !0xfe)]));
+    network.run_for_ms(100);
+    network.connect_nodes(0, 2);
+    network.run_for_ms(2_500);
+    assert_eq!(network.nodes[0].diffusion.mesh.timeout_count, 1);
+    assert_eq!(network.nodes[0].list_bundles(), [bundle.bundle.hash()]);
+}
+
+#[test]
+fn peer_that_keeps_withholding_is_reported() {
+    let mut network = Network::new(2);
+    network.connect_nodes(0, 1);
+    network.nodes[1].filter_message = withhold_data;
+    for _ in 0..20 {
+        let bundle = network.create_bundle(0, 1);
+        network.nodes[1].publish_bundle(bundle);
+        network.run_for_ms(1_000);
+    }
+    assert!(matches!(
+        network.nodes[0].events[..],
+        [DiffusionEvent::SlowPeer(PeerId(1))]
+    ));
+}
+
+#[test]
+fn invalid_bundle_is_a_violation_and_is_not_relayed() {
+    let mut network = Network::create_ring(3, 1);
+    let (config, key) = (
+        &network.fixture.config,
+        &network.fixture.pools[0].keys.node_key,
+    );
+    let bundle = Bundle::sign(config, key, 0, false, vec![Bytes::from_static(b"junk")]);
+    network.nodes[0].receive_message(1, DiffusionMessage::Bundle(bundle));
+    network.run_for_ms(1_000);
+    assert!(matches!(
+        network.nodes[0].effects.poll_violation(),
+        Some((PeerId(1), _))
+    ));
+    assert!(
+        network
+            .nodes
+            .iter()
+            .all(|node| node.store.0.is_empty() && node.events.is_empty())
+    );
+}
+
+#[test]
+fn expired_future_and_stakeless_bundles_are_dropped_without_a_ban() {
+    let mut network = Network::create_ring(3, 1);
+    network.run_for_ms(130_000);
+    let (fixture, slot) = (&network.fixture, network.get_slot());
+    let pool_key = &fixture.pools[0].keys.node_key;
+    for (key, slot) in [
+        (pool_key, 0),
+        (pool_key, slot + 100),
+        (&fixture.wallet_key, slot),
+    ] {
+        let bundle = Bundle::sign(
+            &fixture.config,
+            key,
+            slot,
+            false,
+            vec![fixture.create_payment(0).bytes().clone()],
+        );
+        network.nodes[0].receive_message(1, DiffusionMessage::Bundle(bundle));
+    }
+    network.run_for_ms(1_000);
+    assert!(network.nodes[0].store.0.is_empty());
+    assert_eq!(network.nodes[0].effects.poll_violation(), None);
+}
+
+#[test]
+fn origin_that_floods_ranks_last_and_is_limited() {
+    let mut network = Network::new(0);
+    let honest = network.create_bundle(0, 1).bundle.clone();
+    let junk = network.create_bundle(1, 30).bundle.clone();
+    let junk_key = &network.fixture.pools[1].keys.node_key;
+    let urgent = Bundle::sign(
+        &network.fixture.config,
+        junk_key,
+        0,
+        true,
+        junk.transactions().to_vec(),
+    );
+    let mut origins = Origins::new(7, &network.fixture.genesis_block.praos.context().stake);
+    while origins.is_admissible(&junk) {
+        assert!(origins.count_loose_bytes() < 25_000_000);
+        origins.charge_bundle(&junk);
+    }
+    assert!(origins.is_admissible(&honest) && origins.is_admissible(&urgent));
+    origins.refund_bundle(&junk);
+    assert!(
+        origins.get_rank(BundleOffer::new(&junk, 7))
+            > origins.get_rank(BundleOffer::new(&honest, 7))
+    );
+}
+
+#[test]
+fn offers_of_one_peer_use_bounded_memory() {
+    let mut network = Network::create_ring(3, 1);
+    for batch in 0..100 {
+        let offers = (0..4_000).map(|index| BundleOffer((batch * 4_000 + index) << 24));
+        network.nodes[0].receive_message(1, create_inventory(offers));
+    }
+    let diffusion = &mut network.nodes[0].diffusion;
+    assert_eq!(diffusion.offers.count_offers(), MAX_OFFERS_PER_PEER);
+    assert!(matches!(
+        diffusion.poll_event(),
+        Some(DiffusionEvent::SlowPeer(PeerId(1)))
+    ));
+}
+
+#[test]
+fn requests_of_one_peer_queue_bounded_bytes() {
+    let mut network = Network::create_ring(3, 1);
+    let bundle: Arc<VerifiedBundle> = network.create_bundle(0, 30);
+    network.nodes[0].publish_bundle(bundle.clone());
+    network.run_for_ms(3_000);
+    let node = &mut network.nodes[0];
+    for _ in 0..10 {
+        let hashes = vec![bundle.bundle.hash(); 100];
+        node.receive_message(
+            1,
+            DiffusionMessage::GetBundles {
+                priority: Priority::Control,
+                hashes,
+            },
+        );
+    }
+    let (mut urgent_bytes, mut total_bytes) = (0, 0);
+    while let Some(output) = node.effects.poll_output() {
+        if let Output::Send {
+            priority, message, ..
+        } = output
+            && message.kind() == "bundle"
+        {
+            assert!(priority >= Priority::Committed);
+            total_bytes += bundle.bundle.size();
+            urgent_bytes += if priority < Priority::Loose {
+                bundle.bundle.size()
+            } else {
+                0
+            };
+        }
+    }
+    assert!(
+        (1..=400_000).contains(&urgent_bytes),
+        "{urgent_bytes} bytes overtake loose bundles"
+    );
+    assert!(total_bytes <= 1_000_000, "{total_bytes} bytes are queued");
+}

@@ -1,0 +1,268 @@
+use std::{mem, sync::Arc};
+
+use surge_consensus::{
+    EbData, EbInput, EbReference, Manifest,
+    testing::{BlockContent, create_proposal, select_bundles},
+};
+
+use super::{
+    network::{LINK_BYTES_PER_S, Network},
+    withhold_data,
+};
+use crate::{
+    ChainView, ObjectKey, Priority,
+    diffusion::{Demand, DiffusionMessage, EbDemand, EbStatus},
+};
+
+fn create_endorser_block(
+    network: &mut Network,
+    bundle_count: usize,
+    transaction_count: usize,
+) -> Arc<EbData> {
+    select_bundles(
+        (0..bundle_count)
+            .map(|_| network.create_bundle(0, transaction_count))
+            .collect(),
+    )
+}
+
+fn create_demand(references: impl IntoIterator<Item = EbReference>, priority: Priority) -> Demand {
+    let endorser_blocks = references
+        .into_iter()
+        .map(|eb| EbDemand {
+            eb,
+            slot: 0,
+            priority,
+        })
+        .collect();
+    Demand {
+        endorser_blocks,
+        ..Demand::default()
+    }
+}
+
+#[test]
+fn late_node_fetches_an_eb_from_several_disks_at_the_link_rate() {
+    let mut network = Network::new(6);
+    let data = create_endorser_block(&mut network, 125, 30);
+    network.nodes[1..5]
+        .iter_mut()
+        .for_each(|node| node.publish_endorser_block(&data));
+    network.run_for_ms(200_000);
+    (1..6).for_each(|peer| network.connect_nodes(0, peer));
+    network.nodes[0].set_demand(create_demand([data.get_reference()], Priority::History));
+    network.run_for_ms(1_000);
+    assert!(network.nodes[0].get_received_bytes("bundle") as u64 <= LINK_BYTES_PER_S);
+    network.run_for_ms(1_000);
+    assert!(network.nodes[0].has_endorser_block(&data));
+    assert_eq!(network.nodes[0].store.0.len(), 126);
+    assert!(
+        network.nodes[0].list_bundles().is_empty(),
+        "expired bundles must not reach the mempool"
+    );
+    assert!(
+        network.nodes[1..5]
+            .iter()
+            .all(|node| node.get_received_bytes("bundle_request") > 0)
+    );
+}
+
+#[test]
+fn eb_arrives_although_most_holders_withhold_it() {
+    let mut network = Network::new(5);
+    let data = create_endorser_block(&mut network, 150, 1);
+    network.nodes[1..]
+        .iter_mut()
+        .for_each(|node| node.publish_endorser_block(&data));
+    network.nodes[1..4]
+        .iter_mut()
+        .for_each(|node| node.filter_message = withhold_data);
+    network.run_for_ms(1_000);
+    (1..5).for_each(|peer| network.connect_nodes(0, peer));
+    network.nodes[0].set_demand(create_demand([data.get_reference()], Priority::Certified));
+    network.run_for_ms(7_000);
+    assert!(network.nodes[0].has_endorser_block(&data));
+}
+
+#[test]
+fn eb_with_unpublished_bundles_crosses_the_mesh() {
+    let mut network = Network::create_ring(20, 2);
+    let data = create_endorser_block(&mut network, 150, 1);
+    network.nodes[0].publish_endorser_block(&data);
+    network.nodes.iter_mut().for_each(|node| {
+        node.set_demand(create_demand([data.get_reference()], Priority::Uncertified))
+    });
+    network.run_for_ms(5_000);
+    assert!(
+        network
+            .nodes
+            .iter()
+            .all(|node| node.has_endorser_block(&data))
+    );
+}
+
+#[test]
+fn bundle_that_is_offered_and_referenced_is_downloaded_once() {
+    let mut network = Network::new(4);
+    let data = create_endorser_block(&mut network, 60, 20);
+    for node in &mut network.nodes[1..] {
+        data.bundles
+            .iter()
+            .for_each(|bundle| node.publish_bundle(bundle.clone()));
+    }
+    network.run_for_ms(3_000);
+    (1..4).for_each(|peer| network.connect_nodes(0, peer));
+    network.run_for_ms(100);
+    network.nodes[1].publish_endorser_block(&data);
+    network.nodes[0].set_demand(create_demand([data.get_reference()], Priority::Committed));
+    network.run_for_ms(1_000);
+    assert!(network.nodes[0].has_endorser_block(&data));
+    assert_eq!(network.nodes[0].diffusion.mesh.wasted_bytes, 0);
+}
+
+#[test]
+fn restarted_node_downloads_only_what_its_disk_lacks() {
+    let mut network = Network::new(2);
+    let data = create_endorser_block(&mut network, 10, 1);
+    network
+        .nodes
+        .iter_mut()
+        .for_each(|node| node.publish_endorser_block(&data));
+    network.run_for_ms(5_000);
+    let restarted = network.create_node(0);
+    network.nodes[0].store = mem::replace(&mut network.nodes[0], restarted).store;
+    let lost = data.bundles[3].bundle.clone();
+    network.nodes[0]
+        .store
+        .0
+        .remove(&ObjectKey::Bundle(lost.hash()));
+    network.connect_nodes(0, 1);
+    network.nodes[0].set_demand(create_demand([data.get_reference()], Priority::Committed));
+    network.run_for_ms(500);
+    let node = &network.nodes[0];
+    assert!(
+        node.has_endorser_block(&data)
+            && node.store.0.contains_key(&ObjectKey::Bundle(lost.hash()))
+    );
+    assert_eq!(
+        node.get_received_bytes("bundle"),
+        minicbor::len(DiffusionMessage::Bundle(lost))
+    );
+    assert_eq!(node.get_received_bytes("manifest"), 0);
+}
+
+#[test]
+fn false_sizes_invalidate_only_the_reference_that_declares_them() {
+    let mut network = Network::create_ring(3, 1);
+    let data = create_endorser_block(&mut network, 3, 1);
+    let honest = data.get_reference();
+    let mut entries = data.manifest.entries().to_vec();
+    entries[0].bundle_bytes -= 1;
+    let understated = Arc::new(EbData {
+        manifest: Manifest::new(entries),
+        bundles: data.bundles.clone(),
+    });
+    let false_references = [
+        EbReference {
+            manifest_bytes: 1,
+            ..honest
+        },
+        EbReference {
+            bundle_bytes: 1,
+            ..honest
+        },
+        EbReference {
+            transaction_bytes: 1,
+            ..honest
+        },
+        EbReference {
+            hash: understated.manifest.hash(),
+            bundle_bytes: honest.bundle_bytes - 1,
+            ..honest
+        },
+    ];
+    network.nodes[0].publish_endorser_block(&data);
+    network.nodes[0].publish_endorser_block(&understated);
+    network.nodes[1].set_demand(create_demand(
+        false_references.into_iter().chain([honest]),
+        Priority::Certified,
+    ));
+    network.run_for_ms(2_000);
+    assert!(network.nodes[1].has_endorser_block(&data));
+    for reference in &false_references {
+        assert!(matches!(
+            network.nodes[1].diffusion.get_endorser_block(reference),
+            EbStatus::Invalid(_)
+        ));
+    }
+}
+
+#[test]
+fn hundred_ebs_without_data_do_not_delay_loose_bundles() {
+    let mut network = Network::create_ring(8, 2);
+    let withheld: Vec<_> = (0..100)
+        .map(|_| create_endorser_block(&mut network, 2, 15))
+        .collect();
+    for data in &withheld {
+        network.nodes[0].publish_endorser_block(&Arc::new(EbData {
+            manifest: data.manifest.clone(),
+            bundles: Vec::new(),
+        }));
+    }
+    for node in &mut network.nodes {
+        node.set_demand(create_demand(
+            withheld.iter().map(|data| data.get_reference()),
+            Priority::Uncertified,
+        ));
+    }
+    network.run_for_ms(3_000);
+    for expected_count in 1..=10 {
+        let bundle = network.create_bundle(1, 1);
+        network.nodes[4].publish_bundle(bundle);
+        network.run_for_ms(500);
+        assert!(
+            network
+                .nodes
+                .iter()
+                .all(|node| node.list_bundles().len() == expected_count)
+        );
+    }
+}
+
+#[test]
+fn committed_bundles_leave_memory() {
+    let mut network = Network::create_ring(3, 1);
+    let data = create_endorser_block(&mut network, 5, 1);
+    data.bundles
+        .iter()
+        .for_each(|bundle| network.nodes[0].publish_bundle(bundle.clone()));
+    network.run_for_ms(500);
+    let (fixture, node) = (&network.fixture, &mut network.nodes[1]);
+    assert_eq!(node.diffusion.cache.count_bundles(), 5);
+    let content = BlockContent {
+        proposal: Some(create_proposal(&data)),
+        ..BlockContent::default()
+    };
+    let anchor = fixture.extend_chain(&fixture.genesis_block, content);
+    let announcement = anchor.header.as_ref().unwrap().announcement().unwrap();
+    let commits = vec![(fixture.create_commit(announcement), EbInput::Data(data))];
+    let tip = fixture.extend_chain(
+        &anchor,
+        BlockContent {
+            min_slot: anchor.slot + 80,
+            commits,
+            ..BlockContent::default()
+        },
+    );
+    let view = ChainView {
+        confirmed: fixture.genesis_block.clone(),
+        unconfirmed: vec![anchor, tip],
+    };
+    node.diffusion.set_chain(&mut node.effects, Arc::new(view));
+    network.run_for_ms(5_000);
+    let cache = &network.nodes[1].diffusion.cache;
+    assert_eq!(
+        (cache.count_bundles(), cache.origins.count_loose_bytes()),
+        (0, 0)
+    );
+}

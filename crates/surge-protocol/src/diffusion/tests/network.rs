@@ -1,0 +1,247 @@
+//! Diffusion instances joined by queues. A message takes one tick; links have no rate limit.
+
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+
+use surge_consensus::{
+    Bundle, BundleHash, ChainRule, CheckpointCertificate, EbData, Height, Timestamp,
+    VerifiedBundle, testing::TestNetwork,
+};
+use surge_ledger::{Slot, TransactionId};
+
+use crate::{diffusion::*, *};
+
+pub const LINK_BYTES_PER_S: u64 = 1_250_000;
+
+#[derive(Default)]
+pub struct ObjectStore(pub BTreeMap<ObjectKey, Object>);
+
+impl Store for ObjectStore {
+    fn get_object(&self, key: &ObjectKey) -> Option<Object> {
+        self.0.get(key).cloned()
+    }
+
+    fn get_confirmed_block(&self, _: Height) -> Option<ConfirmedBlock> {
+        None
+    }
+
+    fn get_transaction_location(&self, _: &TransactionId) -> Option<TransactionLocation> {
+        None
+    }
+
+    fn get_admission(&self, _: &TransactionId) -> Option<Admission> {
+        None
+    }
+
+    fn get_finality_proof(&self, _: Height) -> Option<CheckpointCertificate> {
+        None
+    }
+}
+
+pub struct TestNode {
+    pub diffusion: Diffusion,
+    pub effects: Effects,
+    pub store: ObjectStore,
+    pub events: Vec<DiffusionEvent>,
+    pub received_bytes: BTreeMap<&'static str, usize>,
+    /// Changes or drops each message that the node sends.
+    pub filter_message: fn(DiffusionMessage) -> Option<DiffusionMessage>,
+}
+
+impl TestNode {
+    pub fn list_bundles(&self) -> Vec<BundleHash> {
+        let get_hash = |event: &DiffusionEvent| match event {
+            DiffusionEvent::Bundle(verified) => Some(verified.bundle.hash()),
+            _ => None,
+        };
+        self.events.iter().filter_map(get_hash).collect()
+    }
+
+    pub fn get_received_bytes(&self, kind: &str) -> usize {
+        self.received_bytes.get(kind).copied().unwrap_or(0)
+    }
+
+    pub fn set_demand(&mut self, demand: Demand) {
+        self.diffusion.set_demand(&mut self.effects, demand);
+    }
+
+    pub fn publish_bundle(&mut self, bundle: Arc<VerifiedBundle>) {
+        self.diffusion.publish_bundle(&mut self.effects, bundle);
+    }
+
+    pub fn publish_endorser_block(&mut self, data: &Arc<EbData>) {
+        self.diffusion
+            .publish_endorser_block(&mut self.effects, 0, data.clone());
+    }
+
+    pub fn receive_message(&mut self, sender: usize, message: DiffusionMessage) {
+        *self.received_bytes.entry(message.kind()).or_default() += minicbor::len(&message);
+        self.diffusion
+            .handle_message(&mut self.effects, PeerId(sender as u64), message);
+    }
+
+    pub fn has_endorser_block(&self, data: &EbData) -> bool {
+        matches!(
+            self.diffusion.get_endorser_block(&data.get_reference()),
+            EbStatus::Complete { .. }
+        )
+    }
+}
+
+/// A peer's id is its node index.
+pub struct Network {
+    pub fixture: TestNetwork,
+    pub nodes: Vec<TestNode>,
+    now: Timestamp,
+    messages: Vec<(usize, usize, DiffusionMessage)>,
+    used_fund_count: usize,
+}
+
+impl Network {
+    /// Creates unconnected nodes on a chain with two pools.
+    pub fn new(node_count: usize) -> Self {
+        let fixture = TestNetwork::new(ChainRule::Pipelined, &[1_000, 1_000]);
+        let now = fixture.config.start_time;
+        let mut network = Self {
+            fixture,
+            nodes: Vec::new(),
+            now,
+            messages: Vec::new(),
+            used_fund_count: 0,
+        };
+        network.nodes = (0..node_count)
+            .map(|index| network.create_node(index))
+            .collect();
+        network
+    }
+
+    /// Creates a ring in which each node is connected to the `distance` nodes on either side.
+    pub fn create_ring(node_count: usize, distance: usize) -> Self {
+        let mut network = Self::new(node_count);
+        for index in 0..node_count {
+            (1..=distance)
+                .for_each(|offset| network.connect_nodes(index, (index + offset) % node_count));
+        }
+        network.run_for_ms(100);
+        network
+    }
+
+    pub fn create_node(&self, index: usize) -> TestNode {
+        let settings = NodeSettings {
+            link_bytes_per_s: LINK_BYTES_PER_S,
+            target_peer_count: 12,
+            public_address: None,
+            bootstrap_addresses: Vec::new(),
+            random_seed: [index as u8; 32],
+        };
+        let view = ChainView {
+            confirmed: self.fixture.genesis_block.clone(),
+            unconfirmed: Vec::new(),
+        };
+        TestNode {
+            diffusion: Diffusion::new(self.fixture.config.clone(), &settings, Arc::new(view)),
+            effects: Effects::new(self.now, settings.random_seed),
+            store: ObjectStore::default(),
+            events: Vec::new(),
+            received_bytes: BTreeMap::new(),
+            filter_message: Some,
+        }
+    }
+
+    pub fn connect_nodes(&mut self, first: usize, second: usize) {
+        for (index, remote) in [(first, second), (second, first)] {
+            let info = PeerInfo {
+                identity: surge_crypto::ed25519::PublicKey([remote as u8; 32]),
+                address: ([127, 0, 0, 1], remote as u16 + 1).into(),
+                is_outbound: index == first,
+                round_trip_time: 2 * TICK_INTERVAL,
+            };
+            let node = &mut self.nodes[index];
+            node.diffusion
+                .add_peer(&mut node.effects, PeerId(remote as u64), &info);
+        }
+    }
+
+    pub fn get_slot(&self) -> Slot {
+        self.fixture.config.get_slot(self.now)
+    }
+
+    /// Creates a bundle of new 500 B payments, signed by the pool at `pool_index`.
+    pub fn create_bundle(
+        &mut self,
+        pool_index: usize,
+        transaction_count: usize,
+    ) -> Arc<VerifiedBundle> {
+        let fund_indexes = self.used_fund_count..self.used_fund_count + transaction_count;
+        self.used_fund_count = fund_indexes.end;
+        let transactions: Vec<_> = fund_indexes
+            .map(|index| self.fixture.create_payment(index))
+            .collect();
+        let encodings = transactions
+            .iter()
+            .map(|transaction| transaction.bytes().clone())
+            .collect();
+        let key = &self.fixture.pools[pool_index].keys.node_key;
+        let bundle = Bundle::sign(&self.fixture.config, key, self.get_slot(), false, encodings);
+        Arc::new(VerifiedBundle {
+            bundle,
+            transactions,
+        })
+    }
+
+    pub fn run_for_ms(&mut self, milliseconds: u64) {
+        let end = self.now + Duration::from_millis(milliseconds);
+        while self.now < end {
+            (0..self.nodes.len()).for_each(|index| self.process_outputs(index));
+            self.now += TICK_INTERVAL;
+            self.nodes
+                .iter_mut()
+                .for_each(|node| node.effects.now = self.now);
+            for (sender, receiver, message) in mem::take(&mut self.messages) {
+                self.nodes[receiver].receive_message(sender, message);
+            }
+            for node in &mut self.nodes {
+                node.diffusion.handle_tick(&mut node.effects);
+                node.events
+                    .extend(std::iter::from_fn(|| node.diffusion.poll_event()));
+            }
+        }
+    }
+
+    fn process_outputs(&mut self, index: usize) {
+        let node = &mut self.nodes[index];
+        while let Some(output) = node.effects.poll_output() {
+            match output {
+                Output::Send {
+                    peer,
+                    message: Message::Diffusion(message),
+                    ..
+                } => {
+                    let message =
+                        surge_crypto::codec::decode(&surge_crypto::codec::encode(&message))
+                            .unwrap();
+                    self.messages.extend(
+                        (node.filter_message)(message)
+                            .map(|message| (index, peer.0 as usize, message)),
+                    );
+                }
+                Output::Job(job) => {
+                    let context = JobContext {
+                        store: &node.store,
+                        vote_cache: &Default::default(),
+                    };
+                    if let JobResult::Diffusion(result) = job.run(&context) {
+                        node.diffusion.handle_job_result(&mut node.effects, result);
+                    }
+                }
+                Output::Write { records, .. } => {
+                    for record in records {
+                        if let Record::Object { object, .. } = record {
+                            node.store.0.insert(object.key(), object);
+                        }
+                    }
+                }
+                other => panic!("unexpected output {other:?}"),
+            }
+        }
+    }
+}
