@@ -25,6 +25,15 @@ pub(super) struct ObservedBlock {
 }
 
 impl ObservedBlock {
+    pub fn new(eb_count: u32) -> Self {
+        Self { eb_count, row_count: 0, landings: Vec::new() }
+    }
+
+    pub fn add_landing(&mut self, key: SubmissionKey, landing: Landing) {
+        self.row_count += usize::from(self.landings.last().is_none_or(|(last, _)| last.row != key.row));
+        self.landings.push((key, landing));
+    }
+
     /// Returns the index in `Client::rows` of each row that lands in the block.
     pub fn iter_rows(&self) -> impl Iterator<Item = usize> {
         let rows = self.landings.chunk_by(|left, right| left.0.row == right.0.row);
@@ -40,20 +49,20 @@ impl Client {
 
     /// Records the contents of a block that some node adopted.
     pub fn add_block_contents(&mut self, hash: BlockHash, contents: BlockContents) {
-        let (mut landings, mut row_count) = (Vec::new(), 0);
+        let mut block = ObservedBlock::new(contents.eb_count as u32);
         for (index, id) in contents.transaction_ids.iter().enumerate() {
             let Some(&row) = self.rows_by_transaction.get(id) else {
                 continue;
             };
-            row_count += 1;
             let landing = Landing {
                 position: Position { height: contents.height as u32, index: index as u32 },
                 is_in_body: index >= contents.eb_transaction_count,
             };
             let copies = (0..).zip(&self.rows[row as usize].submissions).filter(|(_, copy)| copy.transaction_id == *id);
-            landings.extend(copies.map(|(submission, _)| (SubmissionKey { row, submission }, landing)));
+            for (submission, _) in copies {
+ block.add_landing(SubmissionKey { row, submission }, landing);
+}
         }
-        let block = ObservedBlock { eb_count: contents.eb_count as u32, row_count, landings };
         self.blocks.entry(hash).or_insert(block);
     }
 

@@ -12,6 +12,7 @@ mod node;
 mod outcome;
 mod progress;
 mod status;
+mod storage;
 mod submission;
 #[cfg(test)]
 mod tests;
@@ -37,7 +38,7 @@ pub use outcome::{Outcome, Timeline};
 pub use progress::Progress;
 pub use status::StatusQuery;
 pub use submission::SubmitRequest;
-pub(crate) use submission::create_row;
+pub use storage::{StoredHistory, StoredRow};
 
 /// Time after which a request without an answer counts as `Answer::NoResponse`.
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -114,8 +115,10 @@ impl Client {
         let observed = &mut self.nodes[node];
         let was_serving = observed.view.is_serving();
         observed.add_event(event);
-        if was_serving && !observed.view.is_serving() {
-            self.fail_over(node);
+        match (was_serving, observed.view.is_serving()) {
+            (true, false) => self.fail_over(node),
+            (false, true) => self.query_interrupted_transactions(node, event.at_ms),
+            _ => {}
         }
     }
 

@@ -1,5 +1,6 @@
 //! What the clients know about one node.
 
+use super::SubmissionKey;
 use crate::record::{BlockPoint, CounterSample, NodeEvent, NodeEventKind, NodeRecord, RunTime};
 
 /// A node's state according to its events so far.
@@ -48,8 +49,11 @@ pub(super) struct ObservedNode {
     /// After a failed request, clients use other nodes until this time.
     pub avoided_until_ms: RunTime,
     pub has_retry_in_flight: bool,
+    /// What was pending on the node when it last failed.
+    pub interrupted_submissions: Vec<SubmissionKey>,
     /// The newest sample as the process reported it, without the totals of earlier processes.
-    process_sample: CounterSample,
+    /// Unknown after the history was restored.
+    process_sample: Option<CounterSample>,
 }
 
 impl ObservedNode {
@@ -60,7 +64,8 @@ impl ObservedNode {
             is_honest,
             avoided_until_ms: 0,
             has_retry_in_flight: false,
-            process_sample: CounterSample::default(),
+            interrupted_submissions: Vec::new(),
+            process_sample: Some(CounterSample::default()),
         }
     }
 
@@ -78,8 +83,13 @@ impl ObservedNode {
         self.record.events.push(event);
     }
 
+    pub fn restore_samples(&mut self, samples: Vec<CounterSample>) {
+        self.record.samples = samples;
+        self.process_sample = None;
+    }
+
     pub fn add_sample(&mut self, sample: CounterSample) {
-        let mut previous = std::mem::replace(&mut self.process_sample, sample.clone());
+        let mut previous = self.process_sample.replace(sample.clone()).unwrap_or_else(|| sample.clone());
         let has_restarted = sample.received_ip_bytes < previous.received_ip_bytes
             || sample.sent_ip_bytes < previous.sent_ip_bytes
             || sample.cpu_ms < previous.cpu_ms;

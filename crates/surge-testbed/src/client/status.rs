@@ -135,6 +135,18 @@ impl Client {
         self.status_queries.len() - previous_count
     }
 
+    /// Asks a node that has returned about its last admissions before the failure. Clients stay
+    /// away for a moment, so that no resubmission hides a lost admission.
+    pub(super) fn query_interrupted_transactions(&mut self, node: usize, now: RunTime) {
+        const QUERY_PERIOD_MS: RunTime = 1_000;
+        let keys = std::mem::take(&mut self.nodes[node].interrupted_submissions);
+        if !keys.is_empty() {
+            let ids = keys.iter().rev().take(MAX_QUERY_COUNT).map(|key| key.get(&self.rows).transaction_id);
+            self.status_queries.push_back(StatusQuery { node, ids: ids.collect(), keys: Vec::new() });
+            self.nodes[node].avoided_until_ms = now + QUERY_PERIOD_MS;
+        }
+    }
+
     pub(super) fn queue_status_samples(&mut self, now: RunTime) {
         if self.rows.is_empty() {
             return;

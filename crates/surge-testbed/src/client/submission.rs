@@ -17,7 +17,7 @@ use super::{Client, SubmissionKey};
 use crate::{
     network::LOAD_START_MS,
     record::{Answer, Attempt, RowRecord, RunTime, Submission},
-    workload::LoadItem,
+    workload::{LoadItem, LoadSubmission},
 };
 
 /// Time for which clients use other nodes after a request failed.
@@ -55,7 +55,7 @@ impl SubmitRequest {
 }
 
 /// Returns the record of `item` before anything was sent.
-pub(crate) fn create_row(item: &LoadItem) -> RowRecord {
+pub(super) fn create_row(item: &LoadItem) -> RowRecord {
     let submissions = item.submissions.iter().map(|submission| Submission {
         transaction_id: submission.transaction_id,
         size_bytes: submission.bytes.len() as u32,
@@ -81,10 +81,10 @@ impl Client {
         }
     }
 
-    fn open_row(&mut self, record: RowRecord, item: LoadItem) -> Vec<(SubmissionKey, usize)> {
+    pub(super) fn open_row(&mut self, record: RowRecord, item: LoadItem) -> Vec<(SubmissionKey, usize)> {
         let row = self.rows.len() as u32;
         self.rows.push(record);
-        let open_submission = |(submission, load): (u16, crate::workload::LoadSubmission)| {
+        let open_submission = |(submission, load): (u16, LoadSubmission)| {
             let key = SubmissionKey { row, submission };
             self.rows_by_transaction.insert(load.transaction_id, row);
             self.open_transactions.insert(key, load.bytes);
@@ -145,6 +145,15 @@ impl Client {
             submission.attempts.pop();
         }
         submission.attempts.push(attempt);
+        self.schedule_next_attempt(key);
+    }
+
+    pub(super) fn schedule_next_attempt(&mut self, key: SubmissionKey) {
+        let submission = key.get(&self.rows);
+        let Some(attempt) = submission.attempts.last() else {
+            self.retry_queue.insert(key);
+            return;
+        };
         let should_retry = match attempt.answer {
             Answer::Admitted => return,
             Answer::Unavailable | Answer::NoResponse => true,
@@ -189,7 +198,10 @@ impl Client {
                 && self.get_reported_depth(submission).is_none()
         };
         let keys: Vec<_> = self.open_transactions.keys().filter(is_waiting_on_node).copied().collect();
-        self.retry_queue.extend(keys);
+        self.retry_queue.extend(&keys);
+        if !keys.is_empty() {
+ self.nodes[node].interrupted_submissions = keys;
+}
     }
 
     pub(super) fn close_settled_transactions(&mut self, now: RunTime) {

@@ -4,15 +4,16 @@ use std::{
     fs::{self, File},
     net::{Ipv4Addr, SocketAddr},
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use anyhow::{Context, Result};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use surge_consensus::{Genesis, NodeKeys};
+use surge_consensus::{ChainConfig, Genesis, NodeKeys};
 use surge_node::{DelayGroup, LinkEmulation, NodeConfig, PeerConfig, api::ApiConfig};
 
-use crate::{network::list_bootstrap_nodes, record::FaultRecord, scenario::NetworkSettings};
+use crate::{network::{NetworkPlan, list_bootstrap_nodes}, record::FaultRecord, scenario::NetworkSettings};
 
 const GENESIS_FILE: &str = "genesis.json";
 const KEYS_FILE: &str = "keys.json";
@@ -72,6 +73,16 @@ pub struct NetworkLayout<'a> {
 }
 
 impl NetworkLayout<'_> {
+    /// Writes the genesis of `plan` and the files of `nodes`, and returns the chain's constants.
+    pub fn write_plan(&self, plan: &NetworkPlan, start_time_s: u64, nodes: impl IntoIterator<Item = usize>) -> Result<Arc<ChainConfig>> {
+        let genesis = plan.create_genesis(start_time_s);
+        self.write_genesis(&genesis)?;
+        for index in nodes {
+            self.write_node(index, &plan.nodes[index].keys, &plan.list_wrapper_faults(index))?;
+        }
+        Ok(genesis.build_config()?)
+    }
+
     /// Writes the genesis file that all configurations name.
     pub fn write_genesis(&self, genesis: &Genesis) -> Result<()> {
         write_json(&self.directory.join(GENESIS_FILE), genesis)

@@ -22,3 +22,8 @@ pub fn listen_for_shutdown() -> Result<impl Future<Output = ()>> {
         }
     })
 }
+
+/// A run ended early because of SIGINT or SIGTERM.
+#[derive(Debug, thiserror::Error)]
+#[error("interrupted by a signal")]
+pub struct Interrupted;

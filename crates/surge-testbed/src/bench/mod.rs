@@ -1,0 +1,93 @@
+//! Runs a scenario on real node processes on this machine.
+
+mod faults;
+mod sizing;
+
+use std::{fs, path::Path};
+
+use anyhow::{Context, Result, ensure};
+
+use crate::{
+    client::{Client, Progress},
+    driver::{HttpDriver, LoadSource, NodeApi, RunClock, get_unix_time_s},
+    network::NetworkPlan,
+    process::{self, Endpoint, NetworkLayout, NodeFiles, NodeProcess},
+    record::{Mode, RunRecord, Violation},
+    report::{Report, write_report},
+};
+use faults::FaultInjector;
+pub use sizing::create_builtin_scenario;
+
+/// The subdirectory of the output directory that holds the nodes' files.
+pub const NETWORK_DIRECTORY: &str = "network";
+/// Marks a network directory as one that a later run may delete.
+const MARKER_FILE: &str = "created-by-surge-bench";
+
+/// Starts the nodes, sends the load, injects the faults, drains, checks and writes the report.
+/// Calls `on_progress` every second.
+pub async fn run_bench(plan: &NetworkPlan, output_directory: &Path, on_progress: impl FnMut(Progress)) -> Result<Report> {
+    let shutdown = process::listen_for_shutdown()?;
+    let _lock = process::lock_directory(output_directory)?;
+    let directory = output_directory.join(NETWORK_DIRECTORY);
+    reset_directory(&directory)?;
+    sizing::check_free_space(plan, &directory)?;
+
+    let endpoints = process::allocate_loopback_endpoints(plan.nodes.iter().map(|node| node.region))?;
+    let clock = RunClock { start_time_s: get_unix_time_s() + sizing::estimate_start_duration_s(plan) };
+    let layout = NetworkLayout { directory: &directory, settings: &plan.scenario.network, endpoints: &endpoints, is_emulated: true };
+    let config = layout.write_plan(plan, clock.start_time_s, 0..endpoints.len())?;
+    let start_node = |index| NodeProcess::start(NodeFiles::new(&directory, index));
+    let mut nodes = (0..endpoints.len()).map(start_node).collect::<Result<Vec<_>>>()?;
+
+    let apis = NodeApi::connect_all(endpoints.iter().map(Endpoint::api_url))?;
+    let load = LoadSource { workload: plan.workload.clone(), config, shard: None };
+    let driver = HttpDriver::start(Client::new(plan), clock, load, apis.clone(), 0..endpoints.len())?;
+    let mut injector = FaultInjector::new(&plan.faults, &endpoints, &mut nodes);
+    let result = tokio::select! {
+        result = run_load(driver, &mut injector, on_progress) => result,
+        () = shutdown => Err(process::Interrupted.into()),
+    };
+    process::stop_nodes(&mut nodes).await?;
+
+    let (record, violations) = result?;
+    let report = write_report(plan, &record, violations, output_directory)?;
+    if report.has_passed() {
+        for node in &nodes {
+            fs::remove_dir_all(&node.files.data_directory)?;
+        }
+    }
+    Ok(report)
+}
+
+/// Runs until the load has drained, or until a node crashes.
+async fn run_load(mut driver: HttpDriver, injector: &mut FaultInjector<'_>, mut on_progress: impl FnMut(Progress)) -> Result<(RunRecord, Vec<Violation>)> {
+    let clock = driver.clock;
+    let drain_load = async {
+        while !driver.is_drained() {
+            driver.run_until_tick().await;
+            on_progress(driver.client.get_progress(clock.now()));
+        }
+    };
+    let mut violations = Vec::new();
+    tokio::select! {
+        () = drain_load => {}
+        crash = injector.run_until_crash(clock) => violations.push(Violation { promise: "no_crash", evidence: crash? }),
+    }
+    driver.query_final_statuses().await;
+    let record = RunRecord {
+        faults: injector.faults.clone(),
+        host_cpu_fraction: driver.cpu.get_peak_fraction(),
+        ..driver.client.finish(Mode::Processes, clock.start_time_s, clock.now())
+    };
+    Ok((record, violations))
+}
+
+/// Deletes the nodes of an earlier run, and nothing else.
+fn reset_directory(directory: &Path) -> Result<()> {
+    let marker = directory.join(MARKER_FILE);
+    if directory.exists() {
+        ensure!(marker.exists(), "{} exists and is not from an earlier run; choose another --output-dir", directory.display());
+        fs::remove_dir_all(directory).with_context(|| format!("cannot delete {}", directory.display()))?;
+    }
+    fs::create_dir(directory).and_then(|()| fs::write(marker, "")).with_context(|| format!("cannot create {}", directory.display()))
+}

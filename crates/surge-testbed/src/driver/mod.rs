@@ -1,0 +1,197 @@
+//! Runs a [`Client`] in real time, against nodes' HTTP APIs.
+//!
+//! The load is open loop: every request is a task of its own, so a slow node delays no other row.
+
+mod api;
+mod clock;
+mod cpu;
+mod generator;
+mod observer;
+
+use std::{collections::VecDeque, time::Duration};
+
+use anyhow::Result;
+use futures_util::{StreamExt, stream};
+use surge_consensus::BlockHash;
+use tokio::{
+    sync::mpsc,
+    task::{JoinHandle, JoinSet},
+    time::{Interval, MissedTickBehavior},
+};
+
+use crate::{
+    client::{BlockContents, Client, StatusQuery, StoredRow, SubmitRequest},
+    record::{Answer, CounterSample, NodeEvent, ReportedStatus},
+    workload::LoadItem,
+};
+pub use api::NodeApi;
+pub use clock::{RunClock, get_unix_time_s};
+pub use cpu::CpuMonitor;
+pub use generator::LoadSource;
+use observer::Observer;
+
+/// Upper bound on the inputs that wait for the client.
+const INPUT_QUEUE_LENGTH: usize = 16_384;
+/// Upper bound on the final status queries in flight.
+const FINAL_QUERY_CONCURRENCY: usize = 4;
+
+enum Input {
+    Row(LoadItem),
+    /// The generator has yielded every row that was due before this process started.
+    GeneratorCaughtUp,
+    GeneratorFinished,
+    Answers(SubmitRequest, Vec<Answer>),
+    Statuses(StatusQuery, Vec<ReportedStatus>),
+    NodeEvent(usize, NodeEvent),
+    Sample(usize, CounterSample),
+    BlockContents(BlockHash, BlockContents),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum GeneratorState {
+    CatchingUp,
+    Running,
+    Finished,
+}
+
+/// Connects a [`Client`] to the load generator, the nodes and the clock.
+pub struct HttpDriver {
+    pub client: Client,
+    pub clock: RunClock,
+    pub cpu: CpuMonitor,
+    /// The history of the generator's first rows, from an earlier process.
+    pub stored_rows: VecDeque<StoredRow>,
+    apis: Vec<NodeApi>,
+    sender: mpsc::Sender<Input>,
+    inputs: mpsc::Receiver<Input>,
+    refusals: std::sync::mpsc::Sender<usize>,
+    generator: GeneratorState,
+    ticks: Interval,
+    block_fetch: Option<JoinHandle<Result<()>>>,
+    _observers: JoinSet<Result<()>>,
+}
+
+impl HttpDriver {
+    /// Starts to generate `load` and to observe `observed_nodes`. `apis` has one entry per node.
+    pub fn start(client: Client, clock: RunClock, load: LoadSource, apis: Vec<NodeApi>, observed_nodes: impl IntoIterator<Item = usize>) -> Result<Self> {
+        // Each request to a paused node holds a connection until it times out.
+        rlimit::increase_nofile_limit(u64::MAX)?;
+        let (sender, inputs) = mpsc::channel(INPUT_QUEUE_LENGTH);
+        let mut observers = JoinSet::new();
+        for node in observed_nodes {
+            let observer = Observer { node, api: apis[node].clone(), clock, inputs: sender.clone() };
+            observers.spawn(observer.clone().watch_events());
+            observers.spawn(observer.watch_counters());
+        }
+        let mut ticks = tokio::time::interval(Duration::from_secs(1));
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        Ok(Self {
+            client,
+            clock,
+            cpu: CpuMonitor::default(),
+            stored_rows: VecDeque::new(),
+            apis,
+            refusals: load.spawn_generator(clock, sender.clone()),
+            sender,
+            inputs,
+            generator: GeneratorState::CatchingUp,
+            ticks,
+            block_fetch: None,
+            _observers: observers,
+        })
+    }
+
+    /// Runs the client for about one second.
+    pub async fn run_until_tick(&mut self) {
+        loop {
+            tokio::select! {
+                Some(input) = self.inputs.recv() => self.handle_input(input),
+                // A block is matched only against known rows, so a resumed client waits for them.
+                _ = self.ticks.tick(), if self.generator != GeneratorState::CatchingUp => break,
+            }
+            self.send_requests();
+        }
+        self.client.handle_tick(self.clock.now());
+        self.send_requests();
+        self.fetch_missing_blocks();
+        self.cpu.add_sample();
+    }
+
+    /// Whether the whole load was sent and the client has drained.
+    pub fn is_drained(&self) -> bool {
+        self.generator == GeneratorState::Finished && self.client.is_drained(self.clock.now())
+    }
+
+    /// Asks for the status of every admitted transaction. Call it once the run has drained.
+    pub async fn query_final_statuses(&mut self) {
+        self.client.start_final_queries();
+        let queries: Vec<_> = std::iter::from_fn(|| self.client.poll_status_query()).collect();
+        let requests = stream::iter(queries).map(|query| async { (self.apis[query.node].get_statuses(&query.ids).await, query) });
+        let mut answers = requests.buffer_unordered(FINAL_QUERY_CONCURRENCY);
+        while let Some((result, query)) = answers.next().await {
+            match result {
+                Ok(statuses) => self.client.handle_statuses(self.clock.now(), query, &statuses),
+                Err(error) => tracing::warn!(node = query.node, "a final status query failed: {error:#}"),
+            }
+        }
+        drop(answers);
+        // The answers may name blocks that arrived meanwhile.
+        self.run_until_tick().await;
+        self.run_until_tick().await;
+    }
+
+    fn handle_input(&mut self, input: Input) {
+        let now = self.clock.now();
+        match input {
+            Input::Row(item) => match self.stored_rows.pop_front() {
+                Some(stored) => self.client.restore_row(item, stored),
+                None => self.client.start_row(item),
+            },
+            Input::GeneratorCaughtUp => self.generator = GeneratorState::Running,
+            Input::GeneratorFinished => self.generator = GeneratorState::Finished,
+            Input::Answers(request, answers) => self.client.handle_answers(now, request, &answers),
+            Input::Statuses(query, statuses) => self.client.handle_statuses(now, query, &statuses),
+            Input::NodeEvent(node, event) => self.client.handle_node_event(node, event),
+            Input::Sample(node, sample) => self.client.add_sample(node, sample),
+            Input::BlockContents(hash, contents) => self.client.add_block_contents(hash, contents),
+        }
+    }
+
+    fn send_requests(&mut self) {
+        while let Some(request) = self.client.poll_request(self.clock.now()) {
+            let (api, sender) = (self.apis[request.node].clone(), self.sender.clone());
+            tokio::spawn(async move {
+                let answers = api.submit_transactions(&request.transactions).await;
+                sender.send(Input::Answers(request, answers)).await
+            });
+        }
+        while let Some(query) = self.client.poll_status_query() {
+            let (api, sender) = (self.apis[query.node].clone(), self.sender.clone());
+            tokio::spawn(async move {
+                let statuses = api.get_statuses(&query.ids).await?;
+                anyhow::Ok(sender.send(Input::Statuses(query, statuses)).await?)
+            });
+        }
+        while let Some(row_index) = self.client.poll_refusal() {
+            // Sending fails only when the generator has finished.
+            let _ = self.refusals.send(row_index);
+        }
+    }
+
+    /// Fetches the id lists of the winning chain's new blocks, once each and from one node.
+    fn fetch_missing_blocks(&mut self) {
+        let is_idle = self.block_fetch.as_ref().is_none_or(JoinHandle::is_finished);
+        let Some((node, view)) = self.client.find_leading_node().filter(|_| is_idle) else {
+            return;
+        };
+        let hashes = view.chain.iter().map(|point| point.hash);
+        let missing: Vec<_> = hashes.filter(|hash| !self.client.has_block_contents(hash)).collect();
+        let (api, sender) = (self.apis[node].clone(), self.sender.clone());
+        self.block_fetch = Some(tokio::spawn(async move {
+            for hash in missing {
+                sender.send(Input::BlockContents(hash, api.get_block_contents(hash).await?)).await?;
+            }
+            Ok(())
+        }));
+    }
+}
