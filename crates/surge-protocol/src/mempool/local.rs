@@ -281,10 +281,11 @@ impl LocalTransactions {
         }
         for transaction in transactions {
             // A copy with the same id and other witnesses may be invalid.
-            let is_same = |entry: &Entry| {
-                entry.is_pending() && entry.transaction().bytes() == transaction.bytes()
+            let is_first_copy = |entry: &Entry| {
+                !matches!(entry.stage, Stage::Bundled(_) | Stage::Expired(_))
+                    && entry.transaction().bytes() == transaction.bytes()
             };
-            if self.get_entry(&transaction.id()).is_some_and(is_same) {
+            if self.get_entry(&transaction.id()).is_some_and(is_first_copy) {
                 self.set_stage(
                     &transaction.id(),
                     Stage::Bundled(now),

@@ -1,0 +1,413 @@
+//! One mempool with an in-memory store, and a chain that the test controls.
+
+use std::{
+    collections::{BTreeMap, HashSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use surge_consensus::{
+    AppliedBlock, ChainRule, EbData, EbInput, VerifiedBundle, budget,
+    testing::{BlockContent, TestNetwork, create_proposal},
+    validate_endorser_block,
+};
+use surge_crypto::ed25519;
+use surge_ledger::{Slot, TransactionId, VerifiedTransaction};
+use surge_protocol::{
+    mempool::{Mempool, MempoolMessage},
+    *,
+};
+
+pub type Transaction = Arc<VerifiedTransaction>;
+
+pub const STEP: Duration = Duration::from_millis(100);
+
+pub fn create_network() -> TestNetwork {
+    TestNetwork::new(ChainRule::Pipelined, &[1; 3])
+}
+
+pub fn collect_ids<'a>(
+    transactions: impl IntoIterator<Item = &'a Transaction>,
+) -> Vec<TransactionId> {
+    transactions
+        .into_iter()
+        .map(|transaction| transaction.id())
+        .collect()
+}
+
+#[derive(Default)]
+struct MemoryStore {
+    admissions: BTreeMap<TransactionId, Admission>,
+    locations: BTreeMap<TransactionId, TransactionLocation>,
+    objects: BTreeMap<ObjectKey, Object>,
+}
+
+impl Store for MemoryStore {
+    fn get_object(&self, key: &ObjectKey) -> Option<Object> {
+        self.objects.get(key).cloned()
+    }
+
+    fn get_confirmed_block(&self, _: u64) -> Option<ConfirmedBlock> {
+        None
+    }
+
+    fn get_transaction_location(&self, id: &TransactionId) -> Option<TransactionLocation> {
+        self.locations.get(id).copied()
+    }
+
+    fn get_admission(&self, id: &TransactionId) -> Option<Admission> {
+        self.admissions
+            .get(id)
+            .filter(|_| !self.locations.contains_key(id))
+            .cloned()
+    }
+
+    fn get_finality_proof(&self, _: u64) -> Option<surge_consensus::CheckpointCertificate> {
+        None
+    }
+}
+
+pub struct TestNode {
+    pub network: TestNetwork,
+    pub node_key: ed25519::SecretKey,
+    pub effects: Effects,
+    pub mempool: Mempool,
+    pub chain: ChainView,
+    pub branch: BranchView,
+    pub sealed: Vec<Arc<VerifiedBundle>>,
+    pub sent: Vec<(PeerId, MempoolMessage)>,
+    pub answers: Vec<Result<(), SubmitError>>,
+    pub is_disk_paused: bool,
+    store: MemoryStore,
+    last_ticket: WriteTicket,
+}
+
+fn start_mempool(
+    effects: &mut Effects,
+    network: &TestNetwork,
+    node_key: &ed25519::SecretKey,
+    admissions: Vec<Admission>,
+    chain: &ChainView,
+) -> Mempool {
+    let settings = NodeSettings {
+        link_bytes_per_s: 1_250_000,
+        target_peer_count: 12,
+        public_address: None,
+        bootstrap_addresses: Vec::new(),
+        random_seed: [0; 32],
+    };
+    Mempool::new(
+        effects,
+        network.config.clone(),
+        &settings,
+        node_key.clone(),
+        admissions,
+        Arc::new(chain.clone()),
+    )
+}
+
+impl TestNode {
+    /// Creates the node of the first pool.
+    pub fn new(network: &TestNetwork) -> Self {
+        Self::with_key(network, &network.pools[0].keys.node_key)
+    }
+
+    pub fn with_key(network: &TestNetwork, node_key: &ed25519::SecretKey) -> Self {
+        let mut effects = Effects::new(network.config.start_time, [0; 32]);
+        let chain = ChainView {
+            confirmed: network.genesis_block.clone(),
+            unconfirmed: Vec::new(),
+        };
+        let mut mempool = start_mempool(&mut effects, network, node_key, Vec::new(), &chain);
+        mempool.set_synced(&mut effects, true);
+        Self {
+            network: network.clone(),
+            node_key: node_key.clone(),
+            branch: BranchView::new(&chain.tip().ledger, Vec::new()),
+            effects,
+            mempool,
+            chain,
+            sealed: Vec::new(),
+            sent: Vec::new(),
+            answers: Vec::new(),
+            is_disk_paused: false,
+            store: MemoryStore::default(),
+            last_ticket: WriteTicket::default(),
+        }
+    }
+
+    /// Replaces the mempool with one that has only the store, and has not caught up.
+    pub fn restart_mempool(&mut self) {
+        let admissions = self
+            .store
+            .admissions
+            .keys()
+            .filter_map(|id| self.store.get_admission(id));
+        let admissions = admissions
+            .filter(|admission| !admission.bytes.is_empty())
+            .collect();
+        self.mempool = start_mempool(
+            &mut self.effects,
+            &self.network,
+            &self.node_key,
+            admissions,
+            &self.chain,
+        );
+        self.sealed.clear();
+    }
+
+    /// Runs jobs and writes, and collects the other outputs, until there is none left.
+    pub fn process_outputs(&mut self) {
+        loop {
+            if !self.is_disk_paused {
+                self.effects.written_ticket = self.last_ticket;
+                self.mempool.handle_written(&mut self.effects);
+            }
+            while let Some(bundle) = self.mempool.poll_bundle() {
+                self.sealed.push(bundle.clone());
+                self.add_bundle(bundle);
+            }
+            match self.effects.poll_output() {
+                Some(Output::Job(job)) => self.run_job(job),
+                Some(Output::Write {
+                    ticket, records, ..
+                }) => {
+                    self.last_ticket = ticket;
+                    for record in records {
+                        let Record::Admission(admission) = record else {
+                            panic!("unexpected record {record:?}")
+                        };
+                        self.store.admissions.insert(admission.id, admission);
+                    }
+                }
+                Some(Output::SubmitResult { result, .. }) => self.answers.push(result),
+                Some(Output::Send {
+                    peer,
+                    message: Message::Mempool(message),
+                    ..
+                }) => self.sent.push((peer, message)),
+                Some(output) => panic!("unexpected output {output:?}"),
+                None => return,
+            }
+        }
+    }
+
+    fn run_job(&mut self, job: Job) {
+        let context = JobContext {
+            store: &self.store,
+            vote_cache: &Default::default(),
+        };
+        let JobResult::Mempool(result) = job.run(&context) else {
+            panic!("unexpected job result")
+        };
+        self.mempool.handle_job_result(&mut self.effects, result);
+    }
+
+    pub fn add_bundle(&mut self, bundle: Arc<VerifiedBundle>) {
+        let object = Object::Bundle(bundle.bundle.clone());
+        self.store.objects.insert(object.key(), object);
+        self.mempool.add_bundle(&mut self.effects, bundle);
+    }
+
+    /// Delivers `transactions` in bundles of 16, as if another node had admitted them.
+    pub fn receive_transactions(&mut self, transactions: &[Transaction]) {
+        for chunk in transactions.chunks(16) {
+            self.add_bundle(self.network.create_bundle(self.get_slot(), chunk));
+        }
+    }
+
+    pub fn submit_transaction(&mut self, transaction: &Transaction) -> Result<(), SubmitError> {
+        self.mempool
+            .submit(&mut self.effects, SubmissionId(0), transaction.clone());
+        self.process_outputs();
+        self.answers.pop().unwrap()
+    }
+
+    pub fn advance_step(&mut self) {
+        self.effects.now += STEP;
+        self.mempool.handle_tick(&mut self.effects);
+        self.process_outputs();
+    }
+
+    pub fn advance_seconds(&mut self, seconds: u32) {
+        (0..seconds * 10).for_each(|_| self.advance_step());
+    }
+
+    pub fn get_slot(&self) -> Slot {
+        self.network.config.get_slot(self.effects.now)
+    }
+
+    /// Returns the stored expiry of an admitted transaction, or `None` while it is pending.
+    pub fn get_expiry(&self, transaction: &Transaction) -> Option<Expiry> {
+        match self.store.admissions[&transaction.id()].status.clone() {
+            AdmissionStatus::Pending => None,
+            AdmissionStatus::Expired(expiry) => Some(expiry),
+        }
+    }
+
+    pub fn has_admission(&self, transaction: &Transaction) -> bool {
+        self.store.admissions.contains_key(&transaction.id())
+    }
+
+    pub fn get_metric(&self, name: &str) -> u64 {
+        let mut metrics = Vec::new();
+        self.mempool.collect_metrics(&mut metrics);
+        metrics
+            .iter()
+            .find(|metric| metric.name == name)
+            .unwrap()
+            .value
+    }
+
+    pub fn get_sealed_ids(&self) -> Vec<TransactionId> {
+        collect_ids(self.sealed.iter().flat_map(|bundle| &bundle.transactions))
+    }
+
+    /// Passes `chain` and the EBs of `branch` to the mempool.
+    pub fn publish_views(&mut self) {
+        self.branch = BranchView::new(
+            &self.chain.tip().ledger,
+            self.branch.endorser_blocks.clone(),
+        );
+        self.mempool.set_chain(
+            &mut self.effects,
+            Arc::new(self.chain.clone()),
+            Arc::new(self.branch.clone()),
+        );
+        self.process_outputs();
+    }
+
+    /// Adopts a new block, and moves the clock to its slot without a tick.
+    fn add_block(&mut self, content: BlockContent) -> Arc<AppliedBlock> {
+        let content = BlockContent {
+            min_slot: content.min_slot.max(self.get_slot() + 1),
+            ..content
+        };
+        let block = self.network.extend_chain(self.chain.tip(), content);
+        self.effects.now = self.network.config.get_slot_start(block.slot);
+        self.chain.unconfirmed.push(block.clone());
+        self.publish_views();
+        block
+    }
+
+    pub fn add_body(&mut self, transactions: &[&Transaction]) {
+        self.add_block(BlockContent {
+            transactions: transactions.iter().copied().cloned().collect(),
+            ..BlockContent::default()
+        });
+    }
+
+    /// Adopts a block that announces `data`, which becomes the live branch.
+    pub fn announce_endorser_block(&mut self, data: &EbData) {
+        let block = self.add_block(BlockContent {
+            proposal: Some(create_proposal(data)),
+            ..BlockContent::default()
+        });
+        let eb = validate_endorser_block(
+            &self.network.config,
+            block.praos.context(),
+            &block.ledger,
+            block.slot,
+            &data.get_reference(),
+            data,
+        );
+        self.branch.endorser_blocks =
+            vec![(surge_consensus::AnnouncementId(block.hash.0), eb.unwrap())];
+        self.publish_views();
+    }
+
+    /// Adopts a block that commits the tip's announcement.
+    pub fn commit_branch(&mut self) {
+        let (_, eb) = self.branch.endorser_blocks.remove(0);
+        let header = self.chain.tip().header.as_ref().unwrap();
+        let commit = self.network.create_commit(header.announcement().unwrap());
+        self.add_block(BlockContent {
+            min_slot: header.slot + 72,
+            commits: vec![(commit, EbInput::Validated(eb))],
+            ..BlockContent::default()
+        });
+    }
+
+    /// Discards the live branch and all unconfirmed blocks.
+    pub fn roll_back_chain(&mut self) {
+        self.chain.unconfirmed.clear();
+        self.branch.endorser_blocks.clear();
+        self.publish_views();
+    }
+
+    pub fn confirm_tip(&mut self) {
+        for block in std::mem::take(&mut self.chain.unconfirmed) {
+            for (index, id) in (0..).zip(block.diffs().flat_map(|diff| diff.transaction_ids())) {
+                self.store.locations.insert(
+                    *id,
+                    TransactionLocation {
+                        height: block.height,
+                        index,
+                    },
+                );
+            }
+            self.chain.confirmed = block;
+        }
+        self.publish_views();
+    }
+
+    pub fn select_body(&self, max_bytes: u64) -> Vec<TransactionId> {
+        let tip = self.chain.tip();
+        collect_ids(&self.mempool.get_snapshot().select_body(
+            &self.network.config,
+            tip.praos.context(),
+            self.get_slot(),
+            &tip.ledger,
+            &self.branch,
+            max_bytes,
+        ))
+    }
+
+    pub fn should_announce(&self) -> bool {
+        self.mempool.get_snapshot().should_announce(
+            &self.network.config,
+            self.chain.tip().praos.context(),
+            &self.branch,
+        )
+    }
+
+    /// Selects an EB, and checks it as a voter would.
+    pub fn select_endorser_block(&self, available_bytes: u64) -> Option<EbData> {
+        let (config, context, slot) = (
+            &self.network.config,
+            self.chain.tip().praos.context(),
+            self.get_slot(),
+        );
+        let data = self.mempool.get_snapshot().select_endorser_block(
+            config,
+            context,
+            slot,
+            &self.branch,
+            available_bytes,
+            &HashSet::new(),
+        )?;
+        validate_endorser_block(
+            config,
+            context,
+            &self.branch.ledger,
+            slot,
+            &data.get_reference(),
+            &data,
+        )
+        .unwrap();
+        assert!(
+            budget::compute_charge(&context.parameters, &data, |_| false).unwrap()
+                <= available_bytes
+        );
+        Some(data)
+    }
+
+    /// Returns the transactions of an EB with a full budget.
+    pub fn select_all(&self) -> Vec<TransactionId> {
+        collect_ids(
+            self.select_endorser_block(12_000_000)
+                .iter()
+                .flat_map(EbData::iter_transactions),
+        )
+    }
+}

@@ -1,0 +1,135 @@
+//! Claims and forwarding between mempools.
+
+use surge_consensus::testing::TestNetwork;
+use surge_protocol::{
+    PeerId, PeerInfo,
+    mempool::{EncodedTransaction, MempoolMessage},
+};
+
+use crate::node::*;
+
+const RELAY: usize = 3;
+
+/// Creates three pools in a line, and a relay without stake that connects to the outer two.
+fn create_nodes(network: &TestNetwork) -> Vec<TestNode> {
+    let keys = network
+        .pools
+        .iter()
+        .map(|pool| &pool.keys.node_key)
+        .chain([&network.wallet_key]);
+    let mut nodes: Vec<_> = keys.map(|key| TestNode::with_key(network, key)).collect();
+    for (first, second) in [(0, 1), (1, 2), (RELAY, 0), (RELAY, 2)] {
+        for (index, peer) in [(first, second), (second, first)] {
+            let identity = nodes[peer].node_key.public_key();
+            let info = PeerInfo {
+                identity,
+                address: ([127, 0, 0, 1], 0).into(),
+                is_outbound: index == first,
+                round_trip_time: STEP,
+            };
+            let node = &mut nodes[index];
+            node.mempool
+                .add_peer(&mut node.effects, PeerId(peer as u64), &info);
+        }
+    }
+    nodes.iter_mut().for_each(|node| node.add_body(&[]));
+    run_nodes(&mut nodes, 1);
+    nodes
+}
+
+fn deliver_message(node: &mut TestNode, sender: usize, message: MempoolMessage) {
+    node.mempool
+        .handle_message(&mut node.effects, PeerId(sender as u64), message);
+    node.process_outputs();
+}
+
+fn run_nodes(nodes: &mut [TestNode], seconds: u32) {
+    for _ in 0..seconds * 10 {
+        for index in 0..nodes.len() {
+            nodes[index].advance_step();
+            for (peer, message) in std::mem::take(&mut nodes[index].sent) {
+                deliver_message(&mut nodes[peer.0 as usize], index, message);
+            }
+        }
+    }
+}
+
+fn count_sealed(nodes: &[TestNode]) -> usize {
+    nodes.iter().map(|node| node.get_sealed_ids().len()).sum()
+}
+
+#[test]
+fn copies_sent_to_every_node_are_bundled_once() {
+    let network = create_network();
+    let mut nodes = create_nodes(&network);
+    for payment in (0..50).map(|index| network.create_payment(index)) {
+        nodes
+            .iter_mut()
+            .for_each(|node| node.submit_transaction(&payment).unwrap());
+    }
+    run_nodes(&mut nodes, 3);
+    for bundle in nodes
+        .iter()
+        .flat_map(|node| node.sealed.clone())
+        .collect::<Vec<_>>()
+    {
+        nodes
+            .iter_mut()
+            .for_each(|node| node.add_bundle(bundle.clone()));
+    }
+    run_nodes(&mut nodes, 30);
+    assert_eq!(count_sealed(&nodes), 50);
+}
+
+#[test]
+fn a_denial_without_a_bundle_only_delays() {
+    let network = create_network();
+    let mut nodes = create_nodes(&network);
+    for index in [0, 2] {
+        nodes[index]
+            .submit_transaction(&network.create_payment(0))
+            .unwrap();
+    }
+    run_nodes(&mut nodes, 5);
+    assert_eq!(count_sealed(&nodes), 1);
+    run_nodes(&mut nodes, 15);
+    assert_eq!(count_sealed(&nodes), 2);
+}
+
+#[test]
+fn a_relay_moves_a_chain_from_a_refusing_pool_to_another() {
+    for (refusing, accepting) in [(0, 2), (2, 0)] {
+        let network = create_network();
+        let mut nodes = create_nodes(&network);
+        let node = &mut nodes[refusing];
+        node.mempool.set_synced(&mut node.effects, false);
+        let chain = std::iter::successors(Some(network.create_payment(0)), |parent| {
+            Some(network.create_child(parent))
+        });
+        let chain: Vec<_> = chain.take(200).collect();
+        chain
+            .iter()
+            .for_each(|transaction| nodes[RELAY].submit_transaction(transaction).unwrap());
+        run_nodes(&mut nodes, 5);
+        assert_eq!(nodes[accepting].get_sealed_ids(), collect_ids(&chain));
+        assert_eq!(count_sealed(&nodes), 200);
+    }
+}
+
+#[test]
+fn malformed_messages_are_violations() {
+    let mut node = create_nodes(&create_network()).remove(0);
+    let create_batch =
+        |size| MempoolMessage::Forward(vec![EncodedTransaction(vec![0; size].into())]);
+    for message in [
+        create_batch(10),
+        create_batch(20_000),
+        MempoolMessage::Claim(vec![0; 801]),
+    ] {
+        deliver_message(&mut node, RELAY, message);
+        assert_eq!(
+            node.effects.poll_violation().unwrap().0,
+            PeerId(RELAY as u64)
+        );
+    }
+}

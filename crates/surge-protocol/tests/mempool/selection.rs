@@ -1,0 +1,137 @@
+//! What a producer selects for ranking blocks and EBs.
+
+use rand::{Rng, SeedableRng, seq::SliceRandom};
+use rand_chacha::ChaCha8Rng;
+use surge_protocol::BranchView;
+
+use crate::node::*;
+
+#[test]
+fn the_lane_switches_on_for_a_valid_backlog_of_three_blocks() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let payments: Vec<_> = (0..541)
+        .map(|index| network.create_payment(index))
+        .collect();
+    let orphans: Vec<_> = (600..700)
+        .map(|index| network.create_child(&network.create_payment(index)))
+        .collect();
+    node.receive_transactions(&payments[..540]);
+    node.receive_transactions(&payments[1..100]);
+    node.receive_transactions(&orphans);
+    assert!(!node.should_announce());
+    node.receive_transactions(&payments[540..]);
+    assert!(node.should_announce());
+
+    node.announce_endorser_block(&node.select_endorser_block(1_000_000).unwrap());
+    node.advance_seconds(6);
+    assert!(!node.should_announce(), "the load has ended");
+}
+
+#[test]
+fn a_body_takes_the_highest_fees_that_leave_the_branch_committable() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let (reference, output) = &network.funds[1];
+    let announced = network.sign_transaction(
+        network
+            .begin_payment(0)
+            .add_reference_input(*reference, output),
+    );
+    let child = network.create_child(&announced);
+    node.announce_endorser_block(&network.create_endorser_block(0, &[announced]));
+    let [rival, reference_spender, low, high] =
+        [(0, 900), (1, 900), (2, 100), (3, 200)].map(|(index, percent)| {
+            network.sign_transaction(network.begin_payment(index).set_fee_percent(percent))
+        });
+    node.receive_transactions(&[rival, reference_spender, child, low.clone(), high.clone()]);
+    assert_eq!(node.select_body(90_000), [high.id(), low.id()]);
+    assert_eq!(node.select_body(high.size() as u64 + 3), [high.id()]);
+}
+
+#[test]
+fn a_producer_reselects_the_blocks_that_it_cuts_but_not_those_that_it_commits() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let payments: Vec<_> = (0..200)
+        .map(|index| network.create_payment(index))
+        .collect();
+    let rivals: Vec<_> = (0..100)
+        .map(|index| network.sign_transaction(network.begin_payment(index)))
+        .collect();
+    node.receive_transactions(&rivals);
+    node.announce_endorser_block(&node.select_endorser_block(1_000_000).unwrap());
+    node.receive_transactions(&payments);
+    assert_eq!(node.select_all(), collect_ids(&payments[100..]));
+    node.branch.endorser_blocks.clear();
+    assert_eq!(node.select_all(), collect_ids(&payments[100..]));
+    node.branch = BranchView::new(&node.chain.tip().ledger, Vec::new());
+    assert_eq!(
+        node.select_all(),
+        collect_ids(rivals.iter().chain(&payments[100..]))
+    );
+}
+
+#[test]
+fn conflicting_transactions_leave_the_pool() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let winners: Vec<_> = (0..100)
+        .map(|index| network.sign_transaction(network.begin_payment(index)))
+        .collect();
+    node.receive_transactions(
+        &(0..100)
+            .map(|index| network.create_payment(index))
+            .collect::<Vec<_>>(),
+    );
+    node.add_body(&winners.iter().collect::<Vec<_>>());
+    node.advance_seconds(9);
+    assert_eq!(node.mempool.get_snapshot().estimate_transaction_count(), 0);
+}
+
+#[test]
+fn junk_that_uses_up_the_allowance_does_not_block_later_bundles() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let expired = network.sign_transaction(network.begin_payment(0).set_ttl(0).pad_to(15_000));
+    for index in 1..40 {
+        node.receive_transactions(&[network.create_payment(index), expired.clone()]);
+    }
+    let payments: Vec<_> = (100..400)
+        .map(|index| network.create_payment(index))
+        .collect();
+    for chunk in payments.chunks(32) {
+        node.add_bundle(network.create_bundle(0, chunk));
+    }
+    let selected = node.select_all();
+    assert!(selected.ends_with(&collect_ids(&payments)) && selected.len() < 339);
+}
+
+#[test]
+fn shuffled_chains_are_selected_whole_and_any_budget_yields_a_valid_block() {
+    let network = create_network();
+    for seed in 0..20 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let mut transactions = Vec::new();
+        for index in 0..10 {
+            let chain = std::iter::successors(Some(network.create_payment(index)), |parent| {
+                Some(network.create_child(parent))
+            });
+            transactions.extend(chain.take(rng.random_range(1..20)));
+        }
+        let expected_count = transactions.len();
+        transactions.extend_from_within(..10);
+        transactions.shuffle(&mut rng);
+        let mut node = TestNode::new(&network);
+        node.receive_transactions(&transactions);
+        assert_eq!(node.select_all().len(), expected_count, "seed {seed}");
+        assert_eq!(
+            node.select_body(90_000).len(),
+            expected_count,
+            "seed {seed}"
+        );
+        for _ in 0..20 {
+            node.select_endorser_block(rng.random_range(0..30_000));
+        }
+    }
+}

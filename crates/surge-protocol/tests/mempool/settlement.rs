@@ -1,0 +1,118 @@
+//! Statuses across conflicts, rollbacks, expiry and restarts.
+
+use crate::node::*;
+
+#[test]
+fn a_lost_conflict_is_reversible_until_it_is_confirmed() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let (loser, winner) = (
+        network.create_payment(0),
+        network.sign_transaction(network.begin_payment(0)),
+    );
+    let child = network.create_child(&loser);
+    node.submit_transaction(&loser).unwrap();
+    node.submit_transaction(&child).unwrap();
+    let get_finality = |node: &TestNode| {
+        [&loser, &child]
+            .map(|transaction| node.get_expiry(transaction).map(|expiry| expiry.is_final))
+    };
+
+    node.add_body(&[&winner]);
+    assert_eq!(get_finality(&node), [Some(false); 2]);
+    node.roll_back_chain();
+    assert_eq!(get_finality(&node), [None; 2]);
+    assert_eq!(node.get_metric("mempool_pending_transactions"), 2);
+    node.add_body(&[&winner]);
+    node.confirm_tip();
+    assert_eq!(get_finality(&node), [Some(true); 2]);
+    assert!(
+        node.get_expiry(&loser)
+            .unwrap()
+            .reason
+            .contains(&winner.id().to_string())
+    );
+}
+
+#[test]
+fn transactions_of_an_orphaned_commit_return_and_land_once() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let payments: Vec<_> = (0..100)
+        .map(|index| network.create_payment(index))
+        .collect();
+    payments
+        .iter()
+        .for_each(|payment| node.submit_transaction(payment).unwrap());
+    node.advance_seconds(1);
+    node.announce_endorser_block(&node.select_endorser_block(1_000_000).unwrap());
+    node.commit_branch();
+    // Deep and old enough that only the store has the transactions and their bundles.
+    (0..3).for_each(|_| node.add_body(&[]));
+    node.advance_seconds(1);
+    assert_eq!(node.select_all(), []);
+    assert_eq!(node.get_metric("mempool_pending_transactions"), 0);
+
+    node.roll_back_chain();
+    assert_eq!(node.get_metric("mempool_pending_transactions"), 100);
+    assert_eq!(node.select_all(), collect_ids(&payments));
+}
+
+#[test]
+fn a_bundle_that_producers_never_saw_is_sent_again() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let payment = network.create_payment(0);
+    node.submit_transaction(&payment).unwrap();
+    node.advance_seconds(60);
+    assert_eq!(node.sealed.len(), 1, "no block has skipped it yet");
+    node.add_body(&[]);
+    node.advance_seconds(6);
+    assert_eq!(node.get_sealed_ids(), [payment.id(); 2]);
+}
+
+#[test]
+fn a_passed_ttl_is_final_only_after_the_commit_window() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let parent = network.sign_transaction(network.begin_payment(0).set_ttl(40));
+    let child = network.create_child(&parent);
+    node.submit_transaction(&parent).unwrap();
+    node.submit_transaction(&child).unwrap();
+    for (seconds, is_final) in [(30, false), (180, true)] {
+        node.advance_seconds(seconds);
+        node.add_body(&[]);
+        node.confirm_tip();
+        node.advance_seconds(11);
+        assert_eq!(
+            [&parent, &child].map(|transaction| node.get_expiry(transaction).unwrap().is_final),
+            [is_final; 2]
+        );
+    }
+}
+
+#[test]
+fn a_restart_resolves_every_admission() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let payments = [0, 1, 2, 3].map(|index| network.create_payment(index));
+    payments
+        .iter()
+        .for_each(|payment| node.submit_transaction(payment).unwrap());
+    let [confirmed, outbid, included, pending] = &payments;
+    node.restart_mempool();
+    node.add_body(&[
+        confirmed,
+        &network.sign_transaction(network.begin_payment(1)),
+    ]);
+    node.confirm_tip();
+    node.add_body(&[included]);
+    node.mempool.set_synced(&mut node.effects, true);
+    node.advance_seconds(15);
+    assert_eq!(node.get_sealed_ids(), [pending.id()]);
+    assert!(node.get_expiry(outbid).unwrap().is_final);
+
+    node.roll_back_chain();
+    node.advance_seconds(15);
+    assert_eq!(node.get_sealed_ids(), [pending.id(), included.id()]);
+}
