@@ -71,6 +71,13 @@ impl LedgerDiff {
             .map(|&index| self.transaction_ids[index as usize])
     }
 
+    /// Every input, with the index in [`Self::transaction_ids`] of the transaction that spends it.
+    pub fn iter_spenders(&self) -> impl Iterator<Item = (&OutputReference, usize)> {
+        self.spenders
+            .iter()
+            .map(|(reference, &index)| (reference, index as usize))
+    }
+
     /// Returns whether `other` spends an output that this diff spends or reads. The cost is
     /// proportional to the size of `other`.
     pub fn is_invalidated_by(&self, other: &Self) -> bool {

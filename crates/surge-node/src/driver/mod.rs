@@ -26,7 +26,6 @@ use std::{
     time::{Duration, Instant},
 };
 
-use futures_util::FutureExt;
 use surge_consensus::{ChainConfig, Genesis, NodeKeys};
 use surge_protocol::{Event, JobContext, Node, StateMachine, votes::VoteCache};
 use surge_storage::{Database, StorageError};
@@ -48,7 +47,7 @@ use crate::{
     network::{self, Network, Transport},
 };
 
-/// Time for which a stopping node finishes the HTTP requests in progress.
+/// Time for which a stopping node waits for the queries in progress.
 const API_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Turns a new [`Node`] into the state machine that the driver runs.
@@ -303,12 +302,15 @@ fn spawn_api(
     api: Arc<ApiState>,
     shared: Arc<Shared>,
 ) -> io::Result<()> {
-    let signal = tasks::listen_for_signals()?.shared();
-    let server = api::serve(listener, config.api.clone(), api, signal.clone());
+    let server = api::serve(
+        listener,
+        config.api.clone(),
+        api,
+        tasks::listen_for_signals()?,
+    );
     tokio::spawn(async move {
-        tokio::select! {
-            result = server => result.unwrap_or_else(|error| tracing::error!(%error, "the API failed")),
-            () = signal.then(|()| tokio::time::sleep(API_SHUTDOWN_TIMEOUT)) => {}
+        if let Err(error) = server.await {
+            tracing::error!(%error, "the API failed");
         }
         shared.send_input(Input::Stop);
     });

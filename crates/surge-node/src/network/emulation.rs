@@ -9,11 +9,13 @@ use std::{
     time::{Duration, Instant},
 };
 
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+
 use super::{Datagram, rate_limiter::RateLimiter};
 use crate::config::{LinkEmulation, convert_to_bytes_per_s};
 
 /// A datagram that would wait longer than this for the link is dropped.
-pub const MAX_QUEUE_DELAY: Duration = Duration::from_millis(250);
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(250);
 const PARTITION_READ_INTERVAL: Duration = Duration::from_millis(100);
 
 /// One direction of the link.
@@ -59,6 +61,7 @@ pub struct EmulatedLink {
     pub uplink: LinkQueue,
     pub downlink: LinkQueue,
     loss_probability: f64,
+    rng: SmallRng,
     default_delay_ms: f64,
     delays_ms: HashMap<SocketAddr, f64>,
     partition_file: Option<PathBuf>,
@@ -67,7 +70,7 @@ pub struct EmulatedLink {
 }
 
 impl EmulatedLink {
-    pub fn new(config: &LinkEmulation, now: Instant) -> Self {
+    pub fn new(config: &LinkEmulation, loss_seed: u64, now: Instant) -> Self {
         let delays_ms = config.delays.iter().flat_map(|group| {
             group
                 .addresses
@@ -78,6 +81,7 @@ impl EmulatedLink {
             uplink: LinkQueue::new(config.mbit_s, now),
             downlink: LinkQueue::new(config.mbit_s, now),
             loss_probability: config.loss_percent / 100.0,
+            rng: SmallRng::seed_from_u64(loss_seed),
             default_delay_ms: config.default_delay_ms,
             delays_ms: delays_ms.collect(),
             partition_file: config.partition_file.clone(),
@@ -90,7 +94,7 @@ impl EmulatedLink {
         // A datagram that is lost on the way has still used the uplink.
         if let Some(sent_at) = self.uplink.reserve_capacity(now, &datagram)
             && !self.blocked_addresses.contains(&datagram.address)
-            && !rand::random_bool(self.loss_probability)
+            && !self.rng.random_bool(self.loss_probability)
         {
             let delay_ms = self
                 .delays_ms

@@ -68,7 +68,7 @@ impl Network {
             poll,
             _waker: waker.clone(),
             transport,
-            link: emulation.map(|config| EmulatedLink::new(config, Instant::now())),
+            link: emulation.map(|config| EmulatedLink::new(config, rand::random(), Instant::now())),
             metrics,
             sent: TrafficCounters::new(metrics, "sent"),
             received: TrafficCounters::new(metrics, "received"),

@@ -29,6 +29,10 @@ pub fn build_configs(
     node_key: &ed25519::SecretKey,
     genesis_hash: &Hash32,
 ) -> Result<(ClientConfig, ServerConfig), Error> {
+    #[allow(
+        deprecated,
+        reason = "peer traffic is public, so it needs no post-quantum secrecy"
+    )]
     let provider = Arc::new(rustls::crypto::ring::default_provider());
     let protocols = vec![format!("surge/{WIRE_VERSION}/{genesis_hash}").into_bytes()];
     let spki = [SPKI_PREFIX, &node_key.public_key().0].concat();

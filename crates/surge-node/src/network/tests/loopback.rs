@@ -1,0 +1,174 @@
+//! The network thread on real sockets. A busy machine only delays these tests, so they check the
+//! limits that the emulation must keep, and not speed.
+
+use std::{
+    fs, iter,
+    net::{SocketAddr, UdpSocket},
+    sync::{
+        atomic::{AtomicU64, Ordering},
+        mpsc,
+    },
+    thread::{self, Scope},
+    time::{Duration, Instant},
+};
+
+use surge_crypto::Hash32;
+use surge_protocol::{PeerId, PeerInfo, Priority};
+
+use super::{LINK_BYTES_PER_S, create_key, create_link};
+use crate::{
+    LinkEmulation,
+    metrics::Metrics,
+    network::{
+        Command, Network, NetworkEvent, Transport, bind_socket, rate_limiter::BURST_DURATION,
+    },
+};
+
+const EVENT_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub struct Host {
+    pub address: SocketAddr,
+    pub network: Network,
+    pub events: mpsc::Receiver<NetworkEvent>,
+}
+
+impl Host {
+    pub fn spawn<'scope>(
+        scope: &'scope Scope<'scope, '_>,
+        index: usize,
+        link: Option<&LinkEmulation>,
+        metrics: &'scope Metrics,
+    ) -> Self {
+        let socket = bind_socket(([127, 0, 0, 1], 0).into()).unwrap();
+        let address = socket.local_addr().unwrap();
+        let transport = Transport::new(
+            &create_key(index),
+            &Hash32::default(),
+            LINK_BYTES_PER_S,
+            true,
+            Instant::now(),
+        );
+        let (sender, events) = mpsc::channel();
+        let deliver_events = move |events: Vec<_>| {
+            events
+                .into_iter()
+                .for_each(|event| drop(sender.send(event)))
+        };
+        let network =
+            Network::spawn(scope, socket, transport, link, metrics, deliver_events).unwrap();
+        Self {
+            address,
+            network,
+            events,
+        }
+    }
+
+    pub fn wait_for_event(&self) -> NetworkEvent {
+        self.events.recv_timeout(EVENT_TIMEOUT).unwrap()
+    }
+
+    fn connect(&self, address: SocketAddr) -> (PeerId, PeerInfo) {
+        self.network
+            .submit_commands(vec![Command::Connect(address)]);
+        match self.wait_for_event() {
+            NetworkEvent::Connected(peer, info) => (peer, info),
+            event => panic!("expected a connection, got {event:?}"),
+        }
+    }
+}
+
+/// Forwards datagrams between one client and `server`, and counts the IP bytes toward `server`.
+fn run_relay(socket: &UdpSocket, server: SocketAddr, ip_bytes: &AtomicU64) {
+    socket
+        .set_read_timeout(Some(Duration::from_secs(2)))
+        .unwrap();
+    let mut buffer = [0; 2000];
+    let mut client = server;
+    while let Ok((length, source)) = socket.recv_from(&mut buffer) {
+        assert!(length <= 1472);
+        if source != server {
+            client = source;
+            ip_bytes.fetch_add(length as u64 + 28, Ordering::Relaxed);
+        }
+        socket
+            .send_to(
+                &buffer[..length],
+                if source == server { client } else { server },
+            )
+            .unwrap();
+    }
+}
+
+/// Sends 300 kB through a relay, with 2 Mb/s and 40 ms of one-way delay emulated at one end.
+fn check_transfer(sender_link: Option<&LinkEmulation>, receiver_link: Option<&LinkEmulation>) {
+    let metrics = [Metrics::default(), Metrics::default()];
+    let relay = bind_socket(([127, 0, 0, 1], 0).into()).unwrap();
+    relay.set_nonblocking(false).unwrap();
+    let relayed_bytes = AtomicU64::new(0);
+    thread::scope(|scope| {
+        let sender = Host::spawn(scope, 0, sender_link, &metrics[0]);
+        let receiver = Host::spawn(scope, 1, receiver_link, &metrics[1]);
+        let (relay, relayed_bytes) = (&relay, &relayed_bytes);
+        scope.spawn(move || run_relay(relay, receiver.address, relayed_bytes));
+        let (peer, info) = sender.connect(relay.local_addr().unwrap());
+        assert!(info.round_trip_time >= Duration::from_millis(40));
+
+        // One message at a time fits the emulated queue, so that nothing is dropped.
+        let start = Instant::now();
+        for _ in 0..6 {
+            let message = vec![7; 50_000].into();
+            sender.network.submit_commands(vec![Command::Send {
+                peer,
+                priority: Priority::Loose,
+                message,
+            }]);
+            iter::repeat_with(|| receiver.wait_for_event())
+                .find(|event| matches!(event, NetworkEvent::Message { .. }));
+        }
+        assert!(start.elapsed() >= 6 * (Duration::from_millis(200) - BURST_DURATION));
+    });
+    let counted_bytes = metrics[0].ip_bytes.with_label_values(&["sent"]).get();
+    assert!(counted_bytes > 310_000);
+    assert_eq!(counted_bytes, relayed_bytes.into_inner());
+}
+
+#[test]
+fn the_uplink_keeps_its_cap_and_the_metrics_count_the_bytes_on_the_wire() {
+    check_transfer(Some(&create_link(2.0, 80.0, 0.0)), None);
+}
+
+#[test]
+fn the_downlink_keeps_its_cap() {
+    check_transfer(None, Some(&create_link(2.0, 80.0, 0.0)));
+}
+
+#[test]
+fn the_partition_file_cuts_and_restores_a_link() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("partition.json");
+    let link = LinkEmulation {
+        partition_file: Some(path.clone()),
+        ..create_link(10.0, 0.0, 0.0)
+    };
+    let metrics = Metrics::default();
+    thread::scope(|scope| {
+        let client = Host::spawn(scope, 0, None, &metrics);
+        let server = Host::spawn(scope, 1, Some(&link), &metrics);
+        client.connect(server.address);
+        assert!(matches!(
+            server.wait_for_event(),
+            NetworkEvent::Connected(..)
+        ));
+        fs::write(&path, serde_json::to_vec(&[client.address]).unwrap()).unwrap();
+        assert!(matches!(
+            client.wait_for_event(),
+            NetworkEvent::Disconnected(_)
+        ));
+        assert!(matches!(
+            server.wait_for_event(),
+            NetworkEvent::Disconnected(_)
+        ));
+        fs::remove_file(&path).unwrap();
+        client.connect(server.address);
+    });
+}
