@@ -35,7 +35,7 @@ fn get_level_width(units: Coin) -> Coin {
 
 /// Returns the minimum fee without the part for reference scripts, which needs the ledger state.
 fn compute_base_fee(parameters: &LedgerParameters, transaction: &VerifiedTransaction) -> Coin {
-    parameters.fee_constant + parameters.fee_per_byte * transaction.size() as u64
+    parameters.compute_min_fee(transaction.size(), 0)
 }
 
 /// Returns whether `transaction` pays enough to bypass a congested or stalled lane.

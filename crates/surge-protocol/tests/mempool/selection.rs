@@ -135,3 +135,26 @@ fn shuffled_chains_are_selected_whole_and_any_budget_yields_a_valid_block() {
         }
     }
 }
+
+#[test]
+fn one_origin_cannot_use_up_the_attempts_of_a_selection() {
+    let network = create_network();
+    let mut node = TestNode::with_key(&network, &network.pools[1].keys.node_key);
+    let junk = vec![
+        network.sign_transaction(
+            network
+                .begin_payment(0)
+                .set_valid_from(u64::MAX)
+                .set_fee_percent(900)
+        );
+        64
+    ];
+    for slot in 0..1_000 {
+        node.add_bundle(network.create_bundle(slot, &junk));
+    }
+    let payment = network.create_payment(1);
+    node.submit_transaction(&payment).unwrap();
+    node.advance_seconds(1);
+    assert_eq!(node.select_body(90_000), [payment.id()]);
+    assert_eq!(node.select_all(), [payment.id()]);
+}

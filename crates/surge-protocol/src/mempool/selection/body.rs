@@ -6,7 +6,7 @@ use foldhash::HashMap;
 use surge_consensus::{ChainConfig, EpochContext, TRANSACTION_FRAMING_BYTES};
 use surge_ledger::{Lane, LedgerState, Slot, TransactionError, TransactionId, VerifiedTransaction};
 
-use super::{MempoolSnapshot, begin_batch, iter_transactions};
+use super::{AttemptBudget, Candidate, MempoolSnapshot, begin_batch, iter_transactions};
 use crate::{
     BranchView,
     mempool::fees::{self, FeeLevel},
@@ -17,8 +17,9 @@ use crate::{
 const SURGE_BODY_BYTES: u64 = 8_192;
 /// Time in the pool after which a transaction goes into a body although the lane works.
 const OVERDUE_AGE: Duration = Duration::from_secs(20);
-/// Most transactions that are tried for one body.
-const MAX_BODY_ATTEMPTS: usize = 4_000;
+
+/// A transaction with the bundle that holds it.
+type Bundled<'a> = (&'a Candidate, &'a Arc<VerifiedTransaction>);
 
 impl MempoolSnapshot {
     /// Returns transactions that are valid in order on `ledger` and leave `pending` committable.
@@ -39,21 +40,27 @@ impl MempoolSnapshot {
         } else {
             max_bytes
         };
-        let mut stack = self.rank_for_body(config, context, slot, pending, is_lane_working);
-        stack.truncate(MAX_BODY_ATTEMPTS);
+        let candidates = self.collect_unselected(context, pending);
+        let mut stack = rank_transactions(config, context, slot, &candidates, is_lane_working);
         stack.reverse();
 
         let mut batch = begin_batch(ledger, context, slot, Lane::Ranking);
-        let mut children: HashMap<TransactionId, Vec<Arc<VerifiedTransaction>>> =
-            HashMap::default();
+        let mut children: HashMap<TransactionId, Vec<Bundled>> = HashMap::default();
+        let mut attempts = AttemptBudget::default();
         let mut selected = Vec::new();
         let mut used_bytes = 0;
-        while let Some(transaction) = stack.pop().filter(|_| used_bytes < target_bytes) {
+        while let Some((candidate, transaction)) = stack.pop().filter(|_| used_bytes < target_bytes)
+        {
             let size = (transaction.size() + TRANSACTION_FRAMING_BYTES) as u64;
-            if used_bytes + size > max_bytes || conflicts_with_branch(&transaction, pending) {
+            if used_bytes + size > max_bytes
+                || !attempts.has_attempt(candidate)
+                || conflicts_with_branch(transaction, pending)
+            {
                 continue;
             }
-            match batch.apply(&transaction) {
+            let result = batch.apply(transaction);
+            attempts.record_attempt(candidate, result.is_ok());
+            match result {
                 Ok(()) => {
                     used_bytes += size;
                     stack.extend(
@@ -63,50 +70,46 @@ impl MempoolSnapshot {
                             .flatten()
                             .rev(),
                     );
-                    selected.push(transaction);
+                    selected.push(transaction.clone());
                 }
                 Err(TransactionError::MissingInput(input)) => children
                     .entry(input.transaction_id)
                     .or_default()
-                    .push(transaction),
+                    .push((candidate, transaction)),
                 Err(_) => {}
             }
         }
         selected
     }
+}
 
-    /// Returns the eligible transactions by fee, then those that no EB can carry, then by age.
-    fn rank_for_body(
-        &self,
-        config: &ChainConfig,
-        context: &EpochContext,
-        slot: Slot,
-        pending: &BranchView,
-        is_lane_working: bool,
-    ) -> Vec<Arc<VerifiedTransaction>> {
-        let parameters = &context.parameters.ledger;
-        let overdue_time = config.get_slot_start(slot) - OVERDUE_AGE;
-        let candidates = self.collect_unselected(context, pending);
-        let eligible = iter_transactions(&candidates).filter(|(candidate, transaction)| {
-            !is_lane_working
-                || candidate.arrival_time <= overdue_time
-                || transaction.is_ranking_block_only()
-                || fees::is_urgent(parameters, transaction)
-        });
-        let mut transactions: Vec<_> = eligible
-            .map(|(_, transaction)| transaction.clone())
-            .collect();
-        transactions.sort_by_cached_key(|transaction| {
-            let has_no_alternative = transaction.is_ranking_block_only();
-            // While the lane works, it carries the high fees that a small body leaves out.
-            Reverse((
-                has_no_alternative && is_lane_working,
-                FeeLevel::new(parameters, transaction),
-                has_no_alternative,
-            ))
-        });
-        transactions
-    }
+/// Returns the eligible transactions by fee, then those that no EB can carry, then by age.
+fn rank_transactions<'a>(
+    config: &ChainConfig,
+    context: &EpochContext,
+    slot: Slot,
+    candidates: &'a [Candidate],
+    is_lane_working: bool,
+) -> Vec<Bundled<'a>> {
+    let parameters = &context.parameters.ledger;
+    let overdue_time = config.get_slot_start(slot) - OVERDUE_AGE;
+    let eligible = iter_transactions(candidates).filter(|(candidate, transaction)| {
+        !is_lane_working
+            || candidate.arrival_time <= overdue_time
+            || transaction.is_ranking_block_only()
+            || fees::is_urgent(parameters, transaction)
+    });
+    let mut transactions: Vec<_> = eligible.collect();
+    transactions.sort_by_cached_key(|(_, transaction)| {
+        let has_no_alternative = transaction.is_ranking_block_only();
+        // While the lane works, it carries the high fees that a small body leaves out.
+        Reverse((
+            has_no_alternative && is_lane_working,
+            FeeLevel::new(parameters, transaction),
+            has_no_alternative,
+        ))
+    });
+    transactions
 }
 
 fn conflicts_with_branch(transaction: &VerifiedTransaction, pending: &BranchView) -> bool {

@@ -12,7 +12,7 @@ use surge_consensus::{
 };
 use surge_ledger::{Lane, LedgerBatch, Slot, TransactionError, TransactionId};
 
-use super::{MAX_ATTEMPTS, MempoolSnapshot, begin_batch};
+use super::{AttemptBudget, MempoolSnapshot, begin_batch};
 use crate::{
     BranchView,
     mempool::{
@@ -52,7 +52,7 @@ impl MempoolSnapshot {
             selected: Vec::new(),
             justified_count: 0,
             children: HashMap::default(),
-            attempt_count: 0,
+            attempts: AttemptBudget::default(),
         };
         (0..candidates.len()).for_each(|index| builder.add_candidate(index));
         builder.build_data()
@@ -116,7 +116,7 @@ struct ManifestBuilder<'a> {
     justified_count: usize,
     /// Transactions that wait for a parent, which may be in a later bundle.
     children: HashMap<TransactionId, Vec<Position>>,
-    attempt_count: usize,
+    attempts: AttemptBudget,
 }
 
 impl ManifestBuilder<'_> {
@@ -144,14 +144,14 @@ impl ManifestBuilder<'_> {
     /// limit prevented the attempt.
     fn try_transaction(&mut self, position: Position, ready: &mut BTreeSet<Position>) -> bool {
         let sizes = self.compute_sizes(position);
-        if self.attempt_count == MAX_ATTEMPTS || !self.is_within_limits(&sizes, position) {
+        let candidate = &self.candidates[position.candidate_index];
+        if !self.attempts.has_attempt(candidate) || !self.is_within_limits(&sizes, position) {
             return false;
         }
-        self.attempt_count += 1;
-        let transaction = &self.candidates[position.candidate_index]
-            .bundle
-            .transactions[position.transaction_index];
-        match self.batch.apply(transaction) {
+        let transaction = &candidate.bundle.transactions[position.transaction_index];
+        let result = self.batch.apply(transaction);
+        self.attempts.record_attempt(candidate, result.is_ok());
+        match result {
             Ok(()) => {
                 self.sizes = sizes;
                 self.is_referenced[position.candidate_index] = true;

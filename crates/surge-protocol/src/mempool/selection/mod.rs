@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use surge_consensus::{BundleHash, ChainConfig, EpochContext, ValidatedEb};
+use surge_crypto::ed25519;
 use surge_ledger::{BatchContext, Lane, LedgerBatch, LedgerState, Slot, VerifiedTransaction};
 
 use super::pool::{Candidate, Mask, get_selection_mask, iter_masked};
@@ -16,6 +17,31 @@ use crate::BranchView;
 const BACKLOG_BLOCK_COUNT: u64 = 3;
 /// Most transactions that one selection tries, which bounds the time to forge.
 const MAX_ATTEMPTS: usize = 60_000;
+
+/// Excess of invalid over valid transactions at which a selection skips the rest of an origin.
+const MAX_ORIGIN_FAILURES: i32 = 4_000;
+
+/// Bounds the work of one selection, and keeps one origin's junk from using all of it.
+#[derive(Default)]
+struct AttemptBudget {
+    attempt_count: usize,
+    excess_failures: HashMap<ed25519::PublicKey, i32>,
+}
+
+impl AttemptBudget {
+    fn has_attempt(&self, candidate: &Candidate) -> bool {
+        let failures = self.excess_failures.get(candidate.bundle.bundle.origin());
+        self.attempt_count < MAX_ATTEMPTS && failures < Some(&MAX_ORIGIN_FAILURES)
+    }
+
+    fn record_attempt(&mut self, candidate: &Candidate, is_valid: bool) {
+        self.attempt_count += 1;
+        *self
+            .excess_failures
+            .entry(*candidate.bundle.bundle.origin())
+            .or_default() += if is_valid { -1 } else { 1 };
+    }
+}
 
 /// The selectable transactions at one moment.
 #[derive(Clone, Debug)]
