@@ -147,7 +147,7 @@ fn create_network(options: &DevnetOptions) -> Result<DevnetManifest> {
     for (index, (node, endpoint)) in nodes.iter().zip(&endpoints).enumerate() {
         layout.write_node(index, &node.keys, &[])?;
         let NodeFiles { config_file, data_directory, .. } = NodeFiles::new(Path::new(""), index);
-        let (api_url, peer_address) = (endpoint.api_url(), endpoint.peer_address);
+        let (api_url, peer_address) = (endpoint.api_url(), endpoint.address);
         manifest.nodes.push(DevnetNode { index, api_url, peer_address, pid: None, config_file, data_directory });
     }
     process::write_json(&options.directory.join(LAYOUT_FILE), &manifest)?;

@@ -37,7 +37,7 @@ pub use node::NodeView;
 pub use outcome::{Outcome, Timeline};
 pub use progress::Progress;
 pub use status::StatusQuery;
-pub use submission::SubmitRequest;
+pub use submission::{SubmitRequest, iter_failover_order};
 pub use storage::{StoredHistory, StoredRow};
 
 /// Time after which a request without an answer counts as `Answer::NoResponse`.

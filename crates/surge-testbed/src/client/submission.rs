@@ -2,7 +2,7 @@
 //!
 //! | Situation | Reaction |
 //! |---|---|
-//! | The entry node is down or unsynced | Use the next available node, by index |
+//! | The entry node is down or unsynced | Use the next available node of [`iter_failover_order`] |
 //! | 503, or no response | Avoid the node for a while and retry on the next one |
 //! | 400 | Retry for [`INVALID_RETRY_MS`]: the parent transaction may not have arrived yet |
 //! | 425 | Give up: the row is refused |
@@ -52,6 +52,13 @@ impl SubmitRequest {
         self.keys.push(key);
         self.transactions.push(bytes);
     }
+}
+
+/// Returns every node, in the order in which a client of `entry_node` tries them. The stride is
+/// large, so that the clients of a failed range of nodes do not all move to one neighbour.
+pub fn iter_failover_order(entry_node: usize, node_count: usize) -> impl Iterator<Item = usize> {
+    let stride = (node_count * 3 / 8..).find(|&stride| num_integer::gcd(stride, node_count) == 1).unwrap_or(1);
+    (0..node_count).map(move |step| (entry_node + step * stride) % node_count)
 }
 
 /// Returns the record of `item` before anything was sent.
@@ -179,7 +186,7 @@ impl Client {
     /// Returns the first available node from `entry_node` on. All clients of one node choose the
     /// same substitute, so a transaction follows its pending parent.
     fn select_node(&self, entry_node: usize, now: RunTime) -> Option<usize> {
-        let mut candidates = (entry_node..self.nodes.len()).chain(0..entry_node);
+        let mut candidates = iter_failover_order(entry_node, self.nodes.len());
         candidates.find(|&node| self.nodes[node].is_available(now))
     }
 

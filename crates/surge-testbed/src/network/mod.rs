@@ -121,7 +121,10 @@ pub fn list_bootstrap_nodes(node: usize, node_count: usize) -> impl Iterator<Ite
 /// Assigns regions and stake, and derives every key from `key_seed`.
 pub(crate) fn plan_nodes(settings: &NetworkSettings, key_seed: &[u8]) -> (Vec<PlannedNode>, Vec<GenesisPool>) {
     let stakes = distribute_stake(settings);
-    let regions = assign_regions(&settings.region_weights, &stakes);
+    let (regions, stakes) = match settings.node_regions.as_slice() {
+        [] => (assign_regions(&settings.region_weights, &stakes), stakes),
+        regions => (regions.to_vec(), assign_stakes(regions, &stakes)),
+    };
     let (mut nodes, mut pools) = (Vec::new(), Vec::new());
     for (index, (stake, region)) in (0u64..).zip(stakes.into_iter().zip(regions)) {
         let seed = Hash32::digest_parts("surge/testbed/pool", &[key_seed, &index.to_le_bytes()]);
@@ -173,6 +176,23 @@ fn assign_regions(weights: &[f64], stakes: &[Coin]) -> Vec<usize> {
         region
     };
     stakes.iter().map(assign_region).collect()
+}
+
+/// Permutes `stakes` over nodes whose `regions` are fixed. Each region's share of the stake is its
+/// share of the nodes, and the order within a region is random.
+fn assign_stakes(regions: &[usize], stakes: &[Coin]) -> Vec<Coin> {
+    let mut nodes: Vec<usize> = (0..regions.len()).collect();
+    nodes.shuffle(&mut ChaCha8Rng::seed_from_u64(0));
+    nodes.sort_by_key(|&node| regions[node]);
+    let mut groups: Vec<_> = nodes.chunk_by(|&left, &right| regions[left] == regions[right]).map(<[usize]>::iter).collect();
+    let weights: Vec<f64> = groups.iter().map(|group| group.len() as f64).collect();
+    let mut assigned_stakes = vec![0; stakes.len()];
+    for (group, &stake) in assign_regions(&weights, stakes).into_iter().zip(stakes) {
+        if let Some(&node) = groups[group].next() {
+            assigned_stakes[node] = stake;
+        }
+    }
+    assigned_stakes
 }
 
 fn plan_fault(fault: &Fault, nodes: &[PlannedNode], rng: &mut ChaCha8Rng) -> FaultRecord {

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use itertools::Itertools;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use surge_consensus::{ChainConfig, Genesis, NodeKeys};
 use surge_node::{DelayGroup, LinkEmulation, NodeConfig, PeerConfig, api::ApiConfig};
 
@@ -21,17 +21,17 @@ const PARTITION_FILE: &str = "partition.json";
 const DATA_DIRECTORY: &str = "data";
 
 /// Where one node can be reached.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub struct Endpoint {
-    pub peer_address: SocketAddr,
-    pub api_address: SocketAddr,
+    /// UDP for the node's peers, and TCP for its API.
+    pub address: SocketAddr,
     pub region: usize,
 }
 
 impl Endpoint {
     /// The base URL of the node's HTTP API.
     pub fn api_url(&self) -> String {
-        format!("http://{}", self.api_address)
+        format!("http://{}", self.address)
     }
 }
 
@@ -111,19 +111,19 @@ impl NetworkLayout<'_> {
             keys_file: KEYS_FILE.into(),
             data_directory: DATA_DIRECTORY.into(),
             peers: PeerConfig {
-                listen_address: get_listen_address(endpoint.peer_address),
-                public_address: Some(endpoint.peer_address.to_string()),
-                bootstrap_addresses: bootstrap_nodes.map(|node| self.endpoints[node].peer_address.to_string()).collect(),
+                listen_address: get_listen_address(endpoint.address),
+                public_address: Some(endpoint.address.to_string()),
+                bootstrap_addresses: bootstrap_nodes.map(|node| self.endpoints[node].address.to_string()).collect(),
                 link_mbit_s: self.settings.link_mbit_s,
                 target_peer_count: self.settings.target_peer_count,
             },
-            api: ApiConfig::new(get_listen_address(endpoint.api_address)),
+            api: ApiConfig::new(get_listen_address(endpoint.address)),
             link_emulation: self.is_emulated.then(|| self.create_link_emulation(endpoint.region)),
         }
     }
 
     fn create_link_emulation(&self, own_region: usize) -> LinkEmulation {
-        let mut addresses_by_region = self.endpoints.iter().map(|endpoint| (endpoint.region, endpoint.peer_address)).into_group_map();
+        let mut addresses_by_region = self.endpoints.iter().map(|endpoint| (endpoint.region, endpoint.address)).into_group_map();
         let delays = self.settings.region_rtt_ms[own_region].iter().enumerate().map(|(region, rtt_ms)| DelayGroup {
             delay_ms: rtt_ms / 2.0,
             addresses: addresses_by_region.remove(&region).unwrap_or_default(),

@@ -12,7 +12,7 @@ use super::Endpoint;
 /// Below the ephemeral range, so that no outgoing connection takes the port of a stopped node.
 const PORT_RANGE: Range<u16> = 10_000..32_000;
 
-/// Returns one endpoint per element of `regions`. Its API and peer sockets share a port number.
+/// Returns one endpoint per element of `regions`.
 pub fn allocate_loopback_endpoints(regions: impl Iterator<Item = usize>) -> Result<Vec<Endpoint>> {
     // A random start keeps networks that start at the same time from choosing the same ports.
     let first_port = rand::random_range(PORT_RANGE);
@@ -22,7 +22,7 @@ pub fn allocate_loopback_endpoints(regions: impl Iterator<Item = usize>) -> Resu
         .filter(|address| TcpListener::bind(address).is_ok() && UdpSocket::bind(address).is_ok());
     let allocate_endpoint = |region| {
         let address = addresses.next().with_context(|| format!("too few loopback ports in {PORT_RANGE:?} are free"))?;
-        Ok(Endpoint { peer_address: address, api_address: address, region })
+        Ok(Endpoint { address, region })
     };
     regions.map(allocate_endpoint).collect()
 }

@@ -55,6 +55,9 @@ pub struct NetworkSettings {
     pub stake_distribution: StakeDistribution,
     pub stake_zipf_exponent: f64,
     pub target_peer_count: usize,
+    /// The region of each node, from a host list. If it is not empty, it replaces `region_weights`.
+    #[serde(skip)]
+    pub node_regions: Vec<usize>,
 }
 
 impl Default for NetworkSettings {
@@ -69,6 +72,7 @@ impl Default for NetworkSettings {
             stake_distribution: StakeDistribution::Uniform,
             stake_zipf_exponent: 0.4,
             target_peer_count: 12,
+            node_regions: Vec::new(),
         }
     }
 }
@@ -145,6 +149,9 @@ impl NetworkSettings {
         check_range("the length of network.region_weights", region_count, 1..=64)?;
         for &weight in &self.region_weights {
             check_range("an element of network.region_weights", weight, 0.000_001..=1e6)?;
+        }
+        for &region in &self.node_regions {
+            check_range("the region of a host", region, 0..=region_count - 1)?;
         }
         let row_lengths: Vec<_> = self.region_rtt_ms.iter().map(Vec::len).collect();
         ensure!(

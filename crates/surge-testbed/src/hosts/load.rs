@@ -1,0 +1,114 @@
+//! Sends one host's shard of the load, observes its nodes and saves what it sees.
+
+use std::{fs, path::{Path, PathBuf}};
+
+use anyhow::{Context, Result};
+use surge_crypto::Hash32;
+use tokio::task::spawn_blocking;
+
+use super::{Deployment, Shard, ShardMap, record_file::HostRecord};
+use crate::{
+    client::{Client, Progress},
+    driver::{HttpDriver, LoadSource, NodeApi, RunClock},
+    process::{self, Endpoint},
+    record::RunTime,
+};
+
+/// Under the host's directory: the full record from which a restart resumes, and the status line.
+const STATE_DIRECTORY: &str = "load";
+const STATE_FILE: &str = "state";
+const STATUS_FILE: &str = "status.txt";
+/// The state is saved every second, plus a millisecond per this many rows, which keeps the cost
+/// of saving near 1% of a core.
+const ROWS_PER_SAVE_DELAY_MS: usize = 20;
+/// Period at which the reduced record is written while the run goes on.
+const EXPORT_INTERVAL_MS: RunTime = 30_000;
+const FAST_COMPRESSION: i32 = 3;
+const BEST_COMPRESSION: i32 = 19;
+
+/// The options of `surge hosts load`.
+#[derive(Clone, Debug)]
+pub struct LoadOptions {
+    pub host_index: usize,
+    pub start_time_s: u64,
+    pub directory: PathBuf,
+    /// Receives the reduced record.
+    pub record_file: PathBuf,
+}
+
+/// Runs the host's clients until they have drained. Resumes the state of an earlier process.
+pub async fn run_load(deployment: &Deployment, options: &LoadOptions, mut on_progress: impl FnMut(Progress)) -> Result<()> {
+    let state_directory = options.directory.join(STATE_DIRECTORY);
+    let _lock = process::lock_directory(&state_directory)?;
+    let state_file = state_directory.join(STATE_FILE);
+    let (mut driver, genesis_hash) = start_driver(deployment, options, &state_file)?;
+    let create_record = |driver: &HttpDriver, is_complete| HostRecord {
+        genesis_hash,
+        start_time_s: options.start_time_s,
+        host_index: options.host_index,
+        end_ms: driver.clock.now(),
+        is_complete,
+        cpu_fraction: driver.cpu.get_peak_fraction(),
+        history: driver.client.get_history(),
+    };
+    let (mut next_save_ms, mut next_export_ms) = (0, 0);
+    let mut save = spawn_blocking(|| Ok(()));
+    while !driver.is_drained() {
+        driver.run_until_tick().await;
+        let now = driver.clock.now();
+        let progress = driver.client.get_progress(now);
+        if now >= next_save_ms && save.is_finished() {
+            save.await??;
+            next_save_ms = now + (progress.submitted_count / ROWS_PER_SAVE_DELAY_MS) as RunTime;
+            let record_file = (now >= next_export_ms).then(|| {
+                next_export_ms = now + EXPORT_INTERVAL_MS;
+                options.record_file.clone()
+            });
+            let (record, state_file) = (create_record(&driver, false), state_file.clone());
+            let status = format!("{progress} | CPU {:.0}%", driver.cpu.get_recent_fraction() * 100.0);
+            save = spawn_blocking(move || save_record(record, &status, &state_file, record_file.as_deref()));
+        }
+        on_progress(progress);
+    }
+    save.await??;
+    driver.query_final_statuses().await;
+    let status = format!("{} | complete", driver.client.get_progress(driver.clock.now()));
+    save_record(create_record(&driver, true), &status, &state_file, Some(&options.record_file))
+}
+
+/// Returns the newest status line of the load in `directory`, with its age.
+pub fn read_status(directory: &Path) -> Result<String> {
+    let path = directory.join(STATE_DIRECTORY).join(STATUS_FILE);
+    let status = fs::read_to_string(&path).with_context(|| format!("cannot read {}; `surge hosts load` writes it", path.display()))?;
+    let age = path.metadata()?.modified()?.elapsed().unwrap_or_default();
+    Ok(format!("{status} | {} s ago", age.as_secs()))
+}
+
+fn start_driver(deployment: &Deployment, options: &LoadOptions, state_file: &Path) -> Result<(HttpDriver, Hash32)> {
+    let Deployment { plan, hosts } = deployment;
+    let nodes = hosts.get_nodes(options.host_index)?;
+    let config = plan.create_genesis(options.start_time_s).build_config()?;
+    let genesis_hash = config.genesis_hash;
+    let mut client = Client::new(plan);
+    let mut stored_rows = Vec::new();
+    if state_file.exists() {
+        let record = HostRecord::read(state_file)?;
+        record.check_genesis(genesis_hash)?;
+        stored_rows = client.restore_history(record.history);
+    }
+    let shard = Shard { map: ShardMap::new(hosts.list_node_hosts(), &plan.faults), host_index: options.host_index };
+    let load = LoadSource { workload: plan.workload.clone(), config, shard: Some(shard) };
+    let apis = NodeApi::connect_all(hosts.resolve_endpoints()?.iter().map(Endpoint::api_url))?;
+    let mut driver = HttpDriver::start(client, RunClock { start_time_s: options.start_time_s }, load, apis, nodes)?;
+    driver.stored_rows = stored_rows.into();
+    Ok((driver, genesis_hash))
+}
+
+fn save_record(mut record: HostRecord, status: &str, state_file: &Path, record_file: Option<&Path>) -> Result<()> {
+    record.write(state_file, FAST_COMPRESSION)?;
+    if let Some(path) = record_file {
+        record.history.reduce();
+        record.write(path, if record.is_complete { BEST_COMPRESSION } else { FAST_COMPRESSION })?;
+    }
+    Ok(fs::write(state_file.with_file_name(STATUS_FILE), status)?)
+}

@@ -1,0 +1,80 @@
+//! Runs a scenario on many hosts, without a coordinator.
+//!
+//! Every host derives the same [`Deployment`] from the scenario and the host list. It writes the
+//! files of its own nodes, sends its [`Shard`] of the load and saves a compact record. The records
+//! merge into the usual report.
+
+mod host_list;
+mod load;
+mod merge;
+mod record_file;
+mod shard;
+
+use std::{fs, path::Path};
+
+use anyhow::{Context, Result, ensure};
+use surge_crypto::Hash32;
+
+use crate::{
+    network::NetworkPlan,
+    process::{self, NetworkLayout, NodeFiles, NodeProcess},
+    scenario::{MAX_NODE_COUNT, Scenario},
+};
+pub use host_list::HostList;
+pub use load::{LoadOptions, read_status, run_load};
+pub use merge::{FaultTimes, merge_records};
+pub use shard::{Shard, ShardMap};
+
+/// A scenario placed on hosts.
+pub struct Deployment {
+    pub plan: NetworkPlan,
+    pub hosts: HostList,
+}
+
+impl Deployment {
+    /// Reads both files. The host list overrides the scenario's node count and regions.
+    pub fn load(scenario_file: &Path, hosts_file: &Path, override_settings: impl FnOnce(&mut Scenario)) -> Result<Self> {
+        let hosts = HostList::load(hosts_file)?;
+        let scenario = Scenario::load(scenario_file, |scenario| {
+            override_settings(scenario);
+            scenario.network.node_regions = hosts.list_node_regions();
+            scenario.network.node_count = scenario.network.node_regions.len();
+        })?;
+        Ok(Self { plan: NetworkPlan::new(&scenario)?, hosts })
+    }
+
+    /// Writes the genesis, and the keys and configurations of the nodes of `host_index` or of all
+    /// hosts. Returns the genesis hash, which is the same on every host.
+    pub fn write_files(&self, directory: &Path, start_time_s: u64, host_index: Option<usize>, is_emulated: bool) -> Result<Hash32> {
+        let nodes = match host_index {
+            Some(index) => self.hosts.get_nodes(index)?,
+            None => 0..self.plan.nodes.len(),
+        };
+        ensure!(
+            !fs::read_dir(directory).is_ok_and(|mut entries| entries.next().is_some()),
+            "--dir {} is not empty; each run needs a new directory",
+            directory.display()
+        );
+        let endpoints = &self.hosts.resolve_endpoints()?;
+        let _lock = process::lock_directory(directory)?;
+        let layout = NetworkLayout { directory, settings: &self.plan.scenario.network, endpoints, is_emulated };
+        let config = layout.write_plan(&self.plan, start_time_s, nodes)?;
+        // The files must survive a power loss.
+        rustix::fs::sync();
+        Ok(config.genesis_hash)
+    }
+}
+
+/// Runs every node that has files in `directory`, until SIGINT or SIGTERM.
+pub async fn run_nodes(directory: &Path) -> Result<()> {
+    let shutdown = process::listen_for_shutdown()?;
+    let _lock = process::lock_directory(directory)?;
+    let files = (0..MAX_NODE_COUNT).map(|index| NodeFiles::new(directory, index));
+    let mut nodes = files.filter(|files| files.config_file.exists()).map(NodeProcess::start).collect::<Result<Vec<_>>>()?;
+    ensure!(!nodes.is_empty(), "{} holds no node; run `surge hosts genesis` first", directory.display());
+    tokio::select! {
+        _ = process::log_exits(&mut nodes) => {}
+        () = shutdown => {}
+    }
+    process::stop_nodes(&mut nodes).await
+}
