@@ -1,0 +1,91 @@
+//! The rows of a load, in a form compact enough for millions.
+
+use anyhow::{Result, ensure};
+use indexmap::IndexSet;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::scenario::check_range;
+
+/// Upper bound on the rows of a load.
+pub(super) const MAX_ROW_COUNT: usize = 100_000_000;
+/// Upper bound on a row's offset: one week.
+pub(super) const MAX_OFFSET_MS: u32 = 604_800_000;
+
+/// What a row does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, strum::Display)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum RowKind {
+    /// A trader pays another.
+    Transfer,
+    /// A trader locks tokens, with a datum, under a script that it or the market's batcher can spend.
+    Order,
+    /// A trader takes back an open order.
+    Cancel,
+    /// The batcher spends the market's oldest open orders and its pool output.
+    Settle,
+    /// A liquidator spends a funded position.
+    Liquidation,
+    /// Conflicting transactions go to different nodes.
+    DoubleSpend,
+}
+
+/// Indexes of the nodes that a row is sent to.
+pub(super) type EntryNodes = SmallVec<[u16; 4]>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Row {
+    pub offset_ms: u32,
+    pub trader: u32,
+    pub market: u16,
+    pub kind: RowKind,
+    pub size_bytes: u16,
+    pub fee_percent: u32,
+    pub ttl_s: u32,
+    /// Index into [`RowTable::entry_sets`].
+    pub entry_set: u32,
+}
+
+impl Row {
+    /// Returns how many orders a settlement of this size spends.
+    pub fn count_settled_orders(&self) -> usize {
+        usize::from(self.size_bytes.saturating_sub(400) / 90)
+    }
+}
+
+#[derive(Debug, Default, PartialEq, Eq)]
+pub(super) struct RowTable {
+    /// In order of `offset_ms`.
+    pub rows: Vec<Row>,
+    pub entry_sets: IndexSet<EntryNodes>,
+    pub duration_ms: u32,
+}
+
+impl RowTable {
+    /// Returns the index of `nodes` in `entry_sets`. A double spend with one entry node also gets the next.
+    pub fn intern_entry_nodes(&mut self, mut nodes: EntryNodes, kind: RowKind, node_count: usize) -> u32 {
+        if let (RowKind::DoubleSpend, &[node]) = (kind, &nodes[..]) {
+            nodes.push((node + 1) % node_count as u16);
+        }
+        self.entry_sets.insert_full(nodes).0 as u32
+    }
+}
+
+pub(super) fn check_size(key: &str, size_bytes: u32) -> Result<u16> {
+    check_range(key, size_bytes, 1..=16_384).map(|()| size_bytes as u16)
+}
+
+/// Checks a fee multiplier and converts it to a percentage.
+pub(super) fn convert_fee_multiplier(fee_multiplier: f64) -> Result<u32> {
+    check_range("fee_multiplier", fee_multiplier, 1.0..=1_000.0).map(|()| (fee_multiplier * 100.0).round() as u32)
+}
+
+pub(super) fn check_ttl(ttl_s: u32) -> Result<u32> {
+    check_range("ttl_s", ttl_s, 1..=MAX_OFFSET_MS / 1_000).map(|()| ttl_s)
+}
+
+pub(super) fn check_entry_nodes(nodes: &[u16], node_count: usize) -> Result<()> {
+    ensure!(!nodes.is_empty(), "entry_nodes is empty");
+    nodes.iter().try_for_each(|&node| check_range("an index in entry_nodes", usize::from(node), 0..=node_count - 1))
+}

@@ -1,0 +1,81 @@
+use std::collections::BTreeSet;
+
+use surge_consensus::{ChainRule, Genesis, generate_pool};
+use surge_ledger::{BatchContext, Lane, LedgerGenesis, verify_transaction};
+
+use super::*;
+
+const HEADER: &str = "offset_ms,trader,market,kind,size_bytes,fee_multiplier,ttl_s,entry_nodes";
+const MIXED_LOAD: &str = "trader_count = 50
+    market_count = 3
+    [[phases]]
+    duration_s = 200
+    tx_per_s = 10
+    size_bytes = 600
+    max_size_bytes = 900
+    fee_multiplier = 3
+    mix = { transfer = 4, order = 4, cancel = 1, settle = 1, liquidation = 1, double_spend = 1 }";
+
+/// Applies the load, except the rows that `is_refused` selects, and returns the kinds that landed.
+fn apply_load(is_refused: impl Fn(usize) -> bool) -> BTreeSet<RowKind> {
+    let workload = Workload::new(&toml::from_str(MIXED_LOAD).unwrap(), 1, 4).unwrap();
+    let pools = vec![generate_pool(&[1; 32], 1_000).genesis_pool];
+    let genesis = Genesis::new(ChainRule::Pipelined, 0, LedgerGenesis { outputs: workload.get_genesis_outputs(), pools });
+    let (config, block) = genesis.build().unwrap();
+    let context = BatchContext { slot: 1, epoch: 0, lane: Lane::Endorser };
+    let mut batch = block.ledger.begin_batch(&genesis.parameters.ledger, context);
+    let mut generator = workload.generate(&config, Timestamp(0), None);
+    let mut kinds = BTreeSet::new();
+    while let Some(item) = generator.next() {
+        if is_refused(item.row_index) {
+            generator.report_refusal(item.row_index);
+            continue;
+        }
+        for (index, submission) in item.submissions.iter().enumerate() {
+            let transaction = verify_transaction(&submission.bytes).unwrap();
+            assert_eq!(transaction.id(), submission.transaction_id);
+            assert!((550..=1_000).contains(&submission.bytes.len()));
+            let result = batch.apply(&transaction);
+            assert_eq!(result.is_ok(), index == 0, "row {}: {result:?}", item.row_index);
+        }
+        kinds.insert(item.kind);
+    }
+    kinds
+}
+
+fn read_trace_text(text: &str) -> Result<RowTable> {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, text).unwrap();
+    trace::read_trace(file.path(), 10, 3)
+}
+
+#[test]
+fn every_kind_applies_to_the_ledger() {
+    assert_eq!(apply_load(|_| false).len(), 6);
+}
+
+#[test]
+fn later_rows_do_not_depend_on_refused_rows() {
+    assert_eq!(apply_load(|row_index| row_index % 3 == 0).len(), 6);
+}
+
+#[test]
+fn a_trace_saved_on_windows_gives_the_same_rows() {
+    let expected = read_trace_text(&format!("{HEADER}\n5,1,2,order,500,1.5,60,0|2\n")).unwrap();
+    let actual = read_trace_text(&format!("\u{feff}{HEADER}\r\n5, 1,2,\"order\",500,1.5,60,0|2\r\n,,,,,,,\r\n")).unwrap();
+    assert_eq!(actual, expected);
+    assert_eq!(expected.rows[0].fee_percent, 150);
+}
+
+#[test]
+fn a_trace_error_names_the_line_and_the_cause() {
+    for (row, cause) in [
+        ("5,10,2,order,500,1,60,0", "trader"),
+        ("5,1,2,swap,500,1,60,0", "swap"),
+        ("5,1,2,order,big,1,60,0", "size_bytes is \"big\""),
+        ("5,1,2,order,500,1,60,3", "entry_nodes is 3"),
+    ] {
+        let message = format!("{:#}", read_trace_text(&format!("{HEADER}\n{row}\n")).unwrap_err());
+        assert!(message.contains("line 2") && message.contains(cause), "{message}");
+    }
+}
