@@ -1,1 +1,4 @@
 //! Devnet, load generator, faulty behaviours, simulator, checker and reports.
+
+pub mod scenario;
+pub mod workload;

@@ -166,7 +166,7 @@ impl NetworkSettings {
     }
 }
 
-fn check_range<T: PartialOrd + Display>(key: &str, value: T, range: RangeInclusive<T>) -> Result<()> {
+pub(crate) fn check_range<T: PartialOrd + Display>(key: &str, value: T, range: RangeInclusive<T>) -> Result<()> {
     ensure!(range.contains(&value), "{key} is {value}, but must be from {} to {}", range.start(), range.end());
     Ok(())
 }
