@@ -276,6 +276,31 @@ impl TestNetwork {
         )
     }
 
+    /// Extends `parent` with a block that announces `data`, and then with one that commits it and
+    /// carries `transactions`.
+    pub fn commit_endorser_block(
+        &self,
+        parent: &AppliedBlock,
+        data: &Arc<EbData>,
+        transactions: &[Arc<VerifiedTransaction>],
+    ) -> [Arc<AppliedBlock>; 2] {
+        let content = BlockContent {
+            proposal: Some(create_proposal(data)),
+            ..BlockContent::default()
+        };
+        let anchor = self.extend_chain(parent, content);
+        let announcement = anchor.header.as_ref().and_then(Header::announcement);
+        let commit = self.create_commit(announcement.expect("the anchor has a proposal"));
+        let content = BlockContent {
+            min_slot: anchor.slot + self.config.count_slots(self.config.lane.min_commit_age_ms),
+            commits: vec![(commit, EbInput::Data(data.clone()))],
+            transactions: transactions.to_vec(),
+            ..BlockContent::default()
+        };
+        let block = self.extend_chain(&anchor, content);
+        [anchor, block]
+    }
+
     /// Forges and applies a valid child of `parent`.
     pub fn extend_chain(&self, parent: &AppliedBlock, content: BlockContent) -> Arc<AppliedBlock> {
         self.apply_block(parent, &self.forge_block(parent, content))

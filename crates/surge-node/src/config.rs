@@ -42,6 +42,10 @@ pub struct NodeConfig {
     /// JSON of [`NodeKeys`](surge_consensus::NodeKeys), accessible to its owner only.
     pub keys_file: PathBuf,
     pub data_directory: PathBuf,
+    /// Deletes the transaction data below this many confirmed blocks, which is most of the disk use.
+    /// Off by default, because a new node needs a peer with all history; set it where the disk is
+    /// small and other nodes keep the history. See `journal/storage.md`.
+    pub retained_block_count: Option<u64>,
     pub peers: PeerConfig,
     #[serde(default)]
     pub api: ApiConfig,

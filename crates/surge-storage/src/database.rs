@@ -105,6 +105,14 @@ impl Database {
         })
     }
 
+    /// Deletes some of the transaction data below the newest `retained_block_count` confirmed
+    /// blocks. The work of one call is bounded, so call it periodically.
+    pub fn prune_history(&self, retained_block_count: u64) -> Result<()> {
+        self.run_writer(|writer, _, _| {
+            writer.prune_history(&self.opener.config, retained_block_count)
+        })
+    }
+
     /// Returns the space that the file system of the data directory has available.
     pub fn get_free_bytes(&self) -> Result<u64> {
         Ok(fs4::available_space(&self.opener.directory.root)?)

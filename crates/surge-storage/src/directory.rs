@@ -103,14 +103,15 @@ impl Directory {
     }
 
     /// Creates the store atomically from what `populate` writes to a temporary directory.
-    pub fn create_store(&self, populate: impl FnOnce(&Path) -> Result<()>) -> Result<()> {
+    pub fn create_store<T>(&self, populate: impl FnOnce(&Path) -> Result<T>) -> Result<T> {
         let temporary_path = self.store.with_extension("tmp");
         remove_directory(&temporary_path)?;
         fs::create_dir(&temporary_path)?;
-        populate(&temporary_path)?;
+        let result = populate(&temporary_path)?;
         File::open(&temporary_path)?.sync_all()?;
         fs::rename(temporary_path, &self.store)?;
-        Ok(sync_parent(&self.store)?)
+        sync_parent(&self.store)?;
+        Ok(result)
     }
 
     /// Renames the store, replacing any that was set aside earlier.

@@ -48,10 +48,10 @@ impl From<fjall::Error> for StorageError {
         use fjall::{Error, LsmError};
         match error {
             Error::Io(error) | Error::Storage(LsmError::Io(error)) => match error.kind() {
-                // A table file is missing, or a stored offset lies outside its file.
-                io::ErrorKind::NotFound | io::ErrorKind::InvalidInput => {
-                    Self::Corrupt(error.to_string())
-                }
+                // The files and their manifest disagree, or a stored offset is out of range.
+                io::ErrorKind::NotFound
+                | io::ErrorKind::AlreadyExists
+                | io::ErrorKind::InvalidInput => Self::Corrupt(error.to_string()),
                 _ => error.into(),
             },
             Error::Poisoned => Self::Io(io::Error::other("an earlier write failed")),

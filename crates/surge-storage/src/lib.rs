@@ -13,10 +13,12 @@
 //! checked against their hashes, the ledger state against the state hash, and all else against the
 //! LSM tree's checksums.
 
+mod backup;
 mod database;
 mod directory;
 mod error;
 mod frame;
+mod prune;
 mod reader;
 mod recovery;
 mod replica;
@@ -24,6 +26,10 @@ mod schema;
 mod utxo;
 mod writer;
 
+#[cfg(test)]
+mod tests;
+
+pub use backup::restore_backup;
 pub use database::Database;
 pub use error::StorageError;
 pub use reader::Reader;

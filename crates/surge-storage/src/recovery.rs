@@ -161,6 +161,7 @@ impl Opener {
                 .iter()
                 .map(|admission| admission.id)
                 .collect(),
+            last_signed_slot: state.last_signed_slot.unwrap_or(0),
             local_sequence: tables.local.get_sequence()?,
             local_changes: Vec::new(),
             snapshotter,

@@ -93,14 +93,16 @@ pub enum Prefix {
     Admission = 9,
     /// `live`: the certificate of the newest justified checkpoint.
     Justified = 10,
-    /// `live`: kind to the slot and bytes of the newest signed message.
+    /// `live`: kind to the greatest slot signed so far and the newest signed message.
     Signed = 11,
     /// `live`: the number of the last batch that changed the local keyspaces.
     LocalSequence = 12,
-    /// `chain`: the greatest pruned height.
+    /// `chain`: the greatest height whose objects may have been pruned.
     Pruned = 13,
     /// Every keyspace of the store: see [`Tables::all`].
     Marker = 14,
+    /// `chain`: the next height whose objects pruning deletes.
+    PruneCursor = 15,
 }
 
 impl Prefix {

@@ -34,6 +34,7 @@ pub struct Writer {
     pub headers: Vec<(Height, Vec<u8>)>,
     /// The admissions that are neither confirmed nor finally expired.
     pub open_admissions: HashSet<TransactionId>,
+    pub last_signed_slot: Slot,
     pub local_sequence: u64,
     /// Changes that the replica does not have yet.
     pub local_changes: Vec<LocalChange>,
@@ -187,6 +188,8 @@ impl<'a> BatchBuilder<'a> {
                 codec::encode(certificate),
             ),
             Record::Signed { kind, slot, bytes } => {
+                self.writer.last_signed_slot = self.writer.last_signed_slot.max(*slot);
+                let slot = self.writer.last_signed_slot;
                 self.insert_live(
                     get_signed_key(*kind),
                     codec::encode(&(slot, <&ByteSlice>::from(&bytes[..]))),

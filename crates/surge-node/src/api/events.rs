@@ -12,8 +12,9 @@ use tokio::sync::watch;
 
 use super::chain::Chain;
 use super::error::{ApiError, ApiResult};
-use super::state::{ApiState, NodeView, QueryClass, get_time, to_unix_ms};
+use super::state::{ApiState, NodeView, QueryClass, to_unix_ms};
 use super::types::{BlockEvent, BlockPoint, ChainEvent, PointEvent};
+use crate::get_time;
 
 /// Most events that are computed at once for one client.
 const MAX_BATCH_COUNT: usize = 256;

@@ -12,6 +12,7 @@ mod address_index;
 mod blockfrost;
 mod chain;
 mod config;
+mod dashboard;
 mod error;
 mod events;
 mod outputs;

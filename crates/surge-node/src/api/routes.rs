@@ -17,7 +17,7 @@ use super::access::{AccessControl, check_access};
 use super::error::{ApiError, ApiResult, convert_rejection};
 use super::submit::Submitter;
 use super::types::ErrorBody;
-use super::{ApiState, blockfrost, v1};
+use super::{ApiState, blockfrost, dashboard, v1};
 
 const MAX_REQUEST_BYTES: usize = 4 << 20;
 /// Time from the request's headers to the response's headers.
@@ -54,6 +54,7 @@ pub fn create_router(
         .split_for_parts();
     add_error_responses(&mut document);
     router
+        .merge(dashboard::create_router())
         .route("/openapi.json", get(Json(Arc::new(document))))
         .fallback(async |uri: Uri| ApiError::not_found(format!("no route matches {}", uri.path())))
         .method_not_allowed_fallback(async |method: Method, uri: Uri| {

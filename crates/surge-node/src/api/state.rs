@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
-use std::time::SystemTime;
 
 use parking_lot::Mutex;
 use surge_consensus::{AppliedBlock, ChainConfig, EpochContext, Genesis, Timestamp};
@@ -17,6 +16,7 @@ use super::address_index::AddressIndex;
 use super::chain::Chain;
 use super::error::ApiResult;
 use super::pending::PendingTransactions;
+use crate::get_time;
 use crate::metrics::Metrics;
 
 /// Most queries of one [`QueryClass`] that run at once.
@@ -183,10 +183,6 @@ impl ApiState {
         })
         .await
     }
-}
-
-pub fn get_time() -> Timestamp {
-    Timestamp::default() + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
 pub fn to_unix_ms(time: Timestamp) -> u64 {

@@ -209,6 +209,9 @@ impl Instance {
         let _context = runtime.enter();
         spawn_api(config, listener, api.clone(), shared.clone())?;
         tokio::spawn(tasks::forward_submissions(shared.clone(), submissions));
+        if let Some(count) = config.retained_block_count {
+            tokio::spawn(tasks::prune_history(shared.clone(), count));
+        }
         tokio::spawn(tasks::run_maintenance(
             shared.clone(),
             chain.clone(),

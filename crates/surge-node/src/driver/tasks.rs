@@ -18,6 +18,7 @@ use crate::{api::Submission, files};
 
 /// Bound on the submissions that the state machine has not answered. As many more may be queued.
 pub const MAX_OUTSTANDING_SUBMISSION_COUNT: usize = 8192;
+const PRUNE_INTERVAL: Duration = Duration::from_secs(5);
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(30);
 /// The node warns when its clock differs from the median of its peers' by more than this.
 const MAX_CLOCK_OFFSET_S: f64 = 0.25;
@@ -41,6 +42,18 @@ pub async fn forward_submissions(shared: Arc<Shared>, mut submissions: mpsc::Rec
         && let Some(submission) = submissions.recv().await
     {
         shared.send_input(Input::Submission(submission, permit));
+    }
+}
+
+/// Keeps deleting the transaction data below the newest `retained_block_count` confirmed blocks.
+pub async fn prune_history(shared: Arc<Shared>, retained_block_count: u64) {
+    loop {
+        tokio::time::sleep(PRUNE_INTERVAL).await;
+        if let Err(error) =
+            tokio::task::block_in_place(|| shared.database.prune_history(retained_block_count))
+        {
+            tracing::warn!(%error, "cannot prune the history");
+        }
     }
 }
 

@@ -110,6 +110,7 @@ impl NetworkLayout<'_> {
             genesis_file: Path::new("..").join(GENESIS_FILE),
             keys_file: KEYS_FILE.into(),
             data_directory: DATA_DIRECTORY.into(),
+            retained_block_count: None,
             peers: PeerConfig {
                 listen_address: get_listen_address(endpoint.address),
                 public_address: Some(endpoint.address.to_string()),

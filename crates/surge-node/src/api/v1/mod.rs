@@ -1,5 +1,6 @@
 //! The native routes.
 
+mod admin;
 mod blocks;
 mod ledger;
 mod node;
@@ -20,10 +21,12 @@ pub fn create_router() -> OpenApiRouter<RouterState> {
         .routes(routes!(transactions::submit_batch))
         .routes(routes!(transactions::get_transaction_status))
         .routes(routes!(transactions::get_batch_status))
+        .routes(routes!(transactions::get_diagnostic_notation))
         .routes(routes!(ledger::list_unspent_outputs))
         .routes(routes!(ledger::get_parameters))
         .routes(routes!(ledger::get_fees))
         .routes(routes!(ledger::get_committee))
         .routes(routes!(ledger::get_pool))
         .routes(routes!(ledger::get_account))
+        .routes(routes!(admin::get_backup))
 }

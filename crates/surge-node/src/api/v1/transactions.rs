@@ -101,3 +101,17 @@ pub async fn get_batch_status(
     };
     state.query_chain(QueryClass::Bulk, create_reports).await
 }
+
+/// Returns a transaction that a block includes, with its metadata, in CBOR diagnostic notation.
+#[utoipa::path(get, path = "/v1/transactions/{id}/diagnostic", params(TransactionPath), responses((status = 200, body = String)))]
+pub async fn get_diagnostic_notation(
+    State(state): SharedState,
+    Path(path): Path<TransactionPath>,
+) -> ApiResult<String> {
+    let format_transaction = move |chain: &Chain| {
+        Ok(minicbor::display(chain.get_transaction(&path.id)?.0.bytes()).to_string())
+    };
+    state
+        .query_chain(QueryClass::Bulk, format_transaction)
+        .await
+}

@@ -1,0 +1,43 @@
+//! Routes for the node's operator. They require the admin token.
+
+use std::io;
+
+use axum::Extension;
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::StatusCode;
+use futures_util::{FutureExt, StreamExt};
+use tokio_util::io::{ReaderStream, SyncIoBridge};
+
+use crate::api::access::Client;
+use crate::api::error::{ApiError, ApiResult};
+use crate::api::routes::SharedState;
+
+const PIPE_BYTES: usize = 1 << 20;
+
+/// Streams a consistent copy of the store, which `surge restore` reads. It holds no keys.
+#[utoipa::path(get, path = "/v1/admin/backup", tag = "operations", responses((status = 200, content_type = "application/octet-stream")))]
+pub async fn get_backup(
+    State(state): SharedState,
+    Extension(client): Extension<Client>,
+) -> ApiResult<Body> {
+    if !client.is_admin {
+        return Err(ApiError::new(
+            StatusCode::FORBIDDEN,
+            "this route requires the node's `api.admin_token`",
+        ));
+    }
+    let (reader, writer) = tokio::io::duplex(PIPE_BYTES);
+    let sink = io::BufWriter::with_capacity(PIPE_BYTES, SyncIoBridge::new(writer));
+    let task = tokio::task::spawn_blocking(move || state.database.write_backup(sink));
+    // A failure aborts the response, so the client cannot mistake a partial backup for a whole one.
+    let outcome = task.map(|result| -> io::Result<_> {
+        result?
+            .inspect_err(|error| tracing::warn!(%error, "the backup failed"))
+            .map_err(io::Error::other)?;
+        Ok(bytes::Bytes::new())
+    });
+    Ok(Body::from_stream(
+        ReaderStream::with_capacity(reader, PIPE_BYTES).chain(outcome.into_stream()),
+    ))
+}

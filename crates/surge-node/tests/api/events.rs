@@ -1,0 +1,117 @@
+use super::*;
+
+struct EventReader {
+    response: reqwest::Response,
+    buffer: String,
+    last_id: String,
+}
+
+impl EventReader {
+    async fn connect(fixture: &Fixture, query: &str, last_id: &str) -> Self {
+        let request = fixture
+            .begin_request(Method::GET, &format!("/v1/events?{query}"))
+            .header("Last-Event-ID", last_id);
+        let mut reader = Self {
+            response: request.send().await.unwrap(),
+            buffer: String::new(),
+            last_id: String::new(),
+        };
+        assert_eq!(reader.read_event().await["type"], "sync");
+        reader
+    }
+
+    async fn read_event(&mut self) -> Value {
+        while !self.buffer.contains("\n\n") {
+            self.buffer += str::from_utf8(&self.response.chunk().await.unwrap().unwrap()).unwrap();
+        }
+        let text: String = self
+            .buffer
+            .drain(..self.buffer.find("\n\n").unwrap() + 2)
+            .collect();
+        let get_field = |prefix| {
+            text.lines()
+                .find_map(|line| line.strip_prefix(prefix))
+                .unwrap()
+        };
+        self.last_id = get_field("id: ").into();
+        let event: Value = serde_json::from_str(get_field("data: ")).unwrap();
+        assert_eq!(event["type"], get_field("event: "));
+        event
+    }
+
+    async fn expect_events(&mut self, expected: &[(&str, u64)]) {
+        for expected_event in expected {
+            let event = self.read_event().await;
+            assert_eq!(
+                json!([event["type"], event["height"]]),
+                json!(expected_event)
+            );
+        }
+    }
+}
+
+/// Starts a node with blocks 1 and 2, and a client that has read them.
+async fn start_with_reader() -> (Fixture, EventReader) {
+    let mut fixture = Fixture::start().await;
+    fixture.include_transactions(&[]);
+    let mut reader = EventReader::connect(&fixture, "", "").await;
+    fixture.include_transactions(&[&fixture.network.create_payment(0)]);
+    reader.expect_events(&[("block", 1), ("block", 2)]).await;
+    (fixture, reader)
+}
+
+#[tokio::test]
+async fn live_and_resumed_streams_report_a_rollback() {
+    let (mut fixture, live) = start_with_reader().await;
+    fixture.view.unconfirmed.pop();
+    fixture.include_transactions(&[]);
+    fixture.confirm_blocks(1);
+    let resumed = EventReader::connect(&fixture, "", &live.last_id).await;
+    for mut reader in [live, resumed] {
+        reader
+            .expect_events(&[("rollback", 1), ("confirmation", 1)])
+            .await;
+        let block = reader.read_event().await;
+        assert_eq!(
+            (&block["hash"], &block["adopted_at_ms"]),
+            (&json!(fixture.view.tip().hash), &json!(7_000))
+        );
+    }
+}
+
+#[tokio::test]
+async fn client_resumes_on_a_node_that_never_saw_its_fork() {
+    let (mut first, mut reader) = start_with_reader().await;
+    first.confirm_blocks(1);
+    reader.expect_events(&[("confirmation", 1)]).await;
+
+    let mut second = Fixture::start().await;
+    let mut reader = EventReader::connect(&second, "", &reader.last_id).await;
+    second.include_transactions(&[]);
+    second.include_transactions(&[]);
+    second.confirm_blocks(2);
+    reader
+        .expect_events(&[("rollback", 1), ("block", 2), ("confirmation", 2)])
+        .await;
+}
+
+#[tokio::test]
+async fn history_replays_from_a_height() {
+    let (mut fixture, _) = start_with_reader().await;
+    fixture.include_transactions(&[]);
+    fixture.confirm_blocks(2);
+    let mut reader = EventReader::connect(&fixture, "from_height=2", "").await;
+    reader
+        .expect_events(&[("block", 2), ("confirmation", 2), ("block", 3)])
+        .await;
+    assert_eq!(
+        send_request(
+            fixture
+                .begin_request(Method::GET, "/v1/events")
+                .header("Last-Event-ID", "7")
+        )
+        .await
+        .0,
+        400
+    );
+}

@@ -1,0 +1,201 @@
+//! The HTTP API on a loopback socket and a real store. The tests play the state machine.
+
+mod access;
+mod events;
+mod outputs;
+mod queries;
+mod submission;
+
+use std::sync::Arc;
+
+use reqwest::{Method, RequestBuilder};
+use serde_json::{Value, json};
+use surge_consensus::testing::{BlockContent, TestNetwork};
+use surge_consensus::{AppliedBlock, ChainRule, Timestamp};
+use surge_ledger::VerifiedTransaction;
+use surge_node::api::{ApiConfig, ApiState, Submission, serve};
+use surge_protocol::{Admission, AdmissionStatus, ChainView, Expiry, Notification, Object, Record};
+use surge_storage::Database;
+use tokio::{net::TcpListener, sync::mpsc};
+
+type Transaction = Arc<VerifiedTransaction>;
+
+struct Fixture {
+    network: TestNetwork,
+    database: Arc<Database>,
+    state: Arc<ApiState>,
+    submissions: mpsc::Receiver<Submission>,
+    view: ChainView,
+    client: reqwest::Client,
+    url: String,
+    _directory: tempfile::TempDir,
+}
+
+impl Fixture {
+    async fn start() -> Self {
+        Self::start_with_config(ApiConfig::default()).await
+    }
+
+    async fn start_with_config(config: ApiConfig) -> Self {
+        let network = TestNetwork::new(ChainRule::Pipelined, &[600, 400]);
+        let (directory, genesis_block) =
+            (tempfile::tempdir().unwrap(), network.genesis_block.clone());
+        let database = Arc::new(
+            Database::open(directory.path(), &network.config, &genesis_block)
+                .unwrap()
+                .0,
+        );
+        let (sender, submissions) = mpsc::channel(16);
+        let state = ApiState::new(
+            network.config.clone(),
+            network.genesis.clone().into(),
+            database.clone(),
+            genesis_block.clone(),
+            sender,
+            Arc::default(),
+        );
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(serve(
+            listener,
+            config,
+            state.clone(),
+            std::future::pending(),
+        ));
+        let client = reqwest::Client::builder()
+            .no_proxy()
+            .timeout(std::time::Duration::from_secs(60))
+            .build()
+            .unwrap();
+        let view = ChainView {
+            confirmed: genesis_block,
+            unconfirmed: Vec::new(),
+        };
+        let fixture = Self {
+            network,
+            database,
+            state,
+            submissions,
+            view,
+            client,
+            url,
+            _directory: directory,
+        };
+        fixture.notify(Notification::SyncChanged { is_synced: true });
+        fixture
+    }
+
+    fn notify(&self, notification: Notification) {
+        self.state
+            .handle_notification(Timestamp::from_secs(7), notification);
+    }
+
+    fn publish_view(&self) {
+        self.notify(Notification::ChainChanged(self.view.clone().into()));
+    }
+
+    fn write_object(&self, object: Object) {
+        self.database
+            .write(&[Record::Object {
+                object,
+                expiry_slot: u64::MAX,
+            }])
+            .unwrap();
+    }
+
+    fn adopt_block(&mut self, block: Arc<AppliedBlock>) {
+        self.write_object(Object::Body(block.hash, block.body.clone()));
+        self.view.unconfirmed.push(block);
+        self.publish_view();
+    }
+
+    fn include_transactions(&mut self, transactions: &[&Transaction]) {
+        let transactions = transactions.iter().copied().cloned().collect();
+        self.adopt_block(self.network.extend_chain(
+            self.view.tip(),
+            BlockContent {
+                transactions,
+                ..Default::default()
+            },
+        ));
+    }
+
+    fn confirm_blocks(&mut self, count: usize) {
+        for block in self.view.unconfirmed.drain(..count) {
+            self.database
+                .write(&[Record::Confirm(block.clone())])
+                .unwrap();
+            self.view.confirmed = block;
+        }
+        self.publish_view();
+    }
+
+    fn write_admission(&self, transaction: &Transaction, status: AdmissionStatus) {
+        let admission = Admission {
+            id: transaction.id(),
+            admitted_slot: 0,
+            status,
+            bytes: transaction.bytes().clone(),
+        };
+        self.database
+            .write(&[Record::Admission(admission)])
+            .unwrap();
+    }
+
+    fn expire_transaction(&self, transaction: &Transaction) {
+        self.write_admission(
+            transaction,
+            AdmissionStatus::Expired(Expiry {
+                reason: "replaced".into(),
+                is_final: false,
+            }),
+        );
+    }
+
+    fn begin_request(&self, method: Method, path: &str) -> RequestBuilder {
+        self.client.request(method, format!("{}{path}", self.url))
+    }
+
+    fn begin_submission(&self, bytes: &[u8]) -> RequestBuilder {
+        self.begin_request(Method::POST, "/api/v0/tx/submit")
+            .body(bytes.to_vec())
+    }
+
+    async fn admit_transaction(&mut self, transaction: &Transaction) {
+        let response = tokio::spawn(send_request(self.begin_submission(transaction.bytes())));
+        let submission = self.submissions.recv().await.unwrap();
+        self.write_admission(&submission.transaction, AdmissionStatus::Pending);
+        submission.reply.send(Ok(())).unwrap();
+        assert_eq!(response.await.unwrap(), (200, json!(transaction.id())));
+    }
+
+    async fn get_status_code(&self, path: &str) -> u16 {
+        send_request(self.begin_request(Method::GET, path)).await.0
+    }
+
+    async fn get_json(&self, path: &str) -> Value {
+        let (status, body) = send_request(self.begin_request(Method::GET, path)).await;
+        assert_eq!(status, 200, "{path}: {body}");
+        body
+    }
+}
+
+/// Returns the status and the JSON body, and checks the format of an error.
+async fn send_request(request: RequestBuilder) -> (u16, Value) {
+    let response = request.send().await.unwrap();
+    let status = response.status().as_u16();
+    assert_eq!(
+        response.headers().contains_key("retry-after"),
+        [425, 429, 503].contains(&status)
+    );
+    let body: Value = response.json().await.unwrap();
+    if status != 200 {
+        assert!(
+            body["status_code"] == status
+                && body["error"].is_string()
+                && body["message"].is_string(),
+            "{body}"
+        );
+    }
+    (status, body)
+}

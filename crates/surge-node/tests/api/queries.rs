@@ -1,0 +1,226 @@
+use minicbor::bytes::ByteVec;
+
+use super::*;
+
+#[tokio::test]
+async fn status_follows_admission_inclusion_rollback_and_confirmation() {
+    let mut fixture = Fixture::start().await;
+    let payment = fixture.network.create_payment(0);
+    let (id, path) = (payment.id(), format!("/v1/transactions/{}", payment.id()));
+    assert_eq!(fixture.get_status_code(&path).await, 404);
+    fixture.admit_transaction(&payment).await;
+    assert_eq!(
+        fixture.get_json(&path).await,
+        json!({"id": id, "status": "pending"})
+    );
+    assert_eq!(
+        fixture.get_status_code(&format!("/api/v0/txs/{id}")).await,
+        404
+    );
+
+    fixture.include_transactions(&[&payment]);
+    assert_eq!(fixture.get_json(&path).await["status"], "included");
+    fixture.view.unconfirmed.clear();
+    fixture.include_transactions(&[]);
+    assert_eq!(fixture.get_json(&path).await["status"], "pending");
+    fixture.expire_transaction(&payment);
+    assert_eq!(
+        fixture.get_json(&path).await,
+        json!({"id": id, "status": "expired", "reason": "replaced", "final": false})
+    );
+
+    fixture.include_transactions(&[&fixture.network.create_payment(1), &payment]);
+    fixture.include_transactions(&[]);
+    fixture.confirm_blocks(2);
+    let expected = json!({"id": id, "status": "confirmed", "block_height": 2, "block_hash": fixture.view.confirmed.hash, "index": 1, "depth": 1});
+    assert_eq!(fixture.get_json(&path).await, expected);
+    let unknown_id = "00".repeat(32);
+    let request = fixture
+        .begin_request(Method::POST, "/v1/transactions/status")
+        .json(&json!({"ids": [unknown_id, id]}));
+    assert_eq!(
+        send_request(request).await.1,
+        json!([{"id": unknown_id, "status": "unknown"}, expected])
+    );
+}
+
+#[tokio::test]
+async fn confirmation_is_not_reported_before_it_is_durable() {
+    let mut fixture = Fixture::start().await;
+    let payment = fixture.network.create_payment(0);
+    fixture.include_transactions(&[&payment]);
+    fixture
+        .database
+        .write(&[Record::Confirm(fixture.view.tip().clone())])
+        .unwrap();
+    assert_eq!(
+        fixture
+            .get_json(&format!("/v1/transactions/{}", payment.id()))
+            .await["status"],
+        "included"
+    );
+}
+
+#[tokio::test]
+async fn blocks_and_transactions_read_the_same_from_memory_and_disk() {
+    let mut fixture = Fixture::start().await;
+    let mut payments: Vec<_> = (0..40)
+        .map(|index| fixture.network.create_payment(index))
+        .collect();
+    let data = fixture.network.create_endorser_block(0, &payments);
+    payments.push(fixture.network.create_child(&payments[17]));
+    fixture.write_object(Object::Manifest(data.manifest.clone()));
+    data.bundles
+        .iter()
+        .for_each(|verified| fixture.write_object(Object::Bundle(verified.bundle.clone())));
+    for block in
+        fixture
+            .network
+            .commit_endorser_block(&fixture.view.confirmed, &data, &payments[40..])
+    {
+        fixture.adopt_block(block);
+    }
+    let (hash, ids) = (
+        fixture.view.tip().hash,
+        payments
+            .iter()
+            .map(|payment| payment.id())
+            .collect::<Vec<_>>(),
+    );
+    fixture.include_transactions(&[]);
+    let block = fixture.get_json("/v1/blocks/2").await;
+    assert_eq!(block["transaction_count"], 41);
+    assert_eq!(block["endorser_blocks"][0]["signers"], json!([0, 1]));
+
+    for confirmed_count in [0, 3] {
+        fixture.confirm_blocks(confirmed_count);
+        assert_eq!(fixture.get_json(&format!("/v1/blocks/{hash}")).await, block);
+        assert_eq!(
+            fixture.get_json("/v1/blocks/2/transactions").await,
+            json!(ids)
+        );
+        let raw = fixture
+            .begin_request(Method::GET, "/v1/blocks/2/raw")
+            .send()
+            .await
+            .unwrap();
+        let (_, _, encodings): (ByteVec, ByteVec, Vec<ByteVec>) =
+            minicbor::decode(&raw.bytes().await.unwrap()).unwrap();
+        for (index, payment) in payments.iter().enumerate() {
+            assert_eq!(encodings[index][..], payment.bytes()[..]);
+            assert_eq!(
+                fixture
+                    .get_json(&format!("/api/v0/txs/{}/cbor", payment.id()))
+                    .await["cbor"],
+                hex::encode(payment.bytes())
+            );
+        }
+        let outputs = fixture
+            .get_json(&format!("/api/v0/txs/{}/utxos", ids[17]))
+            .await;
+        assert_eq!(
+            outputs["inputs"][0]["amount"],
+            json!([{"unit": "lovelace", "quantity": "1000000000"}])
+        );
+        assert_eq!(outputs["outputs"][0]["consumed_by_tx"], json!(ids[40]));
+    }
+    assert_eq!(
+        fixture.get_json("/v1/committee").await["total_stake"],
+        1_000
+    );
+
+    fixture.adopt_block(fixture.network.extend_chain(
+        fixture.view.tip(),
+        BlockContent {
+            min_slot: 5_000,
+            ..Default::default()
+        },
+    ));
+    fixture.confirm_blocks(1);
+    fixture.database.prune_history(0).unwrap();
+    assert_eq!(fixture.get_status_code("/v1/blocks/2/raw").await, 410);
+    assert_eq!(
+        fixture
+            .get_json(&format!("/v1/transactions/{}", ids[0]))
+            .await["status"],
+        "confirmed"
+    );
+}
+
+#[tokio::test]
+async fn unsynced_node_and_unreadable_store_answer_503() {
+    let fixture = Fixture::start().await;
+    let paths = [
+        "/ready".to_owned(),
+        "/v1/blocks/9".to_owned(),
+        "/api/v0/blocks/latest".to_owned(),
+        format!("/v1/transactions/{}", "00".repeat(32)),
+        format!("/api/v0/txs/{}", "00".repeat(32)),
+        format!("/api/v0/addresses/{}/utxos", fixture.network.wallet_address),
+    ];
+    fixture.notify(Notification::SyncChanged { is_synced: false });
+    assert_eq!(
+        send_request(fixture.begin_submission(fixture.network.create_payment(0).bytes()))
+            .await
+            .0,
+        503
+    );
+    for is_synced in [false, true] {
+        fixture.notify(Notification::SyncChanged { is_synced });
+        for path in &paths {
+            assert_eq!(fixture.get_status_code(path).await, 503, "{path}");
+        }
+        assert_eq!(fixture.get_json("/v1/status").await["synced"], is_synced);
+        assert_eq!(fixture.get_status_code("/health").await, 200);
+        fixture.database.close();
+    }
+}
+
+#[tokio::test]
+async fn every_error_is_json() {
+    let fixture = Fixture::start().await;
+    let outputs_path = format!("/api/v0/addresses/{}/utxos", fixture.network.wallet_address);
+    let cases = [
+        ("/absent", 404),
+        ("/v1/blocks/1", 404),
+        ("/v1/blocks/18446744073709551615", 404),
+        ("/v1/committee?snapshot_index=9", 404),
+        ("/v1/blocks/-1", 400),
+        ("/v1/transactions/abc", 400),
+        ("/api/v0/addresses/addr1/utxos", 400),
+        (&format!("{outputs_path}?page=0"), 400),
+        (&format!("{outputs_path}?count=101"), 400),
+        (&format!("{outputs_path}/%C3%A9"), 400),
+        ("/api/v0/tx/submit", 405),
+    ];
+    for (path, expected) in cases {
+        assert_eq!(fixture.get_status_code(path).await, expected, "{path}");
+    }
+    let begin_batch = || fixture.begin_request(Method::POST, "/v1/transactions/status");
+    assert_eq!(
+        send_request(begin_batch().json(&json!({"id": []}))).await.0,
+        400
+    );
+    assert_eq!(
+        send_request(begin_batch().json(&json!({"ids": vec!["00".repeat(32); 10_001]})))
+            .await
+            .0,
+        400
+    );
+    assert_eq!(
+        send_request(fixture.begin_submission(&vec![0; (4 << 20) + 1]))
+            .await
+            .0,
+        413
+    );
+}
+
+#[tokio::test]
+async fn openapi_document_defines_every_schema_that_it_references() {
+    let document = Fixture::start().await.get_json("/openapi.json").await;
+    assert!(document["paths"]["/v1/transactions/{id}"]["get"]["responses"]["default"].is_object());
+    for reference in document.to_string().split("\"$ref\":\"#").skip(1) {
+        let pointer = reference.split('"').next().unwrap();
+        assert!(document.pointer(pointer).is_some(), "{pointer}");
+    }
+}

@@ -1,0 +1,65 @@
+use surge_protocol::SubmitError;
+
+use super::*;
+
+#[tokio::test]
+async fn refusals_have_their_status_codes() {
+    let mut fixture = Fixture::start().await;
+    let payment = fixture.network.create_payment(0);
+    let retry_after = std::time::Duration::from_secs(3);
+    let cases = [
+        (SubmitError::Overloaded { retry_after }, 425),
+        (SubmitError::Conflict("spent".into()), 400),
+        (SubmitError::DiskFull, 503),
+    ];
+    for (error, expected) in cases {
+        let response = tokio::spawn(send_request(fixture.begin_submission(payment.bytes())));
+        fixture
+            .submissions
+            .recv()
+            .await
+            .unwrap()
+            .reply
+            .send(Err(error))
+            .unwrap();
+        assert_eq!(response.await.unwrap().0, expected);
+    }
+    for bytes in [&[][..], &payment.bytes()[..100], &[0; 20_000]] {
+        assert_eq!(send_request(fixture.begin_submission(bytes)).await.0, 400);
+    }
+    assert!(fixture.submissions.is_empty());
+}
+
+#[tokio::test]
+async fn batch_keeps_its_order_and_isolates_an_invalid_transaction() {
+    let mut fixture = Fixture::start().await;
+    let payments: Vec<_> = (0..300)
+        .map(|index| fixture.network.create_payment(index))
+        .collect();
+    let mut encodings: Vec<_> = payments
+        .iter()
+        .map(|payment| hex::encode(payment.bytes()))
+        .collect();
+    encodings.insert(150, "80".into());
+    let request = fixture
+        .begin_request(Method::POST, "/v1/transactions")
+        .json(&json!({"transactions": encodings}));
+    let response = tokio::spawn(send_request(request));
+    for payment in &payments {
+        let submission = fixture.submissions.recv().await.unwrap();
+        assert_eq!(submission.transaction.id(), payment.id());
+        submission.reply.send(Ok(())).unwrap();
+    }
+    let mut outcomes = response.await.unwrap().1;
+    assert_eq!(
+        outcomes.as_array_mut().unwrap().remove(150)["status_code"],
+        400
+    );
+    assert_eq!(
+        outcomes,
+        payments
+            .iter()
+            .map(|payment| json!({"id": payment.id(), "status_code": 200}))
+            .collect::<Value>()
+    );
+}

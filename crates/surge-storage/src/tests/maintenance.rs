@@ -1,0 +1,114 @@
+//! UTxO snapshots, pruning, backup and restore.
+
+use surge_protocol::{ObjectKey, Store};
+
+use super::*;
+use crate::schema::Prefix;
+use crate::{StorageError, restore_backup};
+
+#[test]
+fn snapshot_replaces_the_deltas_below_it() {
+    let mut fixture = Fixture::new();
+    let payments = fixture.create_payments(0..3);
+    fixture.confirm_endorser_block(&payments, &[]);
+    fixture.write_snapshot();
+    assert_eq!(
+        fixture.restart().confirmed.state_hash,
+        fixture.tip.state_hash
+    );
+    fixture.confirm_transactions(0, &[fixture.network.create_child(&payments[0])]);
+    assert_eq!(
+        fixture.restart().confirmed.state_hash,
+        fixture.tip.state_hash
+    );
+    let reader = fixture.database.read().unwrap();
+    assert_eq!(
+        reader
+            .scan_prefix(&reader.tables.ledger, Prefix::Delta.to_key())
+            .count(),
+        1
+    );
+}
+
+#[test]
+fn pruning_deletes_old_data_and_keeps_every_status() {
+    let mut fixture = Fixture::new();
+    let payments = fixture.create_payments(0..3);
+    let old = fixture.confirm_endorser_block(&payments[..1], &[]);
+    fixture.confirm_transactions(5_000, &[]);
+    let shareable = fixture.confirm_endorser_block(&payments[1..2], &[]);
+    let retained = fixture.confirm_endorser_block(&payments[2..], &[]);
+    fixture.database.prune_history(2).unwrap();
+    fixture.database.sync().unwrap();
+
+    assert_eq!(
+        fixture.restart().confirmed.state_hash,
+        fixture.tip.state_hash
+    );
+    let keys =
+        [old, shareable, retained].map(|data| ObjectKey::Bundle(data.bundles[0].bundle.hash()));
+    assert_eq!(
+        keys.map(|key| fixture.database.get_object(&key).is_some()),
+        [false, true, true]
+    );
+    assert_eq!(
+        fixture
+            .database
+            .get_transaction_location(&payments[0].id())
+            .unwrap()
+            .height,
+        2
+    );
+    assert_eq!(
+        fixture
+            .database
+            .read()
+            .unwrap()
+            .get_pruned_height()
+            .unwrap(),
+        5
+    );
+}
+
+#[test]
+fn backup_restores_only_if_it_is_intact() {
+    let mut fixture = Fixture::new();
+    let payments = fixture.create_payments(0..3);
+    let data = fixture.confirm_endorser_block(&payments[..1], &[]);
+    fixture.write_snapshot();
+    fixture.confirm_transactions(0, &payments[1..2]);
+    fixture.write_durably(&[create_admission(&payments[2], AdmissionStatus::Pending)]);
+    let mut backup = Vec::new();
+    fixture.database.write_backup(&mut backup).unwrap();
+
+    let directory = TempDir::new().unwrap();
+    let restore_bytes =
+        |bytes: &[u8]| restore_backup(bytes, directory.path(), &fixture.network.config);
+    let mut damaged = backup.clone();
+    damaged[backup.len() - 300] ^= 1;
+    for bytes in [
+        &damaged,
+        &backup[..backup.len() - 1],
+        b"{\"error\": \"Forbidden\"}",
+    ] {
+        assert!(matches!(
+            restore_bytes(bytes),
+            Err(StorageError::InvalidBackup(_))
+        ));
+    }
+    assert_eq!(restore_bytes(&backup).unwrap(), 3);
+    assert!(matches!(
+        restore_bytes(&backup),
+        Err(StorageError::NotEmpty(_))
+    ));
+    let (database, state) = open_database(&fixture.network, directory.path());
+    assert_eq!(
+        (state.confirmed.state_hash, state.admissions[0].id),
+        (fixture.tip.state_hash, payments[2].id())
+    );
+    assert!(
+        database
+            .get_object(&ObjectKey::Manifest(data.manifest.hash()))
+            .is_some()
+    );
+}

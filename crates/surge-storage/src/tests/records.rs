@@ -1,0 +1,235 @@
+//! What each record does, before and after a restart.
+
+use surge_consensus::{Checkpoint, CheckpointCertificate, CheckpointLink, VoteSubject};
+use surge_protocol::{ObjectKey, Store, TransactionLocation};
+
+use super::*;
+use crate::StorageError;
+
+fn create_certificate(network: &TestNetwork, height: u64) -> CheckpointCertificate {
+    let source = Checkpoint {
+        round: height,
+        block: network.genesis_block.hash,
+        height,
+        snapshot_index: 0,
+    };
+    let link = CheckpointLink {
+        source,
+        target: Checkpoint {
+            round: height + 1,
+            ..source
+        },
+    };
+    let committee = &network.genesis_block.praos.context().committee;
+    CheckpointCertificate {
+        link,
+        certificate: network.create_certificate(committee, VoteSubject::Checkpoint(link), [0]),
+    }
+}
+
+#[test]
+fn confirmation_indexes_transactions_in_ledger_order() {
+    let mut fixture = Fixture::new();
+    let mut endorsed = fixture.create_payments(0..20);
+    endorsed.push(fixture.network.create_child(&endorsed[0]));
+    let own = [fixture.network.create_child(&endorsed[1])];
+    fixture.confirm_endorser_block(&endorsed, &own);
+    assert_eq!(
+        fixture.restart().confirmed.state_hash,
+        fixture.tip.state_hash
+    );
+
+    let reader = fixture.database.read().unwrap();
+    let ids: Vec<_> = endorsed
+        .iter()
+        .chain(&own)
+        .map(|transaction| transaction.id())
+        .collect();
+    let get_location = |index| Some(TransactionLocation { height: 2, index });
+    for (id, index) in ids.iter().zip(0..) {
+        assert_eq!(
+            reader.get_transaction_location(id).unwrap(),
+            get_location(index)
+        );
+    }
+    let spenders = [0, 1, 2].map(|index| {
+        reader
+            .get_spender_location(&ids[index].get_output_reference(0))
+            .unwrap()
+    });
+    assert_eq!(spenders, [get_location(20), get_location(21), None]);
+    assert_eq!(reader.get_transaction_ids(2).unwrap(), Some(ids));
+    assert_eq!(reader.get_block_height(&fixture.tip.hash).unwrap(), Some(2));
+    assert_eq!(
+        reader
+            .get_block(2)
+            .unwrap()
+            .unwrap()
+            .block
+            .transaction_count,
+        22
+    );
+}
+
+#[test]
+fn restart_recovers_headers_checkpoints_and_the_signing_record() {
+    let mut fixture = Fixture::new();
+    let orphan = fixture.network.extend_chain(
+        &fixture.tip,
+        BlockContent {
+            min_slot: 500,
+            ..Default::default()
+        },
+    );
+    fixture.write_durably(&[Record::Header(orphan.header.clone().unwrap())]);
+    fixture.confirm_transactions(0, &[]);
+    let child = fixture
+        .network
+        .extend_chain(&fixture.tip, BlockContent::default());
+    fixture.write_durably(&[
+        Record::Header(child.header.clone().unwrap()),
+        Record::Finalized(create_certificate(&fixture.network, 300)),
+        Record::Finalized(create_certificate(&fixture.network, 5)),
+        Record::Justified(create_certificate(&fixture.network, 301)),
+        create_signed_record(SignedKind::Header, 90),
+        create_signed_record(SignedKind::Vote, 80),
+    ]);
+    // The clock stepped back.
+    fixture.write_durably(&[create_signed_record(SignedKind::Header, 70)]);
+
+    let state = fixture.restart();
+    let get_height =
+        |certificate: Option<CheckpointCertificate>| Some(certificate?.link.source.height);
+    assert_eq!(
+        state
+            .headers
+            .iter()
+            .map(|header| header.hash())
+            .collect::<Vec<_>>(),
+        [child.hash]
+    );
+    assert_eq!(
+        [state.justified, state.finalized].map(get_height),
+        [Some(301), Some(300)]
+    );
+    assert_eq!(state.last_signed_slot, Some(90));
+    let proofs = [4, 5, 299].map(|height| get_height(fixture.database.get_finality_proof(height)));
+    assert_eq!(proofs, [None, Some(5), Some(5)]);
+}
+
+#[test]
+fn admission_ends_confirmed_or_finally_expired() {
+    let mut fixture = Fixture::new();
+    let payments = fixture.create_payments(0..4);
+    let mut records: Vec<_> = payments
+        .iter()
+        .map(|payment| create_admission(payment, AdmissionStatus::Pending))
+        .collect();
+    records.extend([
+        create_admission(&payments[2], create_expiry(false)),
+        create_admission(&payments[3], create_expiry(true)),
+    ]);
+    fixture.write_durably(&records);
+    fixture.confirm_transactions(0, &payments[..1]);
+    fixture.write_durably(&[create_admission(&payments[0], create_expiry(true))]);
+
+    for _ in 0..2 {
+        let statuses: Vec<_> = payments
+            .iter()
+            .map(|payment| Some(fixture.database.get_admission(&payment.id())?.status))
+            .collect();
+        assert_eq!(
+            statuses,
+            [
+                None,
+                Some(AdmissionStatus::Pending),
+                Some(create_expiry(false)),
+                Some(create_expiry(true))
+            ]
+        );
+        assert_eq!(fixture.restart().admissions.len(), 2);
+    }
+}
+
+#[test]
+fn only_unreferenced_objects_expire() {
+    let mut fixture = Fixture::new();
+    let payments = fixture.create_payments(0..3);
+    let committed = fixture.confirm_endorser_block(&payments[..1], &[]).bundles[0].clone();
+    let [short, extended] =
+        [1, 2].map(|index| fixture.network.create_bundle(0, &payments[index..=index]));
+    for (verified, expiry_slot) in [
+        (&committed, 2_000),
+        (&short, 2_000),
+        (&extended, 2_000),
+        (&extended, 5_000),
+        (&extended, 2_001),
+    ] {
+        fixture.write_durably(&[Record::Object {
+            object: Object::Bundle(verified.bundle.clone()),
+            expiry_slot,
+        }]);
+    }
+    fixture.restart();
+    for (slot, expected) in [(3_000, [true, false, true]), (6_000, [true, false, false])] {
+        fixture.confirm_transactions(slot, &[]);
+        let keys = [&committed, &short, &extended]
+            .map(|verified| ObjectKey::Bundle(verified.bundle.hash()));
+        assert_eq!(
+            keys.map(|key| fixture.database.get_object(&key).is_some()),
+            expected
+        );
+    }
+}
+
+#[test]
+fn confirmation_cannot_skip_a_height() {
+    let fixture = Fixture::new();
+    let parent = fixture
+        .network
+        .extend_chain(&fixture.tip, BlockContent::default());
+    let child = fixture
+        .network
+        .extend_chain(&parent, BlockContent::default());
+    let result = fixture.database.write(&[Record::Confirm(child)]);
+    assert!(matches!(
+        result,
+        Err(StorageError::HeightGap {
+            actual: 2,
+            expected: 1
+        })
+    ));
+}
+
+#[test]
+fn one_write_confirms_several_blocks() {
+    let mut fixture = Fixture::new();
+    let data = fixture
+        .network
+        .create_endorser_block(0, &fixture.create_payments(0..1));
+    let blocks = fixture
+        .network
+        .commit_endorser_block(&fixture.tip, &data, &[]);
+    fixture.write_durably(&blocks.clone().map(Record::Confirm));
+    fixture.flush_tables();
+    assert_eq!(fixture.restart().confirmed.state_hash, blocks[1].state_hash);
+}
+
+#[test]
+fn directory_belongs_to_one_process_and_one_genesis() {
+    let fixture = Fixture::new();
+    let other = TestNetwork::new(ChainRule::Cip164, &[1_000]);
+    let open_other = || {
+        Database::open(
+            fixture.directory.path(),
+            &other.config,
+            &other.genesis_block,
+        )
+    };
+    assert!(matches!(open_other(), Err(StorageError::Locked(_))));
+    fixture.database.close();
+    assert!(matches!(
+        open_other(),
+        Err(StorageError::GenesisMismatch { .. })
+    ));
+}
