@@ -1,0 +1,93 @@
+"""One surge node: pycardano's own Blockfrost client, and the /v1 routes that it lacks."""
+
+import itertools
+import json
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from typing import Any
+
+import pycardano as cardano
+import requests
+
+REQUEST_TIMEOUT_S = 30
+STATUS_TIMEOUT_S = 600
+POLL_INTERVAL_S = 1
+
+
+@dataclass
+class Wallet:
+    key: cardano.SigningKey = field(default_factory=cardano.PaymentSigningKey.generate)
+
+    @property
+    def key_hash(self) -> cardano.VerificationKeyHash:
+        return self.key.to_verification_key().hash()
+
+    @property
+    def address(self) -> cardano.Address:
+        return cardano.Address(self.key_hash, network=cardano.Network.TESTNET)
+
+
+class Gateway:
+    def __init__(self, url: str) -> None:
+        self.url = url
+        self.context = cardano.BlockFrostChainContext("surge", base_url=f"{url}/api")
+
+    def get_json(self, path: str, **parameters: str | int) -> Any:
+        response = requests.get(self.url + path, parameters, timeout=REQUEST_TIMEOUT_S)
+        response.raise_for_status()
+        return response.json()
+
+    def list_spendable_outputs(self, address: cardano.Address) -> list[cardano.UTxO]:
+        """Returns the outputs that `address` has once this node's pending transactions land."""
+        path = f"/v1/addresses/{address}/utxos"
+        pages = (self.get_json(path, page=page, pending="true") for page in itertools.count(1))
+        return [
+            cardano.UTxO(
+                cardano.TransactionInput.from_primitive([row["transaction_id"], row["index"]]),
+                cardano.TransactionOutput.from_cbor(row["cbor"]),
+            )
+            for page in itertools.takewhile(bool, pages)
+            for row in page
+        ]
+
+    def begin_transaction(self, wallet: Wallet) -> cardano.TransactionBuilder:
+        """Returns a builder that may spend the pending outputs of `wallet`."""
+        builder = cardano.TransactionBuilder(self.context)
+        builder.potential_inputs.extend(self.list_spendable_outputs(wallet.address))
+        return builder
+
+    def submit_transaction(self, builder: cardano.TransactionBuilder, wallet: Wallet) -> str:
+        """Balances and signs `builder` with `wallet`, and returns the pending transaction's id."""
+        transaction = builder.build_and_sign([wallet.key], change_address=wallet.address)
+        return str(self.context.submit_tx(transaction))
+
+    def pay_lovelace(self, sender: Wallet, receiver: cardano.Address, lovelace: int) -> str:
+        builder = self.begin_transaction(sender)
+        builder.add_output(cardano.TransactionOutput(receiver, cardano.Value(lovelace)))
+        return self.submit_transaction(builder, sender)
+
+    def wait_for_confirmation(self, transaction_id: str) -> dict[str, Any]:
+        """Returns the status once it is `confirmed`. Raises if the expiry is final."""
+        deadline = time.monotonic() + STATUS_TIMEOUT_S
+        while time.monotonic() < deadline:
+            url = f"{self.url}/v1/transactions/{transaction_id}"
+            # An error body has no `status`: the node is catching up or has not seen the id yet.
+            report: dict[str, Any] = requests.get(url, timeout=REQUEST_TIMEOUT_S).json()
+            if report.get("status") == "confirmed":
+                return report
+            if report.get("final"):
+                raise RuntimeError(f"transaction {transaction_id} expired: {report['reason']}")
+            time.sleep(POLL_INTERVAL_S)
+        raise TimeoutError(f"{transaction_id} is not confirmed after {STATUS_TIMEOUT_S} s")
+
+    def stream_confirmed_heights(self, from_height: int) -> Iterator[int]:
+        """Yields each height from `from_height` once it is final, until the node disconnects."""
+        url = f"{self.url}/v1/events?from_height={from_height}"
+        with requests.get(url, stream=True, timeout=REQUEST_TIMEOUT_S) as response:
+            response.raise_for_status()
+            for line in response.iter_lines():
+                if line.startswith(b"data:"):
+                    event = json.loads(line.removeprefix(b"data:"))
+                    if event["type"] == "confirmation" and event["height"] >= from_height:
+                        yield event["height"]

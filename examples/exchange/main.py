@@ -1,0 +1,52 @@
+"""Runs a small exchange on a devnet: mint, orders, a cancellation, settlements and a deposit."""
+
+import argparse
+import json
+from pathlib import Path
+
+import pycardano as cardano
+from deposits import DepositLedger
+from gateway import Gateway, Wallet
+from market import Market
+
+ADA = 1_000_000
+
+
+def run_exchange(gateway: Gateway, faucet: Wallet) -> None:
+    batcher, trader, deposit_address = Wallet(), Wallet(), Wallet().address
+    market = Market(gateway, batcher, b"SURGE")
+    ledger = DepositLedger(gateway, ":memory:")
+    ledger.open_account(str(deposit_address))
+
+    # No step waits for a block: each spends outputs that are still pending.
+    for wallet in (batcher, trader):
+        gateway.pay_lovelace(faucet, wallet.address, 1_000 * ADA)
+    print("minted 1000 tokens:", market.mint_tokens(trader.address, 1_000))
+    orders = [market.place_order(trader, 100, price_lovelace=25 * ADA) for _ in range(4)]
+    print("placed 4 orders and cancelled 1:", market.cancel_order(trader, orders.pop()))
+    settlement_ids = [market.settle_order(order) for order in orders]
+    print("settled 3 orders in a chain:", *settlement_ids, sep="\n  ")
+    deposit_id = gateway.pay_lovelace(trader, deposit_address, 50 * ADA)
+    print("waiting for the confirmation of deposit", deposit_id, flush=True)
+
+    for height in ledger.follow_chain():
+        if balance := ledger.get_balance(str(deposit_address)):
+            print(f"credited {balance // ADA} ada at confirmed height {height}")
+            break
+    gateway.wait_for_confirmation(settlement_ids[-1])
+    (pool,) = gateway.context.utxos(batcher.address)
+    (token_count,) = pool.output.amount.multi_asset[market.policy.hash()].values()
+    print(f"the pool holds {token_count} tokens")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("devnet_directory", type=Path, help="the --dir of a running surge devnet")
+    directory = parser.parse_args().devnet_directory
+    devnet = json.loads((directory / "devnet.json").read_bytes())
+    key = cardano.PaymentSigningKey.load(str(directory / devnet["faucet"]["signing_key_file"]))
+    run_exchange(Gateway(devnet["nodes"][0]["api_url"]), Wallet(key))
+
+
+if __name__ == "__main__":
+    main()

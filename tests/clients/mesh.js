@@ -1,0 +1,42 @@
+// Pays, mints, locks an order and settles it with Mesh. Prints the settlement's id.
+import assert from "node:assert/strict";
+import { BlockfrostProvider, MeshTxBuilder, MeshWallet, deserializeAddress, mConStr0, resolveNativeScriptHash, serializeNativeScript, stringToHex } from "@meshsdk/core";
+
+const { NODE_URL, SIGNING_KEY } = process.env;
+const provider = new BlockfrostProvider(`${NODE_URL}/api/v0`);
+const wallet = new MeshWallet({ networkId: 0, fetcher: provider, submitter: provider, key: { type: "cli", payment: `5820${SIGNING_KEY}` } });
+await wallet.init();
+const address = await wallet.getChangeAddress("enterprise");
+
+async function landTransaction(builder) {
+  const unsigned = await builder.changeAddress(address).selectUtxosFrom(await provider.fetchAddressUTxOs(address)).complete();
+  const id = await wallet.submitTx(await wallet.signTx(unsigned));
+  await new Promise((resolve) => provider.onTxConfirmed(id, resolve));
+  return id;
+}
+
+const params = await provider.fetchProtocolParameters();
+const script = { type: "all", scripts: [{ type: "sig", keyHash: deserializeAddress(address).pubKeyHash }] };
+const { address: scriptAddress, scriptCbor } = serializeNativeScript(script);
+const [policyId, tokenName] = [resolveNativeScriptHash(script), stringToHex("MESH")];
+const tokens = { unit: policyId + tokenName, quantity: "100" };
+
+const orderId = await landTransaction(
+  new MeshTxBuilder({ fetcher: provider, params })
+    .mint(tokens.quantity, policyId, tokenName)
+    .mintingScript(scriptCbor)
+    .metadataValue(674, { msg: ["order"] })
+    .txOut(scriptAddress, [tokens])
+    .txOutInlineDatumValue(mConStr0([25]))
+    .txOut(address, [{ unit: "lovelace", quantity: "7000000" }]),
+);
+const orders = await provider.fetchAddressUTxOs(scriptAddress, tokens.unit);
+assert.deepEqual(orders.map((order) => order.input), [{ txHash: orderId, outputIndex: 0 }]);
+assert.ok(orders[0].output.plutusData);
+
+// The input has no amount or address, so the builder looks it up. Without `params` it uses mainnet's.
+const settlementId = await landTransaction(new MeshTxBuilder({ fetcher: provider }).txIn(orderId, 0).txInScript(scriptCbor).txOut(address, [tokens]));
+const [proceeds] = await provider.fetchAddressUTxOs(address, tokens.unit);
+assert.deepEqual([proceeds.input.txHash, proceeds.output.amount[1]], [settlementId, tokens]);
+await assert.rejects(provider.submitTx("80"));
+console.log(settlementId);
