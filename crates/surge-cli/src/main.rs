@@ -1,3 +1,35 @@
-//! The `surge` command.
+//! The `surge` command: arguments and output. Each subcommand has a module in `commands`.
 
-fn main() {}
+mod commands;
+mod logging;
+mod progress;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+use surge_testbed::process::Interrupted;
+
+/// Exit code for bad input, and for any other error that kept a command from running.
+const EXIT_ERROR: u8 = 2;
+/// The shells' convention for a command that SIGINT ended.
+const EXIT_INTERRUPTED: u8 = 130;
+
+/// A proof-of-stake network that absorbs surges: Ouroboros Praos with Linear Leios.
+#[derive(Parser)]
+#[command(name = "surge", version)]
+struct Arguments {
+    /// Format of the log on standard error. RUST_LOG selects its levels.
+    #[arg(long, global = true, default_value = "text")]
+    log_format: logging::LogFormat,
+    #[command(subcommand)]
+    command: commands::Command,
+}
+
+fn main() -> ExitCode {
+    let Arguments { log_format, command } = Arguments::parse();
+    logging::install_logger(log_format, command.is_simulation());
+    command.run().unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::from(if error.is::<Interrupted>() { EXIT_INTERRUPTED } else { EXIT_ERROR })
+    })
+}

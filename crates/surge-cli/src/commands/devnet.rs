@@ -1,0 +1,53 @@
+//! `surge devnet`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use surge_consensus::ChainRule;
+use surge_testbed::devnet::{DevnetOptions, MANIFEST_FILE, run_devnet};
+
+#[derive(clap::Args)]
+pub struct DevnetCommand {
+    /// Number of nodes [default: 3].
+    #[arg(long, value_name = "N")]
+    nodes: Option<usize>,
+    /// Directory for keys, genesis, data and logs. An existing devnet in it resumes.
+    #[arg(long, default_value = "devnet")]
+    dir: PathBuf,
+    /// cip164 or pipelined [default: pipelined].
+    #[arg(long, value_name = "RULE")]
+    chain_rule: Option<ChainRule>,
+    /// Blocks that must follow a block before it is confirmed [default: 20].
+    #[arg(long, value_name = "K")]
+    confirmation_depth: Option<u64>,
+    /// Slots per epoch [default: 432000].
+    #[arg(long, value_name = "N")]
+    epoch_length_slots: Option<u64>,
+    /// Emulates a link of this capacity on each node [default: no limit].
+    #[arg(long, value_name = "X")]
+    link_mbit_s: Option<f64>,
+    /// Emulates this round-trip time between any two nodes [default: 0].
+    #[arg(long, value_name = "X")]
+    rtt_ms: Option<f64>,
+}
+
+impl DevnetCommand {
+    pub fn run(self) -> Result<()> {
+        let options = DevnetOptions {
+            directory: self.dir,
+            node_count: self.nodes,
+            chain_rule: self.chain_rule,
+            confirmation_depth: self.confirmation_depth,
+            epoch_length_slots: self.epoch_length_slots,
+            link_mbit_s: self.link_mbit_s,
+            rtt_ms: self.rtt_ms,
+        };
+        super::block_on(run_devnet(&options, |manifest| {
+            for node in &manifest.nodes {
+                println!("node {}: {}", node.index, node.api_url);
+            }
+            println!("faucet: {}", manifest.faucet.address);
+            println!("The devnet is ready; see {}. Ctrl-C stops it.", options.directory.join(MANIFEST_FILE).display());
+        }))
+    }
+}

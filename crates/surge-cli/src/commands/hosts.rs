@@ -1,0 +1,114 @@
+//! `surge hosts`: the steps of `surge bench` as separate commands.
+
+use std::{path::PathBuf, process::ExitCode};
+
+use anyhow::Result;
+use surge_testbed::{
+    hosts::{self, Deployment, FaultTimes, LoadOptions},
+    report::write_report,
+};
+
+use super::{block_on, scenario::{Output, Overrides}};
+use crate::progress::create_progress_printer;
+
+#[derive(clap::Subcommand)]
+pub enum HostsCommand {
+    /// Writes the genesis, test keys and node configurations, and prints the genesis hash.
+    Genesis {
+        #[command(flatten)]
+        run: RunOptions,
+        /// Writes only the nodes of this host [default: all hosts].
+        #[arg(long, value_name = "INDEX")]
+        host_index: Option<usize>,
+        /// Makes the nodes emulate the scenario's link capacity, delay and loss.
+        #[arg(long)]
+        emulate_links: bool,
+    },
+    /// Runs the nodes that `genesis` wrote, until SIGINT or SIGTERM.
+    Start(HostDirectory),
+    /// Sends this host's share of the load and records it. Resumes when it is started again.
+    Load {
+        #[command(flatten)]
+        run: RunOptions,
+        /// This host's line in the host list, from 0.
+        #[arg(long, value_name = "INDEX")]
+        host_index: usize,
+        /// Receives the compact record for `merge`, every 30 s and at the end.
+        #[arg(long, value_name = "FILE")]
+        record_file: PathBuf,
+    },
+    /// Prints one line on the progress of this host's load.
+    Status(HostDirectory),
+    /// Merges the records of all hosts, checks the promises and writes the report.
+    Merge {
+        #[command(flatten)]
+        deployment: DeploymentOptions,
+        /// The record file of each host.
+        #[arg(required = true)]
+        records: Vec<PathBuf>,
+        /// When a fault was really injected, in Unix seconds. Repeat it for each fault.
+        #[arg(long, value_name = "INDEX=START..END")]
+        fault_times: Vec<FaultTimes>,
+        #[command(flatten)]
+        output: Output,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct DeploymentOptions {
+    /// A TOML scenario.
+    scenario: PathBuf,
+    /// CSV with the columns address and region, and optionally node_count and first_port.
+    #[arg(long, value_name = "FILE")]
+    hosts: PathBuf,
+    #[command(flatten)]
+    overrides: Overrides,
+}
+
+impl DeploymentOptions {
+    fn load(&self) -> Result<Deployment> {
+        Deployment::load(&self.scenario, &self.hosts, |scenario| self.overrides.apply(scenario))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct HostDirectory {
+    /// Directory for this host's genesis, keys, data and logs.
+    #[arg(long)]
+    dir: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct RunOptions {
+    #[command(flatten)]
+    deployment: DeploymentOptions,
+    /// Unix time of slot 0, the same on every host. The load starts 15 s later.
+    #[arg(long, value_name = "SECONDS")]
+    start_time: u64,
+    #[command(flatten)]
+    host: HostDirectory,
+}
+
+impl HostsCommand {
+    pub fn run(self) -> Result<ExitCode> {
+        match self {
+            Self::Genesis { run, host_index, emulate_links } => {
+                let deployment = run.deployment.load()?;
+                println!("{}", deployment.write_files(&run.host.dir, run.start_time, host_index, emulate_links)?);
+            }
+            Self::Start(host) => block_on(hosts::run_nodes(&host.dir))?,
+            Self::Load { run, host_index, record_file } => {
+                let options = LoadOptions { host_index, start_time_s: run.start_time, directory: run.host.dir, record_file };
+                block_on(hosts::run_load(&run.deployment.load()?, &options, create_progress_printer()))?;
+            }
+            Self::Status(host) => println!("{}", hosts::read_status(&host.dir)?),
+            Self::Merge { deployment, records, fault_times, output } => {
+                let deployment = deployment.load()?;
+                let (record, violations) = hosts::merge_records(&deployment, &records, &fault_times)?;
+                let report = write_report(&deployment.plan, &record, violations, &output.directory)?;
+                return Ok(output.print_report(&report));
+            }
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+}

@@ -1,0 +1,55 @@
+//! The subcommands.
+
+mod devnet;
+mod hosts;
+mod node;
+mod scenario;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+
+/// Upper bound on the threads that send requests, so that the nodes keep most of a large machine.
+const MAX_WORKER_THREAD_COUNT: usize = 4;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Runs one node.
+    Node(node::NodeCommand),
+    /// Runs a local network with a funded faucet, until SIGINT or SIGTERM.
+    Devnet(devnet::DevnetCommand),
+    /// Runs a scenario on real node processes, checks the promises and writes a report.
+    Bench(scenario::BenchCommand),
+    /// Runs a scenario in virtual time, checks the promises and writes a report.
+    Simulate(scenario::SimulateCommand),
+    /// Runs a scenario on many hosts.
+    #[command(subcommand)]
+    Hosts(hosts::HostsCommand),
+    /// Runs one node of a test network inside a wrapper that injects faults.
+    #[command(hide = true)]
+    FaultyNode(node::FaultyNodeCommand),
+}
+
+impl Command {
+    pub fn run(self) -> Result<ExitCode> {
+        match self {
+            Self::Node(command) => command.run()?,
+            Self::FaultyNode(command) => command.run()?,
+            Self::Devnet(command) => command.run()?,
+            Self::Bench(command) => return command.run(),
+            Self::Simulate(command) => return command.run(),
+            Self::Hosts(command) => return command.run(),
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+
+    pub fn is_simulation(&self) -> bool {
+        matches!(self, Self::Simulate(_))
+    }
+}
+
+/// Runs `future` on the main thread, with worker threads for the tasks that it spawns.
+fn block_on<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
+    let thread_count = std::thread::available_parallelism()?.get().min(MAX_WORKER_THREAD_COUNT);
+    tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?.block_on(future)
+}
