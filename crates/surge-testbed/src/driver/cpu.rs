@@ -25,6 +25,11 @@ impl CpuMonitor {
         self.busy_fractions.push(compute_mean(&fractions));
     }
 
+    /// Returns the mean share in use in the last half minute.
+    pub fn get_recent_fraction(&self) -> f64 {
+        compute_mean(self.busy_fractions.rchunks(WINDOW_LENGTH).next().unwrap_or_default())
+    }
+
     /// Returns the mean share in use in the busiest half minute.
     pub fn get_peak_fraction(&self) -> Option<f64> {
         self.busy_fractions.windows(WINDOW_LENGTH).map(compute_mean).max_by(f64::total_cmp)

@@ -91,7 +91,7 @@ impl HttpDriver {
             cpu: CpuMonitor::default(),
             stored_rows: VecDeque::new(),
             apis,
-            refusals: load.spawn_generator(clock, sender.clone()),
+            refusals: load.spawn_generator(clock, sender.clone())?,
             sender,
             inputs,
             generator: GeneratorState::CatchingUp,

@@ -92,8 +92,9 @@ fn merge_rows(deployment: &Deployment, config: &ChainConfig, parts: BTreeMap<usi
         (index, (history.rows.into_iter(), common_height))
     };
     let mut histories: BTreeMap<usize, _> = parts.into_iter().map(open_history).collect();
-    let items = deployment.plan.workload.generate_unsigned(config, get_load_start(config));
-    let items = items.take_while(|item| u64::from(LOAD_START_MS) + item.offset_ms <= end_ms.into());
+    let mut generator = deployment.plan.workload.generate(config, get_load_start(config));
+    let offsets_ms = (0..end_ms.saturating_sub(LOAD_START_MS)).step_by(1_000);
+    let items = offsets_ms.flat_map(|offset_ms| generator.generate_until(offset_ms.into()));
     let rows = items.map(|item| {
         let host = shard_map.get_host(item.offset_ms, item.submissions[0].entry_node);
         let (stored_rows, common_height) = histories.entry(host).or_default();
