@@ -276,9 +276,12 @@ impl Lane {
             return;
         }
         let (id, slot, eb) = (entry.id, entry.slot, entry.announcement.proposal.eb);
-        let is_late = entry.time <= self.signing_floor
-            || effects.now
-                > entry.time + Duration::from_millis(self.config.lane.header_diffusion_ms);
+        let is_late = voting::is_late(
+            &self.config.lane,
+            entry.time,
+            self.signing_floor,
+            effects.now,
+        );
         let voting_ends = entry.get_quorum_deadline(&self.config);
         let committee = entry.anchor.context.committee.clone();
         self.events.push_back(LaneEvent::Announced {

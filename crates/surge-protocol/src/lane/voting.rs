@@ -1,8 +1,11 @@
 //! The conditions under which a committee member votes for an EB.
 
+#[cfg(test)]
+mod tests;
+
 use std::time::Duration;
 
-use surge_consensus::AnnouncementId;
+use surge_consensus::{AnnouncementId, LaneTiming, Timestamp};
 
 use super::{
     Lane, LaneEvent,
@@ -11,7 +14,7 @@ use super::{
 use crate::Effects;
 
 /// Whether the node has voted for an announcement.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum VoteState {
     Undecided,
     Voted,
@@ -26,7 +29,7 @@ impl VoteState {
 }
 
 /// The voting condition that an announcement does not meet.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::Display)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, strum::Display)]
 #[strum(serialize_all = "snake_case")]
 pub(super) enum Abstention {
     /// The announcement arrived more than L_hdr after its slot.
@@ -43,25 +46,81 @@ pub(super) enum Abstention {
     DeadlinePassed,
 }
 
+/// What the node knows about one EB when it decides its vote.
+#[derive(Clone, Copy, Debug)]
+struct Conditions {
+    is_synced: bool,
+    has_equivocated: bool,
+    is_invalid: bool,
+    is_on_live_branch: bool,
+    is_validated_and_stored: bool,
+}
+
+impl Conditions {
+    fn find_unmet(self) -> Option<Abstention> {
+        let conditions = [
+            (self.is_synced, Abstention::NotSynced),
+            (!self.has_equivocated, Abstention::Equivocation),
+            (!self.is_invalid, Abstention::InvalidEb),
+            (self.is_on_live_branch, Abstention::NotOnLiveBranch),
+            (self.is_validated_and_stored, Abstention::NotValidated),
+        ];
+        conditions
+            .into_iter()
+            .find_map(|(is_met, reason)| (!is_met).then_some(reason))
+    }
+}
+
+/// Returns whether an announcement that arrives at `now` can never get this node's vote: it is more
+/// than L_hdr late, or the node may have voted in its slot before a restart.
+pub(super) fn is_late(
+    timing: &LaneTiming,
+    slot_start: Timestamp,
+    signing_floor: Timestamp,
+    now: Timestamp,
+) -> bool {
+    slot_start <= signing_floor
+        || now > slot_start + Duration::from_millis(timing.header_diffusion_ms)
+}
+
+/// Decides the vote on an announcement that was not late.
+fn decide_vote(
+    timing: &LaneTiming,
+    slot_start: Timestamp,
+    now: Timestamp,
+    conditions: Conditions,
+) -> VoteState {
+    let age = now.duration_since(slot_start);
+    let equivocation_wait = Duration::from_millis(3 * timing.header_diffusion_ms);
+    let unmet_condition = conditions.find_unmet();
+    if age > Duration::from_millis(timing.vote_deadline_ms) {
+        VoteState::Abstained(unmet_condition.unwrap_or(Abstention::DeadlinePassed))
+    } else if age >= equivocation_wait && unmet_condition.is_none() {
+        VoteState::Voted
+    } else {
+        VoteState::Undecided
+    }
+}
+
 impl Lane {
     /// Votes for each announcement that meets every condition, and gives up at its deadline.
     pub(super) fn decide_votes(&mut self, effects: &Effects) {
-        let equivocation_wait = Duration::from_millis(3 * self.config.lane.header_diffusion_ms);
         let decisions: Vec<_> = (self.graph.entries.values())
-            .filter(|entry| {
-                entry.vote == VoteState::Undecided && effects.now >= entry.time + equivocation_wait
-            })
-            .filter_map(|entry| {
-                let is_late = effects.now > entry.get_vote_deadline(&self.config);
-                match (self.find_unmet_condition(effects, entry), is_late) {
-                    (None, false) => Some((entry.id, None)),
-                    (Some(_), false) => None,
-                    (reason, true) => Some((entry.id, reason.or(Some(Abstention::DeadlinePassed)))),
-                }
+            .filter(|entry| entry.vote == VoteState::Undecided)
+            .map(|entry| {
+                let conditions = self.collect_conditions(effects, entry);
+                (
+                    entry.id,
+                    decide_vote(&self.config.lane, entry.time, effects.now, conditions),
+                )
             })
             .collect();
-        for (id, abstention) in decisions {
-            self.record_decision(id, abstention);
+        for (id, decision) in decisions {
+            match decision {
+                VoteState::Undecided => {}
+                VoteState::Voted => self.record_decision(id, None),
+                VoteState::Abstained(reason) => self.record_decision(id, Some(reason)),
+            }
         }
     }
 
@@ -85,26 +144,14 @@ impl Lane {
         }
     }
 
-    fn find_unmet_condition(&self, effects: &Effects, entry: &PendingEb) -> Option<Abstention> {
-        let is_stored = entry.validated().is_some() && entry.data_ticket <= effects.written_ticket;
-        let conditions = [
-            (self.is_synced, Abstention::NotSynced),
-            (
-                !self.equivocations.has_equivocated(&entry.anchor.header),
-                Abstention::Equivocation,
-            ),
-            (
-                !matches!(entry.validation, Validation::Invalid),
-                Abstention::InvalidEb,
-            ),
-            (
-                self.live_branch.contains(&entry.id),
-                Abstention::NotOnLiveBranch,
-            ),
-            (is_stored, Abstention::NotValidated),
-        ];
-        conditions
-            .into_iter()
-            .find_map(|(is_met, reason)| (!is_met).then_some(reason))
+    fn collect_conditions(&self, effects: &Effects, entry: &PendingEb) -> Conditions {
+        Conditions {
+            is_synced: self.is_synced,
+            has_equivocated: self.equivocations.has_equivocated(&entry.anchor.header),
+            is_invalid: matches!(entry.validation, Validation::Invalid),
+            is_on_live_branch: self.live_branch.contains(&entry.id),
+            is_validated_and_stored: entry.validated().is_some()
+                && entry.data_ticket <= effects.written_ticket,
+        }
     }
 }

@@ -1,0 +1,359 @@
+//! A deterministic network of vote pools and finality components, with simulated time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use surge_consensus::testing::{BlockContent, TestNetwork};
+use surge_consensus::{
+    AppliedBlock, ChainConfig, CheckpointCertificate, Height, NodeKeys, Timestamp, VoteSubject,
+};
+use surge_crypto::{Hash32, codec};
+use surge_ledger::TransactionId;
+use surge_protocol::finality::Finality;
+use surge_protocol::votes::{VoteCache, VoteEvent, VotePool};
+use surge_protocol::{
+    Admission, ChainView, ConfirmedBlock, Effects, Event, JobContext, JobResult, Message, Object,
+    ObjectKey, Output, PeerId, PeerInfo, Record, RecoveredState, Store, TICK_INTERVAL,
+    TransactionLocation,
+};
+
+pub const WRITE_LATENCY: Duration = Duration::from_millis(10);
+
+/// Headers of one packet and of its acknowledgement.
+const PACKET_OVERHEAD_BYTES: usize = 120;
+const PACKET_PAYLOAD_BYTES: usize = 1_400;
+
+/// A store of checkpoint certificates only.
+#[derive(Default)]
+pub struct ProofStore {
+    justified: Option<CheckpointCertificate>,
+    finalized: BTreeMap<Height, CheckpointCertificate>,
+}
+
+impl ProofStore {
+    fn write_record(&mut self, record: Record) {
+        match record {
+            Record::Justified(proof) => self.justified = Some(proof),
+            Record::Finalized(proof) => {
+                drop(self.finalized.insert(proof.link.source.height, proof))
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Store for ProofStore {
+    fn get_object(&self, _: &ObjectKey) -> Option<Object> {
+        None
+    }
+
+    fn get_confirmed_block(&self, _: Height) -> Option<ConfirmedBlock> {
+        None
+    }
+
+    fn get_transaction_location(&self, _: &TransactionId) -> Option<TransactionLocation> {
+        None
+    }
+
+    fn get_admission(&self, _: &TransactionId) -> Option<Admission> {
+        None
+    }
+
+    fn get_finality_proof(&self, max_height: Height) -> Option<CheckpointCertificate> {
+        self.finalized
+            .range(..=max_height)
+            .next_back()
+            .map(|(_, proof)| proof.clone())
+    }
+}
+
+pub struct TestNode {
+    pub effects: Effects,
+    pub votes: VotePool,
+    pub finality: Finality,
+    pub view: ChainView,
+    pub keys: NodeKeys,
+    pub store: ProofStore,
+    /// Messages between nodes in different partitions are dropped.
+    pub partition: usize,
+    pub banned_peers: BTreeSet<usize>,
+    pub sent_bytes: usize,
+    pub job_cost: Duration,
+    peers: BTreeSet<usize>,
+}
+
+impl TestNode {
+    pub fn get_metric(&self, name: &str) -> u64 {
+        let mut metrics = Vec::new();
+        self.votes.collect_metrics(&mut metrics);
+        metrics
+            .iter()
+            .find(|metric| metric.name == name)
+            .unwrap()
+            .value
+    }
+
+    /// Follows `chain` up to the current slot, confirms finalized blocks and runs the rounds.
+    fn run_finality(&mut self, config: &ChainConfig, chain: &[Arc<AppliedBlock>]) {
+        let slot = config.get_slot(self.effects.now);
+        let block_count = chain.partition_point(|block| block.slot <= slot);
+        let height = self.finality.finalized().height as usize;
+        self.view = ChainView {
+            confirmed: chain[height].clone(),
+            unconfirmed: chain[height + 1..block_count].to_vec(),
+        };
+        self.finality.handle_tick(
+            &mut self.effects,
+            &self.view,
+            &mut self.votes,
+            self.keys.pool.as_ref(),
+        );
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        let Self {
+            effects,
+            votes,
+            finality,
+            view,
+            ..
+        } = self;
+        match event {
+            Event::Tick { .. } => votes.handle_tick(effects),
+            Event::Message {
+                peer,
+                message: Message::Votes(message),
+            } => votes.handle_message(effects, peer, message),
+            Event::Message {
+                peer,
+                message: Message::Finality(message),
+            } => finality.handle_message(effects, peer, message, view),
+            Event::JobFinished(JobResult::Votes(result)) => {
+                votes.handle_job_result(effects, result)
+            }
+            Event::JobFinished(JobResult::Finality(result)) => {
+                finality.handle_job_result(effects, result)
+            }
+            Event::Written(ticket) => {
+                effects.written_ticket = ticket;
+                votes.handle_written(effects);
+                finality.handle_written(effects);
+            }
+            event => panic!("unexpected event {event:?}"),
+        }
+        while let Some(VoteEvent::Certified {
+            subject,
+            certificate,
+            ..
+        }) = votes.poll_event()
+        {
+            if let VoteSubject::Checkpoint(link) = subject {
+                finality.handle_certificate(effects, CheckpointCertificate { link, certificate });
+            }
+        }
+    }
+}
+
+pub struct Network {
+    pub config: Arc<ChainConfig>,
+    /// The blocks that every node follows, by height. Rounds run only if it goes beyond genesis.
+    pub chain: Vec<Arc<AppliedBlock>>,
+    pub nodes: Vec<TestNode>,
+    pub now: Timestamp,
+    events: BTreeMap<Timestamp, Vec<(usize, Event)>>,
+    vote_cache: VoteCache,
+}
+
+/// One-way delay between two nodes, which are spread over three regions.
+fn get_delay(from: usize, to: usize) -> Duration {
+    Duration::from_millis([15, 60, 150][(from % 3).abs_diff(to % 3)])
+}
+
+impl Network {
+    /// Creates one unconnected node per pool, and a chain of `block_count` blocks including genesis.
+    pub fn new(fixture: &TestNetwork, block_count: usize) -> Self {
+        let config = fixture.config.clone();
+        let keys: Vec<_> = fixture.pools.iter().map(|pool| pool.keys.clone()).collect();
+        let mut chain = vec![fixture.genesis_block.clone()];
+        for height in 1..block_count {
+            chain.push(fixture.extend_chain(&chain[height - 1], BlockContent::default()));
+        }
+        let now = config.start_time;
+        let recovered = RecoveredState::from_genesis(chain[0].clone());
+        let ticks = (0..keys.len())
+            .map(|index| {
+                (
+                    index,
+                    Event::Tick {
+                        uplink_queue_bytes: 0,
+                    },
+                )
+            })
+            .collect();
+        let nodes = keys.into_iter().map(|keys| TestNode {
+            effects: Effects::new(now, Hash32::digest(&keys.node_key.public_key().0).0),
+            votes: VotePool::new(config.clone()),
+            finality: Finality::new(config.clone(), &recovered, now),
+            view: ChainView {
+                confirmed: chain[0].clone(),
+                unconfirmed: Vec::new(),
+            },
+            keys,
+            store: ProofStore::default(),
+            partition: 0,
+            banned_peers: BTreeSet::new(),
+            sent_bytes: 0,
+            job_cost: Duration::ZERO,
+            peers: BTreeSet::new(),
+        });
+        Self {
+            nodes: nodes.collect(),
+            config,
+            chain,
+            now,
+            events: BTreeMap::from([(now, ticks)]),
+            vote_cache: VoteCache::default(),
+        }
+    }
+
+    /// Makes each node dial six random nodes, for a mean degree of twelve in a large network.
+    pub fn connect_mesh(&mut self) {
+        let mut rng = ChaCha8Rng::seed_from_u64(1);
+        for index in 0..self.nodes.len() {
+            for _ in 0..6 {
+                let offset = rng.random_range(1..self.nodes.len());
+                self.connect_nodes(index, (index + offset) % self.nodes.len());
+            }
+        }
+    }
+
+    pub fn connect_nodes(&mut self, first: usize, second: usize) {
+        for (index, peer_index) in [(first, second), (second, first)] {
+            let info = PeerInfo {
+                identity: self.nodes[peer_index].keys.node_key.public_key(),
+                address: ([127, 0, 0, 1], 1).into(),
+                is_outbound: index == first,
+                round_trip_time: 2 * get_delay(first, second),
+            };
+            let (node, peer) = (&mut self.nodes[index], PeerId(peer_index as u64));
+            if node.peers.insert(peer_index) {
+                node.votes.add_peer(&mut node.effects, peer, &info);
+                node.finality.add_peer(&mut node.effects, peer);
+            }
+        }
+    }
+
+    fn disconnect_nodes(&mut self, first: usize, second: usize) {
+        for (index, peer_index) in [(first, second), (second, first)] {
+            let (node, peer) = (&mut self.nodes[index], PeerId(peer_index as u64));
+            node.peers.remove(&peer_index);
+            node.votes.remove_peer(&mut node.effects, peer);
+            node.finality.remove_peer(&mut node.effects, peer);
+        }
+    }
+
+    /// Recreates a node's components from its store, without connections.
+    pub fn restart_node(&mut self, index: usize) {
+        for peer_index in self.nodes[index].peers.clone() {
+            self.disconnect_nodes(index, peer_index);
+        }
+        let node = &mut self.nodes[index];
+        let recovered = RecoveredState {
+            justified: node.store.justified.clone(),
+            finalized: node.store.get_finality_proof(Height::MAX),
+            ..RecoveredState::from_genesis(self.chain[0].clone())
+        };
+        node.votes = VotePool::new(self.config.clone());
+        node.finality = Finality::new(self.config.clone(), &recovered, self.now);
+        node.run_finality(&self.config, &self.chain);
+    }
+
+    /// Delivers `message` immediately, as if node `from` had sent it.
+    pub fn inject_message(&mut self, from: usize, to: usize, message: impl Into<Message>) {
+        self.deliver_event(
+            to,
+            Event::Message {
+                peer: PeerId(from as u64),
+                message: message.into(),
+            },
+        );
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        let end_time = self.now + duration;
+        while let Some(entry) = self.events.first_entry()
+            && *entry.key() <= end_time
+        {
+            let (time, events) = entry.remove_entry();
+            self.now = time;
+            events
+                .into_iter()
+                .for_each(|(index, event)| self.deliver_event(index, event));
+        }
+        self.now = end_time;
+    }
+
+    fn deliver_event(&mut self, index: usize, event: Event) {
+        self.nodes[index].effects.now = self.now;
+        if let Event::Tick { uplink_queue_bytes } = event {
+            self.schedule_event(TICK_INTERVAL, index, Event::Tick { uplink_queue_bytes });
+            if self.chain.len() > 1 {
+                self.nodes[index].run_finality(&self.config, &self.chain);
+            }
+        }
+        self.nodes[index].handle_event(event);
+        while let Some(output) = self.nodes[index].effects.poll_output() {
+            self.execute_output(index, output);
+        }
+        while let Some((peer, _)) = self.nodes[index].effects.poll_violation() {
+            self.nodes[index].banned_peers.insert(peer.0 as usize);
+            self.disconnect_nodes(index, peer.0 as usize);
+        }
+    }
+
+    fn execute_output(&mut self, index: usize, output: Output) {
+        let node = &mut self.nodes[index];
+        match output {
+            Output::Send { peer, message, .. } => {
+                let (bytes, to) = (codec::encode(&message), peer.0 as usize);
+                node.sent_bytes += bytes.len()
+                    + bytes.len().div_ceil(PACKET_PAYLOAD_BYTES) * PACKET_OVERHEAD_BYTES;
+                if self.nodes[index].partition == self.nodes[to].partition {
+                    let event = Event::Message {
+                        peer: PeerId(index as u64),
+                        message: codec::decode(&bytes).unwrap(),
+                    };
+                    self.schedule_event(get_delay(index, to), to, event);
+                }
+            }
+            Output::Job(job) => {
+                let cost = job.cost;
+                node.job_cost += cost;
+                let result = job.run(&JobContext {
+                    store: &node.store,
+                    vote_cache: &self.vote_cache,
+                });
+                self.schedule_event(cost, index, Event::JobFinished(result));
+            }
+            Output::Write {
+                ticket, records, ..
+            } => {
+                records
+                    .into_iter()
+                    .for_each(|record| node.store.write_record(record));
+                self.schedule_event(WRITE_LATENCY, index, Event::Written(ticket));
+            }
+            output => panic!("unexpected output {output:?}"),
+        }
+    }
+
+    fn schedule_event(&mut self, delay: Duration, index: usize, event: Event) {
+        self.events
+            .entry(self.now + delay)
+            .or_default()
+            .push((index, event));
+    }
+}

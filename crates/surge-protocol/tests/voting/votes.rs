@@ -1,0 +1,290 @@
+//! Diffusion of the votes on one endorser block.
+
+use std::time::Duration;
+
+use surge_consensus::testing::TestNetwork;
+use surge_consensus::{AnnouncementId, Bitmap, Certificate, ChainRule, Vote, VoteSubject};
+use surge_crypto::Hash32;
+use surge_protocol::TICK_INTERVAL;
+use surge_protocol::votes::VoteMessage;
+
+use crate::network::{Network, TestNode, WRITE_LATENCY};
+
+const SUBJECT: VoteSubject = VoteSubject::EndorserBlock(AnnouncementId(Hash32([1; 32])));
+const SECOND: Duration = Duration::from_secs(1);
+const VOTING_PERIOD: Duration = Duration::from_secs(10);
+const SUBJECT_LIFETIME: Duration = Duration::from_secs(60);
+
+/// Creates unconnected pools of equal stake.
+fn create_network(pool_count: usize) -> Network {
+    Network::new(
+        &TestNetwork::new(ChainRule::Pipelined, &vec![1_000; pool_count]),
+        1,
+    )
+}
+
+fn open_subject(network: &mut Network, node_indexes: impl IntoIterator<Item = usize>) {
+    let committee = &network.chain[0].praos.context().committee;
+    let start_time = network.config.start_time;
+    for index in node_indexes {
+        let TestNode { votes, effects, .. } = &mut network.nodes[index];
+        votes.open_subject(
+            effects,
+            SUBJECT,
+            committee.clone(),
+            start_time + VOTING_PERIOD,
+            start_time + SUBJECT_LIFETIME,
+        );
+    }
+}
+
+/// Creates a connected network on which every node has opened the subject.
+fn create_mesh(pool_count: usize) -> Network {
+    let mut network = create_network(pool_count);
+    network.connect_mesh();
+    open_subject(&mut network, 0..pool_count);
+    network
+}
+
+fn cast_vote(node: &mut TestNode) -> bool {
+    node.votes
+        .cast_vote(&mut node.effects, SUBJECT, node.keys.pool.as_ref().unwrap())
+}
+
+fn cast_votes(nodes: &mut [TestNode]) {
+    assert!(nodes.iter_mut().all(cast_vote));
+}
+
+fn sign_vote(network: &Network, index: usize, subject: VoteSubject) -> Vote {
+    let keys = network.nodes[index].keys.pool.as_ref().unwrap();
+    let seat = network.chain[0]
+        .praos
+        .context()
+        .committee
+        .find_seat(&keys.pool_id)
+        .unwrap();
+    Vote {
+        seat,
+        signature: subject.sign(&network.config.genesis_hash, &keys.voting_keys[0]),
+    }
+}
+
+fn count_certified(nodes: &[TestNode]) -> usize {
+    nodes
+        .iter()
+        .filter(|node| node.votes.get_certificate(&SUBJECT).is_some())
+        .count()
+}
+
+/// Lets the first `voter_count` pools vote while those from `online_count` on are silent. Checks
+/// the simulated latency, traffic and CPU time against their budgets.
+fn check_diffusion(pool_count: usize, voter_count: usize, online_count: usize) {
+    let mut network = create_mesh(pool_count);
+    network.nodes[online_count..]
+        .iter_mut()
+        .for_each(|node| node.partition = 1);
+    network.run_for(TICK_INTERVAL);
+    network
+        .nodes
+        .iter_mut()
+        .for_each(|node| node.sent_bytes = 0);
+    network.run_for(3 * SECOND);
+    let vote_time = network.now;
+    cast_votes(&mut network.nodes[..voter_count]);
+    while count_certified(&network.nodes) < online_count {
+        assert!(network.now < vote_time + 5 * SECOND);
+        network.run_for(TICK_INTERVAL);
+    }
+    let latency = network.now.duration_since(vote_time);
+    network.run_for(VOTING_PERIOD);
+
+    let nodes = &network.nodes[..online_count];
+    let compute_mean = |get_value: fn(&TestNode) -> usize| {
+        nodes.iter().map(get_value).sum::<usize>() / online_count
+    };
+    let sent_bytes = compute_mean(|node| node.sent_bytes);
+    let cpu_ms = compute_mean(|node| node.job_cost.as_millis() as usize);
+    let received_count = compute_mean(|node| node.get_metric("votes_received_total") as usize);
+    println!(
+        "| {pool_count} | {voter_count} | {online_count} | {latency:?} | {received_count} | {sent_bytes} | {cpu_ms} |"
+    );
+    assert!(received_count <= voter_count);
+    // 20 kB/s and 60 ms/s for 600 seats, at 0.46 subjects per second.
+    assert!(sent_bytes <= 72 * pool_count.max(600));
+    assert!(cpu_ms <= 130 * pool_count.max(600) / 600);
+    assert!(nodes.iter().all(|node| node.banned_peers.is_empty()));
+    let committee = &network.chain[0].praos.context().committee;
+    let certificate = nodes[0].votes.get_certificate(&SUBJECT).unwrap();
+    certificate
+        .verify(&network.config.genesis_hash, &SUBJECT, committee)
+        .unwrap();
+}
+
+#[test]
+fn exact_quorum_certifies_while_all_other_pools_are_silent() {
+    check_diffusion(80, 60, 60);
+}
+
+#[test]
+#[ignore = "slow; prints the table in journal/vote-diffusion.md"]
+fn large_networks_meet_the_budgets() {
+    for (pool_count, voter_count, online_count) in [
+        (40, 40, 40),
+        (600, 600, 600),
+        (600, 456, 600),
+        (600, 456, 456),
+        (1_000, 1_000, 1_000),
+        (1_000, 760, 760),
+    ] {
+        check_diffusion(pool_count, voter_count, online_count);
+    }
+}
+
+#[test]
+fn certificate_waits_for_the_last_vote_of_the_quorum() {
+    let mut network = create_mesh(20);
+    cast_votes(&mut network.nodes[..14]);
+    network.run_for(8 * SECOND);
+    assert_eq!(count_certified(&network.nodes), 0);
+    cast_votes(&mut network.nodes[14..15]);
+    network.run_for(SECOND);
+    assert_eq!(count_certified(&network.nodes), 20);
+}
+
+#[test]
+fn vote_is_signed_once_and_sent_only_when_durable() {
+    let mut network = create_mesh(4);
+    network.run_for(SECOND);
+    let sent_bytes = network.nodes[0].sent_bytes;
+    assert!(cast_vote(&mut network.nodes[0]));
+    assert!(!cast_vote(&mut network.nodes[0]));
+    network.run_for(TICK_INTERVAL);
+    assert_eq!(network.nodes[0].sent_bytes, sent_bytes);
+    network.run_for(WRITE_LATENCY);
+    assert!(network.nodes[0].sent_bytes > sent_bytes);
+    network.run_for(VOTING_PERIOD);
+    assert!(!cast_vote(&mut network.nodes[1]));
+}
+
+#[test]
+fn late_and_partitioned_nodes_fetch_the_certificate_until_it_expires() {
+    let mut network = create_network(8);
+    network.connect_mesh();
+    network.nodes[6].partition = 1;
+    open_subject(&mut network, 0..7);
+    cast_votes(&mut network.nodes[..6]);
+    network.run_for(3 * VOTING_PERIOD);
+    assert_eq!(count_certified(&network.nodes), 6);
+    open_subject(&mut network, [7]);
+    network.run_for(SECOND);
+    assert_eq!(count_certified(&network.nodes), 7);
+    network.nodes[6].partition = 0;
+    network.run_for(5 * SECOND);
+    assert_eq!(count_certified(&network.nodes), 8);
+    network.run_for(SUBJECT_LIFETIME);
+    assert_eq!(count_certified(&network.nodes), 0);
+}
+
+#[test]
+fn forged_votes_ban_their_sender_and_do_not_suppress_valid_votes() {
+    let mut network = create_network(4);
+    (1..4).for_each(|index| network.connect_nodes(0, index));
+    open_subject(&mut network, [0]);
+    let other_fork = VoteSubject::EndorserBlock(AnnouncementId::default());
+    for (sender, signed_subject) in [(1, other_fork), (2, SUBJECT)] {
+        let votes = (1..4)
+            .map(|index| sign_vote(&network, index, signed_subject))
+            .collect();
+        network.inject_message(
+            sender,
+            0,
+            VoteMessage::Votes {
+                subject: SUBJECT,
+                votes,
+            },
+        );
+    }
+    let vote = Vote {
+        seat: 4,
+        ..sign_vote(&network, 3, SUBJECT)
+    };
+    network.inject_message(
+        3,
+        0,
+        VoteMessage::OwnVote {
+            subject: SUBJECT,
+            vote,
+        },
+    );
+    network.run_for(SECOND);
+    assert_eq!(network.nodes[0].banned_peers, [1, 3].into());
+    assert_eq!(count_certified(&network.nodes), 1);
+}
+
+#[test]
+fn invalid_certificates_ban_their_sender_and_are_not_adopted() {
+    let mut network = create_network(4);
+    open_subject(&mut network, 0..4);
+    let votes = [0, 1].map(|index| sign_vote(&network, index, SUBJECT));
+    let Certificate { signers, signature } =
+        Certificate::aggregate(&network.chain[0].praos.context().committee, &votes).unwrap();
+    for (sender, signers) in (1..).zip([
+        signers,
+        Bitmap::from_ones(4, 0..4),
+        Bitmap::from_ones(5, 0..5),
+    ]) {
+        network.connect_nodes(0, sender);
+        let certificate = Certificate { signers, signature };
+        network.inject_message(
+            sender,
+            0,
+            VoteMessage::Certificate {
+                subject: SUBJECT,
+                certificate,
+            },
+        );
+    }
+    network.run_for(SECOND);
+    assert_eq!(network.nodes[0].banned_peers, [1, 2, 3].into());
+    assert_eq!(count_certified(&network.nodes), 0);
+}
+
+#[test]
+fn votes_on_unknown_or_ended_subjects_cost_no_verification() {
+    let mut network = create_mesh(4);
+    network.run_for(VOTING_PERIOD + SECOND);
+    for subject in [
+        SUBJECT,
+        VoteSubject::EndorserBlock(AnnouncementId::default()),
+    ] {
+        let votes = (0..4)
+            .map(|index| sign_vote(&network, index, subject))
+            .collect();
+        network.inject_message(1, 0, VoteMessage::Votes { subject, votes });
+    }
+    network.run_for(VOTING_PERIOD);
+    assert_eq!(network.nodes[0].get_metric("votes_received_total"), 8);
+    assert!(network.nodes.iter().all(|node| node.job_cost.is_zero()));
+}
+
+#[test]
+fn repeated_requests_get_each_vote_once_and_bounded_replies() {
+    let mut network = create_network(4);
+    open_subject(&mut network, [0]);
+    cast_votes(&mut network.nodes[..1]);
+    network.run_for(SECOND);
+    network.connect_nodes(0, 1);
+    for _ in 0..10_000 {
+        network.inject_message(
+            1,
+            0,
+            VoteMessage::VoteRequest {
+                subject: SUBJECT,
+                excluded_seats: Bitmap::new(4),
+            },
+        );
+    }
+    network.run_for(SECOND);
+    assert_eq!(network.nodes[1].get_metric("votes_received_total"), 1);
+    assert!(network.nodes[0].sent_bytes < 15_000);
+}
