@@ -5,16 +5,22 @@
 //! object from several peers, and blame the sender of a corrupt one.
 
 mod early;
+mod entry;
+mod jobs;
 mod transfer;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use bytes::Bytes;
-use surge_consensus::{BODY_CHUNK_BYTES, BlockBody, EbHash, Header, Manifest, Timestamp};
+use surge_consensus::{BODY_CHUNK_BYTES, EbHash, Timestamp};
 use surge_ledger::Slot;
 
-use self::early::EarlyMessages;
-use self::transfer::{CHUNK_BYTES, ChunkVerdict, MAX_REQUESTED_CHUNKS, Transfer};
+pub(super) use self::entry::ObjectDemand;
+use self::{
+    early::EarlyMessages,
+    entry::{Entry, MAX_PUSH_HOP_COUNT, State},
+    jobs::{create_decode_job, create_read_job},
+    transfer::{CHUNK_BYTES, ChunkVerdict, MAX_REQUESTED_CHUNKS},
+};
 use super::{
     ChunkMessage, DiffusionJobResult, DiffusionMessage,
     mesh::Mesh,
@@ -22,9 +28,7 @@ use super::{
     serving::FAILED_READ_CHARGE_BYTES,
     writer::ObjectWriter,
 };
-use crate::{
-    Effects, Job, JobClass, Object, ObjectKey, PeerId, Priority, cost, token_bucket::TokenBucket,
-};
+use crate::{Effects, Object, ObjectKey, PeerId, Priority, token_bucket::TokenBucket};
 
 /// Time for which an object stays in memory after it was last demanded or served.
 const RETENTION: Duration = Duration::from_secs(10);
@@ -32,127 +36,9 @@ const RETENTION: Duration = Duration::from_secs(10);
 const MAX_UNDEMANDED_OBJECTS: usize = 128;
 /// Peers offer a new object unasked, so they are queried only once it is this old.
 const OFFER_WAIT: Duration = Duration::from_secs(1);
-const QUERY_PEER_COUNT: usize = 3;
-/// Delay between queries for one object. It grows by this much with each query, up to the maximum.
-const QUERY_INTERVAL: Duration = Duration::from_millis(200);
-const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(2);
 /// Share of the downlink, and burst size, with which manifests may overtake bundles.
 const MANIFEST_LINK_DIVISOR: u64 = 10;
 const MANIFEST_BURST_BYTES: u64 = 256_000;
-/// Most hops beyond the producer's peers over which a chunk is pushed.
-const MAX_PUSH_HOP_COUNT: u8 = 3;
-
-/// A body or manifest that the node needs.
-#[derive(Clone, Debug)]
-pub(super) struct ObjectDemand {
-    pub priority: Priority,
-    /// The size that the header or announcement declares.
-    pub bytes: u32,
-    pub created_at: Timestamp,
-    pub expiry_slot: Slot,
-    /// `None` for a manifest.
-    pub header: Option<Header>,
-}
-
-#[derive(Debug)]
-enum State {
-    /// Offered chunks are fetched meanwhile, but no peer is queried.
-    ReadingDisk,
-    Fetching {
-        query_at: Timestamp,
-        query_interval: Duration,
-    },
-    Decoding,
-    /// An error means that the chunks match their hashes but are not a valid encoding.
-    Finished(Result<Object, String>),
-}
-
-#[derive(Debug)]
-struct Entry {
-    transfer: Transfer,
-    state: State,
-    demand: Option<ObjectDemand>,
-    stored_expiry_slot: Option<Slot>,
-    used_at: Timestamp,
-}
-
-impl Entry {
-    fn new(key: ObjectKey, now: Timestamp) -> Self {
-        Self {
-            transfer: Transfer::new(key),
-            state: State::ReadingDisk,
-            demand: None,
-            stored_expiry_slot: None,
-            used_at: now,
-        }
-    }
-
-    /// Returns the priority at which to request chunks, if any are needed.
-    fn get_fetch_priority(&self) -> Option<Priority> {
-        let is_incomplete = matches!(self.state, State::ReadingDisk | State::Fetching { .. });
-        self.demand
-            .as_ref()
-            .filter(|_| is_incomplete)
-            .map(|demand| demand.priority)
-    }
-
-    /// Requests chunks ahead of the bundle scheduler: always for a new body, else within `allowance`.
-    fn request_unpaced(
-        &mut self,
-        effects: &mut Effects,
-        mesh: &mut Mesh,
-        allowance: &mut TokenBucket,
-    ) {
-        match self.get_fetch_priority() {
-            Some(Priority::Block) => {
-                _ = self.transfer.request_chunks(effects, mesh, Priority::Block)
-            }
-            Some(priority) if allowance.has_tokens(effects.now) => {
-                let bytes = self.transfer.request_chunks(effects, mesh, priority);
-                allowance.take(effects.now, bytes);
-            }
-            _ => {}
-        }
-    }
-
-    fn send_due_messages(&mut self, effects: &mut Effects, mesh: &mut Mesh) {
-        let now = effects.now;
-        if self
-            .transfer
-            .offer_at
-            .take_if(|offer_at| *offer_at <= now)
-            .is_some()
-        {
-            mesh.members()
-                .iter()
-                .for_each(|peer| self.transfer.send_offer(effects, mesh, peer));
-        }
-        if let (
-            State::Fetching {
-                query_at,
-                query_interval,
-            },
-            Some(_),
-        ) = (&mut self.state, &self.demand)
-            && *query_at <= now
-            && !mesh.members().is_empty()
-            && self.transfer.lacks_source()
-        {
-            *query_interval = MAX_QUERY_INTERVAL.min(*query_interval + QUERY_INTERVAL);
-            *query_at = now + *query_interval;
-            self.transfer.send_queries(effects, mesh, QUERY_PEER_COUNT);
-        }
-    }
-
-    fn store_object(&mut self, writer: &mut ObjectWriter, expiry_slot: Slot) {
-        if let State::Finished(Ok(object)) = &self.state
-            && self.stored_expiry_slot < Some(expiry_slot)
-        {
-            self.stored_expiry_slot = Some(expiry_slot);
-            writer.queue_object(object.clone(), expiry_slot);
-        }
-    }
-}
 
 /// Fetches, caches and serves bodies and manifests.
 #[derive(Debug)]
@@ -424,7 +310,7 @@ impl ChunkExchange {
                 let size = bytes.len() as u64;
                 match entry.transfer.accept_chunk(peer, index, bytes) {
                     ChunkVerdict::New => {
-                        relay_chunk(effects, mesh, entry, key, index, push_hop_count)
+                        entry.relay_chunk(effects, mesh, key, index, push_hop_count)
                     }
                     ChunkVerdict::Useless => mesh.record_waste(now, peer, size),
                     ChunkVerdict::Corrupt => {
@@ -503,76 +389,4 @@ impl ChunkExchange {
         entry.state = State::Finished(result);
         entry
     }
-}
-
-/// Passes on a chunk that has just been accepted, and decodes the object if it was the last.
-fn relay_chunk(
-    effects: &mut Effects,
-    mesh: &mut Mesh,
-    entry: &mut Entry,
-    key: ObjectKey,
-    index: u16,
-    push_hop_count: u8,
-) {
-    if let Some(remaining_count) = push_hop_count.min(MAX_PUSH_HOP_COUNT).checked_sub(1) {
-        entry
-            .transfer
-            .push_chunk(effects, mesh, index, remaining_count);
-    }
-    if entry.get_fetch_priority() != Some(Priority::History) {
-        entry.transfer.offer_at.get_or_insert(effects.now);
-    }
-    if let Some(chunks) = entry.transfer.collect_chunks() {
-        entry.state = State::Decoding;
-        entry.send_due_messages(effects, mesh);
-        effects.spawn(create_decode_job(key, chunks));
-    }
-}
-
-fn create_read_job(key: ObjectKey, requester: Option<PeerId>) -> Job {
-    let class = if requester.is_some() {
-        JobClass::Background
-    } else {
-        JobClass::Lane
-    };
-    Job::new("read_object", class, cost::READ_RECORD, move |context| {
-        DiffusionJobResult::ObjectRead {
-            key,
-            requester,
-            object: context.store.get_object(&key),
-        }
-    })
-}
-
-fn create_decode_job(key: ObjectKey, chunks: Vec<Bytes>) -> Job {
-    let class = if matches!(key, ObjectKey::Body(_)) {
-        JobClass::Block
-    } else {
-        JobClass::Lane
-    };
-    let job = Job::new("decode_object", class, cost::READ_RECORD, move |_| {
-        DiffusionJobResult::ObjectDecoded(key, decode_object(key, &chunks))
-    });
-    job.with_key(&[&surge_crypto::codec::encode(&key)])
-}
-
-fn decode_object(key: ObjectKey, chunks: &[Bytes]) -> Result<Object, String> {
-    let content = Bytes::from(chunks.concat());
-    // A decoded object is served in regular chunks, which must match the hashes that peers hold.
-    if !content
-        .chunks(BODY_CHUNK_BYTES)
-        .map(<[u8]>::len)
-        .eq(chunks.iter().map(Bytes::len))
-    {
-        return Err(format!(
-            "{key:?} is not split into chunks of {BODY_CHUNK_BYTES} bytes"
-        ));
-    }
-    let object = match key {
-        ObjectKey::Body(hash) => {
-            BlockBody::from_bytes(content).map(|body| Object::Body(hash, body))
-        }
-        _ => Manifest::from_bytes(content).map(Object::Manifest),
-    };
-    object.map_err(|error| format!("{key:?} does not decode: {error}"))
 }

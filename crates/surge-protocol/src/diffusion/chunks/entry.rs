@@ -1,0 +1,156 @@
+//! One body or manifest in memory, from its demand to its decoding.
+
+use std::time::Duration;
+
+use surge_consensus::{Header, Timestamp};
+use surge_ledger::Slot;
+
+use super::{jobs::create_decode_job, transfer::Transfer};
+use crate::{
+    Effects, Object, ObjectKey, Priority,
+    diffusion::{mesh::Mesh, writer::ObjectWriter},
+    token_bucket::TokenBucket,
+};
+
+const QUERY_PEER_COUNT: usize = 3;
+/// Delay between queries for one object. It grows by this much with each query, up to the maximum.
+const QUERY_INTERVAL: Duration = Duration::from_millis(200);
+const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(2);
+/// Most hops beyond the producer's peers over which a chunk is pushed.
+pub(super) const MAX_PUSH_HOP_COUNT: u8 = 3;
+
+/// A body or manifest that the node needs.
+#[derive(Clone, Debug)]
+pub(in crate::diffusion) struct ObjectDemand {
+    pub priority: Priority,
+    /// The size that the header or announcement declares.
+    pub bytes: u32,
+    pub created_at: Timestamp,
+    pub expiry_slot: Slot,
+    /// `None` for a manifest.
+    pub header: Option<Header>,
+}
+
+#[derive(Debug)]
+pub(super) enum State {
+    /// Offered chunks are fetched meanwhile, but no peer is queried.
+    ReadingDisk,
+    Fetching {
+        query_at: Timestamp,
+        query_interval: Duration,
+    },
+    Decoding,
+    /// An error means that the chunks match their hashes but are not a valid encoding.
+    Finished(Result<Object, String>),
+}
+
+#[derive(Debug)]
+pub(super) struct Entry {
+    pub transfer: Transfer,
+    pub state: State,
+    pub demand: Option<ObjectDemand>,
+    pub stored_expiry_slot: Option<Slot>,
+    pub used_at: Timestamp,
+}
+
+impl Entry {
+    pub fn new(key: ObjectKey, now: Timestamp) -> Self {
+        Self {
+            transfer: Transfer::new(key),
+            state: State::ReadingDisk,
+            demand: None,
+            stored_expiry_slot: None,
+            used_at: now,
+        }
+    }
+
+    /// Returns the priority at which to request chunks, if any are needed.
+    pub fn get_fetch_priority(&self) -> Option<Priority> {
+        let is_incomplete = matches!(self.state, State::ReadingDisk | State::Fetching { .. });
+        self.demand
+            .as_ref()
+            .filter(|_| is_incomplete)
+            .map(|demand| demand.priority)
+    }
+
+    /// Requests chunks ahead of the bundle scheduler: always for a new body, else within `allowance`.
+    pub fn request_unpaced(
+        &mut self,
+        effects: &mut Effects,
+        mesh: &mut Mesh,
+        allowance: &mut TokenBucket,
+    ) {
+        match self.get_fetch_priority() {
+            Some(Priority::Block) => {
+                _ = self.transfer.request_chunks(effects, mesh, Priority::Block)
+            }
+            Some(priority) if allowance.has_tokens(effects.now) => {
+                let bytes = self.transfer.request_chunks(effects, mesh, priority);
+                allowance.take(effects.now, bytes);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn send_due_messages(&mut self, effects: &mut Effects, mesh: &mut Mesh) {
+        let now = effects.now;
+        if self
+            .transfer
+            .offer_at
+            .take_if(|offer_at| *offer_at <= now)
+            .is_some()
+        {
+            mesh.members()
+                .iter()
+                .for_each(|peer| self.transfer.send_offer(effects, mesh, peer));
+        }
+        if let (
+            State::Fetching {
+                query_at,
+                query_interval,
+            },
+            Some(_),
+        ) = (&mut self.state, &self.demand)
+            && *query_at <= now
+            && !mesh.members().is_empty()
+            && self.transfer.lacks_source()
+        {
+            *query_interval = MAX_QUERY_INTERVAL.min(*query_interval + QUERY_INTERVAL);
+            *query_at = now + *query_interval;
+            self.transfer.send_queries(effects, mesh, QUERY_PEER_COUNT);
+        }
+    }
+
+    pub fn store_object(&mut self, writer: &mut ObjectWriter, expiry_slot: Slot) {
+        if let State::Finished(Ok(object)) = &self.state
+            && self.stored_expiry_slot < Some(expiry_slot)
+        {
+            self.stored_expiry_slot = Some(expiry_slot);
+            writer.queue_object(object.clone(), expiry_slot);
+        }
+    }
+
+    /// Passes on a chunk that has just been accepted, and decodes the object if it was the last.
+    pub fn relay_chunk(
+        &mut self,
+        effects: &mut Effects,
+        mesh: &mut Mesh,
+
+        key: ObjectKey,
+        index: u16,
+        push_hop_count: u8,
+    ) {
+        if let Some(remaining_count) = push_hop_count.min(MAX_PUSH_HOP_COUNT).checked_sub(1) {
+            self.transfer
+                .push_chunk(effects, mesh, index, remaining_count);
+        }
+        if self.get_fetch_priority() != Some(Priority::History) {
+            self.transfer.offer_at.get_or_insert(effects.now);
+        }
+        if let Some(chunks) = self.transfer.collect_chunks() {
+            self.state = State::Decoding;
+            self.send_due_messages(effects, mesh);
+            effects.spawn(create_decode_job(key, chunks));
+        }
+    }
+}

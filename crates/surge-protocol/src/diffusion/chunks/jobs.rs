@@ -1,0 +1,54 @@
+//! The jobs that read and decode bodies and manifests.
+
+use bytes::Bytes;
+use surge_consensus::{BODY_CHUNK_BYTES, BlockBody, Manifest};
+
+use crate::{Job, JobClass, Object, ObjectKey, PeerId, cost, diffusion::DiffusionJobResult};
+
+pub(super) fn create_read_job(key: ObjectKey, requester: Option<PeerId>) -> Job {
+    let class = if requester.is_some() {
+        JobClass::Background
+    } else {
+        JobClass::Lane
+    };
+    Job::new("read_object", class, cost::READ_RECORD, move |context| {
+        DiffusionJobResult::ObjectRead {
+            key,
+            requester,
+            object: context.store.get_object(&key),
+        }
+    })
+}
+
+pub(super) fn create_decode_job(key: ObjectKey, chunks: Vec<Bytes>) -> Job {
+    let class = if matches!(key, ObjectKey::Body(_)) {
+        JobClass::Block
+    } else {
+        JobClass::Lane
+    };
+    let job = Job::new("decode_object", class, cost::READ_RECORD, move |_| {
+        DiffusionJobResult::ObjectDecoded(key, decode_object(key, &chunks))
+    });
+    job.with_key(&[&surge_crypto::codec::encode(&key)])
+}
+
+fn decode_object(key: ObjectKey, chunks: &[Bytes]) -> Result<Object, String> {
+    let content = Bytes::from(chunks.concat());
+    // A decoded object is served in regular chunks, which must match the hashes that peers hold.
+    if !content
+        .chunks(BODY_CHUNK_BYTES)
+        .map(<[u8]>::len)
+        .eq(chunks.iter().map(Bytes::len))
+    {
+        return Err(format!(
+            "{key:?} is not split into chunks of {BODY_CHUNK_BYTES} bytes"
+        ));
+    }
+    let object = match key {
+        ObjectKey::Body(hash) => {
+            BlockBody::from_bytes(content).map(|body| Object::Body(hash, body))
+        }
+        _ => Manifest::from_bytes(content).map(Object::Manifest),
+    };
+    object.map_err(|error| format!("{key:?} does not decode: {error}"))
+}
