@@ -22,7 +22,7 @@ use self::{
     transfer::{CHUNK_BYTES, ChunkVerdict, MAX_REQUESTED_CHUNKS},
 };
 use super::{
-    ChunkMessage, DiffusionJobResult, DiffusionMessage,
+    ChunkMessage, DiffusionMessage,
     mesh::Mesh,
     peer::{MAX_PENDING_REQUESTS, PeerIndex},
     serving::FAILED_READ_CHARGE_BYTES,
