@@ -119,7 +119,7 @@ impl<'a> Simulator<'a> {
             now: world.config.start_time,
             hosts: (0..world.plan.nodes.len()).map(|index| Host::new(world, index)).collect(),
             api: Api::new(world),
-            load: world.plan.workload.generate(&world.config, get_load_start(&world.config), None),
+            load: world.plan.workload.generate(&world.config, get_load_start(&world.config)),
             next_sample_time: world.config.start_time,
         }
     }

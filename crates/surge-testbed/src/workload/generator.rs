@@ -82,7 +82,7 @@ pub struct LoadGenerator<'a> {
     workload: &'a Workload,
     config: ChainConfig,
     load_start: Timestamp,
-    entry_filter: Option<Vec<usize>>,
+    is_selected: Box<dyn Fn(u64, usize) -> bool + Send + Sync + 'a>,
     /// The index of the row that is built next.
     row_index: usize,
     is_refused: Vec<bool>,
@@ -91,17 +91,22 @@ pub struct LoadGenerator<'a> {
 }
 
 impl<'a> LoadGenerator<'a> {
-    pub(super) fn new(workload: &'a Workload, config: &ChainConfig, load_start: Timestamp, entry_filter: Option<&[usize]>) -> Self {
+    pub(super) fn new(workload: &'a Workload, config: &ChainConfig, load_start: Timestamp) -> Self {
         Self {
             workload,
             config: config.clone(),
             load_start,
-            entry_filter: entry_filter.map(<[usize]>::to_vec),
+            is_selected: Box::new(|_, _| true),
             row_index: 0,
             is_refused: vec![false; workload.row_count()],
             wallets: HashMap::new(),
             markets: HashMap::new(),
         }
+    }
+
+    /// Signs and returns only the rows whose offset and first entry node `is_selected` accepts.
+    pub fn set_filter(&mut self, is_selected: impl Fn(u64, usize) -> bool + Send + Sync + 'a) {
+        self.is_selected = Box::new(is_selected);
     }
 
     /// Returns the remaining rows with an offset below `end_ms`, signed in parallel.
@@ -142,7 +147,7 @@ impl<'a> LoadGenerator<'a> {
                 RowKind::DoubleSpend => self.build_double_spend(row, signer, entry_nodes.len()),
             };
             self.row_index += 1;
-            if self.entry_filter.as_ref().is_none_or(|filter| filter.contains(&entry_nodes[0].into())) {
+            if (self.is_selected)(row.offset_ms.into(), entry_nodes[0].into()) {
                 return Some(UnsignedRow { row_index, signer, transactions });
             }
         }

@@ -85,9 +85,13 @@ impl Workload {
         self.table.rows.len()
     }
 
-    /// Returns the transactions in order of time. With `entry_filter`, only rows whose first entry
-    /// node is in it are signed and returned.
-    pub fn generate(&self, config: &ChainConfig, load_start: Timestamp, entry_filter: Option<&[usize]>) -> LoadGenerator<'_> {
-        LoadGenerator::new(self, config, load_start, entry_filter)
+    /// The sum of the rows' sizes.
+    pub fn total_bytes(&self) -> u64 {
+        self.table.rows.iter().map(|row| u64::from(row.size_bytes)).sum()
+    }
+
+    /// Returns the transactions in order of time.
+    pub fn generate(&self, config: &ChainConfig, load_start: Timestamp) -> LoadGenerator<'_> {
+        LoadGenerator::new(self, config, load_start)
     }
 }

@@ -24,7 +24,7 @@ fn apply_load(is_refused: impl Fn(usize) -> bool) -> BTreeSet<RowKind> {
     let (config, block) = genesis.build().unwrap();
     let context = BatchContext { slot: 1, epoch: 0, lane: Lane::Endorser };
     let mut batch = block.ledger.begin_batch(&genesis.parameters.ledger, context);
-    let mut generator = workload.generate(&config, Timestamp(0), None);
+    let mut generator = workload.generate(&config, Timestamp(0));
     let mut kinds = BTreeSet::new();
     while let Some(item) = generator.next() {
         if is_refused(item.row_index) {
