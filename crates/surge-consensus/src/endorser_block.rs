@@ -142,7 +142,7 @@ pub struct ValidatedEb {
     /// Its net change to the ledger.
     pub diff: Arc<LedgerDiff>,
     /// The declaration, slot and parameter epoch for which the result holds.
-    pub(crate) scope: (EbReference, Slot, Epoch),
+    pub scope: (EbReference, Slot, Epoch),
 }
 
 /// Validates every selected transaction of `data` in order on `ledger`.

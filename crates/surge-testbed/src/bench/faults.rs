@@ -85,7 +85,7 @@ impl<'a> FaultInjector<'a> {
                 partitions.any(|fault| fault.nodes.contains(&node) != fault.nodes.contains(peer))
             };
             let peers = (0..self.nodes.len()).filter(is_cut_off);
-            let addresses: Vec<_> = peers.map(|peer| self.endpoints[peer].peer_address).collect();
+            let addresses: Vec<_> = peers.map(|peer| self.endpoints[peer].address).collect();
             write_json(&process.files.partition_file, &addresses)?;
         }
         Ok(())

@@ -15,7 +15,7 @@ const NODE_MEMORY_BYTES: u64 = 700 << 20;
 
 /// Returns a short surge, with as many nodes and transactions as this machine can run.
 pub fn create_builtin_scenario(override_settings: impl FnOnce(&mut Scenario)) -> Result<Scenario> {
-    let mut system = sysinfo::System::new();
+    let mut system = sysinfo::System::new()?;
     system.refresh_memory();
     let memory_limit = system.cgroup_limits().map_or(u64::MAX, |limits| limits.total_memory);
     let max_node_count = system.available_memory().min(memory_limit) / NODE_MEMORY_BYTES;

@@ -6,13 +6,16 @@ use sysinfo::System;
 const WINDOW_LENGTH: usize = 30;
 
 /// Samples the use of the processors on which this process and its children may run.
-#[derive(Default)]
 pub struct CpuMonitor {
     system: System,
     busy_fractions: Vec<f64>,
 }
 
 impl CpuMonitor {
+    pub(super) fn new() -> anyhow::Result<Self> {
+ Ok(Self { system: System::new()?, busy_fractions: Vec::new() })
+}
+
     pub(super) fn add_sample(&mut self) {
         self.system.refresh_cpu_usage();
         let cpus = self.system.cpus().iter().enumerate();
@@ -21,7 +24,7 @@ impl CpuMonitor {
             let affinity = rustix::thread::sched_getaffinity(None).ok();
             cpus.filter(move |(index, _)| affinity.is_none_or(|set| set.is_set(*index)))
         };
-        let fractions: Vec<f64> = cpus.map(|(_, cpu)| f64::from(cpu.cpu_usage()) / 100.0).collect();
+        let fractions: Vec<f64> = cpus.map(|(_, cpu)| f64::from(cpu.usage()) / 100.0).collect();
         self.busy_fractions.push(compute_mean(&fractions));
     }
 

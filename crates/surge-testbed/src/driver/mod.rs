@@ -88,7 +88,7 @@ impl HttpDriver {
         Ok(Self {
             client,
             clock,
-            cpu: CpuMonitor::default(),
+            cpu: CpuMonitor::new()?,
             stored_rows: VecDeque::new(),
             apis,
             refusals: load.spawn_generator(clock, sender.clone())?,

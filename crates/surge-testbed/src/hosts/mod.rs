@@ -12,7 +12,7 @@ mod shard;
 
 use std::{fs, path::Path};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use surge_crypto::Hash32;
 
 use crate::{

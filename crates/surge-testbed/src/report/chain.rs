@@ -3,7 +3,7 @@
 use itertools::Itertools;
 use serde::Serialize;
 
-use super::{Percentiles, statistics::{compute_ratio, convert_to_load_time_s, convert_to_seconds}};
+use super::{Percentiles, statistics::{compute_ratio, convert_to_load_time_s}};
 use crate::{
     client::{NodeView, Timeline, is_honest},
     network::{LOAD_START_MS, NetworkPlan},
