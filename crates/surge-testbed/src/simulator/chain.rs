@@ -20,7 +20,7 @@ pub struct SimulatedBlock {
 impl SimulatedBlock {
     pub(super) fn new(header: Header, block: &AppliedBlock) -> Self {
         let endorser_blocks = block.endorser_blocks.iter().map(|applied| AppliedEb {
-            eb: Arc::new(ValidatedEb { manifest: applied.eb.manifest.clone(), diff: Arc::default() }),
+            eb: Arc::new(ValidatedEb { diff: Arc::default(), ..(*applied.eb).clone() }),
             ..applied.clone()
         });
         Self { header, body: block.body.clone(), endorser_blocks: endorser_blocks.collect() }
