@@ -135,6 +135,10 @@ pub enum StakeError {
         key_name: &'static str,
         owner: PoolId,
     },
+    #[error(
+        "a transaction that registers pool keys has {actual} bytes, the minimum is {minimum}; pad it with metadata"
+    )]
+    KeyRegistrationTooSmall { actual: usize, minimum: usize },
     #[error("proof of possession of the {key_name} of pool {pool_id} is invalid")]
     InvalidPossessionProof {
         key_name: &'static str,

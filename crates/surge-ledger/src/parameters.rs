@@ -3,6 +3,7 @@
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
 
+use crate::stake::MIN_KEY_REGISTRATION_BYTES;
 use crate::{Coin, MAX_TRANSACTION_BYTES, StateError};
 
 /// The network id of addresses that start with `addr_test`.
@@ -45,6 +46,9 @@ pub struct LedgerParameters {
     /// How many epochs ahead a retirement may be scheduled.
     #[n(11)]
     pub max_retirement_epochs: u64,
+    /// The major version of the Cardano protocol whose transaction rules apply.
+    #[n(12)]
+    pub protocol_version: u64,
 }
 
 impl Default for LedgerParameters {
@@ -64,6 +68,7 @@ impl Default for LedgerParameters {
             pool_deposit: 500_000_000,
             min_pool_cost: 170_000_000,
             max_retirement_epochs: 18,
+            protocol_version: 10,
         }
     }
 }
@@ -84,7 +89,7 @@ impl LedgerParameters {
             (
                 "max_transaction_bytes",
                 self.max_transaction_bytes,
-                2_048..=max_size,
+                MIN_KEY_REGISTRATION_BYTES as u64..=max_size,
             ),
             ("max_value_bytes", self.max_value_bytes, 128..=max_size),
             (
@@ -97,6 +102,7 @@ impl LedgerParameters {
                 self.coins_per_utxo_byte,
                 0..=MAX_PRICE,
             ),
+            ("protocol_version", self.protocol_version, 10..=11),
             ("key_deposit", self.key_deposit, 0..=MAX_PRICE),
             ("pool_deposit", self.pool_deposit, 0..=MAX_PRICE),
             ("min_pool_cost", self.min_pool_cost, 0..=MAX_PRICE),

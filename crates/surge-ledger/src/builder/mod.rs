@@ -12,7 +12,7 @@ use surge_crypto::{Hash28, codec, ed25519};
 use crate::cbor::Raw;
 use crate::{
     Address, AssetId, Coin, LedgerParameters, Metadatum, NativeScript, Output, OutputReference,
-    POOL_METADATA_LABEL, Slot, StakeAction, TransactionId, Value, stake,
+    POOL_METADATA_LABEL, PoolUpdate, Slot, StakeAction, TransactionId, Value, stake,
 };
 
 /// Why a transaction cannot be balanced.
@@ -130,6 +130,9 @@ impl TransactionBuilder {
     /// Adds a withdrawal or certificate, or sets the transaction's only pool update.
     pub fn add_stake_action(mut self, action: StakeAction) -> Self {
         if let StakeAction::UpdatePool { pool_id, update } = &action {
+            if matches!(update, PoolUpdate::Keys(_)) {
+                self.target_size = self.target_size.max(stake::MIN_KEY_REGISTRATION_BYTES);
+            }
             self.metadata.insert(
                 POOL_METADATA_LABEL,
                 Raw(stake::encode_pool_update(*pool_id, update)),

@@ -3,6 +3,7 @@
 
 mod balance;
 mod fees;
+mod inputs;
 mod network;
 mod outputs;
 mod validity_interval;
@@ -27,6 +28,7 @@ impl ResolvedTransaction<'_> {
         parameters: &LedgerParameters,
         flows: StakeFlows,
     ) -> Result<(), TransactionError> {
+        inputs::check_disjoint_inputs(self.transaction, parameters)?;
         network::check_network_ids(self.transaction, parameters.network_id)?;
         fees::check_size_and_fee(self, parameters)?;
         outputs::check_outputs(self.transaction.outputs(), parameters)?;
@@ -35,9 +37,15 @@ impl ResolvedTransaction<'_> {
     }
 
     fn iter_reference_scripts(&self) -> impl Iterator<Item = &[u8]> {
-        self.spent
+        let referenced = self
+            .transaction
+            .reference_inputs()
             .iter()
-            .chain(self.referenced)
+            .zip(self.referenced);
+        let unspent = referenced.filter(|(reference, _)| !self.transaction.spends(reference));
+        unspent
+            .map(|(_, output)| output)
+            .chain(self.spent)
             .filter_map(Output::reference_script)
     }
 }

@@ -47,7 +47,10 @@ fn check_scripts(
         |hash: &&Hash28| needed.binary_search(hash).is_err() || referenced.contains_key(hash);
     match transaction.scripts.iter().find(is_extraneous) {
         Some(hash) => Err(TransactionError::ExtraneousScript(*hash)),
-        None => Ok(()),
+        None => transaction
+            .extras()
+            .failed_script
+            .map_or(Ok(()), |hash| Err(TransactionError::ScriptFailed(hash))),
     }
 }
 

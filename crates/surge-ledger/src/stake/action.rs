@@ -3,6 +3,7 @@
 use minicbor::{CborLen, Decode, Encode};
 use surge_crypto::{Hash28, Hash32};
 
+use super::MIN_KEY_REGISTRATION_BYTES;
 use crate::{Coin, Credential, Epoch, PoolId, PoolUpdate, RewardAddress, StakeError};
 
 /// A withdrawal, a certificate or a pool update.
@@ -95,13 +96,20 @@ impl StakeAction {
     }
 
     /// Verifies the proofs of possession that the action carries.
-    pub(crate) fn verify_proofs(&self) -> Result<(), StakeError> {
-        match self {
-            Self::UpdatePool {
-                pool_id,
-                update: PoolUpdate::Keys(keys),
-            } => keys.verify(*pool_id),
-            _ => Ok(()),
+    pub(crate) fn verify_proofs(&self, transaction_size: usize) -> Result<(), StakeError> {
+        let Self::UpdatePool {
+            pool_id,
+            update: PoolUpdate::Keys(keys),
+        } = self
+        else {
+            return Ok(());
+        };
+        if transaction_size < MIN_KEY_REGISTRATION_BYTES {
+            return Err(StakeError::KeyRegistrationTooSmall {
+                actual: transaction_size,
+                minimum: MIN_KEY_REGISTRATION_BYTES,
+            });
         }
+        keys.verify(*pool_id)
     }
 }

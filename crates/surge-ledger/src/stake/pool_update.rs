@@ -20,6 +20,10 @@ pub const POOL_METADATA_LABEL: u64 = 78_743;
 /// Bound on an encoded pool update, and so on the proposal that the state keeps for each pool.
 const MAX_POOL_UPDATE_BYTES: usize = 1_024;
 
+/// The least size of a transaction that registers keys. Verifying the BLS proof costs as much as
+/// verifying this many bytes of Ed25519 witnesses, so a peer gains no CPU time per byte from it.
+pub(crate) const MIN_KEY_REGISTRATION_BYTES: usize = 4_096;
+
 /// A change to a registered pool.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 #[cbor(flat)]

@@ -63,7 +63,7 @@ pub(super) struct Pool {
 }
 
 impl Pool {
-    fn new(parameters: PoolParameters, deposit: Coin, genesis_stake: Coin) -> Self {
+    pub fn new(parameters: PoolParameters, deposit: Coin, genesis_stake: Coin) -> Self {
         Self {
             parameters,
             deposit,

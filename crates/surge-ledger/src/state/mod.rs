@@ -18,8 +18,8 @@ use utxo::{FlatUtxo, UtxoSet};
 use crate::stake::StakeState;
 use crate::{
     AccountStatus, Coin, Credential, Epoch, LedgerGenesis, LedgerParameters, Output,
-    OutputReference, ParameterProposal, PoolId, PoolStake, PoolStatus, Pots, StateError,
-    TransactionError,
+    OutputReference, ParameterProposal, PoolId, PoolStake, PoolStatus, Pots, StakeError,
+    StateError, TransactionError,
 };
 
 /// The UTxO set, accounts, pools and pots after some sequence of transactions. Cloning is O(1).
@@ -42,6 +42,19 @@ impl LedgerState {
             view.get_stake(credential)
         })?);
         Ok(state)
+    }
+
+    /// Creates the arbitrary state that a conformance vector or benchmark starts from. The pools
+    /// have placeholder parameters and no keys.
+    pub fn from_fixture(
+        outputs: impl IntoIterator<Item = (OutputReference, Output)>,
+        pool_ids: &[PoolId],
+        accounts: &[(Credential, AccountStatus)],
+    ) -> Result<Self, StakeError> {
+        Ok(Self {
+            stake: Arc::new(StakeState::from_fixture(pool_ids, accounts)?),
+            ..Self::from_outputs(outputs)
+        })
     }
 
     fn from_outputs(outputs: impl IntoIterator<Item = (OutputReference, Output)>) -> Self {

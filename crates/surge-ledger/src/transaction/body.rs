@@ -53,7 +53,7 @@ fn decode_reference(bytes: &[u8]) -> cbor::Result<OutputReference> {
     })
 }
 
-/// Returns the sorted inputs and reference inputs, which must be disjoint sets.
+/// Returns the sorted inputs and reference inputs.
 pub fn read_inputs(
     body: &Body<'_>,
 ) -> Result<(Vec<OutputReference>, Vec<OutputReference>), TransactionError> {
@@ -65,13 +65,7 @@ pub fn read_inputs(
     if inputs.is_empty() {
         return Err(TransactionError::NoInputs);
     }
-    match reference_inputs
-        .iter()
-        .find(|reference| inputs.binary_search(reference).is_ok())
-    {
-        Some(reference) => Err(TransactionError::SpentReferenceInput(*reference)),
-        None => Ok((inputs, reference_inputs)),
-    }
+    Ok((inputs, reference_inputs))
 }
 
 /// Returns the validated encoding of the mint field, or no bytes if it is absent.

@@ -28,7 +28,7 @@ pub struct VerifiedTransaction {
     outputs: Box<[Output]>,
     /// Sorted hashes of the keys that signed.
     pub(crate) signers: Box<[Hash28]>,
-    /// Sorted hashes of the scripts in the witness set, all of which are satisfied.
+    /// Sorted hashes of the scripts in the witness set.
     pub(crate) scripts: Box<[Hash28]>,
     pub(crate) network_id: Option<u8>,
     extras: Option<Box<Extras>>,
@@ -44,6 +44,8 @@ pub(crate) struct Extras {
     pub authorizers: Vec<Credential>,
     /// Hashes of witness datums that no output names, so that a reference input must.
     pub unmatched_datums: Vec<Hash32>,
+    /// A witness script that is not satisfied. The error depends on whether it is needed.
+    pub failed_script: Option<Hash28>,
     /// In order of application: withdrawals, certificates, pool updates.
     pub stake_actions: Vec<StakeAction>,
 }
@@ -53,6 +55,7 @@ static NO_EXTRAS: Extras = Extras {
     mint: Vec::new(),
     authorizers: Vec::new(),
     unmatched_datums: Vec::new(),
+    failed_script: None,
     stake_actions: Vec::new(),
 };
 
@@ -120,6 +123,10 @@ impl VerifiedTransaction {
     /// Withdrawals, certificates and pool updates, in order of application.
     pub fn stake_actions(&self) -> &[StakeAction] {
         &self.extras().stake_actions
+    }
+
+    pub(crate) fn spends(&self, reference: &OutputReference) -> bool {
+        self.inputs.binary_search(reference).is_ok()
     }
 
     pub(crate) fn extras(&self) -> &Extras {

@@ -9,6 +9,7 @@ use super::body::{self, Body};
 use super::witness_set::{KeyWitness, WitnessSet};
 use super::{Extras, MAX_TRANSACTION_BYTES, NO_EXTRAS, VerifiedTransaction, metadata};
 use crate::cbor::{self, Fields};
+use crate::script::ScriptContext;
 use crate::{Credential, Datum, Output, StakeAction, TransactionError, TransactionId, value};
 
 /// Decodes each transaction and checks its stateless rules and signatures. All signatures are
@@ -92,7 +93,17 @@ impl Candidate {
             auxiliary_data_hash,
         )?);
         let mint = body::read_mint(&body)?;
+        let signers = witnesses.get_signers();
+        let (valid_from, ttl) = (
+            body.decode_optional(body::VALID_FROM)?,
+            body.decode_optional(body::TTL)?,
+        );
         let extras = Extras {
+            failed_script: witnesses.find_failed_script(&ScriptContext {
+                signers: &signers,
+                valid_from,
+                ttl,
+            }),
             reference_inputs,
             mint: mint.to_vec(),
             authorizers: collect_authorizers(&body, mint, &stake_actions)?,
@@ -103,27 +114,19 @@ impl Candidate {
             id: envelope.compute_id(),
             bytes: bytes.clone(),
             fee: body.decode(body::FEE)?,
-            valid_from: body.decode_optional(body::VALID_FROM)?,
-            ttl: body.decode_optional(body::TTL)?,
+            valid_from,
+            ttl,
             inputs: inputs.into(),
             outputs: outputs.into(),
-            signers: witnesses.get_signers(),
+            signers,
             scripts: witnesses.get_script_hashes(),
             network_id: body.decode_optional(body::NETWORK_ID)?,
             extras: (extras != NO_EXTRAS).then(|| Box::new(extras)),
         };
-        let context = transaction.script_context();
-        match witnesses
-            .scripts
-            .iter()
-            .find(|script| !script.is_satisfied(&context))
-        {
-            Some(script) => Err(TransactionError::ScriptFailed(script.hash())),
-            None => Ok(Self {
-                transaction,
-                signatures: witnesses.signatures,
-            }),
-        }
+        Ok(Self {
+            transaction,
+            signatures: witnesses.signatures,
+        })
     }
 
     fn iter_signatures(
@@ -148,7 +151,7 @@ impl Candidate {
         self.transaction
             .stake_actions()
             .iter()
-            .try_for_each(StakeAction::verify_proofs)?;
+            .try_for_each(|action| action.verify_proofs(self.transaction.size()))?;
         Ok(Arc::new(self.transaction))
     }
 }

@@ -3,6 +3,7 @@
 use surge_crypto::{Hash28, Hash32, ed25519};
 
 use crate::cbor::{self, Fields};
+use crate::script::ScriptContext;
 use crate::{NativeScript, TransactionError, UnsupportedFeature};
 
 pub const SIGNATURES: usize = 0;
@@ -47,6 +48,14 @@ impl WitnessSet {
     /// Returns the sorted, distinct hashes of the signing keys.
     pub fn get_signers(&self) -> Box<[Hash28]> {
         collect_sorted(self.signatures.iter().map(|(key, _)| key.hash()))
+    }
+
+    /// Returns the hash of a script that `context` does not satisfy.
+    pub fn find_failed_script(&self, context: &ScriptContext<'_>) -> Option<Hash28> {
+        self.scripts
+            .iter()
+            .find(|script| !script.is_satisfied(context))
+            .map(NativeScript::hash)
     }
 
     /// Returns the sorted, distinct hashes of the scripts.
