@@ -1,6 +1,5 @@
 //! The constants of one chain, and conversions between time, slots, epochs and rounds.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,8 +23,8 @@ pub struct ChainConfig {
     pub consensus: ConsensusParameters,
     /// Deadlines of the endorser block lane.
     pub lane: LaneTiming,
-    pub(crate) initial_parameters: Arc<Parameters>,
-    pub(crate) parameter_updates: BTreeMap<Epoch, Arc<Parameters>>,
+    /// The parameters at genesis. Those in force at any later time are in its `EpochContext`.
+    pub initial_parameters: Arc<Parameters>,
 }
 
 impl ChainConfig {
@@ -69,12 +68,6 @@ impl ChainConfig {
     /// Returns the KES period that contains `slot`, counted from the start of the chain.
     pub fn get_kes_period(&self, slot: Slot) -> u64 {
         slot / self.consensus.kes_period_slots
-    }
-
-    /// Returns the parameters in force during `epoch`.
-    pub fn get_parameters(&self, epoch: Epoch) -> &Arc<Parameters> {
-        let newest_update = self.parameter_updates.range(..=epoch).next_back();
-        newest_update.map_or(&self.initial_parameters, |(_, parameters)| parameters)
     }
 
     /// Returns the digest that a key signs for `content`, bound to `domain` and to this chain.

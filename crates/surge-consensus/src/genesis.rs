@@ -1,17 +1,16 @@
 //! The genesis file: its format, its validation and the first block that it yields.
 
-use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use surge_crypto::Hash32;
-use surge_ledger::{Epoch, LedgerGenesis, LedgerState};
+use surge_ledger::{LedgerGenesis, LedgerState};
 
 use crate::stake::ValidatorSet;
 use crate::{
     AppliedBlock, ChainConfig, ChainRule, ConsensusParameters, LaneTiming, MAX_BODY_BYTES,
-    MAX_BUNDLE_BYTES, ParameterUpdate, Parameters, PraosState, Timestamp,
+    MAX_BUNDLE_BYTES, Parameters, PraosState, Timestamp,
 };
 
 /// Version of the genesis format and of the consensus rules.
@@ -55,12 +54,6 @@ pub struct Genesis {
     pub lane: LaneTiming,
     /// The parameters of epoch 0.
     pub parameters: Parameters,
-    /// Later parameters, in ascending order of epoch.
-    ///
-    /// The genesis hash excludes them, so operators can append one and restart their nodes in
-    /// turn. A node that lacks an update computes another state hash from that epoch on.
-    #[serde(default)]
-    pub parameter_updates: Vec<ParameterUpdate>,
     /// The initial outputs and pools.
     pub ledger: LedgerGenesis,
 }
@@ -75,7 +68,6 @@ impl Genesis {
             consensus: ConsensusParameters::new(chain_rule),
             lane: LaneTiming::new(chain_rule),
             parameters: Parameters::new(chain_rule),
-            parameter_updates: Vec::new(),
             ledger,
         }
     }
@@ -84,7 +76,11 @@ impl Genesis {
     pub fn build(&self) -> Result<(Arc<ChainConfig>, Arc<AppliedBlock>), GenesisError> {
         let config = self.build_config()?;
         let ledger = LedgerState::from_genesis(&self.ledger)?;
-        let validators = ValidatorSet::new(&config, ledger.get_pool_stakes());
+        let validators = ValidatorSet::new(
+            &config,
+            ledger.get_pool_stakes(),
+            config.initial_parameters.clone(),
+        );
         ensure!(validators.stake.total_stake() > 0, GenesisError::NoStake);
         let praos = PraosState::from_genesis(&config, validators);
         let block = AppliedBlock::from_state(ledger, praos, None, Vec::new());
@@ -126,7 +122,6 @@ impl Genesis {
             consensus: consensus.clone(),
             lane: lane.clone(),
             initial_parameters: Arc::new(parameters.clone()),
-            parameter_updates: index_updates(&self.parameter_updates)?,
         }))
     }
 }
@@ -187,7 +182,7 @@ fn check_lane(lane: &LaneTiming) -> Result<(), GenesisError> {
     Ok(())
 }
 
-fn check_parameters(parameters: &Parameters) -> Result<(), GenesisError> {
+pub(crate) fn check_parameters(parameters: &Parameters) -> Result<(), GenesisError> {
     let max_bundle_bytes = MAX_BUNDLE_BYTES as u64;
     parameters.ledger.validate()?;
     // Each lane must be able to carry the largest transaction.
@@ -201,22 +196,4 @@ fn check_parameters(parameters: &Parameters) -> Result<(), GenesisError> {
     check_field!(parameters.budget_rate_bytes_s, at least 1);
     check_field!(parameters.budget_allowance_bytes, at least 0);
     Ok(())
-}
-
-fn index_updates(
-    updates: &[ParameterUpdate],
-) -> Result<BTreeMap<Epoch, Arc<Parameters>>, GenesisError> {
-    let mut parameters_by_epoch = BTreeMap::new();
-    let mut previous_epoch = 0;
-    for update in updates {
-        check_range(
-            "parameter_updates.epoch",
-            update.epoch,
-            previous_epoch + 1..=MAX_PARAMETER,
-        )?;
-        check_parameters(&update.parameters)?;
-        parameters_by_epoch.insert(update.epoch, Arc::new(update.parameters.clone()));
-        previous_epoch = update.epoch;
-    }
-    Ok(parameters_by_epoch)
 }

@@ -38,6 +38,7 @@ mod ids;
 mod keys;
 mod manifest;
 mod operational_certificate;
+mod parameter_update;
 mod parameters;
 mod praos;
 mod stake;
@@ -71,7 +72,8 @@ pub use ids::{AnnouncementId, BlockHash, BundleHash, EbHash, Height, Round, Seat
 pub use keys::{GeneratedPool, KEY_FILE_VERSION, NodeKeys, PoolKeys, generate_pool};
 pub use manifest::{MAX_MANIFEST_BYTES, Manifest, ManifestEntry};
 pub use operational_certificate::{KesError, OperationalCertificate};
-pub use parameters::{ChainRule, ConsensusParameters, LaneTiming, ParameterUpdate, Parameters};
+pub use parameter_update::ProposalError;
+pub use parameters::{ChainRule, ConsensusParameters, LaneTiming, Parameters};
 pub use praos::{
     HeaderError, LeaderProof, PraosState, evaluate_leadership, is_preferred, verify_issuer,
 };

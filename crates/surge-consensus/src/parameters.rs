@@ -6,7 +6,7 @@ use std::str::FromStr;
 use minicbor::{CborLen, Decode, Encode};
 use serde::de::IntoDeserializer;
 use serde::{Deserialize, Serialize};
-use surge_ledger::{Epoch, LedgerParameters};
+use surge_ledger::LedgerParameters;
 
 /// Selects which endorser blocks a ranking block may commit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -161,14 +161,4 @@ impl Parameters {
             budget_allowance_bytes: 256_000,
         }
     }
-}
-
-/// Parameters that apply from an epoch on which the operators have agreed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct ParameterUpdate {
-    /// First epoch in which `parameters` apply.
-    pub epoch: Epoch,
-    /// The complete new parameter set.
-    pub parameters: Parameters,
 }

@@ -23,18 +23,12 @@ impl StakeDistribution {
     /// Indexes `pools`, which may be in any order.
     pub fn new(mut pools: Vec<PoolStake>) -> Self {
         pools.sort_by_key(|pool| pool.id);
-        let mut index_by_node_key = BTreeMap::new();
-        for (index, pool) in pools.iter().enumerate() {
-            let Some(node_key) = pool.node_key else {
-                continue;
-            };
-            // Any pool can register another's node key. The larger stake keeps it, so that a
-            // small pool cannot reduce the bandwidth share of a large one.
-            let owner_index = index_by_node_key.entry(node_key).or_insert(index);
-            if pool.stake > pools[*owner_index].stake {
-                *owner_index = index;
-            }
-        }
+        // The ledger accepts a node key from only one pool, which must prove possession.
+        let index_by_node_key = pools
+            .iter()
+            .enumerate()
+            .filter_map(|(index, pool)| Some((pool.node_key?, index)))
+            .collect();
         Self {
             total_stake: pools
                 .iter()
@@ -71,16 +65,18 @@ impl StakeDistribution {
     }
 }
 
-/// A stake distribution with the committee that it seats.
+/// What is fixed one epoch ahead: a stake distribution, its committee and the parameters.
 #[derive(Clone, Debug)]
 pub(crate) struct ValidatorSet {
     pub stake: Arc<StakeDistribution>,
     pub committee: Arc<Committee>,
+    pub parameters: Arc<Parameters>,
 }
 
 impl ValidatorSet {
-    pub fn new(config: &ChainConfig, pools: Vec<PoolStake>) -> Self {
+    pub fn new(config: &ChainConfig, pools: Vec<PoolStake>, parameters: Arc<Parameters>) -> Self {
         Self {
+            parameters,
             committee: Arc::new(Committee::new(&pools, config.consensus.committee_size)),
             stake: Arc::new(StakeDistribution::new(pools)),
         }
@@ -106,7 +102,6 @@ pub struct EpochContext {
 
 impl EpochContext {
     pub(crate) fn new(
-        config: &ChainConfig,
         epoch: Epoch,
         snapshot_index: u64,
         nonce: Hash32,
@@ -118,7 +113,7 @@ impl EpochContext {
             nonce,
             stake: validators.stake,
             committee: validators.committee,
-            parameters: config.get_parameters(epoch).clone(),
+            parameters: validators.parameters,
         })
     }
 
@@ -126,6 +121,7 @@ impl EpochContext {
         ValidatorSet {
             stake: self.stake.clone(),
             committee: self.committee.clone(),
+            parameters: self.parameters.clone(),
         }
     }
 }

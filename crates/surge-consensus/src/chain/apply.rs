@@ -5,6 +5,7 @@ use std::sync::Arc;
 use surge_ledger::{BatchContext, Lane, LedgerDiff, LedgerState, Slot, verify_transactions};
 
 use crate::endorser_block::apply_endorser_block;
+use crate::parameter_update::enact_proposal;
 use crate::stake::ValidatorSet;
 use crate::{
     Anchor, Announcement, AppliedBlock, AppliedEb, BlockBody, BlockError, ChainConfig, ChainRule,
@@ -66,9 +67,16 @@ pub fn apply_block(
         .record_block(&header.issuer());
     // The snapshot precedes the block's transactions, so all first blocks of an epoch on one
     // parent agree on it.
-    praos
-        .next_validators
-        .get_or_insert_with(|| ValidatorSet::new(config, ledger.get_pool_stakes()));
+    if praos.next_validators.is_none() {
+        let context = praos.context();
+        let changed = enact_proposal(&ledger, context, parent.praos.context().epoch);
+        let parameters = changed.map_or_else(|| context.parameters.clone(), Arc::new);
+        praos.next_validators = Some(ValidatorSet::new(
+            config,
+            ledger.get_pool_stakes(),
+            parameters,
+        ));
+    }
     let mut endorser_blocks = Vec::with_capacity(inputs.len());
     for (index, ((announcement, verified), input)) in commits.zip(inputs).enumerate() {
         let applied = apply_commit(config, &mut ledger, announcement, verified, input)

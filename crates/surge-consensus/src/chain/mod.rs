@@ -132,8 +132,7 @@ impl AppliedBlock {
     pub fn get_ledger_at(&self, config: &ChainConfig, slot: Slot) -> LedgerState {
         let epoch = config.get_epoch(slot);
         if epoch > self.praos.context().epoch {
-            self.ledger
-                .begin_epoch(epoch, &config.get_parameters(epoch).ledger)
+            self.ledger.begin_epoch(epoch)
         } else {
             self.ledger.clone()
         }

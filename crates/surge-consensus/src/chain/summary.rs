@@ -14,8 +14,8 @@ use surge_ledger::{LedgerState, LedgerSummary, Output, OutputReference, PoolId};
 use crate::praos::Nonces;
 use crate::stake::ValidatorSet;
 use crate::{
-    Anchor, AppliedBlock, BlockBody, ChainConfig, CommittedEb, EpochContext, Header, PraosState,
-    StakeSnapshot,
+    Anchor, AppliedBlock, BlockBody, ChainConfig, CommittedEb, EpochContext, Header, Parameters,
+    PraosState, StakeSnapshot,
 };
 
 /// Why a summary does not yield the state that it describes.
@@ -28,7 +28,7 @@ pub enum RestoreError {
     #[error("the body does not match the header")]
     BodyMismatch,
     #[error(
-        "the restored state hash is {actual}; expected {expected}: the data is corrupt, or genesis or a past parameter update has changed"
+        "the restored state hash is {actual}; expected {expected}: the data is corrupt, or genesis has changed"
     )]
     StateHash { actual: Hash32, expected: Hash32 },
 }
@@ -65,6 +65,9 @@ pub struct BlockSummary {
     anchors: Vec<AnchorSummary>,
     #[n(7)]
     snapshot_indexes: Vec<u64>,
+    /// The parameters that belong to each of `snapshot_indexes`.
+    #[n(8)]
+    parameters: Vec<Parameters>,
 }
 
 impl BlockSummary {
@@ -98,13 +101,19 @@ struct AnchorSummary {
 struct ValidatorSets(BTreeMap<u64, ValidatorSet>);
 
 impl ValidatorSets {
-    fn new(config: &ChainConfig, snapshots: BTreeMap<u64, StakeSnapshot>) -> Self {
-        let snapshots = snapshots.into_iter();
-        Self(
-            snapshots
-                .map(|(index, pools)| (index, ValidatorSet::new(config, pools.to_vec())))
-                .collect(),
-        )
+    fn new(config: &ChainConfig, ChainSummary { block, snapshots }: &ChainSummary) -> Self {
+        let sets = block
+            .snapshot_indexes
+            .iter()
+            .zip(&block.parameters)
+            .filter_map(|(index, parameters)| {
+                let pools = snapshots.get(index)?.to_vec();
+                Some((
+                    *index,
+                    ValidatorSet::new(config, pools, Arc::new(parameters.clone())),
+                ))
+            });
+        Self(sets.collect())
     }
 
     fn get_set(&self, index: u64) -> Result<ValidatorSet, RestoreError> {
@@ -126,7 +135,7 @@ impl ValidatorSets {
         } = summary.clone();
         let epoch = config.get_epoch(header.slot);
         let validators = self.get_set(snapshot_index)?;
-        let context = EpochContext::new(config, epoch, snapshot_index, epoch_nonce, validators);
+        let context = EpochContext::new(epoch, snapshot_index, epoch_nonce, validators);
         Ok(Anchor { header, context })
     }
 
@@ -158,7 +167,7 @@ impl ValidatorSets {
 impl AppliedBlock {
     /// Returns what [`AppliedBlock::restore`] needs besides the UTxO set.
     pub fn get_summary(&self) -> ChainSummary {
-        let snapshots = self.collect_snapshots();
+        let sets = self.collect_validator_sets();
         let anchors = self.anchors.iter().map(|anchor| AnchorSummary {
             header: anchor.header.clone(),
             snapshot_index: anchor.context.snapshot_index,
@@ -172,8 +181,16 @@ impl AppliedBlock {
             nonces: self.praos.nonces,
             counters: BTreeMap::clone(&self.praos.counters),
             anchors: anchors.collect(),
-            snapshot_indexes: snapshots.keys().copied().collect(),
+            snapshot_indexes: sets.keys().copied().collect(),
+            parameters: sets
+                .values()
+                .map(|set| Parameters::clone(&set.parameters))
+                .collect(),
         };
+        let snapshots = sets
+            .iter()
+            .map(|(index, set)| (*index, set.stake.snapshot().clone()))
+            .collect();
         ChainSummary { block, snapshots }
     }
 
@@ -184,7 +201,7 @@ impl AppliedBlock {
         summary: ChainSummary,
         outputs: impl Iterator<Item = (OutputReference, Output)>,
     ) -> Result<Arc<Self>, RestoreError> {
-        let sets = ValidatorSets::new(config, summary.snapshots);
+        let sets = ValidatorSets::new(config, &summary);
         let summary = summary.block;
         let anchors = summary
             .anchors
@@ -212,9 +229,10 @@ impl AppliedBlock {
     }
 
     pub(super) fn compute_state_hash(&self) -> Hash32 {
-        let snapshots = self.collect_snapshots().into_iter();
-        let snapshots: Vec<_> = snapshots
-            .map(|(index, pools)| (index, pools.digest()))
+        let sets = self.collect_validator_sets();
+        let snapshots: Vec<_> = sets
+            .iter()
+            .map(|(index, set)| (index, set.stake.snapshot().digest(), &*set.parameters))
             .collect();
         let anchors: Vec<_> = self
             .anchors
@@ -229,19 +247,17 @@ impl AppliedBlock {
             self.last_committed_eb,
             self.praos.nonces,
             &*self.praos.counters,
-            &*self.praos.context.parameters,
             anchors,
             snapshots,
         ));
         Hash32::digest_parts("surge/state", &[&content])
     }
 
-    fn collect_snapshots(&self) -> BTreeMap<u64, StakeSnapshot> {
+    fn collect_validator_sets(&self) -> BTreeMap<u64, ValidatorSet> {
         let contexts = self.anchors.iter().map(|anchor| &anchor.context);
         contexts
             .map(|context| (context.snapshot_index, context.get_validators()))
             .chain(self.praos.iter_validators())
-            .map(|(index, validators)| (index, validators.stake.snapshot().clone()))
             .collect()
     }
 }

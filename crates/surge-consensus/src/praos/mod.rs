@@ -110,7 +110,7 @@ impl PraosState {
             hash: BlockHash(config.genesis_hash),
             height: 0,
             slot: 0,
-            context: EpochContext::new(config, 0, 0, nonce, validators.clone()),
+            context: EpochContext::new(0, 0, nonce, validators.clone()),
             previous_validators: None,
             next_validators: Some(validators),
             nonces: Nonces {
@@ -137,13 +137,7 @@ impl PraosState {
         let parts = [self.nonces.candidate.as_ref(), self.context.nonce.as_ref()];
         let nonce = Hash32::digest_parts("surge/nonce/epoch", &parts);
         let snapshot_index = self.context.snapshot_index + 1;
-        Some(EpochContext::new(
-            config,
-            epoch,
-            snapshot_index,
-            nonce,
-            validators,
-        ))
+        Some(EpochContext::new(epoch, snapshot_index, nonce, validators))
     }
 
     /// Returns the committee of the previous, current or next snapshot.

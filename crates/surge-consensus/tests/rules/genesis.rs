@@ -1,4 +1,4 @@
-//! Genesis validation, parameter updates and key files.
+//! Genesis validation and key files.
 
 use surge_consensus::*;
 
@@ -38,34 +38,7 @@ fn an_unsafe_parameter_is_named_in_the_error() {
 }
 
 #[test]
-fn a_parameter_update_keeps_the_chain_and_applies_at_its_epoch() {
-    let network = create_short_epoch_network(ChainRule::Pipelined);
-    let mut updated = network.clone();
-    let parameters = Parameters {
-        budget_rate_bytes_s: 2_000_000,
-        ..network.genesis.parameters.clone()
-    };
-    updated.genesis.parameter_updates.push(ParameterUpdate {
-        epoch: 2,
-        parameters,
-    });
-    updated.config = updated.genesis.build_config().unwrap();
-    for (epoch, expected_rate) in [(1, 1_100_000), (2, 2_000_000)] {
-        let block = network.forge_block(
-            &network.genesis_block,
-            create_empty_content(epoch * SHORT_EPOCH_SLOTS),
-        );
-        let [old, new] = [&network, &updated]
-            .map(|node| node.apply_block(&network.genesis_block, &block).unwrap());
-        assert_eq!(
-            new.praos.context().parameters.budget_rate_bytes_s,
-            expected_rate
-        );
-        assert_eq!(old.state_hash == new.state_hash, epoch < 2);
-    }
-}
 
-#[test]
 fn a_key_file_is_checked_when_it_is_loaded() {
     let [keys, other_keys] =
         [1, 2].map(|seed| serde_json::to_value(generate_pool(&[seed; 32], 1).keys).unwrap());

@@ -12,6 +12,7 @@ mod commits;
 mod endorser_blocks;
 mod formats;
 mod genesis;
+mod parameter_updates;
 mod praos;
 
 use std::sync::Arc;

@@ -17,9 +17,9 @@ use utxo::{FlatUtxo, UtxoSet};
 
 use crate::stake::StakeState;
 use crate::{
-    AccountStatus, Coin, Credential, Epoch, LedgerGenesis, LedgerParameters, Output,
-    OutputReference, ParameterProposal, PoolId, PoolStake, PoolStatus, Pots, StakeError,
-    StateError, TransactionError,
+    AccountStatus, Coin, Credential, Epoch, LedgerGenesis, Output, OutputReference,
+    ParameterProposal, PoolId, PoolStake, PoolStatus, Pots, StakeError, StateError,
+    TransactionError,
 };
 
 /// The UTxO set, accounts, pools and pots after some sequence of transactions. Cloning is O(1).
@@ -145,7 +145,7 @@ impl LedgerState {
 
     /// Distributes the collected fees, then applies pending pool parameters and the retirements due
     /// by `epoch`. The cost depends on the number of pools, not on accounts or outputs.
-    pub fn begin_epoch(&self, epoch: Epoch, _parameters: &LedgerParameters) -> Self {
+    pub fn begin_epoch(&self, epoch: Epoch) -> Self {
         let mut state = self.clone();
         state.fees = Arc::make_mut(&mut state.stake).begin_epoch(epoch, self.fees);
         state

@@ -56,7 +56,7 @@ impl ConflictingBlocks {
         let (committed, pending) = context.branch.as_ref()?.endorser_blocks.split_at_checked(commits.len())?;
         let ledger = committed.iter().fold(tip.get_ledger_at(config, slot), |ledger, (_, eb)| ledger.assume_diff(&eb.diff));
         let epoch = config.get_epoch(slot);
-        let mut batch = ledger.begin_batch(&config.get_parameters(epoch).ledger, BatchContext { slot, epoch, lane: Lane::Ranking });
+        let mut batch = ledger.begin_batch(&tip.praos.get_epoch_context(config, slot)?.parameters.ledger, BatchContext { slot, epoch, lane: Lane::Ranking });
         let entries = pending.iter().flat_map(|(_, eb)| eb.manifest.entries()).filter(|entry| entry.selection.contains(0));
         let candidates = entries.filter_map(|entry| self.first_transactions.get(&entry.bundle));
         let mut transactions = candidates.flat_map(|bytes| verify_transactions(std::slice::from_ref(bytes))).flatten();

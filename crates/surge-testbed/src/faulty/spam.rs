@@ -116,7 +116,7 @@ impl Spam {
 fn create_junk_bundle(context: &mut Context) -> Option<Bundle> {
     let (config, key) = (&context.config, &context.keys.node_key);
     let slot = config.get_slot(context.now);
-    let parameters = &config.get_parameters(config.get_epoch(slot)).ledger;
+    let parameters = &config.initial_parameters.ledger;
     let address = Address::from_key(parameters.network_id, &key.public_key());
     let input = surge_ledger::Output::new(&address, &Value::from_coin(100_000_000));
     let transactions = (0..JUNK_TRANSACTIONS_PER_BUNDLE).map(|_| {

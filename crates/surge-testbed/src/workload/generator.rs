@@ -230,7 +230,7 @@ impl<'a> LoadGenerator<'a> {
             .set_ttl(self.config.get_slot(expiry_time))
             .set_fee_percent(row.fee_percent.into())
             .pad_to(row.size_bytes.into())
-            .balance(&self.config.get_parameters(0).ledger, &signer.address, 1)
+            .balance(&self.config.initial_parameters.ledger, &signer.address, 1)
             .expect("genesis funds cover every row");
         let row_index = Some(self.row_index as u32);
         let outputs = transaction.get_outputs().into_iter();

@@ -13,9 +13,6 @@ use crate::api::paths::BlockPath;
 use crate::api::routes::SharedState;
 use crate::api::state::{QueryClass, to_unix_ms};
 
-/// The protocol version of Cardano's Conway era, whose transaction format the ledger has.
-const PROTOCOL_MAJOR_VERSION: u64 = 10;
-
 /// Returns the start of `slot` in Unix seconds.
 pub fn get_slot_time(config: &ChainConfig, slot: Slot) -> u64 {
     to_unix_ms(config.get_slot_start(slot)) / 1_000
@@ -85,7 +82,7 @@ pub async fn describe_parameters(State(state): SharedState) -> ApiResult<Json<Va
         "pool_deposit": ledger.pool_deposit.to_string(),
         "min_pool_cost": ledger.min_pool_cost.to_string(),
         "e_max": ledger.max_retirement_epochs,
-        "protocol_major_ver": PROTOCOL_MAJOR_VERSION,
+        "protocol_major_ver": ledger.protocol_version,
         "extra_entropy": null,
         "cost_models": {},
         "cost_models_raw": {"PlutusV1": [], "PlutusV2": [], "PlutusV3": []},

@@ -1,0 +1,71 @@
+//! Parameter changes that pools agree on by endorsing one proposal on the chain.
+//!
+//! The parameters of an epoch are fixed together with its stake snapshot, when the previous epoch
+//! begins, so headers can be validated as far ahead as before.
+
+use std::collections::BTreeMap;
+
+use surge_ledger::{Coin, Epoch, LedgerState};
+
+use crate::genesis::check_parameters;
+use crate::{EpochContext, GenesisError, Parameters};
+
+/// Changing it would make every existing address unusable.
+const NETWORK_ID_NAME: &str = "ledger.network_id";
+
+/// Why a proposal cannot take effect.
+#[derive(Debug, thiserror::Error)]
+pub enum ProposalError {
+    #[error("`{0}` is not a parameter that can change")]
+    UnknownParameter(String),
+    #[error(transparent)]
+    InvalidValue(#[from] GenesisError),
+}
+
+impl Parameters {
+    /// Returns these parameters with `changes` applied. Each name is a path in the genesis file's
+    /// `parameters`, such as `max_body_bytes` or `ledger.fee_per_byte`. The result must satisfy
+    /// the same limits as a genesis.
+    pub fn apply_changes(&self, changes: &BTreeMap<String, u64>) -> Result<Self, ProposalError> {
+        let mut fields = serde_json::to_value(self).map_err(GenesisError::from)?;
+        for (name, value) in changes {
+            let field = name
+                .split('.')
+                .try_fold(&mut fields, |parent, key| parent.get_mut(key));
+            match field {
+                Some(field) if field.is_u64() && name != NETWORK_ID_NAME => {
+                    *field = (*value).into()
+                }
+                _ => return Err(ProposalError::UnknownParameter(name.clone())),
+            }
+        }
+        let parameters = serde_json::from_value(fields).map_err(GenesisError::from)?;
+        check_parameters(&parameters)?;
+        Ok(parameters)
+    }
+}
+
+/// Returns the changed parameters of the epoch after `context`, which a block has just entered
+/// from `parent_epoch`, if a quorum of its stake endorses one valid proposal that is due.
+///
+/// A proposal is counted once: at the start of the epoch before its own, or at the next transition
+/// if that epoch has no block. A pool has one endorsement, so at most one proposal has a quorum.
+pub(crate) fn enact_proposal(
+    ledger: &LedgerState,
+    context: &EpochContext,
+    parent_epoch: Epoch,
+) -> Option<Parameters> {
+    let due_epochs = parent_epoch + 2..=context.epoch + 1;
+    let mut stake_by_proposal = BTreeMap::<_, Coin>::new();
+    for (pool_id, proposal) in ledger.iter_endorsements() {
+        if let Some(pool) = context.stake.get_pool(&pool_id)
+            && due_epochs.contains(&proposal.epoch)
+        {
+            *stake_by_proposal.entry(proposal).or_default() += pool.stake;
+        }
+    }
+    let (proposal, _) = stake_by_proposal
+        .into_iter()
+        .find(|(_, stake)| *stake >= context.committee.quorum_stake())?;
+    context.parameters.apply_changes(&proposal.changes).ok()
+}

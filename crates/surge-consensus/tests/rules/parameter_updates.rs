@@ -1,0 +1,129 @@
+//! Parameter changes by endorsement on the chain.
+
+use std::sync::Arc;
+
+use surge_consensus::testing::{BlockContent, TestNetwork};
+use surge_consensus::*;
+use surge_ledger::{Epoch, ParameterProposal, PoolUpdate, StakeAction, verify_transaction};
+
+use crate::*;
+
+const OLD_RATE: u64 = 1_000_000;
+const NEW_RATE: u64 = 2_000_000;
+
+fn create_network_with_stakes(stakes: &[u64]) -> TestNetwork {
+    TestNetwork::with_genesis(ChainRule::Pipelined, stakes, |genesis| {
+        genesis.consensus.epoch_length_slots = SHORT_EPOCH_SLOTS;
+        genesis.parameters.budget_rate_bytes_s = OLD_RATE;
+    })
+}
+
+fn create_proposal(epoch: Epoch, rate: u64) -> ParameterProposal {
+    let changes = [
+        ("budget_rate_bytes_s".into(), rate),
+        ("ledger.fee_per_byte".into(), 7),
+    ];
+    ParameterProposal {
+        epoch,
+        changes: changes.into(),
+    }
+}
+
+/// Returns a block of epoch 0 in which the first pools endorse `proposals`.
+fn endorse_proposals(network: &TestNetwork, proposals: &[ParameterProposal]) -> Arc<AppliedBlock> {
+    let endorsements = network.pools.iter().zip(proposals).enumerate();
+    let transactions = endorsements.map(|(index, (pool, proposal))| {
+        let action = StakeAction::UpdatePool {
+            pool_id: pool.genesis_pool.id,
+            update: PoolUpdate::Endorsement(proposal.clone()),
+        };
+        let keys = [&network.wallet_key, &pool.cold_key];
+        let built = network.begin_payment(index).add_stake_action(action).build(
+            &network.genesis.parameters.ledger,
+            &network.wallet_address,
+            &keys,
+        );
+        verify_transaction(&built.unwrap().bytes).unwrap()
+    });
+    let content = BlockContent {
+        transactions: transactions.collect(),
+        ..BlockContent::default()
+    };
+    network.extend_chain(&network.genesis_block, content)
+}
+
+/// Extends the chain by one block in each of `epochs`, and returns the rate in force in each.
+/// Every block is restored from its summary, as after a restart.
+fn observe_rates(stakes: &[u64], proposals: &[ParameterProposal], epochs: &[Epoch]) -> Vec<u64> {
+    let network = create_network_with_stakes(stakes);
+    let mut tip = endorse_proposals(&network, proposals);
+    let mut rates = Vec::new();
+    for epoch in epochs {
+        let block = network.extend_chain(&tip, create_empty_content(epoch * SHORT_EPOCH_SLOTS));
+        tip = AppliedBlock::restore(
+            &network.config,
+            block.get_summary(),
+            block.ledger.iter_outputs(),
+        )
+        .unwrap();
+        let parameters = &tip.praos.context().parameters;
+        assert_eq!(
+            parameters.ledger.fee_per_byte == 7,
+            parameters.budget_rate_bytes_s == NEW_RATE
+        );
+        rates.push(parameters.budget_rate_bytes_s);
+    }
+    rates
+}
+
+#[test]
+fn a_proposal_with_75_percent_of_stake_applies_from_its_epoch() {
+    let proposals = vec![create_proposal(3, NEW_RATE); 2];
+    assert_eq!(
+        observe_rates(&[500, 250, 250], &proposals, &[1, 2, 3, 4]),
+        [OLD_RATE, OLD_RATE, NEW_RATE, NEW_RATE]
+    );
+}
+
+#[test]
+fn an_epoch_without_blocks_delays_a_proposal() {
+    assert_eq!(
+        observe_rates(&[1], &[create_proposal(2, NEW_RATE)], &[2, 3]),
+        [OLD_RATE, NEW_RATE]
+    );
+}
+
+#[test]
+fn a_minority_split_late_or_invalid_proposal_has_no_effect() {
+    let valid = create_proposal(2, NEW_RATE);
+    for (stakes, proposals) in [
+        ([749, 251], vec![valid.clone()]),
+        ([500, 500], vec![valid, create_proposal(2, NEW_RATE + 1)]),
+        ([999, 1], vec![create_proposal(1, NEW_RATE)]),
+        ([999, 1], vec![create_proposal(2, 0)]),
+    ] {
+        assert_eq!(
+            observe_rates(&stakes, &proposals, &[1, 2, 3]),
+            [OLD_RATE; 3],
+            "{proposals:?}"
+        );
+    }
+}
+
+#[test]
+fn only_known_parameters_other_than_the_network_id_can_change() {
+    for name in [
+        "ledger.network_id",
+        "ledger",
+        "fee_per_byte",
+        "max_body_bytes.x",
+        "",
+    ] {
+        let result =
+            Parameters::new(ChainRule::Pipelined).apply_changes(&[(name.into(), 1)].into());
+        assert!(
+            matches!(result, Err(ProposalError::UnknownParameter(_))),
+            "{name}"
+        );
+    }
+}
