@@ -32,6 +32,14 @@ impl TryFrom<String> for AssetId {
     type Error = hex::FromHexError;
 
     fn try_from(text: String) -> Result<Self, Self::Error> {
+        text.parse()
+    }
+}
+
+impl std::str::FromStr for AssetId {
+    type Err = hex::FromHexError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
         match hex::decode(text)?.split_first_chunk() {
             Some((policy, name)) if name.len() <= MAX_ASSET_NAME_BYTES => Ok(Self {
                 policy: Hash28(*policy),

@@ -1,8 +1,6 @@
 //! A local network for development: equal stake, fresh keys and a funded faucet.
 
 use std::{
-    fs::File,
-    os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -16,6 +14,7 @@ use surge_node::{NodeConfig, read_json};
 
 use crate::{
     driver::{NodeApi, get_unix_time_s},
+    key_file::{KeyRole, write_signing_key},
     network::plan_nodes,
     process::{self, NetworkLayout, NodeFiles, NodeProcess},
     scenario::NetworkSettings,
@@ -142,7 +141,7 @@ fn create_network(options: &DevnetOptions) -> Result<DevnetManifest> {
         is_emulated: options.link_mbit_s.is_some() || options.rtt_ms.is_some(),
     };
     let mut manifest = DevnetManifest { faucet: Faucet { address, signing_key_file: FAUCET_KEY_FILE.into() }, nodes: Vec::new() };
-    write_signing_key(&options.directory.join(FAUCET_KEY_FILE), &faucet_key)?;
+    write_signing_key(&options.directory.join(FAUCET_KEY_FILE), KeyRole::Payment, &faucet_key)?;
     layout.write_genesis(&genesis)?;
     for (index, (node, endpoint)) in nodes.iter().zip(&endpoints).enumerate() {
         layout.write_node(index, &node.keys, &[])?;
@@ -161,17 +160,6 @@ fn create_genesis(options: &DevnetOptions, ledger: LedgerGenesis) -> Result<Gene
     consensus.epoch_length_slots = options.epoch_length_slots.unwrap_or(consensus.epoch_length_slots);
     genesis.build_config().context("invalid --confirmation-depth or --epoch-length-slots")?;
     Ok(genesis)
-}
-
-fn write_signing_key(path: &Path, key: &ed25519::SecretKey) -> Result<()> {
-    let envelope = serde_json::json!({
-        "type": "PaymentSigningKeyShelley_ed25519",
-        "description": "Payment Signing Key",
-        "cborHex": format!("5820{}", hex::encode(key.to_bytes())),
-    });
-    let file = File::options().write(true).create_new(true).mode(0o600).open(path);
-    let file = file.with_context(|| format!("cannot create {}", path.display()))?;
-    Ok(serde_json::to_writer_pretty(file, &envelope)?)
 }
 
 fn open_network(options: &DevnetOptions) -> Result<DevnetManifest> {

@@ -6,6 +6,7 @@ pub mod devnet;
 pub mod driver;
 pub mod faulty;
 pub mod hosts;
+pub mod key_file;
 pub mod network;
 pub mod process;
 pub mod record;

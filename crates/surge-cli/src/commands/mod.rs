@@ -3,6 +3,7 @@
 mod devnet;
 mod hosts;
 mod node;
+mod operator;
 mod scenario;
 
 use std::process::ExitCode;
@@ -25,6 +26,8 @@ pub enum Command {
     /// Runs a scenario on many hosts.
     #[command(subcommand)]
     Hosts(hosts::HostsCommand),
+    #[command(flatten)]
+    Operator(operator::OperatorCommand),
     /// Runs one node of a test network inside a wrapper that injects faults.
     #[command(hide = true)]
     FaultyNode(node::FaultyNodeCommand),
@@ -36,6 +39,7 @@ impl Command {
             Self::Node(command) => command.run()?,
             Self::FaultyNode(command) => command.run()?,
             Self::Devnet(command) => command.run()?,
+            Self::Operator(command) => command.run()?,
             Self::Bench(command) => return command.run(),
             Self::Simulate(command) => return command.run(),
             Self::Hosts(command) => return command.run(),

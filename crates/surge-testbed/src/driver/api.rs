@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use eventsource_stream::Eventsource;
 use futures_util::{Stream, StreamExt};
-use reqwest::{RequestBuilder, Response, header::CONTENT_TYPE};
+use reqwest::{RequestBuilder, Response, header::{AUTHORIZATION, CONTENT_TYPE, HeaderMap}};
 use serde::de::DeserializeOwned;
 use surge_consensus::BlockHash;
 use surge_ledger::TransactionId;
@@ -30,9 +30,35 @@ pub struct NodeApi {
 impl NodeApi {
     /// Creates one client per base URL. Connections open on first use.
     pub fn connect_all(urls: impl IntoIterator<Item = String>) -> Result<Vec<Self>> {
-        let http = reqwest::Client::builder().no_proxy().connect_timeout(REQUEST_TIMEOUT).pool_idle_timeout(REQUEST_TIMEOUT).build()?;
-        let create_api = |url: String| Self { http: http.clone(), url: url.trim_end_matches('/').into() };
-        Ok(urls.into_iter().map(create_api).collect())
+        let http = create_http_client(HeaderMap::new())?;
+        Ok(urls.into_iter().map(|url| Self::new(http.clone(), &url)).collect())
+    }
+
+    /// Creates a client that sends the bearer `token`, if any, with each request.
+    pub fn connect(url: &str, token: Option<&str>) -> Result<Self> {
+        let mut headers = HeaderMap::new();
+        if let Some(token) = token {
+            headers.insert(AUTHORIZATION, format!("Bearer {token}").try_into()?);
+        }
+        Ok(Self::new(create_http_client(headers)?, url))
+    }
+
+    fn new(http: reqwest::Client, url: &str) -> Self {
+        Self { http, url: url.trim_end_matches('/').into() }
+    }
+
+    /// Returns the JSON body of `path`, or `None` for status 404.
+    pub async fn find_json<T: DeserializeOwned>(&self, path: &str) -> Result<Option<T>> {
+        let response = self.create_get(path).timeout(BULK_TIMEOUT).send().await?;
+        if response.status() == reqwest::StatusCode::NOT_FOUND {
+            return Ok(None);
+        }
+        Ok(Some(check_status(response).await?.json().await?))
+    }
+
+    /// Submits one transaction, and fails with the node's message unless it is admitted.
+    pub async fn submit_transaction(&self, transaction: Bytes) -> Result<()> {
+        send_request(self.create_submission(transaction)).await.map(drop)
     }
 
     /// Returns `/v1/status`, or fails after [`REQUEST_TIMEOUT`].
@@ -85,8 +111,7 @@ impl NodeApi {
     }
 
     async fn post_transaction(&self, transaction: Bytes) -> Result<u16> {
-        let request = self.create_post("/api/v0/tx/submit").header(CONTENT_TYPE, "application/cbor");
-        let response = request.body(transaction).send().await?;
+        let response = self.create_submission(transaction).send().await?;
         let status = response.status();
         // Reading the body returns the connection to the pool.
         let body = response.text().await?;
@@ -112,6 +137,10 @@ impl NodeApi {
         Ok(response.bytes_stream().eventsource().map(|event| Ok(serde_json::from_str(&event?.data)?)))
     }
 
+    fn create_submission(&self, transaction: Bytes) -> RequestBuilder {
+        self.create_post("/api/v0/tx/submit").header(CONTENT_TYPE, "application/cbor").body(transaction)
+    }
+
     fn create_get(&self, path: &str) -> RequestBuilder {
         self.http.get(format!("{}{path}", self.url))
     }
@@ -121,8 +150,15 @@ impl NodeApi {
     }
 }
 
+fn create_http_client(headers: HeaderMap) -> reqwest::Result<reqwest::Client> {
+    reqwest::Client::builder().no_proxy().default_headers(headers).connect_timeout(REQUEST_TIMEOUT).pool_idle_timeout(REQUEST_TIMEOUT).build()
+}
+
 async fn send_request(request: RequestBuilder) -> Result<Response> {
-    let response = request.send().await?;
+    check_status(request.send().await?).await
+}
+
+async fn check_status(response: Response) -> Result<Response> {
     if !response.status().is_success() {
         let (url, status) = (response.url().clone(), response.status());
         let body = response.text().await?;

@@ -1,0 +1,91 @@
+//! The options that select a node, and waiting for a transaction on it.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use surge_ledger::TransactionId;
+use surge_node::api::types::{TransactionReport, TransactionStatus};
+use surge_testbed::driver::NodeApi;
+use tokio::time::Instant;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Node")]
+pub struct NodeOptions {
+    /// Base URL of a node's HTTP API.
+    #[arg(
+        long,
+        global = true,
+        env = "SURGE_API_URL",
+        value_name = "URL",
+        default_value = "http://127.0.0.1:8100"
+    )]
+    api_url: String,
+    /// Token for a node that requires one. Prefer the variable: other users can see arguments.
+    #[arg(
+        long,
+        global = true,
+        env = "SURGE_API_TOKEN",
+        value_name = "TOKEN",
+        hide_env_values = true
+    )]
+    api_token: Option<String>,
+}
+
+impl NodeOptions {
+    pub fn connect(&self) -> Result<NodeApi> {
+        NodeApi::connect(&self.api_url, self.api_token.as_deref())
+    }
+}
+
+/// The status at which a command stops waiting for a transaction.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
+pub enum TargetStatus {
+    /// The node has accepted it.
+    Pending,
+    /// It is in a block, which can still be rolled back.
+    Included,
+    /// It is final.
+    Confirmed,
+}
+
+/// Polls until transaction `id` reaches `target`. Fails once it has finally expired or after
+/// `timeout`, but not while the node is restarting or has yet to see the transaction.
+pub async fn wait_for_status(
+    api: &NodeApi,
+    id: TransactionId,
+    target: TargetStatus,
+    timeout: Duration,
+) -> Result<TransactionReport> {
+    let start = Instant::now();
+    loop {
+        let last_answer = match api
+            .get_json::<TransactionReport>(&format!("/v1/transactions/{id}"))
+            .await
+        {
+            Ok(report) if get_progress(&report)? >= Some(target) => return Ok(report),
+            Ok(report) => serde_json::to_string(&report)?,
+            Err(error) => format!("{error:#}"),
+        };
+        if start.elapsed() >= timeout {
+            bail!(
+                "timeout after {timeout:?} waiting for transaction {id}; last answer: {last_answer}"
+            );
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+fn get_progress(report: &TransactionReport) -> Result<Option<TargetStatus>> {
+    Ok(match &report.status {
+        TransactionStatus::Pending => Some(TargetStatus::Pending),
+        TransactionStatus::Included(_) => Some(TargetStatus::Included),
+        TransactionStatus::Confirmed(_) => Some(TargetStatus::Confirmed),
+        TransactionStatus::Expired {
+            reason,
+            is_final: true,
+        } => bail!("transaction {} expired: {reason}", report.id),
+        TransactionStatus::Expired { .. } | TransactionStatus::Unknown => None,
+    })
+}

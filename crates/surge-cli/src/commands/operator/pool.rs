@@ -1,0 +1,204 @@
+//! `surge pool`.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use surge_ledger::{
+    Coin, Epoch, Margin, ParameterProposal, PoolParameters, PoolUpdate, StakeAction,
+    TransactionBuilder,
+};
+use surge_node::api::types::Pool;
+use surge_node::read_json;
+
+use super::key::get_reward_address;
+use super::parse_assignment;
+use super::pool_files::{NODE_KEYS_FILE, PoolDirectory, PoolSecrets};
+use super::stake::add_delegation;
+use super::wallet::{Wallet, WalletOptions};
+
+const BASIS_POINTS_PER_UNIT: u64 = 10_000;
+
+#[derive(clap::Subcommand)]
+pub enum PoolCommand {
+    /// Generates a pool's keys and prints its id.
+    Create(PoolDirectory),
+    /// Registers the pool and its keys. For a registered pool, it changes the terms from the next
+    /// epoch and cancels a retirement.
+    #[command(visible_alias = "update")]
+    Register {
+        #[command(flatten)]
+        terms: PoolTerms,
+        #[command(flatten)]
+        signers: Signers,
+    },
+    /// Schedules the pool's retirement, which returns the deposit to its account.
+    Retire {
+        /// The epoch at whose start the pool retires. It still forges and votes during that epoch.
+        #[arg(long)]
+        epoch: Epoch,
+        #[command(flatten)]
+        signers: Signers,
+    },
+    /// Replaces the KES key and its operational certificate. It needs no node.
+    RotateKes {
+        #[command(flatten)]
+        pool: PoolDirectory,
+        /// The chain's genesis file.
+        #[arg(long, value_name = "FILE")]
+        genesis: PathBuf,
+    },
+    /// Generates and registers a voting key, which the committee expects two epochs later.
+    RotateVotingKey(Signers),
+    /// Endorses a parameter change, which takes effect if 75% of stake endorses the same one.
+    Endorse {
+        /// The first epoch with the new values: at least two after the current one.
+        #[arg(long)]
+        epoch: Epoch,
+        /// A path in the output of `surge query parameters`, such as `ledger.fee_per_byte`.
+        #[arg(required = true, value_name = "NAME=VALUE", value_parser = parse_assignment::<String>)]
+        changes: Vec<(String, u64)>,
+        #[command(flatten)]
+        signers: Signers,
+    },
+}
+
+/// The pool that authorizes a transaction and the wallet that pays for it.
+#[derive(clap::Args)]
+pub struct Signers {
+    #[command(flatten)]
+    pool: PoolDirectory,
+    #[command(flatten)]
+    wallet: WalletOptions,
+}
+
+#[derive(clap::Args)]
+pub struct PoolTerms {
+    /// The stake that the pool's own account must hold for the pool to earn rewards.
+    #[arg(long, value_name = "LOVELACE")]
+    pledge: Coin,
+    /// The operator's fixed part of each epoch's reward; at least `ledger.min_pool_cost`.
+    #[arg(long, value_name = "LOVELACE")]
+    cost: Coin,
+    /// The operator's share of the remaining reward, in hundredths of a percent.
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(0..=BASIS_POINTS_PER_UNIT))]
+    margin_basis_points: u64,
+}
+
+impl PoolCommand {
+    pub async fn run(self) -> Result<()> {
+        match self {
+            Self::Create(pool) => println!("{}", pool.create_keys()?),
+            Self::Register { terms, signers } => register_pool(terms, signers).await?,
+            Self::Retire { epoch, signers } => {
+                let (secrets, wallet) = signers.open().await?;
+                send_action(
+                    &secrets,
+                    &wallet,
+                    StakeAction::RetirePool {
+                        pool_id: secrets.keys.pool_id,
+                        epoch,
+                    },
+                )
+                .await?;
+            }
+            Self::RotateKes { pool, genesis } => {
+                pool.read_secrets()?
+                    .replace_kes_key(&read_json(&genesis)?)?;
+                eprintln!("Restart the node with the new {NODE_KEYS_FILE}.");
+            }
+            Self::RotateVotingKey(signers) => {
+                let (mut secrets, wallet) = signers.open().await?;
+                // The key is on disk before the chain can expect it.
+                secrets.add_voting_key()?;
+                send_action(&secrets, &wallet, secrets.create_key_registration()?).await?;
+                eprintln!(
+                    "Restart the node with the new {NODE_KEYS_FILE} before epoch {}.",
+                    wallet.status.epoch + 2
+                );
+            }
+            Self::Endorse {
+                epoch,
+                changes,
+                signers,
+            } => {
+                endorse_proposal(
+                    ParameterProposal {
+                        epoch,
+                        changes: changes.into_iter().collect(),
+                    },
+                    signers,
+                )
+                .await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Signers {
+    async fn open(self) -> Result<(PoolSecrets, Wallet)> {
+        Ok((self.pool.read_secrets()?, self.wallet.open().await?))
+    }
+}
+
+async fn send_action(secrets: &PoolSecrets, wallet: &Wallet, action: StakeAction) -> Result<()> {
+    wallet
+        .send_transaction(
+            TransactionBuilder::new().add_stake_action(action),
+            &[&secrets.cold_key],
+        )
+        .await
+}
+
+/// Registers the pool, its keys and its owner's delegation in one transaction.
+async fn register_pool(terms: PoolTerms, signers: Signers) -> Result<()> {
+    let stake_key = signers.pool.read_stake_key()?;
+    let (secrets, wallet) = signers.open().await?;
+    let pool_id = secrets.keys.pool_id;
+    let reward_address = get_reward_address(wallet.network_id(), &stake_key);
+    let parameters = PoolParameters {
+        vrf_key_hash: secrets.keys.vrf.public_key().hash(),
+        pledge: terms.pledge,
+        cost: terms.cost,
+        margin: Margin {
+            numerator: terms.margin_basis_points,
+            denominator: BASIS_POINTS_PER_UNIT,
+        },
+        reward_address,
+        owners: vec![reward_address.credential.hash()],
+    };
+    let mut builder = TransactionBuilder::new()
+        .add_stake_action(StakeAction::RegisterPool {
+            pool_id,
+            parameters,
+        })
+        .add_stake_action(secrets.create_key_registration()?);
+    if wallet
+        .api
+        .find_json::<Pool>(&format!("/v1/pools/{pool_id}"))
+        .await?
+        .is_none()
+    {
+        builder = builder.add_deposit(wallet.parameters.ledger.pool_deposit);
+    }
+    let builder = add_delegation(&wallet, builder, reward_address, pool_id).await?;
+    wallet
+        .send_transaction(builder, &[&secrets.cold_key, &stake_key])
+        .await
+}
+
+async fn endorse_proposal(proposal: ParameterProposal, signers: Signers) -> Result<()> {
+    let (secrets, wallet) = signers.open().await?;
+    let min_epoch = wallet.status.epoch + 2;
+    ensure!(
+        proposal.epoch >= min_epoch,
+        "--epoch is {}; the earliest epoch whose parameters can still change is {min_epoch}",
+        proposal.epoch
+    );
+    wallet.parameters.apply_changes(&proposal.changes)?;
+    let action = StakeAction::UpdatePool {
+        pool_id: secrets.keys.pool_id,
+        update: PoolUpdate::Endorsement(proposal),
+    };
+    send_action(&secrets, &wallet, action).await
+}

@@ -1,0 +1,100 @@
+//! `surge query` and `surge wait`.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use serde::Serialize;
+use surge_ledger::{Address, PoolId, RewardAddress, TransactionId};
+
+use super::connection::{NodeOptions, TargetStatus, wait_for_status};
+use super::wallet::list_outputs;
+
+#[derive(clap::Args)]
+pub struct QueryCommand {
+    #[command(subcommand)]
+    subject: Subject,
+    #[command(flatten)]
+    node: NodeOptions,
+}
+
+#[derive(clap::Subcommand)]
+enum Subject {
+    /// The node's tip, confirmed block, epoch and sync state.
+    Status,
+    /// The fees, limits and byte budget of the current epoch.
+    Parameters,
+    /// The minimum fee, and the fee that currently lands in time.
+    Fees,
+    /// The pools that vote in the current epoch.
+    Committee,
+    /// A block, by height or hash.
+    Block { height_or_hash: String },
+    /// The status of a transaction.
+    Transaction { id: TransactionId },
+    /// The unspent outputs of an address.
+    Utxos { address: Address },
+    /// A registered pool.
+    Pool { id: PoolId },
+    /// The stake, delegation and rewards of a stake address.
+    Account { address: RewardAddress },
+}
+
+impl QueryCommand {
+    pub async fn run(self) -> Result<()> {
+        let api = self.node.connect()?;
+        let path = match self.subject {
+            Subject::Utxos { address } => {
+                return print_json(&list_outputs(&api, &address, false).await?);
+            }
+            Subject::Status => "status".to_owned(),
+            Subject::Parameters => "parameters".to_owned(),
+            Subject::Fees => "fees".to_owned(),
+            Subject::Committee => "committee".to_owned(),
+            Subject::Block { height_or_hash } => format!("blocks/{height_or_hash}"),
+            Subject::Transaction { id } => format!("transactions/{id}"),
+            Subject::Pool { id } => format!("pools/{id}"),
+            Subject::Account { address } => format!("accounts/{address}"),
+        };
+        print_json(
+            &api.get_json::<serde_json::Value>(&format!("/v1/{path}"))
+                .await?,
+        )
+    }
+}
+
+#[derive(clap::Args)]
+pub struct WaitCommand {
+    transaction_id: TransactionId,
+    /// The status to wait for.
+    #[arg(long, value_name = "STATUS", default_value = "confirmed")]
+    until: TargetStatus,
+    /// Fails after this many seconds.
+    #[arg(long, value_name = "SECONDS", default_value_t = 900)]
+    timeout_s: u64,
+    #[command(flatten)]
+    node: NodeOptions,
+}
+
+impl WaitCommand {
+    pub async fn run(self) -> Result<()> {
+        let timeout = Duration::from_secs(self.timeout_s);
+        print_json(
+            &wait_for_status(
+                &self.node.connect()?,
+                self.transaction_id,
+                self.until,
+                timeout,
+            )
+            .await?,
+        )
+    }
+}
+
+fn print_json(value: &impl Serialize) -> Result<()> {
+    use std::io::Write;
+    Ok(writeln!(
+        std::io::stdout(),
+        "{}",
+        serde_json::to_string_pretty(value)?
+    )?)
+}

@@ -1,0 +1,133 @@
+//! `surge genesis` and `surge config`.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use surge_consensus::{ChainRule, Genesis, NodeKeys};
+use surge_crypto::ed25519;
+use surge_ledger::{Address, Coin, GenesisOutput, LedgerGenesis, Value};
+use surge_node::api::ApiConfig;
+use surge_node::{NodeConfig, PeerConfig, write_keys};
+use surge_testbed::driver::get_unix_time_s;
+use surge_testbed::process::write_json;
+
+use super::key::NetworkOption;
+use super::parse_assignment;
+use super::pool_files::{NODE_KEYS_FILE, check_absent, read_genesis_pool};
+
+#[derive(clap::Args)]
+pub struct GenesisCommand {
+    /// A pool's `pool.json` and its initial stake. Repeat it for each pool.
+    #[arg(long, required = true, value_name = "FILE=LOVELACE", value_parser = parse_assignment::<PathBuf>)]
+    pool: Vec<(PathBuf, Coin)>,
+    /// An initial output. Repeat it for each output.
+    #[arg(long, required = true, value_name = "ADDRESS=LOVELACE", value_parser = parse_assignment::<Address>)]
+    fund: Vec<(Address, Coin)>,
+    /// The start of slot 0, in Unix seconds [default: now].
+    #[arg(long, value_name = "SECONDS")]
+    start_time_s: Option<u64>,
+    /// cip164 or pipelined.
+    #[arg(long, value_name = "RULE", default_value_t)]
+    chain_rule: ChainRule,
+    #[command(flatten)]
+    network: NetworkOption,
+    /// The file to create. Edit any other parameter in it before distributing it.
+    #[arg(long, value_name = "FILE", default_value = "genesis.json")]
+    output: PathBuf,
+}
+
+impl GenesisCommand {
+    pub fn run(self) -> Result<()> {
+        check_absent(&self.output)?;
+        let network_id = self.network.network_id;
+        let mut ledger = LedgerGenesis::default();
+        for (path, stake) in self.pool {
+            ledger.pools.push(read_genesis_pool(&path, stake)?);
+        }
+        for (address, coin) in self.fund {
+            ensure!(
+                address.network_id() == network_id,
+                "{address} does not have --network-id {network_id}"
+            );
+            ledger
+                .outputs
+                .push(GenesisOutput::new(address, Value::from_coin(coin), 1));
+        }
+        let mut genesis = Genesis::new(
+            self.chain_rule,
+            self.start_time_s.unwrap_or_else(get_unix_time_s),
+            ledger,
+        );
+        genesis.parameters.ledger.network_id = network_id;
+        genesis.build()?;
+        write_json(&self.output, &genesis)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct ConfigCommand {
+    /// The node's directory. Unless it holds a pool's `keys.json`, the node is a relay.
+    #[arg(long)]
+    dir: PathBuf,
+    /// The chain's genesis file, which is copied into the directory.
+    #[arg(long, value_name = "FILE")]
+    genesis: PathBuf,
+    /// A node from which peer discovery starts. Repeat it for several.
+    #[arg(long, value_name = "HOST:PORT")]
+    bootstrap: Vec<String>,
+    /// The UDP address for peer traffic.
+    #[arg(long, value_name = "IP:PORT", default_value_t = PeerConfig::default().listen_address)]
+    listen_address: SocketAddr,
+    /// The address at which other nodes reach this one, if it differs from --listen-address.
+    #[arg(long, value_name = "HOST:PORT")]
+    public_address: Option<String>,
+    /// The TCP address of the HTTP API.
+    #[arg(long, value_name = "IP:PORT", default_value_t = ApiConfig::default().listen_address)]
+    api_address: SocketAddr,
+}
+
+impl ConfigCommand {
+    pub fn run(self) -> Result<()> {
+        let config_file = self.dir.join("config.toml");
+        check_absent(&config_file)?;
+        let genesis: Genesis = surge_node::read_json(&self.genesis)?;
+        let config = NodeConfig {
+            genesis_file: "genesis.json".into(),
+            keys_file: NODE_KEYS_FILE.into(),
+            data_directory: "data".into(),
+            retained_block_count: None,
+            peers: PeerConfig {
+                listen_address: self.listen_address,
+                public_address: self.public_address,
+                bootstrap_addresses: self.bootstrap,
+                ..PeerConfig::default()
+            },
+            api: ApiConfig::new(self.api_address),
+            link_emulation: None,
+        };
+        fs::create_dir_all(&self.dir)
+            .with_context(|| format!("cannot create {}", self.dir.display()))?;
+        write_json(&self.dir.join(&config.genesis_file), &genesis)?;
+        let keys_file = self.dir.join(&config.keys_file);
+        if !keys_file.exists() {
+            let node_key = ed25519::SecretKey::from_seed(&rand::random());
+            write_keys(
+                &keys_file,
+                &NodeKeys {
+                    node_key,
+                    pool: None,
+                },
+            )?;
+            eprintln!("Created the key of a relay in {}.", keys_file.display());
+        }
+        fs::write(&config_file, toml::to_string(&config)?)
+            .with_context(|| format!("cannot write {}", config_file.display()))?;
+        eprintln!(
+            "Start the node with: surge node --config {}",
+            config_file.display()
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,191 @@
+//! Funds, signs and submits the transaction of any command; `surge pay` is the simplest.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use surge_consensus::Parameters;
+use surge_crypto::ed25519;
+use surge_ledger::{
+    Address, AssetId, BuildError, BuiltTransaction, Coin, Output, OutputReference,
+    TransactionBuilder, Value,
+};
+use surge_node::api::types::{NodeStatus, UnspentOutput};
+use surge_testbed::driver::NodeApi;
+
+use super::connection::{NodeOptions, TargetStatus, wait_for_status};
+use super::key::{WalletFiles, WalletKeys};
+use super::parse_assignment;
+
+const PAGE_SIZE: usize = 1_000;
+/// How long a transaction stays valid, so that one that does not land gets a final status.
+const VALIDITY_MS: u64 = 600_000;
+/// Covers the validity period, the commit window and confirmation.
+const WAIT_TIMEOUT: Duration = Duration::from_secs(1_800);
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Wallet")]
+pub struct WalletOptions {
+    #[command(flatten)]
+    files: WalletFiles,
+    /// The fee as a percentage of the minimum. A higher fee has priority under overload.
+    #[arg(long, value_name = "PERCENT", default_value_t = 100, value_parser = clap::value_parser!(u64).range(100..=100_000))]
+    fee_percent: u64,
+    /// The status of the transaction to wait for.
+    #[arg(long, value_name = "STATUS", default_value = "included")]
+    until: TargetStatus,
+    #[command(flatten)]
+    node: NodeOptions,
+}
+
+/// A wallet's keys, and what a node reported when the command started.
+pub struct Wallet {
+    pub api: NodeApi,
+    pub keys: WalletKeys,
+    pub parameters: Parameters,
+    pub status: NodeStatus,
+    options: WalletOptions,
+}
+
+impl WalletOptions {
+    pub async fn open(self) -> Result<Wallet> {
+        let (keys, api) = (self.files.read_keys()?, self.node.connect()?);
+        Ok(Wallet {
+            keys,
+            parameters: api.get_json("/v1/parameters").await?,
+            status: api.get_status().await?,
+            api,
+            options: self,
+        })
+    }
+}
+
+impl Wallet {
+    pub fn network_id(&self) -> u8 {
+        self.parameters.ledger.network_id
+    }
+
+    /// Completes `builder`, signs it with the payment key and `other_keys`, and submits it.
+    pub async fn send_transaction(
+        &self,
+        builder: TransactionBuilder,
+        other_keys: &[&ed25519::SecretKey],
+    ) -> Result<()> {
+        let ttl = self.status.current_slot + VALIDITY_MS / self.status.slot_length_ms.max(1);
+        let builder = builder
+            .set_ttl(ttl)
+            .set_fee_percent(self.options.fee_percent);
+        let keys = [&[&self.keys.payment], other_keys].concat();
+        let BuiltTransaction { id, bytes, .. } =
+            self.select_inputs(builder, self.list_funds().await?, &keys)?;
+        // The id lets the user find out whether a submission without an answer arrived.
+        self.api
+            .submit_transaction(bytes)
+            .await
+            .with_context(|| format!("cannot submit transaction {id}"))?;
+        println!("{id}");
+        wait_for_status(&self.api, id, self.options.until, WAIT_TIMEOUT)
+            .await
+            .map(drop)
+    }
+
+    /// Returns the outputs at the wallet's base and enterprise address, after pending transactions.
+    /// Outputs with a datum or script serve other transactions as references, so they are omitted.
+    async fn list_funds(&self) -> Result<Vec<(OutputReference, Output)>> {
+        let mut addresses = vec![
+            self.keys.get_address(self.network_id()),
+            Address::from_key(self.network_id(), &self.keys.payment.public_key()),
+        ];
+        addresses.dedup();
+        let mut funds = Vec::new();
+        for address in addresses {
+            for entry in list_outputs(&self.api, &address, true).await? {
+                funds.push((
+                    entry.transaction_id.get_output_reference(entry.index),
+                    Output::from_bytes(&entry.cbor.0)?,
+                ));
+            }
+        }
+        funds.retain(|(_, output)| output.datum().is_none() && output.reference_script().is_none());
+        Ok(funds)
+    }
+
+    /// Adds `funds` as inputs until the transaction balances: each time the output that holds the
+    /// most of what is still missing.
+    fn select_inputs(
+        &self,
+        mut builder: TransactionBuilder,
+        mut funds: Vec<(OutputReference, Output)>,
+        keys: &[&ed25519::SecretKey],
+    ) -> Result<BuiltTransaction> {
+        let address = self.keys.get_address(self.network_id());
+        loop {
+            let error = match builder
+                .clone()
+                .build(&self.parameters.ledger, &address, keys)
+            {
+                Ok(transaction) => return Ok(transaction),
+                Err(error) => error,
+            };
+            let quantities = funds.iter().map(|(_, output)| match &error {
+                BuildError::InsufficientAsset { asset, .. } => output.value().get_quantity(asset),
+                BuildError::InsufficientCoin { .. } => output.coin(),
+                BuildError::Overflow => 0,
+            });
+            let Some((1.., index)) = quantities.zip(0..).max() else {
+                bail!("wallet {address} cannot fund the transaction: {error}");
+            };
+            let (reference, output) = funds.swap_remove(index);
+            builder = builder.add_input(reference, &output);
+        }
+    }
+}
+
+/// Returns all pages of the unspent outputs of `address`.
+pub async fn list_outputs(
+    api: &NodeApi,
+    address: &Address,
+    includes_pending: bool,
+) -> Result<Vec<UnspentOutput>> {
+    let mut outputs = Vec::new();
+    for page in 1.. {
+        let path = format!(
+            "/v1/addresses/{address}/utxos?pending={includes_pending}&count={PAGE_SIZE}&page={page}"
+        );
+        outputs.extend(api.get_json::<Vec<UnspentOutput>>(&path).await?);
+        if outputs.len() < page * PAGE_SIZE {
+            break;
+        }
+    }
+    Ok(outputs)
+}
+
+#[derive(clap::Args)]
+pub struct PayCommand {
+    /// The recipient's address.
+    #[arg(long, value_name = "ADDRESS")]
+    to: Address,
+    /// The amount; one ada is 1000000 lovelace.
+    #[arg(long, value_name = "AMOUNT")]
+    lovelace: Coin,
+    /// A native asset to send as well. UNIT is the policy id followed by the name, in hexadecimal.
+    #[arg(long, value_name = "UNIT=QUANTITY", value_parser = parse_assignment::<AssetId>)]
+    asset: Vec<(AssetId, u64)>,
+    #[command(flatten)]
+    wallet: WalletOptions,
+}
+
+impl PayCommand {
+    pub async fn run(self) -> Result<()> {
+        let value = Value {
+            coin: self.lovelace,
+            assets: self.asset.into_iter().collect(),
+        };
+        let builder = TransactionBuilder::new()
+            .add_output(Output::with_attachments(&self.to, &value, None, None)?);
+        self.wallet
+            .open()
+            .await?
+            .send_transaction(builder, &[])
+            .await
+    }
+}
