@@ -1,0 +1,18 @@
+//! Tests of the ledger through its public interface.
+
+/// Asserts that a result is an error that matches a pattern.
+macro_rules! assert_error {
+    ($result:expr, $pattern:pat) => {
+        match $result {
+            Err($pattern) => {}
+            other => panic!("expected {}, got {other:?}", stringify!($pattern)),
+        }
+    };
+}
+
+mod decoding;
+mod fixture;
+mod properties;
+mod rules;
+mod stake;
+mod state;

@@ -1,0 +1,125 @@
+//! Diffs, layers, genesis and restoring.
+
+use surge_crypto::codec;
+
+use crate::fixture::*;
+
+#[test]
+fn a_diff_is_net_but_knows_every_spender() {
+    let mut chain = Chain::new();
+    let fund = chain.list_funds().remove(0);
+    let parent = chain.sign(spend_output(&fund), &[]);
+    let child = chain.sign(spend_output(&parent.outputs[0]), &[]);
+    let diff = chain.apply(&[&parent, &child]).unwrap();
+    assert!(diff.spent().eq([(fund.0, &fund.1)]));
+    assert!(
+        diff.created()
+            .eq([(child.outputs[0].0, &child.outputs[0].1)])
+    );
+    assert_eq!(diff.get_spender(&parent.outputs[0].0), Some(child.id));
+    assert_eq!(
+        chain.state.get_output(&parent.id.get_output_reference(1)),
+        None
+    );
+}
+
+#[test]
+fn a_diff_does_not_apply_after_an_output_that_it_spends_or_reads_is_spent() {
+    let chain = Chain::new();
+    let funds = chain.list_funds();
+    let reader = chain.sign(
+        spend_output(&funds[0]).add_reference_input(funds[1].0, &funds[1].1),
+        &[],
+    );
+    let diff = chain.clone().apply(&[&reader]).unwrap();
+    for (index, is_conflict) in [(0, true), (1, true), (2, false)] {
+        let mut fork = chain.clone();
+        let other = fork
+            .apply(&[&chain.sign(spend_output(&funds[index]), &[])])
+            .unwrap();
+        assert_eq!(diff.is_invalidated_by(&other), is_conflict);
+        assert_eq!(
+            fork.state.apply_diff(&diff).err(),
+            is_conflict.then_some(TransactionError::MissingInput(funds[index].0))
+        );
+    }
+}
+
+#[test]
+fn thousands_of_layers_drop_on_a_small_stack() {
+    let mut chain = Chain::new();
+    let diff = chain
+        .apply(&[&chain.sign(chain.begin_transaction(), &[])])
+        .unwrap();
+    let state = (0..100_000).fold(chain.state, |state, _| state.assume_diff(&diff));
+    let thread = std::thread::Builder::new().stack_size(64 * 1024);
+    assert!(thread.spawn(|| drop(state)).unwrap().join().is_ok());
+}
+
+#[test]
+fn flattening_releases_the_diffs_below_a_descendant() {
+    let mut chain = Chain::new();
+    let diff = std::sync::Arc::downgrade(
+        &chain
+            .apply(&[&chain.sign(chain.begin_transaction(), &[])])
+            .unwrap(),
+    );
+    let confirmed = chain.state.clone();
+    chain.submit(&[], |builder| builder).unwrap();
+    assert!(diff.upgrade().is_some());
+    confirmed.flatten();
+    assert!(diff.upgrade().is_none());
+}
+
+#[test]
+fn restoring_detects_a_missing_output_and_a_corrupt_summary() {
+    let state = Chain::new().state;
+    assert_error!(
+        LedgerState::restore(state.get_summary(), state.iter_outputs().skip(1)),
+        StateError::HashMismatch { .. }
+    );
+    let bytes = codec::encode(&state.get_summary());
+    assert_eq!(bytes.len(), minicbor::len(state.get_summary()));
+    for index in 0..bytes.len() {
+        let mut corrupt = bytes.clone();
+        corrupt[index] ^= 1;
+        let restored = codec::decode(&corrupt)
+            .ok()
+            .and_then(|summary| LedgerState::restore(summary, state.iter_outputs()).ok());
+        assert!(
+            restored.is_none_or(|restored| codec::encode(&restored.get_summary()) == bytes),
+            "byte {index}"
+        );
+    }
+}
+
+#[test]
+fn an_invalid_genesis_is_rejected() {
+    let build_edited = |edit: fn(&mut LedgerGenesis)| {
+        let mut genesis = create_genesis();
+        edit(&mut genesis);
+        LedgerState::from_genesis(
+            &serde_json::from_str(&serde_json::to_string(&genesis).unwrap()).unwrap(),
+        )
+    };
+    assert_eq!(
+        build_edited(|_| {}).unwrap().state_hash(),
+        Chain::new().state.state_hash()
+    );
+    assert_error!(
+        build_edited(|genesis| genesis.outputs[0].value.coin = 1 << 60),
+        StateError::SupplyTooLarge { .. }
+    );
+    assert_error!(
+        build_edited(|genesis| genesis.pools[1] = genesis.pools[0].clone()),
+        StateError::DuplicatePool(_)
+    );
+    assert_error!(
+        build_edited(|genesis| genesis.pools[1].keys.voting_key_proof =
+            genesis.pools[0].keys.voting_key_proof),
+        StateError::InvalidPool(StakeError::InvalidPossessionProof {
+            key_name: "voting key",
+            ..
+        })
+    );
+}
