@@ -15,7 +15,7 @@ use crate::error::{Result, StorageError};
 use crate::frame::{read_frame, write_frame};
 use crate::reader::require;
 use crate::recovery::Opener;
-use crate::schema::Tables;
+use crate::schema::{Tables, insert_entry};
 use crate::utxo::get_snapshot_path;
 
 const SNAPSHOT_PART_BYTES: u64 = 1 << 20;
@@ -96,8 +96,8 @@ fn copy_frames(source: &mut impl Read, store_path: &Path) -> Result<()> {
         match read_frame(source)? {
             Frame::SnapshotPart(bytes) => snapshot.write_all(&bytes)?,
             Frame::Entry(index, key, value) => {
-                require(tables.all().get(index), format_args!("keyspace {index}"))?
-                    .insert(&key[..], &value[..])?;
+                let keyspace = *require(tables.all().get(index), format_args!("keyspace {index}"))?;
+                insert_entry(keyspace, &key, &value)?;
             }
             Frame::End => break,
         }

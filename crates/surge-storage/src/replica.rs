@@ -11,7 +11,7 @@ use surge_crypto::codec;
 
 use crate::directory::{remove_directory, sync_parent};
 use crate::error::{Result, StorageError};
-use crate::schema::{LocalTables, MARKER_PREFIX, Prefix, open_engine};
+use crate::schema::{LocalTables, MARKER_PREFIX, Prefix, flush_if_full, insert_entry, open_engine};
 
 /// One change of the [`LocalTables`].
 pub enum LocalChange {
@@ -54,7 +54,7 @@ fn copy_keyspace(source: &Keyspace, destination: &Keyspace) -> Result<()> {
     for entry in source.iter() {
         let (key, value) = entry.into_inner()?;
         if !key.starts_with(&MARKER_PREFIX) && destination.get(&key)?.as_ref() != Some(&value) {
-            destination.insert(key, value)?;
+            insert_entry(destination, &key, &value)?;
         }
     }
     Ok(())
@@ -97,7 +97,9 @@ impl Replica {
         changes
             .iter()
             .for_each(|change| change.add_to_batch(&mut batch, &self.tables));
-        Ok(batch.commit()?)
+        batch.commit()?;
+        flush_if_full(&self.tables.live)?;
+        flush_if_full(&self.tables.expired)
     }
 
     /// Applies the changes of `source` that a crash or a failed write kept from the replica.

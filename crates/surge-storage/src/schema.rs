@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use fjall::config::{FilterPolicy, PartitioningPolicy, PinningPolicy};
-use fjall::{Keyspace, KeyspaceCreateOptions, KvSeparationOptions};
+use fjall::{AbstractTree, Keyspace, KeyspaceCreateOptions, KvSeparationOptions};
 use minicbor::{Decode, Encode};
 use surge_consensus::{AppliedBlock, BlockHash, Certificate, Height};
 use surge_ledger::{OutputReference, Slot};
@@ -156,10 +156,28 @@ pub fn open_engine(path: &Path) -> Result<fjall::Database> {
     Ok(builder.open()?)
 }
 
+/// Starts a flush if the write buffer of `keyspace` is full. Call it after every write.
+///
+/// The engine's own size check can deadlock: while its worker compacts, every write to a full buffer
+/// adds a request to a bounded queue, and the worker then blocks on sending to that same queue.
+pub fn flush_if_full(keyspace: &Keyspace) -> Result<()> {
+    if keyspace.tree.active_memtable().size() > MEMTABLE_BYTES {
+        keyspace.rotate_memtable()?;
+    }
+    Ok(())
+}
+
+/// Inserts one entry outside any batch.
+pub fn insert_entry(keyspace: &Keyspace, key: &[u8], value: &[u8]) -> Result<()> {
+    keyspace.insert(key, value)?;
+    flush_if_full(keyspace)
+}
+
 /// Only the small tables of level 0 pin their filters and indexes, so memory is independent of history.
 fn create_options() -> KeyspaceCreateOptions {
     KeyspaceCreateOptions::default()
-        .max_memtable_size(MEMTABLE_BYTES)
+        // See `flush_if_full`.
+        .max_memtable_size(u64::MAX)
         .index_block_pinning_policy(PinningPolicy::new([true, false]))
         .index_block_partitioning_policy(PartitioningPolicy::new([false, true]))
         .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))

@@ -14,7 +14,8 @@ use crate::error::{Result, StorageError};
 use crate::reader::{CorruptionFlag, Reader};
 use crate::replica::{LocalChange, Replica};
 use crate::schema::{
-    BlockRecord, Prefix, Tables, get_header_key, get_marker_key, get_signed_key, get_spender_key,
+    BlockRecord, Prefix, Tables, flush_if_full, get_header_key, get_marker_key, get_signed_key,
+    get_spender_key,
 };
 use crate::utxo::{Snapshotter, encode_delta};
 
@@ -63,7 +64,8 @@ impl Writer {
             let sequence = codec::encode(&builder.writer.local_sequence);
             builder.insert_live(Prefix::LocalSequence.to_key().into(), sequence);
         }
-        Ok(builder.batch.commit()?)
+        builder.batch.commit()?;
+        self.tables.all().into_iter().try_for_each(flush_if_full)
     }
 
     /// Makes every write durable, first in the store and then in `replica`.

@@ -112,3 +112,23 @@ fn backup_restores_only_if_it_is_intact() {
             .is_some()
     );
 }
+
+#[test]
+fn writer_flushes_a_full_buffer_without_waiting_for_the_worker() {
+    use fjall::AbstractTree;
+
+    let fixture = Fixture::new();
+    let live = fixture.database.read().unwrap().tables.local.live.clone();
+    let record = Record::Signed {
+        kind: SignedKind::Vote,
+        slot: 1,
+        bytes: vec![0; 1 << 20].into(),
+    };
+    for _ in 0..10 {
+        fixture
+            .database
+            .write(std::slice::from_ref(&record))
+            .unwrap();
+        assert!(live.tree.active_memtable().size() <= 4 << 20);
+    }
+}

@@ -1,0 +1,237 @@
+//! Measures the store's cost per transaction, and its restart time, as history grows.
+//!
+//! A second thread builds valid blocks of 10,000 transactions of 500 B, with two inputs and two
+//! outputs each, on a UTxO set of 300,000 outputs. They spend from a script that needs no signature.
+//! The store writes them as fast as it can. Linux only.
+
+use std::collections::VecDeque;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use clap::Parser;
+use rustix::time::{ClockId, clock_gettime};
+use surge_consensus::testing::{TestNetwork, select_bundles};
+use surge_consensus::{AppliedBlock, ChainRule, EbData};
+use surge_crypto::Hash32;
+use surge_ledger::{
+    Address, Credential, GenesisOutput, NativeScript, Output, ScriptExpression, TEST_NETWORK_ID,
+    TransactionBuilder, TransactionId, Value, verify_transaction,
+};
+use surge_protocol::{Object, Record, Store};
+use surge_storage::Database;
+
+const TRANSACTIONS_PER_BLOCK: usize = 10_000;
+/// Thirty minutes at 2,000 transactions per second.
+const BLOCKS_PER_SURGE: usize = 360;
+
+#[derive(Parser)]
+struct Arguments {
+    #[arg(long, default_value_t = 1)]
+    surge_count: usize,
+    /// Prunes old transaction data. Without it, each surge takes about 2.5 GB.
+    #[arg(long)]
+    retained_block_count: Option<u64>,
+    /// Only opens this data directory. The benchmark uses it to measure a fresh process.
+    #[arg(long)]
+    restart: Option<PathBuf>,
+    /// Passed by `cargo bench`.
+    #[arg(long, hide = true)]
+    bench: bool,
+}
+
+struct Step {
+    data: Arc<EbData>,
+    blocks: [Arc<AppliedBlock>; 2],
+    /// CPU time that the generator spent on this step.
+    generator_time: Duration,
+}
+
+fn get_cpu_time(clock: ClockId) -> Duration {
+    clock_gettime(clock).try_into().unwrap()
+}
+
+fn read_memory_mib(field: &str) -> u64 {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let kib = status
+        .split_whitespace()
+        .skip_while(|word| *word != field)
+        .nth(1);
+    kib.unwrap().parse::<u64>().unwrap() / 1_024
+}
+
+fn generate_steps(network: &TestNetwork, script: &NativeScript, sender: &mpsc::SyncSender<Step>) {
+    let (mut tip, mut unspent) = (
+        network.genesis_block.clone(),
+        VecDeque::from(network.funds.clone()),
+    );
+    let address = unspent[0].1.address();
+    loop {
+        let start_time = get_cpu_time(ClockId::ThreadCPUTime);
+        let create_transaction = |_| {
+            let [first, second] = [(); 2].map(|()| unspent.pop_front().unwrap());
+            let builder = TransactionBuilder::new()
+                .add_input(first.0, &first.1)
+                .add_input(second.0, &second.1)
+                .add_output(Output::new(&address, &second.1.value()))
+                .add_script(script.clone());
+            let built = builder
+                .pad_to(500)
+                .build(&network.genesis.parameters.ledger, &address, &[])
+                .unwrap();
+            unspent.extend(built.outputs);
+            verify_transaction(&built.bytes).unwrap()
+        };
+        let transactions: Vec<_> = (0..TRANSACTIONS_PER_BLOCK)
+            .map(create_transaction)
+            .collect();
+        let data = select_bundles(
+            transactions
+                .chunks(32)
+                .map(|chunk| network.create_bundle(tip.slot, chunk))
+                .collect(),
+        );
+        let blocks = network.commit_endorser_block(&tip, &data, &[]);
+        tip = blocks[1].clone();
+        tip.ledger.flatten();
+        let generator_time = get_cpu_time(ClockId::ThreadCPUTime) - start_time;
+        if sender
+            .send(Step {
+                data,
+                blocks,
+                generator_time,
+            })
+            .is_err()
+        {
+            return;
+        }
+    }
+}
+
+/// Returns the time for which the confirmation would delay an urgent write.
+fn write_step(database: &Database, step: &Step) -> Duration {
+    let bundles = step
+        .data
+        .bundles
+        .iter()
+        .map(|verified| Object::Bundle(verified.bundle.clone()));
+    let bodies = step
+        .blocks
+        .iter()
+        .map(|block| Object::Body(block.hash, block.body.clone()));
+    for object in bundles
+        .chain(bodies)
+        .chain([Object::Manifest(step.data.manifest.clone())])
+    {
+        database
+            .write(&[Record::Object {
+                object,
+                expiry_slot: step.blocks[1].slot,
+            }])
+            .unwrap();
+    }
+    database.sync().unwrap();
+    let start_time = Instant::now();
+    database
+        .write(&step.blocks.clone().map(Record::Confirm))
+        .unwrap();
+    let duration = start_time.elapsed();
+    database.sync().unwrap();
+    duration
+}
+
+fn time_lookups(database: &Database, ids: &[TransactionId], is_present: bool) -> Duration {
+    let start_time = Instant::now();
+    assert!(
+        ids.iter()
+            .all(|id| database.get_transaction_location(id).is_some() == is_present)
+    );
+    start_time.elapsed() / ids.len() as u32
+}
+
+fn write_surge(
+    database: &Database,
+    steps: &mpsc::Receiver<Step>,
+    arguments: &Arguments,
+    sample_ids: &mut Vec<TransactionId>,
+) {
+    let (mut excluded_time, mut durations) = (get_cpu_time(ClockId::ProcessCPUTime), Vec::new());
+    for step in steps.iter().take(BLOCKS_PER_SURGE) {
+        excluded_time += step.generator_time;
+        durations.push(write_step(database, &step));
+        sample_ids.extend(
+            step.data
+                .iter_transactions()
+                .take(20)
+                .map(|transaction| transaction.id()),
+        );
+        if let Some(count) = arguments.retained_block_count {
+            database.prune_history(count).unwrap();
+        }
+    }
+    let cpu_time = (get_cpu_time(ClockId::ProcessCPUTime) - excluded_time)
+        / (BLOCKS_PER_SURGE * TRANSACTIONS_PER_BLOCK) as u32;
+    durations.sort();
+    let [p50, p99] = [50, 99].map(|percent| durations[BLOCKS_PER_SURGE * percent / 100]);
+    let absent_ids: Vec<_> = sample_ids
+        .iter()
+        .map(|id| TransactionId(Hash32::digest(id.as_ref())))
+        .collect();
+    let (hit, miss) = (
+        time_lookups(database, sample_ids, true),
+        time_lookups(database, &absent_ids, false),
+    );
+    println!("  CPU per transaction {cpu_time:.1?}; confirmation p50 {p50:.0?}, p99 {p99:.0?}");
+    println!(
+        "  lookup: present {hit:.1?}, absent {miss:.1?}; RSS with the generator {} MiB",
+        read_memory_mib("VmRSS:")
+    );
+}
+
+fn measure_restart(network: &TestNetwork, path: &Path) {
+    let files = walkdir::WalkDir::new(path).into_iter();
+    let disk_bytes: u64 = files
+        .map(|file| file.unwrap().metadata().unwrap().len())
+        .sum();
+    let (start_time, start_mib) = (Instant::now(), read_memory_mib("VmRSS:"));
+    let (_database, state) = Database::open(path, &network.config, &network.genesis_block).unwrap();
+    println!(
+        "  {} MB on disk; restart at height {} takes {:.2?} and {} MiB with the ledger",
+        disk_bytes / 1_000_000,
+        state.confirmed.height,
+        start_time.elapsed(),
+        read_memory_mib("VmHWM:") - start_mib
+    );
+}
+
+fn main() {
+    let arguments = Arguments::parse();
+    let script = NativeScript::new(ScriptExpression::ScriptAll(Vec::new()));
+    let address = Address::new(TEST_NETWORK_ID, Credential::Script(script.hash()), None);
+    let network = TestNetwork::with_genesis(ChainRule::Pipelined, &[1_000], |genesis| {
+        genesis.ledger.outputs =
+            vec![GenesisOutput::new(address, Value::from_coin(1_000_000_000), 50_000); 6];
+    });
+    if let Some(path) = &arguments.restart {
+        return measure_restart(&network, path);
+    }
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    std::thread::scope(|scope| {
+        let ((sender, steps), network, mut sample_ids) =
+            (mpsc::sync_channel(0), &network, Vec::new());
+        scope.spawn(move || generate_steps(network, &script, &sender));
+        for surge_number in 1..=arguments.surge_count {
+            println!("surge {surge_number}");
+            let (database, _) =
+                Database::open(directory.path(), &network.config, &network.genesis_block).unwrap();
+            write_surge(&database, &steps, &arguments, &mut sample_ids);
+            database.close();
+            let status = Command::new(std::env::current_exe().unwrap())
+                .arg("--restart")
+                .arg(directory.path())
+                .status();
+            assert!(status.unwrap().success());
+        }
+    });
+}
