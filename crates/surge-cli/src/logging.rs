@@ -2,7 +2,7 @@
 
 use std::io::{self, IsTerminal};
 
-use tracing_subscriber::{EnvFilter, filter::LevelFilter};
+use tracing_subscriber::EnvFilter;
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum LogFormat {
@@ -12,8 +12,8 @@ pub enum LogFormat {
 
 /// A simulation runs many nodes in virtual time, so it logs only errors, without the real time.
 pub fn install_logger(format: LogFormat, is_simulation: bool) {
-    let default_level = if is_simulation { LevelFilter::ERROR } else { LevelFilter::INFO };
-    let filter = EnvFilter::builder().with_default_directive(default_level.into()).from_env_lossy();
+    let default_filter = if is_simulation { "error" } else { "error,surge=info" };
+    let filter = EnvFilter::new(std::env::var(EnvFilter::DEFAULT_ENV).as_deref().unwrap_or(default_filter));
     let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).with_ansi(io::stderr().is_terminal());
     match format {
         LogFormat::Json => logger.json().init(),
