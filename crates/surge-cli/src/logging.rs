@@ -12,9 +12,20 @@ pub enum LogFormat {
 
 /// A simulation runs many nodes in virtual time, so it logs only errors, without the real time.
 pub fn install_logger(format: LogFormat, is_simulation: bool) {
-    let default_filter = if is_simulation { "error" } else { "error,surge=info" };
-    let filter = EnvFilter::new(std::env::var(EnvFilter::DEFAULT_ENV).as_deref().unwrap_or(default_filter));
-    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).with_ansi(io::stderr().is_terminal());
+    let default_filter = if is_simulation {
+        "error"
+    } else {
+        "error,surge=info"
+    };
+    let filter = EnvFilter::new(
+        std::env::var(EnvFilter::DEFAULT_ENV)
+            .as_deref()
+            .unwrap_or(default_filter),
+    );
+    let logger = tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(io::stderr)
+        .with_ansi(io::stderr().is_terminal());
     match format {
         LogFormat::Json => logger.json().init(),
         LogFormat::Text if is_simulation => logger.without_time().init(),

@@ -26,10 +26,17 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    let Arguments { log_format, command } = Arguments::parse();
+    let Arguments {
+        log_format,
+        command,
+    } = Arguments::parse();
     logging::install_logger(log_format, command.is_simulation());
     command.run().unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
-        ExitCode::from(if error.is::<Interrupted>() { EXIT_INTERRUPTED } else { EXIT_ERROR })
+        ExitCode::from(if error.is::<Interrupted>() {
+            EXIT_INTERRUPTED
+        } else {
+            EXIT_ERROR
+        })
     })
 }

@@ -12,7 +12,11 @@ pub fn create_progress_printer() -> impl FnMut(Progress) + Send {
     let mut update_count = 0;
     move |progress| {
         // A closed terminal must not end the run.
-        let _ = print_line(&terminal, &progress.to_string(), update_count % PERMANENT_LINE_INTERVAL == 0);
+        let _ = print_line(
+            &terminal,
+            &progress.to_string(),
+            update_count % PERMANENT_LINE_INTERVAL == 0,
+        );
         update_count += 1;
     }
 }

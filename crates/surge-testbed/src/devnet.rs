@@ -72,7 +72,10 @@ pub struct DevnetNode {
 }
 
 /// Runs a devnet until SIGINT or SIGTERM. Calls `on_ready` once every node is synced.
-pub async fn run_devnet(options: &DevnetOptions, on_ready: impl FnOnce(&DevnetManifest)) -> Result<()> {
+pub async fn run_devnet(
+    options: &DevnetOptions,
+    on_ready: impl FnOnce(&DevnetManifest),
+) -> Result<()> {
     let shutdown = process::listen_for_shutdown()?;
     let directory = &options.directory;
     let _lock = process::lock_directory(directory)?;
@@ -86,11 +89,20 @@ pub async fn run_devnet(options: &DevnetOptions, on_ready: impl FnOnce(&DevnetMa
         std::fs::remove_file(&manifest_path)?;
     }
     let start_node = |node: &DevnetNode| NodeProcess::start(NodeFiles::new(directory, node.index));
-    let mut processes = manifest.nodes.iter().map(start_node).collect::<Result<Vec<_>>>()?;
+    let mut processes = manifest
+        .nodes
+        .iter()
+        .map(start_node)
+        .collect::<Result<Vec<_>>>()?;
     let supervise_nodes = async {
         tokio::time::timeout(START_TIMEOUT, wait_until_synced(&manifest, &mut processes))
             .await
-            .with_context(|| format!("the nodes in {} did not sync within {START_TIMEOUT:?}", directory.display()))??;
+            .with_context(|| {
+                format!(
+                    "the nodes in {} did not sync within {START_TIMEOUT:?}",
+                    directory.display()
+                )
+            })??;
         for (node, process) in manifest.nodes.iter_mut().zip(&processes) {
             node.pid = process.pid();
         }
@@ -126,12 +138,27 @@ fn create_network(options: &DevnetOptions) -> Result<DevnetManifest> {
         region_rtt_ms: vec![vec![options.rtt_ms.unwrap_or(0.0)]],
         ..NetworkSettings::default()
     };
-    settings.validate().context("invalid --nodes, --link-mbit-s or --rtt-ms")?;
+    settings
+        .validate()
+        .context("invalid --nodes, --link-mbit-s or --rtt-ms")?;
     let (nodes, pools) = plan_nodes(&settings, &rand::random::<[u8; 32]>());
     let faucet_key = ed25519::SecretKey::from_seed(&rand::random());
-    let mut genesis = create_genesis(options, LedgerGenesis { outputs: Vec::new(), pools })?;
-    let address = Address::from_key(genesis.parameters.ledger.network_id, &faucet_key.public_key());
-    genesis.ledger.outputs.push(GenesisOutput::new(address.clone(), Value::from_coin(FAUCET_OUTPUT_COIN), FAUCET_OUTPUT_COUNT));
+    let mut genesis = create_genesis(
+        options,
+        LedgerGenesis {
+            outputs: Vec::new(),
+            pools,
+        },
+    )?;
+    let address = Address::from_key(
+        genesis.parameters.ledger.network_id,
+        &faucet_key.public_key(),
+    );
+    genesis.ledger.outputs.push(GenesisOutput::new(
+        address.clone(),
+        Value::from_coin(FAUCET_OUTPUT_COIN),
+        FAUCET_OUTPUT_COUNT,
+    ));
 
     let endpoints = process::allocate_loopback_endpoints(nodes.iter().map(|node| node.region))?;
     let layout = NetworkLayout {
@@ -140,25 +167,56 @@ fn create_network(options: &DevnetOptions) -> Result<DevnetManifest> {
         endpoints: &endpoints,
         is_emulated: options.link_mbit_s.is_some() || options.rtt_ms.is_some(),
     };
-    let mut manifest = DevnetManifest { faucet: Faucet { address, signing_key_file: FAUCET_KEY_FILE.into() }, nodes: Vec::new() };
-    write_signing_key(&options.directory.join(FAUCET_KEY_FILE), KeyRole::Payment, &faucet_key)?;
+    let mut manifest = DevnetManifest {
+        faucet: Faucet {
+            address,
+            signing_key_file: FAUCET_KEY_FILE.into(),
+        },
+        nodes: Vec::new(),
+    };
+    write_signing_key(
+        &options.directory.join(FAUCET_KEY_FILE),
+        KeyRole::Payment,
+        &faucet_key,
+    )?;
     layout.write_genesis(&genesis)?;
     for (index, (node, endpoint)) in nodes.iter().zip(&endpoints).enumerate() {
         layout.write_node(index, &node.keys, &[])?;
-        let NodeFiles { config_file, data_directory, .. } = NodeFiles::new(Path::new(""), index);
+        let NodeFiles {
+            config_file,
+            data_directory,
+            ..
+        } = NodeFiles::new(Path::new(""), index);
         let (api_url, peer_address) = (endpoint.api_url(), endpoint.address);
-        manifest.nodes.push(DevnetNode { index, api_url, peer_address, pid: None, config_file, data_directory });
+        manifest.nodes.push(DevnetNode {
+            index,
+            api_url,
+            peer_address,
+            pid: None,
+            config_file,
+            data_directory,
+        });
     }
     process::write_json(&options.directory.join(LAYOUT_FILE), &manifest)?;
     Ok(manifest)
 }
 
 fn create_genesis(options: &DevnetOptions, ledger: LedgerGenesis) -> Result<Genesis> {
-    let mut genesis = Genesis::new(options.chain_rule.unwrap_or_default(), get_unix_time_s(), ledger);
+    let mut genesis = Genesis::new(
+        options.chain_rule.unwrap_or_default(),
+        get_unix_time_s(),
+        ledger,
+    );
     let consensus = &mut genesis.consensus;
-    consensus.confirmation_depth = options.confirmation_depth.unwrap_or(consensus.confirmation_depth);
-    consensus.epoch_length_slots = options.epoch_length_slots.unwrap_or(consensus.epoch_length_slots);
-    genesis.build_config().context("invalid --confirmation-depth or --epoch-length-slots")?;
+    consensus.confirmation_depth = options
+        .confirmation_depth
+        .unwrap_or(consensus.confirmation_depth);
+    consensus.epoch_length_slots = options
+        .epoch_length_slots
+        .unwrap_or(consensus.epoch_length_slots);
+    genesis
+        .build_config()
+        .context("invalid --confirmation-depth or --epoch-length-slots")?;
     Ok(genesis)
 }
 
@@ -166,17 +224,40 @@ fn open_network(options: &DevnetOptions) -> Result<DevnetManifest> {
     let manifest: DevnetManifest = read_json(&options.directory.join(LAYOUT_FILE))?;
     let config = NodeConfig::load(&NodeFiles::new(&options.directory, 0).config_file)?;
     let genesis: Genesis = read_json(&config.genesis_file)?;
-    let delay_group = config.link_emulation.as_ref().and_then(|link| link.delays.first());
+    let delay_group = config
+        .link_emulation
+        .as_ref()
+        .and_then(|link| link.delays.first());
     check_unchanged("--nodes", options.node_count, manifest.nodes.len())?;
     check_unchanged("--chain-rule", options.chain_rule, genesis.chain_rule)?;
-    check_unchanged("--confirmation-depth", options.confirmation_depth, genesis.consensus.confirmation_depth)?;
-    check_unchanged("--epoch-length-slots", options.epoch_length_slots, genesis.consensus.epoch_length_slots)?;
-    check_unchanged("--link-mbit-s", options.link_mbit_s, config.peers.link_mbit_s)?;
-    check_unchanged("--rtt-ms", options.rtt_ms, delay_group.map_or(0.0, |group| group.delay_ms * 2.0))?;
+    check_unchanged(
+        "--confirmation-depth",
+        options.confirmation_depth,
+        genesis.consensus.confirmation_depth,
+    )?;
+    check_unchanged(
+        "--epoch-length-slots",
+        options.epoch_length_slots,
+        genesis.consensus.epoch_length_slots,
+    )?;
+    check_unchanged(
+        "--link-mbit-s",
+        options.link_mbit_s,
+        config.peers.link_mbit_s,
+    )?;
+    check_unchanged(
+        "--rtt-ms",
+        options.rtt_ms,
+        delay_group.map_or(0.0, |group| group.delay_ms * 2.0),
+    )?;
     Ok(manifest)
 }
 
-fn check_unchanged<T: PartialEq + std::fmt::Display>(flag: &str, requested: Option<T>, existing: T) -> Result<()> {
+fn check_unchanged<T: PartialEq + std::fmt::Display>(
+    flag: &str,
+    requested: Option<T>,
+    existing: T,
+) -> Result<()> {
     if let Some(requested) = requested {
         ensure!(
             requested == existing,

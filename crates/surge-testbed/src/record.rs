@@ -78,7 +78,9 @@ pub struct Submission {
 impl Submission {
     /// Whether any node answered that the transaction is pending.
     pub fn is_admitted(&self) -> bool {
-        self.attempts.iter().any(|attempt| attempt.answer == Answer::Admitted)
+        self.attempts
+            .iter()
+            .any(|attempt| attempt.answer == Answer::Admitted)
     }
 }
 
@@ -188,9 +190,14 @@ pub enum NodeEventKind {
     Unreachable,
     /// The node answers again, on the same event stream.
     Reachable,
-    Sync { is_synced: bool },
+    Sync {
+        is_synced: bool,
+    },
     /// The block extends the node's chain.
-    Block { point: BlockPoint, parent_hash: BlockHash },
+    Block {
+        point: BlockPoint,
+        parent_hash: BlockHash,
+    },
     /// The blocks after this one left the node's chain.
     Rollback(BlockPoint),
     /// This block and its ancestors are confirmed.

@@ -47,7 +47,10 @@ impl DevnetCommand {
                 println!("node {}: {}", node.index, node.api_url);
             }
             println!("faucet: {}", manifest.faucet.address);
-            println!("The devnet is ready; see {}. Ctrl-C stops it.", options.directory.join(MANIFEST_FILE).display());
+            println!(
+                "The devnet is ready; see {}. Ctrl-C stops it.",
+                options.directory.join(MANIFEST_FILE).display()
+            );
         }))
     }
 }

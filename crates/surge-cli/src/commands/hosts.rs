@@ -8,7 +8,10 @@ use surge_testbed::{
     report::write_report,
 };
 
-use super::{block_on, scenario::{Output, Overrides}};
+use super::{
+    block_on,
+    scenario::{Output, Overrides},
+};
 use crate::progress::create_progress_printer;
 
 #[derive(clap::Subcommand)]
@@ -67,7 +70,9 @@ pub struct DeploymentOptions {
 
 impl DeploymentOptions {
     fn load(&self) -> Result<Deployment> {
-        Deployment::load(&self.scenario, &self.hosts, |scenario| self.overrides.apply(scenario))
+        Deployment::load(&self.scenario, &self.hosts, |scenario| {
+            self.overrides.apply(scenario)
+        })
     }
 }
 
@@ -92,20 +97,52 @@ pub struct RunOptions {
 impl HostsCommand {
     pub fn run(self) -> Result<ExitCode> {
         match self {
-            Self::Genesis { run, host_index, emulate_links } => {
+            Self::Genesis {
+                run,
+                host_index,
+                emulate_links,
+            } => {
                 let deployment = run.deployment.load()?;
-                println!("{}", deployment.write_files(&run.host.dir, run.start_time, host_index, emulate_links)?);
+                println!(
+                    "{}",
+                    deployment.write_files(
+                        &run.host.dir,
+                        run.start_time,
+                        host_index,
+                        emulate_links
+                    )?
+                );
             }
             Self::Start(host) => block_on(hosts::run_nodes(&host.dir))?,
-            Self::Load { run, host_index, record_file } => {
-                let options = LoadOptions { host_index, start_time_s: run.start_time, directory: run.host.dir, record_file };
-                block_on(hosts::run_load(&run.deployment.load()?, &options, create_progress_printer()))?;
+            Self::Load {
+                run,
+                host_index,
+                record_file,
+            } => {
+                let options = LoadOptions {
+                    host_index,
+                    start_time_s: run.start_time,
+                    directory: run.host.dir,
+                    record_file,
+                };
+                block_on(hosts::run_load(
+                    &run.deployment.load()?,
+                    &options,
+                    create_progress_printer(),
+                ))?;
             }
             Self::Status(host) => println!("{}", hosts::read_status(&host.dir)?),
-            Self::Merge { deployment, records, fault_times, output } => {
+            Self::Merge {
+                deployment,
+                records,
+                fault_times,
+                output,
+            } => {
                 let deployment = deployment.load()?;
-                let (record, violations) = hosts::merge_records(&deployment, &records, &fault_times)?;
-                let report = write_report(&deployment.plan, &record, violations, &output.directory)?;
+                let (record, violations) =
+                    hosts::merge_records(&deployment, &records, &fault_times)?;
+                let report =
+                    write_report(&deployment.plan, &record, violations, &output.directory)?;
                 return Ok(output.print_report(&report));
             }
         }

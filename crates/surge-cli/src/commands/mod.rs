@@ -54,6 +54,12 @@ impl Command {
 
 /// Runs `future` on the main thread, with worker threads for the tasks that it spawns.
 fn block_on<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
-    let thread_count = std::thread::available_parallelism()?.get().min(MAX_WORKER_THREAD_COUNT);
-    tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?.block_on(future)
+    let thread_count = std::thread::available_parallelism()?
+        .get()
+        .min(MAX_WORKER_THREAD_COUNT);
+    tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(thread_count)
+        .enable_all()
+        .build()?
+        .block_on(future)
 }

@@ -42,7 +42,9 @@ impl FaultyNodeCommand {
     pub fn run(self) -> Result<()> {
         let faults: Vec<FaultRecord> = read_json(&self.faults)?;
         self.node.run_with_hooks(DriverHooks {
-            wrap_node: Arc::new(move |node, config, keys| faulty::wrap_node(node, config.clone(), keys.clone(), faults.clone())),
+            wrap_node: Arc::new(move |node, config, keys| {
+                faulty::wrap_node(node, config.clone(), keys.clone(), faults.clone())
+            }),
         })
     }
 }

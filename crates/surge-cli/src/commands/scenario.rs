@@ -36,15 +36,26 @@ impl Overrides {
 #[derive(clap::Args)]
 pub struct Output {
     /// Receives report.json, report.html and transactions.csv.
-    #[arg(long = "output-dir", value_name = "DIR", default_value = "surge-report")]
+    #[arg(
+        long = "output-dir",
+        value_name = "DIR",
+        default_value = "surge-report"
+    )]
     pub directory: PathBuf,
 }
 
 impl Output {
     /// Prints the summary, and returns the run's exit code.
     pub fn print_report(&self, report: &Report) -> ExitCode {
-        println!("\n{report}\nReport: {}", self.directory.join("report.html").display());
-        if report.has_passed() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+        println!(
+            "\n{report}\nReport: {}",
+            self.directory.join("report.html").display()
+        );
+        if report.has_passed() {
+            ExitCode::SUCCESS
+        } else {
+            ExitCode::FAILURE
+        }
     }
 }
 
@@ -71,7 +82,9 @@ impl RunOptions {
         })?;
         eprintln!(
             "Sending {} transactions over {} s to {} nodes, then waiting until they are confirmed.",
-            plan.workload.row_count(), plan.workload.duration().as_secs(), plan.nodes.len()
+            plan.workload.row_count(),
+            plan.workload.duration().as_secs(),
+            plan.nodes.len()
         );
         Ok(plan)
     }
@@ -89,7 +102,11 @@ impl BenchCommand {
     pub fn run(self) -> Result<ExitCode> {
         let plan = self.options.create_plan(self.scenario)?;
         let output = &self.options.output;
-        let report = super::block_on(run_bench(&plan, &output.directory, create_progress_printer()))?;
+        let report = super::block_on(run_bench(
+            &plan,
+            &output.directory,
+            create_progress_printer(),
+        ))?;
         Ok(output.print_report(&report))
     }
 }
@@ -110,10 +127,21 @@ impl SimulateCommand {
         let plan = self.options.create_plan(Some(self.scenario))?;
         let output = &self.options.output;
         let _lock = lock_directory(&output.directory)?;
-        let settings = simulator::Settings { thread_count: self.thread_count, ..Default::default() };
+        let settings = simulator::Settings {
+            thread_count: self.thread_count,
+            ..Default::default()
+        };
         let simulation = simulator::simulate(&plan, &settings, create_progress_printer())?;
-        let report = write_report(&plan, &simulation.record, simulation.violations, &output.directory)?;
-        std::fs::write(output.directory.join("metrics.txt"), simulation.metrics.to_string())?;
+        let report = write_report(
+            &plan,
+            &simulation.record,
+            simulation.violations,
+            &output.directory,
+        )?;
+        std::fs::write(
+            output.directory.join("metrics.txt"),
+            simulation.metrics.to_string(),
+        )?;
         Ok(output.print_report(&report))
     }
 }

@@ -24,14 +24,29 @@ pub(super) struct FaultInjector<'a> {
 }
 
 impl<'a> FaultInjector<'a> {
-    pub fn new(faults: &[FaultRecord], endpoints: &'a [Endpoint], nodes: &'a mut [NodeProcess]) -> Self {
-        Self { faults: faults.to_vec(), is_active: vec![false; faults.len()], endpoints, nodes }
+    pub fn new(
+        faults: &[FaultRecord],
+        endpoints: &'a [Endpoint],
+        nodes: &'a mut [NodeProcess],
+    ) -> Self {
+        Self {
+            faults: faults.to_vec(),
+            is_active: vec![false; faults.len()],
+            endpoints,
+            nodes,
+        }
     }
 
     /// Starts and ends each outage on time. Returns only to describe a node that ended by itself.
     pub async fn run_until_crash(&mut self, clock: RunClock) -> Result<String> {
-        let outages = self.faults.iter().enumerate().filter(|(_, fault)| fault.kind.is_outage());
-        let steps = outages.flat_map(|(index, fault)| [(fault.start_ms, index, true), (fault.end_ms, index, false)]);
+        let outages = self
+            .faults
+            .iter()
+            .enumerate()
+            .filter(|(_, fault)| fault.kind.is_outage());
+        let steps = outages.flat_map(|(index, fault)| {
+            [(fault.start_ms, index, true), (fault.end_ms, index, false)]
+        });
         let mut steps = steps.sorted_by_key(|step| step.0).peekable();
         loop {
             if let Some(crash) = self.nodes.iter_mut().find_map(NodeProcess::poll_exit) {
@@ -39,11 +54,19 @@ impl<'a> FaultInjector<'a> {
             }
             while let Some((_, index, is_active)) = steps.next_if(|step| step.0 <= clock.now()) {
                 let fault = &mut self.faults[index];
-                *(if is_active { &mut fault.start_ms } else { &mut fault.end_ms }) = clock.now();
+                *(if is_active {
+                    &mut fault.start_ms
+                } else {
+                    &mut fault.end_ms
+                }) = clock.now();
                 self.is_active[index] = is_active;
-                self.apply_step(index).await.with_context(|| format!("cannot inject faults[{index}]"))?;
+                self.apply_step(index)
+                    .await
+                    .with_context(|| format!("cannot inject faults[{index}]"))?;
             }
-            let remaining = steps.peek().map_or(POLL_INTERVAL, |step| clock.get_remaining(step.0));
+            let remaining = steps
+                .peek()
+                .map_or(POLL_INTERVAL, |step| clock.get_remaining(step.0));
             tokio::time::sleep(remaining.min(POLL_INTERVAL)).await;
         }
     }
@@ -55,7 +78,9 @@ impl<'a> FaultInjector<'a> {
             return self.write_partitions();
         }
         for &node in &fault.nodes {
-            let faults = self.iter_active().filter(|fault| fault.nodes.contains(&node));
+            let faults = self
+                .iter_active()
+                .filter(|fault| fault.nodes.contains(&node));
             let kinds: Vec<_> = faults.map(|fault| fault.kind).collect();
             let process = &mut self.nodes[node];
             if kinds.iter().any(|kind| kind.is_crash()) {
@@ -81,7 +106,9 @@ impl<'a> FaultInjector<'a> {
     fn write_partitions(&self) -> Result<()> {
         for (node, process) in self.nodes.iter().enumerate() {
             let is_cut_off = |peer: &usize| {
-                let mut partitions = self.iter_active().filter(|fault| fault.kind == FaultKind::Partition);
+                let mut partitions = self
+                    .iter_active()
+                    .filter(|fault| fault.kind == FaultKind::Partition);
                 partitions.any(|fault| fault.nodes.contains(&node) != fault.nodes.contains(peer))
             };
             let peers = (0..self.nodes.len()).filter(is_cut_off);
@@ -92,6 +119,9 @@ impl<'a> FaultInjector<'a> {
     }
 
     fn iter_active(&self) -> impl Iterator<Item = &FaultRecord> {
-        self.faults.iter().zip(&self.is_active).filter_map(|(fault, &is_active)| is_active.then_some(fault))
+        self.faults
+            .iter()
+            .zip(&self.is_active)
+            .filter_map(|(fault, &is_active)| is_active.then_some(fault))
     }
 }

@@ -25,23 +25,47 @@ const MARKER_FILE: &str = "created-by-surge-bench";
 
 /// Starts the nodes, sends the load, injects the faults, drains, checks and writes the report.
 /// Calls `on_progress` every second.
-pub async fn run_bench(plan: &NetworkPlan, output_directory: &Path, on_progress: impl FnMut(Progress)) -> Result<Report> {
+pub async fn run_bench(
+    plan: &NetworkPlan,
+    output_directory: &Path,
+    on_progress: impl FnMut(Progress),
+) -> Result<Report> {
     let shutdown = process::listen_for_shutdown()?;
     let _lock = process::lock_directory(output_directory)?;
     let directory = output_directory.join(NETWORK_DIRECTORY);
     reset_directory(&directory)?;
     sizing::check_free_space(plan, &directory)?;
 
-    let endpoints = process::allocate_loopback_endpoints(plan.nodes.iter().map(|node| node.region))?;
-    let clock = RunClock { start_time_s: get_unix_time_s() + sizing::estimate_start_duration_s(plan) };
-    let layout = NetworkLayout { directory: &directory, settings: &plan.scenario.network, endpoints: &endpoints, is_emulated: true };
+    let endpoints =
+        process::allocate_loopback_endpoints(plan.nodes.iter().map(|node| node.region))?;
+    let clock = RunClock {
+        start_time_s: get_unix_time_s() + sizing::estimate_start_duration_s(plan),
+    };
+    let layout = NetworkLayout {
+        directory: &directory,
+        settings: &plan.scenario.network,
+        endpoints: &endpoints,
+        is_emulated: true,
+    };
     let config = layout.write_plan(plan, clock.start_time_s, 0..endpoints.len())?;
     let start_node = |index| NodeProcess::start(NodeFiles::new(&directory, index));
-    let mut nodes = (0..endpoints.len()).map(start_node).collect::<Result<Vec<_>>>()?;
+    let mut nodes = (0..endpoints.len())
+        .map(start_node)
+        .collect::<Result<Vec<_>>>()?;
 
     let apis = NodeApi::connect_all(endpoints.iter().map(Endpoint::api_url))?;
-    let load = LoadSource { workload: plan.workload.clone(), config, shard: None };
-    let driver = HttpDriver::start(Client::new(plan), clock, load, apis.clone(), 0..endpoints.len())?;
+    let load = LoadSource {
+        workload: plan.workload.clone(),
+        config,
+        shard: None,
+    };
+    let driver = HttpDriver::start(
+        Client::new(plan),
+        clock,
+        load,
+        apis.clone(),
+        0..endpoints.len(),
+    )?;
     let mut injector = FaultInjector::new(&plan.faults, &endpoints, &mut nodes);
     let result = tokio::select! {
         result = run_load(driver, &mut injector, on_progress) => result,
@@ -60,7 +84,11 @@ pub async fn run_bench(plan: &NetworkPlan, output_directory: &Path, on_progress:
 }
 
 /// Runs until the load has drained, or until a node crashes.
-async fn run_load(mut driver: HttpDriver, injector: &mut FaultInjector<'_>, mut on_progress: impl FnMut(Progress)) -> Result<(RunRecord, Vec<Violation>)> {
+async fn run_load(
+    mut driver: HttpDriver,
+    injector: &mut FaultInjector<'_>,
+    mut on_progress: impl FnMut(Progress),
+) -> Result<(RunRecord, Vec<Violation>)> {
     let clock = driver.clock;
     let drain_load = async {
         while !driver.is_drained() {
@@ -77,7 +105,9 @@ async fn run_load(mut driver: HttpDriver, injector: &mut FaultInjector<'_>, mut 
     let record = RunRecord {
         faults: injector.faults.clone(),
         host_cpu_fraction: driver.cpu.get_peak_fraction(),
-        ..driver.client.finish(Mode::Processes, clock.start_time_s, clock.now())
+        ..driver
+            .client
+            .finish(Mode::Processes, clock.start_time_s, clock.now())
     };
     Ok((record, violations))
 }
@@ -86,8 +116,15 @@ async fn run_load(mut driver: HttpDriver, injector: &mut FaultInjector<'_>, mut 
 fn reset_directory(directory: &Path) -> Result<()> {
     let marker = directory.join(MARKER_FILE);
     if directory.exists() {
-        ensure!(marker.exists(), "{} exists and is not from an earlier run; choose another --output-dir", directory.display());
-        fs::remove_dir_all(directory).with_context(|| format!("cannot delete {}", directory.display()))?;
+        ensure!(
+            marker.exists(),
+            "{} exists and is not from an earlier run; choose another --output-dir",
+            directory.display()
+        );
+        fs::remove_dir_all(directory)
+            .with_context(|| format!("cannot delete {}", directory.display()))?;
     }
-    fs::create_dir(directory).and_then(|()| fs::write(marker, "")).with_context(|| format!("cannot create {}", directory.display()))
+    fs::create_dir(directory)
+        .and_then(|()| fs::write(marker, ""))
+        .with_context(|| format!("cannot create {}", directory.display()))
 }

@@ -17,11 +17,17 @@ const NODE_MEMORY_BYTES: u64 = 700 << 20;
 pub fn create_builtin_scenario(override_settings: impl FnOnce(&mut Scenario)) -> Result<Scenario> {
     let mut system = sysinfo::System::new()?;
     system.refresh_memory();
-    let memory_limit = system.cgroup_limits().map_or(u64::MAX, |limits| limits.total_memory);
+    let memory_limit = system
+        .cgroup_limits()
+        .map_or(u64::MAX, |limits| limits.total_memory);
     let max_node_count = system.available_memory().min(memory_limit) / NODE_MEMORY_BYTES;
     let node_count = count_cores().min(max_node_count as usize).clamp(4, 20);
     let tx_per_s = (count_cores() * 500).min(2_000);
-    let text = format!(include_str!("builtin.toml.in"), node_count = node_count, tx_per_s = tx_per_s);
+    let text = format!(
+        include_str!("builtin.toml.in"),
+        node_count = node_count,
+        tx_per_s = tx_per_s
+    );
     Scenario::parse(&text, override_settings)
 }
 
@@ -32,15 +38,20 @@ pub(super) fn estimate_start_duration_s(plan: &NetworkPlan) -> u64 {
 
 pub(super) fn check_free_space(plan: &NetworkPlan, directory: &Path) -> Result<()> {
     // Under overload, a node stores no more than its link can carry.
-    let link_bytes = plan.scenario.network.link_mbit_s * 125.0 * f64::from(plan.load_end_ms() + 60_000);
+    let link_bytes =
+        plan.scenario.network.link_mbit_s * 125.0 * f64::from(plan.load_end_ms() + 60_000);
     let payload_bytes = link_bytes.min(plan.workload.total_bytes() as f64);
-    let required_bytes = plan.nodes.len() as f64 * (FIXED_DISK_BYTES + DISK_BYTES_PER_PAYLOAD_BYTE * payload_bytes);
+    let required_bytes =
+        plan.nodes.len() as f64 * (FIXED_DISK_BYTES + DISK_BYTES_PER_PAYLOAD_BYTE * payload_bytes);
     let file_system = rustix::fs::statvfs(directory)?;
     let free_bytes = file_system.f_bavail as f64 * file_system.f_frsize as f64;
     ensure!(
         required_bytes <= free_bytes,
         "{} nodes need about {:.1} GB for this load, but {} has {:.1} GB free; lower --node-count or choose another --output-dir",
-        plan.nodes.len(), required_bytes / 1e9, directory.display(), free_bytes / 1e9
+        plan.nodes.len(),
+        required_bytes / 1e9,
+        directory.display(),
+        free_bytes / 1e9
     );
     Ok(())
 }

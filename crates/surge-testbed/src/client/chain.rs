@@ -26,17 +26,27 @@ pub(super) struct ObservedBlock {
 
 impl ObservedBlock {
     pub fn new(eb_count: u32) -> Self {
-        Self { eb_count, row_count: 0, landings: Vec::new() }
+        Self {
+            eb_count,
+            row_count: 0,
+            landings: Vec::new(),
+        }
     }
 
     pub fn add_landing(&mut self, key: SubmissionKey, landing: Landing) {
-        self.row_count += usize::from(self.landings.last().is_none_or(|(last, _)| last.row != key.row));
+        self.row_count += usize::from(
+            self.landings
+                .last()
+                .is_none_or(|(last, _)| last.row != key.row),
+        );
         self.landings.push((key, landing));
     }
 
     /// Returns the index in `Client::rows` of each row that lands in the block.
     pub fn iter_rows(&self) -> impl Iterator<Item = usize> {
-        let rows = self.landings.chunk_by(|left, right| left.0.row == right.0.row);
+        let rows = self
+            .landings
+            .chunk_by(|left, right| left.0.row == right.0.row);
         rows.map(|landings| landings[0].0.row as usize)
     }
 }
@@ -55,13 +65,18 @@ impl Client {
                 continue;
             };
             let landing = Landing {
-                position: Position { height: contents.height as u32, index: index as u32 },
+                position: Position {
+                    height: contents.height as u32,
+                    index: index as u32,
+                },
                 is_in_body: index >= contents.eb_transaction_count,
             };
-            let copies = (0..).zip(&self.rows[row as usize].submissions).filter(|(_, copy)| copy.transaction_id == *id);
+            let copies = (0..)
+                .zip(&self.rows[row as usize].submissions)
+                .filter(|(_, copy)| copy.transaction_id == *id);
             for (submission, _) in copies {
- block.add_landing(SubmissionKey { row, submission }, landing);
-}
+                block.add_landing(SubmissionKey { row, submission }, landing);
+            }
         }
         self.blocks.entry(hash).or_insert(block);
     }
@@ -69,9 +84,18 @@ impl Client {
     /// Returns the node whose chain wins, and its view: the highest confirmed block, then the
     /// longest chain, preferring honest nodes.
     pub fn find_leading_node(&self) -> Option<(usize, &NodeView)> {
-        let nodes = self.nodes.iter().enumerate().filter(|(_, node)| node.is_observed());
+        let nodes = self
+            .nodes
+            .iter()
+            .enumerate()
+            .filter(|(_, node)| node.is_observed());
         let (index, node) = nodes.max_by_key(|(_, node)| {
-            (node.is_honest, node.view.confirmed_height, node.view.is_serving(), node.view.chain.len())
+            (
+                node.is_honest,
+                node.view.confirmed_height,
+                node.view.is_serving(),
+                node.view.chain.len(),
+            )
         })?;
         Some((index, &node.view))
     }
@@ -82,7 +106,9 @@ impl Client {
         };
         let points = &self.nodes[leader].view.chain;
         let pairs = self.chain.iter().zip(points);
-        let common_height = pairs.take_while(|(block, point)| block.point == **point).count();
+        let common_height = pairs
+            .take_while(|(block, point)| block.point == **point)
+            .count();
         if common_height == points.len() {
             // A node that replays its chain after a restart has rolled nothing back.
             return;
@@ -99,7 +125,10 @@ impl Client {
             for &(key, landing) in &block.landings {
                 key.get_mut(&mut self.rows).landing = Some(landing);
             }
-            self.chain.push(ChainBlock { point, eb_count: block.eb_count });
+            self.chain.push(ChainBlock {
+                point,
+                eb_count: block.eb_count,
+            });
         }
     }
 }

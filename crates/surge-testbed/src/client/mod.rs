@@ -28,17 +28,20 @@ use surge_ledger::TransactionId;
 
 use crate::{
     network::NetworkPlan,
-    record::{ChainBlock, CounterSample, FaultRecord, Mode, NodeEvent, RowRecord, RunRecord, RunTime, StatusSample, Submission},
+    record::{
+        ChainBlock, CounterSample, FaultRecord, Mode, NodeEvent, RowRecord, RunRecord, RunTime,
+        StatusSample, Submission,
+    },
 };
 pub use chain::BlockContents;
 use chain::ObservedBlock;
-use node::ObservedNode;
 pub use node::NodeView;
+use node::ObservedNode;
 pub use outcome::{Outcome, Timeline};
 pub use progress::Progress;
 pub use status::StatusQuery;
-pub use submission::{SubmitRequest, iter_failover_order};
 pub use storage::{StoredHistory, StoredRow};
+pub use submission::{SubmitRequest, iter_failover_order};
 
 /// Time after which a request without an answer counts as `Answer::NoResponse`.
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -157,5 +160,7 @@ impl SubmissionKey {
 
 /// Whether `node` follows the protocol for the whole run.
 pub fn is_honest(faults: &[FaultRecord], node: usize) -> bool {
-    !faults.iter().any(|fault| fault.kind.is_byzantine() && fault.nodes.contains(&node))
+    !faults
+        .iter()
+        .any(|fault| fault.kind.is_byzantine() && fault.nodes.contains(&node))
 }

@@ -17,7 +17,12 @@ impl NodeView {
     /// Updates the view with the node's next event.
     pub fn apply_event(&mut self, event: &NodeEventKind) {
         match *event {
-            NodeEventKind::Connected => *self = Self { is_reachable: true, ..Self::default() },
+            NodeEventKind::Connected => {
+                *self = Self {
+                    is_reachable: true,
+                    ..Self::default()
+                }
+            }
             NodeEventKind::Unreachable => self.is_reachable = false,
             NodeEventKind::Reachable => self.is_reachable = true,
             NodeEventKind::Sync { is_synced } => self.is_synced = is_synced,
@@ -89,14 +94,18 @@ impl ObservedNode {
     }
 
     pub fn add_sample(&mut self, sample: CounterSample) {
-        let mut previous = self.process_sample.replace(sample.clone()).unwrap_or_else(|| sample.clone());
+        let mut previous = self
+            .process_sample
+            .replace(sample.clone())
+            .unwrap_or_else(|| sample.clone());
         let has_restarted = sample.received_ip_bytes < previous.received_ip_bytes
             || sample.sent_ip_bytes < previous.sent_ip_bytes
             || sample.cpu_ms < previous.cpu_ms;
         if has_restarted {
             previous = CounterSample::default();
         }
-        let get_increase = |get: fn(&CounterSample) -> u64| get(&sample).saturating_sub(get(&previous));
+        let get_increase =
+            |get: fn(&CounterSample) -> u64| get(&sample).saturating_sub(get(&previous));
         let mut total = self.record.samples.last().cloned().unwrap_or_default();
         total.at_ms = sample.at_ms;
         total.peak_rss_bytes = sample.peak_rss_bytes;
@@ -106,8 +115,13 @@ impl ObservedNode {
         total.certified_eb_count += get_increase(|sample| sample.certified_eb_count);
         total.cpu_ms += get_increase(|sample| sample.cpu_ms);
         for (kind, bytes) in sample.received_bytes_by_kind {
-            let previous_bytes = previous.received_bytes_by_kind.get(&kind).copied().unwrap_or(0);
-            *total.received_bytes_by_kind.entry(kind).or_default() += bytes.saturating_sub(previous_bytes);
+            let previous_bytes = previous
+                .received_bytes_by_kind
+                .get(&kind)
+                .copied()
+                .unwrap_or(0);
+            *total.received_bytes_by_kind.entry(kind).or_default() +=
+                bytes.saturating_sub(previous_bytes);
         }
         self.record.samples.push(total);
     }

@@ -2,7 +2,10 @@
 
 use serde::Serialize;
 
-use crate::record::{Answer, BlockPoint, NodeEventKind, NodeRecord, ReportedStatus, RowRecord, RunRecord, RunTime, Submission};
+use crate::record::{
+    Answer, BlockPoint, NodeEventKind, NodeRecord, ReportedStatus, RowRecord, RunRecord, RunTime,
+    Submission,
+};
 
 /// What became of a row. Everything but `Landed` is a miss.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize)]
@@ -21,12 +24,21 @@ pub enum Outcome {
 impl Outcome {
     /// Classifies `row`.
     pub fn of_row(row: &RowRecord) -> Self {
-        let mut attempts = row.submissions.iter().flat_map(|submission| &submission.attempts);
-        if row.submissions.iter().any(|submission| submission.landing.is_some()) {
+        let mut attempts = row
+            .submissions
+            .iter()
+            .flat_map(|submission| &submission.attempts);
+        if row
+            .submissions
+            .iter()
+            .any(|submission| submission.landing.is_some())
+        {
             Self::Landed
         } else if !row.submissions.iter().any(Submission::is_admitted) {
             Self::Refused
-        } else if attempts.any(|attempt| matches!(attempt.final_status, Some(ReportedStatus::Expired { .. }))) {
+        } else if attempts
+            .any(|attempt| matches!(attempt.final_status, Some(ReportedStatus::Expired { .. })))
+        {
             Self::Expired
         } else {
             Self::Unresolved
@@ -52,7 +64,10 @@ impl Timeline {
                 for event in &node.events {
                     if let Some(point) = get_point(&event.kind)
                         && let Some(index) = (point.height as usize).checked_sub(1)
-                        && record.chain.get(index).is_some_and(|block| block.point == *point)
+                        && record
+                            .chain
+                            .get(index)
+                            .is_some_and(|block| block.point == *point)
                     {
                         times[index].get_or_insert(event.at_ms);
                     }
@@ -94,9 +109,16 @@ fn compute_latency_ms(times: &BlockTimes, row: &RowRecord) -> Option<RunTime> {
     let get_report_time = |submission: &Submission| {
         let index = (submission.landing?.position.height as usize).checked_sub(1)?;
         // A client whose admission was lost with the response watches the last node that it tried.
-        let admissions = submission.attempts.iter().filter(|attempt| attempt.answer == Answer::Admitted);
+        let admissions = submission
+            .attempts
+            .iter()
+            .filter(|attempt| attempt.answer == Answer::Admitted);
         let watched = admissions.chain(submission.attempts.last());
-        watched.filter_map(|attempt| Some((*times[usize::from(attempt.node)].get(index)?)?.max(attempt.answered_ms))).min()
+        watched
+            .filter_map(|attempt| {
+                Some((*times[usize::from(attempt.node)].get(index)?)?.max(attempt.answered_ms))
+            })
+            .min()
     };
     let reported_ms = row.submissions.iter().filter_map(get_report_time).min()?;
     Some(reported_ms.saturating_sub(row.scheduled_ms))

@@ -3,7 +3,10 @@
 use std::fmt;
 
 use super::Client;
-use crate::{network::LOAD_START_MS, record::{ChainBlock, RunTime}};
+use crate::{
+    network::LOAD_START_MS,
+    record::{ChainBlock, RunTime},
+};
 
 /// Number of newest blocks over which [`Progress::recent_wait_ms`] is taken.
 const RECENT_BLOCK_COUNT: usize = 12;
@@ -36,11 +39,20 @@ impl Client {
             is_draining: self.drain.has_started(now),
             submitted_count: self.rows.len(),
             landed_count: self.chain.iter().map(count_rows).sum(),
-            confirmed_count: self.chain.iter().take(confirmed_height).map(count_rows).sum(),
+            confirmed_count: self
+                .chain
+                .iter()
+                .take(confirmed_height)
+                .map(count_rows)
+                .sum(),
             refused_count: self.refused_count,
             tip_height: view.map_or(0, |view| view.chain.len()),
             confirmed_height,
-            serving_node_count: self.nodes.iter().filter(|node| node.view.is_serving()).count(),
+            serving_node_count: self
+                .nodes
+                .iter()
+                .filter(|node| node.view.is_serving())
+                .count(),
             recent_wait_ms: self.compute_recent_wait_ms(),
         }
     }
@@ -50,7 +62,9 @@ impl Client {
         for block in self.chain.iter().rev().take(RECENT_BLOCK_COUNT) {
             let forged_ms = block.point.slot * self.slot_length_ms;
             let rows = self.blocks[&block.point.hash].iter_rows();
-            waits_ms.extend(rows.map(|row| forged_ms.saturating_sub(self.rows[row].scheduled_ms.into())));
+            waits_ms.extend(
+                rows.map(|row| forged_ms.saturating_sub(self.rows[row].scheduled_ms.into())),
+            );
         }
         let last_index = waits_ms.len().checked_sub(1)?;
         let mut select = |percent| *waits_ms.select_nth_unstable(last_index * percent / 100).1;
@@ -69,11 +83,21 @@ impl fmt::Display for Progress {
         write!(
             formatter,
             "{elapsed_s:>4} s {phase:<5} | sent {} landed {} confirmed {} refused {} | height {} ({} confirmed) | {} up",
-            self.submitted_count, self.landed_count, self.confirmed_count, self.refused_count,
-            self.tip_height, self.confirmed_height, self.serving_node_count,
+            self.submitted_count,
+            self.landed_count,
+            self.confirmed_count,
+            self.refused_count,
+            self.tip_height,
+            self.confirmed_height,
+            self.serving_node_count,
         )?;
         match self.recent_wait_ms {
-            Some((p50, p99)) => write!(formatter, " | wait p50 {} s p99 {} s", p50 / 1_000, p99 / 1_000),
+            Some((p50, p99)) => write!(
+                formatter,
+                " | wait p50 {} s p99 {} s",
+                p50 / 1_000,
+                p99 / 1_000
+            ),
             None => Ok(()),
         }
     }

@@ -61,15 +61,28 @@ impl Client {
     }
 
     /// Records one status per id of `query`.
-    pub fn handle_statuses(&mut self, now: RunTime, query: StatusQuery, statuses: &[ReportedStatus]) {
+    pub fn handle_statuses(
+        &mut self,
+        now: RunTime,
+        query: StatusQuery,
+        statuses: &[ReportedStatus],
+    ) {
         let node = query.node as u16;
         if query.keys.is_empty() {
             let samples = query.ids.into_iter().zip(statuses);
-            self.status_samples.extend(samples.map(|(transaction_id, &status)| StatusSample { node, at_ms: now, transaction_id, status }));
+            self.status_samples
+                .extend(samples.map(|(transaction_id, &status)| StatusSample {
+                    node,
+                    at_ms: now,
+                    transaction_id,
+                    status,
+                }));
         }
         for (key, &status) in query.keys.iter().zip(statuses) {
             let attempts = key.get_mut(&mut self.rows).attempts.iter_mut();
-            for attempt in attempts.filter(|attempt| attempt.node == node && attempt.answer == Answer::Admitted) {
+            for attempt in attempts
+                .filter(|attempt| attempt.node == node && attempt.answer == Answer::Admitted)
+            {
                 attempt.final_status = Some(status);
             }
         }
@@ -78,8 +91,11 @@ impl Client {
     /// Whether the run is over: every admitted transaction has landed or expired and every
     /// honest node has confirmed all that landed, or the drain's deadline has passed.
     pub fn is_drained(&self, now: RunTime) -> bool {
-        let is_idle = self.requests.is_empty() && self.retry_queue.is_empty() && self.unanswered_request_count == 0;
-        now >= self.drain.deadline_ms || (is_idle && !self.drain.has_unresolved_transactions && self.is_load_confirmed())
+        let is_idle = self.requests.is_empty()
+            && self.retry_queue.is_empty()
+            && self.unanswered_request_count == 0;
+        now >= self.drain.deadline_ms
+            || (is_idle && !self.drain.has_unresolved_transactions && self.is_load_confirmed())
     }
 
     /// Queries the status of every admitted transaction, on each node that admitted it.
@@ -93,13 +109,21 @@ impl Client {
     }
 
     fn is_load_confirmed(&self) -> bool {
-        let last_height = self.chain.iter().rposition(|block| self.blocks[&block.point.hash].row_count > 0).map(|index| index + 1);
+        let last_height = self
+            .chain
+            .iter()
+            .rposition(|block| self.blocks[&block.point.hash].row_count > 0)
+            .map(|index| index + 1);
         let required_height = last_height.max(self.drain.start_height).unwrap_or(0) as u64;
         let leader = self.find_leading_node().map(|(index, _)| index);
         let nodes = self.nodes.iter().enumerate();
         nodes
-            .filter(|&(index, node)| Some(index) == leader || (node.is_observed() && node.is_honest))
-            .all(|(_, node)| node.view.is_serving() && node.view.confirmed_height >= required_height)
+            .filter(|&(index, node)| {
+                Some(index) == leader || (node.is_observed() && node.is_honest)
+            })
+            .all(|(_, node)| {
+                node.view.is_serving() && node.view.confirmed_height >= required_height
+            })
     }
 
     pub(super) fn advance_drain(&mut self, now: RunTime) {
@@ -109,9 +133,14 @@ impl Client {
         self.drain.next_query_ms = now + DRAIN_QUERY_INTERVAL_MS;
         self.drain.start_height.get_or_insert(self.chain.len());
         let query_count = self.queue_queries(|submission, attempt| {
-            submission.landing.is_none() && !matches!(attempt.final_status, Some(ReportedStatus::Expired { .. } | ReportedStatus::Unknown))
+            submission.landing.is_none()
+                && !matches!(
+                    attempt.final_status,
+                    Some(ReportedStatus::Expired { .. } | ReportedStatus::Unknown)
+                )
         });
-        self.drain.has_unresolved_transactions = query_count > 0 || !self.requests.is_empty() || self.unanswered_request_count > 0;
+        self.drain.has_unresolved_transactions =
+            query_count > 0 || !self.requests.is_empty() || self.unanswered_request_count > 0;
     }
 
     /// Queues queries for the admissions that `is_selected` accepts, and returns their number.
@@ -119,18 +148,29 @@ impl Client {
         let mut keys_by_node: BTreeMap<u16, Vec<SubmissionKey>> = BTreeMap::new();
         for (row, record) in (0..).zip(&self.rows) {
             for (submission, sent) in (0..).zip(&record.submissions) {
-                for attempt in sent.attempts.iter().filter(|attempt| attempt.answer == Answer::Admitted && is_selected(sent, attempt)) {
-                    keys_by_node.entry(attempt.node).or_default().push(SubmissionKey { row, submission });
+                for attempt in sent.attempts.iter().filter(|attempt| {
+                    attempt.answer == Answer::Admitted && is_selected(sent, attempt)
+                }) {
+                    keys_by_node
+                        .entry(attempt.node)
+                        .or_default()
+                        .push(SubmissionKey { row, submission });
                 }
             }
         }
         let previous_count = self.status_queries.len();
         for (node, keys) in keys_by_node {
-            self.status_queries.extend(keys.chunks(MAX_QUERY_COUNT).map(|keys| StatusQuery {
-                node: node.into(),
-                ids: keys.iter().map(|key| key.get(&self.rows).transaction_id).collect(),
-                keys: keys.to_vec(),
-            }));
+            self.status_queries
+                .extend(keys.chunks(MAX_QUERY_COUNT).map(|keys| {
+                    StatusQuery {
+                        node: node.into(),
+                        ids: keys
+                            .iter()
+                            .map(|key| key.get(&self.rows).transaction_id)
+                            .collect(),
+                        keys: keys.to_vec(),
+                    }
+                }));
         }
         self.status_queries.len() - previous_count
     }
@@ -141,8 +181,16 @@ impl Client {
         const QUERY_PERIOD_MS: RunTime = 1_000;
         let keys = std::mem::take(&mut self.nodes[node].interrupted_submissions);
         if !keys.is_empty() {
-            let ids = keys.iter().rev().take(MAX_QUERY_COUNT).map(|key| key.get(&self.rows).transaction_id);
-            self.status_queries.push_back(StatusQuery { node, ids: ids.collect(), keys: Vec::new() });
+            let ids = keys
+                .iter()
+                .rev()
+                .take(MAX_QUERY_COUNT)
+                .map(|key| key.get(&self.rows).transaction_id);
+            self.status_queries.push_back(StatusQuery {
+                node,
+                ids: ids.collect(),
+                keys: Vec::new(),
+            });
             self.nodes[node].avoided_until_ms = now + QUERY_PERIOD_MS;
         }
     }
@@ -154,12 +202,16 @@ impl Client {
         let stride = (self.rows.len() / SAMPLED_ROW_COUNT).next_power_of_two();
         let index = ChaCha8Rng::seed_from_u64(now.into()).random_range(0..self.rows.len());
         for submission in &self.rows[index - index % stride].submissions {
-            let admissions = submission.attempts.iter().filter(|attempt| attempt.answer == Answer::Admitted);
-            self.status_queries.extend(admissions.map(|attempt| StatusQuery {
-                node: attempt.node.into(),
-                ids: vec![submission.transaction_id],
-                keys: Vec::new(),
-            }));
+            let admissions = submission
+                .attempts
+                .iter()
+                .filter(|attempt| attempt.answer == Answer::Admitted);
+            self.status_queries
+                .extend(admissions.map(|attempt| StatusQuery {
+                    node: attempt.node.into(),
+                    ids: vec![submission.transaction_id],
+                    keys: Vec::new(),
+                }));
         }
     }
 }

@@ -5,7 +5,9 @@ use smallvec::SmallVec;
 
 use super::{Client, ObservedBlock, submission::create_row};
 use crate::{
-    record::{Attempt, ChainBlock, Landing, NodeRecord, ReportedStatus, RowRecord, RunTime, StatusSample},
+    record::{
+        Attempt, ChainBlock, Landing, NodeRecord, ReportedStatus, RowRecord, RunTime, StatusSample,
+    },
     workload::LoadItem,
 };
 
@@ -51,8 +53,13 @@ impl StoredSubmission {
         };
         // Subtracting the block's index from each reported one keeps every disagreement.
         let landed_index = std::mem::take(&mut landing.position.index);
-        for status in self.attempts.iter_mut().filter_map(|attempt| attempt.final_status.as_mut()) {
-            if let ReportedStatus::Included(position) | ReportedStatus::Confirmed(position) = status {
+        for status in self
+            .attempts
+            .iter_mut()
+            .filter_map(|attempt| attempt.final_status.as_mut())
+        {
+            if let ReportedStatus::Included(position) | ReportedStatus::Confirmed(position) = status
+            {
                 position.index = position.index.wrapping_sub(landed_index);
             }
         }
@@ -62,7 +69,10 @@ impl StoredSubmission {
 impl StoredRow {
     fn new(row: &RowRecord) -> Self {
         let submissions = row.submissions.iter().map(|submission| {
-            let mut stored = StoredSubmission { attempts: submission.attempts.clone(), landing: submission.landing };
+            let mut stored = StoredSubmission {
+                attempts: submission.attempts.clone(),
+                landing: submission.landing,
+            };
             stored.map_times(|time_ms| time_ms.saturating_sub(row.scheduled_ms));
             stored
         });
@@ -83,7 +93,10 @@ impl StoredRow {
 impl StoredHistory {
     /// Drops the incompressible detail on which no latency or promise depends.
     pub fn reduce(&mut self) {
-        self.rows.iter_mut().flat_map(|row| &mut row.0).for_each(StoredSubmission::reduce);
+        self.rows
+            .iter_mut()
+            .flat_map(|row| &mut row.0)
+            .for_each(StoredSubmission::reduce);
         let stride = self.status_samples.len() / REDUCED_SAMPLE_COUNT + 1;
         let (mut index, mut unknown_count) = (0, 0);
         self.status_samples.retain(|sample| {
@@ -98,10 +111,16 @@ impl StoredHistory {
 impl Client {
     /// Returns a copy of the history so far.
     pub fn get_history(&self) -> StoredHistory {
-        let nodes = self.nodes.iter().enumerate().filter(|(_, node)| node.is_observed());
+        let nodes = self
+            .nodes
+            .iter()
+            .enumerate()
+            .filter(|(_, node)| node.is_observed());
         StoredHistory {
             rows: self.rows.iter().map(StoredRow::new).collect(),
-            nodes: nodes.map(|(index, node)| (index, node.record.clone())).collect(),
+            nodes: nodes
+                .map(|(index, node)| (index, node.record.clone()))
+                .collect(),
             chain: self.chain.clone(),
             status_samples: self.status_samples.clone(),
         }
@@ -111,10 +130,18 @@ impl Client {
     pub fn restore_history(&mut self, history: StoredHistory) -> Vec<StoredRow> {
         for (index, record) in history.nodes {
             let node = &mut self.nodes[index];
-            record.events.into_iter().for_each(|event| node.add_event(event));
+            record
+                .events
+                .into_iter()
+                .for_each(|event| node.add_event(event));
             node.restore_samples(record.samples);
         }
-        self.blocks.extend(history.chain.iter().map(|block| (block.point.hash, ObservedBlock::new(block.eb_count))));
+        self.blocks.extend(
+            history
+                .chain
+                .iter()
+                .map(|block| (block.point.hash, ObservedBlock::new(block.eb_count))),
+        );
         self.chain = history.chain;
         self.status_samples = history.status_samples;
         history.rows
@@ -125,7 +152,9 @@ impl Client {
         for (key, _) in self.open_row(stored.into_record(&item), item) {
             let submission = key.get(&self.rows);
             if let Some(landing) = submission.landing
-                && let Some(block) = self.blocks.get_mut(&self.chain[landing.position.height as usize - 1].point.hash)
+                && let Some(block) = self
+                    .blocks
+                    .get_mut(&self.chain[landing.position.height as usize - 1].point.hash)
             {
                 block.add_landing(key, landing);
             }

@@ -45,7 +45,13 @@ pub struct SubmitRequest {
 
 impl SubmitRequest {
     fn new(node: usize, is_retry: bool) -> Self {
-        Self { node, transactions: Vec::new(), keys: Vec::new(), sent_ms: 0, is_retry }
+        Self {
+            node,
+            transactions: Vec::new(),
+            keys: Vec::new(),
+            sent_ms: 0,
+            is_retry,
+        }
     }
 
     fn add_transaction(&mut self, key: SubmissionKey, bytes: Bytes) {
@@ -57,7 +63,9 @@ impl SubmitRequest {
 /// Returns every node, in the order in which a client of `entry_node` tries them. The stride is
 /// large, so that the clients of a failed range of nodes do not all move to one neighbour.
 pub fn iter_failover_order(entry_node: usize, node_count: usize) -> impl Iterator<Item = usize> {
-    let stride = (node_count * 3 / 8..).find(|&stride| num_integer::gcd(stride, node_count) == 1).unwrap_or(1);
+    let stride = (node_count * 3 / 8..)
+        .find(|&stride| num_integer::gcd(stride, node_count) == 1)
+        .unwrap_or(1);
     (0..node_count).map(move |step| (entry_node + step * stride) % node_count)
 }
 
@@ -88,7 +96,11 @@ impl Client {
         }
     }
 
-    pub(super) fn open_row(&mut self, record: RowRecord, item: LoadItem) -> Vec<(SubmissionKey, usize)> {
+    pub(super) fn open_row(
+        &mut self,
+        record: RowRecord,
+        item: LoadItem,
+    ) -> Vec<(SubmissionKey, usize)> {
         let row = self.rows.len() as u32;
         self.rows.push(record);
         let open_submission = |(submission, load): (u16, LoadSubmission)| {
@@ -116,7 +128,10 @@ impl Client {
         self.unanswered_request_count -= 1;
         let node = &mut self.nodes[request.node];
         node.has_retry_in_flight &= !request.is_retry;
-        if answers.iter().any(|answer| matches!(answer, Answer::Unavailable | Answer::NoResponse)) {
+        if answers
+            .iter()
+            .any(|answer| matches!(answer, Answer::Unavailable | Answer::NoResponse))
+        {
             let was_available = node.is_available(now);
             node.avoided_until_ms = now + AVOIDANCE_MS;
             if was_available {
@@ -137,7 +152,9 @@ impl Client {
 
     /// Returns the index of a row that no node admitted and that is not retried any more.
     pub fn poll_refusal(&mut self) -> Option<usize> {
-        self.refusals.pop_front().map(|row_index| row_index as usize)
+        self.refusals
+            .pop_front()
+            .map(|row_index| row_index as usize)
     }
 
     fn handle_attempt(&mut self, key: SubmissionKey, mut attempt: Attempt) {
@@ -175,9 +192,14 @@ impl Client {
     }
 
     fn detect_refusal(&mut self, row: u32) {
-        let keys = SubmissionKey { row, submission: 0 }..=SubmissionKey { row, submission: u16::MAX };
+        let keys = SubmissionKey { row, submission: 0 }..=SubmissionKey {
+            row,
+            submission: u16::MAX,
+        };
         let record = &self.rows[row as usize];
-        if self.open_transactions.range(keys).next().is_none() && !record.submissions.iter().any(Submission::is_admitted) {
+        if self.open_transactions.range(keys).next().is_none()
+            && !record.submissions.iter().any(Submission::is_admitted)
+        {
             self.refused_count += 1;
             self.refusals.push_back(record.row_index);
         }
@@ -192,30 +214,42 @@ impl Client {
 
     /// Returns the depth at which the node that admitted `submission` last reports it included.
     fn get_reported_depth(&self, submission: &Submission) -> Option<usize> {
-        let attempt = submission.attempts.last().filter(|attempt| attempt.answer == Answer::Admitted)?;
+        let attempt = submission
+            .attempts
+            .last()
+            .filter(|attempt| attempt.answer == Answer::Admitted)?;
         let block = &self.chain[submission.landing?.position.height as usize - 1];
-        self.nodes[usize::from(attempt.node)].view.get_depth(&block.point)
+        self.nodes[usize::from(attempt.node)]
+            .view
+            .get_depth(&block.point)
     }
 
     pub(super) fn fail_over(&mut self, node: usize) {
         let is_waiting_on_node = |key: &&SubmissionKey| {
             let submission = key.get(&self.rows);
             let attempt = submission.attempts.last();
-            attempt.is_some_and(|attempt| usize::from(attempt.node) == node && attempt.answer == Answer::Admitted)
-                && self.get_reported_depth(submission).is_none()
+            attempt.is_some_and(|attempt| {
+                usize::from(attempt.node) == node && attempt.answer == Answer::Admitted
+            }) && self.get_reported_depth(submission).is_none()
         };
-        let keys: Vec<_> = self.open_transactions.keys().filter(is_waiting_on_node).copied().collect();
+        let keys: Vec<_> = self
+            .open_transactions
+            .keys()
+            .filter(is_waiting_on_node)
+            .copied()
+            .collect();
         self.retry_queue.extend(&keys);
         if !keys.is_empty() {
- self.nodes[node].interrupted_submissions = keys;
-}
+            self.nodes[node].interrupted_submissions = keys;
+        }
     }
 
     pub(super) fn close_settled_transactions(&mut self, now: RunTime) {
         let mut open_transactions = std::mem::take(&mut self.open_transactions);
         open_transactions.retain(|key, _| {
             let row = &self.rows[key.row as usize];
-            let is_settled = |submission| self.get_reported_depth(submission) >= Some(SETTLED_DEPTH);
+            let is_settled =
+                |submission| self.get_reported_depth(submission) >= Some(SETTLED_DEPTH);
             now < row.scheduled_ms + MAX_RESEND_AGE_MS && !row.submissions.iter().any(is_settled)
         });
         self.open_transactions = open_transactions;
@@ -231,11 +265,16 @@ impl Client {
                 return false;
             };
             let entry_node = usize::from(key.get(&self.rows).entry_node);
-            let substitute = *substitutes.entry(entry_node).or_insert_with(|| self.select_node(entry_node, now));
-            let Some(node) = substitute.filter(|&node| !self.nodes[node].has_retry_in_flight) else {
+            let substitute = *substitutes
+                .entry(entry_node)
+                .or_insert_with(|| self.select_node(entry_node, now));
+            let Some(node) = substitute.filter(|&node| !self.nodes[node].has_retry_in_flight)
+            else {
                 return true;
             };
-            let (batch, size_bytes) = batches.entry(node).or_insert_with(|| (SubmitRequest::new(node, true), 0));
+            let (batch, size_bytes) = batches
+                .entry(node)
+                .or_insert_with(|| (SubmitRequest::new(node, true), 0));
             if batch.keys.len() == MAX_BATCH_COUNT || *size_bytes + bytes.len() > MAX_BATCH_BYTES {
                 return true;
             }

@@ -6,11 +6,17 @@ use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use eventsource_stream::Eventsource;
 use futures_util::{Stream, StreamExt};
-use reqwest::{RequestBuilder, Response, header::{AUTHORIZATION, CONTENT_TYPE, HeaderMap}};
+use reqwest::{
+    RequestBuilder, Response,
+    header::{AUTHORIZATION, CONTENT_TYPE, HeaderMap},
+};
 use serde::de::DeserializeOwned;
 use surge_consensus::BlockHash;
 use surge_ledger::TransactionId;
-use surge_node::api::types::{Block, ChainEvent, HexBytes, NodeStatus, StatusBatchRequest, SubmitBatchRequest, SubmitOutcome, TransactionReport};
+use surge_node::api::types::{
+    Block, ChainEvent, HexBytes, NodeStatus, StatusBatchRequest, SubmitBatchRequest, SubmitOutcome,
+    TransactionReport,
+};
 
 use crate::{
     client::{BlockContents, REQUEST_TIMEOUT},
@@ -31,7 +37,10 @@ impl NodeApi {
     /// Creates one client per base URL. Connections open on first use.
     pub fn connect_all(urls: impl IntoIterator<Item = String>) -> Result<Vec<Self>> {
         let http = create_http_client(HeaderMap::new())?;
-        Ok(urls.into_iter().map(|url| Self::new(http.clone(), &url)).collect())
+        Ok(urls
+            .into_iter()
+            .map(|url| Self::new(http.clone(), &url))
+            .collect())
     }
 
     /// Creates a client that sends the bearer `token`, if any, with each request.
@@ -44,7 +53,10 @@ impl NodeApi {
     }
 
     fn new(http: reqwest::Client, url: &str) -> Self {
-        Self { http, url: url.trim_end_matches('/').into() }
+        Self {
+            http,
+            url: url.trim_end_matches('/').into(),
+        }
     }
 
     /// Returns the JSON body of `path`, or `None` for status 404.
@@ -58,7 +70,9 @@ impl NodeApi {
 
     /// Submits one transaction, and fails with the node's message unless it is admitted.
     pub async fn submit_transaction(&self, transaction: Bytes) -> Result<()> {
-        send_request(self.create_submission(transaction)).await.map(drop)
+        send_request(self.create_submission(transaction))
+            .await
+            .map(drop)
     }
 
     /// Returns `/v1/status`, or fails after [`REQUEST_TIMEOUT`].
@@ -69,12 +83,16 @@ impl NodeApi {
 
     /// Returns the body of `path`.
     pub async fn get_bytes(&self, path: &str) -> Result<Bytes> {
-        Ok(send_request(self.create_get(path).timeout(BULK_TIMEOUT)).await?.bytes().await?)
+        Ok(send_request(self.create_get(path).timeout(BULK_TIMEOUT))
+            .await?
+            .bytes()
+            .await?)
     }
 
     /// Returns the JSON body of `path`.
     pub async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
-        serde_json::from_slice(&self.get_bytes(path).await?).with_context(|| format!("{}{path} returned unexpected JSON", self.url))
+        serde_json::from_slice(&self.get_bytes(path).await?)
+            .with_context(|| format!("{}{path} returned unexpected JSON", self.url))
     }
 
     pub(super) async fn get_block_contents(&self, hash: BlockHash) -> Result<BlockContents> {
@@ -82,32 +100,52 @@ impl NodeApi {
         Ok(BlockContents {
             height: block.height,
             eb_count: block.endorser_blocks.len(),
-            eb_transaction_count: block.endorser_blocks.iter().map(|eb| eb.transaction_count as usize).sum(),
-            transaction_ids: self.get_json(&format!("/v1/blocks/{hash}/transactions")).await?,
+            eb_transaction_count: block
+                .endorser_blocks
+                .iter()
+                .map(|eb| eb.transaction_count as usize)
+                .sum(),
+            transaction_ids: self
+                .get_json(&format!("/v1/blocks/{hash}/transactions"))
+                .await?,
         })
     }
 
     /// Returns the status of each of `ids`.
     pub async fn get_statuses(&self, ids: &[TransactionId]) -> Result<Vec<ReportedStatus>> {
-        let request = self.create_post("/v1/transactions/status").json(&StatusBatchRequest { ids: ids.to_vec() });
+        let request = self
+            .create_post("/v1/transactions/status")
+            .json(&StatusBatchRequest { ids: ids.to_vec() });
         let reports: Vec<TransactionReport> = send_request(request).await?.json().await?;
-        Ok(reports.iter().map(|report| (&report.status).into()).collect())
+        Ok(reports
+            .iter()
+            .map(|report| (&report.status).into())
+            .collect())
     }
 
     /// Submits `transactions` in order, and returns one answer for each.
     pub async fn submit_transactions(&self, transactions: &[Bytes]) -> Vec<Answer> {
         let status_codes = match transactions {
-            [transaction] => self.post_transaction(transaction.clone()).await.map(|code| vec![code]),
+            [transaction] => self
+                .post_transaction(transaction.clone())
+                .await
+                .map(|code| vec![code]),
             _ => self.post_batch(transactions).await,
         };
-        let answers = status_codes.unwrap_or_default().into_iter().map(|code| match code {
-            200 => Answer::Admitted,
-            400 | 413 => Answer::Invalid,
-            425 | 429 => Answer::Overloaded,
-            503 => Answer::Unavailable,
-            _ => Answer::NoResponse,
-        });
-        answers.chain(std::iter::repeat(Answer::NoResponse)).take(transactions.len()).collect()
+        let answers = status_codes
+            .unwrap_or_default()
+            .into_iter()
+            .map(|code| match code {
+                200 => Answer::Admitted,
+                400 | 413 => Answer::Invalid,
+                425 | 429 => Answer::Overloaded,
+                503 => Answer::Unavailable,
+                _ => Answer::NoResponse,
+            });
+        answers
+            .chain(std::iter::repeat(Answer::NoResponse))
+            .take(transactions.len())
+            .collect()
     }
 
     async fn post_transaction(&self, transaction: Bytes) -> Result<u16> {
@@ -122,8 +160,17 @@ impl NodeApi {
     }
 
     async fn post_batch(&self, transactions: &[Bytes]) -> Result<Vec<u16>> {
-        let body = SubmitBatchRequest { transactions: transactions.iter().map(|bytes| HexBytes(bytes.to_vec())).collect() };
-        let response = self.create_post("/v1/transactions").json(&body).send().await?;
+        let body = SubmitBatchRequest {
+            transactions: transactions
+                .iter()
+                .map(|bytes| HexBytes(bytes.to_vec()))
+                .collect(),
+        };
+        let response = self
+            .create_post("/v1/transactions")
+            .json(&body)
+            .send()
+            .await?;
         if !response.status().is_success() {
             return Ok(vec![response.status().as_u16(); transactions.len()]);
         }
@@ -132,13 +179,20 @@ impl NodeApi {
     }
 
     /// Opens the event stream, which first replays the node's whole chain.
-    pub(super) async fn stream_events(&self) -> Result<impl Stream<Item = Result<ChainEvent>> + use<>> {
+    pub(super) async fn stream_events(
+        &self,
+    ) -> Result<impl Stream<Item = Result<ChainEvent>> + use<>> {
         let response = send_request(self.create_get("/v1/events?from_height=1")).await?;
-        Ok(response.bytes_stream().eventsource().map(|event| Ok(serde_json::from_str(&event?.data)?)))
+        Ok(response
+            .bytes_stream()
+            .eventsource()
+            .map(|event| Ok(serde_json::from_str(&event?.data)?)))
     }
 
     fn create_submission(&self, transaction: Bytes) -> RequestBuilder {
-        self.create_post("/api/v0/tx/submit").header(CONTENT_TYPE, "application/cbor").body(transaction)
+        self.create_post("/api/v0/tx/submit")
+            .header(CONTENT_TYPE, "application/cbor")
+            .body(transaction)
     }
 
     fn create_get(&self, path: &str) -> RequestBuilder {
@@ -146,12 +200,19 @@ impl NodeApi {
     }
 
     fn create_post(&self, path: &str) -> RequestBuilder {
-        self.http.post(format!("{}{path}", self.url)).timeout(REQUEST_TIMEOUT)
+        self.http
+            .post(format!("{}{path}", self.url))
+            .timeout(REQUEST_TIMEOUT)
     }
 }
 
 fn create_http_client(headers: HeaderMap) -> reqwest::Result<reqwest::Client> {
-    reqwest::Client::builder().no_proxy().default_headers(headers).connect_timeout(REQUEST_TIMEOUT).pool_idle_timeout(REQUEST_TIMEOUT).build()
+    reqwest::Client::builder()
+        .no_proxy()
+        .default_headers(headers)
+        .connect_timeout(REQUEST_TIMEOUT)
+        .pool_idle_timeout(REQUEST_TIMEOUT)
+        .build()
 }
 
 async fn send_request(request: RequestBuilder) -> Result<Response> {

@@ -26,7 +26,9 @@ impl RunClock {
 
     /// Converts milliseconds since the Unix epoch.
     pub fn convert_unix_ms(self, unix_ms: u64) -> RunTime {
-        convert_to_run_time(Duration::from_millis(unix_ms).saturating_sub(Duration::from_secs(self.start_time_s)))
+        convert_to_run_time(
+            Duration::from_millis(unix_ms).saturating_sub(Duration::from_secs(self.start_time_s)),
+        )
     }
 
     /// Returns the duration until `time_ms`, or zero if it has passed.

@@ -13,8 +13,11 @@ pub struct CpuMonitor {
 
 impl CpuMonitor {
     pub(super) fn new() -> anyhow::Result<Self> {
- Ok(Self { system: System::new()?, busy_fractions: Vec::new() })
-}
+        Ok(Self {
+            system: System::new()?,
+            busy_fractions: Vec::new(),
+        })
+    }
 
     pub(super) fn add_sample(&mut self) {
         self.system.refresh_cpu_usage();
@@ -24,18 +27,28 @@ impl CpuMonitor {
             let affinity = rustix::thread::sched_getaffinity(None).ok();
             cpus.filter(move |(index, _)| affinity.is_none_or(|set| set.is_set(*index)))
         };
-        let fractions: Vec<f64> = cpus.map(|(_, cpu)| f64::from(cpu.usage()) / 100.0).collect();
+        let fractions: Vec<f64> = cpus
+            .map(|(_, cpu)| f64::from(cpu.usage()) / 100.0)
+            .collect();
         self.busy_fractions.push(compute_mean(&fractions));
     }
 
     /// Returns the mean share in use in the last half minute.
     pub fn get_recent_fraction(&self) -> f64 {
-        compute_mean(self.busy_fractions.rchunks(WINDOW_LENGTH).next().unwrap_or_default())
+        compute_mean(
+            self.busy_fractions
+                .rchunks(WINDOW_LENGTH)
+                .next()
+                .unwrap_or_default(),
+        )
     }
 
     /// Returns the mean share in use in the busiest half minute.
     pub fn get_peak_fraction(&self) -> Option<f64> {
-        self.busy_fractions.windows(WINDOW_LENGTH).map(compute_mean).max_by(f64::total_cmp)
+        self.busy_fractions
+            .windows(WINDOW_LENGTH)
+            .map(compute_mean)
+            .max_by(f64::total_cmp)
     }
 }
 

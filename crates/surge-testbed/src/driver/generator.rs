@@ -28,25 +28,44 @@ pub struct LoadSource {
 
 impl LoadSource {
     /// Returns the channel that takes the indexes of refused rows.
-    pub(super) fn spawn_generator(self, clock: RunClock, inputs: mpsc::Sender<Input>) -> Result<std::sync::mpsc::Sender<usize>> {
+    pub(super) fn spawn_generator(
+        self,
+        clock: RunClock,
+        inputs: mpsc::Sender<Input>,
+    ) -> Result<std::sync::mpsc::Sender<usize>> {
         let (sender, refusals) = std::sync::mpsc::channel();
         // In a pool of one thread, signing takes no other core from the nodes.
-        rayon::ThreadPoolBuilder::new().num_threads(1).build()?.spawn(move || {
-            // Sending fails only when the run has ended.
-            let _ = self.send_rows(clock, &inputs, &refusals);
-        });
+        rayon::ThreadPoolBuilder::new()
+            .num_threads(1)
+            .build()?
+            .spawn(move || {
+                // Sending fails only when the run has ended.
+                let _ = self.send_rows(clock, &inputs, &refusals);
+            });
         Ok(sender)
     }
 
-    fn send_rows(&self, clock: RunClock, inputs: &mpsc::Sender<Input>, refusals: &std::sync::mpsc::Receiver<usize>) -> Result<()> {
-        let mut generator = self.workload.generate(&self.config, get_load_start(&self.config));
+    fn send_rows(
+        &self,
+        clock: RunClock,
+        inputs: &mpsc::Sender<Input>,
+        refusals: &std::sync::mpsc::Receiver<usize>,
+    ) -> Result<()> {
+        let mut generator = self
+            .workload
+            .generate(&self.config, get_load_start(&self.config));
         if let Some(shard) = &self.shard {
-            generator.set_filter(|offset_ms, node| shard.map.get_host(offset_ms, node) == shard.host_index);
+            generator.set_filter(|offset_ms, node| {
+                shard.map.get_host(offset_ms, node) == shard.host_index
+            });
         }
         let mut catch_up_ms = Some(clock.now());
         let duration_ms = convert_to_run_time(self.workload.duration());
         for start_ms in (0..=duration_ms).step_by(LOOKAHEAD_MS as usize) {
-            if catch_up_ms.take_if(|time_ms| *time_ms <= LOAD_START_MS + start_ms).is_some() {
+            if catch_up_ms
+                .take_if(|time_ms| *time_ms <= LOAD_START_MS + start_ms)
+                .is_some()
+            {
                 inputs.blocking_send(Input::GeneratorCaughtUp)?;
             }
             thread::sleep(clock.get_remaining(LOAD_START_MS + start_ms));

@@ -73,13 +73,24 @@ pub struct HttpDriver {
 
 impl HttpDriver {
     /// Starts to generate `load` and to observe `observed_nodes`. `apis` has one entry per node.
-    pub fn start(client: Client, clock: RunClock, load: LoadSource, apis: Vec<NodeApi>, observed_nodes: impl IntoIterator<Item = usize>) -> Result<Self> {
+    pub fn start(
+        client: Client,
+        clock: RunClock,
+        load: LoadSource,
+        apis: Vec<NodeApi>,
+        observed_nodes: impl IntoIterator<Item = usize>,
+    ) -> Result<Self> {
         // Each request to a paused node holds a connection until it times out.
         rlimit::increase_nofile_limit(u64::MAX)?;
         let (sender, inputs) = mpsc::channel(INPUT_QUEUE_LENGTH);
         let mut observers = JoinSet::new();
         for node in observed_nodes {
-            let observer = Observer { node, api: apis[node].clone(), clock, inputs: sender.clone() };
+            let observer = Observer {
+                node,
+                api: apis[node].clone(),
+                clock,
+                inputs: sender.clone(),
+            };
             observers.spawn(observer.clone().watch_events());
             observers.spawn(observer.watch_counters());
         }
@@ -126,12 +137,17 @@ impl HttpDriver {
     pub async fn query_final_statuses(&mut self) {
         self.client.start_final_queries();
         let queries: Vec<_> = std::iter::from_fn(|| self.client.poll_status_query()).collect();
-        let requests = stream::iter(queries).map(|query| async { (self.apis[query.node].get_statuses(&query.ids).await, query) });
+        let requests = stream::iter(queries)
+            .map(|query| async { (self.apis[query.node].get_statuses(&query.ids).await, query) });
         let mut answers = requests.buffer_unordered(FINAL_QUERY_CONCURRENCY);
         while let Some((result, query)) = answers.next().await {
             match result {
-                Ok(statuses) => self.client.handle_statuses(self.clock.now(), query, &statuses),
-                Err(error) => tracing::warn!(node = query.node, "a final status query failed: {error:#}"),
+                Ok(statuses) => self
+                    .client
+                    .handle_statuses(self.clock.now(), query, &statuses),
+                Err(error) => {
+                    tracing::warn!(node = query.node, "a final status query failed: {error:#}")
+                }
             }
         }
         drop(answers);
@@ -180,16 +196,26 @@ impl HttpDriver {
 
     /// Fetches the id lists of the winning chain's new blocks, once each and from one node.
     fn fetch_missing_blocks(&mut self) {
-        let is_idle = self.block_fetch.as_ref().is_none_or(JoinHandle::is_finished);
+        let is_idle = self
+            .block_fetch
+            .as_ref()
+            .is_none_or(JoinHandle::is_finished);
         let Some((node, view)) = self.client.find_leading_node().filter(|_| is_idle) else {
             return;
         };
         let hashes = view.chain.iter().map(|point| point.hash);
-        let missing: Vec<_> = hashes.filter(|hash| !self.client.has_block_contents(hash)).collect();
+        let missing: Vec<_> = hashes
+            .filter(|hash| !self.client.has_block_contents(hash))
+            .collect();
         let (api, sender) = (self.apis[node].clone(), self.sender.clone());
         self.block_fetch = Some(tokio::spawn(async move {
             for hash in missing {
-                sender.send(Input::BlockContents(hash, api.get_block_contents(hash).await?)).await?;
+                sender
+                    .send(Input::BlockContents(
+                        hash,
+                        api.get_block_contents(hash).await?,
+                    ))
+                    .await?;
             }
             Ok(())
         }));

@@ -67,8 +67,13 @@ impl Observer {
     }
 
     async fn report_event(&self, unix_ms: Option<u64>, kind: NodeEventKind) -> Result<()> {
-        let at_ms = unix_ms.map_or(self.clock.now(), |unix_ms| self.clock.convert_unix_ms(unix_ms));
-        Ok(self.inputs.send(Input::NodeEvent(self.node, NodeEvent { at_ms, kind })).await?)
+        let at_ms = unix_ms.map_or(self.clock.now(), |unix_ms| {
+            self.clock.convert_unix_ms(unix_ms)
+        });
+        Ok(self
+            .inputs
+            .send(Input::NodeEvent(self.node, NodeEvent { at_ms, kind }))
+            .await?)
     }
 
     /// Samples the counters at multiples of the sample interval from the start of the load.
@@ -91,10 +96,20 @@ impl Observer {
 /// Returns the event's Unix time, if the node knows it, and its contents.
 fn convert_event(event: ChainEvent) -> (Option<u64>, NodeEventKind) {
     match event {
-        ChainEvent::Block(block) => (block.adopted_at_ms, NodeEventKind::Block { point: block.point, parent_hash: block.parent_hash }),
+        ChainEvent::Block(block) => (
+            block.adopted_at_ms,
+            NodeEventKind::Block {
+                point: block.point,
+                parent_hash: block.parent_hash,
+            },
+        ),
         ChainEvent::Rollback(event) => (Some(event.at_ms), NodeEventKind::Rollback(event.point)),
-        ChainEvent::Confirmation(event) => (Some(event.at_ms), NodeEventKind::Confirmation(event.point)),
-        ChainEvent::Sync { synced, at_ms } => (Some(at_ms), NodeEventKind::Sync { is_synced: synced }),
+        ChainEvent::Confirmation(event) => {
+            (Some(event.at_ms), NodeEventKind::Confirmation(event.point))
+        }
+        ChainEvent::Sync { synced, at_ms } => {
+            (Some(at_ms), NodeEventKind::Sync { is_synced: synced })
+        }
     }
 }
 
@@ -104,13 +119,20 @@ async fn fetch_sample(api: &NodeApi, clock: RunClock) -> Result<CounterSample> {
 }
 
 fn parse_sample(text: &str, at_ms: RunTime) -> Result<CounterSample> {
-    let mut sample = CounterSample { at_ms, ..CounterSample::default() };
+    let mut sample = CounterSample {
+        at_ms,
+        ..CounterSample::default()
+    };
     for metric in Scrape::parse(text.lines().map(|line| Ok(line.into())))?.samples {
         let (Value::Counter(value) | Value::Gauge(value)) = metric.value else {
             continue;
         };
         let count = value as u64;
-        match (metric.metric.as_str(), metric.labels.get("direction"), metric.labels.get("kind")) {
+        match (
+            metric.metric.as_str(),
+            metric.labels.get("direction"),
+            metric.labels.get("kind"),
+        ) {
             ("surge_ip_bytes_total", Some("received"), _) => sample.received_ip_bytes = count,
             ("surge_ip_bytes_total", Some("sent"), _) => sample.sent_ip_bytes = count,
             ("surge_message_bytes_total", Some("received"), Some(kind)) => {

@@ -33,11 +33,21 @@ impl Host {
 
     fn resolve_endpoints(&self) -> Result<Vec<Endpoint>> {
         let addresses = (self.address.as_str(), 0).to_socket_addrs()?;
-        let ip = addresses.map(|address| address.ip()).find(IpAddr::is_ipv4).context("it has no IPv4 address")?;
+        let ip = addresses
+            .map(|address| address.ip())
+            .find(IpAddr::is_ipv4)
+            .context("it has no IPv4 address")?;
         let first_port = self.first_port.unwrap_or(DEFAULT_FIRST_PORT);
         let ports = first_port..=u16::MAX;
-        ensure!(first_port > 0 && ports.len() >= self.node_count(), "first_port {first_port} leaves no valid port for {} nodes", self.node_count());
-        let create_endpoint = |port| Endpoint { address: (ip, port).into(), region: self.region };
+        ensure!(
+            first_port > 0 && ports.len() >= self.node_count(),
+            "first_port {first_port} leaves no valid port for {} nodes",
+            self.node_count()
+        );
+        let create_endpoint = |port| Endpoint {
+            address: (ip, port).into(),
+            region: self.region,
+        };
         Ok(ports.take(self.node_count()).map(create_endpoint).collect())
     }
 }
@@ -49,10 +59,17 @@ pub struct HostList(Vec<Host>);
 impl HostList {
     /// Reads the file at `path`.
     pub fn load(path: &Path) -> Result<Self> {
-        let reader = csv::ReaderBuilder::new().trim(csv::Trim::All).from_path(path);
-        let hosts = reader.and_then(|reader| reader.into_deserialize().collect::<csv::Result<Vec<_>>>());
+        let reader = csv::ReaderBuilder::new()
+            .trim(csv::Trim::All)
+            .from_path(path);
+        let hosts =
+            reader.and_then(|reader| reader.into_deserialize().collect::<csv::Result<Vec<_>>>());
         let hosts = hosts.with_context(|| format!("invalid host list {}", path.display()))?;
-        ensure!(!hosts.is_empty(), "the host list {} has no host", path.display());
+        ensure!(
+            !hosts.is_empty(),
+            "the host list {} has no host",
+            path.display()
+        );
         Ok(Self(hosts))
     }
 
@@ -64,7 +81,10 @@ impl HostList {
     /// Returns the indexes of the nodes on one host.
     pub fn get_nodes(&self, host_index: usize) -> Result<Range<usize>> {
         let last_index = self.0.len() - 1;
-        ensure!(host_index <= last_index, "the host index is {host_index}, but must be from 0 to {last_index}");
+        ensure!(
+            host_index <= last_index,
+            "the host index is {host_index}, but must be from 0 to {last_index}"
+        );
         let first_node = self.0[..host_index].iter().map(Host::node_count).sum();
         Ok(first_node..first_node + self.0[host_index].node_count())
     }
@@ -72,15 +92,28 @@ impl HostList {
     /// Returns the index of each node's host.
     pub fn list_node_hosts(&self) -> Vec<usize> {
         let hosts = self.0.iter().enumerate();
-        hosts.flat_map(|(index, host)| std::iter::repeat_n(index, host.node_count())).collect()
+        hosts
+            .flat_map(|(index, host)| std::iter::repeat_n(index, host.node_count()))
+            .collect()
     }
 
     pub(super) fn list_node_regions(&self) -> Vec<usize> {
-        self.list_node_hosts().into_iter().map(|index| self.0[index].region).collect()
+        self.list_node_hosts()
+            .into_iter()
+            .map(|index| self.0[index].region)
+            .collect()
     }
 
     pub(super) fn resolve_endpoints(&self) -> Result<Vec<Endpoint>> {
-        let resolve_host = |host: &Host| host.resolve_endpoints().with_context(|| format!("cannot use the host {}", host.address));
-        Ok(self.0.iter().map(resolve_host).collect::<Result<Vec<_>>>()?.concat())
+        let resolve_host = |host: &Host| {
+            host.resolve_endpoints()
+                .with_context(|| format!("cannot use the host {}", host.address))
+        };
+        Ok(self
+            .0
+            .iter()
+            .map(resolve_host)
+            .collect::<Result<Vec<_>>>()?
+            .concat())
     }
 }

@@ -1,6 +1,9 @@
 //! Sends one host's shard of the load, observes its nodes and saves what it sees.
 
-use std::{fs, path::{Path, PathBuf}};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result};
 use surge_crypto::Hash32;
@@ -37,7 +40,11 @@ pub struct LoadOptions {
 }
 
 /// Runs the host's clients until they have drained. Resumes the state of an earlier process.
-pub async fn run_load(deployment: &Deployment, options: &LoadOptions, mut on_progress: impl FnMut(Progress)) -> Result<()> {
+pub async fn run_load(
+    deployment: &Deployment,
+    options: &LoadOptions,
+    mut on_progress: impl FnMut(Progress),
+) -> Result<()> {
     let state_directory = options.directory.join(STATE_DIRECTORY);
     let _lock = process::lock_directory(&state_directory)?;
     let state_file = state_directory.join(STATE_FILE);
@@ -65,26 +72,48 @@ pub async fn run_load(deployment: &Deployment, options: &LoadOptions, mut on_pro
                 options.record_file.clone()
             });
             let (record, state_file) = (create_record(&driver, false), state_file.clone());
-            let status = format!("{progress} | CPU {:.0}%", driver.cpu.get_recent_fraction() * 100.0);
-            save = spawn_blocking(move || save_record(record, &status, &state_file, record_file.as_deref()));
+            let status = format!(
+                "{progress} | CPU {:.0}%",
+                driver.cpu.get_recent_fraction() * 100.0
+            );
+            save = spawn_blocking(move || {
+                save_record(record, &status, &state_file, record_file.as_deref())
+            });
         }
         on_progress(progress);
     }
     save.await??;
     driver.query_final_statuses().await;
-    let status = format!("{} | complete", driver.client.get_progress(driver.clock.now()));
-    save_record(create_record(&driver, true), &status, &state_file, Some(&options.record_file))
+    let status = format!(
+        "{} | complete",
+        driver.client.get_progress(driver.clock.now())
+    );
+    save_record(
+        create_record(&driver, true),
+        &status,
+        &state_file,
+        Some(&options.record_file),
+    )
 }
 
 /// Returns the newest status line of the load in `directory`, with its age.
 pub fn read_status(directory: &Path) -> Result<String> {
     let path = directory.join(STATE_DIRECTORY).join(STATUS_FILE);
-    let status = fs::read_to_string(&path).with_context(|| format!("cannot read {}; `surge hosts load` writes it", path.display()))?;
+    let status = fs::read_to_string(&path).with_context(|| {
+        format!(
+            "cannot read {}; `surge hosts load` writes it",
+            path.display()
+        )
+    })?;
     let age = path.metadata()?.modified()?.elapsed().unwrap_or_default();
     Ok(format!("{status} | {} s ago", age.as_secs()))
 }
 
-fn start_driver(deployment: &Deployment, options: &LoadOptions, state_file: &Path) -> Result<(HttpDriver, Hash32)> {
+fn start_driver(
+    deployment: &Deployment,
+    options: &LoadOptions,
+    state_file: &Path,
+) -> Result<(HttpDriver, Hash32)> {
     let Deployment { plan, hosts } = deployment;
     let nodes = hosts.get_nodes(options.host_index)?;
     let config = plan.create_genesis(options.start_time_s).build_config()?;
@@ -96,19 +125,46 @@ fn start_driver(deployment: &Deployment, options: &LoadOptions, state_file: &Pat
         record.check_genesis(genesis_hash)?;
         stored_rows = client.restore_history(record.history);
     }
-    let shard = Shard { map: ShardMap::new(hosts.list_node_hosts(), &plan.faults), host_index: options.host_index };
-    let load = LoadSource { workload: plan.workload.clone(), config, shard: Some(shard) };
+    let shard = Shard {
+        map: ShardMap::new(hosts.list_node_hosts(), &plan.faults),
+        host_index: options.host_index,
+    };
+    let load = LoadSource {
+        workload: plan.workload.clone(),
+        config,
+        shard: Some(shard),
+    };
     let apis = NodeApi::connect_all(hosts.resolve_endpoints()?.iter().map(Endpoint::api_url))?;
-    let mut driver = HttpDriver::start(client, RunClock { start_time_s: options.start_time_s }, load, apis, nodes)?;
+    let mut driver = HttpDriver::start(
+        client,
+        RunClock {
+            start_time_s: options.start_time_s,
+        },
+        load,
+        apis,
+        nodes,
+    )?;
     driver.stored_rows = stored_rows.into();
     Ok((driver, genesis_hash))
 }
 
-fn save_record(mut record: HostRecord, status: &str, state_file: &Path, record_file: Option<&Path>) -> Result<()> {
+fn save_record(
+    mut record: HostRecord,
+    status: &str,
+    state_file: &Path,
+    record_file: Option<&Path>,
+) -> Result<()> {
     record.write(state_file, FAST_COMPRESSION)?;
     if let Some(path) = record_file {
         record.history.reduce();
-        record.write(path, if record.is_complete { BEST_COMPRESSION } else { FAST_COMPRESSION })?;
+        record.write(
+            path,
+            if record.is_complete {
+                BEST_COMPRESSION
+            } else {
+                FAST_COMPRESSION
+            },
+        )?;
     }
     Ok(fs::write(state_file.with_file_name(STATUS_FILE), status)?)
 }

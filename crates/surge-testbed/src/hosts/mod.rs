@@ -33,19 +33,32 @@ pub struct Deployment {
 
 impl Deployment {
     /// Reads both files. The host list overrides the scenario's node count and regions.
-    pub fn load(scenario_file: &Path, hosts_file: &Path, override_settings: impl FnOnce(&mut Scenario)) -> Result<Self> {
+    pub fn load(
+        scenario_file: &Path,
+        hosts_file: &Path,
+        override_settings: impl FnOnce(&mut Scenario),
+    ) -> Result<Self> {
         let hosts = HostList::load(hosts_file)?;
         let scenario = Scenario::load(scenario_file, |scenario| {
             override_settings(scenario);
             scenario.network.node_regions = hosts.list_node_regions();
             scenario.network.node_count = scenario.network.node_regions.len();
         })?;
-        Ok(Self { plan: NetworkPlan::new(&scenario)?, hosts })
+        Ok(Self {
+            plan: NetworkPlan::new(&scenario)?,
+            hosts,
+        })
     }
 
     /// Writes the genesis, and the keys and configurations of the nodes of `host_index` or of all
     /// hosts. Returns the genesis hash, which is the same on every host.
-    pub fn write_files(&self, directory: &Path, start_time_s: u64, host_index: Option<usize>, is_emulated: bool) -> Result<Hash32> {
+    pub fn write_files(
+        &self,
+        directory: &Path,
+        start_time_s: u64,
+        host_index: Option<usize>,
+        is_emulated: bool,
+    ) -> Result<Hash32> {
         let nodes = match host_index {
             Some(index) => self.hosts.get_nodes(index)?,
             None => 0..self.plan.nodes.len(),
@@ -57,7 +70,12 @@ impl Deployment {
         );
         let endpoints = &self.hosts.resolve_endpoints()?;
         let _lock = process::lock_directory(directory)?;
-        let layout = NetworkLayout { directory, settings: &self.plan.scenario.network, endpoints, is_emulated };
+        let layout = NetworkLayout {
+            directory,
+            settings: &self.plan.scenario.network,
+            endpoints,
+            is_emulated,
+        };
         let config = layout.write_plan(&self.plan, start_time_s, nodes)?;
         // The files must survive a power loss.
         rustix::fs::sync();
@@ -70,8 +88,15 @@ pub async fn run_nodes(directory: &Path) -> Result<()> {
     let shutdown = process::listen_for_shutdown()?;
     let _lock = process::lock_directory(directory)?;
     let files = (0..MAX_NODE_COUNT).map(|index| NodeFiles::new(directory, index));
-    let mut nodes = files.filter(|files| files.config_file.exists()).map(NodeProcess::start).collect::<Result<Vec<_>>>()?;
-    ensure!(!nodes.is_empty(), "{} holds no node; run `surge hosts genesis` first", directory.display());
+    let mut nodes = files
+        .filter(|files| files.config_file.exists())
+        .map(NodeProcess::start)
+        .collect::<Result<Vec<_>>>()?;
+    ensure!(
+        !nodes.is_empty(),
+        "{} holds no node; run `surge hosts genesis` first",
+        directory.display()
+    );
     tokio::select! {
         _ = process::log_exits(&mut nodes) => {}
         () = shutdown => {}

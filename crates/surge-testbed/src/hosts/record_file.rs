@@ -1,6 +1,10 @@
 //! The record of one host on disk: a version and a [`HostRecord`], in postcard and Zstandard.
 
-use std::{fs::{self, File}, io::Write, path::Path};
+use std::{
+    fs::{self, File},
+    io::Write,
+    path::Path,
+};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -28,7 +32,10 @@ impl HostRecord {
         let decode_file = || {
             let bytes = zstd::decode_all(File::open(path)?)?;
             let (version, body) = postcard::take_from_bytes::<u32>(&bytes)?;
-            ensure!(version == FORMAT_VERSION, "its version is {version}; expected {FORMAT_VERSION}");
+            ensure!(
+                version == FORMAT_VERSION,
+                "its version is {version}; expected {FORMAT_VERSION}"
+            );
             Ok(postcard::from_bytes(body)?)
         };
         decode_file().with_context(|| format!("cannot read the host record {}", path.display()))
@@ -53,7 +60,8 @@ impl HostRecord {
         ensure!(
             self.genesis_hash == expected_hash,
             "the record of host {} has genesis {}, but this scenario, host list and start time yield {expected_hash}",
-            self.host_index, self.genesis_hash
+            self.host_index,
+            self.genesis_hash
         );
         Ok(())
     }

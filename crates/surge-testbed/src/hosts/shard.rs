@@ -34,20 +34,36 @@ impl ShardMap {
     /// Assumes that a crash or a pause of a node hits every process on its host.
     pub fn new(node_hosts: Vec<usize>, faults: &[FaultRecord]) -> Self {
         let mut takeovers = vec![Vec::new(); node_hosts.len()];
-        for fault in faults.iter().filter(|fault| fault.kind.is_crash() || fault.kind == FaultKind::Pause) {
+        for fault in faults
+            .iter()
+            .filter(|fault| fault.kind.is_crash() || fault.kind == FaultKind::Pause)
+        {
             for &node in &fault.nodes {
-                takeovers[node_hosts[node]].push(fault.start_ms.saturating_sub(TAKEOVER_LEAD_MS)..=fault.end_ms + TAKEOVER_LAG_MS);
+                takeovers[node_hosts[node]].push(
+                    fault.start_ms.saturating_sub(TAKEOVER_LEAD_MS)
+                        ..=fault.end_ms + TAKEOVER_LAG_MS,
+                );
             }
         }
-        Self { node_hosts, takeovers }
+        Self {
+            node_hosts,
+            takeovers,
+        }
     }
 
     /// Returns the host of the row's first entry node, so that its requests stay off the peer
     /// link. Around an outage of that host, it is the host to which the row's client fails over.
     pub fn get_host(&self, offset_ms: u64, entry_node: usize) -> usize {
         let scheduled_ms = LOAD_START_MS + offset_ms as RunTime;
-        let mut hosts = iter_failover_order(entry_node, self.node_hosts.len()).map(|node| self.node_hosts[node]);
-        let is_running = |&host: &usize| !self.takeovers[host].iter().any(|period| period.contains(&scheduled_ms));
-        hosts.find(is_running).unwrap_or(self.node_hosts[entry_node])
+        let mut hosts = iter_failover_order(entry_node, self.node_hosts.len())
+            .map(|node| self.node_hosts[node]);
+        let is_running = |&host: &usize| {
+            !self.takeovers[host]
+                .iter()
+                .any(|period| period.contains(&scheduled_ms))
+        };
+        hosts
+            .find(is_running)
+            .unwrap_or(self.node_hosts[entry_node])
     }
 }

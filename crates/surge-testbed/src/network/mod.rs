@@ -55,13 +55,24 @@ impl NetworkPlan {
         genesis.build_config().context("invalid [chain] table")?;
         let mut rng = ChaCha8Rng::seed_from_u64(scenario.seed);
         let faults = scenario.faults.iter();
-        let faults = faults.map(|fault| plan_fault(fault, &nodes, &mut rng)).collect();
-        Ok(Self { scenario: scenario.clone(), nodes, faults, workload: Arc::new(workload), genesis })
+        let faults = faults
+            .map(|fault| plan_fault(fault, &nodes, &mut rng))
+            .collect();
+        Ok(Self {
+            scenario: scenario.clone(),
+            nodes,
+            faults,
+            workload: Arc::new(workload),
+            genesis,
+        })
     }
 
     /// Returns the genesis of a chain whose slot 0 starts at the Unix time `start_time_s`.
     pub fn create_genesis(&self, start_time_s: u64) -> Genesis {
-        Genesis { start_time_s, ..self.genesis.clone() }
+        Genesis {
+            start_time_s,
+            ..self.genesis.clone()
+        }
     }
 
     /// Returns the one-way propagation delay between two nodes.
@@ -73,7 +84,10 @@ impl NetworkPlan {
     /// Returns the faults that `node` must run in a wrapper around its state machine.
     pub fn list_wrapper_faults(&self, node: usize) -> Vec<FaultRecord> {
         let faults = self.faults.iter();
-        faults.filter(|fault| !fault.kind.is_outage() && fault.nodes.contains(&node)).cloned().collect()
+        faults
+            .filter(|fault| !fault.kind.is_outage() && fault.nodes.contains(&node))
+            .cloned()
+            .collect()
     }
 
     /// The duration of one slot.
@@ -83,7 +97,9 @@ impl NetworkPlan {
 
     /// Returns the time at which `slot` begins.
     pub fn get_slot_start_ms(&self, slot: u64) -> RunTime {
-        convert_to_run_time(Duration::from_millis(slot.saturating_mul(self.slot_length_ms())))
+        convert_to_run_time(Duration::from_millis(
+            slot.saturating_mul(self.slot_length_ms()),
+        ))
     }
 
     /// The time at which the load ends.
@@ -93,7 +109,10 @@ impl NetworkPlan {
 
     /// The time by which the load and every fault have ended.
     pub fn drain_start_ms(&self) -> RunTime {
-        self.faults.iter().map(|fault| fault.end_ms).fold(self.load_end_ms(), RunTime::max)
+        self.faults
+            .iter()
+            .map(|fault| fault.end_ms)
+            .fold(self.load_end_ms(), RunTime::max)
     }
 
     /// The time at which a run ends even if transactions are still unconfirmed. By default it
@@ -103,8 +122,12 @@ impl NetworkPlan {
         let block_interval_ms = consensus.slot_length_ms * consensus.slots_per_block;
         let depth_ms = block_interval_ms.saturating_mul(3 * consensus.confirmation_depth);
         let default_timeout = Duration::from_secs(600) + Duration::from_millis(depth_ms);
-        let timeout = self.scenario.drain_timeout_s.map_or(default_timeout, Duration::from_secs_f64);
-        self.drain_start_ms().saturating_add(convert_to_run_time(timeout))
+        let timeout = self
+            .scenario
+            .drain_timeout_s
+            .map_or(default_timeout, Duration::from_secs_f64);
+        self.drain_start_ms()
+            .saturating_add(convert_to_run_time(timeout))
     }
 }
 
@@ -119,7 +142,10 @@ pub fn list_bootstrap_nodes(node: usize, node_count: usize) -> impl Iterator<Ite
 }
 
 /// Assigns regions and stake, and derives every key from `key_seed`.
-pub(crate) fn plan_nodes(settings: &NetworkSettings, key_seed: &[u8]) -> (Vec<PlannedNode>, Vec<GenesisPool>) {
+pub(crate) fn plan_nodes(
+    settings: &NetworkSettings,
+    key_seed: &[u8],
+) -> (Vec<PlannedNode>, Vec<GenesisPool>) {
     let stakes = distribute_stake(settings);
     let (regions, stakes) = match settings.node_regions.as_slice() {
         [] => (assign_regions(&settings.region_weights, &stakes), stakes),
@@ -133,7 +159,11 @@ pub(crate) fn plan_nodes(settings: &NetworkSettings, key_seed: &[u8]) -> (Vec<Pl
             0 => pool.keys.pool = None,
             _ => pools.push(pool.genesis_pool),
         }
-        nodes.push(PlannedNode { region, stake, keys: pool.keys });
+        nodes.push(PlannedNode {
+            region,
+            stake,
+            keys: pool.keys,
+        });
     }
     (nodes, pools)
 }
@@ -146,9 +176,14 @@ fn distribute_stake(settings: &NetworkSettings) -> Vec<Coin> {
     };
     let pool_count = settings.node_count - settings.relay_count;
     // The platform's `powf` may round differently on each host, which would change the genesis.
-    let weights: Vec<f64> = (1..=pool_count).map(|rank| libm::pow(rank as f64, -exponent)).collect();
+    let weights: Vec<f64> = (1..=pool_count)
+        .map(|rank| libm::pow(rank as f64, -exponent))
+        .collect();
     let total_weight: f64 = weights.iter().sum();
-    let mut stakes: Vec<Coin> = weights.iter().map(|weight| (weight / total_weight * TOTAL_STAKE) as Coin).collect();
+    let mut stakes: Vec<Coin> = weights
+        .iter()
+        .map(|weight| (weight / total_weight * TOTAL_STAKE) as Coin)
+        .collect();
     stakes.resize(settings.node_count, 0);
     stakes
 }
@@ -156,7 +191,9 @@ fn distribute_stake(settings: &NetworkSettings) -> Vec<Coin> {
 /// Gives each region its share of the nodes, and as nearly as possible of the stake.
 fn assign_regions(weights: &[f64], stakes: &[Coin]) -> Vec<usize> {
     let find_lowest = |get_cost: &dyn Fn(usize) -> f64| {
-        (0..weights.len()).min_by(|&left, &right| get_cost(left).total_cmp(&get_cost(right))).unwrap_or(0)
+        (0..weights.len())
+            .min_by(|&left, &right| get_cost(left).total_cmp(&get_cost(right)))
+            .unwrap_or(0)
     };
     // Sainte-Laguë apportionment.
     let mut vacancies = vec![0u32; weights.len()];
@@ -165,7 +202,10 @@ fn assign_regions(weights: &[f64], stakes: &[Coin]) -> Vec<usize> {
         vacancies[region] += 1;
     }
     let total_weight: f64 = weights.iter().sum();
-    let mut missing_stakes: Vec<f64> = weights.iter().map(|weight| weight / total_weight * TOTAL_STAKE).collect();
+    let mut missing_stakes: Vec<f64> = weights
+        .iter()
+        .map(|weight| weight / total_weight * TOTAL_STAKE)
+        .collect();
     let assign_region = |&stake: &Coin| {
         let region = find_lowest(&|region| match vacancies[region] {
             0 => f64::INFINITY,
@@ -184,7 +224,10 @@ fn assign_stakes(regions: &[usize], stakes: &[Coin]) -> Vec<Coin> {
     let mut nodes: Vec<usize> = (0..regions.len()).collect();
     nodes.shuffle(&mut ChaCha8Rng::seed_from_u64(0));
     nodes.sort_by_key(|&node| regions[node]);
-    let mut groups: Vec<_> = nodes.chunk_by(|&left, &right| regions[left] == regions[right]).map(<[usize]>::iter).collect();
+    let mut groups: Vec<_> = nodes
+        .chunk_by(|&left, &right| regions[left] == regions[right])
+        .map(<[usize]>::iter)
+        .collect();
     let weights: Vec<f64> = groups.iter().map(|group| group.len() as f64).collect();
     let mut assigned_stakes = vec![0; stakes.len()];
     for (group, &stake) in assign_regions(&weights, stakes).into_iter().zip(stakes) {
@@ -199,11 +242,14 @@ fn plan_fault(fault: &Fault, nodes: &[PlannedNode], rng: &mut ChaCha8Rng) -> Fau
     let mut targets = match (fault.stake_fraction, &fault.nodes) {
         (Some(fraction), _) => select_by_stake(nodes, fraction, rng),
         (None, Some(indexes)) => indexes.clone(),
-        (None, None) => (0..nodes.len()).filter(|&index| Some(nodes[index].region) == fault.region).collect(),
+        (None, None) => (0..nodes.len())
+            .filter(|&index| Some(nodes[index].region) == fault.region)
+            .collect(),
     };
     targets.sort_unstable();
     targets.dedup();
-    let convert_offset = |offset_s| LOAD_START_MS + convert_to_run_time(Duration::from_secs_f64(offset_s));
+    let convert_offset =
+        |offset_s| LOAD_START_MS + convert_to_run_time(Duration::from_secs_f64(offset_s));
     FaultRecord {
         kind: fault.kind,
         nodes: targets,
@@ -221,7 +267,9 @@ fn select_by_stake(nodes: &[PlannedNode], fraction: f64, rng: &mut ChaCha8Rng) -
     const TOLERANCE: f64 = 1e-9;
     let total_stake: Coin = nodes.iter().map(|node| node.stake).sum();
     let required_stake = (total_stake as f64 * fraction * (1.0 - TOLERANCE)) as Coin;
-    let mut pools: Vec<usize> = (0..nodes.len()).filter(|&index| nodes[index].stake > 0).collect();
+    let mut pools: Vec<usize> = (0..nodes.len())
+        .filter(|&index| nodes[index].stake > 0)
+        .collect();
     let draw_selection = |_| {
         pools.shuffle(rng);
         let (mut stake, mut count) = (0, 0);
@@ -231,5 +279,9 @@ fn select_by_stake(nodes: &[PlannedNode], fraction: f64, rng: &mut ChaCha8Rng) -
         }
         (stake, pools[..count].to_vec())
     };
-    (0..DRAW_COUNT).map(draw_selection).min_by_key(|(stake, _)| *stake).unwrap_or_default().1
+    (0..DRAW_COUNT)
+        .map(draw_selection)
+        .min_by_key(|(stake, _)| *stake)
+        .unwrap_or_default()
+        .1
 }

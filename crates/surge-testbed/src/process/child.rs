@@ -33,24 +33,38 @@ impl NodeProcess {
     /// Starts the node again if it was killed.
     pub fn ensure_started(&mut self) -> Result<()> {
         if self.child.is_none() {
-            let child = self.spawn_child().with_context(|| format!("cannot start the node in {}", self.files.directory.display()))?;
+            let child = self.spawn_child().with_context(|| {
+                format!(
+                    "cannot start the node in {}",
+                    self.files.directory.display()
+                )
+            })?;
             self.child = Some(child);
         }
         Ok(())
     }
 
     fn spawn_child(&self) -> std::io::Result<Child> {
-        let log = File::options().create(true).append(true).open(&self.files.log_file)?;
+        let log = File::options()
+            .create(true)
+            .append(true)
+            .open(&self.files.log_file)?;
         let mut command = Command::new(std::env::current_exe()?);
         match self.files.faults_file.exists() {
-            true => command.args(["faulty-node", "--faults"]).arg(&self.files.faults_file),
+            true => command
+                .args(["faulty-node", "--faults"])
+                .arg(&self.files.faults_file),
             false => command.arg("node"),
         };
         command.arg("--config").arg(&self.files.config_file);
         command.args(["--parent-pid", &process::id().to_string()]);
         // In its own process group, a node does not get the terminal's SIGINT before its parent.
         command.process_group(0).kill_on_drop(true);
-        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn()
+        command
+            .stdin(Stdio::null())
+            .stdout(log.try_clone()?)
+            .stderr(log)
+            .spawn()
     }
 
     /// Ends the node with SIGKILL.
@@ -63,7 +77,11 @@ impl NodeProcess {
 
     /// Suspends or resumes the node.
     pub fn set_paused(&self, is_paused: bool) -> Result<()> {
-        self.send_signal(if is_paused { Signal::STOP } else { Signal::CONT })
+        self.send_signal(if is_paused {
+            Signal::STOP
+        } else {
+            Signal::CONT
+        })
     }
 
     /// Describes the exit of a node that ended without this process asking it to, once.
@@ -71,15 +89,23 @@ impl NodeProcess {
         let status = self.child.as_mut()?.try_wait().ok()??;
         self.child = None;
         let log = std::fs::read_to_string(&self.files.log_file).unwrap_or_default();
-        let last_line = log.lines().rfind(|line| !line.is_empty() && !line.starts_with("note:")).unwrap_or_default();
-        Some(format!("a node ended with {status}; {} ends with: {last_line}", self.files.log_file.display()))
+        let last_line = log
+            .lines()
+            .rfind(|line| !line.is_empty() && !line.starts_with("note:"))
+            .unwrap_or_default();
+        Some(format!(
+            "a node ended with {status}; {} ends with: {last_line}",
+            self.files.log_file.display()
+        ))
     }
 
     async fn stop(&mut self) -> Result<()> {
         self.send_signal(Signal::TERM)?;
         self.set_paused(false)?;
         if let Some(child) = &mut self.child
-            && tokio::time::timeout(STOP_TIMEOUT, child.wait()).await.is_err()
+            && tokio::time::timeout(STOP_TIMEOUT, child.wait())
+                .await
+                .is_err()
         {
             child.kill().await?;
         }
@@ -118,7 +144,10 @@ pub fn exit_with_parent(parent_pid: u32) -> Result<()> {
         }
         process::exit(1);
     });
-    ensure!(is_parent_running(), "the parent process {parent_pid} has already ended");
+    ensure!(
+        is_parent_running(),
+        "the parent process {parent_pid} has already ended"
+    );
     Ok(())
 }
 

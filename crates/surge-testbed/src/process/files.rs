@@ -13,7 +13,11 @@ use serde::Serialize;
 use surge_consensus::{ChainConfig, Genesis, NodeKeys};
 use surge_node::{DelayGroup, LinkEmulation, NodeConfig, PeerConfig, api::ApiConfig};
 
-use crate::{network::{NetworkPlan, list_bootstrap_nodes}, record::FaultRecord, scenario::NetworkSettings};
+use crate::{
+    network::{NetworkPlan, list_bootstrap_nodes},
+    record::FaultRecord,
+    scenario::NetworkSettings,
+};
 
 const GENESIS_FILE: &str = "genesis.json";
 const KEYS_FILE: &str = "keys.json";
@@ -74,11 +78,20 @@ pub struct NetworkLayout<'a> {
 
 impl NetworkLayout<'_> {
     /// Writes the genesis of `plan` and the files of `nodes`, and returns the chain's constants.
-    pub fn write_plan(&self, plan: &NetworkPlan, start_time_s: u64, nodes: impl IntoIterator<Item = usize>) -> Result<Arc<ChainConfig>> {
+    pub fn write_plan(
+        &self,
+        plan: &NetworkPlan,
+        start_time_s: u64,
+        nodes: impl IntoIterator<Item = usize>,
+    ) -> Result<Arc<ChainConfig>> {
         let genesis = plan.create_genesis(start_time_s);
         self.write_genesis(&genesis)?;
         for index in nodes {
-            self.write_node(index, &plan.nodes[index].keys, &plan.list_wrapper_faults(index))?;
+            self.write_node(
+                index,
+                &plan.nodes[index].keys,
+                &plan.list_wrapper_faults(index),
+            )?;
         }
         Ok(genesis.build_config()?)
     }
@@ -89,12 +102,20 @@ impl NetworkLayout<'_> {
     }
 
     /// Writes the keys and the configuration of node `index`, and the faults that it must run.
-    pub fn write_node(&self, index: usize, keys: &NodeKeys, wrapper_faults: &[FaultRecord]) -> Result<()> {
+    pub fn write_node(
+        &self,
+        index: usize,
+        keys: &NodeKeys,
+        wrapper_faults: &[FaultRecord],
+    ) -> Result<()> {
         let files = NodeFiles::new(self.directory, index);
         let write_files = || -> Result<()> {
             fs::create_dir_all(&files.directory)?;
             surge_node::write_keys(&files.directory.join(KEYS_FILE), keys)?;
-            fs::write(&files.config_file, toml::to_string(&self.create_config(index))?)?;
+            fs::write(
+                &files.config_file,
+                toml::to_string(&self.create_config(index))?,
+            )?;
             if !wrapper_faults.is_empty() {
                 write_json(&files.faults_file, &wrapper_faults)?;
             }
@@ -114,21 +135,32 @@ impl NetworkLayout<'_> {
             peers: PeerConfig {
                 listen_address: get_listen_address(endpoint.address),
                 public_address: Some(endpoint.address.to_string()),
-                bootstrap_addresses: bootstrap_nodes.map(|node| self.endpoints[node].address.to_string()).collect(),
+                bootstrap_addresses: bootstrap_nodes
+                    .map(|node| self.endpoints[node].address.to_string())
+                    .collect(),
                 link_mbit_s: self.settings.link_mbit_s,
                 target_peer_count: self.settings.target_peer_count,
             },
             api: ApiConfig::new(get_listen_address(endpoint.address)),
-            link_emulation: self.is_emulated.then(|| self.create_link_emulation(endpoint.region)),
+            link_emulation: self
+                .is_emulated
+                .then(|| self.create_link_emulation(endpoint.region)),
         }
     }
 
     fn create_link_emulation(&self, own_region: usize) -> LinkEmulation {
-        let mut addresses_by_region = self.endpoints.iter().map(|endpoint| (endpoint.region, endpoint.address)).into_group_map();
-        let delays = self.settings.region_rtt_ms[own_region].iter().enumerate().map(|(region, rtt_ms)| DelayGroup {
-            delay_ms: rtt_ms / 2.0,
-            addresses: addresses_by_region.remove(&region).unwrap_or_default(),
-        });
+        let mut addresses_by_region = self
+            .endpoints
+            .iter()
+            .map(|endpoint| (endpoint.region, endpoint.address))
+            .into_group_map();
+        let delays = self.settings.region_rtt_ms[own_region]
+            .iter()
+            .enumerate()
+            .map(|(region, rtt_ms)| DelayGroup {
+                delay_ms: rtt_ms / 2.0,
+                addresses: addresses_by_region.remove(&region).unwrap_or_default(),
+            });
         LinkEmulation {
             mbit_s: self.settings.link_mbit_s,
             loss_percent: self.settings.loss_percent,
@@ -160,6 +192,7 @@ pub fn lock_directory(directory: &Path) -> Result<File> {
     let lock = fs::create_dir_all(directory)
         .and_then(|()| File::open(directory))
         .with_context(|| format!("cannot create the directory {}", directory.display()))?;
-    lock.try_lock().with_context(|| format!("another process is using {}", directory.display()))?;
+    lock.try_lock()
+        .with_context(|| format!("another process is using {}", directory.display()))?;
     Ok(lock)
 }

@@ -21,7 +21,9 @@ pub fn allocate_loopback_endpoints(regions: impl Iterator<Item = usize>) -> Resu
         .map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)))
         .filter(|address| TcpListener::bind(address).is_ok() && UdpSocket::bind(address).is_ok());
     let allocate_endpoint = |region| {
-        let address = addresses.next().with_context(|| format!("too few loopback ports in {PORT_RANGE:?} are free"))?;
+        let address = addresses
+            .next()
+            .with_context(|| format!("too few loopback ports in {PORT_RANGE:?} are free"))?;
         Ok(Endpoint { address, region })
     };
     regions.map(allocate_endpoint).collect()

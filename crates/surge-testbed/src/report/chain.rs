@@ -3,7 +3,10 @@
 use itertools::Itertools;
 use serde::Serialize;
 
-use super::{Percentiles, statistics::{compute_ratio, convert_to_load_time_s}};
+use super::{
+    Percentiles,
+    statistics::{compute_ratio, convert_to_load_time_s},
+};
 use crate::{
     client::{NodeView, Timeline, is_honest},
     network::{LOAD_START_MS, NetworkPlan},
@@ -60,23 +63,46 @@ struct Analysis<'a> {
 
 impl ChainFigures {
     pub(super) fn new(plan: &NetworkPlan, record: &RunRecord, timeline: &Timeline) -> Self {
-        let recoveries = (0..record.nodes.len()).map(|node| list_recoveries(plan, record, node)).collect();
-        let analysis = Analysis { plan, record, timeline, recoveries };
+        let recoveries = (0..record.nodes.len())
+            .map(|node| list_recoveries(plan, record, node))
+            .collect();
+        let analysis = Analysis {
+            plan,
+            record,
+            timeline,
+            recoveries,
+        };
         let load_times = LOAD_START_MS..=plan.load_end_ms();
-        let loaded_blocks = record.chain.iter().filter(|block| load_times.contains(&plan.get_slot_start_ms(block.point.slot)));
+        let loaded_blocks = record
+            .chain
+            .iter()
+            .filter(|block| load_times.contains(&plan.get_slot_start_ms(block.point.slot)));
         let last_samples = record.nodes.iter().filter_map(|node| node.samples.last());
         let max_convergence_s = analysis.compute_max_convergence_s(|_| true);
         Self {
             block_count: record.chain.len(),
-            block_adoption_s: loaded_blocks.map(|block| analysis.compute_adoption_delay_ms(&block.point)).collect(),
+            block_adoption_s: loaded_blocks
+                .map(|block| analysis.compute_adoption_delay_ms(&block.point))
+                .collect(),
             orphaned_block_fraction: compute_orphaned_fraction(record),
-            announced_eb_count: last_samples.clone().map(|sample| sample.announced_eb_count).max().unwrap_or(0),
-            certified_eb_count: last_samples.map(|sample| sample.certified_eb_count).max().unwrap_or(0),
+            announced_eb_count: last_samples
+                .clone()
+                .map(|sample| sample.announced_eb_count)
+                .max()
+                .unwrap_or(0),
+            certified_eb_count: last_samples
+                .map(|sample| sample.certified_eb_count)
+                .max()
+                .unwrap_or(0),
             committed_eb_count: record.chain.iter().map(|block| block.eb_count).sum(),
             max_convergence_s,
             // A node applies every block on its way to the tip, so its history is then complete.
             max_backfill_s: max_convergence_s,
-            faults: record.faults.iter().map(|fault| analysis.describe_fault(fault)).collect(),
+            faults: record
+                .faults
+                .iter()
+                .map(|fault| analysis.describe_fault(fault))
+                .collect(),
         }
     }
 }
@@ -84,7 +110,11 @@ impl ChainFigures {
 impl Analysis<'_> {
     fn describe_fault(&self, fault: &FaultRecord) -> FaultFigures {
         let total_stake: u64 = self.plan.nodes.iter().map(|node| node.stake).sum();
-        let stake: u64 = fault.nodes.iter().map(|&node| self.plan.nodes[node].stake).sum();
+        let stake: u64 = fault
+            .nodes
+            .iter()
+            .map(|&node| self.plan.nodes[node].stake)
+            .sum();
         FaultFigures {
             kind: fault.kind,
             start_s: convert_to_load_time_s(fault.start_ms),
@@ -96,8 +126,13 @@ impl Analysis<'_> {
     }
 
     fn compute_max_convergence_s(&self, is_selected: impl Fn(&FaultRecord) -> bool) -> Option<f64> {
-        let recoveries = self.recoveries.iter().flatten().filter(|recovery| is_selected(recovery.fault));
-        let delays = recoveries.map(|recovery| Some(recovery.converged_ms? - recovery.fault.end_ms));
+        let recoveries = self
+            .recoveries
+            .iter()
+            .flatten()
+            .filter(|recovery| is_selected(recovery.fault));
+        let delays =
+            recoveries.map(|recovery| Some(recovery.converged_ms? - recovery.fault.end_ms));
         delays.collect::<Percentiles>().max
     }
 
@@ -105,12 +140,22 @@ impl Analysis<'_> {
     fn compute_adoption_delay_ms(&self, point: &BlockPoint) -> Option<RunTime> {
         let forged_ms = self.plan.get_slot_start_ms(point.slot);
         let get_adoption = |node: usize| {
-            let adopted_ms = self.timeline.get_adoption_time(node, point.height).unwrap_or(RunTime::MAX);
-            let was_offline = self.recoveries[node].iter().any(|recovery| recovery.has_delayed(forged_ms, adopted_ms));
-            (is_honest(&self.record.faults, node) && !was_offline).then_some((adopted_ms, self.plan.nodes[node].stake))
+            let adopted_ms = self
+                .timeline
+                .get_adoption_time(node, point.height)
+                .unwrap_or(RunTime::MAX);
+            let was_offline = self.recoveries[node]
+                .iter()
+                .any(|recovery| recovery.has_delayed(forged_ms, adopted_ms));
+            (is_honest(&self.record.faults, node) && !was_offline)
+                .then_some((adopted_ms, self.plan.nodes[node].stake))
         };
-        let adoptions: Vec<_> = (0..self.plan.nodes.len()).filter_map(get_adoption).sorted().collect();
-        let mut missing_stake = adoptions.iter().map(|(_, stake)| stake).sum::<u64>() * ADOPTION_PERCENT / 100;
+        let adoptions: Vec<_> = (0..self.plan.nodes.len())
+            .filter_map(get_adoption)
+            .sorted()
+            .collect();
+        let mut missing_stake =
+            adoptions.iter().map(|(_, stake)| stake).sum::<u64>() * ADOPTION_PERCENT / 100;
         for (adopted_ms, stake) in adoptions {
             missing_stake = missing_stake.saturating_sub(stake);
             if missing_stake == 0 {
@@ -129,24 +174,53 @@ impl Recovery<'_> {
             FaultKind::Partition => self.fault.end_ms,
             _ => self.fault.start_ms,
         };
-        adopted_ms >= earliest_delayed_ms && self.converged_ms.is_none_or(|converged_ms| forged_ms <= converged_ms)
+        adopted_ms >= earliest_delayed_ms
+            && self
+                .converged_ms
+                .is_none_or(|converged_ms| forged_ms <= converged_ms)
     }
 }
 
-fn list_recoveries<'a>(plan: &NetworkPlan, record: &'a RunRecord, node: usize) -> Vec<Recovery<'a>> {
+fn list_recoveries<'a>(
+    plan: &NetworkPlan,
+    record: &'a RunRecord,
+    node: usize,
+) -> Vec<Recovery<'a>> {
     // Either side of a partition may be the one that has to switch.
-    let affects_node = |fault: &&FaultRecord| fault.kind == FaultKind::Partition || (fault.kind.is_outage() && fault.nodes.contains(&node));
-    let faults = record.faults.iter().filter(affects_node).filter(|fault| fault.end_ms <= record.end_ms);
-    faults.map(|fault| Recovery { fault, converged_ms: find_convergence_ms(plan, record, node, fault.end_ms) }).collect()
+    let affects_node = |fault: &&FaultRecord| {
+        fault.kind == FaultKind::Partition
+            || (fault.kind.is_outage() && fault.nodes.contains(&node))
+    };
+    let faults = record
+        .faults
+        .iter()
+        .filter(affects_node)
+        .filter(|fault| fault.end_ms <= record.end_ms);
+    faults
+        .map(|fault| Recovery {
+            fault,
+            converged_ms: find_convergence_ms(plan, record, node, fault.end_ms),
+        })
+        .collect()
 }
 
 /// Returns the first time from `start_ms` on at which `node` was synced and had the common tip.
-fn find_convergence_ms(plan: &NetworkPlan, record: &RunRecord, node: usize, start_ms: RunTime) -> Option<RunTime> {
+fn find_convergence_ms(
+    plan: &NetworkPlan,
+    record: &RunRecord,
+    node: usize,
+    start_ms: RunTime,
+) -> Option<RunTime> {
     /// A block younger than this is still spreading, so its parent is the common tip.
     const DIFFUSION_MS: RunTime = 2_000;
     let has_converged = |view: &NodeView, time_ms: RunTime| {
-        let count = record.chain.partition_point(|block| plan.get_slot_start_ms(block.point.slot) + DIFFUSION_MS <= time_ms);
-        view.is_serving() && record.chain[..count].last().is_none_or(|tip| view.get_depth(&tip.point).is_some())
+        let count = record.chain.partition_point(|block| {
+            plan.get_slot_start_ms(block.point.slot) + DIFFUSION_MS <= time_ms
+        });
+        view.is_serving()
+            && record.chain[..count]
+                .last()
+                .is_none_or(|tip| view.get_depth(&tip.point).is_some())
     };
     let (mut view, mut time_ms) = (NodeView::default(), start_ms);
     for event in &record.nodes[node].events {
@@ -162,9 +236,14 @@ fn find_convergence_ms(plan: &NetworkPlan, record: &RunRecord, node: usize, star
 fn compute_orphaned_fraction(record: &RunRecord) -> Option<f64> {
     let events = record.nodes.iter().flat_map(|node| &node.events);
     let hashes = events.filter_map(|event| match event.kind {
-        NodeEventKind::Block { point, .. } if point.height as usize <= record.chain.len() => Some(point.hash),
+        NodeEventKind::Block { point, .. } if point.height as usize <= record.chain.len() => {
+            Some(point.hash)
+        }
         _ => None,
     });
     let adopted_count = hashes.unique().count();
-    compute_ratio(adopted_count.saturating_sub(record.chain.len()) as f64, adopted_count as f64)
+    compute_ratio(
+        adopted_count.saturating_sub(record.chain.len()) as f64,
+        adopted_count as f64,
+    )
 }

@@ -22,8 +22,14 @@ pub(super) fn render_page(report: &Report) -> Result<String> {
     let headlines = [
         (format_percentile(load.latency_s.p99), "p99 latency"),
         (format_percentile(load.latency_s.p50), "median latency"),
-        (format_percent(load.within_60_s_fraction), "landed within 60 s"),
-        (format!("{:.0} tx/s", load.landed_tx_per_s), "landed while the load ran"),
+        (
+            format_percent(load.within_60_s_fraction),
+            "landed within 60 s",
+        ),
+        (
+            format!("{:.0} tx/s", load.landed_tx_per_s),
+            "landed while the load ran",
+        ),
     ];
     let page = html! {
         (DOCTYPE)
@@ -62,7 +68,11 @@ pub(super) fn render_page(report: &Report) -> Result<String> {
 }
 
 fn render_plot(report: &Report, plot: &Plot) -> Result<Markup> {
-    let end_s = report.load.load_intervals.last().map_or(0.0, |interval| interval.start_s);
+    let end_s = report
+        .load
+        .load_intervals
+        .last()
+        .map_or(0.0, |interval| interval.start_s);
     Ok(html! {
         h2 { (plot.title) }
         div.legend {
@@ -79,44 +89,95 @@ fn render_plot(report: &Report, plot: &Plot) -> Result<Markup> {
 fn create_plots(report: &Report) -> [Plot; 3] {
     let create_series = |label: &str, get_value: fn(&LoadInterval) -> Option<f64>| {
         let intervals = report.load.load_intervals.iter();
-        let points = intervals.filter_map(|interval| Some((interval.start_s, get_value(interval)?)));
-        Series { label: label.into(), points: points.collect() }
+        let points =
+            intervals.filter_map(|interval| Some((interval.start_s, get_value(interval)?)));
+        Series {
+            label: label.into(),
+            points: points.collect(),
+        }
     };
     let rates = vec![
         create_series("offered", |interval| Some(interval.offered_tx_per_s)),
-        smooth_series(create_series("landed, mean of 30 s", |interval| Some(interval.landed_tx_per_s))),
-        create_series("refused, expired or unresolved", |interval| Some(interval.missed_tx_per_s)),
+        smooth_series(create_series("landed, mean of 30 s", |interval| {
+            Some(interval.landed_tx_per_s)
+        })),
+        create_series("refused, expired or unresolved", |interval| {
+            Some(interval.missed_tx_per_s)
+        }),
     ];
     let latencies = vec![
         create_series("p50", |interval| interval.landed_latency_s.p50),
         create_series("p99", |interval| interval.landed_latency_s.p99),
     ];
     [
-        Plot { title: "Offered and landed rate", unit: "tx/s", series: rates, limit: None },
-        Plot { title: "Latency of landed transactions, by time of submission", unit: "seconds", series: latencies, limit: Some(convert_to_seconds(TARGET_LATENCY_MS)) },
-        Plot { title: "Downlink of the median node, by message kind", unit: "Mb/s", series: create_link_series(report), limit: Some(report.link_mbit_s) },
+        Plot {
+            title: "Offered and landed rate",
+            unit: "tx/s",
+            series: rates,
+            limit: None,
+        },
+        Plot {
+            title: "Latency of landed transactions, by time of submission",
+            unit: "seconds",
+            series: latencies,
+            limit: Some(convert_to_seconds(TARGET_LATENCY_MS)),
+        },
+        Plot {
+            title: "Downlink of the median node, by message kind",
+            unit: "Mb/s",
+            series: create_link_series(report),
+            limit: Some(report.link_mbit_s),
+        },
     ]
 }
 
 /// Averages each point with its neighbours, because blocks land transactions in bursts.
 fn smooth_series(series: Series) -> Series {
-    let points = series.points.iter().enumerate().map(|(index, &(time_s, _))| {
-        let window = &series.points[index.saturating_sub(1)..series.points.len().min(index + 2)];
-        (time_s, window.iter().map(|point| point.1).sum::<f64>() / window.len() as f64)
-    });
-    Series { points: points.collect(), label: series.label }
+    let points = series
+        .points
+        .iter()
+        .enumerate()
+        .map(|(index, &(time_s, _))| {
+            let window =
+                &series.points[index.saturating_sub(1)..series.points.len().min(index + 2)];
+            (
+                time_s,
+                window.iter().map(|point| point.1).sum::<f64>() / window.len() as f64,
+            )
+        });
+    Series {
+        points: points.collect(),
+        label: series.label,
+    }
 }
 
 fn create_link_series(report: &Report) -> Vec<Series> {
     let create_series = |kind: Option<&String>| {
-        let intervals = report.resources.link_intervals.iter().filter(|interval| interval.start_s >= 0.0);
+        let intervals = report
+            .resources
+            .link_intervals
+            .iter()
+            .filter(|interval| interval.start_s >= 0.0);
         let points = intervals.map(|interval| {
-            let rates = interval.received_mbit_s_by_kind.iter().filter(|(name, _)| kind.is_none_or(|kind| kind == *name));
+            let rates = interval
+                .received_mbit_s_by_kind
+                .iter()
+                .filter(|(name, _)| kind.is_none_or(|kind| kind == *name));
             (interval.start_s, rates.map(|(_, rate)| rate).sum())
         });
-        Series { label: kind.map_or("total", String::as_str).into(), points: points.collect() }
+        Series {
+            label: kind.map_or("total", String::as_str).into(),
+            points: points.collect(),
+        }
     };
-    let kinds = report.resources.received_bytes_by_kind.iter().sorted_by_key(|(_, bytes)| Reverse(**bytes));
+    let kinds = report
+        .resources
+        .received_bytes_by_kind
+        .iter()
+        .sorted_by_key(|(_, bytes)| Reverse(**bytes));
     let kinds = kinds.take(PLOTTED_KIND_COUNT).map(|(kind, _)| Some(kind));
-    std::iter::once(None).chain(kinds).map(create_series).collect()
+    std::iter::once(None)
+        .chain(kinds)
+        .map(create_series)
+        .collect()
 }

@@ -3,7 +3,10 @@
 use itertools::Itertools;
 use serde::Serialize;
 
-use super::{ByKind, Percentiles, statistics::{compute_ratio, convert_to_seconds}};
+use super::{
+    ByKind, Percentiles,
+    statistics::{compute_ratio, convert_to_seconds},
+};
 use crate::{
     client::{Outcome, Timeline},
     network::{LOAD_START_MS, NetworkPlan},
@@ -66,14 +69,35 @@ impl LoadFigures {
         let rows = &record.rows;
         let outcome_counts = rows.iter().map(Outcome::of_row).counts();
         let count_rows = |outcome| outcome_counts.get(&outcome).copied().unwrap_or(0);
-        let latencies: Vec<_> = rows.iter().map(|row| timeline.get_latency_ms(row)).collect();
-        let latencies_by_kind = rows.iter().map(|row| row.kind).zip(latencies.iter().copied()).into_grouping_map().collect::<Vec<_>>();
-        let on_time_count = latencies.iter().flatten().filter(|&&latency| latency <= TARGET_LATENCY_MS).count();
-        let landed: Vec<_> = rows.iter().filter_map(|row| find_landing(plan, record, row)).collect();
+        let latencies: Vec<_> = rows
+            .iter()
+            .map(|row| timeline.get_latency_ms(row))
+            .collect();
+        let latencies_by_kind = rows
+            .iter()
+            .map(|row| row.kind)
+            .zip(latencies.iter().copied())
+            .into_grouping_map()
+            .collect::<Vec<_>>();
+        let on_time_count = latencies
+            .iter()
+            .flatten()
+            .filter(|&&latency| latency <= TARGET_LATENCY_MS)
+            .count();
+        let landed: Vec<_> = rows
+            .iter()
+            .filter_map(|row| find_landing(plan, record, row))
+            .collect();
         let load_end_ms = plan.load_end_ms();
-        let compute_rate = |count: usize| compute_ratio(count as f64, plan.workload.duration().as_secs_f64()).unwrap_or(0.0);
-        let attempts = rows.iter().flat_map(|row| &row.submissions).flat_map(|submission| &submission.attempts);
-        let answered = attempts.filter(|attempt| matches!(attempt.answer, Answer::Admitted | Answer::Overloaded));
+        let compute_rate = |count: usize| {
+            compute_ratio(count as f64, plan.workload.duration().as_secs_f64()).unwrap_or(0.0)
+        };
+        let attempts = rows
+            .iter()
+            .flat_map(|row| &row.submissions)
+            .flat_map(|submission| &submission.attempts);
+        let answered = attempts
+            .filter(|attempt| matches!(attempt.answer, Answer::Admitted | Answer::Overloaded));
         Self {
             submitted_count: rows.len(),
             landed_count: count_rows(Outcome::Landed),
@@ -82,15 +106,31 @@ impl LoadFigures {
             unresolved_count: count_rows(Outcome::Unresolved),
             landed_bytes: landed.iter().map(|row| u64::from(row.size_bytes)).sum(),
             offered_tx_per_s: compute_rate(rows.len()),
-            landed_tx_per_s: compute_rate(landed.iter().filter(|row| row.forged_ms <= load_end_ms).count()),
+            landed_tx_per_s: compute_rate(
+                landed
+                    .iter()
+                    .filter(|row| row.forged_ms <= load_end_ms)
+                    .count(),
+            ),
             latency_s: latencies.iter().copied().collect(),
             landed_latency_s: latencies.iter().copied().filter(Option::is_some).collect(),
-            latency_by_kind_s: latencies_by_kind.into_iter().map(|(kind, samples)| (kind.to_string(), samples.into_iter().collect())).collect(),
-            confirmation_latency_s: rows.iter().map(|row| timeline.get_confirmation_latency_ms(row)).collect(),
+            latency_by_kind_s: latencies_by_kind
+                .into_iter()
+                .map(|(kind, samples)| (kind.to_string(), samples.into_iter().collect()))
+                .collect(),
+            confirmation_latency_s: rows
+                .iter()
+                .map(|row| timeline.get_confirmation_latency_ms(row))
+                .collect(),
             send_delay_s: rows.iter().map(get_send_delay_ms).collect(),
-            answer_latency_s: answered.map(|attempt| Some(attempt.answered_ms.saturating_sub(attempt.sent_ms))).collect(),
+            answer_latency_s: answered
+                .map(|attempt| Some(attempt.answered_ms.saturating_sub(attempt.sent_ms)))
+                .collect(),
             within_60_s_fraction: compute_ratio(on_time_count as f64, rows.len() as f64),
-            ranking_block_fraction: compute_ratio(landed.iter().filter(|row| row.is_in_body).count() as f64, landed.len() as f64),
+            ranking_block_fraction: compute_ratio(
+                landed.iter().filter(|row| row.is_in_body).count() as f64,
+                landed.len() as f64,
+            ),
             load_intervals: compute_intervals(record, &latencies, &landed),
         }
     }
@@ -109,10 +149,21 @@ fn find_landing(plan: &NetworkPlan, record: &RunRecord, row: &RowRecord) -> Opti
 }
 
 fn get_send_delay_ms(row: &RowRecord) -> Option<RunTime> {
-    Some(row.submissions.first()?.attempts.first()?.sent_ms.saturating_sub(row.scheduled_ms))
+    Some(
+        row.submissions
+            .first()?
+            .attempts
+            .first()?
+            .sent_ms
+            .saturating_sub(row.scheduled_ms),
+    )
 }
 
-fn compute_intervals(record: &RunRecord, latencies: &[Option<RunTime>], landed: &[LandedRow]) -> Vec<LoadInterval> {
+fn compute_intervals(
+    record: &RunRecord,
+    latencies: &[Option<RunTime>],
+    landed: &[LandedRow],
+) -> Vec<LoadInterval> {
     let get_index = |time_ms: RunTime| time_ms.saturating_sub(LOAD_START_MS) / INTERVAL_MS;
     let compute_rate = |count: usize| count as f64 / convert_to_seconds(INTERVAL_MS);
     let indexes = record.rows.iter().map(|row| get_index(row.scheduled_ms));
@@ -124,9 +175,13 @@ fn compute_intervals(record: &RunRecord, latencies: &[Option<RunTime>], landed: 
             start_s: convert_to_seconds(index * INTERVAL_MS),
             offered_tx_per_s: compute_rate(latencies.len()),
             landed_tx_per_s: compute_rate(landed_counts.get(&index).copied().unwrap_or(0)),
-            missed_tx_per_s: compute_rate(latencies.iter().filter(|latency| latency.is_none()).count()),
+            missed_tx_per_s: compute_rate(
+                latencies.iter().filter(|latency| latency.is_none()).count(),
+            ),
             landed_latency_s: latencies.into_iter().filter(Option::is_some).collect(),
         }
     };
-    (0..=get_index(record.end_ms)).map(create_interval).collect()
+    (0..=get_index(record.end_ms))
+        .map(create_interval)
+        .collect()
 }

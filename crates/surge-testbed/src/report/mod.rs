@@ -86,7 +86,12 @@ impl Report {
                 }
             };
         }
-        let Self { load, chain, resources, .. } = self;
+        let Self {
+            load,
+            chain,
+            resources,
+            ..
+        } = self;
         check_threshold!(load.latency_s.p50, <= max_latency_p50_s);
         check_threshold!(load.latency_s.p99, <= max_latency_p99_s);
         check_threshold!(load.confirmation_latency_s.p99, <= max_confirmation_latency_p99_s);
@@ -102,14 +107,26 @@ impl Report {
 }
 
 /// Writes the three report files into `output_directory`.
-pub fn write_report(plan: &NetworkPlan, record: &RunRecord, violations: Vec<Violation>, output_directory: &Path) -> Result<Report> {
+pub fn write_report(
+    plan: &NetworkPlan,
+    record: &RunRecord,
+    violations: Vec<Violation>,
+    output_directory: &Path,
+) -> Result<Report> {
     let report = Report::new(plan, record, violations);
     let write_files = || -> Result<()> {
         fs::create_dir_all(output_directory)?;
-        fs::write(output_directory.join("report.json"), serde_json::to_vec_pretty(&report)?)?;
-        fs::write(output_directory.join("report.html"), html::render_page(&report)?)?;
+        fs::write(
+            output_directory.join("report.json"),
+            serde_json::to_vec_pretty(&report)?,
+        )?;
+        fs::write(
+            output_directory.join("report.html"),
+            html::render_page(&report)?,
+        )?;
         transactions::write_transactions(record, &output_directory.join("transactions.csv"))
     };
-    write_files().with_context(|| format!("cannot write the report to {}", output_directory.display()))?;
+    write_files()
+        .with_context(|| format!("cannot write the report to {}", output_directory.display()))?;
     Ok(report)
 }

@@ -45,13 +45,22 @@ impl Plot {
     }
 
     fn draw_chart(&self, backend: SVGBackend, end_s: f64, faults: &[FaultFigures]) -> Result<()> {
-        let values = self.series.iter().flat_map(|series| &series.points).map(|point| point.1);
+        let values = self
+            .series
+            .iter()
+            .flat_map(|series| &series.points)
+            .map(|point| point.1);
         let max_value = values.chain(self.limit).fold(1.0, f64::max) * 1.1;
         let font = ("sans-serif", 15);
         let area = backend.into_drawing_area();
-        let mut chart = ChartBuilder::on(&area).margin(12).x_label_area_size(40).y_label_area_size(60).build_cartesian_2d(0.0..end_s, 0.0..max_value)?;
+        let mut chart = ChartBuilder::on(&area)
+            .margin(12)
+            .x_label_area_size(40)
+            .y_label_area_size(60)
+            .build_cartesian_2d(0.0..end_s, 0.0..max_value)?;
         let format_label = |value: &f64| ((value * 100.0).round() / 100.0).to_string();
-        chart.configure_mesh()
+        chart
+            .configure_mesh()
             .max_light_lines(0)
             .bold_line_style(BLACK.mix(0.07))
             .y_labels(6)
@@ -64,13 +73,25 @@ impl Plot {
         for (fault, level) in faults.iter().zip([0.99, 0.92, 0.85].into_iter().cycle()) {
             let corners = [(fault.start_s, 0.0), (fault.end_s, max_value)];
             chart.draw_series([Rectangle::new(corners, RED.mix(0.1).filled())])?;
-            chart.draw_series([Text::new(fault.kind.to_string(), (fault.start_s, max_value * level), font)])?;
+            chart.draw_series([Text::new(
+                fault.kind.to_string(),
+                (fault.start_s, max_value * level),
+                font,
+            )])?;
         }
         if let Some(limit) = self.limit {
-            chart.draw_series(DashedLineSeries::new([(0.0, limit), (end_s, limit)], 6, 6, BLACK.mix(0.5).into()))?;
+            chart.draw_series(DashedLineSeries::new(
+                [(0.0, limit), (end_s, limit)],
+                6,
+                6,
+                BLACK.mix(0.5).into(),
+            ))?;
         }
         for (series, color) in self.iter_colored_series() {
-            chart.draw_series(LineSeries::new(series.points.iter().copied(), color.stroke_width(2)))?;
+            chart.draw_series(LineSeries::new(
+                series.points.iter().copied(),
+                color.stroke_width(2),
+            ))?;
         }
         Ok(area.present()?)
     }

@@ -3,7 +3,10 @@
 use itertools::Itertools;
 use serde::Serialize;
 
-use super::{ByKind, statistics::{compute_ratio, convert_to_load_time_s}};
+use super::{
+    ByKind,
+    statistics::{compute_ratio, convert_to_load_time_s},
+};
 use crate::{
     network::{LOAD_START_MS, NetworkPlan},
     record::{CounterSample, Mode, NodeRecord, RunRecord, RunTime},
@@ -40,40 +43,80 @@ pub struct LinkInterval {
 
 impl ResourceFigures {
     pub(super) fn new(plan: &NetworkPlan, record: &RunRecord, landed_bytes: u64) -> Self {
-        let get_received_bytes = |node: &&NodeRecord| node.samples.last().map(|sample| sample.received_ip_bytes);
-        let median_node = record.nodes.iter().sorted_by_key(get_received_bytes).nth(record.nodes.len() / 2);
+        let get_received_bytes =
+            |node: &&NodeRecord| node.samples.last().map(|sample| sample.received_ip_bytes);
+        let median_node = record
+            .nodes
+            .iter()
+            .sorted_by_key(get_received_bytes)
+            .nth(record.nodes.len() / 2);
         let median_samples = median_node.map_or(&[][..], |node| &node.samples);
         let compute_max_rate = |get_counter| {
-            let rates = record.nodes.iter().filter_map(|node| compute_rate_per_ms(node, plan.load_end_ms(), get_counter));
+            let rates = record
+                .nodes
+                .iter()
+                .filter_map(|node| compute_rate_per_ms(node, plan.load_end_ms(), get_counter));
             rates.max_by(f64::total_cmp)
         };
-        let peak_rss_bytes = record.nodes.iter().flat_map(|node| &node.samples).map(|sample| sample.peak_rss_bytes).max();
+        let peak_rss_bytes = record
+            .nodes
+            .iter()
+            .flat_map(|node| &node.samples)
+            .map(|sample| sample.peak_rss_bytes)
+            .max();
         let has_processes = record.mode == Mode::Processes;
         Self {
-            wire_bytes_per_payload_byte: median_samples.last().and_then(|sample| compute_ratio(sample.received_ip_bytes as f64, landed_bytes as f64)),
-            received_bytes_by_kind: median_samples.last().map(split_received_bytes).unwrap_or_default(),
-            max_egress_mbit_s: compute_max_rate(|sample| sample.sent_ip_bytes).map(|rate| rate * MBIT_S_PER_BYTE_MS),
+            wire_bytes_per_payload_byte: median_samples.last().and_then(|sample| {
+                compute_ratio(sample.received_ip_bytes as f64, landed_bytes as f64)
+            }),
+            received_bytes_by_kind: median_samples
+                .last()
+                .map(split_received_bytes)
+                .unwrap_or_default(),
+            max_egress_mbit_s: compute_max_rate(|sample| sample.sent_ip_bytes)
+                .map(|rate| rate * MBIT_S_PER_BYTE_MS),
             cpu_cores_per_node: compute_max_rate(|sample| sample.cpu_ms).filter(|_| has_processes),
-            peak_rss_mib: peak_rss_bytes.filter(|_| has_processes).map(|bytes| bytes as f64 / f64::from(1 << 20)),
+            peak_rss_mib: peak_rss_bytes
+                .filter(|_| has_processes)
+                .map(|bytes| bytes as f64 / f64::from(1 << 20)),
             host_cpu_fraction: record.host_cpu_fraction,
             is_host_cpu_limited: record.host_cpu_fraction >= Some(CPU_LIMIT_FRACTION),
-            link_intervals: median_samples.iter().tuple_windows().map(|(start, end)| compute_interval(start, end)).collect(),
+            link_intervals: median_samples
+                .iter()
+                .tuple_windows()
+                .map(|(start, end)| compute_interval(start, end))
+                .collect(),
         }
     }
 }
 
 /// Returns a counter's mean rate between the samples nearest to the start and end of the load.
-fn compute_rate_per_ms(node: &NodeRecord, load_end_ms: RunTime, get_counter: fn(&CounterSample) -> u64) -> Option<f64> {
-    let start_index = node.samples.iter().position_min_by_key(|sample| sample.at_ms.abs_diff(LOAD_START_MS))?;
+fn compute_rate_per_ms(
+    node: &NodeRecord,
+    load_end_ms: RunTime,
+    get_counter: fn(&CounterSample) -> u64,
+) -> Option<f64> {
+    let start_index = node
+        .samples
+        .iter()
+        .position_min_by_key(|sample| sample.at_ms.abs_diff(LOAD_START_MS))?;
     let start = &node.samples[start_index];
-    let end = node.samples[start_index + 1..].iter().min_by_key(|sample| sample.at_ms.abs_diff(load_end_ms))?;
-    compute_ratio(get_counter(end).saturating_sub(get_counter(start)) as f64, end.at_ms.saturating_sub(start.at_ms).into())
+    let end = node.samples[start_index + 1..]
+        .iter()
+        .min_by_key(|sample| sample.at_ms.abs_diff(load_end_ms))?;
+    compute_ratio(
+        get_counter(end).saturating_sub(get_counter(start)) as f64,
+        end.at_ms.saturating_sub(start.at_ms).into(),
+    )
 }
 
 fn split_received_bytes(sample: &CounterSample) -> ByKind<u64> {
     let mut bytes_by_kind = sample.received_bytes_by_kind.clone();
     let message_bytes = bytes_by_kind.values().sum();
-    bytes_by_kind.insert("transport".into(), sample.received_ip_bytes.saturating_sub(message_bytes));
+    bytes_by_kind.insert(
+        "transport".into(),
+        sample.received_ip_bytes.saturating_sub(message_bytes),
+    );
     bytes_by_kind
 }
 
@@ -84,5 +127,8 @@ fn compute_interval(start: &CounterSample, end: &CounterSample) -> LinkInterval 
         let increase = bytes.saturating_sub(start_bytes.get(&kind).copied().unwrap_or(0));
         (kind, increase as f64 / duration_ms * MBIT_S_PER_BYTE_MS)
     });
-    LinkInterval { start_s: convert_to_load_time_s(start.at_ms), received_mbit_s_by_kind: rates.collect() }
+    LinkInterval {
+        start_s: convert_to_load_time_s(start.at_ms),
+        received_mbit_s_by_kind: rates.collect(),
+    }
 }

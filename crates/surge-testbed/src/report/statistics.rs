@@ -17,13 +17,22 @@ impl FromIterator<Option<RunTime>> for Percentiles {
     /// Collects durations in milliseconds. `None` is a miss, which ranks above every duration.
     fn from_iter<I: IntoIterator<Item = Option<RunTime>>>(samples: I) -> Self {
         let mut sample_count: usize = 0;
-        let mut durations: Vec<RunTime> = samples.into_iter().inspect(|_| sample_count += 1).flatten().collect();
+        let mut durations: Vec<RunTime> = samples
+            .into_iter()
+            .inspect(|_| sample_count += 1)
+            .flatten()
+            .collect();
         durations.sort_unstable();
         let select = |percent: usize| {
             let index = (sample_count * percent).div_ceil(100).checked_sub(1)?;
             durations.get(index).copied().map(convert_to_seconds)
         };
-        Self { p50: select(50), p95: select(95), p99: select(99), max: select(100) }
+        Self {
+            p50: select(50),
+            p95: select(95),
+            p99: select(99),
+            max: select(100),
+        }
     }
 }
 

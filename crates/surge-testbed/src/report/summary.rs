@@ -18,35 +18,65 @@ impl Report {
             Mode::Processes => "node processes",
             Mode::Simulation => "simulated nodes",
         };
-        format!("{} {nodes}, {} Mb/s links, chain rule {}, seed {}", self.node_count, self.link_mbit_s, self.chain_rule, self.seed)
+        format!(
+            "{} {nodes}, {} Mb/s links, chain rule {}, seed {}",
+            self.node_count, self.link_mbit_s, self.chain_rule, self.seed
+        )
     }
 
     pub(super) fn format_verdict(&self) -> String {
         match self.has_passed() {
             true => "PASSED: every promise held".into(),
-            false => format!("FAILED: {} broken promises, {} missed expectations", self.violations.len(), self.missed_expectations.len()),
+            false => format!(
+                "FAILED: {} broken promises, {} missed expectations",
+                self.violations.len(),
+                self.missed_expectations.len()
+            ),
         }
     }
 
     pub(super) fn list_failures(&self) -> Vec<String> {
         let violations = self.violations.iter().take(MAX_LISTED_VIOLATION_COUNT);
-        let violations = violations.map(|violation| format!("{}: {}", violation.promise, violation.evidence));
-        violations.chain(self.missed_expectations.iter().cloned()).collect()
+        let violations =
+            violations.map(|violation| format!("{}: {}", violation.promise, violation.evidence));
+        violations
+            .chain(self.missed_expectations.iter().cloned())
+            .collect()
     }
 
     pub(super) fn list_lines(&self) -> Vec<Line> {
-        [self.list_load_lines(), self.list_chain_lines(), self.list_resource_lines()].concat()
+        [
+            self.list_load_lines(),
+            self.list_chain_lines(),
+            self.list_resource_lines(),
+        ]
+        .concat()
     }
 
     fn list_load_lines(&self) -> Vec<Line> {
         let load = &self.load;
         let counts = format!(
             "{} submitted, {} landed, {} refused, {} expired, {} unresolved",
-            load.submitted_count, load.landed_count, load.refused_count, load.expired_count, load.unresolved_count
+            load.submitted_count,
+            load.landed_count,
+            load.refused_count,
+            load.expired_count,
+            load.unresolved_count
         );
-        let rates = format!("{:.0} tx/s offered, {:.0} tx/s landed while the load ran", load.offered_tx_per_s, load.landed_tx_per_s);
-        let latency = format!("{}; {} within 60 s", load.latency_s, format_percent(load.within_60_s_fraction));
-        let mut lines = vec![("Transactions", counts), ("Mean rate", rates), ("Latency", latency)];
+        let rates = format!(
+            "{:.0} tx/s offered, {:.0} tx/s landed while the load ran",
+            load.offered_tx_per_s, load.landed_tx_per_s
+        );
+        let latency = format!(
+            "{}; {} within 60 s",
+            load.latency_s,
+            format_percent(load.within_60_s_fraction)
+        );
+        let mut lines = vec![
+            ("Transactions", counts),
+            ("Mean rate", rates),
+            ("Latency", latency),
+        ];
         if load.landed_latency_s != load.latency_s {
             lines.push(("Without misses", load.landed_latency_s.to_string()));
         }
@@ -58,11 +88,25 @@ impl Report {
         let chain = &self.chain;
         let blocks = format!(
             "{} on the chain, {} orphaned; their bodies carry {} of what landed",
-            chain.block_count, format_percent(chain.orphaned_block_fraction), format_percent(self.load.ranking_block_fraction)
+            chain.block_count,
+            format_percent(chain.orphaned_block_fraction),
+            format_percent(self.load.ranking_block_fraction)
         );
-        let endorser_blocks = format!("{} announced, {} certified, {} committed", chain.announced_eb_count, chain.certified_eb_count, chain.committed_eb_count);
-        let mut lines = vec![("Ranking blocks", blocks), ("Block adoption", chain.block_adoption_s.to_string()), ("Endorser blocks", endorser_blocks)];
-        lines.extend(chain.faults.iter().map(|fault| ("Fault", describe_fault(fault))));
+        let endorser_blocks = format!(
+            "{} announced, {} certified, {} committed",
+            chain.announced_eb_count, chain.certified_eb_count, chain.committed_eb_count
+        );
+        let mut lines = vec![
+            ("Ranking blocks", blocks),
+            ("Block adoption", chain.block_adoption_s.to_string()),
+            ("Endorser blocks", endorser_blocks),
+        ];
+        lines.extend(
+            chain
+                .faults
+                .iter()
+                .map(|fault| ("Fault", describe_fault(fault))),
+        );
         lines
     }
 
@@ -70,17 +114,43 @@ impl Report {
         let resources = &self.resources;
         let link = format!(
             "{} received per payload byte; the busiest node sent {}",
-            format_number(resources.wire_bytes_per_payload_byte, 3, " IP bytes"), format_number(resources.max_egress_mbit_s, 2, " Mb/s")
+            format_number(resources.wire_bytes_per_payload_byte, 3, " IP bytes"),
+            format_number(resources.max_egress_mbit_s, 2, " Mb/s")
         );
-        let total_bytes = resources.received_bytes_by_kind.values().sum::<u64>().max(1) as f64;
-        let kinds = resources.received_bytes_by_kind.iter().sorted_by_key(|(_, bytes)| Reverse(**bytes));
-        let mut shares = kinds.map(|(kind, &bytes)| format!("{kind} {}", format_percent(Some(bytes as f64 / total_bytes))));
+        let total_bytes = resources
+            .received_bytes_by_kind
+            .values()
+            .sum::<u64>()
+            .max(1) as f64;
+        let kinds = resources
+            .received_bytes_by_kind
+            .iter()
+            .sorted_by_key(|(_, bytes)| Reverse(**bytes));
+        let mut shares = kinds.map(|(kind, &bytes)| {
+            format!(
+                "{kind} {}",
+                format_percent(Some(bytes as f64 / total_bytes))
+            )
+        });
         let mut lines = vec![("Link", link), ("Link by message", shares.join(", "))];
         if self.mode == Mode::Processes {
-            let usage = [format_number(resources.cpu_cores_per_node, 2, " cores"), format_number(resources.peak_rss_mib, 0, " MiB")];
+            let usage = [
+                format_number(resources.cpu_cores_per_node, 2, " cores"),
+                format_number(resources.peak_rss_mib, 0, " MiB"),
+            ];
             lines.push(("Busiest node", usage.join(", ")));
-            let warning = if resources.is_host_cpu_limited { "; the host's CPU, not the network, limited this run" } else { "" };
-            lines.push(("Host CPU", format!("{} at peak{warning}", format_percent(resources.host_cpu_fraction))));
+            let warning = if resources.is_host_cpu_limited {
+                "; the host's CPU, not the network, limited this run"
+            } else {
+                ""
+            };
+            lines.push((
+                "Host CPU",
+                format!(
+                    "{} at peak{warning}",
+                    format_percent(resources.host_cpu_fraction)
+                ),
+            ));
         }
         lines
     }
@@ -94,7 +164,11 @@ fn describe_fault(fault: &FaultFigures) -> String {
     };
     format!(
         "{} of {} of stake (node count {}) from {:.0} s to {:.0} s{recovery}",
-        fault.kind, format_percent(Some(fault.stake_fraction)), fault.nodes.len(), fault.start_s, fault.end_s
+        fault.kind,
+        format_percent(Some(fault.stake_fraction)),
+        fault.nodes.len(),
+        fault.start_s,
+        fault.end_s
     )
 }
 
@@ -104,7 +178,11 @@ pub(super) fn format_number(value: Option<f64>, precision: usize, unit: &str) ->
 
 pub(super) fn format_percent(fraction: Option<f64>) -> String {
     // Rounding down keeps a run with a few misses from showing 100%.
-    format_number(fraction.map(|fraction| (fraction * 1_000.0 + 1e-6).floor() / 10.0), 1, "%")
+    format_number(
+        fraction.map(|fraction| (fraction * 1_000.0 + 1e-6).floor() / 10.0),
+        1,
+        "%",
+    )
 }
 
 pub(super) fn format_percentile(seconds: Option<f64>) -> String {
@@ -129,6 +207,8 @@ impl fmt::Display for Report {
             writeln!(formatter, "  {label:<16} {text}")?;
         }
         write!(formatter, "{}", self.format_verdict())?;
-        self.list_failures().iter().try_for_each(|failure| write!(formatter, "\n  {failure}"))
+        self.list_failures()
+            .iter()
+            .try_for_each(|failure| write!(formatter, "\n  {failure}"))
     }
 }

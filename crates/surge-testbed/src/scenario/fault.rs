@@ -85,7 +85,11 @@ impl Fault {
     pub(super) fn validate(&self, network: &NetworkSettings) -> Result<()> {
         check_range("at_s", self.at_s, 0.0..=MAX_DURATION_S)?;
         check_range("duration_s", self.duration_s, 0.0..=MAX_DURATION_S)?;
-        let selectors = [self.stake_fraction.is_some(), self.region.is_some(), self.nodes.is_some()];
+        let selectors = [
+            self.stake_fraction.is_some(),
+            self.region.is_some(),
+            self.nodes.is_some(),
+        ];
         let selector_count = selectors.into_iter().filter(|&is_set| is_set).count();
         ensure!(
             selector_count == 1,
@@ -98,7 +102,10 @@ impl Fault {
             check_range("region", region, 0..=network.region_weights.len() - 1)?;
         }
         if let Some(nodes) = &self.nodes {
-            ensure!(!nodes.is_empty(), "nodes is empty, but must list at least one index");
+            ensure!(
+                !nodes.is_empty(),
+                "nodes is empty, but must list at least one index"
+            );
             for &node in nodes {
                 check_range("an element of nodes", node, 0..=network.node_count - 1)?;
             }
@@ -108,6 +115,10 @@ impl Fault {
             "skew_ms must be set if and only if kind is clock_skew; kind is {}",
             self.kind
         );
-        check_range("skew_ms", self.skew_ms.unwrap_or(0), -86_400_000..=86_400_000)
+        check_range(
+            "skew_ms",
+            self.skew_ms.unwrap_or(0),
+            -86_400_000..=86_400_000,
+        )
     }
 }

@@ -68,7 +68,11 @@ impl Default for NetworkSettings {
             link_mbit_s: 10.0,
             loss_percent: 0.0,
             region_weights: vec![0.4, 0.4, 0.2],
-            region_rtt_ms: vec![vec![30.0, 100.0, 300.0], vec![100.0, 40.0, 200.0], vec![300.0, 200.0, 60.0]],
+            region_rtt_ms: vec![
+                vec![30.0, 100.0, 300.0],
+                vec![100.0, 40.0, 200.0],
+                vec![300.0, 200.0, 60.0],
+            ],
             stake_distribution: StakeDistribution::Uniform,
             stake_zipf_exponent: 0.4,
             target_peer_count: 12,
@@ -131,7 +135,9 @@ impl Scenario {
         }
         self.network.validate()?;
         for (index, fault) in self.faults.iter().enumerate() {
-            fault.validate(&self.network).with_context(|| format!("faults[{index}]"))?;
+            fault
+                .validate(&self.network)
+                .with_context(|| format!("faults[{index}]"))?;
         }
         Ok(())
     }
@@ -140,15 +146,27 @@ impl Scenario {
 impl NetworkSettings {
     pub(crate) fn validate(&self) -> Result<()> {
         check_range("network.node_count", self.node_count, 1..=MAX_NODE_COUNT)?;
-        check_range("network.relay_count", self.relay_count, 0..=self.node_count - 1)?;
+        check_range(
+            "network.relay_count",
+            self.relay_count,
+            0..=self.node_count - 1,
+        )?;
         check_range("network.link_mbit_s", self.link_mbit_s, 0.1..=100_000.0)?;
         check_range("network.loss_percent", self.loss_percent, 0.0..=100.0)?;
-        check_range("network.stake_zipf_exponent", self.stake_zipf_exponent, 0.0..=3.0)?;
+        check_range(
+            "network.stake_zipf_exponent",
+            self.stake_zipf_exponent,
+            0.0..=3.0,
+        )?;
         check_range("network.target_peer_count", self.target_peer_count, 1..=64)?;
         let region_count = self.region_weights.len();
         check_range("the length of network.region_weights", region_count, 1..=64)?;
         for &weight in &self.region_weights {
-            check_range("an element of network.region_weights", weight, 0.000_001..=1e6)?;
+            check_range(
+                "an element of network.region_weights",
+                weight,
+                0.000_001..=1e6,
+            )?;
         }
         for &region in &self.node_regions {
             check_range("the region of a host", region, 0..=region_count - 1)?;
@@ -166,7 +184,16 @@ impl NetworkSettings {
     }
 }
 
-pub(crate) fn check_range<T: PartialOrd + Display>(key: &str, value: T, range: RangeInclusive<T>) -> Result<()> {
-    ensure!(range.contains(&value), "{key} is {value}, but must be from {} to {}", range.start(), range.end());
+pub(crate) fn check_range<T: PartialOrd + Display>(
+    key: &str,
+    value: T,
+    range: RangeInclusive<T>,
+) -> Result<()> {
+    ensure!(
+        range.contains(&value),
+        "{key} is {value}, but must be from {} to {}",
+        range.start(),
+        range.end()
+    );
     Ok(())
 }
