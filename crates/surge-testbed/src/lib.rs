@@ -1,6 +1,7 @@
 //! Devnet, load generator, faulty behaviours, simulator, checker and reports.
 
 pub mod bench;
+pub mod checker;
 pub mod client;
 pub mod devnet;
 pub mod driver;

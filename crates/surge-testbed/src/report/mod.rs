@@ -17,6 +17,7 @@ use serde::Serialize;
 use surge_consensus::ChainRule;
 
 use crate::{
+    checker::check_history,
     client::Timeline,
     network::NetworkPlan,
     record::{Mode, RunRecord, Violation},
@@ -106,13 +107,14 @@ impl Report {
     }
 }
 
-/// Writes the three report files into `output_directory`.
+/// Adds the violations that `record` shows, and writes the three report files into `output_directory`.
 pub fn write_report(
     plan: &NetworkPlan,
     record: &RunRecord,
-    violations: Vec<Violation>,
+    mut violations: Vec<Violation>,
     output_directory: &Path,
 ) -> Result<Report> {
+    violations.extend(check_history(plan, record));
     let report = Report::new(plan, record, violations);
     let write_files = || -> Result<()> {
         fs::create_dir_all(output_directory)?;

@@ -1,0 +1,71 @@
+//! The names of the promises, and a bounded list of their violations.
+
+use std::{collections::BTreeMap, fmt};
+
+use crate::record::Violation;
+
+/// One fault can break a promise for millions of transactions; the rest are only counted.
+const MAX_VIOLATIONS_PER_PROMISE: usize = 10;
+
+/// A property that the checker verifies. Its name in snake case is [`Violation::promise`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum Promise {
+    /// Nothing confirmed is undone or moved.
+    ConfirmedIsFinal,
+    /// A confirmed block is at least `confirmation_depth` blocks deep.
+    ConfirmedIsDeep,
+    /// While a quorum is connected and voting, blocks at that depth become confirmed.
+    DeepBlocksConfirm,
+    /// No output is spent twice.
+    NoDoubleSpend,
+    /// Each block extends its parent.
+    ChainIsLinked,
+    /// All honest nodes report the same state hash for a block.
+    OneStatePerBlock,
+    /// A connected node reaches the common tip within 60 s.
+    Converges,
+    /// A submission is either refused, and then never lands, or pending.
+    RefusedOrPending,
+    /// The node that admitted a transaction keeps a status for it.
+    PendingKeepsStatus,
+    /// A transaction whose expiry is final stays expired and never lands.
+    FinalExpiryHolds,
+    /// A status agrees with the chain of the node that reports it.
+    StatusIsCorrect,
+}
+
+#[derive(Default)]
+pub(super) struct Findings {
+    violations: Vec<Violation>,
+    counts: BTreeMap<Promise, usize>,
+}
+
+impl Findings {
+    pub fn add_violation(&mut self, promise: Promise, evidence: fmt::Arguments) {
+        let count = self.counts.entry(promise).or_default();
+        *count += 1;
+        if *count <= MAX_VIOLATIONS_PER_PROMISE {
+            self.violations.push(Violation {
+                promise: promise.into(),
+                evidence: evidence.to_string(),
+            });
+        }
+    }
+
+    pub fn into_violations(mut self) -> Vec<Violation> {
+        let truncated = self
+            .counts
+            .into_iter()
+            .filter(|&(_, count)| count > MAX_VIOLATIONS_PER_PROMISE);
+        self.violations
+            .extend(truncated.map(|(promise, count)| Violation {
+                promise: promise.into(),
+                evidence: format!(
+                    "{} more violations are not listed",
+                    count - MAX_VIOLATIONS_PER_PROMISE
+                ),
+            }));
+        self.violations
+    }
+}

@@ -1,0 +1,122 @@
+//! Connected nodes converge, and confirm while they reach a quorum.
+
+use super::{
+    History,
+    connectivity::{Connectivity, Reach},
+    timeline::{Period, merge_periods},
+};
+use crate::{
+    checker::findings::{Findings, Promise},
+    record::RunTime,
+};
+
+/// The longest time for which a connected node may lack the common tip.
+const CONVERGENCE_TIMEOUT_MS: RunTime = 60_000;
+/// The checkpoint rounds in which a deep block must confirm. It takes up to three without a
+/// fault: one until the next vote, one to justify, and one to finalize.
+const CONFIRMATION_TIMEOUT_ROUNDS: u64 = 6;
+
+pub(super) fn check_liveness(
+    history: &History,
+    connectivity: &Connectivity,
+    findings: &mut Findings,
+) {
+    let due_times = list_due_times(history);
+    for node in history.iter_honest_nodes() {
+        let end_ms = history.get_observation_end(node);
+        for period in connectivity.iter_periods(node, Reach::Network, end_ms) {
+            check_convergence(history, node, period, &due_times, findings);
+        }
+        for period in connectivity.iter_periods(node, Reach::Quorum, end_ms) {
+            check_confirmation_delay(history, node, period, findings);
+        }
+    }
+}
+
+/// Returns the time from which each winning block is part of the common chain: the delay bound
+/// after its slot, on the slowest clock.
+fn list_due_times(history: &History) -> Vec<RunTime> {
+    let get_due_time = |slot: u64| {
+        let time_ms = history
+            .plan
+            .get_slot_start_ms(slot + history.consensus.delta_slots);
+        let faults = history
+            .record
+            .faults
+            .iter()
+            .filter(|fault| (fault.start_ms..fault.end_ms).contains(&time_ms));
+        let lag_ms = faults.map(|fault| -fault.skew_ms).fold(0, i64::max);
+        time_ms.saturating_add(lag_ms as RunTime)
+    };
+    history
+        .record
+        .chain
+        .iter()
+        .map(|block| get_due_time(block.point.slot))
+        .collect()
+}
+
+fn check_convergence(
+    history: &History,
+    node: usize,
+    period: Period,
+    due_times: &[RunTime],
+    findings: &mut Findings,
+) {
+    let timeline = &history.timelines[node];
+    let lags = timeline.iter_states(period.clone()).map(|(state, span)| {
+        let next_due_ms = due_times
+            .get(state.common_height as usize)
+            .copied()
+            .unwrap_or(RunTime::MAX);
+        if state.is_serving {
+            span.start.max(next_due_ms)..span.end
+        } else {
+            span
+        }
+    });
+    if let Some(lag) = merge_periods(lags).find(|lag| lag.end - lag.start > CONVERGENCE_TIMEOUT_MS)
+    {
+        let deadline_ms = lag.start + CONVERGENCE_TIMEOUT_MS;
+        let state = timeline.get_state(deadline_ms);
+        let due_count = due_times
+            .iter()
+            .filter(|&&time| time <= deadline_ms)
+            .count();
+        findings.add_violation(Promise::Converges, format_args!(
+            "node {node}, connected since {} ms, lacked the common tip during {lag:?} ms; at {deadline_ms} ms it had {} of {due_count} winning blocks (synced: {})",
+            period.start, state.common_height, state.is_serving
+        ));
+    }
+}
+
+fn check_confirmation_delay(
+    history: &History,
+    node: usize,
+    period: Period,
+    findings: &mut Findings,
+) {
+    let timeline = &history.timelines[node];
+    let timeout_ms =
+        (CONFIRMATION_TIMEOUT_ROUNDS * history.consensus.checkpoint_round_ms) as RunTime;
+    // Pools that return from a fault vote only once they have converged.
+    let start_ms = if period.start == 0 {
+        0
+    } else {
+        period.start + CONVERGENCE_TIMEOUT_MS
+    };
+    for (state, span) in timeline.iter_states(start_ms..period.end.saturating_sub(timeout_ms)) {
+        let deep_height = state
+            .common_height
+            .saturating_sub(history.consensus.confirmation_depth);
+        let confirmed_height = timeline
+            .get_state(span.start + timeout_ms)
+            .max_confirmed_height;
+        if confirmed_height < deep_height {
+            return findings.add_violation(Promise::DeepBlocksConfirm, format_args!(
+                "node {node} had block {deep_height} at the confirmation depth at {} ms, but only height {confirmed_height} confirmed {timeout_ms} ms later; a quorum was connected during {period:?} ms",
+                span.start
+            ));
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! Checks what clients sent and got back, and what each honest node reported.
+
+mod connectivity;
+mod liveness;
+mod safety;
+mod statuses;
+mod timeline;
+
+use surge_consensus::ConsensusParameters;
+
+use self::{connectivity::Connectivity, timeline::NodeTimeline};
+use super::findings::Findings;
+use crate::{
+    client::is_honest,
+    network::NetworkPlan,
+    record::{RunRecord, RunTime, Violation},
+    scenario::FaultKind,
+};
+
+/// A node reports one change of its chain as several events, and on another connection than its
+/// answers. A state that lasts no longer than this may be an artifact of that delivery.
+const EVENT_DELAY_MS: RunTime = 2_000;
+
+/// Returns the broken promises that `record` shows.
+pub fn check_history(plan: &NetworkPlan, record: &RunRecord) -> Vec<Violation> {
+    let consensus = plan.create_genesis(record.start_time_s).consensus;
+    let stakes: Vec<_> = plan.nodes.iter().map(|node| node.stake).collect();
+    let connectivity = Connectivity::new(record, &stakes, consensus.committee_size.into());
+    let timelines = record
+        .nodes
+        .iter()
+        .map(|node| NodeTimeline::new(&node.events, &record.chain))
+        .collect();
+    let history = History {
+        plan,
+        record,
+        consensus,
+        timelines,
+    };
+    let mut findings = Findings::default();
+    safety::check_safety(&history, &mut findings);
+    liveness::check_liveness(&history, &connectivity, &mut findings);
+    statuses::check_transactions(&history, &mut findings);
+    findings.into_violations()
+}
+
+struct History<'a> {
+    plan: &'a NetworkPlan,
+    record: &'a RunRecord,
+    consensus: ConsensusParameters,
+    /// By node.
+    timelines: Vec<NodeTimeline>,
+}
+
+impl History<'_> {
+    fn iter_honest_nodes(&self) -> impl Iterator<Item = usize> {
+        (0..self.record.nodes.len()).filter(|&node| is_honest(&self.record.faults, node))
+    }
+
+    /// Returns the time until which `node` was observed. Each host of a merged record stops by itself.
+    fn get_observation_end(&self, node: usize) -> RunTime {
+        if !self.record.is_reduced {
+            return self.record.end_ms;
+        }
+        let last_sample_ms = self.record.nodes[node]
+            .samples
+            .last()
+            .map_or(0, |sample| sample.at_ms);
+        let state = self.timelines[node].get_state(RunTime::MAX);
+        // No host stops before its nodes serve, so a node that does not was observed until the end.
+        if state.is_serving {
+            last_sample_ms.max(state.since_ms)
+        } else {
+            self.record.end_ms
+        }
+    }
+
+    /// Whether a fault whose kind passes `is_selected` held `node` at any time from `start_ms` to `end_ms`.
+    fn has_fault(
+        &self,
+        node: usize,
+        start_ms: RunTime,
+        end_ms: RunTime,
+        is_selected: fn(FaultKind) -> bool,
+    ) -> bool {
+        self.record.faults.iter().any(|fault| {
+            is_selected(fault.kind)
+                && fault.start_ms <= end_ms
+                && start_ms <= fault.end_ms
+                && fault.nodes.binary_search(&node).is_ok()
+        })
+    }
+}
+
+/// Whether a fault of this kind keeps its targets from answering their clients.
+fn stops_process(kind: FaultKind) -> bool {
+    kind.is_crash() || kind == FaultKind::Pause
+}
