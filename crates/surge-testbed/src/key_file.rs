@@ -40,7 +40,11 @@ pub fn write_signing_key(path: &Path, role: KeyRole, key: &ed25519::SecretKey) -
         description: format!("{role:?} Signing Key"),
         cbor_hex: format!("{SEED_PREFIX}{}", hex::encode(key.to_bytes())),
     };
-    let file = File::options().write(true).create_new(true).mode(0o600).open(path);
+    let file = File::options()
+        .write(true)
+        .create_new(true)
+        .mode(0o600)
+        .open(path);
     let file = file.with_context(|| format!("cannot create {}", path.display()))?;
     serde_json::to_writer_pretty(&file, &envelope)?;
     Ok(file.sync_all()?)
@@ -49,8 +53,21 @@ pub fn write_signing_key(path: &Path, role: KeyRole, key: &ed25519::SecretKey) -
 /// Reads a key file, which must be for `role`.
 pub fn read_signing_key(path: &Path, role: KeyRole) -> Result<ed25519::SecretKey> {
     let envelope: Envelope = surge_node::read_json(path)?;
-    anyhow::ensure!(envelope.role == role, "{} holds a {:?} key; expected a {role:?} key", path.display(), envelope.role);
-    let seed = envelope.cbor_hex.strip_prefix(SEED_PREFIX).and_then(|text| <[u8; 32]>::from_hex(text).ok());
-    let seed = seed.with_context(|| format!("{}: cborHex is not a CBOR string of 32 bytes", path.display()))?;
+    anyhow::ensure!(
+        envelope.role == role,
+        "{} holds a {:?} key; expected a {role:?} key",
+        path.display(),
+        envelope.role
+    );
+    let seed = envelope
+        .cbor_hex
+        .strip_prefix(SEED_PREFIX)
+        .and_then(|text| <[u8; 32]>::from_hex(text).ok());
+    let seed = seed.with_context(|| {
+        format!(
+            "{}: cborHex is not a CBOR string of 32 bytes",
+            path.display()
+        )
+    })?;
     Ok(ed25519::SecretKey::from_seed(&seed))
 }

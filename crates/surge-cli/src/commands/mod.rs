@@ -4,6 +4,7 @@ mod devnet;
 mod hosts;
 mod node;
 mod operator;
+mod randomized;
 mod scenario;
 
 use std::process::ExitCode;
@@ -23,6 +24,10 @@ pub enum Command {
     Bench(scenario::BenchCommand),
     /// Runs a scenario in virtual time, checks the promises and writes a report.
     Simulate(scenario::SimulateCommand),
+    /// Simulates many small networks whose parameters, load and faults each seed chooses.
+    CheckSeeds(randomized::CheckSeedsCommand),
+    /// Repeats one seed of check-seeds, and writes its scenario and report.
+    ReplaySeed(randomized::ReplaySeedCommand),
     /// Runs a scenario on many hosts.
     #[command(subcommand)]
     Hosts(hosts::HostsCommand),
@@ -42,13 +47,18 @@ impl Command {
             Self::Operator(command) => command.run()?,
             Self::Bench(command) => return command.run(),
             Self::Simulate(command) => return command.run(),
+            Self::CheckSeeds(command) => return command.run(),
+            Self::ReplaySeed(command) => return command.run(),
             Self::Hosts(command) => return command.run(),
         }
         Ok(ExitCode::SUCCESS)
     }
 
     pub fn is_simulation(&self) -> bool {
-        matches!(self, Self::Simulate(_))
+        matches!(
+            self,
+            Self::Simulate(_) | Self::CheckSeeds(_) | Self::ReplaySeed(_)
+        )
     }
 }
 

@@ -45,6 +45,25 @@ pub struct Output {
 }
 
 impl Output {
+    /// Writes the report and the metrics of `simulation`, prints the summary, and returns the exit code.
+    pub fn write_simulation(
+        &self,
+        plan: &NetworkPlan,
+        simulation: simulator::Simulation,
+    ) -> Result<ExitCode> {
+        let report = write_report(
+            plan,
+            &simulation.record,
+            simulation.violations,
+            &self.directory,
+        )?;
+        std::fs::write(
+            self.directory.join("metrics.txt"),
+            simulation.metrics.to_string(),
+        )?;
+        Ok(self.print_report(&report))
+    }
+
     /// Prints the summary, and returns the run's exit code.
     pub fn print_report(&self, report: &Report) -> ExitCode {
         println!(
@@ -132,16 +151,6 @@ impl SimulateCommand {
             ..Default::default()
         };
         let simulation = simulator::simulate(&plan, &settings, create_progress_printer())?;
-        let report = write_report(
-            &plan,
-            &simulation.record,
-            simulation.violations,
-            &output.directory,
-        )?;
-        std::fs::write(
-            output.directory.join("metrics.txt"),
-            simulation.metrics.to_string(),
-        )?;
-        Ok(output.print_report(&report))
+        output.write_simulation(&plan, simulation)
     }
 }

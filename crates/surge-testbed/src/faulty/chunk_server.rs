@@ -28,26 +28,47 @@ impl ChunkServer {
     }
 
     pub fn offer_object(&self, context: &mut Context, peer: PeerId, key: ObjectKey) {
-        let Some(bytes) = self.objects.get(&key).filter(|bytes| !bytes.is_empty()) else { return };
+        let Some(bytes) = self.objects.get(&key).filter(|bytes| !bytes.is_empty()) else {
+            return;
+        };
         let chunks = bytes.chunks(BODY_CHUNK_BYTES);
         let offer = ChunkMessage::Offer((0..chunks.len() as u16).collect());
         if matches!(key, ObjectKey::Manifest(_)) {
             let hashes = ChunkMessage::Hashes(chunks.map(Hash32::digest).collect());
-            context.send_message(peer, Priority::Control, DiffusionMessage::Chunks(key, hashes));
+            context.send_message(
+                peer,
+                Priority::Control,
+                DiffusionMessage::Chunks(key, hashes),
+            );
         }
-        context.send_message(peer, Priority::Control, DiffusionMessage::Chunks(key, offer));
+        context.send_message(
+            peer,
+            Priority::Control,
+            DiffusionMessage::Chunks(key, offer),
+        );
     }
 
     /// Answers `event` and returns true if it asks for one of the objects.
     pub fn try_answer(&self, context: &mut Context, event: &Event) -> bool {
-        let &Event::Message { peer, message: Message::Diffusion(DiffusionMessage::Chunks(key, ref message)) } = event else {
+        let &Event::Message {
+            peer,
+            message: Message::Diffusion(DiffusionMessage::Chunks(key, ref message)),
+        } = event
+        else {
             return false;
         };
         match (self.objects.get(&key), message) {
             (Some(_), ChunkMessage::Query) => self.offer_object(context, peer, key),
             (Some(bytes), ChunkMessage::Request { priority, indexes }) => {
-                for (index, chunk) in (0..).zip(bytes.chunks(BODY_CHUNK_BYTES)).filter(|(index, _)| indexes.contains(index)) {
-                    let data = ChunkMessage::Data { index, push_hop_count: 0, bytes: bytes.slice_ref(chunk) };
+                for (index, chunk) in (0..)
+                    .zip(bytes.chunks(BODY_CHUNK_BYTES))
+                    .filter(|(index, _)| indexes.contains(index))
+                {
+                    let data = ChunkMessage::Data {
+                        index,
+                        push_hop_count: 0,
+                        bytes: bytes.slice_ref(chunk),
+                    };
                     context.send_message(peer, *priority, DiffusionMessage::Chunks(key, data));
                 }
             }

@@ -22,8 +22,14 @@ pub struct ConflictingBlocks {
 impl Behavior for ConflictingBlocks {
     fn filter_event(&mut self, context: &mut Context, mut event: Event) -> Option<Event> {
         if let Event::JobFinished(JobResult::Production(result)) = &mut event
-            && let Some(Draft::Block { header, body, data, .. }) = result.draft.as_deref_mut()
-            && let Some(tip) = context.view.as_ref().map(|view| view.tip()).filter(|tip| tip.hash == header.parent_hash)
+            && let Some(Draft::Block {
+                header, body, data, ..
+            }) = result.draft.as_deref_mut()
+            && let Some(tip) = context
+                .view
+                .as_ref()
+                .map(|view| view.tip())
+                .filter(|tip| tip.hash == header.parent_hash)
             && let Some(transaction) = self.find_conflict(context, header.slot, body.commits())
         {
             let last_commit = body.commits().last().map(|commit| commit.announcement.id());
@@ -36,10 +42,19 @@ impl Behavior for ConflictingBlocks {
     }
 
     fn observe_output(&mut self, _context: &Context, output: &Output) {
-        let Output::Write { records, .. } = output else { return };
+        let Output::Write { records, .. } = output else {
+            return;
+        };
         for record in records {
-            if let Record::Object { object: Object::Bundle(bundle), .. } = record {
-                let copy = bundle.transactions().first().map(|bytes| (bundle.hash(), Bytes::copy_from_slice(bytes)));
+            if let Record::Object {
+                object: Object::Bundle(bundle),
+                ..
+            } = record
+            {
+                let copy = bundle
+                    .transactions()
+                    .first()
+                    .map(|bytes| (bundle.hash(), Bytes::copy_from_slice(bytes)));
                 self.first_transactions.extend(copy);
             }
         }
@@ -53,13 +68,35 @@ impl ConflictingBlocks {
     /// Returns a transaction of an EB that stays pending after `commits`, and that is valid at `slot`.
     fn find_conflict(&self, context: &Context, slot: Slot, commits: &[EbCommit]) -> Option<Bytes> {
         let (config, tip) = (&context.config, context.view.as_ref()?.tip());
-        let (committed, pending) = context.branch.as_ref()?.endorser_blocks.split_at_checked(commits.len())?;
-        let ledger = committed.iter().fold(tip.get_ledger_at(config, slot), |ledger, (_, eb)| ledger.assume_diff(&eb.diff));
+        let (committed, pending) = context
+            .branch
+            .as_ref()?
+            .endorser_blocks
+            .split_at_checked(commits.len())?;
+        let ledger = committed
+            .iter()
+            .fold(tip.get_ledger_at(config, slot), |ledger, (_, eb)| {
+                ledger.assume_diff(&eb.diff)
+            });
         let epoch = config.get_epoch(slot);
-        let mut batch = ledger.begin_batch(&tip.praos.get_epoch_context(config, slot)?.parameters.ledger, BatchContext { slot, epoch, lane: Lane::Ranking });
-        let entries = pending.iter().flat_map(|(_, eb)| eb.manifest.entries()).filter(|entry| entry.selection.contains(0));
+        let mut batch = ledger.begin_batch(
+            &tip.praos.get_epoch_context(config, slot)?.parameters.ledger,
+            BatchContext {
+                slot,
+                epoch,
+                lane: Lane::Ranking,
+            },
+        );
+        let entries = pending
+            .iter()
+            .flat_map(|(_, eb)| eb.manifest.entries())
+            .filter(|entry| entry.selection.contains(0));
         let candidates = entries.filter_map(|entry| self.first_transactions.get(&entry.bundle));
-        let mut transactions = candidates.flat_map(|bytes| verify_transactions(std::slice::from_ref(bytes))).flatten();
-        transactions.find(|transaction| batch.apply(transaction).is_ok()).map(|transaction| transaction.bytes().clone())
+        let mut transactions = candidates
+            .flat_map(|bytes| verify_transactions(std::slice::from_ref(bytes)))
+            .flatten();
+        transactions
+            .find(|transaction| batch.apply(transaction).is_ok())
+            .map(|transaction| transaction.bytes().clone())
     }
 }

@@ -9,7 +9,10 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use surge_consensus::{ChainConfig, EbHash, EbProposal, EbReference, NodeKeys, Timestamp};
 use surge_crypto::Hash32;
-use surge_protocol::{BranchView, ChainView, Event, Message, Notification, Output, PeerId, Priority, diffusion::DiffusionMessage};
+use surge_protocol::{
+    BranchView, ChainView, Event, Message, Notification, Output, PeerId, Priority,
+    diffusion::DiffusionMessage,
+};
 
 /// The node's keys, peers and chain, and the wrapper's outputs.
 pub struct Context {
@@ -43,7 +46,10 @@ impl Context {
 
     pub fn observe_event(&mut self, event: &Event) {
         match event {
-            Event::Message { peer, message: Message::Diffusion(DiffusionMessage::Subscribe { salt, .. }) } => self.peer_salts.insert(*peer, *salt),
+            Event::Message {
+                peer,
+                message: Message::Diffusion(DiffusionMessage::Subscribe { salt, .. }),
+            } => self.peer_salts.insert(*peer, *salt),
             Event::PeerDisconnected { peer } => self.peer_salts.remove(peer),
             _ => None,
         };
@@ -52,18 +58,29 @@ impl Context {
     pub fn observe_output(&mut self, output: &Output) {
         match output {
             Output::Notify(Notification::ChainChanged(view)) => self.view = Some(view.clone()),
-            Output::Notify(Notification::BranchChanged(branch)) => self.branch = Some(branch.clone()),
+            Output::Notify(Notification::BranchChanged(branch)) => {
+                self.branch = Some(branch.clone())
+            }
             _ => {}
         }
     }
 
     pub fn send_message(&mut self, peer: PeerId, priority: Priority, message: impl Into<Message>) {
-        self.outputs.push_back(Output::Send { peer, priority, message: message.into() });
+        self.outputs.push_back(Output::Send {
+            peer,
+            priority,
+            message: message.into(),
+        });
     }
 
     pub fn broadcast_message(&mut self, priority: Priority, message: impl Into<Message>) {
         let message = message.into();
-        self.outputs.extend(self.peer_salts.keys().map(|&peer| Output::Send { peer, priority, message: message.clone() }));
+        self.outputs
+            .extend(self.peer_salts.keys().map(|&peer| Output::Send {
+                peer,
+                priority,
+                message: message.clone(),
+            }));
     }
 
     pub fn count_action(&mut self, action: &'static str) {
@@ -73,7 +90,16 @@ impl Context {
     /// Proposes a 10 MB endorser block that does not exist.
     pub fn create_junk_proposal(&mut self) -> EbProposal {
         let hash = EbHash(Hash32(self.rng.random()));
-        let eb = EbReference { hash, manifest_bytes: 30_000, bundle_bytes: 10_000_000, transaction_bytes: 9_000_000 };
-        EbProposal { eb, budget_level: 0, replaces: None }
+        let eb = EbReference {
+            hash,
+            manifest_bytes: 30_000,
+            bundle_bytes: 10_000_000,
+            transaction_bytes: 9_000_000,
+        };
+        EbProposal {
+            eb,
+            budget_level: 0,
+            replaces: None,
+        }
     }
 }

@@ -7,8 +7,8 @@ use surge_consensus::{
     Announcement, BlockBody, EbData, EbProposal, FollowUp, Header, HeaderDraft, Manifest, Timestamp,
 };
 use surge_protocol::{
-    Event, JobResult, Message, ObjectKey, Output, PeerId, Priority, chain::ChainMessage, lane::LaneMessage,
-    production::Draft,
+    Event, JobResult, Message, ObjectKey, Output, PeerId, Priority, chain::ChainMessage,
+    lane::LaneMessage, production::Draft,
 };
 
 use super::{Behavior, Context, chunk_server::ChunkServer};
@@ -32,7 +32,10 @@ pub struct Equivocation {
 impl Behavior for Equivocation {
     fn filter_event(&mut self, context: &mut Context, event: Event) -> Option<Event> {
         if let Event::JobFinished(JobResult::Production(result)) = &event {
-            self.variant = result.draft.as_deref().and_then(|draft| self.create_variant(context, draft));
+            self.variant = result
+                .draft
+                .as_deref()
+                .and_then(|draft| self.create_variant(context, draft));
         }
         self.send_due_variants(context);
         (!self.server.try_answer(context, &event)).then_some(event)
@@ -43,7 +46,8 @@ impl Behavior for Equivocation {
             && has_same_position(message, &variant.message)
             && context.peer_salts.range(..peer).count() % 2 == 1
         {
-            self.scheduled_variants.insert((context.now + variant.delay, *peer), variant.clone());
+            self.scheduled_variants
+                .insert((context.now + variant.delay, *peer), variant.clone());
             self.send_due_variants(context);
             return None;
         }
@@ -54,7 +58,10 @@ impl Behavior for Equivocation {
 impl Equivocation {
     fn send_due_variants(&mut self, context: &mut Context) {
         let now = context.now;
-        for ((_, peer), variant) in self.scheduled_variants.extract_if(.., |&(time, _), _| time <= now) {
+        for ((_, peer), variant) in self
+            .scheduled_variants
+            .extract_if(.., |&(time, _), _| time <= now)
+        {
             context.send_message(peer, Priority::Control, variant.message);
             context.count_action("equivocation");
             for key in variant.objects {
@@ -66,22 +73,66 @@ impl Equivocation {
     fn create_variant(&mut self, context: &mut Context, draft: &Draft) -> Option<Variant> {
         let mut objects = Vec::new();
         let message = match draft {
-            Draft::Block { header, body, leader_proof, data } => {
-                let proposal = self.vary_proposal(context, header.proposal.as_ref().zip(data.as_ref()), &mut objects);
-                let draft = HeaderDraft { proposal: Some(proposal), ..header.clone() };
-                let header = Header::sign(&context.config, draft, body, leader_proof.clone(), context.keys.pool.as_mut()?).ok()?;
+            Draft::Block {
+                header,
+                body,
+                leader_proof,
+                data,
+            } => {
+                let proposal = self.vary_proposal(
+                    context,
+                    header.proposal.as_ref().zip(data.as_ref()),
+                    &mut objects,
+                );
+                let draft = HeaderDraft {
+                    proposal: Some(proposal),
+                    ..header.clone()
+                };
+                let header = Header::sign(
+                    &context.config,
+                    draft,
+                    body,
+                    leader_proof.clone(),
+                    context.keys.pool.as_mut()?,
+                )
+                .ok()?;
                 objects.push(self.insert_body(&header, body));
                 ChainMessage::Header(header).into()
             }
-            Draft::FollowUp { announcement, anchor, data } => {
-                let proposal = self.vary_proposal(context, Some((&announcement.proposal, data)), &mut objects);
-                let announcement = Announcement { proposal, ..announcement.clone() };
-                LaneMessage::FollowUp(FollowUp::sign(&context.config, announcement, anchor, context.keys.pool.as_mut()?).ok()?).into()
+            Draft::FollowUp {
+                announcement,
+                anchor,
+                data,
+            } => {
+                let proposal =
+                    self.vary_proposal(context, Some((&announcement.proposal, data)), &mut objects);
+                let announcement = Announcement {
+                    proposal,
+                    ..announcement.clone()
+                };
+                LaneMessage::FollowUp(
+                    FollowUp::sign(
+                        &context.config,
+                        announcement,
+                        anchor,
+                        context.keys.pool.as_mut()?,
+                    )
+                    .ok()?,
+                )
+                .into()
             }
         };
         // Half of the variants split the network. The rest arrive during or after the voters' wait of 3 L_hdr.
-        let max_delay_ms = if context.rng.random() { 4 * context.config.lane.header_diffusion_ms } else { 0 };
-        Some(Variant { message, objects, delay: Duration::from_millis(context.rng.random_range(0..=max_delay_ms)) })
+        let max_delay_ms = if context.rng.random() {
+            4 * context.config.lane.header_diffusion_ms
+        } else {
+            0
+        };
+        Some(Variant {
+            message,
+            objects,
+            delay: Duration::from_millis(context.rng.random_range(0..=max_delay_ms)),
+        })
     }
 
     fn insert_body(&mut self, header: &Header, body: &BlockBody) -> ObjectKey {
@@ -91,7 +142,12 @@ impl Equivocation {
     }
 
     /// Proposes the valid EB that lacks the last entry of `original`, or junk if there is none.
-    fn vary_proposal(&mut self, context: &mut Context, original: Option<(&EbProposal, &Arc<EbData>)>, objects: &mut Vec<ObjectKey>) -> EbProposal {
+    fn vary_proposal(
+        &mut self,
+        context: &mut Context,
+        original: Option<(&EbProposal, &Arc<EbData>)>,
+        objects: &mut Vec<ObjectKey>,
+    ) -> EbProposal {
         let Some((proposal, data)) = original.filter(|(_, data)| data.bundles.len() > 1) else {
             return context.create_junk_proposal();
         };
@@ -100,18 +156,28 @@ impl Equivocation {
         let key = ObjectKey::Manifest(manifest.hash());
         self.server.insert_object(key, manifest.bytes().clone());
         objects.push(key);
-        let shortened = EbData { manifest, bundles: data.bundles[..entry_count].to_vec() };
-        EbProposal { eb: shortened.get_reference(), ..proposal.clone() }
+        let shortened = EbData {
+            manifest,
+            bundles: data.bundles[..entry_count].to_vec(),
+        };
+        EbProposal {
+            eb: shortened.get_reference(),
+            ..proposal.clone()
+        }
     }
 }
 
 /// Whether two messages are announcements for one election and index.
 fn has_same_position(left: &Message, right: &Message) -> bool {
     match (left, right) {
-        (Message::Chain(ChainMessage::Header(left)), Message::Chain(ChainMessage::Header(right))) => {
-            left.slot == right.slot && left.issuer() == right.issuer()
-        }
-        (Message::Lane(LaneMessage::FollowUp(left)), Message::Lane(LaneMessage::FollowUp(right))) => {
+        (
+            Message::Chain(ChainMessage::Header(left)),
+            Message::Chain(ChainMessage::Header(right)),
+        ) => left.slot == right.slot && left.issuer() == right.issuer(),
+        (
+            Message::Lane(LaneMessage::FollowUp(left)),
+            Message::Lane(LaneMessage::FollowUp(right)),
+        ) => {
             let (left, right) = (left.announcement(), right.announcement());
             (left.anchor, left.index) == (right.anchor, right.index)
         }

@@ -46,7 +46,12 @@ struct FaultyNode {
 }
 
 /// Returns `node`, with each of `faults` active between its start and end.
-pub fn wrap_node(node: Node, config: Arc<ChainConfig>, keys: NodeKeys, faults: Vec<FaultRecord>) -> Box<dyn StateMachine> {
+pub fn wrap_node(
+    node: Node,
+    config: Arc<ChainConfig>,
+    keys: NodeKeys,
+    faults: Vec<FaultRecord>,
+) -> Box<dyn StateMachine> {
     if faults.is_empty() {
         return Box::new(node);
     }
@@ -56,7 +61,11 @@ pub fn wrap_node(node: Node, config: Arc<ChainConfig>, keys: NodeKeys, faults: V
         skew_ms: fault.skew_ms,
         behavior: create_behavior(fault.kind),
     });
-    Box::new(FaultyNode { node, faults: faults.collect(), context: Context::new(config, keys) })
+    Box::new(FaultyNode {
+        node,
+        faults: faults.collect(),
+        context: Context::new(config, keys),
+    })
 }
 
 fn create_behavior(kind: FaultKind) -> Option<Box<dyn Behavior>> {
@@ -70,26 +79,49 @@ fn create_behavior(kind: FaultKind) -> Option<Box<dyn Behavior>> {
     })
 }
 
-fn iter_active_behaviors(faults: &mut [ScheduledFault], now: Timestamp) -> impl Iterator<Item = &mut Box<dyn Behavior>> {
-    faults.iter_mut().filter(move |fault| fault.period.contains(&now)).filter_map(|fault| fault.behavior.as_mut())
+fn iter_active_behaviors(
+    faults: &mut [ScheduledFault],
+    now: Timestamp,
+) -> impl Iterator<Item = &mut Box<dyn Behavior>> {
+    faults
+        .iter_mut()
+        .filter(move |fault| fault.period.contains(&now))
+        .filter_map(|fault| fault.behavior.as_mut())
 }
 
 impl StateMachine for FaultyNode {
     fn handle_event(&mut self, now: Timestamp, event: Event) {
-        let Self { node, context, faults } = self;
+        let Self {
+            node,
+            context,
+            faults,
+        } = self;
         faults.retain(|fault| now < fault.period.end);
-        let skew_ms: i64 = faults.iter().filter(|fault| fault.period.contains(&now)).map(|fault| fault.skew_ms).sum();
+        let skew_ms: i64 = faults
+            .iter()
+            .filter(|fault| fault.period.contains(&now))
+            .map(|fault| fault.skew_ms)
+            .sum();
         context.now = Timestamp(now.0.saturating_add_signed(skew_ms * 1_000));
         context.observe_event(&event);
-        if let Some(event) = iter_active_behaviors(faults, now).try_fold(event, |event, behavior| behavior.filter_event(context, event)) {
+        if let Some(event) = iter_active_behaviors(faults, now)
+            .try_fold(event, |event, behavior| {
+                behavior.filter_event(context, event)
+            })
+        {
             node.handle_event(context.now, event);
         }
         while let Some(output) = node.poll_output() {
             context.observe_output(&output);
-            for behavior in faults.iter_mut().filter_map(|fault| fault.behavior.as_mut()) {
+            for behavior in faults
+                .iter_mut()
+                .filter_map(|fault| fault.behavior.as_mut())
+            {
                 behavior.observe_output(context, &output);
             }
-            let output = iter_active_behaviors(faults, now).try_fold(output, |output, behavior| behavior.filter_output(context, output));
+            let output = iter_active_behaviors(faults, now).try_fold(output, |output, behavior| {
+                behavior.filter_output(context, output)
+            });
             context.outputs.extend(output);
         }
     }
@@ -101,7 +133,12 @@ impl StateMachine for FaultyNode {
     fn collect_metrics(&self) -> Vec<Metric> {
         let mut metrics = self.node.collect_metrics();
         metrics.extend(self.context.action_counts.iter().map(|(action, &count)| {
-            Metric::new("faulty_actions_total", "Deliberate deviations from the protocol", count).with_label("action", action)
+            Metric::new(
+                "faulty_actions_total",
+                "Deliberate deviations from the protocol",
+                count,
+            )
+            .with_label("action", action)
         }));
         metrics
     }

@@ -5,7 +5,9 @@ use std::{collections::VecDeque, time::Duration};
 
 use indexmap::IndexMap;
 use rand::{Rng, seq::IteratorRandom};
-use surge_consensus::{Announcement, AnnouncementId, Bundle, FollowUp, Header, Timestamp, Vote, VoteSubject};
+use surge_consensus::{
+    Announcement, AnnouncementId, Bundle, FollowUp, Header, Timestamp, Vote, VoteSubject,
+};
 use surge_crypto::Hash32;
 use surge_ledger::{Address, OutputReference, TransactionBuilder, TransactionId, Value};
 use surge_protocol::{
@@ -40,15 +42,25 @@ pub struct Spam {
 impl Behavior for Spam {
     fn filter_event(&mut self, context: &mut Context, mut event: Event) -> Option<Event> {
         match &mut event {
-            Event::Tick { uplink_queue_bytes: ..MAX_UPLINK_QUEUE_BYTES, .. } if context.now >= self.next_burst_time => {
+            Event::Tick {
+                uplink_queue_bytes: ..MAX_UPLINK_QUEUE_BYTES,
+                ..
+            } if context.now >= self.next_burst_time => {
                 self.next_burst_time = context.now + BURST_INTERVAL;
                 self.send_junk_bundle(context);
                 self.send_stale_announcement(context);
                 self.send_votes(context);
             }
-            Event::Message { peer, message: Message::Diffusion(DiffusionMessage::Inventory { requests, .. }) } => {
+            Event::Message {
+                peer,
+                message: Message::Diffusion(DiffusionMessage::Inventory { requests, .. }),
+            } => {
                 for id in requests.extract_if(.., |id| self.junk_bundles.contains_key(id)) {
-                    context.send_message(*peer, Priority::Loose, DiffusionMessage::Bundle(self.junk_bundles[&id].clone()));
+                    context.send_message(
+                        *peer,
+                        Priority::Loose,
+                        DiffusionMessage::Bundle(self.junk_bundles[&id].clone()),
+                    );
                 }
             }
             _ => {}
@@ -58,8 +70,13 @@ impl Behavior for Spam {
 
     fn observe_output(&mut self, _context: &Context, output: &Output) {
         match output {
-            Output::Notify(Notification::BlockForged(header)) => self.anchors.push_back(header.clone()),
-            &Output::Send { message: Message::Votes(VoteMessage::OwnVote { subject, vote }), .. } if self.old_votes.len() < MAX_RETAINED_COUNT => {
+            Output::Notify(Notification::BlockForged(header)) => {
+                self.anchors.push_back(header.clone())
+            }
+            &Output::Send {
+                message: Message::Votes(VoteMessage::OwnVote { subject, vote }),
+                ..
+            } if self.old_votes.len() < MAX_RETAINED_COUNT => {
                 self.old_votes.push((subject, vote));
                 self.old_votes.dedup();
             }
@@ -73,10 +90,22 @@ impl Spam {
     fn send_junk_bundle(&mut self, context: &mut Context) -> Option<()> {
         let bundle = create_junk_bundle(context)?;
         let peer = *context.peer_salts.keys().choose(&mut context.rng)?;
-        context.send_message(peer, Priority::Loose, DiffusionMessage::Bundle(bundle.clone()));
+        context.send_message(
+            peer,
+            Priority::Loose,
+            DiffusionMessage::Bundle(bundle.clone()),
+        );
         for (peer, salt) in context.peer_salts.clone() {
             let offers = vec![BundleOffer::new(&bundle, salt)];
-            context.send_message(peer, Priority::Control, DiffusionMessage::Inventory { queue_delay_ms: 0, offers, requests: Vec::new() });
+            context.send_message(
+                peer,
+                Priority::Control,
+                DiffusionMessage::Inventory {
+                    queue_delay_ms: 0,
+                    offers,
+                    requests: Vec::new(),
+                },
+            );
         }
         context.count_action("junk_bundle");
         self.junk_bundles.insert(bundle.hash().into(), bundle);
@@ -91,19 +120,38 @@ impl Spam {
         let config = context.config.clone();
         let index = context.rng.random_range(1..=4);
         let get_age_ms = |anchor: &Header| {
-            context.now.duration_since(config.get_slot_start(config.get_announcement_slot(anchor.slot, index))).as_millis() as u64
+            context
+                .now
+                .duration_since(
+                    config.get_slot_start(config.get_announcement_slot(anchor.slot, index)),
+                )
+                .as_millis() as u64
         };
-        self.anchors.retain(|anchor| get_age_ms(anchor) < config.lane.max_commit_age_ms);
-        let anchor = self.anchors.front().filter(|anchor| get_age_ms(anchor) > config.lane.vote_deadline_ms)?;
-        let announcement = Announcement { anchor: anchor.hash(), index, parent: anchor.eb_tip, proposal: context.create_junk_proposal() };
-        let follow_up = FollowUp::sign(&config, announcement, anchor, context.keys.pool.as_mut()?).ok()?;
+        self.anchors
+            .retain(|anchor| get_age_ms(anchor) < config.lane.max_commit_age_ms);
+        let anchor = self
+            .anchors
+            .front()
+            .filter(|anchor| get_age_ms(anchor) > config.lane.vote_deadline_ms)?;
+        let announcement = Announcement {
+            anchor: anchor.hash(),
+            index,
+            parent: anchor.eb_tip,
+            proposal: context.create_junk_proposal(),
+        };
+        let follow_up =
+            FollowUp::sign(&config, announcement, anchor, context.keys.pool.as_mut()?).ok()?;
         context.broadcast_message(Priority::Control, LaneMessage::FollowUp(follow_up));
         context.count_action("stale_announcement");
         Some(())
     }
 
     fn send_votes(&self, context: &mut Context) {
-        for &(subject, vote) in self.old_votes.iter().choose_multiple(&mut context.rng, VOTES_PER_BURST) {
+        for &(subject, vote) in self
+            .old_votes
+            .iter()
+            .choose_multiple(&mut context.rng, VOTES_PER_BURST)
+        {
             context.broadcast_message(Priority::Vote, VoteMessage::OwnVote { subject, vote });
             context.count_action("replayed_vote");
             let subject = VoteSubject::EndorserBlock(AnnouncementId(Hash32(context.rng.random())));
@@ -120,9 +168,21 @@ fn create_junk_bundle(context: &mut Context) -> Option<Bundle> {
     let address = Address::from_key(parameters.network_id, &key.public_key());
     let input = surge_ledger::Output::new(&address, &Value::from_coin(100_000_000));
     let transactions = (0..JUNK_TRANSACTIONS_PER_BUNDLE).map(|_| {
-        let reference = OutputReference { transaction_id: TransactionId(Hash32(context.rng.random())), index: 0 };
-        let transaction = TransactionBuilder::new().add_input(reference, &input).pad_to(JUNK_TRANSACTION_BYTES).build(parameters, &address, &[key]);
+        let reference = OutputReference {
+            transaction_id: TransactionId(Hash32(context.rng.random())),
+            index: 0,
+        };
+        let transaction = TransactionBuilder::new()
+            .add_input(reference, &input)
+            .pad_to(JUNK_TRANSACTION_BYTES)
+            .build(parameters, &address, &[key]);
         Some(transaction.ok()?.bytes)
     });
-    Some(Bundle::sign(config, key, slot, false, transactions.collect::<Option<_>>()?))
+    Some(Bundle::sign(
+        config,
+        key,
+        slot,
+        false,
+        transactions.collect::<Option<_>>()?,
+    ))
 }

@@ -57,20 +57,44 @@ impl Behavior for DataWithholding {
     fn filter_event(&mut self, context: &mut Context, event: Event) -> Option<Event> {
         let now = context.now;
         if let Event::JobFinished(JobResult::Production(result)) = &event
-            && let Some(Draft::Block { data: Some(data), .. } | Draft::FollowUp { data, .. }) = result.draft.as_deref()
+            && let Some(
+                Draft::Block {
+                    data: Some(data), ..
+                }
+                | Draft::FollowUp { data, .. },
+            ) = result.draft.as_deref()
         {
-            let delay = Duration::from_millis(context.rng.random_range(0..context.config.lane.vote_deadline_ms));
+            let delay = Duration::from_millis(
+                context
+                    .rng
+                    .random_range(0..context.config.lane.vote_deadline_ms),
+            );
             self.release_times.insert(data.manifest.hash(), now + delay);
             context.count_action("delayed_manifest");
         }
         self.release_times.retain(|_, time| *time > now);
-        context.outputs.extend(self.delayed_outputs.extract_if(.., |(time, _)| *time <= now).map(|(_, output)| output));
+        context.outputs.extend(
+            self.delayed_outputs
+                .extract_if(.., |(time, _)| *time <= now)
+                .map(|(_, output)| output),
+        );
         Some(event)
     }
 
     fn filter_output(&mut self, context: &mut Context, output: Output) -> Option<Output> {
-        let Output::Send { peer, message: Message::Diffusion(message), .. } = &output else { return Some(output) };
-        let is_data = matches!(message, DiffusionMessage::Bundle(_) | DiffusionMessage::Chunks(ObjectKey::Manifest(_), ChunkMessage::Data { .. }));
+        let Output::Send {
+            peer,
+            message: Message::Diffusion(message),
+            ..
+        } = &output
+        else {
+            return Some(output);
+        };
+        let is_data = matches!(
+            message,
+            DiffusionMessage::Bundle(_)
+                | DiffusionMessage::Chunks(ObjectKey::Manifest(_), ChunkMessage::Data { .. })
+        );
         if is_data && context.peer_salts.keys().next() != Some(peer) {
             context.count_action("withheld_data");
             return None;

@@ -169,7 +169,7 @@ pub(crate) fn plan_nodes(
 }
 
 /// Returns each node's stake, in descending order.
-fn distribute_stake(settings: &NetworkSettings) -> Vec<Coin> {
+pub(crate) fn distribute_stake(settings: &NetworkSettings) -> Vec<Coin> {
     let exponent = match settings.stake_distribution {
         StakeDistribution::Uniform => 0.0,
         StakeDistribution::Zipf => settings.stake_zipf_exponent,

@@ -66,9 +66,16 @@ impl<'a> Api<'a> {
             let (id, missing_count) = (self.next_submission_id, request.transactions.len());
             self.next_submission_id.0 += missing_count as u64;
             let answers = vec![Answer::NoResponse; missing_count];
-            let open = OpenRequest { request, answers, missing_count, deadline: now + REQUEST_TIMEOUT };
+            let open = OpenRequest {
+                request,
+                answers,
+                missing_count,
+                deadline: now + REQUEST_TIMEOUT,
+            };
             if let Some(process) = &mut hosts[open.request.node].process {
-                process.tasks.push(now, Task::Submit(id, open.request.transactions.clone()));
+                process
+                    .tasks
+                    .push(now, Task::Submit(id, open.request.transactions.clone()));
                 self.open_requests.insert(id, open);
             } else {
                 self.close_request(now, open);
@@ -80,9 +87,18 @@ impl<'a> Api<'a> {
     pub fn answer_queries(&mut self, now: Timestamp, hosts: &[Host]) {
         while let Some(query) = self.client.poll_status_query() {
             let host = &hosts[query.node];
-            if let Some(view) = self.streams[query.node].view.as_ref().filter(|_| host.is_running() && self.streams[query.node].is_synced) {
-                let statuses: Vec<_> = query.ids.iter().map(|id| get_status(view, &host.disk, id)).collect();
-                self.client.handle_statuses(self.world.get_run_time(now), query, &statuses);
+            if let Some(view) = self.streams[query.node]
+                .view
+                .as_ref()
+                .filter(|_| host.is_running() && self.streams[query.node].is_synced)
+            {
+                let statuses: Vec<_> = query
+                    .ids
+                    .iter()
+                    .map(|id| get_status(view, &host.disk, id))
+                    .collect();
+                self.client
+                    .handle_statuses(self.world.get_run_time(now), query, &statuses);
             }
         }
     }
@@ -93,11 +109,18 @@ impl<'a> Api<'a> {
             for (time, observation) in host.observations.drain(..) {
                 self.handle_observation(node, time, observation);
             }
-            if let Some(deadline) = self.streams[node].pause_deadline.take_if(|deadline| *deadline <= now) {
+            if let Some(deadline) = self.streams[node]
+                .pause_deadline
+                .take_if(|deadline| *deadline <= now)
+            {
                 self.emit_event(node, deadline, NodeEventKind::Unreachable);
             }
         }
-        while let Some(entry) = self.open_requests.first_entry().filter(|entry| entry.get().deadline <= now) {
+        while let Some(entry) = self
+            .open_requests
+            .first_entry()
+            .filter(|entry| entry.get().deadline <= now)
+        {
             let open = entry.remove();
             self.close_request(open.deadline, open);
         }
@@ -109,8 +132,13 @@ impl<'a> Api<'a> {
             Observation::Killed => {
                 self.streams[node] = EventStream::default();
                 self.emit_event(node, time, NodeEventKind::Unreachable);
-                let failed: Vec<_> = self.open_requests.extract_if(.., |_, open| open.request.node == node).collect();
-                failed.into_iter().for_each(|(_, open)| self.close_request(time, open));
+                let failed: Vec<_> = self
+                    .open_requests
+                    .extract_if(.., |_, open| open.request.node == node)
+                    .collect();
+                failed
+                    .into_iter()
+                    .for_each(|(_, open)| self.close_request(time, open));
             }
             Observation::Paused => self.streams[node].pause_deadline = Some(time + REQUEST_TIMEOUT),
             Observation::Resumed if self.streams[node].pause_deadline.take().is_some() => {}
@@ -125,8 +153,12 @@ impl<'a> Api<'a> {
     }
 
     fn handle_answer(&mut self, time: Timestamp, id: SubmissionId, answer: Answer) {
-        let Some((&first_id, open)) = self.open_requests.range_mut(..=id).next_back() else { return };
-        let Some(stored_answer) = open.answers.get_mut((id.0 - first_id.0) as usize) else { return };
+        let Some((&first_id, open)) = self.open_requests.range_mut(..=id).next_back() else {
+            return;
+        };
+        let Some(stored_answer) = open.answers.get_mut((id.0 - first_id.0) as usize) else {
+            return;
+        };
         *stored_answer = answer;
         open.missing_count -= 1;
         if open.missing_count == 0
@@ -140,33 +172,73 @@ impl<'a> Api<'a> {
         if open.missing_count > 0 {
             open.answers.fill(Answer::NoResponse);
         }
-        self.client.handle_answers(self.world.get_run_time(time), open.request, &open.answers);
+        self.client
+            .handle_answers(self.world.get_run_time(time), open.request, &open.answers);
     }
 
     fn handle_chain_change(&mut self, node: usize, time: Timestamp, view: Arc<ChainView>) {
-        let previous = self.streams[node].view.replace(view.clone()).unwrap_or_else(|| {
-            self.replay_confirmed_chain(node, time, &view.confirmed);
-            Arc::new(ChainView { confirmed: view.confirmed.clone(), unconfirmed: Vec::new() })
-        });
-        let is_known = |block: &&Arc<AppliedBlock>| previous.get_block(block.height).is_some_and(|known| known.hash == block.hash);
-        let common_block = view.unconfirmed.iter().rfind(is_known).unwrap_or(&view.confirmed);
+        let previous = self.streams[node]
+            .view
+            .replace(view.clone())
+            .unwrap_or_else(|| {
+                self.replay_confirmed_chain(node, time, &view.confirmed);
+                Arc::new(ChainView {
+                    confirmed: view.confirmed.clone(),
+                    unconfirmed: Vec::new(),
+                })
+            });
+        let is_known = |block: &&Arc<AppliedBlock>| {
+            previous
+                .get_block(block.height)
+                .is_some_and(|known| known.hash == block.hash)
+        };
+        let common_block = view
+            .unconfirmed
+            .iter()
+            .rfind(is_known)
+            .unwrap_or(&view.confirmed);
         if common_block.height < previous.tip().height {
-            self.emit_event(node, time, NodeEventKind::Rollback(common_block.as_ref().into()));
+            self.emit_event(
+                node,
+                time,
+                NodeEventKind::Rollback(common_block.as_ref().into()),
+            );
         }
-        for block in view.unconfirmed.iter().filter(|block| block.height > common_block.height) {
+        for block in view
+            .unconfirmed
+            .iter()
+            .filter(|block| block.height > common_block.height)
+        {
             self.emit_block(node, time, block);
         }
         if view.confirmed.hash != previous.confirmed.hash {
-            self.emit_event(node, time, NodeEventKind::Confirmation(view.confirmed.as_ref().into()));
+            self.emit_event(
+                node,
+                time,
+                NodeEventKind::Confirmation(view.confirmed.as_ref().into()),
+            );
         }
     }
 
     fn replay_confirmed_chain(&mut self, node: usize, time: Timestamp, confirmed: &AppliedBlock) {
         let archive = &self.world.archive;
-        for block in (1..=confirmed.height).filter_map(|height| archive.get_confirmed_block(height)) {
+        for block in (1..=confirmed.height).filter_map(|height| archive.get_confirmed_block(height))
+        {
             let Some(header) = block.header else { continue };
-            let point = BlockPoint { height: header.height, slot: header.slot, hash: block.hash, state_hash: block.state_hash };
-            self.emit_event(node, time, NodeEventKind::Block { point, parent_hash: header.parent_hash });
+            let point = BlockPoint {
+                height: header.height,
+                slot: header.slot,
+                hash: block.hash,
+                state_hash: block.state_hash,
+            };
+            self.emit_event(
+                node,
+                time,
+                NodeEventKind::Block {
+                    point,
+                    parent_hash: header.parent_hash,
+                },
+            );
         }
         if confirmed.height > 0 {
             self.emit_event(node, time, NodeEventKind::Confirmation(confirmed.into()));
@@ -176,35 +248,65 @@ impl<'a> Api<'a> {
     fn emit_block(&mut self, node: usize, time: Timestamp, block: &AppliedBlock) {
         let Some(header) = &block.header else { return };
         if !self.client.has_block_contents(&block.hash) {
-            let transaction_ids: Vec<_> = block.diffs().flat_map(|diff| diff.transaction_ids()).copied().collect();
+            let transaction_ids: Vec<_> = block
+                .diffs()
+                .flat_map(|diff| diff.transaction_ids())
+                .copied()
+                .collect();
             let contents = BlockContents {
                 height: block.height,
                 eb_count: block.endorser_blocks.len(),
-                eb_transaction_count: transaction_ids.len() - block.body_diff.transaction_ids().len(),
+                eb_transaction_count: transaction_ids.len()
+                    - block.body_diff.transaction_ids().len(),
                 transaction_ids,
             };
             self.client.add_block_contents(block.hash, contents);
-            self.blocks.insert(block.hash, SimulatedBlock::new(header.clone(), block));
+            self.blocks
+                .insert(block.hash, SimulatedBlock::new(header.clone(), block));
         }
-        self.emit_event(node, time, NodeEventKind::Block { point: block.into(), parent_hash: header.parent_hash });
+        self.emit_event(
+            node,
+            time,
+            NodeEventKind::Block {
+                point: block.into(),
+                parent_hash: header.parent_hash,
+            },
+        );
     }
 
     fn emit_event(&mut self, node: usize, time: Timestamp, kind: NodeEventKind) {
-        self.client.handle_node_event(node, NodeEvent { at_ms: self.world.get_run_time(time), kind });
+        self.client.handle_node_event(
+            node,
+            NodeEvent {
+                at_ms: self.world.get_run_time(time),
+                kind,
+            },
+        );
     }
 }
 
 fn get_status(view: &ChainView, store: &dyn Store, id: &TransactionId) -> ReportedStatus {
     // A confirmed block is durable before the view reports it, so the store may be ahead.
-    if let Some(location) = store.get_transaction_location(id).filter(|location| location.height <= view.confirmed.height) {
-        return ReportedStatus::Confirmed(Position { height: location.height as u32, index: location.index });
+    if let Some(location) = store
+        .get_transaction_location(id)
+        .filter(|location| location.height <= view.confirmed.height)
+    {
+        return ReportedStatus::Confirmed(Position {
+            height: location.height as u32,
+            index: location.index,
+        });
     }
     if let Some(block) = view.find_transaction(id) {
-        return ReportedStatus::Included(Position { height: block.height as u32, index: find_index(block, id) as u32 });
+        return ReportedStatus::Included(Position {
+            height: block.height as u32,
+            index: find_index(block, id) as u32,
+        });
     }
     match store.get_admission(id).map(|admission| admission.status) {
         Some(AdmissionStatus::Pending) => ReportedStatus::Pending,
-        Some(AdmissionStatus::Expired(expiry)) => ReportedStatus::Expired { is_final: expiry.is_final },
+        Some(AdmissionStatus::Expired(expiry)) => ReportedStatus::Expired {
+            is_final: expiry.is_final,
+        },
         None => ReportedStatus::Unknown,
     }
 }

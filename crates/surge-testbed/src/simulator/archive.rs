@@ -29,7 +29,8 @@ pub struct Archive {
 impl Archive {
     pub fn insert_object(&self, object: Object) -> ObjectIndex {
         let key = object.key();
-        self.find_object(&key).unwrap_or_else(|| self.objects.write().insert_full(key, object).0)
+        self.find_object(&key)
+            .unwrap_or_else(|| self.objects.write().insert_full(key, object).0)
     }
 
     pub fn find_object(&self, key: &ObjectKey) -> Option<ObjectIndex> {
@@ -46,16 +47,31 @@ impl Archive {
         let height = block.height;
         if chain.blocks.len() as Height == height {
             let ids = block.diffs().flat_map(|diff| diff.transaction_ids());
-            chain.locations.extend(ids.zip(0..).map(|(&id, index)| (id, TransactionLocation { height, index })));
-            let manifests = block.endorser_blocks.iter().map(|applied| &applied.eb.manifest);
-            let keys = manifests.flat_map(ObjectKey::iter_endorser_block).chain([ObjectKey::Body(block.hash)]);
-            chain.blocks.push((block.into(), keys.filter_map(|key| self.find_object(&key)).collect()));
+            chain.locations.extend(
+                ids.zip(0..)
+                    .map(|(&id, index)| (id, TransactionLocation { height, index })),
+            );
+            let manifests = block
+                .endorser_blocks
+                .iter()
+                .map(|applied| &applied.eb.manifest);
+            let keys = manifests
+                .flat_map(ObjectKey::iter_endorser_block)
+                .chain([ObjectKey::Body(block.hash)]);
+            chain.blocks.push((
+                block.into(),
+                keys.filter_map(|key| self.find_object(&key)).collect(),
+            ));
         }
         chain.blocks[height as usize].1.clone()
     }
 
     pub fn get_confirmed_block(&self, height: Height) -> Option<ConfirmedBlock> {
-        self.chain.read().blocks.get(height as usize).map(|(block, _)| block.clone())
+        self.chain
+            .read()
+            .blocks
+            .get(height as usize)
+            .map(|(block, _)| block.clone())
     }
 
     pub fn get_transaction_location(&self, id: &TransactionId) -> Option<TransactionLocation> {

@@ -6,7 +6,8 @@ use surge_consensus::{AnnouncementId, BlockHash, FollowUp, Round, VoteSubject};
 use surge_crypto::{Hash32, codec};
 use surge_ledger::{PoolId, Slot};
 use surge_protocol::{
-    Message, Notification, Record, SignedKind, chain::ChainMessage, lane::LaneMessage, votes::VoteMessage,
+    Message, Notification, Record, SignedKind, chain::ChainMessage, lane::LaneMessage,
+    votes::VoteMessage,
 };
 
 use crate::record::Violation;
@@ -52,36 +53,58 @@ impl SigningAudit {
     }
 
     pub fn handle_notification(&mut self, notification: &Notification) {
-        if let &Notification::EbAnnounced { id, slot, issuer, .. } = notification {
+        if let &Notification::EbAnnounced {
+            id, slot, issuer, ..
+        } = notification
+        {
             self.vote_duties.insert(id, Duty::EbVote { issuer, slot });
         }
     }
 
     /// Checks a record that has become durable against all earlier signatures.
     pub fn check_record(&mut self, record: &Record) {
-        let Record::Signed { kind, slot, bytes } = record else { return };
+        let Record::Signed { kind, slot, bytes } = record else {
+            return;
+        };
         let digest = Hash32::digest(bytes);
         self.durable_digests.insert(digest);
         let Some(duty) = self.decode_duty(*kind, *slot, bytes) else {
-            return self.report_violation("signs_once", format!("signed a {kind:?} on an unknown subject in slot {slot}"));
+            return self.report_violation(
+                "signs_once",
+                format!("signed a {kind:?} on an unknown subject in slot {slot}"),
+            );
         };
         if *self.digests_by_duty.entry(duty).or_insert(digest) != digest {
-            self.report_violation("signs_once", format!("signed two different messages for {duty:?}"));
+            self.report_violation(
+                "signs_once",
+                format!("signed two different messages for {duty:?}"),
+            );
         }
     }
 
     /// Checks that an outgoing message has been durable, if this pool signed it.
     pub fn check_message(&mut self, message: &Message) {
         let digest = match message {
-            Message::Chain(ChainMessage::Header(header)) if header.issuer() == self.pool_id => header.hash().0,
-            Message::Lane(LaneMessage::FollowUp(follow_up)) if self.durable_digests.contains(&follow_up.announcement().anchor.0) => {
+            Message::Chain(ChainMessage::Header(header)) if header.issuer() == self.pool_id => {
+                header.hash().0
+            }
+            Message::Lane(LaneMessage::FollowUp(follow_up))
+                if self
+                    .durable_digests
+                    .contains(&follow_up.announcement().anchor.0) =>
+            {
                 Hash32::digest(&codec::encode(follow_up))
             }
-            Message::Votes(vote @ VoteMessage::OwnVote { .. }) => Hash32::digest(&codec::encode(vote)),
+            Message::Votes(vote @ VoteMessage::OwnVote { .. }) => {
+                Hash32::digest(&codec::encode(vote))
+            }
             _ => return,
         };
         if self.durable_digests.insert(digest) {
-            let evidence = format!("sent the {} message {digest} before it was on disk", message.kind());
+            let evidence = format!(
+                "sent the {} message {digest} before it was on disk",
+                message.kind()
+            );
             self.report_violation("durable_before_sent", evidence);
         }
     }
@@ -92,11 +115,20 @@ impl SigningAudit {
             SignedKind::FollowUp => {
                 let follow_up: FollowUp = codec::decode(bytes).ok()?;
                 let announcement = follow_up.announcement();
-                Some(Duty::FollowUp { anchor: announcement.anchor, index: announcement.index })
+                Some(Duty::FollowUp {
+                    anchor: announcement.anchor,
+                    index: announcement.index,
+                })
             }
             SignedKind::Vote => match codec::decode(bytes).ok()? {
-                VoteMessage::OwnVote { subject: VoteSubject::EndorserBlock(id), .. } => self.vote_duties.get(&id).copied(),
-                VoteMessage::OwnVote { subject: VoteSubject::Checkpoint(link), .. } => {
+                VoteMessage::OwnVote {
+                    subject: VoteSubject::EndorserBlock(id),
+                    ..
+                } => self.vote_duties.get(&id).copied(),
+                VoteMessage::OwnVote {
+                    subject: VoteSubject::Checkpoint(link),
+                    ..
+                } => {
                     self.check_source_round(link.source.round);
                     Some(Duty::CheckpointVote(link.target.round))
                 }
@@ -108,11 +140,17 @@ impl SigningAudit {
     fn check_source_round(&mut self, round: Round) {
         let previous_round = std::mem::replace(&mut self.source_round, round);
         if round < previous_round {
-            self.report_violation("signs_once", format!("voted from source round {round} after source round {previous_round}"));
+            self.report_violation(
+                "signs_once",
+                format!("voted from source round {round} after source round {previous_round}"),
+            );
         }
     }
 
     fn report_violation(&mut self, promise: &'static str, evidence: String) {
-        self.violations.push(Violation { promise, evidence: format!("node {} {evidence}", self.node) });
+        self.violations.push(Violation {
+            promise,
+            evidence: format!("node {} {evidence}", self.node),
+        });
     }
 }

@@ -20,10 +20,17 @@ pub struct SimulatedBlock {
 impl SimulatedBlock {
     pub(super) fn new(header: Header, block: &AppliedBlock) -> Self {
         let endorser_blocks = block.endorser_blocks.iter().map(|applied| AppliedEb {
-            eb: Arc::new(ValidatedEb { diff: Arc::default(), ..(*applied.eb).clone() }),
+            eb: Arc::new(ValidatedEb {
+                diff: Arc::default(),
+                ..(*applied.eb).clone()
+            }),
             ..applied.clone()
         });
-        Self { header, body: block.body.clone(), endorser_blocks: endorser_blocks.collect() }
+        Self {
+            header,
+            body: block.body.clone(),
+            endorser_blocks: endorser_blocks.collect(),
+        }
     }
 }
 
@@ -38,9 +45,15 @@ impl SimulatedChain {
     /// Returns the transactions of `block` in ledger order, or `None` if no node stored one of its bundles.
     pub fn list_transactions(&self, block: &SimulatedBlock) -> Option<Vec<Bytes>> {
         let mut transactions = Vec::new();
-        for entry in block.endorser_blocks.iter().flat_map(|applied| applied.eb.manifest.entries()) {
+        for entry in block
+            .endorser_blocks
+            .iter()
+            .flat_map(|applied| applied.eb.manifest.entries())
+        {
             let index = self.archive.find_object(&ObjectKey::Bundle(entry.bundle))?;
-            let Object::Bundle(bundle) = self.archive.get_object(index) else { return None };
+            let Object::Bundle(bundle) = self.archive.get_object(index) else {
+                return None;
+            };
             transactions.extend(entry.select_from(bundle.transactions()).cloned());
         }
         transactions.extend_from_slice(block.body.transactions());

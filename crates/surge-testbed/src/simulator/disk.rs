@@ -54,7 +54,10 @@ impl Disk {
 
     pub fn apply_record(&mut self, record: Record) {
         match record {
-            Record::Object { object, expiry_slot } => self.insert_object(object, expiry_slot),
+            Record::Object {
+                object,
+                expiry_slot,
+            } => self.insert_object(object, expiry_slot),
             Record::Header(header) if header.height <= self.confirmed.height => {}
             Record::Header(header) => {
                 self.headers.insert((header.height, header.hash()), header);
@@ -63,9 +66,12 @@ impl Disk {
             Record::Admission(admission) => self.insert_admission(admission),
             Record::Justified(certificate) => self.justified = Some(certificate),
             Record::Finalized(certificate) => {
-                self.finality_proofs.insert(certificate.link.source.height, certificate);
+                self.finality_proofs
+                    .insert(certificate.link.source.height, certificate);
             }
-            Record::Signed { slot, .. } => self.last_signed_slot = self.last_signed_slot.max(Some(slot)),
+            Record::Signed { slot, .. } => {
+                self.last_signed_slot = self.last_signed_slot.max(Some(slot))
+            }
         }
     }
 
@@ -88,14 +94,26 @@ impl Disk {
 
     /// Makes the objects and headers that `salt` selects read as missing.
     pub fn corrupt_records(&mut self, salt: u64) {
-        let is_corrupt = |key: ObjectKey| Hash32::digest(&codec::encode(&(salt, key))).0[0].is_multiple_of(CORRUPTION_PERIOD);
-        self.objects = self.objects.ones().filter(|&index| !is_corrupt(self.archive.get_object(index).key())).collect();
-        self.headers.retain(|_, header| !is_corrupt(ObjectKey::Body(header.parent_hash)));
+        let is_corrupt = |key: ObjectKey| {
+            Hash32::digest(&codec::encode(&(salt, key))).0[0].is_multiple_of(CORRUPTION_PERIOD)
+        };
+        self.objects = self
+            .objects
+            .ones()
+            .filter(|&index| !is_corrupt(self.archive.get_object(index).key()))
+            .collect();
+        self.headers
+            .retain(|_, header| !is_corrupt(ObjectKey::Body(header.parent_hash)));
     }
 
     fn insert_object(&mut self, object: Object, expiry_slot: Slot) {
         let index = self.archive.insert_object(object);
-        if !self.objects.contains(index) || self.leases.get(&index).is_some_and(|&slot| slot < expiry_slot) {
+        if !self.objects.contains(index)
+            || self
+                .leases
+                .get(&index)
+                .is_some_and(|&slot| slot < expiry_slot)
+        {
             self.objects.grow_and_insert(index);
             self.leases.insert(index, expiry_slot);
         }
@@ -103,16 +121,27 @@ impl Disk {
 
     fn confirm_block(&mut self, block: Arc<AppliedBlock>) {
         let parent_hash = block.header.as_ref().map(|header| header.parent_hash);
-        assert_eq!(parent_hash, Some(self.confirmed.hash), "a confirmed block must extend the previous one");
+        assert_eq!(
+            parent_hash,
+            Some(self.confirmed.hash),
+            "a confirmed block must extend the previous one"
+        );
         for index in self.archive.confirm_block(&block) {
             self.leases.remove(&index);
         }
-        for (index, _) in self.leases.extract_if(|_, expiry_slot| *expiry_slot < block.slot) {
+        for (index, _) in self
+            .leases
+            .extract_if(|_, expiry_slot| *expiry_slot < block.slot)
+        {
             self.objects.grow(index + 1);
             self.objects.remove(index);
         }
         self.headers.retain(|&(height, _), _| height > block.height);
-        self.open_admissions.retain(|id, _| !block.diffs().any(|diff| diff.transaction_ids().contains(id)));
+        self.open_admissions.retain(|id, _| {
+            !block
+                .diffs()
+                .any(|diff| diff.transaction_ids().contains(id))
+        });
         self.confirmed = block;
     }
 
@@ -131,23 +160,36 @@ impl Disk {
 
 impl Store for Disk {
     fn get_object(&self, key: &ObjectKey) -> Option<Object> {
-        let index = self.archive.find_object(key).filter(|&index| self.objects.contains(index))?;
+        let index = self
+            .archive
+            .find_object(key)
+            .filter(|&index| self.objects.contains(index))?;
         Some(self.archive.get_object(index))
     }
 
     fn get_confirmed_block(&self, height: Height) -> Option<ConfirmedBlock> {
-        self.archive.get_confirmed_block(height).filter(|_| height <= self.confirmed.height)
+        self.archive
+            .get_confirmed_block(height)
+            .filter(|_| height <= self.confirmed.height)
     }
 
     fn get_transaction_location(&self, id: &TransactionId) -> Option<TransactionLocation> {
-        self.archive.get_transaction_location(id).filter(|location| location.height <= self.confirmed.height)
+        self.archive
+            .get_transaction_location(id)
+            .filter(|location| location.height <= self.confirmed.height)
     }
 
     fn get_admission(&self, id: &TransactionId) -> Option<Admission> {
-        self.open_admissions.get(id).or_else(|| self.expired_admissions.get(id)).cloned()
+        self.open_admissions
+            .get(id)
+            .or_else(|| self.expired_admissions.get(id))
+            .cloned()
     }
 
     fn get_finality_proof(&self, max_height: Height) -> Option<CheckpointCertificate> {
-        self.finality_proofs.range(..=max_height).next_back().map(|(_, certificate)| certificate.clone())
+        self.finality_proofs
+            .range(..=max_height)
+            .next_back()
+            .map(|(_, certificate)| certificate.clone())
     }
 }

@@ -40,7 +40,10 @@ pub struct EventQueue<T> {
 
 impl<T> Default for EventQueue<T> {
     fn default() -> Self {
-        Self { entries: BinaryHeap::new(), push_count: 0 }
+        Self {
+            entries: BinaryHeap::new(),
+            push_count: 0,
+        }
     }
 }
 
@@ -53,7 +56,10 @@ impl<T> EventQueue<T> {
 
     /// Schedules `value` at a position that does not depend on the order of the calls.
     pub fn push_with_sequence(&mut self, time: Timestamp, sequence: u64, value: T) {
-        self.entries.push(Entry { key: (time, sequence), value });
+        self.entries.push(Entry {
+            key: (time, sequence),
+            value,
+        });
     }
 
     pub fn get_next_time(&self) -> Timestamp {
@@ -62,6 +68,8 @@ impl<T> EventQueue<T> {
 
     /// Removes the first value that is due at `now`.
     pub fn pop_due(&mut self, now: Timestamp) -> Option<T> {
-        (self.get_next_time() <= now).then(|| self.entries.pop())?.map(|entry| entry.value)
+        (self.get_next_time() <= now)
+            .then(|| self.entries.pop())?
+            .map(|entry| entry.value)
     }
 }

@@ -69,8 +69,14 @@ impl<'a> Host<'a> {
     pub fn new(world: &'a World<'a>, index: usize) -> Self {
         let plan = world.plan;
         let seed_parts = [plan.scenario.seed, index as u64].map(u64::to_le_bytes);
-        let mut rng = ChaCha8Rng::from_seed(Hash32::digest_parts("surge/simulator/host", &[seed_parts.as_flattened()]).0);
-        let honest_pool = plan.nodes[index].keys.pool.as_ref().filter(|_| is_honest(&plan.faults, index));
+        let mut rng = ChaCha8Rng::from_seed(
+            Hash32::digest_parts("surge/simulator/host", &[seed_parts.as_flattened()]).0,
+        );
+        let honest_pool = plan.nodes[index]
+            .keys
+            .pool
+            .as_ref()
+            .filter(|_| is_honest(&plan.faults, index));
         Self {
             world,
             index,
@@ -93,12 +99,19 @@ impl<'a> Host<'a> {
     /// Runs everything that happens on this host before `end_time`.
     pub fn run_until(&mut self, end_time: Timestamp) {
         for packet in self.world.inboxes[self.index].lock().drain(..) {
-            self.packets.push_with_sequence(packet.arrival_time, packet.sequence, packet);
+            self.packets
+                .push_with_sequence(packet.arrival_time, packet.sequence, packet);
         }
         loop {
             let process = self.process.as_ref().filter(|_| !self.is_paused);
-            let process_time = process.map_or(NEVER, |process| process.get_next_time().min(self.transport.get_next_event_time()));
-            let next_time = process_time.min(self.packets.get_next_time()).min(self.fault_steps.get_next_time());
+            let process_time = process.map_or(NEVER, |process| {
+                process
+                    .get_next_time()
+                    .min(self.transport.get_next_event_time())
+            });
+            let next_time = process_time
+                .min(self.packets.get_next_time())
+                .min(self.fault_steps.get_next_time());
             self.now = next_time.clamp(self.now, end_time);
             if self.is_paused {
                 self.transport.suspend_until(self.now);
@@ -123,10 +136,23 @@ impl<'a> Host<'a> {
 
     /// Returns the counters of the running process.
     pub fn sample_counters(&self) -> Option<CounterSample> {
-        let metrics = self.process.as_ref().filter(|_| !self.is_paused)?.machine.collect_metrics();
-        let get_metric = |name| metrics.iter().find(|metric| metric.name == name).map_or(0, |metric| metric.value);
+        let metrics = self
+            .process
+            .as_ref()
+            .filter(|_| !self.is_paused)?
+            .machine
+            .collect_metrics();
+        let get_metric = |name| {
+            metrics
+                .iter()
+                .find(|metric| metric.name == name)
+                .map_or(0, |metric| metric.value)
+        };
         let counters = &self.transport.counters;
-        let bytes_by_kind = counters.received_bytes_by_kind.iter().map(|(&kind, &bytes)| (kind.to_owned(), bytes));
+        let bytes_by_kind = counters
+            .received_bytes_by_kind
+            .iter()
+            .map(|(&kind, &bytes)| (kind.to_owned(), bytes));
         Some(CounterSample {
             at_ms: self.world.get_run_time(self.now),
             received_ip_bytes: counters.received_ip_bytes,
@@ -140,7 +166,10 @@ impl<'a> Host<'a> {
 
     /// Adds the metrics of a process that is about to end to `self.metrics`.
     pub fn accumulate_metrics(&mut self, includes_gauges: bool) {
-        let metrics = self.process.iter().flat_map(|process| process.machine.collect_metrics());
+        let metrics = self
+            .process
+            .iter()
+            .flat_map(|process| process.machine.collect_metrics());
         for metric in metrics.filter(|metric| includes_gauges || metric.name.ends_with("_total")) {
             self.metrics.add_metric(metric);
         }
@@ -148,10 +177,14 @@ impl<'a> Host<'a> {
 
     /// The sender retransmits a packet until the outage ends or the connection times out.
     fn receive_packet(&mut self, packet: Packet) {
-        match self.world.get_outage_end(self.now, packet.sender, self.index) {
+        match self
+            .world
+            .get_outage_end(self.now, packet.sender, self.index)
+        {
             None => self.transport.receive_packet(self.now, packet),
             Some(end_time) if end_time < packet.arrival_time + IDLE_TIMEOUT => {
-                self.packets.push_with_sequence(end_time, packet.sequence, packet);
+                self.packets
+                    .push_with_sequence(end_time, packet.sequence, packet);
             }
             Some(_) => {}
         }
@@ -168,7 +201,10 @@ impl<'a> Host<'a> {
     }
 
     fn update_process(&mut self) {
-        let faults = self.world.iter_active_faults(self.now).filter(|fault| fault.nodes.contains(&self.index));
+        let faults = self
+            .world
+            .iter_active_faults(self.now)
+            .filter(|fault| fault.nodes.contains(&self.index));
         let kinds: Vec<_> = faults.map(|fault| fault.kind).collect();
         if kinds.iter().any(|kind| kind.is_crash()) {
             self.is_paused = false;
@@ -179,7 +215,14 @@ impl<'a> Host<'a> {
         }
         if self.is_paused != kinds.contains(&FaultKind::Pause) {
             self.is_paused = !self.is_paused;
-            self.observations.push((self.now, if self.is_paused { Observation::Paused } else { Observation::Resumed }));
+            self.observations.push((
+                self.now,
+                if self.is_paused {
+                    Observation::Paused
+                } else {
+                    Observation::Resumed
+                },
+            ));
         }
     }
 
@@ -187,7 +230,10 @@ impl<'a> Host<'a> {
         if self.world.plan.faults[fault_index].kind == FaultKind::CorruptDisk {
             return self.disk.corrupt_records(self.rng.random());
         }
-        self.disk = self.disk_backups.remove(&fault_index).unwrap_or_else(|| self.world.create_disk());
+        self.disk = self
+            .disk_backups
+            .remove(&fault_index)
+            .unwrap_or_else(|| self.world.create_disk());
         if let Some(audit) = &mut self.audit {
             audit.handle_disk_loss();
         }
@@ -198,12 +244,17 @@ fn schedule_faults(world: &World, node: usize) -> EventQueue<FaultStep> {
     let mut steps = EventQueue::default();
     steps.push(world.config.start_time, FaultStep::UpdateProcess);
     let faults = world.plan.faults.iter().enumerate();
-    for (index, fault) in faults.filter(|(_, fault)| fault.nodes.contains(&node) && fault.start_ms < fault.end_ms) {
+    for (index, fault) in
+        faults.filter(|(_, fault)| fault.nodes.contains(&node) && fault.start_ms < fault.end_ms)
+    {
         let start_time = world.get_timestamp(fault.start_ms);
         steps.push(start_time, FaultStep::UpdateProcess);
         steps.push(world.get_timestamp(fault.end_ms), FaultStep::UpdateProcess);
         if fault.kind == FaultKind::OldDisk {
-            steps.push(world.get_timestamp(fault.start_ms / 2), FaultStep::BackUpDisk(index));
+            steps.push(
+                world.get_timestamp(fault.start_ms / 2),
+                FaultStep::BackUpDisk(index),
+            );
         }
         if fault.kind.is_crash() && fault.kind != FaultKind::Kill {
             steps.push(start_time, FaultStep::DamageDisk(index));

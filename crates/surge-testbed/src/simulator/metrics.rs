@@ -20,11 +20,21 @@ pub struct MetricTotals(BTreeMap<MetricKey, Total>);
 impl MetricTotals {
     /// Returns the sum of the metric `name` over all its labels.
     pub fn get_sum(&self, name: &str) -> u64 {
-        self.0.iter().filter(|(key, _)| key.0 == name).map(|(_, total)| total.sum).sum()
+        self.0
+            .iter()
+            .filter(|(key, _)| key.0 == name)
+            .map(|(_, total)| total.sum)
+            .sum()
     }
 
     pub(super) fn add_metric(&mut self, metric: Metric) {
-        self.add_total((metric.name, metric.label), Total { sum: metric.value, max: metric.value });
+        self.add_total(
+            (metric.name, metric.label),
+            Total {
+                sum: metric.value,
+                max: metric.value,
+            },
+        );
     }
 
     pub(super) fn merge(&mut self, other: &Self) {
@@ -35,16 +45,24 @@ impl MetricTotals {
 
     fn add_total(&mut self, key: MetricKey, added: Total) {
         let total = self.0.entry(key).or_default();
-        *total = Total { sum: total.sum.saturating_add(added.sum), max: total.max.max(added.max) };
+        *total = Total {
+            sum: total.sum.saturating_add(added.sum),
+            max: total.max.max(added.max),
+        };
     }
 }
 
 /// One line per metric and label.
 impl fmt::Display for MetricTotals {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.iter().try_for_each(|((name, label), Total { sum, max })| {
-            let label = label.as_ref().map(|(key, value)| format!("{{{key}={value}}}")).unwrap_or_default();
-            writeln!(formatter, "{name}{label} sum={sum} max={max}")
-        })
+        self.0
+            .iter()
+            .try_for_each(|((name, label), Total { sum, max })| {
+                let label = label
+                    .as_ref()
+                    .map(|(key, value)| format!("{{{key}={value}}}"))
+                    .unwrap_or_default();
+                writeln!(formatter, "{name}{label} sum={sum} max={max}")
+            })
     }
 }

@@ -13,6 +13,7 @@ mod event_queue;
 mod host;
 mod metrics;
 mod process;
+pub mod randomized;
 mod transport;
 mod workers;
 mod world;
@@ -85,18 +86,31 @@ pub struct Simulation {
 }
 
 /// Runs `plan` until its load has drained. Calls `on_progress` once per virtual second.
-pub fn simulate(plan: &NetworkPlan, settings: &Settings, mut on_progress: impl FnMut(Progress) + Send) -> Result<Simulation> {
+pub fn simulate(
+    plan: &NetworkPlan,
+    settings: &Settings,
+    mut on_progress: impl FnMut(Progress) + Send,
+) -> Result<Simulation> {
     let default_thread_count = (plan.nodes.len() / MIN_HOSTS_PER_THREAD)
         .min(thread::available_parallelism()?.get())
         .clamp(1, MAX_DEFAULT_THREAD_COUNT);
-    let thread_count = settings.thread_count.map_or(default_thread_count, NonZeroUsize::get);
+    let thread_count = settings
+        .thread_count
+        .map_or(default_thread_count, NonZeroUsize::get);
     let seed = plan.scenario.seed;
     // A panic message names its thread, and so the seed that replays it.
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).thread_name(move |_| format!("seed {seed}")).build()?;
+    let pool = rayon::ThreadPoolBuilder::new()
+        .num_threads(thread_count)
+        .thread_name(move |_| format!("seed {seed}"))
+        .build()?;
     pool.install(|| {
         let world = World::new(plan, settings)?;
         let mut simulator = Simulator::new(&world);
-        while !simulator.api.client.is_drained(world.get_run_time(simulator.now)) {
+        while !simulator
+            .api
+            .client
+            .is_drained(world.get_run_time(simulator.now))
+        {
             on_progress(simulator.run_client_tick());
         }
         Ok(simulator.finish())
@@ -117,16 +131,24 @@ impl<'a> Simulator<'a> {
         Self {
             world,
             now: world.config.start_time,
-            hosts: (0..world.plan.nodes.len()).map(|index| Host::new(world, index)).collect(),
+            hosts: (0..world.plan.nodes.len())
+                .map(|index| Host::new(world, index))
+                .collect(),
             api: Api::new(world),
-            load: world.plan.workload.generate(&world.config, get_load_start(&world.config)),
+            load: world
+                .plan
+                .workload
+                .generate(&world.config, get_load_start(&world.config)),
             next_sample_time: world.config.start_time,
         }
     }
 
     /// Advances virtual time by [`CLIENT_TICK_INTERVAL`].
     fn run_client_tick(&mut self) -> Progress {
-        let (tick_time, lookahead) = (self.now + CLIENT_TICK_INTERVAL, self.world.compute_lookahead());
+        let (tick_time, lookahead) = (
+            self.now + CLIENT_TICK_INTERVAL,
+            self.world.compute_lookahead(),
+        );
         while self.now < tick_time {
             self.run_window(tick_time.min(self.now + lookahead));
         }
@@ -143,7 +165,10 @@ impl<'a> Simulator<'a> {
 
     fn run_window(&mut self, end_time: Timestamp) {
         self.send_load(end_time);
-        self.hosts.par_iter_mut().with_max_len(MIN_HOSTS_PER_THREAD / 2).for_each(|host| host.run_until(end_time));
+        self.hosts
+            .par_iter_mut()
+            .with_max_len(MIN_HOSTS_PER_THREAD / 2)
+            .for_each(|host| host.run_until(end_time));
         self.now = end_time;
         self.api.collect_observations(end_time, &mut self.hosts);
     }
@@ -155,7 +180,10 @@ impl<'a> Simulator<'a> {
         }
         self.api.send_requests(self.now, &mut self.hosts);
         let load_start = get_load_start(&self.world.config);
-        for item in self.load.generate_until(end_time.duration_since(load_start).as_millis() as u64) {
+        for item in self
+            .load
+            .generate_until(end_time.duration_since(load_start).as_millis() as u64)
+        {
             let time = load_start + Duration::from_millis(item.offset_ms);
             self.api.client.start_row(item);
             self.api.send_requests(time, &mut self.hosts);
@@ -174,15 +202,36 @@ impl<'a> Simulator<'a> {
         self.sample_counters();
         self.api.client.start_final_queries();
         self.api.answer_queries(self.now, &self.hosts);
-        let record = self.api.client.finish(Mode::Simulation, START_TIME_S, self.world.get_run_time(self.now));
-        let blocks = record.chain.iter().filter_map(|block| self.api.blocks.remove(&block.point.hash)).collect();
+        let record = self.api.client.finish(
+            Mode::Simulation,
+            START_TIME_S,
+            self.world.get_run_time(self.now),
+        );
+        let blocks = record
+            .chain
+            .iter()
+            .filter_map(|block| self.api.blocks.remove(&block.point.hash))
+            .collect();
         let (mut metrics, mut violations) = (MetricTotals::default(), Vec::new());
         for host in &mut self.hosts {
             host.accumulate_metrics(true);
             metrics.merge(&host.metrics);
-            violations.extend(host.audit.take().into_iter().flat_map(|audit| audit.violations));
+            violations.extend(
+                host.audit
+                    .take()
+                    .into_iter()
+                    .flat_map(|audit| audit.violations),
+            );
         }
         self.hosts.into_par_iter().for_each(drop);
-        Simulation { record, chain: SimulatedChain { blocks, archive: self.world.archive.clone() }, metrics, violations }
+        Simulation {
+            record,
+            chain: SimulatedChain {
+                blocks,
+                archive: self.world.archive.clone(),
+            },
+            metrics,
+            violations,
+        }
     }
 }

@@ -7,8 +7,8 @@ use rand::Rng;
 use surge_consensus::Timestamp;
 use surge_ledger::verify_transactions;
 use surge_protocol::{
-    Event, JobClass, JobResult, Node, NodeSettings, Notification, Output, Record, StateMachine, SubmissionId,
-    SubmitError, TICK_INTERVAL, WriteTicket,
+    Event, JobClass, JobResult, Node, NodeSettings, Notification, Output, Record, StateMachine,
+    SubmissionId, SubmitError, TICK_INTERVAL, WriteTicket,
 };
 
 use super::{
@@ -60,15 +60,28 @@ impl Host<'_> {
             link_bytes_per_s: (plan.scenario.network.link_mbit_s * 125_000.0) as u64,
             target_peer_count: plan.scenario.network.target_peer_count,
             public_address: Some(get_address(self.index)),
-            bootstrap_addresses: list_bootstrap_nodes(self.index, plan.nodes.len()).map(get_address).collect(),
+            bootstrap_addresses: list_bootstrap_nodes(self.index, plan.nodes.len())
+                .map(get_address)
+                .collect(),
             random_seed: self.rng.random(),
         };
         let keys = &plan.nodes[self.index].keys;
-        let node = Node::new(config.clone(), settings, keys.clone(), self.disk.recover_state(), self.read_clock());
+        let node = Node::new(
+            config.clone(),
+            settings,
+            keys.clone(),
+            self.disk.recover_state(),
+            self.read_clock(),
+        );
         let mut tasks = EventQueue::default();
         tasks.push(self.now, Task::Tick);
         self.process = Some(Process {
-            machine: faulty::wrap_node(node, config.clone(), keys.clone(), plan.list_wrapper_faults(self.index)),
+            machine: faulty::wrap_node(
+                node,
+                config.clone(),
+                keys.clone(),
+                plan.list_wrapper_faults(self.index),
+            ),
             tasks,
             workers: Workers::default(),
             unsynced_writes: VecDeque::new(),
@@ -80,7 +93,9 @@ impl Host<'_> {
     /// Ends the process as a power loss does: only a random prefix of its unsynced writes survives.
     pub(super) fn kill_process(&mut self) {
         self.accumulate_metrics(false);
-        let Some(process) = self.process.take() else { return };
+        let Some(process) = self.process.take() else {
+            return;
+        };
         let surviving_count = self.rng.random_range(0..=process.unsynced_writes.len());
         for write in process.unsynced_writes.into_iter().take(surviving_count) {
             self.persist_records(write.records);
@@ -91,7 +106,9 @@ impl Host<'_> {
 
     /// Runs one thing that is due at `self.now`.
     pub(super) fn step_process(&mut self) {
-        let Some(process) = &mut self.process else { return };
+        let Some(process) = &mut self.process else {
+            return;
+        };
         if process.sync_deadline <= self.now {
             return self.finish_sync();
         }
@@ -100,8 +117,12 @@ impl Host<'_> {
         }
         match process.tasks.pop_due(self.now) {
             Some(Task::Tick) => {
-                let elapsed_us = (self.now + self.clock_offset).0 % TICK_INTERVAL.as_micros() as u64;
-                process.tasks.push(self.now + TICK_INTERVAL - Duration::from_micros(elapsed_us), Task::Tick);
+                let elapsed_us =
+                    (self.now + self.clock_offset).0 % TICK_INTERVAL.as_micros() as u64;
+                process.tasks.push(
+                    self.now + TICK_INTERVAL - Duration::from_micros(elapsed_us),
+                    Task::Tick,
+                );
                 let uplink_queue_bytes = self.transport.handle_tick(self.now);
                 self.dispatch_event(Event::Tick { uplink_queue_bytes });
             }
@@ -109,7 +130,9 @@ impl Host<'_> {
                 process.workers.finish_job(class);
                 self.dispatch_event(Event::JobFinished(*result));
             }
-            Some(Task::Submit(first_id, transactions)) => self.submit_transactions(first_id, &transactions),
+            Some(Task::Submit(first_id, transactions)) => {
+                self.submit_transactions(first_id, &transactions)
+            }
             None => {}
         }
     }
@@ -120,31 +143,50 @@ impl Host<'_> {
 
     fn dispatch_event(&mut self, event: Event) {
         let time_s = f64::from(self.world.get_run_time(self.now)) / 1e3;
-        let _span = tracing::info_span!(target: "surge_protocol", "node", index = self.index, time_s).entered();
+        let _span =
+            tracing::info_span!(target: "surge_protocol", "node", index = self.index, time_s)
+                .entered();
         if let Event::Message { peer, message } = &event {
-            tracing::trace!(?peer, kind = message.kind(), "received {:.300}", format!("{message:?}"));
+            tracing::trace!(
+                ?peer,
+                kind = message.kind(),
+                "received {:.300}",
+                format!("{message:?}")
+            );
         }
         let clock_time = self.read_clock();
-        let Some(mut process) = self.process.take() else { return };
+        let Some(mut process) = self.process.take() else {
+            return;
+        };
         process.machine.handle_event(clock_time, event);
         while let Some(output) = process.machine.poll_output() {
             self.handle_output(&mut process, output);
         }
         while let Some(job) = process.workers.start_job() {
-            let (class, finish_time) = (job.class, self.now + job.cost * self.world.settings.job_cost_factor);
+            let (class, finish_time) = (
+                job.class,
+                self.now + job.cost * self.world.settings.job_cost_factor,
+            );
             let result = self.world.jobs.run_job(self.now, job, &self.disk);
-            process.tasks.push(finish_time, Task::FinishJob(class, Box::new(result)));
+            process
+                .tasks
+                .push(finish_time, Task::FinishJob(class, Box::new(result)));
         }
         self.process = Some(process);
     }
 
     fn handle_output(&mut self, process: &mut Process, output: Output) {
         match output {
-            Output::Send { peer, priority, message } => {
+            Output::Send {
+                peer,
+                priority,
+                message,
+            } => {
                 if let Some(audit) = &mut self.audit {
                     audit.check_message(&message);
                 }
-                self.transport.send_message(self.now, peer, priority, message);
+                self.transport
+                    .send_message(self.now, peer, priority, message);
             }
             Output::Connect { address } => self.transport.connect(self.now, address),
             Output::Disconnect { peer, reason } => {
@@ -152,11 +194,24 @@ impl Host<'_> {
                 self.transport.disconnect(self.now, peer);
             }
             Output::Job(job) => process.workers.push_job(job),
-            Output::Write { ticket, records, is_urgent } => {
-                let sync_start_time = if is_urgent { self.now } else { self.now + GROUP_COMMIT_INTERVAL };
+            Output::Write {
+                ticket,
+                records,
+                is_urgent,
+            } => {
+                let sync_start_time = if is_urgent {
+                    self.now
+                } else {
+                    self.now + GROUP_COMMIT_INTERVAL
+                };
                 let deadline = sync_start_time + self.world.settings.disk_sync_duration;
                 process.sync_deadline = process.sync_deadline.min(deadline);
-                process.unsynced_writes.push_back(UnsyncedWrite { ticket, records, write_time: self.now, deadline });
+                process.unsynced_writes.push_back(UnsyncedWrite {
+                    ticket,
+                    records,
+                    write_time: self.now,
+                    deadline,
+                });
             }
             Output::SubmitResult { id, result } => self.answer_submission(id, result),
             Output::Notify(notification) => self.handle_notification(notification),
@@ -171,9 +226,12 @@ impl Host<'_> {
             Notification::ChainChanged(view) => {
                 let tip = view.tip();
                 tracing::debug!(tip.height, tip.slot, %tip.hash, view.confirmed.height, "the chain changed");
-                self.observations.push((self.now, Observation::ChainChanged(view)));
+                self.observations
+                    .push((self.now, Observation::ChainChanged(view)));
             }
-            Notification::SyncChanged { is_synced } => self.observations.push((self.now, Observation::SyncChanged(is_synced))),
+            Notification::SyncChanged { is_synced } => self
+                .observations
+                .push((self.now, Observation::SyncChanged(is_synced))),
             Notification::BranchChanged(_) | Notification::BlockForged(_) => {}
             other => tracing::debug!("{other:?}"),
         }
@@ -181,12 +239,23 @@ impl Host<'_> {
 
     /// Makes the writes durable that were issued before the sync that ends now began.
     fn finish_sync(&mut self) {
-        let Some(process) = &mut self.process else { return };
+        let Some(process) = &mut self.process else {
+            return;
+        };
         let sync_start_time = self.now - self.world.settings.disk_sync_duration;
-        let synced_count = process.unsynced_writes.partition_point(|write| write.write_time <= sync_start_time);
+        let synced_count = process
+            .unsynced_writes
+            .partition_point(|write| write.write_time <= sync_start_time);
         let writes: Vec<_> = process.unsynced_writes.drain(..synced_count).collect();
-        process.sync_deadline = process.unsynced_writes.iter().map(|write| write.deadline).min().unwrap_or(NEVER);
-        let Some(ticket) = writes.last().map(|write| write.ticket) else { return };
+        process.sync_deadline = process
+            .unsynced_writes
+            .iter()
+            .map(|write| write.deadline)
+            .min()
+            .unwrap_or(NEVER);
+        let Some(ticket) = writes.last().map(|write| write.ticket) else {
+            return;
+        };
         for write in writes {
             self.persist_records(write.records);
         }
@@ -203,7 +272,10 @@ impl Host<'_> {
     }
 
     fn submit_transactions(&mut self, first_id: SubmissionId, transactions: &[Bytes]) {
-        for (result, id) in verify_transactions(transactions).into_iter().zip((first_id.0..).map(SubmissionId)) {
+        for (result, id) in verify_transactions(transactions)
+            .into_iter()
+            .zip((first_id.0..).map(SubmissionId))
+        {
             match result {
                 Ok(transaction) => self.dispatch_event(Event::Submit { id, transaction }),
                 Err(error) => self.answer_submission(id, Err(error.into())),
@@ -212,12 +284,14 @@ impl Host<'_> {
     }
 
     fn answer_submission(&mut self, id: SubmissionId, result: Result<(), SubmitError>) {
-        let answer = match result.inspect_err(|error| tracing::trace!(%error, "refused a transaction")) {
-            Ok(()) => Answer::Admitted,
-            Err(SubmitError::Invalid(_) | SubmitError::Conflict(_)) => Answer::Invalid,
-            Err(SubmitError::Overloaded { .. }) => Answer::Overloaded,
-            Err(SubmitError::NotSynced | SubmitError::DiskFull) => Answer::Unavailable,
-        };
-        self.observations.push((self.now, Observation::Answered(id, answer)));
+        let answer =
+            match result.inspect_err(|error| tracing::trace!(%error, "refused a transaction")) {
+                Ok(()) => Answer::Admitted,
+                Err(SubmitError::Invalid(_) | SubmitError::Conflict(_)) => Answer::Invalid,
+                Err(SubmitError::Overloaded { .. }) => Answer::Overloaded,
+                Err(SubmitError::NotSynced | SubmitError::DiskFull) => Answer::Unavailable,
+            };
+        self.observations
+            .push((self.now, Observation::Answered(id, answer)));
     }
 }

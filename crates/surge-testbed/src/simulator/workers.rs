@@ -70,11 +70,17 @@ pub struct JobRunner {
 impl JobRunner {
     pub fn new(shares_results: bool) -> Self {
         let shard_count = if shares_results { SHARD_COUNT } else { 0 };
-        Self { shards: (0..shard_count).map(|_| Mutex::default()).collect(), vote_cache: VoteCache::default() }
+        Self {
+            shards: (0..shard_count).map(|_| Mutex::default()).collect(),
+            vote_cache: VoteCache::default(),
+        }
     }
 
     pub fn run_job(&self, now: Timestamp, job: Job, store: &dyn Store) -> JobResult {
-        let context = JobContext { store, vote_cache: &self.vote_cache };
+        let context = JobContext {
+            store,
+            vote_cache: &self.vote_cache,
+        };
         match job.key.and_then(|key| self.get_cell(now, key)) {
             Some(cell) => cell.get_or_init(|| job.run(&context)).clone(),
             None => job.run(&context),
@@ -83,7 +89,9 @@ impl JobRunner {
 
     pub fn evict_results(&self, now: Timestamp) {
         for shard in &self.shards {
-            shard.lock().retain(|_, cached| cached.last_use_time + RESULT_LIFETIME > now);
+            shard
+                .lock()
+                .retain(|_, cached| cached.last_use_time + RESULT_LIFETIME > now);
         }
     }
 

@@ -70,11 +70,19 @@ impl<'a> World<'a> {
 
     pub fn iter_active_faults(&self, now: Timestamp) -> impl Iterator<Item = &FaultRecord> {
         let run_time = self.get_run_time(now);
-        self.plan.faults.iter().filter(move |fault| (fault.start_ms..fault.end_ms).contains(&run_time))
+        self.plan
+            .faults
+            .iter()
+            .filter(move |fault| (fault.start_ms..fault.end_ms).contains(&run_time))
     }
 
     /// If `receiver` cannot receive from `sender` at `now`, returns when the causes end.
-    pub fn get_outage_end(&self, now: Timestamp, sender: usize, receiver: usize) -> Option<Timestamp> {
+    pub fn get_outage_end(
+        &self,
+        now: Timestamp,
+        sender: usize,
+        receiver: usize,
+    ) -> Option<Timestamp> {
         let outages = self.iter_active_faults(now).filter(|fault| {
             let is_target = |node| fault.nodes.binary_search(&node).is_ok();
             match fault.kind {

@@ -8,7 +8,8 @@ use std::{
 use rayon::prelude::*;
 use surge_crypto::{Hash28, Hash32, ed25519};
 use surge_ledger::{
-    Address, AssetId, Coin, GenesisOutput, LedgerParameters, Output, OutputReference, TEST_NETWORK_ID, Value,
+    Address, AssetId, Coin, GenesisOutput, LedgerParameters, Output, OutputReference,
+    TEST_NETWORK_ID, Value,
 };
 
 use super::row::{Row, RowKind};
@@ -44,57 +45,105 @@ pub(super) struct Funds {
 impl Funds {
     pub fn new(rows: &[Row], seed: u64) -> Self {
         let parameters = LedgerParameters::default();
-        let max_fee_percent = rows.iter().map(|row| u64::from(row.fee_percent)).max().unwrap_or(0);
-        let max_size = rows.iter().map(|row| usize::from(row.size_bytes)).max().unwrap_or(0);
-        let unit_coin = MIN_OUTPUT_COIN + parameters.compute_min_fee(max_size + 1_000, 0) * max_fee_percent / 50;
-        let use_count = rows.last().map_or(0, |row| u64::from(row.offset_ms / CHANGE_MATURITY_MS)) + 2;
-        let token = AssetId { policy: Hash28::digest(b"surge/load/token"), name: b"SURGE".to_vec() };
+        let max_fee_percent = rows
+            .iter()
+            .map(|row| u64::from(row.fee_percent))
+            .max()
+            .unwrap_or(0);
+        let max_size = rows
+            .iter()
+            .map(|row| usize::from(row.size_bytes))
+            .max()
+            .unwrap_or(0);
+        let unit_coin = MIN_OUTPUT_COIN
+            + parameters.compute_min_fee(max_size + 1_000, 0) * max_fee_percent / 50;
+        let use_count = rows
+            .last()
+            .map_or(0, |row| u64::from(row.offset_ms / CHANGE_MATURITY_MS))
+            + 2;
+        let token = AssetId {
+            policy: Hash28::digest(b"surge/load/token"),
+            name: b"SURGE".to_vec(),
+        };
         let mut trader_value = Value::from_coin(2 * unit_coin * use_count);
         if rows.iter().any(|row| row.kind == RowKind::Order) {
             trader_value = trader_value.with_asset(token.clone(), use_count);
         }
 
         let mut market_counts: BTreeMap<u32, usize> = BTreeMap::new();
-        for row in rows.iter().filter(|row| !matches!(row.kind, RowKind::Transfer | RowKind::DoubleSpend)) {
-            *market_counts.entry(row.market.into()).or_default() += usize::from(row.kind == RowKind::Liquidation);
+        for row in rows
+            .iter()
+            .filter(|row| !matches!(row.kind, RowKind::Transfer | RowKind::DoubleSpend))
+        {
+            *market_counts.entry(row.market.into()).or_default() +=
+                usize::from(row.kind == RowKind::Liquidation);
         }
-        let settlement_count = rows.iter().filter(|row| row.kind == RowKind::Settle).count() as u64;
+        let settlement_count = rows
+            .iter()
+            .filter(|row| row.kind == RowKind::Settle)
+            .count() as u64;
         let pool_value = Value::from_coin(unit_coin * (settlement_count + 1));
         let pool_counts = market_counts.keys().map(|&market| (market, 1)).collect();
 
         let mut outputs = Vec::new();
         Self {
-            traders: create_accounts(&mut outputs, seed, "trader", count_trader_outputs(rows), &trader_value),
+            traders: create_accounts(
+                &mut outputs,
+                seed,
+                "trader",
+                count_trader_outputs(rows),
+                &trader_value,
+            ),
             batchers: create_accounts(&mut outputs, seed, "batcher", pool_counts, &pool_value),
-            liquidators: create_accounts(&mut outputs, seed, "liquidator", market_counts, &Value::from_coin(unit_coin)),
+            liquidators: create_accounts(
+                &mut outputs,
+                seed,
+                "liquidator",
+                market_counts,
+                &Value::from_coin(unit_coin),
+            ),
             genesis_outputs: outputs,
             unit_coin,
             token,
         }
     }
 
-    pub fn iter_genesis_outputs(&self, account: &Account) -> impl Iterator<Item = (OutputReference, Output)> + use<'_> {
-        account.genesis_entries.clone().flat_map(|index| self.genesis_outputs[index].iter_outputs(index))
+    pub fn iter_genesis_outputs(
+        &self,
+        account: &Account,
+    ) -> impl Iterator<Item = (OutputReference, Output)> + use<'_> {
+        account
+            .genesis_entries
+            .clone()
+            .flat_map(|index| self.genesis_outputs[index].iter_outputs(index))
     }
 }
 
 /// Returns how many genesis outputs each trader needs in order to spend only mature change.
 fn count_trader_outputs(rows: &[Row]) -> BTreeMap<u32, usize> {
-    let trader_count = rows.iter().map(|row| row.trader as usize + 1).max().unwrap_or(0);
+    let trader_count = rows
+        .iter()
+        .map(|row| row.trader as usize + 1)
+        .max()
+        .unwrap_or(0);
     let mut wallets: Vec<Option<(usize, VecDeque<u32>)>> = vec![None; trader_count];
     for row in rows {
         let (output_count, change_times) = wallets[row.trader as usize].get_or_insert_default();
         if matches!(row.kind, RowKind::Settle | RowKind::Liquidation) {
             continue;
         }
-        let mature_change = change_times.pop_front_if(|time| *time + CHANGE_MATURITY_MS <= row.offset_ms);
+        let mature_change =
+            change_times.pop_front_if(|time| *time + CHANGE_MATURITY_MS <= row.offset_ms);
         *output_count += usize::from(mature_change.is_none());
         // The winner of a double spend is unknown, so its change is never spent.
         if row.kind != RowKind::DoubleSpend {
             change_times.push_back(row.offset_ms);
         }
     }
-    (0..).zip(wallets).filter_map(|(trader, wallet)| Some((trader, wallet?.0))).collect()
+    (0..)
+        .zip(wallets)
+        .filter_map(|(trader, wallet)| Some((trader, wallet?.0)))
+        .collect()
 }
 
 /// Derives one account per entry of `output_counts`, and appends that many outputs of `value`.
@@ -106,16 +155,34 @@ fn create_accounts(
     value: &Value,
 ) -> BTreeMap<u32, Account> {
     let derive_account = |(index, output_count): (u32, usize)| {
-        let key_seed = Hash32::digest_parts("surge/load/key", &[&seed.to_le_bytes(), role.as_bytes(), &index.to_le_bytes()]);
-        (index, output_count, ed25519::SecretKey::from_seed(&key_seed.0))
+        let key_seed = Hash32::digest_parts(
+            "surge/load/key",
+            &[&seed.to_le_bytes(), role.as_bytes(), &index.to_le_bytes()],
+        );
+        (
+            index,
+            output_count,
+            ed25519::SecretKey::from_seed(&key_seed.0),
+        )
     };
     let keys: Vec<_> = output_counts.into_par_iter().map(derive_account).collect();
     let accounts = keys.into_iter().map(|(index, output_count, key)| {
         let address = Address::from_key(TEST_NETWORK_ID, &key.public_key());
         let first_entry = outputs.len();
-        let counts = (0..output_count).step_by(u16::MAX.into()).map(|done| u16::try_from(output_count - done).unwrap_or(u16::MAX));
-        outputs.extend(counts.map(|count| GenesisOutput::new(address.clone(), value.clone(), count)));
-        (index, Account { key_hash: key.public_key().hash(), key, address, genesis_entries: first_entry..outputs.len() })
+        let counts = (0..output_count)
+            .step_by(u16::MAX.into())
+            .map(|done| u16::try_from(output_count - done).unwrap_or(u16::MAX));
+        outputs
+            .extend(counts.map(|count| GenesisOutput::new(address.clone(), value.clone(), count)));
+        (
+            index,
+            Account {
+                key_hash: key.public_key().hash(),
+                key,
+                address,
+                genesis_entries: first_entry..outputs.len(),
+            },
+        )
     });
     accounts.collect()
 }

@@ -113,7 +113,10 @@ impl<'a> LoadGenerator<'a> {
     pub fn generate_until(&mut self, end_ms: u64) -> Vec<LoadItem> {
         let workload = self.workload;
         let rows: Vec<_> = std::iter::from_fn(|| self.build_next_row(end_ms)).collect();
-        rows.into_par_iter().with_min_len(MIN_SIGNATURES_PER_THREAD).map(|row| row.sign(workload)).collect()
+        rows.into_par_iter()
+            .with_min_len(MIN_SIGNATURES_PER_THREAD)
+            .map(|row| row.sign(workload))
+            .collect()
     }
 
     /// Makes later rows avoid the outputs of a row that no node admitted, as a wallet would.
@@ -122,7 +125,9 @@ impl<'a> LoadGenerator<'a> {
         let row = &self.workload.table.rows[row_index];
         if row.kind == RowKind::Settle {
             let history = &mut self.get_market(row.market).pool_history;
-            let position = history.iter().position(|output| output.row_index == Some(row_index as u32));
+            let position = history
+                .iter()
+                .position(|output| output.row_index == Some(row_index as u32));
             history.truncate(position.map_or(usize::MAX, |position| position.max(1)));
         }
     }
@@ -131,7 +136,10 @@ impl<'a> LoadGenerator<'a> {
         let Workload { table, funds } = self.workload;
         loop {
             let row_index = self.row_index;
-            let row = table.rows.get(row_index).filter(|row| u64::from(row.offset_ms) < end_ms)?;
+            let row = table
+                .rows
+                .get(row_index)
+                .filter(|row| u64::from(row.offset_ms) < end_ms)?;
             let entry_nodes = &table.entry_sets[row.entry_set as usize];
             let signer = match row.kind {
                 RowKind::Settle => &funds.batchers[&row.market.into()],
@@ -148,16 +156,25 @@ impl<'a> LoadGenerator<'a> {
             };
             self.row_index += 1;
             if (self.is_selected)(row.offset_ms.into(), entry_nodes[0].into()) {
-                return Some(UnsignedRow { row_index, signer, transactions });
+                return Some(UnsignedRow {
+                    row_index,
+                    signer,
+                    transactions,
+                });
             }
         }
     }
 
     fn build_transfer(&mut self, row: &Row, trader: &Account) -> UnsignedTransaction {
         let Workload { table, funds } = self.workload;
-        let recipient = table.rows[(self.row_index + 1) * RECIPIENT_STRIDE % table.rows.len()].trader;
-        let payment = Output::new(&funds.traders[&recipient].address, &Value::from_coin(funds.unit_coin));
-        let receipts = std::iter::from_fn(|| self.take_mature_receipt(row)).take(MAX_MERGED_RECEIPT_COUNT);
+        let recipient =
+            table.rows[(self.row_index + 1) * RECIPIENT_STRIDE % table.rows.len()].trader;
+        let payment = Output::new(
+            &funds.traders[&recipient].address,
+            &Value::from_coin(funds.unit_coin),
+        );
+        let receipts =
+            std::iter::from_fn(|| self.take_mature_receipt(row)).take(MAX_MERGED_RECEIPT_COUNT);
         let builder = receipts.fold(TransactionBuilder::new().add_output(payment), add_input);
         let (transaction, payment) = self.fund_from_wallet(row, trader, builder);
         self.get_wallet(recipient).receipts.push_back(payment);
@@ -172,17 +189,23 @@ impl<'a> LoadGenerator<'a> {
         let datum = codec::encode(&(row.market, row.trader, row.offset_ms));
         let order = Output::with_attachments(&address, &value, Some(Datum::Inline(&datum)), None)
             .expect("a list of integers is valid Plutus data");
-        let (transaction, order) = self.fund_from_wallet(row, trader, TransactionBuilder::new().add_output(order));
-        self.get_market(row.market).open_orders.push_back((row.trader, order));
+        let (transaction, order) =
+            self.fund_from_wallet(row, trader, TransactionBuilder::new().add_output(order));
+        self.get_market(row.market)
+            .open_orders
+            .push_back((row.trader, order));
         transaction
     }
 
     /// A trader without an open order in the market sends a transfer of the same size instead.
     fn build_cancellation(&mut self, row: &Row, trader: &Account) -> UnsignedTransaction {
-        let Some((_, order)) = self.take_order(row.market, |orders| orders.iter().rposition(|(owner, _)| *owner == row.trader)) else {
+        let Some((_, order)) = self.take_order(row.market, |orders| {
+            orders.iter().rposition(|(owner, _)| *owner == row.trader)
+        }) else {
             return self.build_transfer(row, trader);
         };
-        let builder = TransactionBuilder::new().add_script(self.create_order_script(row.trader, row.market));
+        let builder =
+            TransactionBuilder::new().add_script(self.create_order_script(row.trader, row.market));
         let (transaction, outputs) = self.balance(row, trader, add_input(builder, order));
         self.get_wallet(row.trader).receipts.extend(outputs);
         transaction
@@ -192,8 +215,11 @@ impl<'a> LoadGenerator<'a> {
         let pool = self.get_market(row.market).pool_history.back().cloned();
         let mut builder = pool.into_iter().fold(TransactionBuilder::new(), add_input);
         for _ in 0..row.count_settled_orders() {
-            let Some((trader, order)) = self.take_order(row.market, |_| Some(0)) else { break };
-            builder = add_input(builder, order).add_script(self.create_order_script(trader, row.market));
+            let Some((trader, order)) = self.take_order(row.market, |_| Some(0)) else {
+                break;
+            };
+            builder =
+                add_input(builder, order).add_script(self.create_order_script(trader, row.market));
         }
         let (transaction, outputs) = self.balance(row, batcher, builder);
         let history = &mut self.get_market(row.market).pool_history;
@@ -205,27 +231,64 @@ impl<'a> LoadGenerator<'a> {
     }
 
     fn build_liquidation(&mut self, row: &Row, liquidator: &Account) -> UnsignedTransaction {
-        let position = self.get_market(row.market).positions.pop().expect("genesis funds one position per liquidation");
-        self.balance(row, liquidator, add_input(TransactionBuilder::new(), position)).0
+        let position = self
+            .get_market(row.market)
+            .positions
+            .pop()
+            .expect("genesis funds one position per liquidation");
+        self.balance(
+            row,
+            liquidator,
+            add_input(TransactionBuilder::new(), position),
+        )
+        .0
     }
 
-    fn build_double_spend(&mut self, row: &Row, trader: &Account, rival_count: usize) -> Vec<UnsignedTransaction> {
-        let builder = add_input(TransactionBuilder::new(), self.take_wallet_output(row.trader));
+    fn build_double_spend(
+        &mut self,
+        row: &Row,
+        trader: &Account,
+        rival_count: usize,
+    ) -> Vec<UnsignedTransaction> {
+        let builder = add_input(
+            TransactionBuilder::new(),
+            self.take_wallet_output(row.trader),
+        );
         let amounts = (self.workload.funds.unit_coin..).take(rival_count);
         let outputs = amounts.map(|amount| Output::new(&trader.address, &Value::from_coin(amount)));
-        outputs.map(|output| self.balance(row, trader, builder.clone().add_output(output)).0).collect()
+        outputs
+            .map(|output| {
+                self.balance(row, trader, builder.clone().add_output(output))
+                    .0
+            })
+            .collect()
     }
 
     /// Pays for the one output of `builder` from the trader's wallet, and returns that output.
-    fn fund_from_wallet(&mut self, row: &Row, trader: &Account, builder: TransactionBuilder) -> (UnsignedTransaction, ExpectedOutput) {
+    fn fund_from_wallet(
+        &mut self,
+        row: &Row,
+        trader: &Account,
+        builder: TransactionBuilder,
+    ) -> (UnsignedTransaction, ExpectedOutput) {
         let input = self.take_wallet_output(row.trader);
-        let (transaction, mut outputs) = self.balance(row, trader, add_input(builder, input.clone()));
-        self.get_wallet(row.trader).outputs.push_back((outputs.remove(1), Some(Box::new(input))));
+        let (transaction, mut outputs) =
+            self.balance(row, trader, add_input(builder, input.clone()));
+        self.get_wallet(row.trader)
+            .outputs
+            .push_back((outputs.remove(1), Some(Box::new(input))));
         (transaction, outputs.remove(0))
     }
 
-    fn balance(&self, row: &Row, signer: &Account, builder: TransactionBuilder) -> (UnsignedTransaction, Vec<ExpectedOutput>) {
-        let expiry_time = self.load_start + Duration::from_millis(row.offset_ms.into()) + Duration::from_secs(row.ttl_s.into());
+    fn balance(
+        &self,
+        row: &Row,
+        signer: &Account,
+        builder: TransactionBuilder,
+    ) -> (UnsignedTransaction, Vec<ExpectedOutput>) {
+        let expiry_time = self.load_start
+            + Duration::from_millis(row.offset_ms.into())
+            + Duration::from_secs(row.ttl_s.into());
         let transaction = builder
             .set_ttl(self.config.get_slot(expiry_time))
             .set_fee_percent(row.fee_percent.into())
@@ -234,12 +297,27 @@ impl<'a> LoadGenerator<'a> {
             .expect("genesis funds cover every row");
         let row_index = Some(self.row_index as u32);
         let outputs = transaction.get_outputs().into_iter();
-        (transaction, outputs.map(|(reference, output)| ExpectedOutput { reference, output, row_index }).collect())
+        (
+            transaction,
+            outputs
+                .map(|(reference, output)| ExpectedOutput {
+                    reference,
+                    output,
+                    row_index,
+                })
+                .collect(),
+        )
     }
 
     fn take_wallet_output(&mut self, trader: u32) -> ExpectedOutput {
-        let (change, input) = self.get_wallet(trader).outputs.pop_front().expect("genesis funds cover every row");
-        input.filter(|_| self.was_refused(&change)).map_or(change, |input| *input)
+        let (change, input) = self
+            .get_wallet(trader)
+            .outputs
+            .pop_front()
+            .expect("genesis funds cover every row");
+        input
+            .filter(|_| self.was_refused(&change))
+            .map_or(change, |input| *input)
     }
 
     fn take_mature_receipt(&mut self, row: &Row) -> Option<ExpectedOutput> {
@@ -250,10 +328,15 @@ impl<'a> LoadGenerator<'a> {
         };
         let rows = &self.workload.table.rows;
         let is_mature = |receipt: &mut ExpectedOutput| {
-            receipt.row_index.is_none_or(|index| rows[index as usize].offset_ms + maturity_ms <= row.offset_ms)
+            receipt
+                .row_index
+                .is_none_or(|index| rows[index as usize].offset_ms + maturity_ms <= row.offset_ms)
         };
         loop {
-            let receipt = self.get_wallet(row.trader).receipts.pop_front_if(is_mature)?;
+            let receipt = self
+                .get_wallet(row.trader)
+                .receipts
+                .pop_front_if(is_mature)?;
             if !self.was_refused(&receipt) {
                 return Some(receipt);
             }
@@ -275,18 +358,27 @@ impl<'a> LoadGenerator<'a> {
     }
 
     fn was_refused(&self, output: &ExpectedOutput) -> bool {
-        output.row_index.is_some_and(|index| self.is_refused[index as usize])
+        output
+            .row_index
+            .is_some_and(|index| self.is_refused[index as usize])
     }
 
     fn create_order_script(&self, trader: u32, market: u16) -> NativeScript {
         let funds = &self.workload.funds;
-        NativeScript::require_any_key(&[funds.traders[&trader].key_hash, funds.batchers[&market.into()].key_hash])
+        NativeScript::require_any_key(&[
+            funds.traders[&trader].key_hash,
+            funds.batchers[&market.into()].key_hash,
+        ])
     }
 
     fn get_wallet(&mut self, trader: u32) -> &mut Wallet {
         self.wallets.entry(trader).or_insert_with(|| {
-            let outputs = iter_genesis_outputs(self.workload, &self.workload.funds.traders[&trader]);
-            Wallet { outputs: outputs.map(|output| (output, None)).collect(), receipts: VecDeque::new() }
+            let outputs =
+                iter_genesis_outputs(self.workload, &self.workload.funds.traders[&trader]);
+            Wallet {
+                outputs: outputs.map(|output| (output, None)).collect(),
+                receipts: VecDeque::new(),
+            }
         })
     }
 
@@ -294,8 +386,10 @@ impl<'a> LoadGenerator<'a> {
         let funds = &self.workload.funds;
         self.markets.entry(market).or_insert_with(|| Market {
             open_orders: VecDeque::new(),
-            pool_history: iter_genesis_outputs(self.workload, &funds.batchers[&market.into()]).collect(),
-            positions: iter_genesis_outputs(self.workload, &funds.liquidators[&market.into()]).collect(),
+            pool_history: iter_genesis_outputs(self.workload, &funds.batchers[&market.into()])
+                .collect(),
+            positions: iter_genesis_outputs(self.workload, &funds.liquidators[&market.into()])
+                .collect(),
         })
     }
 }
@@ -311,14 +405,25 @@ impl Iterator for LoadGenerator<'_> {
 impl UnsignedRow<'_> {
     fn sign(self, workload: &Workload) -> LoadItem {
         let row = &workload.table.rows[self.row_index];
-        let signed: Vec<_> = self.transactions.into_iter().map(|transaction| transaction.sign(&[&self.signer.key])).collect();
+        let signed: Vec<_> = self
+            .transactions
+            .into_iter()
+            .map(|transaction| transaction.sign(&[&self.signer.key]))
+            .collect();
         let entry_nodes = workload.table.entry_sets[row.entry_set as usize].iter();
-        let submissions = entry_nodes.zip(signed.iter().cycle()).map(|(&node, transaction)| LoadSubmission {
-            entry_node: node.into(),
-            transaction_id: transaction.id,
-            bytes: transaction.bytes.clone(),
-        });
-        LoadItem { row_index: self.row_index, offset_ms: row.offset_ms.into(), kind: row.kind, submissions: submissions.collect() }
+        let submissions = entry_nodes
+            .zip(signed.iter().cycle())
+            .map(|(&node, transaction)| LoadSubmission {
+                entry_node: node.into(),
+                transaction_id: transaction.id,
+                bytes: transaction.bytes.clone(),
+            });
+        LoadItem {
+            row_index: self.row_index,
+            offset_ms: row.offset_ms.into(),
+            kind: row.kind,
+            submissions: submissions.collect(),
+        }
     }
 }
 
@@ -326,7 +431,14 @@ fn add_input(builder: TransactionBuilder, input: ExpectedOutput) -> TransactionB
     builder.add_input(input.reference, &input.output)
 }
 
-fn iter_genesis_outputs(workload: &Workload, account: &Account) -> impl Iterator<Item = ExpectedOutput> {
+fn iter_genesis_outputs(
+    workload: &Workload,
+    account: &Account,
+) -> impl Iterator<Item = ExpectedOutput> {
     let outputs = workload.funds.iter_genesis_outputs(account);
-    outputs.map(|(reference, output)| ExpectedOutput { reference, output, row_index: None })
+    outputs.map(|(reference, output)| ExpectedOutput {
+        reference,
+        output,
+        row_index: None,
+    })
 }

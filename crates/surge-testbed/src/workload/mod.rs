@@ -63,13 +63,19 @@ impl Workload {
     /// Reads the trace or expands the phases.
     pub fn new(config: &LoadConfig, seed: u64, node_count: usize) -> Result<Self> {
         check_range("load.trader_count", config.trader_count, 1..=1_000_000)?;
-        ensure!(config.trace.is_some() == config.phases.is_empty(), "[load] must have exactly one of trace and phases");
+        ensure!(
+            config.trace.is_some() == config.phases.is_empty(),
+            "[load] must have exactly one of trace and phases"
+        );
         let table = match &config.trace {
             Some(path) => trace::read_trace(path, config.trader_count, node_count)
                 .with_context(|| format!("invalid trace {}", path.display()))?,
             None => phase::expand_phases(config, seed, node_count)?,
         };
-        Ok(Self { funds: Funds::new(&table.rows, seed), table })
+        Ok(Self {
+            funds: Funds::new(&table.rows, seed),
+            table,
+        })
     }
 
     /// Returns the outputs with which the genesis's list must begin.
@@ -87,7 +93,11 @@ impl Workload {
 
     /// The sum of the rows' sizes.
     pub fn total_bytes(&self) -> u64 {
-        self.table.rows.iter().map(|row| u64::from(row.size_bytes)).sum()
+        self.table
+            .rows
+            .iter()
+            .map(|row| u64::from(row.size_bytes))
+            .sum()
     }
 
     /// Returns the transactions in order of time.

@@ -40,8 +40,16 @@ pub struct Phase {
 
 pub(super) fn expand_phases(config: &LoadConfig, seed: u64, node_count: usize) -> Result<RowTable> {
     check_range("load.market_count", config.market_count, 1..=u16::MAX)?;
-    check_range("load.trader_zipf_exponent", config.trader_zipf_exponent, 0.0..=3.0)?;
-    check_range("load.market_zipf_exponent", config.market_zipf_exponent, 0.0..=3.0)?;
+    check_range(
+        "load.trader_zipf_exponent",
+        config.trader_zipf_exponent,
+        0.0..=3.0,
+    )?;
+    check_range(
+        "load.market_zipf_exponent",
+        config.market_zipf_exponent,
+        0.0..=3.0,
+    )?;
     let mut expander = Expander {
         table: RowTable::default(),
         rng: ChaCha8Rng::seed_from_u64(seed),
@@ -55,7 +63,9 @@ pub(super) fn expand_phases(config: &LoadConfig, seed: u64, node_count: usize) -
     for (index, phase) in config.phases.iter().enumerate() {
         let start_s = phase.start_s.unwrap_or(end_s);
         end_s = start_s + phase.duration_s;
-        expander.expand_phase(phase, start_s).with_context(|| format!("load.phases[{index}]"))?;
+        expander
+            .expand_phase(phase, start_s)
+            .with_context(|| format!("load.phases[{index}]"))?;
     }
     expander.table.rows.sort_by_key(|row| row.offset_ms);
     Ok(expander.table)
@@ -73,7 +83,10 @@ impl Expander {
     fn expand_phase(&mut self, phase: &Phase, start_s: f64) -> Result<()> {
         let offsets = self.draw_offsets(phase, start_s)?;
         let min_size = row::check_size("size_bytes", phase.size_bytes.unwrap_or(500))?;
-        let max_size = row::check_size("max_size_bytes", phase.max_size_bytes.unwrap_or(min_size.into()))?;
+        let max_size = row::check_size(
+            "max_size_bytes",
+            phase.max_size_bytes.unwrap_or(min_size.into()),
+        )?;
         check_range("size_bytes", min_size, 1..=max_size)?;
         let size_ratio = f64::from(max_size) / f64::from(min_size);
         let fee_percent = row::convert_fee_multiplier(phase.fee_multiplier.unwrap_or(1.0))?;
@@ -82,8 +95,12 @@ impl Expander {
         row::check_entry_nodes(nodes, self.all_nodes.len())?;
         let copy_count = phase.copy_count.unwrap_or(1);
         check_range("copy_count", copy_count, 1..=nodes.len())?;
-        let mix = phase.mix.clone().unwrap_or_else(|| [(RowKind::Transfer, 1.0)].into());
-        mix.values().try_for_each(|&weight| check_range("a weight in mix", weight, 0.0..=1e6))?;
+        let mix = phase
+            .mix
+            .clone()
+            .unwrap_or_else(|| [(RowKind::Transfer, 1.0)].into());
+        mix.values()
+            .try_for_each(|&weight| check_range("a weight in mix", weight, 0.0..=1e6))?;
         let (kinds, weights): (Vec<_>, Vec<_>) = mix.into_iter().unzip();
         let kind_indexes = WeightedIndex::new(weights).context("mix has no positive weight")?;
 
@@ -101,12 +118,24 @@ impl Expander {
             };
             update_order_book(order_books.entry(row.market).or_default(), &mut row);
             let home = match row.kind {
-                RowKind::Order | RowKind::Cancel | RowKind::Settle => nodes.len() - 1 - usize::from(row.market) % nodes.len(),
-                RowKind::Transfer | RowKind::Liquidation | RowKind::DoubleSpend => row.trader as usize,
+                RowKind::Order | RowKind::Cancel | RowKind::Settle => {
+                    nodes.len() - 1 - usize::from(row.market) % nodes.len()
+                }
+                RowKind::Transfer | RowKind::Liquidation | RowKind::DoubleSpend => {
+                    row.trader as usize
+                }
             };
-            let entry_count = copy_count.max(if row.kind == RowKind::DoubleSpend { nodes.len().min(2) } else { 1 });
-            let entry_nodes = (home..home + entry_count).map(|index| nodes[index % nodes.len()]).collect();
-            row.entry_set = self.table.intern_entry_nodes(entry_nodes, row.kind, self.all_nodes.len());
+            let entry_count = copy_count.max(if row.kind == RowKind::DoubleSpend {
+                nodes.len().min(2)
+            } else {
+                1
+            });
+            let entry_nodes = (home..home + entry_count)
+                .map(|index| nodes[index % nodes.len()])
+                .collect();
+            row.entry_set =
+                self.table
+                    .intern_entry_nodes(entry_nodes, row.kind, self.all_nodes.len());
             self.table.rows.push(row);
         }
         Ok(())
@@ -117,11 +146,17 @@ impl Expander {
         check_range("start_s", start_s, 0.0..=max_s)?;
         check_range("duration_s", phase.duration_s, 0.01..=max_s - start_s)?;
         let remaining_row_count = (MAX_ROW_COUNT - self.table.rows.len()) as f64;
-        check_range("tx_per_s", phase.tx_per_s, 0.0..=(remaining_row_count / phase.duration_s).floor())?;
+        check_range(
+            "tx_per_s",
+            phase.tx_per_s,
+            0.0..=(remaining_row_count / phase.duration_s).floor(),
+        )?;
         let range = (start_s * 1_000.0) as u32..((start_s + phase.duration_s) * 1_000.0) as u32;
         self.table.duration_ms = self.table.duration_ms.max(range.end);
         let row_count = (phase.tx_per_s * phase.duration_s).round() as usize;
-        let mut offsets: Vec<_> = (0..row_count).map(|_| self.rng.random_range(range.clone())).collect();
+        let mut offsets: Vec<_> = (0..row_count)
+            .map(|_| self.rng.random_range(range.clone()))
+            .collect();
         offsets.sort_unstable();
         Ok(offsets)
     }

@@ -13,7 +13,9 @@ pub(super) const MAX_ROW_COUNT: usize = 100_000_000;
 pub(super) const MAX_OFFSET_MS: u32 = 604_800_000;
 
 /// What a row does.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, strum::Display)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, strum::Display,
+)]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 pub enum RowKind {
@@ -64,7 +66,12 @@ pub(super) struct RowTable {
 
 impl RowTable {
     /// Returns the index of `nodes` in `entry_sets`. A double spend with one entry node also gets the next.
-    pub fn intern_entry_nodes(&mut self, mut nodes: EntryNodes, kind: RowKind, node_count: usize) -> u32 {
+    pub fn intern_entry_nodes(
+        &mut self,
+        mut nodes: EntryNodes,
+        kind: RowKind,
+        node_count: usize,
+    ) -> u32 {
         if let (RowKind::DoubleSpend, &[node]) = (kind, &nodes[..]) {
             nodes.push((node + 1) % node_count as u16);
         }
@@ -78,7 +85,8 @@ pub(super) fn check_size(key: &str, size_bytes: u32) -> Result<u16> {
 
 /// Checks a fee multiplier and converts it to a percentage.
 pub(super) fn convert_fee_multiplier(fee_multiplier: f64) -> Result<u32> {
-    check_range("fee_multiplier", fee_multiplier, 1.0..=1_000.0).map(|()| (fee_multiplier * 100.0).round() as u32)
+    check_range("fee_multiplier", fee_multiplier, 1.0..=1_000.0)
+        .map(|()| (fee_multiplier * 100.0).round() as u32)
 }
 
 pub(super) fn check_ttl(ttl_s: u32) -> Result<u32> {
@@ -87,5 +95,11 @@ pub(super) fn check_ttl(ttl_s: u32) -> Result<u32> {
 
 pub(super) fn check_entry_nodes(nodes: &[u16], node_count: usize) -> Result<()> {
     ensure!(!nodes.is_empty(), "entry_nodes is empty");
-    nodes.iter().try_for_each(|&node| check_range("an index in entry_nodes", usize::from(node), 0..=node_count - 1))
+    nodes.iter().try_for_each(|&node| {
+        check_range(
+            "an index in entry_nodes",
+            usize::from(node),
+            0..=node_count - 1,
+        )
+    })
 }

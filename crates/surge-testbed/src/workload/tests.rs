@@ -20,10 +20,23 @@ const MIXED_LOAD: &str = "trader_count = 50
 fn apply_load(is_refused: impl Fn(usize) -> bool) -> BTreeSet<RowKind> {
     let workload = Workload::new(&toml::from_str(MIXED_LOAD).unwrap(), 1, 4).unwrap();
     let pools = vec![generate_pool(&[1; 32], 1_000).genesis_pool];
-    let genesis = Genesis::new(ChainRule::Pipelined, 0, LedgerGenesis { outputs: workload.get_genesis_outputs(), pools });
+    let genesis = Genesis::new(
+        ChainRule::Pipelined,
+        0,
+        LedgerGenesis {
+            outputs: workload.get_genesis_outputs(),
+            pools,
+        },
+    );
     let (config, block) = genesis.build().unwrap();
-    let context = BatchContext { slot: 1, epoch: 0, lane: Lane::Endorser };
-    let mut batch = block.ledger.begin_batch(&genesis.parameters.ledger, context);
+    let context = BatchContext {
+        slot: 1,
+        epoch: 0,
+        lane: Lane::Endorser,
+    };
+    let mut batch = block
+        .ledger
+        .begin_batch(&genesis.parameters.ledger, context);
     let mut generator = workload.generate(&config, Timestamp(0));
     let mut kinds = BTreeSet::new();
     while let Some(item) = generator.next() {
@@ -36,7 +49,12 @@ fn apply_load(is_refused: impl Fn(usize) -> bool) -> BTreeSet<RowKind> {
             assert_eq!(transaction.id(), submission.transaction_id);
             assert!((550..=1_000).contains(&submission.bytes.len()));
             let result = batch.apply(&transaction);
-            assert_eq!(result.is_ok(), index == 0, "row {}: {result:?}", item.row_index);
+            assert_eq!(
+                result.is_ok(),
+                index == 0,
+                "row {}: {result:?}",
+                item.row_index
+            );
         }
         kinds.insert(item.kind);
     }
@@ -62,7 +80,10 @@ fn later_rows_do_not_depend_on_refused_rows() {
 #[test]
 fn a_trace_saved_on_windows_gives_the_same_rows() {
     let expected = read_trace_text(&format!("{HEADER}\n5,1,2,order,500,1.5,60,0|2\n")).unwrap();
-    let actual = read_trace_text(&format!("\u{feff}{HEADER}\r\n5, 1,2,\"order\",500,1.5,60,0|2\r\n,,,,,,,\r\n")).unwrap();
+    let actual = read_trace_text(&format!(
+        "\u{feff}{HEADER}\r\n5, 1,2,\"order\",500,1.5,60,0|2\r\n,,,,,,,\r\n"
+    ))
+    .unwrap();
     assert_eq!(actual, expected);
     assert_eq!(expected.rows[0].fee_percent, 150);
 }
@@ -75,7 +96,13 @@ fn a_trace_error_names_the_line_and_the_cause() {
         ("5,1,2,order,big,1,60,0", "size_bytes is \"big\""),
         ("5,1,2,order,500,1,60,3", "entry_nodes is 3"),
     ] {
-        let message = format!("{:#}", read_trace_text(&format!("{HEADER}\n{row}\n")).unwrap_err());
-        assert!(message.contains("line 2") && message.contains(cause), "{message}");
+        let message = format!(
+            "{:#}",
+            read_trace_text(&format!("{HEADER}\n{row}\n")).unwrap_err()
+        );
+        assert!(
+            message.contains("line 2") && message.contains(cause),
+            "{message}"
+        );
     }
 }

@@ -9,7 +9,16 @@ use serde::Deserialize;
 use super::row::{self, EntryNodes, MAX_OFFSET_MS, MAX_ROW_COUNT, Row, RowKind, RowTable};
 use crate::scenario::check_range;
 
-const COLUMNS: [&str; 8] = ["offset_ms", "trader", "market", "kind", "size_bytes", "fee_multiplier", "ttl_s", "entry_nodes"];
+const COLUMNS: [&str; 8] = [
+    "offset_ms",
+    "trader",
+    "market",
+    "kind",
+    "size_bytes",
+    "fee_multiplier",
+    "ttl_s",
+    "entry_nodes",
+];
 
 #[derive(Deserialize)]
 struct TraceRow<'a> {
@@ -39,8 +48,11 @@ pub(super) fn read_trace(path: &Path, trader_count: u32, node_count: usize) -> R
             continue;
         }
         let line = record.position().map_or(0, csv::Position::line);
-        let row = parse_record(&record, &header).and_then(|fields| convert_row(&fields, &mut table, trader_count, node_count));
-        table.rows.push(row.with_context(|| format!("line {line}"))?);
+        let row = parse_record(&record, &header)
+            .and_then(|fields| convert_row(&fields, &mut table, trader_count, node_count));
+        table
+            .rows
+            .push(row.with_context(|| format!("line {line}"))?);
     }
     check_range("the number of rows", table.rows.len(), 1..=MAX_ROW_COUNT)?;
     table.rows.sort_by_key(|row| row.offset_ms);
@@ -49,20 +61,42 @@ pub(super) fn read_trace(path: &Path, trader_count: u32, node_count: usize) -> R
 }
 
 fn parse_record<'a>(record: &'a StringRecord, header: &'a StringRecord) -> Result<TraceRow<'a>> {
-    record.deserialize(Some(header)).map_err(|error| match error.kind() {
-        ErrorKind::Deserialize { err, .. } => match err.field().map(|index| index as usize) {
-            Some(index) => anyhow!("{} is {:?}: {}", &header[index], &record[index], err.kind()),
-            None => anyhow!("{}", err.kind()),
-        },
-        _ => error.into(),
-    })
+    record
+        .deserialize(Some(header))
+        .map_err(|error| match error.kind() {
+            ErrorKind::Deserialize { err, .. } => match err.field().map(|index| index as usize) {
+                Some(index) => {
+                    anyhow!("{} is {:?}: {}", &header[index], &record[index], err.kind())
+                }
+                None => anyhow!("{}", err.kind()),
+            },
+            _ => error.into(),
+        })
 }
 
-fn convert_row(fields: &TraceRow, table: &mut RowTable, trader_count: u32, node_count: usize) -> Result<Row> {
+fn convert_row(
+    fields: &TraceRow,
+    table: &mut RowTable,
+    trader_count: u32,
+    node_count: usize,
+) -> Result<Row> {
     check_range("offset_ms", fields.offset_ms, 0..=MAX_OFFSET_MS)?;
-    check_range("trader (limited by load.trader_count)", fields.trader, 0..=trader_count - 1)?;
-    let nodes: Result<EntryNodes, _> = fields.entry_nodes.split('|').map(|index| index.trim().parse()).collect();
-    let nodes = nodes.with_context(|| format!("entry_nodes is {:?}; expected indexes joined by |", fields.entry_nodes))?;
+    check_range(
+        "trader (limited by load.trader_count)",
+        fields.trader,
+        0..=trader_count - 1,
+    )?;
+    let nodes: Result<EntryNodes, _> = fields
+        .entry_nodes
+        .split('|')
+        .map(|index| index.trim().parse())
+        .collect();
+    let nodes = nodes.with_context(|| {
+        format!(
+            "entry_nodes is {:?}; expected indexes joined by |",
+            fields.entry_nodes
+        )
+    })?;
     row::check_entry_nodes(&nodes, node_count)?;
     Ok(Row {
         offset_ms: fields.offset_ms,

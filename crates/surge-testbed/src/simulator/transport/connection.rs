@@ -43,7 +43,13 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(now: Timestamp, remote_node: usize, remote_peer: PeerId, phase: Phase, round_trip_time: Duration) -> Self {
+    pub fn new(
+        now: Timestamp,
+        remote_node: usize,
+        remote_peer: PeerId,
+        phase: Phase,
+        round_trip_time: Duration,
+    ) -> Self {
         Self {
             remote_node,
             remote_peer,
@@ -69,14 +75,18 @@ impl Connection {
     /// Moves queued bytes of `lowest_priority` or above into a packet that already has `size_bytes`.
     pub fn fill_packet(&mut self, lowest_priority: Priority, size_bytes: &mut usize) -> Frames {
         let mut frames = Frames::default();
-        for (index, stream) in self.streams[..=lowest_priority as usize].iter_mut().enumerate() {
+        for (index, stream) in self.streams[..=lowest_priority as usize]
+            .iter_mut()
+            .enumerate()
+        {
             if stream.queue.is_empty() || *size_bytes + FRAME_OVERHEAD_BYTES >= MTU_BYTES {
                 continue;
             }
             frames.has_stream[index] = true;
             *size_bytes += FRAME_OVERHEAD_BYTES;
             while let Some(message) = stream.queue.front().filter(|_| *size_bytes < MTU_BYTES) {
-                let byte_count = (message.size_bytes - stream.sent_bytes).min(MTU_BYTES - *size_bytes);
+                let byte_count =
+                    (message.size_bytes - stream.sent_bytes).min(MTU_BYTES - *size_bytes);
                 *size_bytes += byte_count;
                 self.queued_bytes -= byte_count;
                 stream.sent_bytes += byte_count;

@@ -97,10 +97,18 @@ impl<'a> Transport<'a> {
 
     pub fn connect(&mut self, now: Timestamp, address: SocketAddr) {
         let Some(remote_node) = find_node(address, self.world.plan.nodes.len()) else {
-            return self.events.push(now + IDLE_TIMEOUT, Box::new(Event::ConnectFailed { address }));
+            return self.events.push(
+                now + IDLE_TIMEOUT,
+                Box::new(Event::ConnectFailed { address }),
+            );
         };
         let remote_peer = self.add_connection(now, remote_node, PeerId(0), Phase::Dialing);
-        self.emit_packet(now, remote_node, HANDSHAKE_PACKET_BYTES, Payload::Dial { remote_peer });
+        self.emit_packet(
+            now,
+            remote_node,
+            HANDSHAKE_PACKET_BYTES,
+            Payload::Dial { remote_peer },
+        );
     }
 
     /// Closes a connection after its queued [`Priority::Control`] messages.
@@ -109,7 +117,8 @@ impl<'a> Transport<'a> {
             self.emit_data(now, peer, Priority::Control);
         }
         self.emit_control(now, peer, |peer| Payload::Close { peer });
-        self.events.push(now, Box::new(Event::PeerDisconnected { peer }));
+        self.events
+            .push(now, Box::new(Event::PeerDisconnected { peer }));
     }
 
     /// Closes idle connections and sends the acknowledgements and keep-alives that are due.
@@ -121,7 +130,8 @@ impl<'a> Transport<'a> {
         for (&peer, connection) in &self.connections {
             queued_bytes += connection.queued_bytes as u64;
             let is_idle = connection.last_receive_time <= idle_time;
-            let needs_packet = connection.ack_deadline <= now || connection.last_send_time <= keep_alive_time;
+            let needs_packet =
+                connection.ack_deadline <= now || connection.last_send_time <= keep_alive_time;
             if is_idle || (needs_packet && connection.phase == Phase::Open) {
                 due_peers.push((peer, is_idle));
             }
@@ -136,43 +146,80 @@ impl<'a> Transport<'a> {
         queued_bytes
     }
 
-    fn add_connection(&mut self, now: Timestamp, remote_node: usize, remote_peer: PeerId, phase: Phase) -> PeerId {
-        let round_trip_time = self.world.get_delay(self.node, remote_node) + self.world.get_delay(remote_node, self.node);
+    fn add_connection(
+        &mut self,
+        now: Timestamp,
+        remote_node: usize,
+        remote_peer: PeerId,
+        phase: Phase,
+    ) -> PeerId {
+        let round_trip_time = self.world.get_delay(self.node, remote_node)
+            + self.world.get_delay(remote_node, self.node);
         self.last_peer.0 += 1;
         let connection = Connection::new(now, remote_node, remote_peer, phase, round_trip_time);
-        self.connections.insert(self.last_peer, Box::new(connection));
+        self.connections
+            .insert(self.last_peer, Box::new(connection));
         self.last_peer
     }
 
     fn open_connection(&mut self, now: Timestamp, peer: PeerId) {
-        let Some(connection) = self.connections.get_mut(&peer) else { return };
+        let Some(connection) = self.connections.get_mut(&peer) else {
+            return;
+        };
         let info = PeerInfo {
-            identity: self.world.plan.nodes[connection.remote_node].keys.node_key.public_key(),
+            identity: self.world.plan.nodes[connection.remote_node]
+                .keys
+                .node_key
+                .public_key(),
             address: get_address(connection.remote_node),
             is_outbound: connection.phase == Phase::Dialing,
             round_trip_time: connection.round_trip_time,
         };
         connection.phase = Phase::Open;
-        self.events.push(now, Box::new(Event::PeerConnected { peer, info }));
+        self.events
+            .push(now, Box::new(Event::PeerConnected { peer, info }));
     }
 
     fn close_idle_connection(&mut self, now: Timestamp, peer: PeerId) {
-        let Some(connection) = self.connections.get(&peer) else { return };
+        let Some(connection) = self.connections.get(&peer) else {
+            return;
+        };
         let address = get_address(connection.remote_node);
         match connection.phase {
-            Phase::Open => return self.events.push(now, Box::new(Event::PeerDisconnected { peer })),
-            Phase::Dialing => self.events.push(now, Box::new(Event::ConnectFailed { address })),
+            Phase::Open => {
+                return self
+                    .events
+                    .push(now, Box::new(Event::PeerDisconnected { peer }));
+            }
+            Phase::Dialing => self
+                .events
+                .push(now, Box::new(Event::ConnectFailed { address })),
             Phase::Accepting => {}
         }
         self.connections.remove(&peer);
     }
 
     /// Sends a packet without stream data. `create_payload` gets the remote id of the connection.
-    fn emit_control(&mut self, now: Timestamp, peer: PeerId, create_payload: fn(PeerId) -> Payload) {
-        let Some(connection) = self.connections.get_mut(&peer) else { return };
+    fn emit_control(
+        &mut self,
+        now: Timestamp,
+        peer: PeerId,
+        create_payload: fn(PeerId) -> Payload,
+    ) {
+        let Some(connection) = self.connections.get_mut(&peer) else {
+            return;
+        };
         (connection.ack_deadline, connection.last_send_time) = (NEVER, now);
-        let (receiver, payload) = (connection.remote_node, create_payload(connection.remote_peer));
-        self.emit_packet(now, receiver, PACKET_OVERHEAD_BYTES + ACK_FRAME_BYTES, payload);
+        let (receiver, payload) = (
+            connection.remote_node,
+            create_payload(connection.remote_peer),
+        );
+        self.emit_packet(
+            now,
+            receiver,
+            PACKET_OVERHEAD_BYTES + ACK_FRAME_BYTES,
+            payload,
+        );
     }
 
     /// Returns the time for which a packet occupies `link_share` of one direction of the link.

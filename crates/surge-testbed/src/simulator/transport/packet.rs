@@ -31,13 +31,27 @@ pub struct Packet {
 
 /// The content of a packet. `peer` is the receiver's id of the connection, `remote_peer` the sender's.
 pub enum Payload {
-    Dial { remote_peer: PeerId },
-    Accept { peer: PeerId, remote_peer: PeerId },
-    Finish { peer: PeerId },
-    Data { peer: PeerId, frames: Frames },
+    Dial {
+        remote_peer: PeerId,
+    },
+    Accept {
+        peer: PeerId,
+        remote_peer: PeerId,
+    },
+    Finish {
+        peer: PeerId,
+    },
+    Data {
+        peer: PeerId,
+        frames: Frames,
+    },
     /// An acknowledgement or keep-alive without data.
-    Ack { peer: PeerId },
-    Close { peer: PeerId },
+    Ack {
+        peer: PeerId,
+    },
+    Close {
+        peer: PeerId,
+    },
 }
 
 /// The stream data of one packet.
@@ -69,18 +83,32 @@ impl SizedMessage {
             64..16_384 => 2,
             _ => 4,
         };
-        Self { priority, size_bytes: prefix_bytes + encoded_bytes, message }
+        Self {
+            priority,
+            size_bytes: prefix_bytes + encoded_bytes,
+            message,
+        }
     }
 }
 
 /// Returns the virtual address of a host. No socket is ever opened to it.
 pub fn get_address(node: usize) -> SocketAddr {
-    (Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + ((node as u32) << 16)), PORT).into()
+    (
+        Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + ((node as u32) << 16)),
+        PORT,
+    )
+        .into()
 }
 
 /// Inverts [`get_address`].
 pub fn find_node(address: SocketAddr, node_count: usize) -> Option<usize> {
-    let SocketAddr::V4(ipv4_address) = address else { return None };
-    let node = (ipv4_address.ip().to_bits().checked_sub(FIRST_ADDRESS.to_bits())? >> 16) as usize;
+    let SocketAddr::V4(ipv4_address) = address else {
+        return None;
+    };
+    let node = (ipv4_address
+        .ip()
+        .to_bits()
+        .checked_sub(FIRST_ADDRESS.to_bits())?
+        >> 16) as usize;
     (node < node_count && get_address(node) == address).then_some(node)
 }

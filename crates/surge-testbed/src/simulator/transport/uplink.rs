@@ -13,8 +13,8 @@ use crate::simulator::event_queue::NEVER;
 
 /// The share of the link at which the production scheduler sends.
 const PACING_SHARE: f64 = 0.99;
-/// Mean time until the production network thread wakes for a new message.
-const WAKE_DELAY: Duration = Duration::from_millis(1);
+/// The mean wake-up delays of the sender's and the receiver's network threads, together.
+const WAKE_DELAY: Duration = Duration::from_millis(2);
 /// Peers of equal priority alternate after each message, or after this many bytes of one.
 const MAX_SEGMENT_BYTES: usize = 32 << 10;
 /// A connection with more queued bytes is closed.
@@ -22,8 +22,16 @@ const MAX_SEND_QUEUE_BYTES: usize = 8 << 20;
 
 impl Transport<'_> {
     /// Queues a message. Call [`Self::transmit_until`] with `now` first.
-    pub fn send_message(&mut self, now: Timestamp, peer: PeerId, priority: Priority, message: Message) {
-        let Some(connection) = self.connections.get_mut(&peer) else { return };
+    pub fn send_message(
+        &mut self,
+        now: Timestamp,
+        peer: PeerId,
+        priority: Priority,
+        message: Message,
+    ) {
+        let Some(connection) = self.connections.get_mut(&peer) else {
+            return;
+        };
         let message = SizedMessage::new(priority, message);
         connection.queued_bytes += message.size_bytes;
         let stream = &mut connection.streams[priority as usize];
@@ -44,7 +52,9 @@ impl Transport<'_> {
     pub fn transmit_until(&mut self, end_time: Timestamp) {
         while self.uplink_free_time < end_time {
             let mut rotations = Priority::ALL.into_iter().zip(&mut self.rotations);
-            let Some((priority, peer)) = rotations.find_map(|(priority, peers)| Some((priority, peers.pop_front()?))) else {
+            let Some((priority, peer)) =
+                rotations.find_map(|(priority, peers)| Some((priority, peers.pop_front()?)))
+            else {
                 return;
             };
             self.serve_stream(peer, priority);
@@ -57,14 +67,17 @@ impl Transport<'_> {
     }
 
     pub(super) fn has_queued_messages(&self, peer: PeerId, priority: Priority) -> bool {
-        self.connections.get(&peer).is_some_and(|connection| !connection.streams[priority as usize].queue.is_empty())
+        self.connections
+            .get(&peer)
+            .is_some_and(|connection| !connection.streams[priority as usize].queue.is_empty())
     }
 
     /// Sends one packet of a stream that was taken from its rotation, and puts the stream back.
     fn serve_stream(&mut self, peer: PeerId, priority: Priority) {
         let get_position = |transport: &Self| {
             let stream = &transport.connections.get(&peer)?.streams[priority as usize];
-            (!stream.queue.is_empty()).then_some((stream.queue.len(), stream.sent_bytes / MAX_SEGMENT_BYTES))
+            (!stream.queue.is_empty())
+                .then_some((stream.queue.len(), stream.sent_bytes / MAX_SEGMENT_BYTES))
         };
         let previous_position = get_position(self);
         if previous_position.is_some() {
@@ -74,13 +87,17 @@ impl Transport<'_> {
         match (get_position(self), self.connections.get_mut(&peer)) {
             (_, None) => {}
             (None, Some(connection)) => connection.streams[priority as usize].is_scheduled = false,
-            (position, _) if position == previous_position => self.rotations[priority as usize].push_front(peer),
+            (position, _) if position == previous_position => {
+                self.rotations[priority as usize].push_front(peer)
+            }
             _ => self.rotations[priority as usize].push_back(peer),
         }
     }
 
     pub(super) fn emit_data(&mut self, now: Timestamp, peer: PeerId, lowest_priority: Priority) {
-        let Some(connection) = self.connections.get_mut(&peer) else { return };
+        let Some(connection) = self.connections.get_mut(&peer) else {
+            return;
+        };
         let mut size_bytes = PACKET_OVERHEAD_BYTES;
         if connection.ack_deadline != NEVER {
             size_bytes += ACK_FRAME_BYTES;
@@ -91,8 +108,15 @@ impl Transport<'_> {
         self.emit_packet(now, receiver, size_bytes, Payload::Data { peer, frames });
     }
 
-    pub(super) fn emit_packet(&mut self, now: Timestamp, receiver: usize, size_bytes: usize, payload: Payload) {
-        self.uplink_free_time = self.uplink_free_time.max(now) + self.get_transmission_time(size_bytes, PACING_SHARE);
+    pub(super) fn emit_packet(
+        &mut self,
+        now: Timestamp,
+        receiver: usize,
+        size_bytes: usize,
+        payload: Payload,
+    ) {
+        self.uplink_free_time =
+            self.uplink_free_time.max(now) + self.get_transmission_time(size_bytes, PACING_SHARE);
         self.counters.sent_ip_bytes += size_bytes as u64;
         self.sent_packet_count += 1;
         let packet = Packet {

@@ -1,0 +1,242 @@
+//! Derives a scenario and host settings from a seed.
+//!
+//! Networks, blocks and loads are small, because signatures dominate the cost of a seed. Small
+//! block bodies make such a load enough to switch the second lane on.
+
+use std::{ops::RangeInclusive, time::Duration};
+
+use anyhow::Result;
+use rand::{
+    Rng, SeedableRng,
+    seq::{IndexedRandom, IteratorRandom, SliceRandom},
+};
+use rand_chacha::ChaCha8Rng;
+use surge_consensus::ChainRule;
+use surge_ledger::Coin;
+use toml::{Table, toml};
+
+use crate::{network::distribute_stake, scenario::FaultKind, simulator::Settings};
+
+const FAULT_KINDS: [FaultKind; 15] = {
+    use FaultKind::*;
+    [
+        Kill,
+        Kill,
+        Pause,
+        Partition,
+        Partition,
+        Partition,
+        WipeDisk,
+        OldDisk,
+        CorruptDisk,
+        Equivocate,
+        WithholdVotes,
+        WithholdData,
+        ConflictingBlock,
+        Spam,
+        ClockSkew,
+    ]
+};
+
+/// Everything that one seed determines.
+pub struct Case {
+    /// A scenario file.
+    pub scenario_text: String,
+    pub settings: Settings,
+}
+
+impl Case {
+    /// Generates the case of `seed`.
+    pub fn from_seed(seed: u32) -> Result<Self> {
+        let mut generator = Generator(ChaCha8Rng::seed_from_u64(seed.into()));
+        let (chain, network) = (generator.generate_chain(), generator.generate_network());
+        let load_duration_s = generator.draw(20..=70);
+        let load = generator.generate_load(load_duration_s);
+        let faults = generator.generate_faults(
+            &distribute_stake(&network.clone().try_into()?),
+            load_duration_s,
+        );
+        let scenario = toml! {
+            seed = seed
+            chain = chain
+            network = network
+            load = load
+            faults = faults
+        };
+        Ok(Self {
+            scenario_text: scenario.to_string(),
+            settings: generator.generate_settings(),
+        })
+    }
+}
+
+struct Generator(ChaCha8Rng);
+
+impl Generator {
+    fn draw(&mut self, range: RangeInclusive<u32>) -> u32 {
+        self.0.random_range(range)
+    }
+
+    fn choose<T: Clone>(&mut self, options: &[T]) -> T {
+        options[self.0.random_range(0..options.len())].clone()
+    }
+
+    fn generate_chain(&mut self) -> Table {
+        let rule = self.choose(&[
+            ChainRule::Cip164,
+            ChainRule::Pipelined,
+            ChainRule::Pipelined,
+            ChainRule::Pipelined,
+        ]);
+        let (slot_length_ms, delta_slots, slots_per_block): (u32, u32, u32) = match rule {
+            ChainRule::Cip164 => (1_000, 2, self.draw(8..=14)),
+            ChainRule::Pipelined => {
+                self.choose(&[(250, 5, 20), (500, 2, 8), (1_000, 1, 4), (1_000, 1, 6)])
+            }
+        };
+        let confirmation_depth = self.draw(1..=5);
+        let epoch_length_blocks = self.choose(&[3, 6, 12, 30, 20_000]);
+        let vote_deadline_ms = self.choose(&[5_000, 7_000, 11_000]);
+        toml! {
+            rule = (rule.to_string())
+            slot_length_ms = slot_length_ms
+            delta_slots = delta_slots
+            slots_per_block = slots_per_block
+            confirmation_depth = confirmation_depth
+            security_parameter = (confirmation_depth * self.draw(1..=3))
+            epoch_length_slots = (epoch_length_blocks * slots_per_block)
+            kes_period_slots = (self.draw(30_000..=200_000) / slot_length_ms)
+            checkpoint_round_ms = (self.choose(&[5_000, 10_000]))
+            vote_deadline_ms = vote_deadline_ms
+            min_commit_age_ms = (vote_deadline_ms + self.choose(&[2_000, 7_000]))
+            max_commit_age_ms = (self.choose(&[45_000, 180_000]))
+            bundle_lifetime_ms = (self.choose(&[40_000, 120_000]))
+            max_body_bytes = (self.choose(&[17_000, 17_000, 30_000, 90_112]))
+            budget_depth_bytes = (self.choose(&[200_000, 12_000_000]))
+            budget_rate_bytes_s = (self.choose(&[30_000, 200_000]))
+        }
+    }
+
+    fn generate_network(&mut self) -> Table {
+        let node_count = if self.0.random_bool(0.04) {
+            self.draw(9..=20)
+        } else {
+            self.draw(3..=7)
+        };
+        let region_count = self.draw(1..=3) as usize;
+        let positions_ms: Vec<_> = (0..region_count).map(|_| self.draw(0..=280)).collect();
+        let local_rtt_ms = self.draw(20..=60);
+        let list_rtts = |from: &u32| {
+            positions_ms
+                .iter()
+                .map(|to| local_rtt_ms + to.abs_diff(*from))
+                .collect()
+        };
+        let region_rtt_ms: Vec<Vec<u32>> = positions_ms.iter().map(list_rtts).collect();
+        toml! {
+            node_count = node_count
+            relay_count = (self.choose(&[0, 0, 1]))
+            link_mbit_s = (self.choose(&[3, 10, 10]))
+            loss_percent = (self.choose(&[0.0, 0.05, 1.0]))
+            region_weights = (vec![1; region_count])
+            region_rtt_ms = region_rtt_ms
+            stake_distribution = "zipf"
+            stake_zipf_exponent = (self.choose(&[0.0, 0.4, 1.0]))
+            target_peer_count = (self.choose(&[5, 8, 12]))
+        }
+    }
+
+    fn generate_load(&mut self, duration_s: u32) -> Table {
+        let mix = toml! {
+            transfer = 10
+            order = (self.draw(0..=10))
+            cancel = (self.draw(0..=2))
+            settle = (self.draw(0..=3))
+            liquidation = (self.draw(0..=1))
+            double_spend = (self.draw(0..=2))
+        };
+        let surge = toml! {
+            duration_s = duration_s
+            tx_per_s = (self.choose(&[1, 6, 10, 15]))
+            size_bytes = (self.choose(&[300, 1_500]))
+            max_size_bytes = (self.choose(&[6_000, 16_000]))
+            ttl_s = (self.choose(&[30, 120, 600]))
+            copy_count = (self.choose(&[1, 1, 2]))
+            mix = mix
+        };
+        let high_fees = toml! {
+            start_s = 0
+            duration_s = duration_s
+            tx_per_s = 0.5
+            fee_multiplier = 10
+        };
+        toml! {
+            trader_count = (self.choose(&[10, 100]))
+            market_count = 3
+            phases = (vec![surge, high_fees])
+        }
+    }
+
+    fn generate_faults(&mut self, stakes: &[Coin], load_duration_s: u32) -> Vec<Table> {
+        let (minority, majority) = self.split_nodes(stakes);
+        let all_nodes: Vec<_> = (0..stakes.len() as u32).collect();
+        let fault_count = self.draw(1..=5);
+        let generate_fault = |_| {
+            let kind = *FAULT_KINDS.choose(&mut self.0)?;
+            // A node that loses both its disk and its clock cannot know what it has signed.
+            let candidates = match kind {
+                FaultKind::Kill | FaultKind::Pause | FaultKind::Partition => &all_nodes,
+                FaultKind::ClockSkew => &majority,
+                _ => &minority,
+            };
+            let target_count = self.draw(1..=candidates.len().max(1) as u32) as usize;
+            let nodes = candidates
+                .iter()
+                .copied()
+                .choose_multiple(&mut self.0, target_count);
+            (!nodes.is_empty()).then(|| self.generate_fault(kind, nodes, load_duration_s))
+        };
+        (0..fault_count).filter_map(generate_fault).collect()
+    }
+
+    fn generate_fault(&mut self, kind: FaultKind, nodes: Vec<u32>, load_duration_s: u32) -> Table {
+        let max_duration_ms = self.choose(&[3_000, 15_000, 40_000, 90_000]);
+        let mut fault = toml! {
+            kind = (kind.to_string())
+            nodes = nodes
+            at_s = (f64::from(self.draw(0..=(load_duration_s + 10) * 1_000)) / 1e3)
+            duration_s = (f64::from(self.draw(max_duration_ms / 10..=max_duration_ms)) / 1e3)
+        };
+        if kind == FaultKind::ClockSkew {
+            let max_skew_ms: i64 = self.choose(&[500, 3_000, 30_000]);
+            fault.insert(
+                "skew_ms".into(),
+                self.0.random_range(-max_skew_ms..=max_skew_ms).into(),
+            );
+        }
+        fault
+    }
+
+    /// Splits the nodes at random into a set with at most a third of the stake, and the rest.
+    fn split_nodes(&mut self, stakes: &[Coin]) -> (Vec<u32>, Vec<u32>) {
+        let mut nodes: Vec<_> = (0..stakes.len() as u32).collect();
+        nodes.shuffle(&mut self.0);
+        let mut available_stake = stakes.iter().sum::<Coin>().div_ceil(3);
+        nodes.into_iter().partition(|&node| {
+            let remaining_stake = available_stake.checked_sub(stakes[node as usize]);
+            remaining_stake
+                .inspect(|&stake| available_stake = stake)
+                .is_some()
+        })
+    }
+
+    fn generate_settings(&mut self) -> Settings {
+        Settings {
+            thread_count: Some(std::num::NonZeroUsize::MIN),
+            shares_job_results: self.0.random_bool(0.85),
+            job_cost_factor: self.choose(&[1, 1, 5, 25]),
+            disk_sync_duration: Duration::from_millis(self.choose(&[1, 10, 150])),
+            max_clock_offset: Duration::from_millis(self.choose(&[1, 20, 200])),
+        }
+    }
+}

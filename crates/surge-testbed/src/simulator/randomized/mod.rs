@@ -1,0 +1,86 @@
+//! The randomized mode: a seed chooses the network, the chain parameters, the load and the faults.
+//!
+//! Safety is checked over the whole run. Liveness is checked after the last fault has ended: every
+//! admitted transaction must be confirmed or expire, on every honest node, before the drain timeout.
+
+mod case;
+
+use std::ops::Range;
+
+use anyhow::Result;
+
+pub use self::case::Case;
+use super::{Simulation, simulate};
+use crate::{network::NetworkPlan, record::Violation, scenario::Scenario};
+
+/// Counters that stay at zero unless some node is Byzantine.
+const MISBEHAVIOR_METRICS: [&str; 4] = [
+    "peer_bans_total",
+    "invalid_blocks_total",
+    "invalid_ebs_total",
+    "equivocations_total",
+];
+
+impl Case {
+    /// Simulates the case and checks its history.
+    pub fn run(&self) -> Result<(NetworkPlan, Simulation)> {
+        let plan = NetworkPlan::new(&Scenario::parse(&self.scenario_text, |_| {})?)?;
+        let mut simulation = simulate(&plan, &self.settings, |_| {})?;
+        let violations = check_liveness(&plan, &simulation)
+            .into_iter()
+            .chain(check_honest_metrics(&plan, &simulation));
+        simulation.violations.extend(violations);
+        Ok((plan, simulation))
+    }
+}
+
+/// Runs the cases of `seeds` on `thread_count` threads, and passes each one's violations to `on_result`.
+pub fn check_seeds(
+    seeds: Range<u32>,
+    thread_count: usize,
+    on_result: impl Fn(u32, Vec<Violation>) + Sync,
+) -> Result<()> {
+    let seeds = parking_lot::Mutex::new(seeds);
+    let run_seeds = || {
+        std::iter::from_fn(|| seeds.lock().next()).try_for_each(|seed| {
+            Case::from_seed(seed)?
+                .run()
+                .map(|(_, simulation)| on_result(seed, simulation.violations))
+        })
+    };
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = (0..thread_count).map(|_| scope.spawn(run_seeds)).collect();
+        threads.into_iter().try_for_each(|thread| {
+            thread
+                .join()
+                .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        })
+    })
+}
+
+fn check_liveness(plan: &NetworkPlan, simulation: &Simulation) -> Option<Violation> {
+    let drain_duration_s = (simulation.record.end_ms - plan.drain_start_ms()) / 1_000;
+    (simulation.record.end_ms >= plan.drain_deadline_ms()).then(|| Violation {
+        promise: "recovers_after_faults",
+        evidence: format!(
+            "the load had not drained {drain_duration_s} s after the load and the last fault ended"
+        ),
+    })
+}
+
+fn check_honest_metrics(plan: &NetworkPlan, simulation: &Simulation) -> Vec<Violation> {
+    if plan.faults.iter().any(|fault| fault.kind.is_byzantine()) {
+        return Vec::new();
+    }
+    let counts = MISBEHAVIOR_METRICS
+        .into_iter()
+        .map(|name| (name, simulation.metrics.get_sum(name)));
+    let create_violation = |(name, count)| Violation {
+        promise: "honest_nodes_agree",
+        evidence: format!("{name} is {count} in a network without Byzantine nodes"),
+    };
+    counts
+        .filter(|&(_, count)| count > 0)
+        .map(create_violation)
+        .collect()
+}
