@@ -262,21 +262,12 @@ impl<'a> EventLoop<'a> {
     }
 
     fn observe_notification(&self, notification: &Notification) {
-        match notification {
-            Notification::ChainChanged(view) => {
-                self.shared
-                    .confirmed_slot
-                    .store(view.confirmed.slot, Ordering::Relaxed);
-                let tip = view.tip();
-                tracing::info!(height = tip.height, slot = tip.slot, hash = %tip.hash, confirmed_height = view.confirmed.height, "chain changed");
-            }
-            Notification::SyncChanged { is_synced } => {
-                tracing::info!(is_synced, "sync state changed")
-            }
-            Notification::BlockForged(header) => {
-                tracing::info!(height = header.height, slot = header.slot, hash = %header.hash(), "forged a block")
-            }
-            _ => {}
+        if let Notification::ChainChanged(view) = notification {
+            self.shared
+                .confirmed_slot
+                .store(view.confirmed.slot, Ordering::Relaxed);
+            let (tip, confirmed_height) = (view.tip(), view.confirmed.height);
+            tracing::info!(tip.height, tip.slot, %tip.hash, confirmed_height, "the chain changed");
         }
     }
 }
