@@ -208,6 +208,7 @@ impl Chain {
             .flood_header(effects, &mut self.tree, None, header)
         {
             error!(?error, "the forged header was rejected");
+            self.invalid_count += 1;
         }
     }
 

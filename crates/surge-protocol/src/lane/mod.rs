@@ -84,6 +84,7 @@ pub(crate) struct Lane {
     events: VecDeque<LaneEvent>,
     announced_count: u64,
     certified_count: u64,
+    invalid_count: u64,
     abstention_counts: BTreeMap<Abstention, u64>,
     conflicting_block_counts: BTreeMap<PoolId, u64>,
 }
@@ -108,6 +109,7 @@ impl Lane {
             events: VecDeque::new(),
             announced_count: 0,
             certified_count: 0,
+            invalid_count: 0,
             abstention_counts: BTreeMap::new(),
             conflicting_block_counts: BTreeMap::new(),
         }
@@ -237,6 +239,11 @@ impl Lane {
                 "ebs_certified_total",
                 "EB certificates received",
                 self.certified_count,
+            ),
+            Metric::new(
+                "invalid_ebs_total",
+                "EBs that failed validation",
+                self.invalid_count,
             ),
             Metric::new(
                 "live_branch_ebs",

@@ -176,6 +176,9 @@ impl Lane {
     /// Returns the certified EB outside `branch` whose uncommitted ancestry holds the most data
     /// that `branch` has no credit for yet.
     fn select_replacement(&self, branch: &[&PendingEb]) -> Option<Replacement> {
+        if self.config.chain_rule == ChainRule::Cip164 {
+            return None;
+        }
         let committed = self.view.tip().last_committed_eb;
         let is_credited = |entry: &PendingEb| {
             let names_entry = |other: &&PendingEb| {

@@ -55,6 +55,7 @@ impl Lane {
                 EbStatus::Missing => {}
                 EbStatus::Invalid(reason) => {
                     tracing::warn!(id = %entry.id, reason, "rejected an invalid EB");
+                    self.invalid_count += 1;
                     started.push((entry.id, Validation::Invalid, entry.data_ticket));
                     self.is_dirty = true;
                 }
@@ -110,7 +111,10 @@ impl Lane {
                 });
                 self.events.push_back(LaneEvent::Validated);
             }
-            (result, _) => tracing::warn!(%id, error = ?result.err(), "rejected an invalid EB"),
+            (result, _) => {
+                tracing::warn!(%id, error = ?result.err(), "rejected an invalid EB");
+                self.invalid_count += 1;
+            }
         }
     }
 

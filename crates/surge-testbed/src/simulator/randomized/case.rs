@@ -17,6 +17,9 @@ use toml::{Table, toml};
 
 use crate::{network::distribute_stake, scenario::FaultKind, simulator::Settings};
 
+/// Covers the longest TTL, the commit window after it, and confirmation.
+const DRAIN_TIMEOUT_S: u32 = 1_200;
+
 const FAULT_KINDS: [FaultKind; 15] = {
     use FaultKind::*;
     [
@@ -58,6 +61,7 @@ impl Case {
         );
         let scenario = toml! {
             seed = seed
+            drain_timeout_s = DRAIN_TIMEOUT_S
             chain = chain
             network = network
             load = load

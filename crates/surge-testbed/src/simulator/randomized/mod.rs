@@ -11,14 +11,13 @@ use anyhow::Result;
 
 pub use self::case::Case;
 use super::{Simulation, simulate};
-use crate::{network::NetworkPlan, record::Violation, scenario::Scenario};
+use crate::{checker::check_history, network::NetworkPlan, record::Violation, scenario::Scenario};
 
-/// Counters that stay at zero unless some node is Byzantine.
-const MISBEHAVIOR_METRICS: [&str; 4] = [
+/// Counters that stay at zero: neither an honest node nor any of the faulty behaviours sends an invalid message.
+const MISBEHAVIOR_METRICS: [&str; 3] = [
     "peer_bans_total",
     "invalid_blocks_total",
     "invalid_ebs_total",
-    "equivocations_total",
 ];
 
 impl Case {
@@ -26,9 +25,10 @@ impl Case {
     pub fn run(&self) -> Result<(NetworkPlan, Simulation)> {
         let plan = NetworkPlan::new(&Scenario::parse(&self.scenario_text, |_| {})?)?;
         let mut simulation = simulate(&plan, &self.settings, |_| {})?;
-        let violations = check_liveness(&plan, &simulation)
+        let violations = check_history(&plan, &simulation.record)
             .into_iter()
-            .chain(check_honest_metrics(&plan, &simulation));
+            .chain(check_liveness(&plan, &simulation))
+            .chain(check_metrics(&simulation));
         simulation.violations.extend(violations);
         Ok((plan, simulation))
     }
@@ -68,16 +68,13 @@ fn check_liveness(plan: &NetworkPlan, simulation: &Simulation) -> Option<Violati
     })
 }
 
-fn check_honest_metrics(plan: &NetworkPlan, simulation: &Simulation) -> Vec<Violation> {
-    if plan.faults.iter().any(|fault| fault.kind.is_byzantine()) {
-        return Vec::new();
-    }
+fn check_metrics(simulation: &Simulation) -> Vec<Violation> {
     let counts = MISBEHAVIOR_METRICS
         .into_iter()
         .map(|name| (name, simulation.metrics.get_sum(name)));
     let create_violation = |(name, count)| Violation {
         promise: "honest_nodes_agree",
-        evidence: format!("{name} is {count} in a network without Byzantine nodes"),
+        evidence: format!("{name} is {count}; expected 0"),
     };
     counts
         .filter(|&(_, count)| count > 0)
