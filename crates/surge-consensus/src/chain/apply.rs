@@ -69,7 +69,8 @@ pub fn apply_block(
     // parent agree on it.
     if praos.next_validators.is_none() {
         let context = praos.context();
-        let changed = enact_proposal(&ledger, context, parent.praos.context().epoch);
+        // A pool that has just retired still has stake in this epoch, so its endorsement counts.
+        let changed = enact_proposal(&parent.ledger, context, parent.praos.context().epoch);
         let parameters = changed.map_or_else(|| context.parameters.clone(), Arc::new);
         praos.next_validators = Some(ValidatorSet::new(
             config,

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use surge_consensus::testing::{BlockContent, TestNetwork};
 use surge_consensus::*;
-use surge_ledger::{Epoch, ParameterProposal, PoolUpdate, StakeAction, verify_transaction};
+use surge_ledger::{
+    Epoch, ParameterProposal, PoolUpdate, StakeAction, VerifiedTransaction, verify_transaction,
+};
 
 use crate::*;
 
@@ -29,6 +31,24 @@ fn create_proposal(epoch: Epoch, rate: u64) -> ParameterProposal {
     }
 }
 
+fn sign_action(
+    network: &TestNetwork,
+    pool: &GeneratedPool,
+    fund_index: usize,
+    action: StakeAction,
+) -> Arc<VerifiedTransaction> {
+    let keys = [&network.wallet_key, &pool.cold_key];
+    let built = network
+        .begin_payment(fund_index)
+        .add_stake_action(action)
+        .build(
+            &network.genesis.parameters.ledger,
+            &network.wallet_address,
+            &keys,
+        );
+    verify_transaction(&built.unwrap().bytes).unwrap()
+}
+
 /// Returns a block of epoch 0 in which the first pools endorse `proposals`.
 fn endorse_proposals(network: &TestNetwork, proposals: &[ParameterProposal]) -> Arc<AppliedBlock> {
     let endorsements = network.pools.iter().zip(proposals).enumerate();
@@ -37,13 +57,7 @@ fn endorse_proposals(network: &TestNetwork, proposals: &[ParameterProposal]) -> 
             pool_id: pool.genesis_pool.id,
             update: PoolUpdate::Endorsement(proposal.clone()),
         };
-        let keys = [&network.wallet_key, &pool.cold_key];
-        let built = network.begin_payment(index).add_stake_action(action).build(
-            &network.genesis.parameters.ledger,
-            &network.wallet_address,
-            &keys,
-        );
-        verify_transaction(&built.unwrap().bytes).unwrap()
+        sign_action(network, pool, index, action)
     });
     let content = BlockContent {
         transactions: transactions.collect(),
@@ -126,4 +140,24 @@ fn only_known_parameters_other_than_the_network_id_can_change() {
             "{name}"
         );
     }
+}
+
+#[test]
+fn the_endorsement_of_a_retiring_pool_counts_as_long_as_its_stake() {
+    let network = create_network_with_stakes(&[500, 500]);
+    let endorsed = endorse_proposals(&network, &vec![create_proposal(2, NEW_RATE); 2]);
+    let action = StakeAction::RetirePool {
+        pool_id: network.pools[0].genesis_pool.id,
+        epoch: 1,
+    };
+    let content = BlockContent {
+        transactions: vec![sign_action(&network, &network.pools[0], 2, action)],
+        ..BlockContent::default()
+    };
+    let mut tip = network.extend_chain(&endorsed, content);
+    for epoch in [1, 2] {
+        tip = network.extend_chain(&tip, create_empty_content(epoch * SHORT_EPOCH_SLOTS));
+    }
+    assert_eq!(tip.praos.context().stake.total_stake(), 500);
+    assert_eq!(tip.praos.context().parameters.budget_rate_bytes_s, NEW_RATE);
 }

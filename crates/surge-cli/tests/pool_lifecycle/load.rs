@@ -1,0 +1,73 @@
+//! Background payments at a rate that needs endorser blocks.
+
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use surge_crypto::ed25519;
+use surge_ledger::{
+    Address, GenesisOutput, LedgerParameters, TEST_NETWORK_ID, TransactionBuilder, TransactionId,
+    Value,
+};
+use surge_testbed::driver::NodeApi;
+
+const INTERVAL: Duration = Duration::from_millis(25);
+const TRANSACTION_BYTES: usize = 4_000;
+
+fn create_key() -> ed25519::SecretKey {
+    ed25519::SecretKey::from_seed(&[7; 32])
+}
+
+/// Returns the funds of the load, which must be the first entry of the genesis.
+pub fn create_funds() -> GenesisOutput {
+    GenesisOutput::new(
+        Address::from_key(TEST_NETWORK_ID, &create_key().public_key()),
+        Value::from_coin(10_000_000),
+        30_000,
+    )
+}
+
+pub struct Load {
+    stop: mpsc::Sender<()>,
+    thread: JoinHandle<Vec<TransactionId>>,
+}
+
+impl Load {
+    pub fn start(api_url: String) -> Self {
+        let (stop, stopped) = mpsc::channel();
+        let thread = std::thread::spawn(move || {
+            let runtime = tokio::runtime::Builder::new_current_thread()
+                .enable_all()
+                .build()
+                .unwrap();
+            let (api, funds, key) = (
+                NodeApi::connect(&api_url, None).unwrap(),
+                create_funds(),
+                create_key(),
+            );
+            let outputs = funds
+                .iter_outputs(0)
+                .take_while(|_| stopped.recv_timeout(INTERVAL) == Err(RecvTimeoutError::Timeout));
+            let admitted_ids = outputs.filter_map(|(reference, output)| {
+                let builder = TransactionBuilder::new()
+                    .add_input(reference, &output)
+                    .pad_to(TRANSACTION_BYTES);
+                let payment = builder
+                    .build(&LedgerParameters::default(), &funds.address, &[&key])
+                    .unwrap();
+                runtime
+                    .block_on(api.submit_transaction(payment.bytes))
+                    .ok()
+                    .map(|()| payment.id)
+            });
+            admitted_ids.collect()
+        });
+        Self { stop, thread }
+    }
+
+    /// Stops the load and returns the transactions that were answered `pending`.
+    pub fn stop(self) -> Vec<TransactionId> {
+        drop(self.stop);
+        self.thread.join().unwrap()
+    }
+}

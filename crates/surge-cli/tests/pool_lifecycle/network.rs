@@ -1,0 +1,121 @@
+//! Runs `surge` commands and nodes in a temporary directory.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::path::PathBuf;
+use std::process::{Child, Command};
+use std::time::{Duration, Instant};
+
+use serde_json::Value;
+use surge_testbed::process::{Endpoint, allocate_loopback_endpoints};
+
+pub const NODE_NAMES: [&str; 4] = ["first", "second", "newcomer", "relay"];
+const TIMEOUT: Duration = Duration::from_secs(120);
+
+pub struct Network {
+    directory: tempfile::TempDir,
+    pub endpoints: BTreeMap<&'static str, Endpoint>,
+    processes: BTreeMap<&'static str, Child>,
+}
+
+impl Network {
+    pub fn new() -> Self {
+        let endpoints = allocate_loopback_endpoints(NODE_NAMES.iter().map(|_| 0)).unwrap();
+        Self {
+            directory: tempfile::tempdir().unwrap(),
+            endpoints: NODE_NAMES.into_iter().zip(endpoints).collect(),
+            processes: BTreeMap::new(),
+        }
+    }
+
+    pub fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    fn create_command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_surge"));
+        command
+            .args(arguments.split_whitespace())
+            .current_dir(&self.directory)
+            .env("SURGE_API_URL", self.endpoints["first"].api_url());
+        command
+    }
+
+    /// Returns the standard output of a command, or its standard error if it fails.
+    pub fn try_run(&self, arguments: &str) -> Result<String, String> {
+        let output = self.create_command(arguments).output().unwrap();
+        let to_text = |bytes| String::from_utf8(bytes).unwrap().trim().to_owned();
+        if output.status.success() {
+            Ok(to_text(output.stdout))
+        } else {
+            Err(to_text(output.stderr))
+        }
+    }
+
+    pub fn run(&self, arguments: &str) -> String {
+        println!("surge {arguments}");
+        self.try_run(arguments).unwrap()
+    }
+
+    /// Returns the result of `surge query`, or null if it fails.
+    pub fn query(&self, subject: &str) -> Value {
+        self.try_run(&format!("query {subject}"))
+            .map_or(Value::Null, |text| serde_json::from_str(&text).unwrap())
+    }
+
+    pub fn query_integer(&self, subject: &str, pointer: &str) -> Option<u64> {
+        self.query(subject).pointer(pointer)?.as_u64()
+    }
+
+    pub fn add_node(&mut self, name: &'static str) {
+        let (address, bootstrap) = (
+            self.endpoints[name].address,
+            self.endpoints["first"].address,
+        );
+        self.run(&format!("config --dir {name} --genesis genesis.json --listen-address {address} --api-address {address} --bootstrap {bootstrap}"));
+        self.restart_node(name);
+    }
+
+    pub fn restart_node(&mut self, name: &'static str) {
+        self.stop_node(name);
+        let log = File::options()
+            .create(true)
+            .append(true)
+            .open(self.get_path(name).join("node.log"));
+        let mut command = self.create_command(&format!(
+            "node --config {name}/config.toml --parent-pid {}",
+            std::process::id()
+        ));
+        self.processes
+            .insert(name, command.stderr(log.unwrap()).spawn().unwrap());
+    }
+
+    pub fn stop_node(&mut self, name: &str) {
+        if let Some(mut process) = self.processes.remove(name) {
+            process.kill().unwrap();
+            process.wait().unwrap();
+        }
+    }
+}
+
+impl Drop for Network {
+    fn drop(&mut self) {
+        NODE_NAMES.into_iter().for_each(|name| self.stop_node(name));
+        if std::thread::panicking() {
+            self.directory.disable_cleanup(true);
+            println!("the nodes' logs are in {}", self.directory.path().display());
+        }
+    }
+}
+
+pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !condition() {
+        assert!(
+            start.elapsed() < TIMEOUT,
+            "timeout while waiting until {description}"
+        );
+        std::thread::sleep(Duration::from_millis(200));
+    }
+    println!("after {:.1?}: {description}", start.elapsed());
+}
