@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use foldhash::{HashMap, fast::RandomState};
 use indexmap::IndexMap;
+use rand::Rng;
 use surge_consensus::{
     Bundle, BundleHash, EbData, EbReference, MAX_BUNDLE_BYTES, Manifest, Timestamp, VerifiedBundle,
 };
@@ -200,6 +201,8 @@ impl Diffusion {
             found.insert(hash, bundle);
             false
         });
+        // Nodes that catch up together fetch in different orders, so that they can serve each other.
+        missing.sort_by_cached_key(|_, _| effects.rng.random::<u32>());
         if !missing.is_empty() {
             effects.spawn(create_disk_check_job(eb, missing.keys().copied().collect()));
         }

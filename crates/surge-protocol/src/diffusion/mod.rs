@@ -220,7 +220,7 @@ impl Diffusion {
                 requests,
             } => {
                 self.mesh[peer].queue_delay = Duration::from_millis(queue_delay_ms.into());
-                self.handle_offers(effects.now, peer, offers);
+                self.handle_offers(effects, peer, offers);
                 self.serve_by_id(effects, peer, &requests);
             }
             DiffusionMessage::GetBundles { priority, hashes } => {

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use rand::Rng;
 use surge_consensus::Timestamp;
 
 use super::{
@@ -9,19 +10,24 @@ use super::{
     origins::Origins,
     peer::{PeerIndex, PeerSet},
 };
-use crate::peers::MAX_PEERS;
+use crate::{Effects, peers::MAX_PEERS};
 
 /// Most offers that are remembered per peer, and most that a new peer is sent.
 pub(super) const MAX_OFFERS_PER_PEER: usize = 4_096;
 /// An older offer is forgotten. Its bundle is fetched by hash if an EB references it.
 const OFFER_RETENTION: Duration = Duration::from_secs(25);
-/// An older offer is fetched before rarer ones, which bounds the tail latency.
-const OVERDUE_AGE: Duration = Duration::from_millis(1_500);
+/// Bundles are fetched oldest first, but each holder moves a bundle back by this much, so that
+/// nodes get what their peers lack and their uplinks stay busy.
+const HOLDER_PENALTY: Duration = Duration::from_secs(1);
+/// Each node also moves each bundle back by a random time up to this. Otherwise, the nodes of a
+/// region with a backlog all fetch the same bundles from afar and have nothing to give each other.
+const MAX_JITTER: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 struct Entry {
     holders: PeerSet,
     first_offered_at: Timestamp,
+    jitter: Duration,
 }
 
 #[derive(Debug)]
@@ -38,13 +44,18 @@ impl OfferTable {
         }
     }
 
-    pub fn insert_offer(&mut self, now: Timestamp, peer: PeerIndex, offer: BundleOffer) {
+    pub fn insert_offer(&mut self, effects: &mut Effects, peer: PeerIndex, offer: BundleOffer) {
         if self.counts_by_peer[peer] < MAX_OFFERS_PER_PEER {
-            let entry = Entry {
+            let create_entry = || Entry {
                 holders: PeerSet::default(),
-                first_offered_at: now,
+                first_offered_at: effects.now,
+                jitter: MAX_JITTER * effects.rng.random::<u8>().into() / 256,
             };
-            let holders = &mut self.entries.entry(offer).or_insert(entry).holders;
+            let holders = &mut self
+                .entries
+                .entry(offer)
+                .or_insert_with(create_entry)
+                .holders;
             self.counts_by_peer[peer] += usize::from(!holders.contains(peer));
             holders.insert(peer);
         }
@@ -79,10 +90,9 @@ impl OfferTable {
     }
 
     /// Lists the offers of `peers` that satisfy `is_needed`, with their holders, in fetch order:
-    /// by the origin's rank, then overdue, then rarest, then oldest.
+    /// by the origin's rank, then by age and rarity.
     pub fn list_candidates(
         &self,
-        now: Timestamp,
         peers: PeerSet,
         origins: &Origins,
         is_needed: impl Fn(ShortId) -> bool,
@@ -92,17 +102,9 @@ impl OfferTable {
             .iter()
             .filter(|(offer, entry)| !(entry.holders & peers).is_empty() && is_needed(offer.id()))
             .filter_map(|(&offer, entry)| {
-                let is_overdue = entry.first_offered_at + OVERDUE_AGE <= now;
-                let holder_count = if is_overdue { 0 } else { entry.holders.len() };
-                Some((
-                    (
-                        origins.get_rank(offer)?,
-                        holder_count,
-                        entry.first_offered_at,
-                    ),
-                    offer,
-                    entry.holders,
-                ))
+                let due_at =
+                    entry.first_offered_at + entry.jitter + HOLDER_PENALTY * entry.holders.len();
+                Some(((origins.get_rank(offer)?, due_at), offer, entry.holders))
             })
             .collect();
         candidates.sort_by_key(|&(order, ..)| order);

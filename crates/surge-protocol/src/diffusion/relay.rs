@@ -79,7 +79,7 @@ impl Diffusion {
 
     pub(super) fn handle_offers(
         &mut self,
-        now: Timestamp,
+        effects: &mut Effects,
         peer: PeerIndex,
         offers: Vec<BundleOffer>,
     ) {
@@ -89,7 +89,7 @@ impl Diffusion {
                     .unsent_offers
                     .retain(|unsent| unsent.id() != offer.id());
             } else {
-                self.offers.insert_offer(now, peer, offer);
+                self.offers.insert_offer(effects, peer, offer);
             }
         }
     }

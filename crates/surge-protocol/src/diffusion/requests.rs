@@ -191,9 +191,9 @@ impl Diffusion {
         }
         let mut peers = self.mesh.find_available_peers(now);
         let is_needed = |id| !self.requests.contains(id);
-        let mut candidates =
-            self.offers
-                .list_candidates(now, peers, &self.cache.origins, is_needed);
+        let mut candidates = self
+            .offers
+            .list_candidates(peers, &self.cache.origins, is_needed);
         peers &= candidates
             .iter()
             .fold(PeerSet::default(), |all, &(_, holders)| all | holders);

@@ -140,13 +140,17 @@ impl Entry {
         index: u16,
         push_hop_count: u8,
     ) {
-        if let Some(remaining_count) = push_hop_count.min(MAX_PUSH_HOP_COUNT).checked_sub(1) {
+        if push_hop_count > 0
+            || self.transfer.is_flooded() && self.get_fetch_priority() == Some(Priority::Block)
+        {
+            let remaining_count = push_hop_count.min(MAX_PUSH_HOP_COUNT).saturating_sub(1);
             self.transfer
                 .push_chunk(effects, mesh, index, remaining_count);
         }
         if self.get_fetch_priority() != Some(Priority::History) {
             self.transfer.offer_at.get_or_insert(effects.now);
         }
+
         if let Some(chunks) = self.transfer.collect_chunks() {
             self.state = State::Decoding;
             self.send_due_messages(effects, mesh);

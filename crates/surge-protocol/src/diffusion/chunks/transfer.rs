@@ -30,6 +30,8 @@ const MIN_DUPLICATE_GAIN: Duration = Duration::from_millis(120);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// Peers to which a pushed chunk is pushed on.
 const PUSH_FANOUT: usize = 2;
+/// A body up to this size is pushed to every peer, which costs little more than offering it.
+const MAX_FLOODED_BYTES: usize = 1_400;
 
 #[derive(Clone, Copy, Debug)]
 struct ChunkRequest {
@@ -100,6 +102,10 @@ impl Transfer {
 
     pub fn count_chunks(&self) -> usize {
         self.chunks.len()
+    }
+
+    pub fn is_flooded(&self) -> bool {
+        matches!((self.key, &self.chunks[..]), (ObjectKey::Body(_), [Chunk { bytes: Some(bytes), .. }]) if bytes.len() <= MAX_FLOODED_BYTES)
     }
 
     /// Returns all chunks in order, or `None` if one is missing.
@@ -223,11 +229,16 @@ impl Transfer {
             ObjectKey::Body(_) => Priority::Block,
             _ => Priority::Uncertified,
         };
+        let fanout = if self.is_flooded() {
+            usize::MAX
+        } else {
+            PUSH_FANOUT
+        };
         let candidates = mesh.members() & !self.chunks[usize::from(index)].informed;
         for peer in mesh
             .shuffle_push_targets(effects, candidates)
             .into_iter()
-            .take(PUSH_FANOUT)
+            .take(fanout)
         {
             self.send_chunk(effects, mesh, peer, priority, index, push_hop_count);
         }
