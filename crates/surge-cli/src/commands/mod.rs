@@ -1,5 +1,6 @@
 //! The subcommands.
 
+mod check;
 mod devnet;
 mod hosts;
 mod node;
@@ -28,6 +29,8 @@ pub enum Command {
     CheckSeeds(randomized::CheckSeedsCommand),
     /// Repeats one seed of check-seeds, and writes its scenario and report.
     ReplaySeed(randomized::ReplaySeedCommand),
+    /// Replays the confirmed chain of running nodes, and verifies its ledger and certificates.
+    Check(check::CheckCommand),
     /// Runs a scenario on many hosts.
     #[command(subcommand)]
     Hosts(hosts::HostsCommand),
@@ -49,6 +52,7 @@ impl Command {
             Self::Simulate(command) => return command.run(),
             Self::CheckSeeds(command) => return command.run(),
             Self::ReplaySeed(command) => return command.run(),
+            Self::Check(command) => return command.run(),
             Self::Hosts(command) => return command.run(),
         }
         Ok(ExitCode::SUCCESS)

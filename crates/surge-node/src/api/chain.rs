@@ -4,7 +4,7 @@ use std::{fmt, sync::Arc};
 
 use bytes::Bytes;
 use serde::Deserialize;
-use surge_consensus::{
+use surge_consensus::{Bundle, BundleHash, 
     AppliedBlock, BlockBody, BlockHash, EbHash, Height, Manifest, ManifestEntry,
 };
 use surge_ledger::{
@@ -15,7 +15,7 @@ use surge_storage::{BlockRecord, Reader};
 
 use super::ApiState;
 use super::error::{ApiError, ApiResult};
-use super::types::{BlockPoint, Inclusion, TransactionStatus};
+use super::types::{BlockObjects, BlockPoint, Inclusion, TransactionStatus};
 
 /// Names a block in a path.
 #[derive(Clone, Copy, Deserialize)]
@@ -322,13 +322,25 @@ impl<'a> Chain<'a> {
         }
     }
 
-    fn get_selection(&self, record: &BlockRecord, entry: &ManifestEntry) -> ApiResult<Vec<Bytes>> {
-        match self.store.get_object(&ObjectKey::Bundle(entry.bundle)) {
-            Some(Object::Bundle(bundle)) => {
-                Ok(entry.select_from(bundle.transactions()).cloned().collect())
-            }
+    fn get_bundle(&self, record: &BlockRecord, hash: BundleHash) -> ApiResult<Bundle> {
+        match self.store.get_object(&ObjectKey::Bundle(hash)) {
+            Some(Object::Bundle(bundle)) => Ok(bundle),
             _ => Err(self.report_missing_object(record)),
         }
+    }
+
+    fn get_selection(&self, record: &BlockRecord, entry: &ManifestEntry) -> ApiResult<Vec<Bytes>> {
+        let bundle = self.get_bundle(record, entry.bundle)?;
+        Ok(entry.select_from(bundle.transactions()).cloned().collect())
+    }
+
+    /// Returns the header and body of a block, with the manifests and bundles that it commits.
+    pub fn get_block_objects(&self, record: &BlockRecord) -> ApiResult<BlockObjects> {
+        let header = record.block.header.clone();
+        let header = header.ok_or_else(|| ApiError::not_found("the genesis block has no objects"))?;
+        let endorser_blocks = record.block.endorser_blocks.iter();
+        let manifests = endorser_blocks.map(|eb| self.get_manifest(record, eb.hash)).collect::<ApiResult<_>>()?;
+        BlockObjects::collect(header, self.get_body(record)?, manifests, |hash| self.get_bundle(record, hash))
     }
 
     fn get_unconfirmed_block(&self, height: Height) -> Option<&Arc<AppliedBlock>> {

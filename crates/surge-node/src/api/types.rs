@@ -1,9 +1,11 @@
 //! The JSON bodies of the `/v1` routes. Hashes, keys and CBOR are hexadecimal strings.
 
+use std::collections::BTreeSet;
+
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use surge_consensus::{AnnouncementId, BlockHash, ChainRule, EbHash};
+use surge_consensus::{BlockBody, Bundle, BundleHash, Header, Manifest, AnnouncementId, BlockHash, ChainRule, EbHash};
 use surge_crypto::{Hash32, bls};
 use surge_ledger::{PoolId, TransactionId};
 use utoipa::ToSchema;
@@ -336,4 +338,29 @@ pub struct Peer {
     pub address: String,
     pub outbound: bool,
     pub round_trip_ms: u64,
+}
+
+/// The exact bytes of everything that a block applies. Hashes link each object to the header.
+#[derive(Clone, Debug, minicbor::Encode, minicbor::Decode, minicbor::CborLen)]
+pub struct BlockObjects {
+    #[n(0)]
+    pub header: Header,
+    #[n(1)]
+    pub body: BlockBody,
+    /// One per committed endorser block.
+    #[n(2)]
+    pub manifests: Vec<Manifest>,
+    /// The distinct bundles that `manifests` name.
+    #[n(3)]
+    pub bundles: Vec<Bundle>,
+}
+
+impl BlockObjects {
+    /// Completes a block with the bundles that `get_bundle` returns.
+    pub fn collect<E>(header: Header, body: BlockBody, manifests: Vec<Manifest>, get_bundle: impl FnMut(BundleHash) -> Result<Bundle, E>) -> Result<Self, E> {
+        let entries = manifests.iter().flat_map(Manifest::entries);
+        let hashes: BTreeSet<_> = entries.map(|entry| entry.bundle).collect();
+        let bundles = hashes.into_iter().map(get_bundle).collect::<Result<_, _>>()?;
+        Ok(Self { header, body, manifests, bundles })
+    }
 }

@@ -8,7 +8,8 @@ use std::{fs, path::Path};
 use anyhow::{Context, Result, ensure};
 
 use crate::{
-    client::{Client, Progress},
+    checker::check_live_chain,
+    client::{Client, Progress, is_honest},
     driver::{HttpDriver, LoadSource, NodeApi, RunClock, get_unix_time_s},
     network::NetworkPlan,
     process::{self, Endpoint, NetworkLayout, NodeFiles, NodeProcess},
@@ -67,8 +68,13 @@ pub async fn run_bench(
         0..endpoints.len(),
     )?;
     let mut injector = FaultInjector::new(&plan.faults, &endpoints, &mut nodes);
+    let run_and_check = async {
+        let (record, mut violations) = run_load(driver, &mut injector, on_progress).await?;
+        violations.extend(replay_chain(plan, &record, apis).await?);
+        anyhow::Ok((record, violations))
+    };
     let result = tokio::select! {
-        result = run_load(driver, &mut injector, on_progress) => result,
+        result = run_and_check => result,
         () = shutdown => Err(process::Interrupted.into()),
     };
     process::stop_nodes(&mut nodes).await?;
@@ -110,6 +116,18 @@ async fn run_load(
             .finish(Mode::Processes, clock.start_time_s, clock.now())
     };
     Ok((record, violations))
+}
+
+/// Replays the confirmed chain of the honest nodes that still serve.
+async fn replay_chain(plan: &NetworkPlan, record: &RunRecord, apis: Vec<NodeApi>) -> Result<Vec<Violation>> {
+    let mut sources = Vec::new();
+    for (node, api) in apis.into_iter().enumerate() {
+        if is_honest(&record.faults, node) && api.get_status().await.is_ok_and(|status| status.synced) {
+            sources.push(api);
+        }
+    }
+    let genesis = plan.create_genesis(record.start_time_s);
+    Ok(check_live_chain(&genesis, &sources, Some(record)).await?.violations)
 }
 
 /// Deletes the nodes of an earlier run, and nothing else.

@@ -19,6 +19,18 @@ pub enum Promise {
     DeepBlocksConfirm,
     /// No output is spent twice.
     NoDoubleSpend,
+    /// No transaction is applied twice.
+    NoDuplicate,
+    /// Each transaction consumes as much of every asset as it produces.
+    ValueIsConserved,
+    /// A node serves the blocks that it has confirmed.
+    BlocksAreAvailable,
+    /// At least 75% of stake signed the hash of each applied endorser block.
+    CertifiedByQuorum,
+    /// At most one endorser block is applied for each announcement.
+    OneBodyPerAnnouncement,
+    /// Nodes list the transactions of a block in the order in which its bytes apply them.
+    OneOrder,
     /// Each block extends its parent.
     ChainIsLinked,
     /// All honest nodes report the same state hash for a block.

@@ -5,9 +5,15 @@
 
 mod findings;
 mod history;
+mod live;
+mod replay;
+mod simulated;
 
 pub use findings::Promise;
 pub use history::check_history;
+pub use live::check_live_chain;
+pub use replay::ReplaySummary;
+pub use simulated::check_simulated_chain;
 
 /// The share of all stake that a certificate needs, and from which blocks must confirm.
 const QUORUM_PERCENT: u128 = 75;

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use surge_consensus::{AppliedBlock, AppliedEb, BlockBody, Header, ValidatedEb};
+use surge_node::api::types::BlockObjects;
 use surge_protocol::{Object, ObjectKey};
 
 use super::archive::Archive;
@@ -42,21 +42,13 @@ pub struct SimulatedChain {
 }
 
 impl SimulatedChain {
-    /// Returns the transactions of `block` in ledger order, or `None` if no node stored one of its bundles.
-    pub fn list_transactions(&self, block: &SimulatedBlock) -> Option<Vec<Bytes>> {
-        let mut transactions = Vec::new();
-        for entry in block
-            .endorser_blocks
-            .iter()
-            .flat_map(|applied| applied.eb.manifest.entries())
-        {
-            let index = self.archive.find_object(&ObjectKey::Bundle(entry.bundle))?;
-            let Object::Bundle(bundle) = self.archive.get_object(index) else {
-                return None;
-            };
-            transactions.extend(entry.select_from(bundle.transactions()).cloned());
-        }
-        transactions.extend_from_slice(block.body.transactions());
-        Some(transactions)
+    /// Returns the objects of `block`, or `None` if no node stored one of its bundles.
+    pub fn get_objects(&self, block: &SimulatedBlock) -> Option<BlockObjects> {
+        let manifests = block.endorser_blocks.iter().map(|applied| applied.eb.manifest.clone());
+        let get_bundle = |hash| match self.archive.find_object(&ObjectKey::Bundle(hash)).map(|index| self.archive.get_object(index)) {
+            Some(Object::Bundle(bundle)) => Ok(bundle),
+            _ => Err(()),
+        };
+        BlockObjects::collect(block.header.clone(), block.body.clone(), manifests.collect(), get_bundle).ok()
     }
 }

@@ -34,6 +34,7 @@ pub use self::{
     metrics::MetricTotals,
 };
 use crate::{
+    checker::check_simulated_chain,
     client::{Progress, SAMPLE_INTERVAL},
     network::{NetworkPlan, get_load_start},
     record::{Mode, RunRecord, Violation},
@@ -81,7 +82,7 @@ pub struct Simulation {
     pub chain: SimulatedChain,
     /// The protocol metrics of all nodes.
     pub metrics: MetricTotals,
-    /// Breaches of the signing rules by honest pools, which clients cannot observe.
+    /// What `record` cannot show: breaches of the signing rules, and faults in the blocks' bytes.
     pub violations: Vec<Violation>,
 }
 
@@ -113,7 +114,10 @@ pub fn simulate(
         {
             on_progress(simulator.run_client_tick());
         }
-        Ok(simulator.finish())
+        let mut simulation = simulator.finish();
+        let replay = check_simulated_chain(plan, &simulation.record, &simulation.chain)?;
+        simulation.violations.extend(replay.violations);
+        Ok(simulation)
     })
 }
 

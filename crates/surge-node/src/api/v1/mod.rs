@@ -18,6 +18,7 @@ pub fn create_router() -> OpenApiRouter<RouterState> {
         .routes(routes!(blocks::get_block))
         .routes(routes!(blocks::get_block_transactions))
         .routes(routes!(blocks::get_raw_block))
+        .routes(routes!(blocks::get_block_objects))
         .routes(routes!(transactions::submit_batch))
         .routes(routes!(transactions::get_transaction_status))
         .routes(routes!(transactions::get_batch_status))

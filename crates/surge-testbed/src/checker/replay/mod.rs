@@ -1,0 +1,180 @@
+//! Replays a chain from the bytes of its blocks, one block at a time.
+
+mod certificates;
+mod ledger;
+
+use std::{collections::{HashMap, HashSet}, fmt, sync::Arc};
+
+use anyhow::Result;
+use bytes::Bytes;
+use surge_consensus::{Announcement, BlockHash, EbCommit, Genesis, Header};
+use surge_ledger::TransactionId;
+use surge_node::api::types::BlockObjects;
+
+pub(super) use self::certificates::Voters;
+use self::{certificates::CertificateChecker, ledger::Ledger};
+use super::findings::{Findings, Promise};
+use crate::record::{BlockPoint, Position, RunRecord, Violation};
+
+/// What a node says about a block.
+#[derive(Clone)]
+pub(super) struct BlockReport {
+    pub point: BlockPoint,
+    pub endorser_blocks: Vec<EbReport>,
+    /// `None` if the clients' record holds the reported order instead.
+    pub transaction_ids: Option<Vec<TransactionId>>,
+}
+
+/// What a node says about a committed endorser block.
+#[derive(Clone)]
+pub(super) struct EbReport {
+    pub signer_stake: u64,
+    pub voters: Arc<Voters>,
+}
+
+/// The extent and the result of a replay.
+#[derive(Debug, Default)]
+pub struct ReplaySummary {
+    pub block_count: usize,
+    pub certificate_count: usize,
+    pub transaction_count: usize,
+    pub violations: Vec<Violation>,
+}
+
+impl fmt::Display for ReplaySummary {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Replayed {} blocks, {} certificates and {} transactions: {} violations", self.block_count, self.certificate_count, self.transaction_count, self.violations.len())?;
+        self.violations.iter().try_for_each(|violation| write!(formatter, "\n  {}: {}", violation.promise, violation.evidence))
+    }
+}
+
+pub(super) struct Replay {
+    ledger: Ledger,
+    certificates: CertificateChecker,
+    points: Vec<BlockPoint>,
+    headers: HashMap<BlockHash, Header>,
+    /// The anchor and index of each committed announcement.
+    elections: HashSet<(BlockHash, u16)>,
+    pub findings: Findings,
+}
+
+impl Replay {
+    pub fn new(genesis: &Genesis) -> Result<Self> {
+        Ok(Self {
+            ledger: Ledger::new(genesis)?,
+            certificates: CertificateChecker::new(genesis)?,
+            points: Vec::new(),
+            headers: HashMap::new(),
+            elections: HashSet::new(),
+            findings: Findings::default(),
+        })
+    }
+
+    /// Checks and applies the next block of the chain.
+    pub fn apply_block(&mut self, objects: &BlockObjects, report: &BlockReport) {
+        self.check_header(objects, report.point);
+        let height = self.points.len() as u32 + 1;
+        for (index, commit) in objects.body.commits().iter().enumerate() {
+            self.check_commit(height, commit, report.endorser_blocks.get(index));
+        }
+        let mut ids = Vec::new();
+        for (index, bytes) in (0..).zip(self.list_transactions(height, objects)) {
+            ids.extend(self.ledger.apply_transaction(Position { height, index }, bytes, &mut self.findings));
+        }
+        if let Some(reported) = report.transaction_ids.as_ref().filter(|reported| **reported != ids) {
+            let index = ids.iter().zip(reported).take_while(|(left, right)| left == right).count();
+            self.findings.add_violation(Promise::OneOrder, format_args!(
+                "at index {index}, block {height} applies transaction {:?}, but the node lists {:?}", ids.get(index), reported.get(index)
+            ));
+        }
+        self.points.push(report.point);
+        self.headers.insert(objects.header.hash(), objects.header.clone());
+    }
+
+    fn check_header(&mut self, objects: &BlockObjects, point: BlockPoint) {
+        let (header, parent) = (&objects.header, self.points.last());
+        let height = self.points.len() as u64 + 1;
+        let is_reported_block = (header.hash(), header.slot, header.height, point.height) == (point.hash, point.slot, height, height);
+        let extends_parent = parent.is_none_or(|parent| parent.hash == header.parent_hash);
+        let has_body = objects.body.matches(header);
+        if !(is_reported_block && extends_parent && has_body) {
+            self.findings.add_violation(Promise::ChainIsLinked, format_args!(
+                "header {} at height {height}: is the reported block: {is_reported_block}; extends its parent: {extends_parent}; matches the body: {has_body}", header.hash()
+            ));
+        }
+        if let Some(parent) = parent.filter(|parent| parent.state_hash != header.parent_state_hash) {
+            self.findings.add_violation(Promise::OneStatePerBlock, format_args!(
+                "block {height} was forged on state {}, but the node reports {} for its parent", header.parent_state_hash, parent.state_hash
+            ));
+        }
+    }
+
+    fn check_commit(&mut self, height: u32, commit: &EbCommit, report: Option<&EbReport>) {
+        let Announcement { anchor, index, ref proposal, .. } = commit.announcement;
+        let mut add_violation = |promise, cause: &dyn fmt::Display| {
+            self.findings.add_violation(promise, format_args!(
+                "block {height} commits endorser block {} as announcement {index} of block {anchor}: {cause}", proposal.eb.hash
+            ));
+        };
+        if !self.elections.insert((anchor, index)) {
+            add_violation(Promise::OneBodyPerAnnouncement, &"the chain already applies a body for it");
+        }
+        let Some(anchor_header) = self.headers.get(&anchor) else {
+            return add_violation(Promise::ChainIsLinked, &"that block is no ancestor");
+        };
+        if let Err(error) = self.certificates.check_commit(commit, anchor_header, report) {
+            add_violation(Promise::CertifiedByQuorum, &error);
+        }
+    }
+
+    /// Follows the hashes from each committed announcement to its transactions.
+    fn list_transactions<'a>(&mut self, height: u32, objects: &'a BlockObjects) -> Vec<&'a Bytes> {
+        let bundles: HashMap<_, _> = objects.bundles.iter().map(|bundle| (bundle.hash(), bundle)).collect();
+        let mut transactions = Vec::new();
+        let mut add_endorser_block = |hash| {
+            for entry in objects.manifests.iter().find(|manifest| manifest.hash() == hash)?.entries() {
+                let bundled = bundles.get(&entry.bundle)?.transactions();
+                for index in entry.selection.iter_ones() {
+                    transactions.push(bundled.get(index)?);
+                }
+            }
+            Some(())
+        };
+        for commit in objects.body.commits() {
+            let hash = commit.announcement.proposal.eb.hash;
+            if add_endorser_block(hash).is_none() {
+                self.findings.add_violation(Promise::CertifiedByQuorum, format_args!(
+                    "the data of block {height} does not match the certified endorser block {hash}"
+                ));
+            }
+        }
+        transactions.extend(objects.body.transactions());
+        transactions
+    }
+
+    /// Checks that the clients saw the replayed blocks, and each transaction at its replayed position.
+    pub fn compare_record(&mut self, record: &RunRecord) {
+        let pairs = self.points.iter().zip(&record.chain);
+        let max_height = pairs.len() as u32;
+        for (replayed, observed) in pairs.filter(|(point, block)| **point != block.point) {
+            self.findings.add_violation(Promise::ConfirmedIsFinal, format_args!("a node serves {replayed:?}, but the clients saw {:?}", observed.point));
+        }
+        for submission in record.rows.iter().flat_map(|row| &row.submissions) {
+            let id = submission.transaction_id;
+            let [replayed, observed] = [self.ledger.positions.get(&id).copied(), submission.landing.map(|landing| landing.position)]
+                .map(|position| position.filter(|position| position.height <= max_height));
+            if replayed != observed {
+                self.findings.add_violation(Promise::OneOrder, format_args!("the blocks apply transaction {id} at {replayed:?}, but a node listed it at {observed:?}"));
+            }
+        }
+    }
+
+    pub fn into_summary(self) -> ReplaySummary {
+        ReplaySummary {
+            block_count: self.points.len(),
+            certificate_count: self.elections.len(),
+            transaction_count: self.ledger.positions.len(),
+            violations: self.findings.into_violations(),
+        }
+    }
+}
