@@ -17,7 +17,7 @@ pub struct CheckCommand {
 
 impl CheckCommand {
     pub fn run(self) -> Result<ExitCode> {
-        let genesis = surge_node::files::read_json(&self.genesis_file)?;
+        let genesis = surge_node::read_json(&self.genesis_file)?;
         let apis = NodeApi::connect_all(self.api_urls)?;
         let summary = super::block_on(check_live_chain(&genesis, &apis, None))?;
         println!("{summary}");

@@ -4,8 +4,8 @@ use std::{fmt, sync::Arc};
 
 use bytes::Bytes;
 use serde::Deserialize;
-use surge_consensus::{Bundle, BundleHash, 
-    AppliedBlock, BlockBody, BlockHash, EbHash, Height, Manifest, ManifestEntry,
+use surge_consensus::{
+    AppliedBlock, BlockBody, BlockHash, Bundle, BundleHash, EbHash, Height, Manifest, ManifestEntry,
 };
 use surge_ledger::{
     Output, OutputReference, TransactionId, VerifiedTransaction, verify_transaction,
@@ -337,10 +337,15 @@ impl<'a> Chain<'a> {
     /// Returns the header and body of a block, with the manifests and bundles that it commits.
     pub fn get_block_objects(&self, record: &BlockRecord) -> ApiResult<BlockObjects> {
         let header = record.block.header.clone();
-        let header = header.ok_or_else(|| ApiError::not_found("the genesis block has no objects"))?;
+        let header =
+            header.ok_or_else(|| ApiError::not_found("the genesis block has no objects"))?;
         let endorser_blocks = record.block.endorser_blocks.iter();
-        let manifests = endorser_blocks.map(|eb| self.get_manifest(record, eb.hash)).collect::<ApiResult<_>>()?;
-        BlockObjects::collect(header, self.get_body(record)?, manifests, |hash| self.get_bundle(record, hash))
+        let manifests = endorser_blocks
+            .map(|eb| self.get_manifest(record, eb.hash))
+            .collect::<ApiResult<_>>()?;
+        BlockObjects::collect(header, self.get_body(record)?, manifests, |hash| {
+            self.get_bundle(record, hash)
+        })
     }
 
     fn get_unconfirmed_block(&self, height: Height) -> Option<&Arc<AppliedBlock>> {

@@ -5,7 +5,9 @@ use std::collections::BTreeSet;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use surge_consensus::{BlockBody, Bundle, BundleHash, Header, Manifest, AnnouncementId, BlockHash, ChainRule, EbHash};
+use surge_consensus::{
+    AnnouncementId, BlockBody, BlockHash, Bundle, BundleHash, ChainRule, EbHash, Header, Manifest,
+};
 use surge_crypto::{Hash32, bls};
 use surge_ledger::{PoolId, TransactionId};
 use utoipa::ToSchema;
@@ -357,10 +359,23 @@ pub struct BlockObjects {
 
 impl BlockObjects {
     /// Completes a block with the bundles that `get_bundle` returns.
-    pub fn collect<E>(header: Header, body: BlockBody, manifests: Vec<Manifest>, get_bundle: impl FnMut(BundleHash) -> Result<Bundle, E>) -> Result<Self, E> {
+    pub fn collect<E>(
+        header: Header,
+        body: BlockBody,
+        manifests: Vec<Manifest>,
+        get_bundle: impl FnMut(BundleHash) -> Result<Bundle, E>,
+    ) -> Result<Self, E> {
         let entries = manifests.iter().flat_map(Manifest::entries);
         let hashes: BTreeSet<_> = entries.map(|entry| entry.bundle).collect();
-        let bundles = hashes.into_iter().map(get_bundle).collect::<Result<_, _>>()?;
-        Ok(Self { header, body, manifests, bundles })
+        let bundles = hashes
+            .into_iter()
+            .map(get_bundle)
+            .collect::<Result<_, _>>()?;
+        Ok(Self {
+            header,
+            body,
+            manifests,
+            bundles,
+        })
     }
 }

@@ -8,7 +8,7 @@ use std::{fs, path::Path};
 use anyhow::{Context, Result, ensure};
 
 use crate::{
-    checker::check_live_chain,
+    checker::{check_history, check_live_chain},
     client::{Client, Progress, is_honest},
     driver::{HttpDriver, LoadSource, NodeApi, RunClock, get_unix_time_s},
     network::NetworkPlan,
@@ -70,6 +70,7 @@ pub async fn run_bench(
     let mut injector = FaultInjector::new(&plan.faults, &endpoints, &mut nodes);
     let run_and_check = async {
         let (record, mut violations) = run_load(driver, &mut injector, on_progress).await?;
+        violations.extend(check_history(plan, &record));
         violations.extend(replay_chain(plan, &record, apis).await?);
         anyhow::Ok((record, violations))
     };
@@ -119,15 +120,23 @@ async fn run_load(
 }
 
 /// Replays the confirmed chain of the honest nodes that still serve.
-async fn replay_chain(plan: &NetworkPlan, record: &RunRecord, apis: Vec<NodeApi>) -> Result<Vec<Violation>> {
+async fn replay_chain(
+    plan: &NetworkPlan,
+    record: &RunRecord,
+    apis: Vec<NodeApi>,
+) -> Result<Vec<Violation>> {
     let mut sources = Vec::new();
     for (node, api) in apis.into_iter().enumerate() {
-        if is_honest(&record.faults, node) && api.get_status().await.is_ok_and(|status| status.synced) {
+        if is_honest(&record.faults, node)
+            && api.get_status().await.is_ok_and(|status| status.synced)
+        {
             sources.push(api);
         }
     }
     let genesis = plan.create_genesis(record.start_time_s);
-    Ok(check_live_chain(&genesis, &sources, Some(record)).await?.violations)
+    Ok(check_live_chain(&genesis, &sources, Some(record))
+        .await?
+        .violations)
 }
 
 /// Deletes the nodes of an earlier run, and nothing else.

@@ -1,23 +1,43 @@
 //! Replays the confirmed chain of running nodes, over HTTP.
 
-use std::{collections::{HashMap, hash_map::Entry}, sync::Arc};
+use std::{
+    collections::{HashMap, hash_map::Entry},
+    sync::Arc,
+};
 
 use anyhow::{Context, Result, ensure};
 use surge_consensus::Genesis;
 use surge_node::api::types::{Block, BlockObjects, CommitteeReport};
 
-use super::{Promise, ReplaySummary, replay::{BlockReport, EbReport, Replay, Voters}};
-use crate::{driver::NodeApi, record::{BlockPoint, RunRecord}};
+use super::{
+    Promise, ReplaySummary,
+    replay::{BlockReport, EbReport, Replay, Voters},
+};
+use crate::{
+    driver::NodeApi,
+    record::{BlockPoint, RunRecord},
+};
 
 /// Replays every block that one of `apis` has confirmed, and compares it with `record`, if any.
 ///
 /// The nodes take turns. One serves the bytes of a block, and the next its own view of that block.
-pub async fn check_live_chain(genesis: &Genesis, apis: &[NodeApi], record: Option<&RunRecord>) -> Result<ReplaySummary> {
+pub async fn check_live_chain(
+    genesis: &Genesis,
+    apis: &[NodeApi],
+    record: Option<&RunRecord>,
+) -> Result<ReplaySummary> {
     let genesis_hash = genesis.build_config()?.genesis_hash;
     let mut sources = Vec::new();
     for api in apis {
-        let status = api.get_status().await.context("cannot read a node's status")?;
-        ensure!(status.genesis_hash == genesis_hash, "a node has genesis {}; expected {genesis_hash}", status.genesis_hash);
+        let status = api
+            .get_status()
+            .await
+            .context("cannot read a node's status")?;
+        ensure!(
+            status.genesis_hash == genesis_hash,
+            "a node has genesis {}; expected {genesis_hash}",
+            status.genesis_hash
+        );
         sources.push((api, status.confirmed.height as usize));
     }
     let (mut replay, mut committees) = (Replay::new(genesis)?, HashMap::new());
@@ -27,10 +47,16 @@ pub async fn check_live_chain(genesis: &Genesis, apis: &[NodeApi], record: Optio
             break;
         }
         let select_api = |index: usize| sources[index % sources.len()].0;
-        match tokio::try_join!(fetch_objects(select_api(height), height), fetch_report(select_api(height + 1), height, &mut committees)) {
+        match tokio::try_join!(
+            fetch_objects(select_api(height), height),
+            fetch_report(select_api(height + 1), height, &mut committees)
+        ) {
             Ok((objects, report)) => replay.apply_block(&objects, &report),
             Err(error) => {
-                replay.findings.add_violation(Promise::BlocksAreAvailable, format_args!("cannot read the confirmed block {height}: {error:#}"));
+                replay.findings.add_violation(
+                    Promise::BlocksAreAvailable,
+                    format_args!("cannot read the confirmed block {height}: {error:#}"),
+                );
                 break;
             }
         }
@@ -42,24 +68,50 @@ pub async fn check_live_chain(genesis: &Genesis, apis: &[NodeApi], record: Optio
 }
 
 async fn fetch_objects(api: &NodeApi, height: usize) -> Result<BlockObjects> {
-    Ok(minicbor::decode(&api.get_bytes(&format!("/v1/blocks/{height}/objects")).await?)?)
+    Ok(minicbor::decode(
+        &api.get_bytes(&format!("/v1/blocks/{height}/objects"))
+            .await?,
+    )?)
 }
 
 /// `committees` caches the committees by snapshot index.
-async fn fetch_report(api: &NodeApi, height: usize, committees: &mut HashMap<u64, Arc<Voters>>) -> Result<BlockReport> {
+async fn fetch_report(
+    api: &NodeApi,
+    height: usize,
+    committees: &mut HashMap<u64, Arc<Voters>>,
+) -> Result<BlockReport> {
     let block: Block = api.get_json(&format!("/v1/blocks/{height}")).await?;
     let mut endorser_blocks = Vec::new();
     for eb in &block.endorser_blocks {
         if let Entry::Vacant(entry) = committees.entry(eb.snapshot_index) {
-            let committee: CommitteeReport = api.get_json(&format!("/v1/committee?snapshot_index={}", eb.snapshot_index)).await?;
-            let seats = committee.seats.iter().map(|seat| (seat.stake, seat.voting_key));
+            let committee: CommitteeReport = api
+                .get_json(&format!(
+                    "/v1/committee?snapshot_index={}",
+                    eb.snapshot_index
+                ))
+                .await?;
+            let seats = committee
+                .seats
+                .iter()
+                .map(|seat| (seat.stake, seat.voting_key));
             entry.insert(Arc::new(Voters::new(seats, committee.total_stake)));
         }
-        endorser_blocks.push(EbReport { signer_stake: eb.signer_stake, voters: committees[&eb.snapshot_index].clone() });
+        endorser_blocks.push(EbReport {
+            signer_stake: eb.signer_stake,
+            voters: committees[&eb.snapshot_index].clone(),
+        });
     }
     Ok(BlockReport {
-        point: BlockPoint { height: block.height, slot: block.slot, hash: block.hash, state_hash: block.state_hash },
+        point: BlockPoint {
+            height: block.height,
+            slot: block.slot,
+            hash: block.hash,
+            state_hash: block.state_hash,
+        },
         endorser_blocks,
-        transaction_ids: Some(api.get_json(&format!("/v1/blocks/{height}/transactions")).await?),
+        transaction_ids: Some(
+            api.get_json(&format!("/v1/blocks/{height}/transactions"))
+                .await?,
+        ),
     })
 }

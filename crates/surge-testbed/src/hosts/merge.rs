@@ -7,6 +7,7 @@ use surge_consensus::ChainConfig;
 
 use super::{Deployment, ShardMap, record_file::HostRecord};
 use crate::{
+    checker::check_history,
     driver::RunClock,
     network::{LOAD_START_MS, get_load_start},
     record::{ChainBlock, FaultRecord, Mode, NodeRecord, RowRecord, RunRecord, RunTime, Violation},
@@ -41,7 +42,9 @@ impl FromStr for FaultTimes {
     }
 }
 
-/// Reads `record_files`. A host whose record is missing or incomplete yields a violation, and
+/// Reads `record_files` and checks the promises.
+///
+/// A host whose record is missing or incomplete yields a violation, and
 /// its unrecorded rows count as misses.
 pub fn merge_records(
     deployment: &Deployment,
@@ -103,7 +106,11 @@ pub fn merge_records(
         evidence: format!("the records of hosts {incomplete_hosts:?} are missing or incomplete"),
     });
     record.rows = merge_rows(deployment, &config, parts, &record.chain, record.end_ms);
-    Ok((record, violation.into_iter().collect()))
+    let violations = violation
+        .into_iter()
+        .chain(check_history(&deployment.plan, &record))
+        .collect();
+    Ok((record, violations))
 }
 
 fn apply_fault_times(

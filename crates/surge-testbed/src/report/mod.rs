@@ -17,7 +17,6 @@ use serde::Serialize;
 use surge_consensus::ChainRule;
 
 use crate::{
-    checker::check_history,
     client::Timeline,
     network::NetworkPlan,
     record::{Mode, RunRecord, Violation},
@@ -107,14 +106,13 @@ impl Report {
     }
 }
 
-/// Adds the violations that `record` shows, and writes the three report files into `output_directory`.
+/// Writes the three report files into `output_directory`.
 pub fn write_report(
     plan: &NetworkPlan,
     record: &RunRecord,
-    mut violations: Vec<Violation>,
+    violations: Vec<Violation>,
     output_directory: &Path,
 ) -> Result<Report> {
-    violations.extend(check_history(plan, record));
     let report = Report::new(plan, record, violations);
     let write_files = || -> Result<()> {
         fs::create_dir_all(output_directory)?;

@@ -44,11 +44,24 @@ pub struct SimulatedChain {
 impl SimulatedChain {
     /// Returns the objects of `block`, or `None` if no node stored one of its bundles.
     pub fn get_objects(&self, block: &SimulatedBlock) -> Option<BlockObjects> {
-        let manifests = block.endorser_blocks.iter().map(|applied| applied.eb.manifest.clone());
-        let get_bundle = |hash| match self.archive.find_object(&ObjectKey::Bundle(hash)).map(|index| self.archive.get_object(index)) {
+        let manifests = block
+            .endorser_blocks
+            .iter()
+            .map(|applied| applied.eb.manifest.clone());
+        let get_bundle = |hash| match self
+            .archive
+            .find_object(&ObjectKey::Bundle(hash))
+            .map(|index| self.archive.get_object(index))
+        {
             Some(Object::Bundle(bundle)) => Ok(bundle),
             _ => Err(()),
         };
-        BlockObjects::collect(block.header.clone(), block.body.clone(), manifests.collect(), get_bundle).ok()
+        BlockObjects::collect(
+            block.header.clone(),
+            block.body.clone(),
+            manifests.collect(),
+            get_bundle,
+        )
+        .ok()
     }
 }

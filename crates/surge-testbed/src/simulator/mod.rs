@@ -34,7 +34,7 @@ pub use self::{
     metrics::MetricTotals,
 };
 use crate::{
-    checker::check_simulated_chain,
+    checker::{check_history, check_simulated_chain},
     client::{Progress, SAMPLE_INTERVAL},
     network::{NetworkPlan, get_load_start},
     record::{Mode, RunRecord, Violation},
@@ -82,7 +82,7 @@ pub struct Simulation {
     pub chain: SimulatedChain,
     /// The protocol metrics of all nodes.
     pub metrics: MetricTotals,
-    /// What `record` cannot show: breaches of the signing rules, and faults in the blocks' bytes.
+    /// The checker's findings, and breaches of the signing rules, which clients cannot observe.
     pub violations: Vec<Violation>,
 }
 
@@ -117,6 +117,9 @@ pub fn simulate(
         let mut simulation = simulator.finish();
         let replay = check_simulated_chain(plan, &simulation.record, &simulation.chain)?;
         simulation.violations.extend(replay.violations);
+        simulation
+            .violations
+            .extend(check_history(plan, &simulation.record));
         Ok(simulation)
     })
 }

@@ -106,7 +106,10 @@ pub async fn get_raw_block(
 /// Returns the CBOR array `[header, body, [manifests], [bundles]]` of byte strings, from which a
 /// client can verify that the block's transactions are the certified ones.
 #[utoipa::path(get, path = "/v1/blocks/{block}/objects", params(BlockPath), responses((status = 200, content_type = "application/cbor")))]
-pub async fn get_block_objects(State(state): SharedState, Path(path): Path<BlockPath>) -> ApiResult<Response> {
+pub async fn get_block_objects(
+    State(state): SharedState,
+    Path(path): Path<BlockPath>,
+) -> ApiResult<Response> {
     let encode_objects = move |chain: &Chain| {
         let objects = chain.get_block_objects(&chain.select_block(path.block)?)?;
         let headers = [(header::CONTENT_TYPE, "application/cbor")];

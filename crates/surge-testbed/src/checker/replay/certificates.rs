@@ -24,23 +24,48 @@ pub(in crate::checker) struct Voters {
 }
 
 impl Voters {
-    pub fn new(seats: impl Iterator<Item = (u64, Option<bls::PublicKey>)>, total_stake: u64) -> Self {
-        let decode_key = |key: bls::PublicKey| min_sig::PublicKey::key_validate(&key.to_bytes()).ok();
-        Self { seats: seats.map(|(stake, key)| (stake, key.and_then(decode_key))).collect(), total_stake }
+    pub fn new(
+        seats: impl Iterator<Item = (u64, Option<bls::PublicKey>)>,
+        total_stake: u64,
+    ) -> Self {
+        let decode_key =
+            |key: bls::PublicKey| min_sig::PublicKey::key_validate(&key.to_bytes()).ok();
+        Self {
+            seats: seats
+                .map(|(stake, key)| (stake, key.and_then(decode_key)))
+                .collect(),
+            total_stake,
+        }
     }
 
     /// Returns the stake that signed `message`.
     fn verify_certificate(&self, certificate: &Certificate, message: &[u8]) -> Result<u64> {
         let (mut stake, mut keys) = (0u64, Vec::new());
         for index in certificate.signers.iter_ones() {
-            let (seat_stake, key) = self.seats.get(index).with_context(|| format!("signer {index} has no seat"))?;
-            keys.push(key.as_ref().with_context(|| format!("signer {index} has no voting key"))?);
+            let (seat_stake, key) = self
+                .seats
+                .get(index)
+                .with_context(|| format!("signer {index} has no seat"))?;
+            keys.push(
+                key.as_ref()
+                    .with_context(|| format!("signer {index} has no voting key"))?,
+            );
             stake = stake.saturating_add(*seat_stake);
         }
-        ensure!(is_quorum(stake, self.total_stake), "the signers hold {stake} of {} stake, less than {QUORUM_PERCENT}%", self.total_stake);
+        ensure!(
+            is_quorum(stake, self.total_stake),
+            "the signers hold {stake} of {} stake, less than {QUORUM_PERCENT}%",
+            self.total_stake
+        );
         let signature = min_sig::Signature::from_bytes(certificate.signature.as_ref());
-        let result = signature.map_or_else(|error| error, |signature| signature.fast_aggregate_verify(true, message, CIPHERSUITE, &keys));
-        ensure!(result == BLST_ERROR::BLST_SUCCESS, "the aggregate signature fails with {result:?}");
+        let result = signature.map_or_else(
+            |error| error,
+            |signature| signature.fast_aggregate_verify(true, message, CIPHERSUITE, &keys),
+        );
+        ensure!(
+            result == BLST_ERROR::BLST_SUCCESS,
+            "the aggregate signature fails with {result:?}"
+        );
         Ok(stake)
     }
 }
@@ -55,24 +80,48 @@ pub(super) struct CertificateChecker {
 impl CertificateChecker {
     pub fn new(genesis: &Genesis) -> Result<Self> {
         let pools = genesis.ledger.pools.iter();
-        let ranked_pools = pools.clone().sorted_by_key(|pool| (Reverse(pool.stake), pool.id));
-        let seats = ranked_pools.take(genesis.consensus.committee_size.into()).map(|pool| (pool.stake, Some(pool.keys.voting_key)));
+        let ranked_pools = pools
+            .clone()
+            .sorted_by_key(|pool| (Reverse(pool.stake), pool.id));
+        let seats = ranked_pools
+            .take(genesis.consensus.committee_size.into())
+            .map(|pool| (pool.stake, Some(pool.keys.voting_key)));
         Ok(Self {
             genesis_hash: genesis.build_config()?.genesis_hash,
             genesis_voters: Voters::new(seats, pools.map(|pool| pool.stake).sum()),
-            first_reported_slot: genesis.consensus.epoch_length_slots.saturating_mul(GENESIS_COMMITTEE_EPOCH_COUNT),
+            first_reported_slot: genesis
+                .consensus
+                .epoch_length_slots
+                .saturating_mul(GENESIS_COMMITTEE_EPOCH_COUNT),
         })
     }
 
-    pub fn check_commit(&self, commit: &EbCommit, anchor: &Header, report: Option<&EbReport>) -> Result<()> {
+    pub fn check_commit(
+        &self,
+        commit: &EbCommit,
+        anchor: &Header,
+        report: Option<&EbReport>,
+    ) -> Result<()> {
         let announcement = &commit.announcement;
         // Votes on announcement 0 sign the anchor's hash, which covers only the anchor's own proposal.
-        ensure!(announcement.index > 0 || anchor.proposal.as_ref() == Some(&announcement.proposal), "the header that was voted on announces another endorser block");
+        ensure!(
+            announcement.index > 0 || anchor.proposal.as_ref() == Some(&announcement.proposal),
+            "the header that was voted on announces another endorser block"
+        );
         let report = report.context("the node does not list it")?;
-        let voters = if anchor.slot < self.first_reported_slot { &self.genesis_voters } else { &report.voters };
-        let message = VoteSubject::EndorserBlock(announcement.id()).compute_digest(&self.genesis_hash);
+        let voters = if anchor.slot < self.first_reported_slot {
+            &self.genesis_voters
+        } else {
+            &report.voters
+        };
+        let message =
+            VoteSubject::EndorserBlock(announcement.id()).compute_digest(&self.genesis_hash);
         let stake = voters.verify_certificate(&commit.certificate, message.as_ref())?;
-        ensure!(stake == report.signer_stake, "the signers hold {stake} stake, but the node reports {}", report.signer_stake);
+        ensure!(
+            stake == report.signer_stake,
+            "the signers hold {stake} stake, but the node reports {}",
+            report.signer_stake
+        );
         Ok(())
     }
 }

@@ -10,7 +10,10 @@ use surge_consensus::Genesis;
 use surge_crypto::Hash32;
 use surge_ledger::TransactionId;
 
-use crate::{checker::findings::{Findings, Promise}, record::Position};
+use crate::{
+    checker::findings::{Findings, Promise},
+    record::Position,
+};
 
 /// An index into [`Ledger::assets`], or `None` for lovelace.
 type Asset = Option<u32>;
@@ -36,19 +39,34 @@ impl Ledger {
         };
         for (reference, output) in genesis.ledger.iter_outputs() {
             let value = ledger.read_value(&MultiEraOutput::decode(Era::Conway, output.bytes())?);
-            ledger.outputs.insert((reference.transaction_id, reference.index.into()), value);
+            ledger
+                .outputs
+                .insert((reference.transaction_id, reference.index.into()), value);
         }
         Ok(ledger)
     }
 
     /// Applies a transaction even if it breaks a promise, and returns its id if it decodes.
-    pub fn apply_transaction(&mut self, position: Position, bytes: &[u8], findings: &mut Findings) -> Option<TransactionId> {
+    pub fn apply_transaction(
+        &mut self,
+        position: Position,
+        bytes: &[u8],
+        findings: &mut Findings,
+    ) -> Option<TransactionId> {
         let transaction = MultiEraTx::decode_for_era(Era::Conway, bytes)
-            .inspect_err(|error| findings.add_violation(Promise::ValueIsConserved, format_args!("the transaction at {position:?} does not decode: {error}")))
+            .inspect_err(|error| {
+                findings.add_violation(
+                    Promise::ValueIsConserved,
+                    format_args!("the transaction at {position:?} does not decode: {error}"),
+                )
+            })
             .ok()?;
         let id = TransactionId(Hash32(*transaction.hash()));
         if let Some(first) = self.positions.insert(id, position) {
-            findings.add_violation(Promise::NoDuplicate, format_args!("transaction {id} is applied at {first:?} and at {position:?}"));
+            findings.add_violation(
+                Promise::NoDuplicate,
+                format_args!("transaction {id} is applied at {first:?} and at {position:?}"),
+            );
             return Some(id);
         }
         let mut balance = Quantities::new();
@@ -67,24 +85,35 @@ impl Ledger {
         }
         if let Some((asset, excess)) = self.find_imbalance(&transaction, balance) {
             let asset = asset.map(|index| &self.assets[index as usize]);
-            let unit = asset.map_or("lovelace".into(), |(policy, name)| format!("{policy}.{}", hex::encode(name)));
+            let unit = asset.map_or("lovelace".into(), |(policy, name)| {
+                format!("{policy}.{}", hex::encode(name))
+            });
             findings.add_violation(Promise::ValueIsConserved, format_args!("transaction {id} at {position:?} consumes {excess} {unit} more than it produces"));
         }
         Some(id)
     }
 
     /// Completes `balance`, the inputs minus the outputs, and returns an asset that does not cancel.
-    fn find_imbalance(&mut self, transaction: &MultiEraTx, mut balance: Quantities) -> Option<(Asset, i128)> {
+    fn find_imbalance(
+        &mut self,
+        transaction: &MultiEraTx,
+        mut balance: Quantities,
+    ) -> Option<(Asset, i128)> {
         add_quantities(&mut balance, &self.read_assets(&transaction.mints()), 1);
         let withdrawals: Vec<_> = transaction.withdrawals_sorted_set();
-        let mut lovelace: i128 = withdrawals.iter().map(|&(_, amount)| i128::from(amount)).sum();
+        let mut lovelace: i128 = withdrawals
+            .iter()
+            .map(|&(_, amount)| i128::from(amount))
+            .sum();
         lovelace -= i128::from(transaction.fee().unwrap_or(0));
         let mut pool_count = 0;
         for certificate in transaction.certs() {
             match certificate.as_conway() {
                 Some(Certificate::StakeRegistration(_)) => lovelace -= self.key_deposit,
                 Some(Certificate::StakeDeregistration(_)) => lovelace += self.key_deposit,
-                Some(&(Certificate::Reg(_, deposit) | Certificate::StakeRegDeleg(_, _, deposit))) => lovelace -= i128::from(deposit),
+                Some(
+                    &(Certificate::Reg(_, deposit) | Certificate::StakeRegDeleg(_, _, deposit)),
+                ) => lovelace -= i128::from(deposit),
                 Some(&Certificate::UnReg(_, refund)) => lovelace += i128::from(refund),
                 Some(Certificate::PoolRegistration { .. }) => pool_count += 1,
                 _ => {}
@@ -92,8 +121,15 @@ impl Ledger {
         }
         add_quantities(&mut balance, &[(None, lovelace)], 1);
         // A pool certificate pays a deposit only if the pool is not registered already.
-        let is_pool_deposit = |excess| (0..=pool_count).any(|count| excess == count * self.pool_deposit);
-        balance.into_iter().find(|&(asset, excess)| if asset.is_some() { excess != 0 } else { !is_pool_deposit(excess) })
+        let is_pool_deposit =
+            |excess| (0..=pool_count).any(|count| excess == count * self.pool_deposit);
+        balance.into_iter().find(|&(asset, excess)| {
+            if asset.is_some() {
+                excess != 0
+            } else {
+                !is_pool_deposit(excess)
+            }
+        })
     }
 
     fn read_value(&mut self, output: &MultiEraOutput) -> Quantities {
@@ -104,10 +140,15 @@ impl Ledger {
     }
 
     fn read_assets(&mut self, policies: &[MultiEraPolicyAssets]) -> Quantities {
-        let quantities = policies.iter().flat_map(|policy| policy.assets()).map(|asset| {
-            let (index, _) = self.assets.insert_full((*asset.policy(), asset.name().to_vec()));
-            (Some(index as u32), asset.any_coin())
-        });
+        let quantities = policies
+            .iter()
+            .flat_map(|policy| policy.assets())
+            .map(|asset| {
+                let (index, _) = self
+                    .assets
+                    .insert_full((*asset.policy(), asset.name().to_vec()));
+                (Some(index as u32), asset.any_coin())
+            });
         quantities.collect()
     }
 }

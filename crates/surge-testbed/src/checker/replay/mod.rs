@@ -3,7 +3,11 @@
 mod certificates;
 mod ledger;
 
-use std::{collections::{HashMap, HashSet}, fmt, sync::Arc};
+use std::{
+    collections::{HashMap, HashSet},
+    fmt,
+    sync::Arc,
+};
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -43,8 +47,21 @@ pub struct ReplaySummary {
 
 impl fmt::Display for ReplaySummary {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "Replayed {} blocks, {} certificates and {} transactions: {} violations", self.block_count, self.certificate_count, self.transaction_count, self.violations.len())?;
-        self.violations.iter().try_for_each(|violation| write!(formatter, "\n  {}: {}", violation.promise, violation.evidence))
+        write!(
+            formatter,
+            "Replayed {} blocks, {} certificates and {} transactions: {} violations",
+            self.block_count,
+            self.certificate_count,
+            self.transaction_count,
+            self.violations.len()
+        )?;
+        self.violations.iter().try_for_each(|violation| {
+            write!(
+                formatter,
+                "\n  {}: {}",
+                violation.promise, violation.evidence
+            )
+        })
     }
 }
 
@@ -79,22 +96,36 @@ impl Replay {
         }
         let mut ids = Vec::new();
         for (index, bytes) in (0..).zip(self.list_transactions(height, objects)) {
-            ids.extend(self.ledger.apply_transaction(Position { height, index }, bytes, &mut self.findings));
+            ids.extend(self.ledger.apply_transaction(
+                Position { height, index },
+                bytes,
+                &mut self.findings,
+            ));
         }
-        if let Some(reported) = report.transaction_ids.as_ref().filter(|reported| **reported != ids) {
-            let index = ids.iter().zip(reported).take_while(|(left, right)| left == right).count();
+        if let Some(reported) = report
+            .transaction_ids
+            .as_ref()
+            .filter(|reported| **reported != ids)
+        {
+            let index = ids
+                .iter()
+                .zip(reported)
+                .take_while(|(left, right)| left == right)
+                .count();
             self.findings.add_violation(Promise::OneOrder, format_args!(
                 "at index {index}, block {height} applies transaction {:?}, but the node lists {:?}", ids.get(index), reported.get(index)
             ));
         }
         self.points.push(report.point);
-        self.headers.insert(objects.header.hash(), objects.header.clone());
+        self.headers
+            .insert(objects.header.hash(), objects.header.clone());
     }
 
     fn check_header(&mut self, objects: &BlockObjects, point: BlockPoint) {
         let (header, parent) = (&objects.header, self.points.last());
         let height = self.points.len() as u64 + 1;
-        let is_reported_block = (header.hash(), header.slot, header.height, point.height) == (point.hash, point.slot, height, height);
+        let is_reported_block = (header.hash(), header.slot, header.height, point.height)
+            == (point.hash, point.slot, height, height);
         let extends_parent = parent.is_none_or(|parent| parent.hash == header.parent_hash);
         let has_body = objects.body.matches(header);
         if !(is_reported_block && extends_parent && has_body) {
@@ -102,37 +133,62 @@ impl Replay {
                 "header {} at height {height}: is the reported block: {is_reported_block}; extends its parent: {extends_parent}; matches the body: {has_body}", header.hash()
             ));
         }
-        if let Some(parent) = parent.filter(|parent| parent.state_hash != header.parent_state_hash) {
-            self.findings.add_violation(Promise::OneStatePerBlock, format_args!(
-                "block {height} was forged on state {}, but the node reports {} for its parent", header.parent_state_hash, parent.state_hash
-            ));
+        if let Some(parent) = parent.filter(|parent| parent.state_hash != header.parent_state_hash)
+        {
+            self.findings.add_violation(
+                Promise::OneStatePerBlock,
+                format_args!(
+                    "block {height} was forged on state {}, but the node reports {} for its parent",
+                    header.parent_state_hash, parent.state_hash
+                ),
+            );
         }
     }
 
     fn check_commit(&mut self, height: u32, commit: &EbCommit, report: Option<&EbReport>) {
-        let Announcement { anchor, index, ref proposal, .. } = commit.announcement;
+        let Announcement {
+            anchor,
+            index,
+            ref proposal,
+            ..
+        } = commit.announcement;
         let mut add_violation = |promise, cause: &dyn fmt::Display| {
             self.findings.add_violation(promise, format_args!(
                 "block {height} commits endorser block {} as announcement {index} of block {anchor}: {cause}", proposal.eb.hash
             ));
         };
         if !self.elections.insert((anchor, index)) {
-            add_violation(Promise::OneBodyPerAnnouncement, &"the chain already applies a body for it");
+            add_violation(
+                Promise::OneBodyPerAnnouncement,
+                &"the chain already applies a body for it",
+            );
         }
         let Some(anchor_header) = self.headers.get(&anchor) else {
             return add_violation(Promise::ChainIsLinked, &"that block is no ancestor");
         };
-        if let Err(error) = self.certificates.check_commit(commit, anchor_header, report) {
+        if let Err(error) = self
+            .certificates
+            .check_commit(commit, anchor_header, report)
+        {
             add_violation(Promise::CertifiedByQuorum, &error);
         }
     }
 
     /// Follows the hashes from each committed announcement to its transactions.
     fn list_transactions<'a>(&mut self, height: u32, objects: &'a BlockObjects) -> Vec<&'a Bytes> {
-        let bundles: HashMap<_, _> = objects.bundles.iter().map(|bundle| (bundle.hash(), bundle)).collect();
+        let bundles: HashMap<_, _> = objects
+            .bundles
+            .iter()
+            .map(|bundle| (bundle.hash(), bundle))
+            .collect();
         let mut transactions = Vec::new();
         let mut add_endorser_block = |hash| {
-            for entry in objects.manifests.iter().find(|manifest| manifest.hash() == hash)?.entries() {
+            for entry in objects
+                .manifests
+                .iter()
+                .find(|manifest| manifest.hash() == hash)?
+                .entries()
+            {
                 let bundled = bundles.get(&entry.bundle)?.transactions();
                 for index in entry.selection.iter_ones() {
                     transactions.push(bundled.get(index)?);
@@ -157,12 +213,21 @@ impl Replay {
         let pairs = self.points.iter().zip(&record.chain);
         let max_height = pairs.len() as u32;
         for (replayed, observed) in pairs.filter(|(point, block)| **point != block.point) {
-            self.findings.add_violation(Promise::ConfirmedIsFinal, format_args!("a node serves {replayed:?}, but the clients saw {:?}", observed.point));
+            self.findings.add_violation(
+                Promise::ConfirmedIsFinal,
+                format_args!(
+                    "a node serves {replayed:?}, but the clients saw {:?}",
+                    observed.point
+                ),
+            );
         }
         for submission in record.rows.iter().flat_map(|row| &row.submissions) {
             let id = submission.transaction_id;
-            let [replayed, observed] = [self.ledger.positions.get(&id).copied(), submission.landing.map(|landing| landing.position)]
-                .map(|position| position.filter(|position| position.height <= max_height));
+            let [replayed, observed] = [
+                self.ledger.positions.get(&id).copied(),
+                submission.landing.map(|landing| landing.position),
+            ]
+            .map(|position| position.filter(|position| position.height <= max_height));
             if replayed != observed {
                 self.findings.add_violation(Promise::OneOrder, format_args!("the blocks apply transaction {id} at {replayed:?}, but a node listed it at {observed:?}"));
             }
