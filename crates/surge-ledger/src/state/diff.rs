@@ -7,6 +7,7 @@ use foldhash::fast::RandomState;
 use indexmap::{IndexMap, IndexSet};
 use surge_crypto::LatticeHash;
 
+use super::filter::ReferenceFilter;
 use crate::{Coin, Credential, Output, OutputReference, TransactionId, VerifiedTransaction};
 
 /// Transaction ids in ledger order.
@@ -32,6 +33,8 @@ pub struct LedgerDiff {
     pub(super) fees: Coin,
     pub(super) has_stake_actions: bool,
     pub(super) totals: OutputTotals,
+    /// Every reference on which the diff has an effect. Filled by [`Self::seal`].
+    pub(super) filter: ReferenceFilter,
 }
 
 impl LedgerDiff {
@@ -139,6 +142,11 @@ impl LedgerDiff {
         self.created()
             .for_each(|(reference, output)| totals.insert(&reference, output));
         self.totals = totals;
+        let references = self
+            .created()
+            .map(|(reference, _)| reference)
+            .chain(self.spenders.keys().copied());
+        self.filter = ReferenceFilter::new(self.outputs.len() + self.spenders.len(), references);
         self.transaction_ids.shrink_to_fit();
         self.output_ends.shrink_to_fit();
         self.outputs.shrink_to_fit();

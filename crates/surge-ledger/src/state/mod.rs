@@ -2,6 +2,7 @@
 
 mod batch;
 mod diff;
+mod filter;
 mod summary;
 mod utxo;
 

@@ -7,6 +7,7 @@ use parking_lot::RwLock;
 
 use super::LedgerDiff;
 use super::diff::OutputTotals;
+use super::filter::FilterKey;
 use crate::{Coin, Credential, Output, OutputReference};
 
 /// A UTxO set without layers. Clones share structure.
@@ -120,8 +121,10 @@ pub(super) struct UtxoView {
 
 impl UtxoView {
     pub fn get_output(&self, reference: &OutputReference) -> Option<&Output> {
+        let key = FilterKey::new(reference);
         self.diffs
             .iter()
+            .filter(|diff| diff.filter.may_contain(key))
             .find_map(|diff| diff.get_effect(reference))
             .unwrap_or_else(|| self.base.outputs.get(reference))
     }
