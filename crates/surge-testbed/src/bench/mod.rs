@@ -55,10 +55,9 @@ pub async fn run_bench(
         .collect::<Result<Vec<_>>>()?;
 
     let apis = NodeApi::connect_all(endpoints.iter().map(Endpoint::api_url))?;
-    let load = LoadSource {
+    let load = LoadSource::Generated {
         workload: plan.workload.clone(),
         config,
-        shard: None,
     };
     let driver = HttpDriver::start(
         Client::new(plan),

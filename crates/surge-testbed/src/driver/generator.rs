@@ -8,10 +8,9 @@ use tokio::sync::mpsc;
 
 use super::{Input, RunClock};
 use crate::{
-    hosts::Shard,
     network::{LOAD_START_MS, get_load_start},
     record::{RunTime, convert_to_run_time},
-    workload::Workload,
+    workload::{LoadItem, Workload},
 };
 
 /// Rows are built at most this long before they are due, so that refusals reach the generator
@@ -19,11 +18,14 @@ use crate::{
 const LOOKAHEAD_MS: RunTime = 20;
 
 /// The rows that one driver sends.
-pub struct LoadSource {
-    pub workload: Arc<Workload>,
-    pub config: Arc<ChainConfig>,
-    /// `None` selects the whole load.
-    pub shard: Option<Shard>,
+pub enum LoadSource {
+    /// The whole load, built as it becomes due.
+    Generated {
+        workload: Arc<Workload>,
+        config: Arc<ChainConfig>,
+    },
+    /// One host's shard. All hosts must build the same transactions, so it ignores refusals.
+    Prepared(Vec<LoadItem>),
 }
 
 impl LoadSource {
@@ -46,38 +48,43 @@ impl LoadSource {
     }
 
     fn send_rows(
-        &self,
+        self,
         clock: RunClock,
         inputs: &mpsc::Sender<Input>,
         refusals: &std::sync::mpsc::Receiver<usize>,
     ) -> Result<()> {
-        let mut generator = self
-            .workload
-            .generate(&self.config, get_load_start(&self.config));
-        if let Some(shard) = &self.shard {
-            generator.set_filter(|offset_ms, node| {
-                shard.map.get_host(offset_ms, node) == shard.host_index
-            });
-        }
-        let mut catch_up_ms = Some(clock.now());
-        let duration_ms = convert_to_run_time(self.workload.duration());
-        for start_ms in (0..=duration_ms).step_by(LOOKAHEAD_MS as usize) {
-            if catch_up_ms
-                .take_if(|time_ms| *time_ms <= LOAD_START_MS + start_ms)
-                .is_some()
-            {
-                inputs.blocking_send(Input::GeneratorCaughtUp)?;
-            }
-            thread::sleep(clock.get_remaining(LOAD_START_MS + start_ms));
-            // The generators of all hosts must build the same transactions, so they take no feedback.
-            for row_index in refusals.try_iter().filter(|_| self.shard.is_none()) {
-                generator.report_refusal(row_index);
-            }
-            for item in generator.generate_until((start_ms + LOOKAHEAD_MS).into()) {
-                thread::sleep(clock.get_remaining(LOAD_START_MS + item.offset_ms as RunTime));
-                inputs.blocking_send(Input::Row(item))?;
+        match self {
+            Self::Prepared(items) => release_rows(clock, inputs, items),
+            Self::Generated { workload, config } => {
+                let mut generator = workload.generate(&config, get_load_start(&config));
+                let window_starts =
+                    (0..=convert_to_run_time(workload.duration())).step_by(LOOKAHEAD_MS as usize);
+                let items = window_starts.flat_map(|start_ms| {
+                    thread::sleep(clock.get_remaining(LOAD_START_MS + start_ms));
+                    refusals
+                        .try_iter()
+                        .for_each(|row_index| generator.report_refusal(row_index));
+                    generator.generate_until((start_ms + LOOKAHEAD_MS).into())
+                });
+                release_rows(clock, inputs, items)
             }
         }
-        Ok(inputs.blocking_send(Input::GeneratorFinished)?)
     }
+}
+
+fn release_rows(
+    clock: RunClock,
+    inputs: &mpsc::Sender<Input>,
+    items: impl IntoIterator<Item = LoadItem>,
+) -> Result<()> {
+    let mut catch_up_ms = Some(clock.now());
+    for item in items {
+        let due_ms = LOAD_START_MS + item.offset_ms as RunTime;
+        if catch_up_ms.take_if(|time_ms| *time_ms <= due_ms).is_some() {
+            inputs.blocking_send(Input::GeneratorCaughtUp)?;
+        }
+        thread::sleep(clock.get_remaining(due_ms));
+        inputs.blocking_send(Input::Row(item))?;
+    }
+    Ok(inputs.blocking_send(Input::GeneratorFinished)?)
 }

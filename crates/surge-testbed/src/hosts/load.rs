@@ -21,7 +21,8 @@ use crate::{
 const STATE_DIRECTORY: &str = "load";
 const STATE_FILE: &str = "state";
 const STATUS_FILE: &str = "status.txt";
-/// The state is saved every second, plus a millisecond per this many rows, which keeps the cost
+const SAVE_INTERVAL_MS: RunTime = 5_000;
+/// Saves are further apart by a millisecond per this many rows, which keeps the cost
 /// of saving near 1% of a core.
 const ROWS_PER_SAVE_DELAY_MS: usize = 20;
 /// Period at which the reduced record is written while the run goes on.
@@ -66,7 +67,9 @@ pub async fn run_load(
         let progress = driver.client.get_progress(now);
         if now >= next_save_ms && save.is_finished() {
             save.await??;
-            next_save_ms = now + (progress.submitted_count / ROWS_PER_SAVE_DELAY_MS) as RunTime;
+            next_save_ms = now
+                + SAVE_INTERVAL_MS
+                + (progress.submitted_count / ROWS_PER_SAVE_DELAY_MS) as RunTime;
             let record_file = (now >= next_export_ms).then(|| {
                 next_export_ms = now + EXPORT_INTERVAL_MS;
                 options.record_file.clone()
@@ -129,11 +132,11 @@ fn start_driver(
         map: ShardMap::new(hosts.list_node_hosts(), &plan.faults),
         host_index: options.host_index,
     };
-    let load = LoadSource {
-        workload: plan.workload.clone(),
-        config,
-        shard: Some(shard),
-    };
+    let load = LoadSource::Prepared(shard.prepare_rows(
+        &plan.workload,
+        &config,
+        &state_file.with_file_name(format!("rows-{genesis_hash}")),
+    )?);
     let apis = NodeApi::connect_all(hosts.resolve_endpoints()?.iter().map(Endpoint::api_url))?;
     let mut driver = HttpDriver::start(
         client,

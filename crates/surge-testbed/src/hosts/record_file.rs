@@ -27,6 +27,16 @@ pub(super) struct HostRecord {
     pub history: StoredHistory,
 }
 
+/// Replaces the file at `path` atomically and durably.
+pub(super) fn replace_file(path: &Path, bytes: &[u8]) -> Result<()> {
+    let temporary_path = path.with_added_extension("tmp");
+    let mut file = File::create(&temporary_path)?;
+    file.write_all(bytes)?;
+    file.sync_all()?;
+    fs::rename(&temporary_path, path)?;
+    Ok(File::open(path.with_file_name("."))?.sync_all()?)
+}
+
 impl HostRecord {
     pub fn read(path: &Path) -> Result<Self> {
         let decode_file = || {
@@ -43,16 +53,9 @@ impl HostRecord {
 
     /// Replaces the file at `path`. A power loss leaves either the old or the new record.
     pub fn write(&self, path: &Path, compression_level: i32) -> Result<()> {
-        let replace_file = || -> Result<()> {
-            let bytes = postcard::to_stdvec(&(FORMAT_VERSION, self))?;
-            let temporary_path = path.with_added_extension("tmp");
-            let mut file = File::create(&temporary_path)?;
-            file.write_all(&zstd::bulk::compress(&bytes, compression_level)?)?;
-            file.sync_all()?;
-            fs::rename(&temporary_path, path)?;
-            Ok(File::open(path.with_file_name("."))?.sync_all()?)
-        };
-        replace_file().with_context(|| format!("cannot write the host record {}", path.display()))
+        let bytes = postcard::to_stdvec(&(FORMAT_VERSION, self))?;
+        replace_file(path, &zstd::bulk::compress(&bytes, compression_level)?)
+            .with_context(|| format!("cannot write the host record {}", path.display()))
     }
 
     /// Fails if the record is from another chain.

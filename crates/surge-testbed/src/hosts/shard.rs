@@ -1,12 +1,17 @@
 //! Assigns each row of the load to the host that sends it.
 
-use std::ops::RangeInclusive;
+use std::{fs, ops::RangeInclusive, path::Path};
 
+use anyhow::Result;
+use surge_consensus::ChainConfig;
+
+use super::record_file::replace_file;
 use crate::{
     client::iter_failover_order,
-    network::LOAD_START_MS,
+    network::{LOAD_START_MS, get_load_start},
     record::{FaultRecord, RunTime},
     scenario::FaultKind,
+    workload::{LoadItem, Workload},
 };
 
 /// Another host takes over this long before an outage: long enough for the host's earlier rows to
@@ -28,6 +33,29 @@ pub struct ShardMap {
 pub struct Shard {
     pub map: ShardMap,
     pub host_index: usize,
+}
+
+impl Shard {
+    /// Returns the signed rows of the shard, and keeps them at `path` for a restart.
+    ///
+    /// They depend on every earlier row of the whole load. Building those while the run goes on
+    /// would take CPU from the host's node.
+    pub(super) fn prepare_rows(
+        &self,
+        workload: &Workload,
+        config: &ChainConfig,
+        path: &Path,
+    ) -> Result<Vec<LoadItem>> {
+        if path.exists() {
+            return Ok(postcard::from_bytes(&fs::read(path)?)?);
+        }
+        let mut generator = workload.generate(config, get_load_start(config));
+        generator
+            .set_filter(|offset_ms, node| self.map.get_host(offset_ms, node) == self.host_index);
+        let items: Vec<_> = generator.collect();
+        replace_file(path, &postcard::to_stdvec(&items)?)?;
+        Ok(items)
+    }
 }
 
 impl ShardMap {

@@ -7,6 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 use surge_consensus::{ChainConfig, ChainRule, Timestamp};
 use surge_crypto::codec;
 use surge_ledger::{
@@ -30,7 +31,7 @@ const RECIPIENT_STRIDE: usize = 2_654_435_761;
 const MIN_SIGNATURES_PER_THREAD: usize = 8;
 
 /// One row, ready to send.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LoadItem {
     pub row_index: usize,
     pub offset_ms: u64,
@@ -39,7 +40,7 @@ pub struct LoadItem {
 }
 
 /// One transaction for one node.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LoadSubmission {
     pub entry_node: usize,
     pub transaction_id: TransactionId,
