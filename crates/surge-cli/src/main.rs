@@ -25,6 +25,10 @@ struct Arguments {
     command: commands::Command,
 }
 
+/// Allocation is a tenth of a loaded node's CPU time with the system allocator.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn main() -> ExitCode {
     let Arguments {
         log_format,

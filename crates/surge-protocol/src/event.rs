@@ -119,7 +119,7 @@ pub enum Output {
     Write {
         ticket: WriteTicket,
         records: Vec<Record>,
-        /// Whether a message or a client waits for this write. Others may wait for a group commit.
+        /// Whether a consensus message waits for this write. Others may wait for a group commit.
         is_urgent: bool,
     },
     /// `Ok` means that the transaction is on disk as pending, or already on the chain.

@@ -14,7 +14,7 @@ use surge_storage::{Database, StorageError};
 
 use crate::metrics::Metrics;
 
-/// The longest time for which a write that nothing waits for stays unsynced.
+/// A write that is not urgent is synced this long after the previous sync, or at once on an idle disk.
 const GROUP_COMMIT_INTERVAL: Duration = Duration::from_millis(250);
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
@@ -41,6 +41,7 @@ pub struct DiskWriter<'a> {
     is_stopping: &'a AtomicBool,
     deliver_event: &'a dyn Fn(Event),
     group: Option<Group>,
+    last_sync_time: Instant,
     is_space_low: bool,
 }
 
@@ -57,6 +58,7 @@ impl<'a> DiskWriter<'a> {
             is_stopping,
             deliver_event,
             group: None,
+            last_sync_time: Instant::now(),
             is_space_low: false,
         }
     }
@@ -105,7 +107,7 @@ impl<'a> DiskWriter<'a> {
         let sync_deadline = match &self.group {
             _ if request.is_urgent => Instant::now(),
             Some(group) => group.sync_deadline,
-            None => Instant::now() + GROUP_COMMIT_INTERVAL,
+            None => self.last_sync_time + GROUP_COMMIT_INTERVAL,
         };
         self.group = Some(Group {
             last_ticket: request.ticket,
@@ -120,6 +122,7 @@ impl<'a> DiskWriter<'a> {
             .take_if(|group| group.sync_deadline <= Instant::now())
         {
             self.retry_operation("sync", Database::sync)?;
+            self.last_sync_time = Instant::now();
             (self.deliver_event)(Event::Written(group.last_ticket));
         }
         Ok(())

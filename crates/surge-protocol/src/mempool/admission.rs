@@ -94,7 +94,7 @@ impl Mempool {
                     .add_included(segment.id, id, Some(admitted));
             }
         }
-        self.admission_ticket = effects.write_urgently(vec![record]);
+        self.admission_ticket = effects.write(vec![record]);
         Ok(())
     }
 
