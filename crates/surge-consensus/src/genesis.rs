@@ -166,6 +166,9 @@ fn check_consensus(consensus: &ConsensusParameters) -> Result<(), GenesisError> 
         1..=consensus.security_parameter
     );
     check_field!(consensus.checkpoint_round_ms, at least consensus.slot_length_ms);
+    // Confirmation advances by at most one epoch per two rounds, and must be able to catch up.
+    let min_epoch_slots = 3 * consensus.checkpoint_round_ms / consensus.slot_length_ms;
+    check_field!(consensus.epoch_length_slots, at least min_epoch_slots);
     check_field!(consensus.committee_size, 1..=u16::MAX.into());
     check_field!(consensus.kes_period_slots, at least 1);
     Ok(())

@@ -111,6 +111,9 @@ impl Lane {
                 });
                 self.events.push_back(LaneEvent::Validated);
             }
+            // On a state after its anchor's, a valid EB fails if a confirmed block conflicts with it.
+            (_, Validation::Running { view, .. })
+                if view.confirmed.height > entry.anchor.header.height => {}
             (result, _) => {
                 tracing::warn!(%id, error = ?result.err(), "rejected an invalid EB");
                 self.invalid_count += 1;

@@ -20,7 +20,7 @@ const MAX_VOTING_SKEW_MS: u64 = 2_000;
 /// What a node can reach, from worst to best.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Reach {
-    /// The node is stopped, or on a side of a partition that has no quorum.
+    /// The node is stopped, has no running peer, or is on a side of a partition that has no quorum.
     Disconnected,
     /// The node reaches every running node, but too little stake votes.
     Network,
@@ -105,12 +105,16 @@ fn compute_reaches(faults: &[&FaultRecord], seat_stakes: &[u64], total_stake: u6
         });
         *stake_by_side.entry(get_side(node)).or_default() += if abstains { 0 } else { *stake };
     }
+    let is_stopped = |node| iter_faults(node).any(|fault| stops_process(fault.kind));
+    let running_count = (0..seat_stakes.len())
+        .filter(|&node| !is_stopped(node))
+        .count();
     let get_reach = |node| {
-        if iter_faults(node).any(|fault| stops_process(fault.kind)) {
+        if is_stopped(node) {
             Reach::Disconnected
         } else if is_quorum(stake_by_side[&get_side(node)], total_stake) {
             Reach::Quorum
-        } else if stake_by_side.len() == 1 {
+        } else if stake_by_side.len() == 1 && running_count > 1 {
             Reach::Network
         } else {
             Reach::Disconnected

@@ -15,6 +15,9 @@ const CONVERGENCE_TIMEOUT_MS: RunTime = 60_000;
 /// The checkpoint rounds in which a deep block must confirm. It takes up to three without a
 /// fault: one until the next vote, one to justify, and one to finalize.
 const CONFIRMATION_TIMEOUT_ROUNDS: u64 = 6;
+/// A checkpoint lies at most one epoch after the confirmed block. Each further epoch up to a deep
+/// block takes one round to justify and one to finalize.
+const ROUNDS_PER_EPOCH: u64 = 2;
 
 pub(super) fn check_liveness(
     history: &History,
@@ -109,14 +112,31 @@ fn check_confirmation_delay(
         let deep_height = state
             .common_height
             .saturating_sub(history.consensus.confirmation_depth);
+        let epoch_count = get_epoch(history, deep_height)
+            .saturating_sub(get_epoch(history, state.max_confirmed_height) + 1);
+        let timeout_ms = timeout_ms
+            + (ROUNDS_PER_EPOCH * epoch_count * history.consensus.checkpoint_round_ms) as RunTime;
         let confirmed_height = timeline
             .get_state(span.start + timeout_ms)
             .max_confirmed_height;
-        if confirmed_height < deep_height {
+        if confirmed_height < deep_height && span.start + timeout_ms <= period.end {
             return findings.add_violation(Promise::DeepBlocksConfirm, format_args!(
                 "node {node} had block {deep_height} at the confirmation depth at {} ms, but only height {confirmed_height} confirmed {timeout_ms} ms later; a quorum was connected during {period:?} ms",
                 span.start
             ));
         }
     }
+}
+
+/// Returns the epoch of the winning block at `height`.
+fn get_epoch(history: &History, height: u64) -> u64 {
+    let block = history
+        .record
+        .chain
+        .iter()
+        .take(height as usize)
+        .next_back();
+    block.map_or(0, |block| {
+        block.point.slot / history.consensus.epoch_length_slots
+    })
 }

@@ -256,11 +256,13 @@ impl StatusAnswer<'_> {
         }
     }
 
-    /// Returns the time at which the last request that the node admitted was sent.
+    /// Returns the time at which the last request that the node had admitted by then was sent.
     fn get_admission_time(&self) -> RunTime {
         let mut attempts = self.submission.attempts.iter();
         let admission = attempts.rfind(|attempt| {
-            usize::from(attempt.node) == self.node && attempt.answer == Answer::Admitted
+            usize::from(attempt.node) == self.node
+                && attempt.answer == Answer::Admitted
+                && attempt.answered_ms <= self.at_ms
         });
         admission.map_or(0, |attempt| attempt.sent_ms)
     }

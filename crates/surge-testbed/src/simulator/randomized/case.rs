@@ -20,6 +20,9 @@ use crate::{network::distribute_stake, scenario::FaultKind, simulator::Settings}
 /// Covers the longest TTL, the commit window after it, and confirmation.
 const DRAIN_TIMEOUT_S: u32 = 1_200;
 
+/// The shortest epoch that a genesis permits with the longest checkpoint round.
+const MIN_EPOCH_MS: u32 = 30_000;
+
 const FAULT_KINDS: [FaultKind; 15] = {
     use FaultKind::*;
     [
@@ -108,7 +111,7 @@ impl Generator {
             slots_per_block = slots_per_block
             confirmation_depth = confirmation_depth
             security_parameter = (confirmation_depth * self.draw(1..=3))
-            epoch_length_slots = (epoch_length_blocks * slots_per_block)
+            epoch_length_slots = (u32::max(epoch_length_blocks * slots_per_block, MIN_EPOCH_MS / slot_length_ms))
             kes_period_slots = (self.draw(30_000..=200_000) / slot_length_ms)
             checkpoint_round_ms = (self.choose(&[5_000, 10_000]))
             vote_deadline_ms = vote_deadline_ms
