@@ -1,9 +1,10 @@
 //! Injects outages into node processes. A node runs all other faults itself, on schedule.
 
-use std::time::Duration;
+use std::{fs, path::Path, time::Duration};
 
 use anyhow::{Context, Result};
 use itertools::Itertools;
+use tokio::task::spawn_blocking;
 
 use crate::{
     driver::RunClock,
@@ -14,6 +15,14 @@ use crate::{
 
 /// Period at which the nodes are checked for crashes.
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Step {
+    /// Takes the backup that `FaultKind::OldDisk` restores.
+    Prepare,
+    Start,
+    End,
+}
 
 pub(super) struct FaultInjector<'a> {
     /// Each scheduled time is replaced by the real one when it has passed.
@@ -45,24 +54,20 @@ impl<'a> FaultInjector<'a> {
             .enumerate()
             .filter(|(_, fault)| fault.kind.is_outage());
         let steps = outages.flat_map(|(index, fault)| {
-            [(fault.start_ms, index, true), (fault.end_ms, index, false)]
+            [
+                (fault.start_ms / 2, index, Step::Prepare),
+                (fault.start_ms, index, Step::Start),
+                (fault.end_ms, index, Step::End),
+            ]
         });
         let mut steps = steps.sorted_by_key(|step| step.0).peekable();
         loop {
             if let Some(crash) = self.nodes.iter_mut().find_map(NodeProcess::poll_exit) {
                 return Ok(crash);
             }
-            while let Some((_, index, is_active)) = steps.next_if(|step| step.0 <= clock.now()) {
-                let fault = &mut self.faults[index];
-                *(if is_active {
-                    &mut fault.start_ms
-                } else {
-                    &mut fault.end_ms
-                }) = clock.now();
-                self.is_active[index] = is_active;
-                self.apply_step(index)
-                    .await
-                    .with_context(|| format!("cannot inject faults[{index}]"))?;
+            while let Some((_, index, step)) = steps.next_if(|step| step.0 <= clock.now()) {
+                let result = self.run_step(index, step, clock).await;
+                result.with_context(|| format!("cannot inject faults[{index}]"))?;
             }
             let remaining = steps
                 .peek()
@@ -71,33 +76,43 @@ impl<'a> FaultInjector<'a> {
         }
     }
 
-    /// Brings the targets of one fault into the state that all active faults demand together.
-    async fn apply_step(&mut self, index: usize) -> Result<()> {
-        let fault = self.faults[index].clone();
-        if fault.kind == FaultKind::Partition {
-            return self.write_partitions();
+    async fn run_step(&mut self, index: usize, step: Step, clock: RunClock) -> Result<()> {
+        match step {
+            Step::Prepare => {}
+            Step::Start => self.faults[index].start_ms = clock.now(),
+            Step::End => self.faults[index].end_ms = clock.now(),
         }
-        for &node in &fault.nodes {
+        self.is_active[index] = step == Step::Start;
+        let FaultRecord { kind, nodes, .. } = self.faults[index].clone();
+        if (step == Step::Start && kind.is_crash())
+            || (step, kind) == (Step::Prepare, FaultKind::OldDisk)
+        {
+            // Suspending all targets first makes them fail, or be copied, at the same instant.
+            nodes
+                .iter()
+                .try_for_each(|&node| self.nodes[node].set_paused(true))?;
+            for node in nodes {
+                if step == Step::Start {
+                    self.nodes[node].kill().await?;
+                }
+                let data_directory = self.nodes[node].files.data_directory.clone();
+                spawn_blocking(move || modify_disk(&data_directory, index, kind, step)).await??;
+            }
+        }
+        self.update_processes()?;
+        self.write_partitions()
+    }
+
+    /// Starts, suspends or resumes each node, as all active faults together demand.
+    fn update_processes(&mut self) -> Result<()> {
+        for node in 0..self.nodes.len() {
             let faults = self
                 .iter_active()
                 .filter(|fault| fault.nodes.contains(&node));
             let kinds: Vec<_> = faults.map(|fault| fault.kind).collect();
-            let process = &mut self.nodes[node];
-            if kinds.iter().any(|kind| kind.is_crash()) {
-                // Suspending all targets first makes them fail at the same instant.
-                process.set_paused(true)?;
-            } else {
-                process.ensure_started()?;
-                process.set_paused(kinds.contains(&FaultKind::Pause))?;
-            }
-        }
-        if fault.kind.is_crash() && self.is_active[index] {
-            for &node in &fault.nodes {
-                self.nodes[node].kill().await?;
-                let data_directory = &self.nodes[node].files.data_directory;
-                if fault.kind == FaultKind::WipeDisk && data_directory.exists() {
-                    tokio::fs::remove_dir_all(data_directory).await?;
-                }
+            if !kinds.iter().any(|kind| kind.is_crash()) {
+                self.nodes[node].ensure_started()?;
+                self.nodes[node].set_paused(kinds.contains(&FaultKind::Pause))?;
             }
         }
         Ok(())
@@ -124,4 +139,24 @@ impl<'a> FaultInjector<'a> {
             .zip(&self.is_active)
             .filter_map(|(fault, &is_active)| is_active.then_some(fault))
     }
+}
+
+fn modify_disk(
+    data_directory: &Path,
+    fault_index: usize,
+    kind: FaultKind,
+    step: Step,
+) -> Result<()> {
+    let backup_directory = data_directory.with_extension(format!("backup-{fault_index}"));
+    // An overlapping fault may have deleted it.
+    fs::create_dir_all(data_directory)?;
+    if step == Step::Prepare {
+        dircpy::copy_dir(data_directory, &backup_directory)?;
+    } else if kind.is_disk_loss() {
+        fs::remove_dir_all(data_directory)?;
+        if kind == FaultKind::OldDisk {
+            fs::rename(&backup_directory, data_directory)?;
+        }
+    }
+    Ok(())
 }

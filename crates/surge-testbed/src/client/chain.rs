@@ -20,6 +20,8 @@ pub struct BlockContents {
 /// The part of a block's contents that concerns these clients.
 pub(super) struct ObservedBlock {
     eb_count: u32,
+    /// Includes the transactions of other hosts' clients.
+    pub has_transactions: bool,
     pub row_count: usize,
     landings: Vec<(SubmissionKey, Landing)>,
 }
@@ -28,6 +30,7 @@ impl ObservedBlock {
     pub fn new(eb_count: u32) -> Self {
         Self {
             eb_count,
+            has_transactions: false,
             row_count: 0,
             landings: Vec::new(),
         }
@@ -39,6 +42,7 @@ impl ObservedBlock {
                 .last()
                 .is_none_or(|(last, _)| last.row != key.row),
         );
+        self.has_transactions = true;
         self.landings.push((key, landing));
     }
 
@@ -60,6 +64,7 @@ impl Client {
     /// Records the contents of a block that some node adopted.
     pub fn add_block_contents(&mut self, hash: BlockHash, contents: BlockContents) {
         let mut block = ObservedBlock::new(contents.eb_count as u32);
+        block.has_transactions = !contents.transaction_ids.is_empty();
         for (index, id) in contents.transaction_ids.iter().enumerate() {
             let Some(&row) = self.rows_by_transaction.get(id) else {
                 continue;

@@ -69,7 +69,11 @@ impl Timeline {
                             .get(index)
                             .is_some_and(|block| block.point == *point)
                     {
-                        times[index].get_or_insert(event.at_ms);
+                        // An event about a block also covers its ancestors.
+                        let ancestors = times[..=index].iter_mut().rev();
+                        for time in ancestors.take_while(|time| time.is_none()) {
+                            *time = Some(event.at_ms);
+                        }
                     }
                 }
                 times

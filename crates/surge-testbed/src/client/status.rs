@@ -112,7 +112,7 @@ impl Client {
         let last_height = self
             .chain
             .iter()
-            .rposition(|block| self.blocks[&block.point.hash].row_count > 0)
+            .rposition(|block| self.blocks[&block.point.hash].has_transactions)
             .map(|index| index + 1);
         let required_height = last_height.max(self.drain.start_height).unwrap_or(0) as u64;
         let leader = self.find_leading_node().map(|(index, _)| index);

@@ -8,7 +8,7 @@ use maud::{DOCTYPE, Markup, PreEscaped, html};
 
 use super::{
     LoadInterval, Report,
-    load::TARGET_LATENCY_MS,
+    load::{INTERVAL_MS, TARGET_LATENCY_MS},
     plot::{Plot, Series},
     statistics::convert_to_seconds,
     summary::{format_percent, format_percentile},
@@ -72,7 +72,7 @@ fn render_plot(report: &Report, plot: &Plot) -> Result<Markup> {
         .load
         .load_intervals
         .last()
-        .map_or(0.0, |interval| interval.start_s);
+        .map_or(0.0, |interval| get_midpoint_s(interval.start_s));
     Ok(html! {
         h2 { (plot.title) }
         div.legend {
@@ -89,8 +89,8 @@ fn render_plot(report: &Report, plot: &Plot) -> Result<Markup> {
 fn create_plots(report: &Report) -> [Plot; 3] {
     let create_series = |label: &str, get_value: fn(&LoadInterval) -> Option<f64>| {
         let intervals = report.load.load_intervals.iter();
-        let points =
-            intervals.filter_map(|interval| Some((interval.start_s, get_value(interval)?)));
+        let points = intervals
+            .filter_map(|interval| Some((get_midpoint_s(interval.start_s), get_value(interval)?)));
         Series {
             label: label.into(),
             points: points.collect(),
@@ -131,6 +131,10 @@ fn create_plots(report: &Report) -> [Plot; 3] {
     ]
 }
 
+fn get_midpoint_s(interval_start_s: f64) -> f64 {
+    interval_start_s + convert_to_seconds(INTERVAL_MS / 2)
+}
+
 /// Averages each point with its neighbours, because blocks land transactions in bursts.
 fn smooth_series(series: Series) -> Series {
     let points = series
@@ -163,7 +167,10 @@ fn create_link_series(report: &Report) -> Vec<Series> {
                 .received_mbit_s_by_kind
                 .iter()
                 .filter(|(name, _)| kind.is_none_or(|kind| kind == *name));
-            (interval.start_s, rates.map(|(_, rate)| rate).sum())
+            (
+                get_midpoint_s(interval.start_s),
+                rates.map(|(_, rate)| rate).sum(),
+            )
         });
         Series {
             label: kind.map_or("total", String::as_str).into(),

@@ -5,7 +5,7 @@ use serde::Serialize;
 
 use super::{
     ByKind, Percentiles,
-    statistics::{compute_ratio, convert_to_seconds},
+    statistics::{compute_ratio, convert_to_load_time_s, convert_to_seconds},
 };
 use crate::{
     client::{Outcome, Timeline},
@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// Length of a [`LoadInterval`].
-const INTERVAL_MS: RunTime = 10_000;
+pub(super) const INTERVAL_MS: RunTime = 10_000;
 /// The latency within which a row counts as on time.
 pub(super) const TARGET_LATENCY_MS: RunTime = 60_000;
 
@@ -30,6 +30,8 @@ pub struct LoadFigures {
     pub landed_bytes: u64,
     pub offered_tx_per_s: f64,
     pub landed_tx_per_s: f64,
+    /// The highest mean landed rate of six consecutive intervals.
+    pub peak_minute_landed_tx_per_s: f64,
     pub latency_s: Percentiles,
     /// Like `latency_s`, but without the misses.
     pub landed_latency_s: Percentiles,
@@ -88,10 +90,11 @@ impl LoadFigures {
             .iter()
             .filter_map(|row| find_landing(plan, record, row))
             .collect();
-        let load_end_ms = plan.load_end_ms();
-        let compute_rate = |count: usize| {
-            compute_ratio(count as f64, plan.workload.duration().as_secs_f64()).unwrap_or(0.0)
-        };
+        let load_end_ms = plan.load_end_ms().min(record.end_ms);
+        let load_duration_s = convert_to_load_time_s(load_end_ms);
+        let load_intervals = compute_intervals(record, &latencies, &landed);
+        let compute_rate =
+            |count: usize| compute_ratio(count as f64, load_duration_s).unwrap_or(0.0);
         let attempts = rows
             .iter()
             .flat_map(|row| &row.submissions)
@@ -131,7 +134,8 @@ impl LoadFigures {
                 landed.iter().filter(|row| row.is_in_body).count() as f64,
                 landed.len() as f64,
             ),
-            load_intervals: compute_intervals(record, &latencies, &landed),
+            peak_minute_landed_tx_per_s: compute_peak_minute_rate(&load_intervals),
+            load_intervals,
         }
     }
 }
@@ -146,6 +150,18 @@ fn find_landing(plan: &NetworkPlan, record: &RunRecord, row: &RowRecord) -> Opti
             is_in_body: landing.is_in_body,
         })
     })
+}
+
+fn compute_peak_minute_rate(intervals: &[LoadInterval]) -> f64 {
+    let minutes = intervals.windows(intervals.len().min((60_000 / INTERVAL_MS) as usize));
+    let rates = minutes.map(|minute| {
+        minute
+            .iter()
+            .map(|interval| interval.landed_tx_per_s)
+            .sum::<f64>()
+            / minute.len() as f64
+    });
+    rates.fold(0.0, f64::max)
 }
 
 fn get_send_delay_ms(row: &RowRecord) -> Option<RunTime> {

@@ -9,6 +9,8 @@ use crate::record::Mode;
 
 /// The terminal and the page show this many violations; `report.json` has them all.
 const MAX_LISTED_VIOLATION_COUNT: usize = 20;
+/// They omit message kinds with a smaller share of the link.
+const MIN_LISTED_LINK_FRACTION: f64 = 0.002;
 
 type Line = (&'static str, String);
 
@@ -64,8 +66,8 @@ impl Report {
             load.unresolved_count
         );
         let rates = format!(
-            "{:.0} tx/s offered, {:.0} tx/s landed while the load ran",
-            load.offered_tx_per_s, load.landed_tx_per_s
+            "{:.0} tx/s offered, {:.0} landed while the load ran; {:.0} landed in the best minute",
+            load.offered_tx_per_s, load.landed_tx_per_s, load.peak_minute_landed_tx_per_s
         );
         let latency = format!(
             "{}; {} within 60 s",
@@ -74,7 +76,7 @@ impl Report {
         );
         let mut lines = vec![
             ("Transactions", counts),
-            ("Mean rate", rates),
+            ("Rate", rates),
             ("Latency", latency),
         ];
         if load.landed_latency_s != load.latency_s {
@@ -125,6 +127,7 @@ impl Report {
         let kinds = resources
             .received_bytes_by_kind
             .iter()
+            .filter(|(_, bytes)| **bytes as f64 >= total_bytes * MIN_LISTED_LINK_FRACTION)
             .sorted_by_key(|(_, bytes)| Reverse(**bytes));
         let mut shares = kinds.map(|(kind, &bytes)| {
             format!(

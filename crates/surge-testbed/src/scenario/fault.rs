@@ -34,7 +34,7 @@ pub enum FaultKind {
     Partition,
     /// Like `Kill`, but the node restarts with an empty data directory.
     WipeDisk,
-    /// Like `Kill`, but the node restarts from a backup taken at half the run's age. Simulation only.
+    /// Like `Kill`, but the node restarts from a backup taken at half the run's age.
     OldDisk,
     /// Like `Kill`, but a third of the stored objects and headers are lost. Simulation only.
     CorruptDisk,
