@@ -89,6 +89,8 @@ impl LedgerBatch {
     /// Hashes the net change and returns the new state with its diff.
     pub fn finish(mut self) -> (LedgerState, Arc<LedgerDiff>) {
         self.diff.seal();
+        self.diff.base_hash =
+            (self.context.lane == Lane::Endorser).then(|| self.state.utxo_hash.clone());
         let diff = Arc::new(self.diff);
         (self.state.commit_diff(&diff), diff)
     }

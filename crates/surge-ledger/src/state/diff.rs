@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use foldhash::fast::RandomState;
 use indexmap::{IndexMap, IndexSet};
@@ -35,6 +36,8 @@ pub struct LedgerDiff {
     pub(super) totals: OutputTotals,
     /// Every reference on which the diff has an effect. Filled by [`Self::seal`].
     pub(super) filter: ReferenceFilter,
+    /// For an endorser-lane diff, the hash of the UTxO set on which it was validated.
+    pub(super) base_hash: Option<Arc<LatticeHash>>,
 }
 
 impl LedgerDiff {

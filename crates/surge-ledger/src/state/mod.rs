@@ -101,6 +101,9 @@ impl LedgerState {
             return Err(TransactionError::RankingBlockOnly);
         }
         let view = self.utxo.get_view();
+        if self.extends_base_without_conflict(&view.diffs, diff) {
+            return Ok(self.commit_diff(diff));
+        }
         match diff
             .iter_dependencies()
             .find(|reference| view.get_output(reference).is_none())
@@ -110,18 +113,36 @@ impl LedgerState {
         }
     }
 
+    /// Returns whether the UTxO set is the one on which `diff` was validated, plus ranking-lane
+    /// `layers` that spend none of its dependencies. This is the usual case at a commit, and it
+    /// saves a lookup for each input.
+    fn extends_base_without_conflict(&self, layers: &[Arc<LedgerDiff>], diff: &LedgerDiff) -> bool {
+        let Some(mut hash) = diff.base_hash.as_deref().cloned() else {
+            return false;
+        };
+        let mut ranking_layers = layers.iter().filter(|layer| layer.base_hash.is_none());
+        while hash != *self.utxo_hash {
+            match ranking_layers.next() {
+                Some(layer) if !diff.is_invalidated_by(layer) => hash.add(&layer.totals.hash),
+                _ => return false,
+            }
+        }
+        true
+    }
+
     /// Applies `diff` to the UTxO set alone, unchecked and in constant time. The result serves to
     /// validate further transactions; its hash, pots and stake are not those of any chain.
     pub fn assume_diff(&self, diff: &Arc<LedgerDiff>) -> Self {
-        Self {
+        let mut state = Self {
             utxo: self.utxo.add_layer(diff),
             ..self.clone()
-        }
+        };
+        Arc::make_mut(&mut state.utxo_hash).add(&diff.totals.hash);
+        state
     }
 
     fn commit_diff(&self, diff: &Arc<LedgerDiff>) -> Self {
         let mut state = self.assume_diff(diff);
-        Arc::make_mut(&mut state.utxo_hash).add(&diff.totals.hash);
         state.fees += diff.fees;
         for (credential, &delta) in &diff.totals.stake {
             if state.stake.has_account(credential) {

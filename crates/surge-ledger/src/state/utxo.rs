@@ -115,7 +115,7 @@ impl Drop for UtxoSet {
 #[derive(Clone)]
 pub(super) struct UtxoView {
     /// Newest first.
-    diffs: Vec<Arc<LedgerDiff>>,
+    pub diffs: Vec<Arc<LedgerDiff>>,
     base: FlatUtxo,
 }
 
