@@ -51,6 +51,11 @@ pub struct AddressIndex {
 }
 
 impl AddressIndex {
+    /// The first address query builds the index, so a node that serves none does not pay for it.
+    pub fn is_built(&self) -> bool {
+        self.view.is_some()
+    }
+
     /// Moves the index to the tip of `view`.
     pub fn follow_chain(&mut self, view: &Arc<ChainView>) {
         let previous = self.view.replace(view.clone());

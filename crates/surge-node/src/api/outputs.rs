@@ -272,7 +272,9 @@ pub async fn maintain_indexes(state: Arc<ApiState>) {
                 .get_synced_view()
                 .inspect_err(|_| *index = AddressIndex::default())?
                 .chain;
-            index.follow_chain(&view);
+            if index.is_built() {
+                index.follow_chain(&view);
+            }
             drop(index);
             if previous
                 .as_ref()

@@ -1,11 +1,11 @@
 //! What the API knows of the node, and the threads on which queries run.
 
 use std::collections::HashMap;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use surge_consensus::{AppliedBlock, ChainConfig, EpochContext, Genesis, Timestamp};
-use surge_ledger::{Output, Slot, TransactionId};
+use surge_ledger::{Coin, Output, Slot, TransactionId};
 use surge_protocol::{BranchView, ChainView, Notification, SubmitError};
 use surge_storage::Database;
 use tokio::sync::{Semaphore, mpsc, watch};
@@ -42,7 +42,8 @@ pub enum QueryClass {
 /// The state that all requests share.
 pub struct ApiState {
     pub(super) config: Arc<ChainConfig>,
-    pub(super) genesis: Arc<Genesis>,
+    /// The output and the count of each genesis entry, by the transaction id of its references.
+    genesis_entries: HashMap<TransactionId, (Output, u16)>,
     pub(super) database: Arc<Database>,
     pub(super) submissions: mpsc::Sender<Submission>,
     pub(super) metrics: Arc<Metrics>,
@@ -50,7 +51,7 @@ pub struct ApiState {
     pub(super) activity: Mutex<Activity>,
     pub(super) address_index: Mutex<AddressIndex>,
     pub(super) pending: PendingTransactions,
-    genesis_entry_indexes: OnceLock<HashMap<TransactionId, usize>>,
+
     query_permits: [Arc<Semaphore>; 3],
 }
 
@@ -58,7 +59,7 @@ impl ApiState {
     /// Creates the state of an unsynced node whose tip is `confirmed`.
     pub fn new(
         config: Arc<ChainConfig>,
-        genesis: Arc<Genesis>,
+        genesis: &Genesis,
         database: Arc<Database>,
         confirmed: Arc<AppliedBlock>,
         submissions: mpsc::Sender<Submission>,
@@ -73,9 +74,19 @@ impl ApiState {
             is_synced: false,
             is_stopping: false,
         };
+        let genesis_entries =
+            genesis
+                .ledger
+                .outputs
+                .iter()
+                .enumerate()
+                .filter_map(|(index, entry)| {
+                    let (reference, output) = entry.iter_outputs(index).next()?;
+                    Some((reference.transaction_id, (output, entry.count)))
+                });
         Arc::new(Self {
             config,
-            genesis,
+            genesis_entries: genesis_entries.collect(),
             database,
             submissions,
             metrics,
@@ -83,7 +94,7 @@ impl ApiState {
             activity: Mutex::default(),
             address_index: Mutex::default(),
             pending: PendingTransactions::default(),
-            genesis_entry_indexes: OnceLock::new(),
+
             query_permits: std::array::from_fn(|_| Arc::new(Semaphore::new(QUERY_THREAD_COUNT))),
         })
     }
@@ -137,21 +148,16 @@ impl ApiState {
 
     /// Returns the outputs of the genesis entry whose references have `id`.
     pub(super) fn get_genesis_outputs(&self, id: &TransactionId) -> Option<Vec<Output>> {
-        let entries = &self.genesis.ledger.outputs;
-        let indexes = self.genesis_entry_indexes.get_or_init(|| {
-            let get_id =
-                |index: usize| Some(entries[index].iter_outputs(index).next()?.0.transaction_id);
-            (0..entries.len())
-                .filter_map(|index| Some((get_id(index)?, index)))
-                .collect()
-        });
-        let &index = indexes.get(id)?;
-        Some(
-            entries[index]
-                .iter_outputs(index)
-                .map(|(_, output)| output)
-                .collect(),
-        )
+        let (output, count) = self.genesis_entries.get(id)?;
+        Some(vec![output.clone(); usize::from(*count)])
+    }
+
+    /// Returns the lovelace in all genesis outputs.
+    pub(super) fn get_genesis_supply(&self) -> Coin {
+        self.genesis_entries
+            .values()
+            .map(|(output, count)| output.coin() * Coin::from(*count))
+            .sum()
     }
 
     /// Runs `task` on a blocking thread of `class`.

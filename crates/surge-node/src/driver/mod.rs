@@ -16,7 +16,6 @@ mod workers;
 
 use std::{
     io,
-    net::UdpSocket,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering},
@@ -44,7 +43,7 @@ use crate::{
     api::{self, ApiState},
     clock, files,
     metrics::Metrics,
-    network::{self, Network, Transport},
+    network::{Network, PeerSocket, Transport},
 };
 
 /// Time for which a stopping node waits for the queries in progress.
@@ -164,7 +163,7 @@ struct Instance {
     inputs: mpsc::Receiver<Input>,
     machine: Box<dyn StateMachine>,
     api: Arc<ApiState>,
-    socket: UdpSocket,
+    socket: PeerSocket,
     transport: Transport,
 }
 
@@ -176,7 +175,7 @@ impl Instance {
     ) -> Result<Self, NodeError> {
         let keys = files::read_keys(&config.keys_file)?;
         let (socket, listener) = bind_sockets(config, runtime)?;
-        let local_address = socket.local_addr()?;
+        let local_address = socket.local_address;
         let settings = settings::build_settings(&config.peers, local_address)?;
         let genesis: Genesis = files::read_json(&config.genesis_file)?;
         let (chain, genesis_block) = genesis
@@ -200,7 +199,7 @@ impl Instance {
             tokio::sync::mpsc::channel(tasks::MAX_OUTSTANDING_SUBMISSION_COUNT);
         let api = ApiState::new(
             chain.clone(),
-            Arc::new(genesis),
+            &genesis,
             shared.database.clone(),
             recovered.confirmed.clone(),
             submission_sender,
@@ -279,9 +278,9 @@ impl Instance {
 fn bind_sockets(
     config: &NodeConfig,
     runtime: &Runtime,
-) -> Result<(UdpSocket, TcpListener), NodeError> {
+) -> Result<(PeerSocket, TcpListener), NodeError> {
     let address = config.peers.listen_address;
-    let socket = network::bind_socket(address).map_err(|cause| NodeError::Bind {
+    let socket = PeerSocket::bind(address).map_err(|cause| NodeError::Bind {
         key: "peers.listen_address",
         address,
         cause,

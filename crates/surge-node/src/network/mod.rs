@@ -1,7 +1,7 @@
 //! Authenticated, prioritized message streams to peers, over one UDP socket.
 //!
 //! [`Transport`] drives QUIC and [`emulation`] models a wide-area link. Neither owns a socket, and
-//! both take the time as an argument. [`socket`] runs them on one thread. The transport carries
+//! both take the time as an argument. [`socket_loop`] runs them on one thread. The transport carries
 //! encoded messages and does not know their content.
 
 mod congestion;
@@ -11,11 +11,12 @@ mod ingress;
 mod quic;
 mod rate_limiter;
 mod send_queue;
-mod socket;
+mod socket_loop;
 #[cfg(test)]
 mod tests;
 mod tls;
 mod transport;
+mod udp;
 
 use std::net::SocketAddr;
 
@@ -23,8 +24,9 @@ use bytes::{Bytes, BytesMut};
 use surge_protocol::{PeerId, PeerInfo, Priority};
 
 pub use ingress::IngressPermit;
-pub use socket::{Network, bind_socket};
+pub use socket_loop::Network;
 pub use transport::Transport;
+pub use udp::PeerSocket;
 
 /// A request to the transport. One that names a closed connection is ignored.
 #[derive(Debug)]

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 /// Unused capacity is kept for this long, so that a thread that wakes late loses no throughput.
-pub const BURST_DURATION: Duration = Duration::from_millis(8);
+pub const BURST_DURATION: Duration = Duration::from_millis(15);
 
 #[derive(Debug)]
 pub struct RateLimiter {

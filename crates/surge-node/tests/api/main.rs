@@ -48,7 +48,7 @@ impl Fixture {
         let (sender, submissions) = mpsc::channel(16);
         let state = ApiState::new(
             network.config.clone(),
-            network.genesis.clone().into(),
+            &network.genesis,
             database.clone(),
             genesis_block.clone(),
             sender,

@@ -22,13 +22,7 @@ pub fn get_slot_time(config: &ChainConfig, slot: Slot) -> u64 {
 #[utoipa::path(get, path = "/api/v0/genesis", tag = "blockfrost", responses((status = 200, body = Object)))]
 pub async fn describe_genesis(State(state): SharedState) -> Json<Value> {
     let (config, consensus) = (&state.config, &state.config.consensus);
-    let supply: u64 = state
-        .genesis
-        .ledger
-        .outputs
-        .iter()
-        .map(|entry| entry.value.coin * u64::from(entry.count))
-        .sum();
+    let supply = state.get_genesis_supply();
     let [a, b, c, d, ..] = config.genesis_hash.0;
     // pycardano fails on any other field.
     Json(json!({

@@ -20,7 +20,7 @@ use crate::{
     LinkEmulation,
     metrics::Metrics,
     network::{
-        Command, Network, NetworkEvent, Transport, bind_socket, rate_limiter::BURST_DURATION,
+        Command, Network, NetworkEvent, PeerSocket, Transport, rate_limiter::BURST_DURATION,
     },
 };
 
@@ -39,8 +39,8 @@ impl Host {
         link: Option<&LinkEmulation>,
         metrics: &'scope Metrics,
     ) -> Self {
-        let socket = bind_socket(([127, 0, 0, 1], 0).into()).unwrap();
-        let address = socket.local_addr().unwrap();
+        let socket = PeerSocket::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let address = socket.local_address;
         let transport = Transport::new(
             &create_key(index),
             &Hash32::default(),
@@ -102,8 +102,7 @@ fn run_relay(socket: &UdpSocket, server: SocketAddr, ip_bytes: &AtomicU64) {
 /// Sends 300 kB through a relay, with 2 Mb/s and 40 ms of one-way delay emulated at one end.
 fn check_transfer(sender_link: Option<&LinkEmulation>, receiver_link: Option<&LinkEmulation>) {
     let metrics = [Metrics::default(), Metrics::default()];
-    let relay = bind_socket(([127, 0, 0, 1], 0).into()).unwrap();
-    relay.set_nonblocking(false).unwrap();
+    let relay = UdpSocket::bind("127.0.0.1:0").unwrap();
     let relayed_bytes = AtomicU64::new(0);
     thread::scope(|scope| {
         let sender = Host::spawn(scope, 0, sender_link, &metrics[0]);

@@ -2,7 +2,6 @@
 
 use std::{
     io, iter,
-    net::{SocketAddr, UdpSocket},
     sync::{
         Arc,
         mpsc::{self, TryRecvError},
@@ -14,29 +13,16 @@ use std::{
 use mio::{Events, Interest, Poll, Token, Waker};
 use prometheus::IntCounter;
 
-use super::{Command, Datagram, NetworkEvent, Transport, emulation::EmulatedLink};
+use super::{Command, Datagram, NetworkEvent, PeerSocket, Transport, emulation::EmulatedLink};
 use crate::{LinkEmulation, metrics::Metrics};
 
 /// The thread wakes at most this often. A wakeup costs more CPU than a packet, and messages that
 /// are queued in the meantime share a packet.
-const MIN_WAKE_INTERVAL: Duration = Duration::from_millis(2);
+const MIN_WAKE_INTERVAL: Duration = Duration::from_millis(5);
 /// Period at which the connections' statistics are copied to the metrics.
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// Time for which a stopping node tries to tell its peers.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_millis(500);
-/// Bound on the datagrams that one iteration reads, so that a flood cannot stop transmission.
-const MAX_READ_COUNT: usize = 1024;
-/// Requested size of each kernel buffer. The kernel caps it at `net.core.rmem_max` and `wmem_max`.
-const SOCKET_BUFFER_BYTES: usize = 2 << 20;
-
-/// Binds the socket for peer traffic.
-pub fn bind_socket(address: SocketAddr) -> io::Result<UdpSocket> {
-    let socket = socket2::Socket::from(UdpSocket::bind(address)?);
-    socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
-    socket.set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
-    socket.set_nonblocking(true)?;
-    Ok(socket.into())
-}
 
 /// The handle of the network thread. Dropping it closes all connections and ends the thread.
 pub struct Network {
@@ -49,22 +35,19 @@ impl Network {
     /// Starts the thread, which passes each batch of events to `deliver_events`.
     pub fn spawn<'scope>(
         scope: &'scope Scope<'scope, '_>,
-        socket: UdpSocket,
+        mut socket: PeerSocket,
         transport: Transport,
         emulation: Option<&LinkEmulation>,
         metrics: &'scope Metrics,
         deliver_events: impl FnMut(Vec<NetworkEvent>) + Send + 'scope,
     ) -> io::Result<Self> {
-        let is_ipv6 = socket.local_addr()?.is_ipv6();
-        let mut socket = mio::net::UdpSocket::from_std(socket);
         let poll = Poll::new()?;
         poll.registry()
-            .register(&mut socket, Token(0), Interest::READABLE)?;
+            .register(&mut socket.socket, Token(0), Interest::READABLE)?;
         let waker = Arc::new(Waker::new(poll.registry(), Token(1))?);
         let (commands, command_receiver) = mpsc::channel();
         let socket_loop = SocketLoop {
             socket,
-            is_ipv6,
             poll,
             _waker: waker.clone(),
             transport,
@@ -120,8 +103,7 @@ impl TrafficCounters {
 }
 
 struct SocketLoop<'a> {
-    socket: mio::net::UdpSocket,
-    is_ipv6: bool,
+    socket: PeerSocket,
     poll: Poll,
     /// A wakeup is lost if the waker is closed before this thread has polled.
     _waker: Arc<Waker>,
@@ -201,19 +183,8 @@ impl SocketLoop<'_> {
 
     /// Returns whether the socket is empty.
     fn receive_datagrams(&mut self, now: Instant) -> bool {
-        let mut buffer = [0; 1500];
         let mut datagrams = Vec::new();
-        let is_drained = (0..MAX_READ_COUNT).any(|_| match self.socket.recv_from(&mut buffer) {
-            Ok((length, mut address)) => {
-                address.set_ip(address.ip().to_canonical());
-                datagrams.push(Datagram {
-                    address,
-                    payload: buffer[..length].into(),
-                });
-                false
-            }
-            Err(error) => error.kind() == io::ErrorKind::WouldBlock,
-        });
+        let is_drained = self.socket.read_datagrams(&mut datagrams);
         if let Some(link) = &mut self.link {
             link.refresh_partition(now);
             datagrams
@@ -229,36 +200,17 @@ impl SocketLoop<'_> {
     }
 
     fn send_datagrams(&mut self, now: Instant) {
-        while let Some(datagram) = self.transport.poll_transmit(now) {
-            self.sent.count_datagram(&datagram);
-            match &mut self.link {
-                Some(link) => link.enqueue_outgoing(now, datagram),
-                None => self.write_datagram(datagram),
-            }
+        let mut datagrams: Vec<_> = iter::from_fn(|| self.transport.poll_transmit(now)).collect();
+        datagrams
+            .iter()
+            .for_each(|datagram| self.sent.count_datagram(datagram));
+        if let Some(link) = &mut self.link {
+            datagrams
+                .drain(..)
+                .for_each(|datagram| link.enqueue_outgoing(now, datagram));
+            datagrams.extend(iter::from_fn(|| link.uplink.poll_datagram(now)));
         }
-        while let Some(datagram) = self
-            .link
-            .as_mut()
-            .and_then(|link| link.uplink.poll_datagram(now))
-        {
-            self.write_datagram(datagram);
-        }
-    }
-
-    /// A datagram that the kernel refuses is lost, and QUIC retransmits its content.
-    fn write_datagram(
-        &self,
-        Datagram {
-            mut address,
-            payload,
-        }: Datagram,
-    ) {
-        if let (true, SocketAddr::V4(ipv4)) = (self.is_ipv6, address) {
-            address.set_ip(ipv4.ip().to_ipv6_mapped().into());
-        }
-        if let Err(error) = self.socket.send_to(&payload, address) {
-            tracing::debug!(%address, %error, "cannot send a datagram");
-        }
+        self.socket.write_datagrams(datagrams);
     }
 
     fn shut_down(mut self) {
