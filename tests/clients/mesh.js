@@ -34,8 +34,9 @@ const orders = await provider.fetchAddressUTxOs(scriptAddress, tokens.unit);
 assert.deepEqual(orders.map((order) => order.input), [{ txHash: orderId, outputIndex: 0 }]);
 assert.ok(orders[0].output.plutusData);
 
-// The input has no amount or address, so the builder looks it up. Without `params` it uses mainnet's.
-const settlementId = await landTransaction(new MeshTxBuilder({ fetcher: provider }).txIn(orderId, 0).txInScript(scriptCbor).txOut(address, [tokens]));
+const [order] = await provider.fetchUTxOs(orderId, 0);
+// Without `params`, the builder uses those of Cardano's mainnet.
+const settlementId = await landTransaction(new MeshTxBuilder({ fetcher: provider }).txIn(orderId, 0, order.output.amount, order.output.address).txInScript(scriptCbor).txOut(address, [tokens]));
 const [proceeds] = await provider.fetchAddressUTxOs(address, tokens.unit);
 assert.deepEqual([proceeds.input.txHash, proceeds.output.amount[1]], [settlementId, tokens]);
 await assert.rejects(provider.submitTx("80"));

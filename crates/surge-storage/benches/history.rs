@@ -22,6 +22,9 @@ use surge_ledger::{
 use surge_protocol::{Object, Record, Store};
 use surge_storage::Database;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const TRANSACTIONS_PER_BLOCK: usize = 10_000;
 /// Thirty minutes at 2,000 transactions per second.
 const BLOCKS_PER_SURGE: usize = 360;
@@ -61,12 +64,18 @@ fn read_memory_mib(field: &str) -> u64 {
     kib.unwrap().parse::<u64>().unwrap() / 1_024
 }
 
-fn generate_steps(network: &TestNetwork, script: &NativeScript, sender: &mpsc::SyncSender<Step>) {
+fn generate_steps(
+    network: &TestNetwork,
+    script: &NativeScript,
+    sender: &mpsc::SyncSender<Arc<Step>>,
+) {
     let (mut tip, mut unspent) = (
         network.genesis_block.clone(),
         VecDeque::from(network.funds.clone()),
     );
     let address = unspent[0].1.address();
+    // Keeps the last reference to each step, so that freeing it counts as the generator's time.
+    let mut sent_steps = VecDeque::new();
     loop {
         let start_time = get_cpu_time(ClockId::ThreadCPUTime);
         let create_transaction = |_| {
@@ -95,15 +104,14 @@ fn generate_steps(network: &TestNetwork, script: &NativeScript, sender: &mpsc::S
         let blocks = network.commit_endorser_block(&tip, &data, &[]);
         tip = blocks[1].clone();
         tip.ledger.flatten();
+        sent_steps.truncate(2);
         let generator_time = get_cpu_time(ClockId::ThreadCPUTime) - start_time;
-        if sender
-            .send(Step {
-                data,
-                blocks,
-                generator_time,
-            })
-            .is_err()
-        {
+        sent_steps.push_front(Arc::new(Step {
+            data,
+            blocks,
+            generator_time,
+        }));
+        if sender.send(sent_steps[0].clone()).is_err() {
             return;
         }
     }
@@ -152,7 +160,7 @@ fn time_lookups(database: &Database, ids: &[TransactionId], is_present: bool) ->
 
 fn write_surge(
     database: &Database,
-    steps: &mpsc::Receiver<Step>,
+    steps: &mpsc::Receiver<Arc<Step>>,
     arguments: &Arguments,
     sample_ids: &mut Vec<TransactionId>,
 ) {

@@ -23,6 +23,7 @@ mod reader;
 mod recovery;
 mod replica;
 mod schema;
+mod spenders;
 mod utxo;
 mod writer;
 

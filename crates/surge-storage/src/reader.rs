@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 use std::fs::File;
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
@@ -12,11 +13,11 @@ use surge_consensus::{
     BlockBody, BlockHash, Bundle, CheckpointCertificate, Height, Manifest, StakeSnapshot,
 };
 use surge_crypto::codec;
-use surge_ledger::{OutputReference, TransactionId};
+use surge_ledger::TransactionId;
 use surge_protocol::{Admission, Object, ObjectKey, TransactionLocation};
 
 use crate::error::{Result, StorageError};
-use crate::schema::{BlockRecord, Prefix, Tables, get_spender_key};
+use crate::schema::{BlockRecord, Prefix, Tables};
 
 /// Converts the absence of a record that must exist to [`StorageError::Corrupt`].
 pub(crate) fn require<T>(value: Option<T>, name: impl Display) -> Result<T> {
@@ -106,14 +107,6 @@ impl Reader {
         self.get_value(&self.tables.transactions, id)
     }
 
-    /// Returns the position of the confirmed transaction that spends `reference`.
-    pub fn get_spender_location(
-        &self,
-        reference: &OutputReference,
-    ) -> Result<Option<TransactionLocation>> {
-        self.get_value(&self.tables.spenders, get_spender_key(reference))
-    }
-
     /// Returns the admission of a transaction that is not confirmed.
     pub fn get_admission(&self, id: &TransactionId) -> Result<Option<Admission>> {
         match self.get_value(&self.tables.local.live, Prefix::Admission.join(id))? {
@@ -130,12 +123,8 @@ impl Reader {
     /// Returns the finalizing certificate with the greatest source height up to `max_height`.
     pub fn get_finality_proof(&self, max_height: Height) -> Result<Option<CheckpointCertificate>> {
         let range = Prefix::Finalized.join_number(0)..=Prefix::Finalized.join_number(max_height);
-        let entry = self.snapshot.range(&self.tables.chain, range).next_back();
-        self.corruption.observe(
-            entry
-                .map(|entry| Ok(codec::decode(&entry.value()?)?))
-                .transpose(),
-        )
+        let entry = self.iter_heights(&self.tables.chain, range).next_back();
+        Ok(entry.transpose()?.map(|(_, certificate)| certificate))
     }
 
     /// Returns a stake snapshot that a confirmed block has used or taken.
@@ -192,6 +181,24 @@ impl Reader {
     ) -> impl Iterator<Item = Result<T>> {
         self.scan_prefix(keyspace, prefix.to_key())
             .map(|entry| Ok(codec::decode(&entry.value()?)?))
+    }
+
+    /// Iterates over a range of keys that end with a height.
+    pub(crate) fn iter_heights<T: for<'b> Decode<'b, ()>>(
+        &self,
+        keyspace: &Keyspace,
+        range: RangeInclusive<Vec<u8>>,
+    ) -> impl DoubleEndedIterator<Item = Result<(Height, T)>> {
+        let decode_entry = |entry: fjall::Guard| {
+            let (key, value) = entry.into_inner()?;
+            Ok((
+                Height::from_be_bytes(*require(key.last_chunk(), "the height of a key")?),
+                codec::decode(&value)?,
+            ))
+        };
+        self.snapshot
+            .range(keyspace, range)
+            .map(move |entry| self.corruption.observe(decode_entry(entry)))
     }
 
     /// Fails for an object that is present but damaged.

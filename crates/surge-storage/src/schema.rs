@@ -1,12 +1,14 @@
 //! The keyspaces, their keys and their values. Values are CBOR; integers in keys are big-endian.
 
 use std::path::Path;
+use std::sync::Arc;
 
+use fjall::compaction::Leveled;
 use fjall::config::{FilterPolicy, PartitioningPolicy, PinningPolicy};
 use fjall::{AbstractTree, Keyspace, KeyspaceCreateOptions, KvSeparationOptions};
 use minicbor::{Decode, Encode};
 use surge_consensus::{AppliedBlock, BlockHash, Certificate, Height};
-use surge_ledger::{OutputReference, Slot};
+use surge_ledger::Slot;
 use surge_protocol::{ConfirmedBlock, SignedKind};
 
 use crate::error::Result;
@@ -138,14 +140,6 @@ pub fn get_signed_key(kind: SignedKind) -> Vec<u8> {
     })
 }
 
-/// Shortens the transaction id to 144 bits, so that the engine stores the key without allocating.
-pub fn get_spender_key(reference: &OutputReference) -> [u8; 20] {
-    let mut key = [0; 20];
-    key[..18].copy_from_slice(&reference.transaction_id.as_ref()[..18]);
-    key[18..].copy_from_slice(&reference.index.to_be_bytes());
-    key
-}
-
 pub fn open_engine(path: &Path) -> Result<fjall::Database> {
     let builder = fjall::Database::builder(path)
         .worker_threads(1)
@@ -175,9 +169,15 @@ pub fn insert_entry(keyspace: &Keyspace, key: &[u8], value: &[u8]) -> Result<()>
 
 /// Only the small tables of level 0 pin their filters and indexes, so memory is independent of history.
 fn create_options() -> KeyspaceCreateOptions {
+    // The first level holds `l0_threshold` tables. With the default 64 MiB tables, every few small
+    // flushes would rewrite up to 256 MiB.
+    let compaction = Leveled::default()
+        .with_l0_threshold(8)
+        .with_table_target_size(MEMTABLE_BYTES);
     KeyspaceCreateOptions::default()
         // See `flush_if_full`.
         .max_memtable_size(u64::MAX)
+        .compaction_strategy(Arc::new(compaction))
         .index_block_pinning_policy(PinningPolicy::new([true, false]))
         .index_block_partitioning_policy(PartitioningPolicy::new([false, true]))
         .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))
@@ -214,7 +214,7 @@ pub struct Tables {
     pub chain: Keyspace,
     /// Transaction id to location.
     pub transactions: Keyspace,
-    /// Spent output to the location of its spender.
+    /// Shard and height to the inputs that the block spends.
     pub spenders: Keyspace,
     /// The state at the confirmed block.
     pub ledger: Keyspace,
@@ -226,7 +226,7 @@ pub struct Tables {
 impl Tables {
     pub fn open(store_path: &Path) -> Result<Self> {
         let engine = open_engine(&store_path.join("tables"))?;
-        // This index is written for every input and rarely read, so a filter would not repay its cost.
+        // This index is only scanned, which uses no filter.
         let create_spender_options = || create_options().filter_policy(FilterPolicy::disabled());
         Ok(Self {
             objects: engine.keyspace("objects", create_blob_options)?,

@@ -15,8 +15,8 @@ use crate::reader::{CorruptionFlag, Reader};
 use crate::replica::{LocalChange, Replica};
 use crate::schema::{
     BlockRecord, Prefix, Tables, flush_if_full, get_header_key, get_marker_key, get_signed_key,
-    get_spender_key,
 };
+use crate::spenders::index_spends;
 use crate::utxo::{Snapshotter, encode_delta};
 
 /// The only mutator of the store. After any error, drop it and recover another from the disk.
@@ -83,20 +83,10 @@ impl Writer {
 /// Adds `block` and its transactions to the indexes, and advances the markers.
 pub fn index_block(batch: &mut OwnedWriteBatch, tables: &Tables, block: &AppliedBlock) {
     let height = block.height;
-    let encode_location = |index: usize| {
-        codec::encode(&TransactionLocation {
-            height,
-            index: index as u32,
-        })
-    };
-    let (mut ids, mut spenders) = (Vec::<TransactionId>::new(), Vec::new());
-    for diff in block.diffs() {
-        spenders.extend(
-            diff.iter_spenders()
-                .map(|(reference, index)| (get_spender_key(reference), ids.len() + index)),
-        );
-        ids.extend(diff.transaction_ids());
-    }
+    let ids: Vec<_> = block
+        .diffs()
+        .flat_map(|diff| diff.transaction_ids())
+        .collect();
     batch.insert(
         &tables.chain,
         Prefix::Block.join_number(height),
@@ -116,13 +106,14 @@ pub fn index_block(batch: &mut OwnedWriteBatch, tables: &Tables, block: &Applied
     // Sorted keys share their search paths in the write buffer, which avoids most cache misses.
     let mut locations: Vec<_> = ids.iter().zip(0..).collect();
     locations.sort_unstable();
-    spenders.sort_unstable();
     for (id, index) in locations {
-        batch.insert(&tables.transactions, id.as_ref(), encode_location(index));
+        batch.insert(
+            &tables.transactions,
+            id.as_ref(),
+            codec::encode(&TransactionLocation { height, index }),
+        );
     }
-    for (key, index) in spenders {
-        batch.insert(&tables.spenders, key, encode_location(index));
-    }
+    index_spends(batch, tables, block);
     for keyspace in tables.all() {
         batch.insert(keyspace, get_marker_key(height), []);
         if let Some(parent_height) = height.checked_sub(1) {

@@ -7,9 +7,7 @@ use serde::Deserialize;
 use surge_consensus::{
     AppliedBlock, BlockBody, BlockHash, Bundle, BundleHash, EbHash, Height, Manifest, ManifestEntry,
 };
-use surge_ledger::{
-    Output, OutputReference, TransactionId, VerifiedTransaction, verify_transaction,
-};
+use surge_ledger::{Output, TransactionId, VerifiedTransaction, verify_transaction};
 use surge_protocol::{AdmissionStatus, ChainView, Expiry, Object, ObjectKey, TransactionLocation};
 use surge_storage::{BlockRecord, Reader};
 
@@ -247,21 +245,35 @@ impl<'a> Chain<'a> {
         }
     }
 
-    pub fn find_spender(&self, reference: &OutputReference) -> ApiResult<Option<TransactionId>> {
-        if self.view.tip().ledger.get_output(reference).is_some() {
-            return Ok(None);
+    /// Returns the spender of each of the `output_count` outputs of transaction `id`.
+    pub fn find_spenders(
+        &self,
+        id: TransactionId,
+        output_count: usize,
+    ) -> ApiResult<Vec<Option<TransactionId>>> {
+        let (mut spenders, mut confirmed_count) = (Vec::new(), 0);
+        for reference in (0..=u16::MAX)
+            .take(output_count)
+            .map(|index| id.get_output_reference(index))
+        {
+            let mut diffs = self.view.unconfirmed.iter().flat_map(|block| block.diffs());
+            let spender = diffs.find_map(|diff| diff.get_spender(&reference));
+            confirmed_count += usize::from(
+                spender.is_none() && self.view.tip().ledger.get_output(&reference).is_none(),
+            );
+            spenders.push(spender);
         }
-        let mut diffs = self.view.unconfirmed.iter().flat_map(|block| block.diffs());
-        if let Some(id) = diffs.find_map(|diff| diff.get_spender(reference)) {
-            return Ok(Some(id));
+        let height = self
+            .locate_transaction(&id)?
+            .map_or(0, |location| location.height);
+        let confirmed = self.store.find_spenders(&id, height, confirmed_count)?;
+        for block_spends in confirmed.chunk_by(|left, right| left.1.height == right.1.height) {
+            let ids = self.get_transaction_ids(block_spends[0].1.height)?;
+            for (output_index, location) in block_spends {
+                spenders[usize::from(*output_index)] = Some(ids[location.index as usize]);
+            }
         }
-        let Some(location) = self.store.get_spender_location(reference)? else {
-            return Ok(None);
-        };
-        Ok(self
-            .get_transaction_ids(location.height)?
-            .get(location.index as usize)
-            .copied())
+        Ok(spenders)
     }
 
     pub fn get_body(&self, record: &BlockRecord) -> ApiResult<BlockBody> {

@@ -52,11 +52,8 @@ fn confirmation_indexes_transactions_in_ledger_order() {
             get_location(index)
         );
     }
-    let spenders = [0, 1, 2].map(|index| {
-        reader
-            .get_spender_location(&ids[index].get_output_reference(0))
-            .unwrap()
-    });
+    let spenders =
+        [0, 1, 2].map(|index| Some(reader.find_spenders(&ids[index], 2, 1).unwrap().pop()?.1));
     assert_eq!(spenders, [get_location(20), get_location(21), None]);
     assert_eq!(reader.get_transaction_ids(2).unwrap(), Some(ids));
     assert_eq!(reader.get_block_height(&fixture.tip.hash).unwrap(), Some(2));

@@ -95,11 +95,12 @@ pub async fn list_transaction_outputs(
                 )
             }
         };
-        let outputs = outputs.iter().zip(0..).map(|(output, index)| {
+        let spenders = chain.find_spenders(id, outputs.len())?;
+        let outputs = outputs.iter().zip(0..=u16::MAX).map(|(output, index)| {
             let reference = id.get_output_reference(index);
             let mut description = describe_output(&reference, output);
             description["collateral"] = false.into();
-            description["consumed_by_tx"] = json!(chain.find_spender(&reference)?);
+            description["consumed_by_tx"] = json!(spenders[usize::from(index)]);
             Ok(description)
         });
         Ok(Json(

@@ -1,0 +1,100 @@
+//! The index from a spent output to the transaction that spends it.
+//!
+//! Every input is written and few are ever read, so the index favours writes. A block's inputs are
+//! split into 256 shards by the first byte of their transaction id, and each shard is one record.
+//! A lookup scans one shard, from the height that created the output to the height that spent it.
+
+use fjall::OwnedWriteBatch;
+use minicbor::bytes::ByteArray;
+use minicbor::{Decode, Encode};
+use surge_consensus::{AppliedBlock, Height};
+use surge_crypto::codec;
+use surge_ledger::TransactionId;
+use surge_protocol::TransactionLocation;
+
+use crate::Reader;
+use crate::error::Result;
+use crate::schema::Tables;
+
+#[derive(Encode, Decode)]
+struct Spend {
+    #[n(0)]
+    id_suffix: ByteArray<20>,
+    #[n(1)]
+    output_index: u16,
+    /// Index of the spender in its block.
+    #[n(2)]
+    transaction_index: u32,
+}
+
+/// Returns the shard of `id`, and the 160 bits that identify it within the shard.
+fn split_id(id: &TransactionId) -> (u8, ByteArray<20>) {
+    let bytes = id.0.0;
+    (
+        bytes[0],
+        std::array::from_fn(|index| bytes[12 + index]).into(),
+    )
+}
+
+fn get_key(shard: u8, height: Height) -> Vec<u8> {
+    [&[shard][..], &height.to_be_bytes()].concat()
+}
+
+/// Adds every input of `block` to the index.
+pub fn index_spends(batch: &mut OwnedWriteBatch, tables: &Tables, block: &AppliedBlock) {
+    let (mut shards, mut offset) = ([const { Vec::new() }; 256], 0);
+    for diff in block.diffs() {
+        for (reference, index) in diff.iter_spenders() {
+            let (shard, id_suffix) = split_id(&reference.transaction_id);
+            shards[usize::from(shard)].push(Spend {
+                id_suffix,
+                output_index: reference.index,
+                transaction_index: (offset + index) as u32,
+            });
+        }
+        offset += diff.transaction_ids().len();
+    }
+    for (shard, spends) in (0..=u8::MAX)
+        .zip(shards)
+        .filter(|(_, spends)| !spends.is_empty())
+    {
+        batch.insert(
+            &tables.spenders,
+            get_key(shard, block.height),
+            codec::encode(&spends),
+        );
+    }
+}
+
+impl Reader {
+    /// Returns the confirmed spends of the outputs of transaction `id` in chain order, each as the
+    /// output's index and the spender's location. The search starts at `min_height`, and stops
+    /// once it has found `spent_count`.
+    pub fn find_spenders(
+        &self,
+        id: &TransactionId,
+        min_height: Height,
+        spent_count: usize,
+    ) -> Result<Vec<(u16, TransactionLocation)>> {
+        let ((shard, id_suffix), mut spenders) = (split_id(id), Vec::new());
+        let mut records = self.iter_heights::<Vec<Spend>>(
+            &self.tables.spenders,
+            get_key(shard, min_height)..=get_key(shard, Height::MAX),
+        );
+        while spenders.len() < spent_count
+            && let Some((height, spends)) = records.next().transpose()?
+        {
+            let matching = spends.iter().filter(|spend| spend.id_suffix == id_suffix);
+            spenders.extend(matching.map(|spend| {
+                (
+                    spend.output_index,
+                    TransactionLocation {
+                        height,
+                        index: spend.transaction_index,
+                    },
+                )
+            }));
+        }
+        Ok(spenders)
+    }
+}
