@@ -81,3 +81,18 @@ impl Findings {
         self.violations
     }
 }
+
+#[cfg(test)]
+#[track_caller]
+pub(super) fn assert_promises(violations: &[Violation], expected: &[Promise]) {
+    use std::collections::BTreeSet;
+    let actual: BTreeSet<_> = violations
+        .iter()
+        .map(|violation| violation.promise)
+        .collect();
+    assert_eq!(
+        actual,
+        expected.iter().map(Into::into).collect(),
+        "{violations:#?}"
+    );
+}

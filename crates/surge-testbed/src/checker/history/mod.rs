@@ -4,6 +4,8 @@ mod connectivity;
 mod liveness;
 mod safety;
 mod statuses;
+#[cfg(test)]
+mod tests;
 mod timeline;
 
 use surge_consensus::ConsensusParameters;

@@ -2,6 +2,8 @@
 
 mod certificates;
 mod ledger;
+#[cfg(test)]
+mod tests;
 
 use std::{
     collections::{HashMap, HashSet},

@@ -1,0 +1,342 @@
+//! Plants one violation at a time in a correct history.
+
+use itertools::Itertools;
+use smallvec::smallvec;
+use surge_consensus::BlockHash;
+use surge_crypto::Hash32;
+use surge_ledger::TransactionId;
+
+use super::check_history;
+use crate::{
+    checker::{
+        Promise::{self, *},
+        findings::assert_promises,
+    },
+    network::NetworkPlan,
+    record::{NodeEventKind::*, ReportedStatus::*, *},
+    scenario::{FaultKind, Scenario},
+    workload::RowKind,
+};
+
+const SCENARIO: &str = "seed = 1
+chain.confirmation_depth = 2
+network = { node_count = 5, stake_distribution = 'uniform', region_weights = [1], region_rtt_ms = [[30]] }
+load = { trader_count = 10, phases = [{ duration_s = 300, tx_per_s = 0.1 }] }";
+const BLOCK_INTERVAL_MS: RunTime = 10_000;
+const BLOCK_COUNT: u64 = 40;
+/// Included at 50 s and confirmed at 70 s.
+const POSITION: Position = Position {
+    height: 5,
+    index: 3,
+};
+
+fn create_point(height: u64, fork: u64) -> BlockPoint {
+    let hash = Hash32::digest(&(height + 1_000 * fork).to_le_bytes());
+    BlockPoint {
+        height,
+        slot: height * 40,
+        hash: BlockHash(hash),
+        state_hash: hash,
+    }
+}
+
+fn create_block(height: u64, fork: u64, parent_fork: u64) -> NodeEventKind {
+    Block {
+        point: create_point(height, fork),
+        parent_hash: create_point(height - 1, parent_fork).hash,
+    }
+}
+
+/// Returns the events of a node that follows the winning chain up to `tip_height`.
+fn create_events(tip_height: u64, depth: u64) -> Vec<NodeEvent> {
+    let mut events = vec![(0, Connected), (0, Sync { is_synced: true })];
+    for height in 1..=tip_height {
+        let at_ms = height as RunTime * BLOCK_INTERVAL_MS;
+        events.push((at_ms, create_block(height, 0, 0)));
+        events.extend(
+            (height > depth).then(|| (at_ms, Confirmation(create_point(height - depth, 0)))),
+        );
+    }
+    events
+        .into_iter()
+        .map(|(at_ms, kind)| NodeEvent { at_ms, kind })
+        .collect()
+}
+
+fn create_record() -> RunRecord {
+    let submission = Submission {
+        transaction_id: TransactionId::default(),
+        size_bytes: 500,
+        entry_node: 0,
+        attempts: smallvec![Attempt {
+            node: 0,
+            sent_ms: 20_000,
+            answered_ms: 20_010,
+            answer: Answer::Admitted,
+            final_status: Some(Confirmed(POSITION))
+        }],
+        landing: Some(Landing {
+            position: POSITION,
+            is_in_body: true,
+        }),
+    };
+    RunRecord {
+        mode: Mode::Processes,
+        start_time_s: 1,
+        end_ms: 409_000,
+        is_reduced: false,
+        rows: vec![RowRecord {
+            row_index: 0,
+            scheduled_ms: 20_000,
+            kind: RowKind::Transfer,
+            submissions: smallvec![submission],
+        }],
+        nodes: vec![
+            NodeRecord {
+                events: create_events(BLOCK_COUNT, 2),
+                ..NodeRecord::default()
+            };
+            5
+        ],
+        chain: (1..=BLOCK_COUNT)
+            .map(|height| ChainBlock {
+                point: create_point(height, 0),
+                eb_count: 0,
+            })
+            .collect(),
+        faults: Vec::new(),
+        status_samples: Vec::new(),
+        host_cpu_fraction: None,
+    }
+}
+
+impl RunRecord {
+    fn get_submission(&mut self) -> &mut Submission {
+        &mut self.rows[0].submissions[0]
+    }
+
+    fn set_unlanded_status(&mut self, status: Option<ReportedStatus>) {
+        self.get_submission().landing = None;
+        self.get_submission().attempts[0].final_status = status;
+    }
+
+    fn add_sample(&mut self, at_ms: RunTime, status: ReportedStatus) {
+        self.status_samples.push(StatusSample {
+            node: 0,
+            at_ms,
+            transaction_id: TransactionId::default(),
+            status,
+        });
+    }
+
+    fn add_fault(&mut self, kind: FaultKind, nodes: &[usize], start_ms: RunTime, end_ms: RunTime) {
+        self.faults.push(FaultRecord {
+            kind,
+            nodes: nodes.to_vec(),
+            start_ms,
+            end_ms,
+            skew_ms: 0,
+        });
+    }
+
+    /// Adds events to node 1 after the last block.
+    fn add_events(&mut self, kinds: impl IntoIterator<Item = NodeEventKind>) {
+        self.nodes[1]
+            .events
+            .extend(kinds.into_iter().map(|kind| NodeEvent {
+                at_ms: 401_000,
+                kind,
+            }));
+    }
+}
+
+#[track_caller]
+fn assert_broken(expected: &[Promise], edit_record: impl FnOnce(&mut RunRecord)) {
+    let plan = NetworkPlan::new(&Scenario::parse(SCENARIO, |_| {}).unwrap()).unwrap();
+    let mut record = create_record();
+    edit_record(&mut record);
+    assert_promises(&check_history(&plan, &record), expected);
+}
+
+#[test]
+fn accepts_a_correct_history_with_a_shallow_rollback() {
+    assert_broken(&[], |record| {
+        record.add_sample(30_000, Pending);
+        record.add_sample(40_000, Expired { is_final: false });
+        record.add_sample(60_000, Included(POSITION));
+        record.add_sample(80_000, Confirmed(POSITION));
+        record.add_events([Rollback(create_point(38, 0)), create_block(39, 1, 0)]);
+    });
+}
+
+#[test]
+fn detects_a_rollback_of_a_confirmed_block() {
+    assert_broken(&[ConfirmedIsFinal], |record| {
+        record.add_events([Rollback(create_point(37, 0))])
+    });
+}
+
+#[test]
+fn detects_another_confirmed_block_after_a_restart() {
+    assert_broken(&[ConfirmedIsFinal], |record| {
+        record.add_events([
+            Connected,
+            create_block(1, 1, 0),
+            Confirmation(create_point(1, 1)),
+        ]);
+    });
+}
+
+#[test]
+fn detects_a_synced_node_that_lost_confirmations_in_a_restart() {
+    for (tip_height, expected) in [
+        (BLOCK_COUNT, &[][..]),
+        (BLOCK_COUNT - 1, &[ConfirmedIsFinal]),
+    ] {
+        assert_broken(expected, |record| {
+            record.add_events(create_events(tip_height, 2).iter().map(|event| event.kind))
+        });
+    }
+}
+
+#[test]
+fn detects_a_shallow_confirmation() {
+    assert_broken(&[ConfirmedIsDeep], |record| {
+        record.nodes[1].events = create_events(BLOCK_COUNT, 1)
+    });
+}
+
+#[test]
+fn requires_confirmations_exactly_while_a_quorum_votes() {
+    for (silent_nodes, expected) in [(&[4][..], &[DeepBlocksConfirm][..]), (&[3, 4], &[])] {
+        assert_broken(expected, |record| {
+            record.nodes[1].events = create_events(BLOCK_COUNT, 9);
+            record.add_fault(FaultKind::WithholdVotes, silent_nodes, 0, 400_000);
+        });
+    }
+}
+
+#[test]
+fn detects_two_state_hashes_for_one_block() {
+    let point = BlockPoint {
+        state_hash: Hash32::default(),
+        ..create_point(40, 0)
+    };
+    assert_broken(&[OneStatePerBlock], |record| {
+        record.add_events([Block {
+            point,
+            parent_hash: create_point(39, 0).hash,
+        }])
+    });
+}
+
+#[test]
+fn detects_a_block_with_another_parent() {
+    assert_broken(&[ChainIsLinked], |record| {
+        record.add_events([create_block(41, 1, 1)])
+    });
+}
+
+#[test]
+fn requires_convergence_within_60_s_of_each_outage() {
+    let kinds = [
+        FaultKind::Kill,
+        FaultKind::Pause,
+        FaultKind::Partition,
+        FaultKind::WipeDisk,
+    ];
+    let cases = [(210_000, &[][..]), (210_001, &[Converges])];
+    for (kind, (converged_ms, expected)) in kinds.into_iter().cartesian_product(cases) {
+        assert_broken(expected, |record| {
+            record.add_fault(kind, &[1], 100_000, 150_000);
+            for event in record.nodes[1]
+                .events
+                .iter_mut()
+                .filter(|event| event.at_ms > 100_000)
+            {
+                event.at_ms = event.at_ms.max(converged_ms);
+            }
+        });
+    }
+}
+
+#[test]
+fn detects_a_double_spend() {
+    assert_broken(&[NoDoubleSpend], |record| {
+        let rival = Submission {
+            transaction_id: TransactionId(Hash32([1; 32])),
+            ..record.get_submission().clone()
+        };
+        record.rows[0].submissions.push(rival);
+    });
+}
+
+#[test]
+fn detects_a_refused_transaction_that_lands_and_an_unanswered_one() {
+    assert_broken(&[RefusedOrPending], |record| {
+        record.get_submission().attempts[0].answer = Answer::Overloaded
+    });
+    assert_broken(&[RefusedOrPending], |record| {
+        record.set_unlanded_status(None);
+        record.get_submission().attempts[0].answer = Answer::NoResponse;
+    });
+}
+
+#[test]
+fn requires_a_status_unless_the_disk_was_lost_after_the_admission() {
+    assert_broken(&[PendingKeepsStatus], |record| {
+        record.set_unlanded_status(None)
+    });
+    for (kind, start_ms, expected) in [
+        (FaultKind::Kill, 30_000, &[PendingKeepsStatus][..]),
+        (FaultKind::WipeDisk, 10_000, &[PendingKeepsStatus]),
+        (FaultKind::WipeDisk, 30_000, &[]),
+    ] {
+        assert_broken(expected, |record| {
+            record.set_unlanded_status(Some(Unknown));
+            record.add_fault(kind, &[0], start_ms, start_ms + 1_000);
+        });
+    }
+}
+
+#[test]
+fn detects_a_final_expiry_that_lands_or_is_withdrawn() {
+    assert_broken(&[FinalExpiryHolds], |record| {
+        record.add_sample(30_000, Expired { is_final: true })
+    });
+    assert_broken(&[FinalExpiryHolds], |record| {
+        record.set_unlanded_status(Some(Expired { is_final: true }));
+        record.add_sample(30_000, Expired { is_final: true });
+        record.add_sample(40_000, Pending);
+    });
+}
+
+#[test]
+fn detects_wrong_statuses() {
+    let moved = Position {
+        index: 4,
+        ..POSITION
+    };
+    for (at_ms, status, expected) in [
+        (60_000, Pending, StatusIsCorrect),
+        (60_000, Included(moved), StatusIsCorrect),
+        (60_000, Confirmed(POSITION), StatusIsCorrect),
+        (
+            40_000,
+            Included(Position {
+                height: 3,
+                index: 0,
+            }),
+            StatusIsCorrect,
+        ),
+        (80_000, Included(POSITION), ConfirmedIsFinal),
+        (80_000, Confirmed(moved), ConfirmedIsFinal),
+    ] {
+        assert_broken(&[expected], |record| record.add_sample(at_ms, status));
+    }
+    for status in [Unknown, Pending, Confirmed(moved)] {
+        assert_broken(&[ConfirmedIsFinal], |record| {
+            record.get_submission().attempts[0].final_status = Some(status)
+        });
+    }
+}
