@@ -1,4 +1,4 @@
-//! Time and heap use per transaction at the peak of a surge, and the cost of an epoch transition.
+//! Time and heap use per transaction at the peak of a surge, and the cost of tracking stake.
 //!
 //! Run it with `cargo bench -p surge-ledger`. Heap figures exclude the allocator's overhead.
 
@@ -29,8 +29,8 @@ const CONTEXT: BatchContext = BatchContext {
 
 fn main() {
     measure_surge();
-    for account_count in [1_000, 100_000] {
-        measure_epoch_transition(account_count);
+    for account_count in [10_000, 100_000] {
+        measure_stake(account_count);
     }
 }
 
@@ -172,8 +172,40 @@ fn count_freed_bytes<T>(value: T) -> usize {
     before - get_heap_bytes()
 }
 
-fn measure_epoch_transition(account_count: usize) {
-    let create_hash = |index: usize| Hash28::digest(&index.to_be_bytes());
+fn create_hash(index: usize) -> Hash28 {
+    Hash28::digest(&index.to_be_bytes())
+}
+
+/// Returns a diff that spends `fund` and pays to each of the first 10,000 delegators.
+fn pay_delegators(
+    state: &LedgerState,
+    mut fund: (OutputReference, Output),
+    key: &ed25519::SecretKey,
+) -> Arc<LedgerDiff> {
+    let (parameters, address) = (LedgerParameters::default(), fund.1.address());
+    let mut batch = state.begin_batch(&parameters, CONTEXT);
+    for start in (0..10_000).step_by(100) {
+        let outputs = (start..start + 100).map(|index| {
+            let stake = Some(Credential::Key(create_hash(index)));
+            Output::new(
+                &Address::new(TEST_NETWORK_ID, address.payment_credential(), stake),
+                &Value::from_coin(1 << 21),
+            )
+        });
+        let builder = outputs.fold(
+            TransactionBuilder::new().add_input(fund.0, &fund.1),
+            TransactionBuilder::add_output,
+        );
+        let mut payment = builder.build(&parameters, &address, &[key]).unwrap();
+        batch
+            .apply(&verify_transaction(&payment.bytes).unwrap())
+            .unwrap();
+        fund = payment.outputs.pop().unwrap();
+    }
+    batch.finish().1
+}
+
+fn measure_stake(account_count: usize) {
     let pool_ids: Vec<_> = (0..1_000).map(|index| PoolId(create_hash(index))).collect();
     let create_account = |index: usize| {
         let pool_id = Some(pool_ids[index % pool_ids.len()]);
@@ -192,22 +224,19 @@ fn measure_epoch_transition(account_count: usize) {
         &Address::from_key(TEST_NETWORK_ID, &key.public_key()),
         &Value::from_coin(1 << 40),
     );
-    let reference = TransactionId::default().get_output_reference(0);
-    let fee_payment = TransactionBuilder::new()
-        .add_input(reference, &output)
-        .build_with_fee(output.coin(), &[&key]);
+    let fund = (TransactionId::default().get_output_reference(0), output);
     let accounts: Vec<_> = (0..account_count).map(create_account).collect();
-    let state = LedgerState::from_fixture([(reference, output)], &pool_ids, &accounts).unwrap();
-    let mut batch = state.begin_batch(&LedgerParameters::default(), CONTEXT);
-    batch
-        .apply(&verify_transaction(&fee_payment.bytes).unwrap())
-        .unwrap();
-    let state = pool_ids.iter().fold(batch.finish().0, |state, pool_id| {
-        state.record_block(pool_id)
-    });
+    let state = LedgerState::from_fixture([fund.clone()], &pool_ids, &accounts).unwrap();
+    let state = pool_ids
+        .iter()
+        .fold(state, |state, pool_id| state.record_block(pool_id));
+    let diff = pay_delegators(&state, fund, &key);
 
     let mut timers = Timers::default();
-    let next = timers.measure("begin_epoch", || state.begin_epoch(1));
+    let paid = timers
+        .measure("apply_diff, 10,000 paid", || state.apply_diff(&diff))
+        .unwrap();
+    let next = timers.measure("begin_epoch", || paid.begin_epoch(1));
     assert!(next.get_pots().rewards > 0);
     timers.measure("get_pool_stakes", || next.get_pool_stakes());
     let summary = timers.measure("encode summary", || codec::encode(&next.get_summary()));

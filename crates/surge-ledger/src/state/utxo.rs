@@ -33,13 +33,19 @@ impl FlatUtxo {
     }
 
     fn apply_diff(&mut self, diff: &LedgerDiff) {
-        for (reference, _) in diff.spent() {
-            self.outputs.remove(&reference);
+        let removals = diff.spent().map(|(reference, _)| (reference, None));
+        let insertions = diff
+            .created()
+            .map(|(reference, output)| (reference, Some(output)));
+        let mut updates: Vec<_> = removals.chain(insertions).collect();
+        // In key order, consecutive updates find their path through the tree in the CPU cache.
+        updates.sort_unstable_by(|left, right| left.0.cmp(&right.0));
+        for (reference, output) in updates {
+            match output {
+                Some(output) => self.outputs.insert(reference, output.clone()),
+                None => self.outputs.remove(&reference),
+            };
         }
-        self.outputs.extend(
-            diff.created()
-                .map(|(reference, output)| (reference, output.clone())),
-        );
         self.add_stake(&diff.totals);
     }
 }
