@@ -1,5 +1,7 @@
 //! Rules for stake accounts: registration, delegation and withdrawal.
 
+use std::collections::BTreeMap;
+
 use minicbor::{CborLen, Decode, Encode};
 
 use super::fixed_point::FixedPoint;
@@ -43,10 +45,6 @@ impl Account {
 }
 
 impl StakeState {
-    pub fn has_account(&self, credential: &Credential) -> bool {
-        self.accounts.get(credential).is_some()
-    }
-
     pub fn get_account_status(&self, credential: &Credential) -> Option<AccountStatus> {
         self.accounts.get(credential).map(|account| AccountStatus {
             deposit: account.deposit,
@@ -56,12 +54,33 @@ impl StakeState {
         })
     }
 
-    /// Adds `delta` to the stake of `credential`, if it is registered. The arithmetic wraps because
-    /// a speculative state spends outputs whose stake it never counted.
-    pub fn add_utxo_stake(&mut self, credential: &Credential, delta: i64) {
-        if let Ok(account) = self.require_account(credential) {
-            let stake = account.stake.wrapping_add_signed(delta);
-            self.move_stake(credential, account, Account { stake, ..account });
+    /// Adds `deltas` to the stake of the registered accounts and of their pools, and preserves
+    /// reward balances. The arithmetic wraps because a speculative state spends outputs whose stake
+    /// it never counted.
+    pub fn add_utxo_stake(&mut self, deltas: &BTreeMap<Credential, i64>) {
+        // Each pool's entry is hashed once, however many of its delegators changed.
+        let mut pool_deltas = BTreeMap::<PoolId, i64>::new();
+        for (credential, &delta) in deltas {
+            let Ok(old) = self.require_account(credential) else {
+                continue;
+            };
+            self.replace_account(
+                credential,
+                old,
+                Account {
+                    stake: old.stake.wrapping_add_signed(delta),
+                    ..old
+                },
+            );
+            if let Some(pool_id) = old.pool_id {
+                let total = pool_deltas.entry(pool_id).or_default();
+                *total = total.wrapping_add(delta);
+            }
+        }
+        for (pool_id, delta) in pool_deltas {
+            self.delegations.update(&pool_id, |entry| {
+                entry.stake = entry.stake.wrapping_add_signed(delta)
+            });
         }
     }
 
@@ -73,7 +92,7 @@ impl StakeState {
     ) -> Result<(), StakeError> {
         let deposit = environment.parameters.key_deposit;
         check_deposit(declared_deposit, deposit)?;
-        if self.has_account(credential) {
+        if self.accounts.get(credential).is_some() {
             return Err(StakeError::AccountAlreadyRegistered(*credential));
         }
         self.accounts.insert(
@@ -111,14 +130,14 @@ impl StakeState {
     ) -> Result<(), StakeError> {
         let account = self.require_account(credential)?;
         self.require_pool(pool_id)?;
-        self.move_stake(
-            credential,
-            account,
-            Account {
-                pool_id: Some(*pool_id),
-                ..account
-            },
-        );
+        let delegated = Account {
+            pool_id: Some(*pool_id),
+            ..account
+        };
+        // Removing last keeps the old pool's reward index available.
+        self.add_delegator(&delegated);
+        self.replace_account(credential, account, delegated);
+        self.remove_delegator(&account);
         Ok(())
     }
 
@@ -177,14 +196,11 @@ impl StakeState {
     }
 
     /// Replaces `old` by `new`, which differs in stake or pool, and preserves the reward balance.
-    fn move_stake(&mut self, credential: &Credential, old: Account, mut new: Account) {
-        // Adding first keeps the pool's entry, and so its index, when the pool is unchanged.
-        self.add_delegator(&new);
+    fn replace_account(&mut self, credential: &Credential, old: Account, mut new: Account) {
         new.reward_offset = old
             .reward_offset
             .wrapping_add(self.get_indexed_reward(&old))
             .wrapping_sub(self.get_indexed_reward(&new));
-        self.remove_delegator(&old);
         self.accounts.insert(*credential, new);
     }
 

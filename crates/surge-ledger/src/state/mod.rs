@@ -144,11 +144,7 @@ impl LedgerState {
     fn commit_diff(&self, diff: &Arc<LedgerDiff>) -> Self {
         let mut state = self.assume_diff(diff);
         state.fees += diff.fees;
-        for (credential, &delta) in &diff.totals.stake {
-            if state.stake.has_account(credential) {
-                Arc::make_mut(&mut state.stake).add_utxo_stake(credential, delta);
-            }
-        }
+        Arc::make_mut(&mut state.stake).add_utxo_stake(&diff.totals.stake);
         state
     }
 
