@@ -6,6 +6,8 @@
 mod connection;
 mod downlink;
 mod packet;
+#[cfg(test)]
+mod tests;
 mod uplink;
 
 use std::{

@@ -1,5 +1,8 @@
 //! Watches what an honest pool signs and sends, across restarts and lost disks.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use surge_consensus::{AnnouncementId, BlockHash, FollowUp, Round, VoteSubject};

@@ -1,0 +1,125 @@
+//! Partitions, silent stake, crashes and lost disks.
+
+use surge_testbed::record::{NodeEventKind, ReportedStatus};
+
+use crate::run::{Run, describe_fault, describe_surge};
+
+#[test]
+fn long_partition_confirms_nothing_and_converges() {
+    for rule in ["cip164", "pipelined"] {
+        let run = Run::new(&format!(
+            "rule = {rule:?}\n{}{}",
+            describe_surge(5, 100),
+            describe_fault("partition", 3..5, 40..340)
+        ));
+        for node in [0, 4] {
+            assert!(
+                run.count_adoptions(node, 42..340) >= 9,
+                "each side must be three times k deep"
+            );
+            assert_eq!(run.count_confirmations(node, 42..340), 0);
+            assert!(run.count_confirmations(node, 340..400) > 0);
+        }
+        assert!(run.simulation.metrics.get_sum("rolled_back_blocks_total") >= 2 * 9);
+        assert!(run.report.chain.max_convergence_s.unwrap() <= 60.0);
+    }
+}
+
+#[test]
+fn ebs_certify_while_20_percent_withhold_votes() {
+    let run = Run::new(&(describe_surge(5, 60) + &describe_fault("withhold_votes", 4..5, 0..100)));
+    run.assert_counted("faulty_actions_total", Some("withheld_vote"));
+    assert!(run.iter_ebs(0..80).count() >= 8);
+    assert!(
+        run.iter_ebs(0..80)
+            .all(|eb| eb.signer_stake * 5 == eb.total_stake * 4)
+    );
+    run.assert_all_landed();
+}
+
+#[test]
+fn lane_stops_and_recovers_when_26_percent_withhold_votes() {
+    let run =
+        Run::new(&(describe_surge(19, 70) + &describe_fault("withhold_votes", 14..19, 0..60)));
+    assert_eq!(run.iter_ebs(0..45).count(), 0);
+    let samples = run
+        .simulation
+        .record
+        .nodes
+        .iter()
+        .flat_map(|node| &node.samples);
+    assert!(
+        samples
+            .filter(|sample| sample.at_ms < run.plan.faults[0].end_ms)
+            .all(|sample| sample.certified_eb_count == 0)
+    );
+    assert!(
+        run.iter_blocks(0..60)
+            .filter(|block| !block.body.transactions().is_empty())
+            .count()
+            >= 4
+    );
+    assert!(run.iter_ebs(45..90).count() > 0);
+    run.assert_all_landed();
+}
+
+#[test]
+fn admissions_and_confirmations_survive_a_crash_of_every_node() {
+    let run = Run::new(&(describe_surge(5, 90) + &describe_fault("kill", 0..5, 70..75)));
+    assert!(run.count_confirmations(0, 0..70) > 0);
+    assert!(run.iter_admissions(60..70).count() > 20);
+    assert!(
+        run.iter_admissions(0..70)
+            .all(|attempt| matches!(attempt.final_status, Some(ReportedStatus::Confirmed(_))))
+    );
+    run.assert_all_landed();
+}
+
+#[test]
+fn node_with_a_damaged_disk_catches_up_before_it_answers() {
+    for kind in ["wipe_disk", "old_disk", "corrupt_disk"] {
+        // The node votes at 95 s, when a checkpoint round begins, and restarts within that round.
+        let run = Run::new(&(describe_surge(5, 110) + &describe_fault(kind, 4..5, 96..97)));
+        let until_synced = run
+            .iter_events(4, 97..200)
+            .take_while(|event| *event != NodeEventKind::Sync { is_synced: true });
+        let get_height = |event| match event {
+            NodeEventKind::Block { point, .. } => Some(point.height),
+            _ => None,
+        };
+        let height_at_crash = run.iter_events(0, 0..96).filter_map(get_height).max();
+        assert!(
+            until_synced.filter_map(get_height).max() >= height_at_crash,
+            "{kind}"
+        );
+        assert!(
+            run.report.chain.max_convergence_s.unwrap() <= 60.0,
+            "{kind}"
+        );
+    }
+}
+
+#[test]
+fn surge_lands_under_spam() {
+    let run = Run::new(&(describe_surge(6, 60) + &describe_fault("spam", 4..6, 0..60)));
+    for action in [
+        "junk_bundle",
+        "stale_announcement",
+        "replayed_vote",
+        "unknown_vote",
+    ] {
+        run.assert_counted("faulty_actions_total", Some(action));
+    }
+    run.assert_all_landed();
+    assert!(run.report.load.latency_s.p99.unwrap() <= 60.0);
+    assert!(run.report.chain.block_adoption_s.p95.unwrap() <= 1.25);
+}
+
+#[test]
+fn pool_with_a_skewed_clock_abstains_and_rejoins() {
+    let run = Run::new(
+        &(describe_surge(5, 60) + &describe_fault("clock_skew", 4..5, 10..40) + "skew_ms = 2500"),
+    );
+    run.assert_counted("eb_abstentions_total", Some("late_announcement"));
+    run.assert_all_landed();
+}

@@ -1,0 +1,7 @@
+//! Whole networks in virtual time. Every run also passes the checker and the signing audit.
+
+mod determinism;
+mod faults;
+mod regressions;
+mod run;
+mod scale_failures;
