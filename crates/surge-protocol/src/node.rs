@@ -98,8 +98,8 @@ impl Node {
         // Signing decisions below must see the chain's newest view and sync status.
         self.route_internal_events();
         let effects = &mut self.effects;
-        let signing_keys = self.pool_keys.as_ref().filter(|_| self.chain.is_synced());
-        if let Some(keys) = signing_keys {
+        let mut signing_keys = self.pool_keys.as_mut().filter(|_| self.chain.is_synced());
+        if let Some(keys) = &mut signing_keys {
             let sources = Sources {
                 view: self.chain.view(),
                 lane: &self.lane,
@@ -107,8 +107,12 @@ impl Node {
             };
             self.producer.handle_tick(effects, sources, keys);
         }
-        self.finality
-            .handle_tick(effects, self.chain.view(), &mut self.votes, signing_keys);
+        self.finality.handle_tick(
+            effects,
+            self.chain.view(),
+            &mut self.votes,
+            signing_keys.as_deref(),
+        );
         self.lane.handle_tick(effects);
         self.votes.handle_tick(effects);
         self.mempool.handle_tick(effects);
@@ -135,7 +139,8 @@ impl Node {
     }
 
     fn handle_submission(&mut self, id: SubmissionId, transaction: Arc<VerifiedTransaction>) {
-        let error = if !self.chain.is_synced() {
+        // A trailing node would mistake its own backlog for overload of the network.
+        let error = if !self.chain.is_synced() || self.lane.is_trailing() {
             SubmitError::NotSynced
         } else if self.is_disk_low {
             SubmitError::DiskFull

@@ -44,6 +44,9 @@ use crate::{
 /// How often branches are recomputed without an event, to notice deadlines.
 const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 
+/// A node trails the lane if it has not validated a certified EB of this age.
+const TRAILING_AGE: Duration = Duration::from_secs(9);
+
 /// What the lane reports to the other components.
 #[derive(Debug)]
 pub(crate) enum LaneEvent {
@@ -66,6 +69,7 @@ pub(crate) struct Lane {
     config: Arc<ChainConfig>,
     view: Arc<ChainView>,
     is_synced: bool,
+    is_trailing: bool,
     /// The node votes for no announcement whose slot began at or before this time.
     signing_floor: Timestamp,
     graph: AnnouncementGraph,
@@ -96,6 +100,7 @@ impl Lane {
             config,
             view,
             is_synced: false,
+            is_trailing: false,
             graph: AnnouncementGraph::default(),
             equivocations: EquivocationDetector::default(),
             traffic: TrafficBucket::default(),
@@ -128,15 +133,24 @@ impl Lane {
             .validated()
     }
 
+    /// Returns whether the node lacks data that a quorum validated several seconds ago.
+    pub fn is_trailing(&self) -> bool {
+        self.is_trailing
+    }
+
     pub fn set_synced(&mut self, is_synced: bool) {
         self.is_synced = is_synced;
     }
 
     pub fn set_chain(&mut self, effects: &Effects, view: Arc<ChainView>) {
+        // An honest producer may miss or cut an uncertified EB, and with it all descendants.
+        let branch = self.select_branch(effects.now, view.tip().slot).into_iter();
+        let certified_ids: Vec<_> = branch
+            .map_while(|entry| entry.certificate.as_ref().map(|_| entry.id))
+            .collect();
         let mut conflicting_blocks = BTreeMap::new();
         for entry in self.graph.entries.values_mut() {
-            // An honest producer may not have seen an uncertified EB.
-            if update_conflict(entry, &view) && entry.certificate.is_some() {
+            if update_conflict(entry, &view) && certified_ids.contains(&entry.id) {
                 conflicting_blocks.extend(
                     entry
                         .conflicting_block
@@ -367,6 +381,9 @@ impl Lane {
             .iter()
             .map_while(|entry| Some((entry.id, entry.validated()?.clone())))
             .collect();
+        self.is_trailing = selected
+            .get(validated.len())
+            .is_some_and(|entry| entry.time + TRAILING_AGE <= now);
         let ids = Some(validated.iter().map(|(id, _)| *id).collect());
         if self.reported_branch != ids {
             self.reported_branch = ids;

@@ -19,6 +19,9 @@ use crate::{
     mempool::Mempool,
 };
 
+/// A draft starts this long before its slot, which takes selection out of the block's diffusion time.
+const DRAFT_LEAD: Duration = Duration::from_millis(500);
+
 /// A draft for a slot, or `None` if a follow-up would be empty.
 #[derive(Clone, Debug)]
 pub struct ProductionJobResult {
@@ -56,6 +59,8 @@ pub(crate) struct Producer {
     checked_slot: Slot,
     /// When the running draft job was spawned.
     draft_start_time: Option<Timestamp>,
+    /// A finished draft that waits for its slot to begin.
+    ready: Option<(Slot, Box<Draft>)>,
     unwritten: VecDeque<(WriteTicket, Product)>,
     forged_count: u64,
     max_draft_duration: Duration,
@@ -68,20 +73,24 @@ impl Producer {
             checked_slot: config.get_slot(signing_floor),
             config,
             draft_start_time: None,
+            ready: None,
             unwritten: VecDeque::new(),
             forged_count: 0,
             max_draft_duration: Duration::ZERO,
         }
     }
 
-    /// Starts a draft if the pool leads a new slot, or a follow-up of its block is due.
-    pub fn handle_tick(&mut self, effects: &mut Effects, sources: Sources, keys: &PoolKeys) {
+    /// Signs a draft whose slot has begun, and starts one if the pool leads an upcoming slot or a
+    /// follow-up of its block is due.
+    pub fn handle_tick(&mut self, effects: &mut Effects, sources: Sources, keys: &mut PoolKeys) {
+        self.release_draft(effects, sources, keys);
         let current_slot = self.config.get_slot(effects.now);
         // A block that is later than Δ would only cause a fork.
         self.checked_slot = self
             .checked_slot
             .max(current_slot.saturating_sub(self.config.consensus.delta_slots));
-        while self.checked_slot < current_slot
+        while self.checked_slot < self.config.get_slot(effects.now + DRAFT_LEAD)
+            && self.ready.is_none()
             && self.draft_start_time.is_none()
             && self.unwritten.is_empty()
         {
@@ -93,7 +102,6 @@ impl Producer {
         }
     }
 
-    /// Signs a draft and writes the signature.
     pub fn handle_job_result(
         &mut self,
         effects: &mut Effects,
@@ -105,20 +113,35 @@ impl Producer {
         self.max_draft_duration = self
             .max_draft_duration
             .max(effects.now.duration_since(start_time));
-        let tip = sources.view.tip();
-        let signed = match draft.map(|draft| *draft) {
-            Some(Draft::Block { header, .. })
-                if header.parent_hash != tip.hash && tip.slot < slot =>
-            {
+        self.ready = draft.map(|draft| (slot, draft));
+        self.release_draft(effects, sources, keys);
+    }
+
+    /// Signs the finished draft once its slot has begun. A new tip discards or restarts it.
+    fn release_draft(&mut self, effects: &mut Effects, sources: Sources, keys: &mut PoolKeys) {
+        let Some((slot, draft)) = self.ready.take() else {
+            return;
+        };
+        let (tip, current_slot) = (sources.view.tip(), self.config.get_slot(effects.now));
+        match &*draft {
+            _ if slot + 2 * self.config.consensus.delta_slots < current_slot => {}
+            Draft::FollowUp { anchor, .. } if anchor.hash() != tip.hash => {}
+            Draft::Block { header, .. } if header.parent_hash != tip.hash && tip.slot < slot => {
                 self.start_block(effects, sources, keys, slot);
-                return;
             }
-            Some(Draft::Block {
+            _ if current_slot < slot => self.ready = Some((slot, draft)),
+            _ => self.sign_draft(effects, keys, slot, *draft),
+        }
+    }
+
+    fn sign_draft(&mut self, effects: &mut Effects, keys: &mut PoolKeys, slot: Slot, draft: Draft) {
+        let signed = match draft {
+            Draft::Block {
                 header,
                 body,
                 leader_proof,
                 data,
-            }) => Header::sign(&self.config, header, &body, leader_proof, keys)
+            } => Header::sign(&self.config, header, &body, leader_proof, keys)
                 .map(|header| {
                     (
                         SignedKind::Header,
@@ -127,27 +150,24 @@ impl Producer {
                     )
                 })
                 .map_err(|error| error.to_string()),
-            Some(Draft::FollowUp {
+            Draft::FollowUp {
                 announcement,
                 anchor,
                 data,
-            }) if anchor.hash() == tip.hash => {
-                FollowUp::sign(&self.config, announcement, &anchor, keys)
-                    .map(|follow_up| {
-                        let bytes = Bytes::from(codec::encode(&follow_up));
-                        (
-                            SignedKind::FollowUp,
-                            bytes,
-                            Product::FollowUp {
-                                follow_up,
-                                slot,
-                                data,
-                            },
-                        )
-                    })
-                    .map_err(|error| error.to_string())
-            }
-            Some(Draft::FollowUp { .. }) | None => return,
+            } => FollowUp::sign(&self.config, announcement, &anchor, keys)
+                .map(|follow_up| {
+                    let bytes = Bytes::from(codec::encode(&follow_up));
+                    (
+                        SignedKind::FollowUp,
+                        bytes,
+                        Product::FollowUp {
+                            follow_up,
+                            slot,
+                            data,
+                        },
+                    )
+                })
+                .map_err(|error| error.to_string()),
         };
         match signed {
             Ok((kind, bytes, product)) => {
