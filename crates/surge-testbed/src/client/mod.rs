@@ -57,6 +57,9 @@ struct SubmissionKey {
 
 /// The clients of one run, and what they have observed.
 pub struct Client {
+    /// For a load that was prepared in advance: later rows spend the outputs of a refused row, so it
+    /// is sent until a node admits it. It still counts as refused.
+    pub resends_refused_rows: bool,
     rows: Vec<RowRecord>,
     rows_by_transaction: HashMap<TransactionId, u32>,
     nodes: Vec<ObservedNode>,
@@ -96,6 +99,7 @@ impl Client {
             unanswered_request_count: 0,
             refusals: VecDeque::new(),
             refused_count: 0,
+            resends_refused_rows: false,
             blocks: HashMap::new(),
             chain: Vec::new(),
             status_queries: VecDeque::new(),

@@ -28,7 +28,9 @@ impl Outcome {
             .submissions
             .iter()
             .flat_map(|submission| &submission.attempts);
-        if row
+        if was_overloaded(row) {
+            Self::Refused
+        } else if row
             .submissions
             .iter()
             .any(|submission| submission.landing.is_some())
@@ -44,6 +46,16 @@ impl Outcome {
             Self::Unresolved
         }
     }
+}
+
+/// Returns whether every transaction of `row` got a 425 before any node admitted it.
+fn was_overloaded(row: &RowRecord) -> bool {
+    row.submissions.iter().all(|submission| {
+        let answers = submission.attempts.iter().map(|attempt| attempt.answer);
+        answers
+            .take_while(|&answer| answer != Answer::Admitted)
+            .any(|answer| answer == Answer::Overloaded)
+    })
 }
 
 /// Times by node and then by height minus one.
@@ -110,6 +122,9 @@ impl Timeline {
 }
 
 fn compute_latency_ms(times: &BlockTimes, row: &RowRecord) -> Option<RunTime> {
+    if was_overloaded(row) {
+        return None;
+    }
     let get_report_time = |submission: &Submission| {
         let index = (submission.landing?.position.height as usize).checked_sub(1)?;
         // A client whose admission was lost with the response watches the last node that it tried.

@@ -182,7 +182,7 @@ impl Client {
             Answer::Admitted => return,
             Answer::Unavailable | Answer::NoResponse => true,
             Answer::Invalid => attempt.answered_ms < attempt.sent_ms + INVALID_RETRY_MS,
-            Answer::Overloaded => submission.is_admitted(),
+            Answer::Overloaded => submission.is_admitted() || self.resends_refused_rows,
         };
         if should_retry {
             self.retry_queue.insert(key);

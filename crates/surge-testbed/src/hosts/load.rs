@@ -122,6 +122,7 @@ fn start_driver(
     let config = plan.create_genesis(options.start_time_s).build_config()?;
     let genesis_hash = config.genesis_hash;
     let mut client = Client::new(plan);
+    client.resends_refused_rows = true;
     let mut stored_rows = Vec::new();
     if state_file.exists() {
         let record = HostRecord::read(state_file)?;
