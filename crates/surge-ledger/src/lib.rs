@@ -39,8 +39,8 @@ pub use state::{
     BatchContext, Lane, LedgerBatch, LedgerDiff, LedgerState, LedgerSummary, TransactionIdSet,
 };
 pub use transaction::{
-    MAX_TRANSACTION_BYTES, VerifiedTransaction, compute_transaction_id, verify_transaction,
-    verify_transactions,
+    MAX_TRANSACTION_BYTES, VerifiedTransaction, compute_transaction_id, restore_transaction,
+    verify_transaction, verify_transactions,
 };
 pub use types::{Coin, Epoch, OutputReference, PoolId, Slot, TransactionId};
 pub use value::{AssetId, Value};

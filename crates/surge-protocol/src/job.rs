@@ -12,6 +12,8 @@ pub mod cost {
 
     /// Decoding a transaction and batch-verifying its signatures.
     pub const VERIFY_TRANSACTION: Duration = Duration::from_micros(45);
+    /// Decoding the transactions of a stored bundle.
+    pub const RESTORE_BUNDLE: Duration = Duration::from_micros(100);
     /// Applying a transaction to a ledger batch without hashing.
     pub const SELECT_TRANSACTION: Duration = Duration::from_micros(4);
     /// Applying a transaction and updating the state hash.

@@ -6,10 +6,10 @@ use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use surge_consensus::{
     AnnouncementId, AppliedBlock, BlockBody, BlockHash, Bundle, BundleHash, CheckpointCertificate,
-    EbHash, Header, Height, Manifest,
+    EbHash, Header, Height, Manifest, VerifiedBundle,
 };
 use surge_crypto::Hash32;
-use surge_ledger::{Coin, Slot, TransactionId};
+use surge_ledger::{Coin, Slot, TransactionId, restore_transaction};
 
 /// Position of a write in the order of all writes since the node started. The first is 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -197,6 +197,22 @@ pub trait Store: Send + Sync {
 
     /// Returns the [`Record::Finalized`] with the greatest source height up to `max_height`.
     fn get_finality_proof(&self, max_height: Height) -> Option<CheckpointCertificate>;
+}
+
+/// Reads a bundle without verifying its signatures again, which is most of the work of a restart.
+/// Only verified bundles are written, and the store checks what it returns against `hash`.
+pub(crate) fn restore_bundle(store: &dyn Store, hash: BundleHash) -> Option<Arc<VerifiedBundle>> {
+    let Object::Bundle(bundle) = store.get_object(&ObjectKey::Bundle(hash))? else {
+        return None;
+    };
+    let transactions = bundle
+        .transactions()
+        .iter()
+        .map(|bytes| restore_transaction(bytes).ok());
+    Some(Arc::new(VerifiedBundle {
+        transactions: transactions.collect::<Option<_>>()?,
+        bundle,
+    }))
 }
 
 /// What a node reads from its store when it starts.

@@ -8,7 +8,9 @@ pub(crate) mod witness_set;
 
 use bytes::Bytes;
 use surge_crypto::{Hash28, Hash32};
-pub use verify::{compute_transaction_id, verify_transaction, verify_transactions};
+pub use verify::{
+    compute_transaction_id, restore_transaction, verify_transaction, verify_transactions,
+};
 
 use crate::script::ScriptContext;
 use crate::{Coin, Credential, Output, OutputReference, Slot, StakeAction, TransactionId};

@@ -34,6 +34,12 @@ pub fn verify_transaction(bytes: &Bytes) -> Result<Arc<VerifiedTransaction>, Tra
     Candidate::decode(bytes)?.verify(false)
 }
 
+/// Decodes a transaction whose exact bytes this node has verified before, without verifying its
+/// Ed25519 signatures again.
+pub fn restore_transaction(bytes: &Bytes) -> Result<Arc<VerifiedTransaction>, TransactionError> {
+    Candidate::decode(bytes)?.verify(true)
+}
+
 /// Hashes the body of an encoded transaction without validating its contents.
 pub fn compute_transaction_id(bytes: &[u8]) -> Result<TransactionId, TransactionError> {
     Ok(Envelope::split(bytes)?.compute_id())

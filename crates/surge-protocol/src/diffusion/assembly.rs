@@ -6,15 +6,12 @@ use foldhash::{HashMap, fast::RandomState};
 use indexmap::IndexMap;
 use rand::Rng;
 use surge_consensus::{
-    Bundle, BundleHash, EbData, EbReference, MAX_BUNDLE_BYTES, Manifest, Timestamp, VerifiedBundle,
+    BundleHash, EbData, EbReference, MAX_BUNDLE_BYTES, Manifest, Timestamp, VerifiedBundle,
 };
 use surge_ledger::Slot;
 
-use super::{
-    Diffusion, DiffusionEvent, DiffusionJobResult, EbStatus, relay::Verification,
-    serving::read_bundle, sources::Sources,
-};
-use crate::{Effects, Job, JobClass, Object, ObjectKey, Priority, cost};
+use super::{Diffusion, DiffusionEvent, DiffusionJobResult, EbStatus, sources::Sources};
+use crate::{Effects, Job, JobClass, Object, ObjectKey, Priority, cost, store::restore_bundle};
 
 /// The newest bundles of a new EB are still spreading, and peers will offer them. Until the EB is
 /// this old, asking a peer that made no offer would mostly fail.
@@ -111,16 +108,15 @@ impl Diffusion {
         &mut self,
         effects: &mut Effects,
         eb: &EbReference,
-        bundles: Vec<Bundle>,
+        bundles: Vec<Arc<VerifiedBundle>>,
     ) {
         if let Some(collection) = self.get_collection(eb) {
             collection.is_disk_checked = true;
         }
-        for bundle in bundles {
-            if !self.verifications.contains_key(&bundle.hash())
-                && self.is_bundle_missing(bundle.hash())
-            {
-                self.start_verification(effects, bundle, Verification::default());
+        for verified in bundles {
+            if self.is_bundle_missing(verified.bundle.hash()) {
+                self.mark_known(effects.now, verified.bundle.hash().into());
+                self.accept_bundle(effects, verified);
             }
         }
     }
@@ -248,11 +244,11 @@ fn create_disk_check_job(eb: EbReference, hashes: Vec<BundleHash>) -> Job {
     Job::new(
         "read_bundles",
         JobClass::Lane,
-        cost::READ_RECORD * hashes.len() as u32,
+        (cost::READ_RECORD + cost::RESTORE_BUNDLE) * hashes.len() as u32,
         move |context| {
             let bundles = hashes
                 .into_iter()
-                .filter_map(|hash| read_bundle(context.store, hash));
+                .filter_map(|hash| restore_bundle(context.store, hash));
             DiffusionJobResult::BundlesRead(eb, bundles.collect())
         },
     )

@@ -97,7 +97,7 @@ pub enum DiffusionEvent {
 pub enum DiffusionJobResult {
     BundleVerified(BundleHash, Result<Arc<VerifiedBundle>, BundleError>),
     /// Those missing bundles of an EB that the disk holds.
-    BundlesRead(EbReference, Vec<Bundle>),
+    BundlesRead(EbReference, Vec<Arc<VerifiedBundle>>),
     BundlesReadForPeer {
         peer: PeerId,
         priority: Priority,

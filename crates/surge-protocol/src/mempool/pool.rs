@@ -6,7 +6,7 @@ use foldhash::fast::RandomState;
 use indexmap::{IndexMap, IndexSet};
 use surge_consensus::{
     AppliedBlock, BundleHash, ChainConfig, MAX_BUNDLE_TRANSACTIONS, Manifest, ManifestEntry,
-    Timestamp, VerifiedBundle, verify_bundles,
+    Timestamp, VerifiedBundle,
 };
 use surge_ledger::{Output, OutputReference, Slot, TransactionId, VerifiedTransaction};
 
@@ -14,7 +14,7 @@ use super::{
     JobOutput, MempoolJobResult,
     segments::{Change, Segment, Views, iter_block_segments},
 };
-use crate::{Effects, Job, JobClass, Object, ObjectKey, cost};
+use crate::{Effects, Job, JobClass, cost, store::restore_bundle};
 
 /// Wire size of all bundles above which ordinary ones are ignored. A surge holds about 35 MB.
 const MAX_ORDINARY_BYTES: u64 = 96_000_000;
@@ -316,29 +316,24 @@ impl BundlePool {
             .entries()
             .iter()
             .filter(|entry| !self.entries.contains_key(&entry.bundle));
-        let transaction_count: usize = dropped.clone().map(|entry| entry.selection.len()).sum();
-        let keys: IndexSet<_> = dropped
-            .map(|entry| ObjectKey::Bundle(entry.bundle))
-            .collect();
-        if keys.is_empty() {
+
+        let hashes: IndexSet<_> = dropped.map(|entry| entry.bundle).collect();
+        if hashes.is_empty() {
             return;
         }
         let (config, slot) = (self.config.clone(), self.config.get_slot(effects.now));
-        let cost = cost::VERIFY_TRANSACTION * transaction_count as u32;
+        let cost = (cost::READ_RECORD + cost::RESTORE_BUNDLE) * hashes.len() as u32;
         effects.spawn(Job::new(
             "load_lost_bundles",
             JobClass::Lane,
             cost,
             move |context| {
-                let read_bundle = |key| match context.store.get_object(key)? {
-                    Object::Bundle(bundle) if !bundle.is_expired(&config, slot) => Some(bundle),
-                    _ => None,
-                };
-                let bundles: Vec<_> = keys.iter().filter_map(read_bundle).collect();
+                let bundles = hashes
+                    .iter()
+                    .filter_map(|&hash| restore_bundle(context.store, hash));
                 MempoolJobResult(JobOutput::Bundles(
-                    verify_bundles(&config, &bundles)
-                        .into_iter()
-                        .flatten()
+                    bundles
+                        .filter(|verified| !verified.bundle.is_expired(&config, slot))
                         .collect(),
                 ))
             },
