@@ -20,7 +20,10 @@ pub(super) const MAX_PREFETCH_BLOCK_COUNT: usize = 32;
 const MAX_PREFETCH_BYTES: u64 = 16_000_000;
 /// EBs are fetched before their certificates are verified only under this many verified headers.
 const MIN_PREFETCH_DEPTH: Height = 3;
-/// Older blocks are history, which peers serve only with spare capacity.
+/// Older blocks are history, which peers serve only with spare capacity. In a surge a busy peer
+/// has none, so the blocks of a short outage must rank with the certified data that they commit.
+const HISTORY_AGE: Duration = Duration::from_secs(180);
+/// Older blocks no longer count toward the diffusion time of the chain.
 pub(super) const RECENT_BLOCK_AGE: Duration = Duration::from_secs(6);
 
 /// The unapplied blocks that the node works on.
@@ -101,14 +104,13 @@ impl Adoption {
         let mut demanded_bytes = 0;
         for header in &self.candidates {
             let hash = header.hash();
-            let is_recent =
-                effects.now <= self.config.get_slot_start(header.slot) + RECENT_BLOCK_AGE;
-            let select_priority = |priority| {
-                if is_recent {
-                    priority
-                } else {
-                    Priority::History
-                }
+            let age = effects
+                .now
+                .duration_since(self.config.get_slot_start(header.slot));
+            let select_priority = |priority| match age {
+                _ if age <= RECENT_BLOCK_AGE => priority,
+                _ if age <= HISTORY_AGE => Priority::Certified,
+                _ => Priority::History,
             };
             step.demand
                 .bodies
