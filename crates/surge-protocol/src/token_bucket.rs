@@ -50,6 +50,11 @@ impl TokenBucket {
         self.scaled_level += i128::from(count) * SCALE;
     }
 
+    /// Forgives any overdraft beyond `max_count` tokens.
+    pub fn limit_debt(&mut self, max_count: u64) {
+        self.scaled_level = self.scaled_level.max(-i128::from(max_count) * SCALE);
+    }
+
     fn refill(&mut self, now: Timestamp) {
         let elapsed_us = i128::from(now.0.saturating_sub(self.refilled_at.0));
         let scaled_level = self

@@ -25,7 +25,10 @@ const TOTAL_WINDOW: Duration = Duration::from_millis(600);
 /// Beyond this uplink queue, a peer that has used up its share is refused.
 const BUSY_QUEUE_DELAY: Duration = Duration::from_millis(700);
 /// Beyond this uplink queue, everything but bodies is refused.
-const MAX_QUEUE_DELAY: Duration = Duration::from_secs(2);
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(1_200);
+
+/// Beyond this uplink queue, requests that get only spare capacity are refused.
+const MAX_HISTORY_QUEUE_DELAY: Duration = Duration::from_millis(300);
 
 #[derive(Debug)]
 pub(super) struct Mesh {
@@ -35,7 +38,9 @@ pub(super) struct Mesh {
     link_bytes_per_s: u64,
     /// Paces requests to the rate of the downlink.
     pub downlink: TokenBucket,
+    /// Estimated bytes that wait for the uplink, above and at [`Priority::History`].
     uplink_queue_bytes: u64,
+    history_queue_bytes: u64,
     slow_peers: Vec<PeerId>,
     pub timeout_count: u64,
     pub refusal_count: u64,
@@ -55,6 +60,7 @@ impl Mesh {
             link_bytes_per_s,
             downlink: TokenBucket::new(rate, count_goodput_bytes(link_bytes_per_s, REQUEST_BURST)),
             uplink_queue_bytes: 0,
+            history_queue_bytes: 0,
             slow_peers: Vec::new(),
             timeout_count: 0,
             refusal_count: 0,
@@ -62,11 +68,11 @@ impl Mesh {
         }
     }
 
-    pub fn add_peer(&mut self, id: PeerId, info: &PeerInfo) {
+    pub fn add_peer(&mut self, now: Timestamp, id: PeerId, info: &PeerInfo) {
         let Some(index) = (!self.members).iter().next() else {
             return;
         };
-        let peer = Peer::new(id, info, self.link_bytes_per_s);
+        let peer = Peer::new(now, id, info, self.link_bytes_per_s);
         match self.peers.get_mut(index) {
             Some(entry) => *entry = peer,
             None => self.peers.push(peer),
@@ -134,10 +140,11 @@ impl Mesh {
     /// that wait for a stalled peer, although they delay no other peer.
     pub fn drain_uplink_queue(&mut self, effects: &Effects) {
         let sent_bytes = count_goodput_bytes(self.link_bytes_per_s, TICK_INTERVAL);
-        self.uplink_queue_bytes = self
-            .uplink_queue_bytes
+        let total_bytes = (self.uplink_queue_bytes + self.history_queue_bytes)
             .saturating_sub(sent_bytes)
             .min(effects.uplink_queue_bytes);
+        self.history_queue_bytes = self.history_queue_bytes.min(total_bytes);
+        self.uplink_queue_bytes = total_bytes - self.history_queue_bytes;
     }
 
     pub fn send_control(&self, effects: &mut Effects, index: PeerIndex, message: DiffusionMessage) {
@@ -151,7 +158,11 @@ impl Mesh {
         priority: Priority,
         message: DiffusionMessage,
     ) {
-        self.uplink_queue_bytes += minicbor::len(&message) as u64;
+        let queue_bytes = match priority {
+            Priority::History => &mut self.history_queue_bytes,
+            _ => &mut self.uplink_queue_bytes,
+        };
+        *queue_bytes += minicbor::len(&message) as u64;
         effects.send(self[index].id, priority, message);
     }
 
@@ -165,6 +176,14 @@ impl Mesh {
         bytes: u64,
     ) -> Option<Priority> {
         let queue_delay = self.get_uplink_queue_delay();
+        if priority == Priority::History
+            || priority != Priority::Block && !self[index].credit.try_take(now, bytes)
+        {
+            let has_room = queue_delay + self.get_transfer_time(self.history_queue_bytes)
+                < MAX_HISTORY_QUEUE_DELAY;
+            self.refusal_count += u64::from(!has_room);
+            return has_room.then_some(Priority::History);
+        }
         let is_within_share = self[index]
             .get_service_allowance(priority)
             .try_take(now, bytes);

@@ -17,6 +17,7 @@ mod message;
 mod offers;
 mod origins;
 mod peer;
+mod publishing;
 mod relay;
 mod requests;
 mod serving;
@@ -47,6 +48,7 @@ use self::{
     mesh::Mesh,
     offers::OfferTable,
     origins::Origins,
+    publishing::Publisher,
     relay::{MAX_PENDING_VERIFICATIONS, Verification},
     requests::RequestTable,
     writer::ObjectWriter,
@@ -58,10 +60,6 @@ use crate::{
 
 /// Period of timeouts, evictions and batched writes.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
-/// An origin pushes more than one copy of a bundle only while its pushes use less than this share
-/// of its uplink, or this burst size.
-const PUSH_LINK_DIVISOR: u64 = 2;
-const PUSH_BURST_BYTES: u64 = 100_000;
 /// Share of the downlink, and burst size, that probes for the data of uncertified EBs may reserve.
 const PROBE_LINK_DIVISOR: u64 = 20;
 const PROBE_BURST_BYTES: u64 = 100_000;
@@ -125,9 +123,7 @@ pub struct Diffusion {
     /// The demanded bodies and EBs, most urgent first.
     bodies: Vec<BlockHash>,
     assemblies: IndexMap<EbReference, Assembly>,
-    /// Own bundles, with the time at which to offer each.
-    delayed_offers: VecDeque<(Timestamp, Bundle)>,
-    push_allowance: TokenBucket,
+    publisher: Publisher,
     probe_allowance: TokenBucket,
     writer: ObjectWriter,
     events: VecDeque<DiffusionEvent>,
@@ -153,11 +149,7 @@ impl Diffusion {
             chunks: ChunkExchange::new(settings.link_bytes_per_s),
             bodies: Vec::new(),
             assemblies: IndexMap::new(),
-            delayed_offers: VecDeque::new(),
-            push_allowance: TokenBucket::new(
-                settings.link_bytes_per_s / PUSH_LINK_DIVISOR,
-                PUSH_BURST_BYTES,
-            ),
+            publisher: Publisher::new(settings.link_bytes_per_s),
             probe_allowance: TokenBucket::new(
                 settings.link_bytes_per_s / PROBE_LINK_DIVISOR,
                 PROBE_BURST_BYTES,
@@ -172,7 +164,7 @@ impl Diffusion {
     }
 
     pub fn add_peer(&mut self, effects: &mut Effects, peer: PeerId, info: &PeerInfo) {
-        self.mesh.add_peer(peer, info);
+        self.mesh.add_peer(effects.now, peer, info);
         let salt = self.cache.origins.salt();
         effects.send(
             peer,
@@ -192,6 +184,7 @@ impl Diffusion {
             .values_mut()
             .for_each(|verification| verification.holders.remove(peer));
         self.offers.remove_peer(peer);
+        self.publisher.remove_peer(peer);
         self.chunks.remove_peer(peer);
         self.mesh.remove_peer(peer);
     }
@@ -277,6 +270,7 @@ impl Diffusion {
             self.offers
                 .remove_expired(now, |offer| self.cache.origins.get_rank(offer).is_none());
             self.writer.flush(effects);
+            self.follow_up_pushes(effects);
         }
         self.chunks.handle_tick(effects, &mut self.mesh);
         if self.verifications.len() < MAX_PENDING_VERIFICATIONS {

@@ -13,11 +13,6 @@ use crate::{Effects, Job, JobClass, Object, PeerId, Priority, cost};
 
 /// Offers to one peer are coalesced for this long, unless a request to it carries them earlier.
 const OFFER_INTERVAL: Duration = Duration::from_millis(100);
-/// Most peers to which an origin pushes a bundle.
-const MAX_PUSH_COUNT: usize = 3;
-/// An origin offers a pushed bundle only after this delay, by which the mesh has normally spread
-/// it. Offering it at once would make a busy gateway upload every bundle to every peer.
-const ORIGIN_OFFER_DELAY: Duration = Duration::from_secs(2);
 /// Tolerated clock skew of an origin. A bundle from further in the future is not relayed.
 const MAX_CLOCK_SKEW: Duration = Duration::from_secs(10);
 /// Most bundles that wait for verification before requests pause and pushed bundles are dropped.
@@ -32,34 +27,6 @@ pub(super) struct Verification {
 }
 
 impl Diffusion {
-    /// Stores and pushes a bundle that this node has sealed.
-    pub fn publish_bundle(&mut self, effects: &mut Effects, verified: Arc<VerifiedBundle>) {
-        let bundle = &verified.bundle;
-        let mut holders = PeerSet::default();
-        let mut targets = self.mesh.shuffle_push_targets(effects, self.mesh.members());
-        targets.truncate(MAX_PUSH_COUNT);
-        targets.sort_by_key(|&peer| self.mesh[peer].queue_delay);
-        for peer in targets {
-            if self
-                .push_allowance
-                .try_take(effects.now, bundle.size().into())
-                || holders.is_empty()
-            {
-                self.mesh.send_data(
-                    effects,
-                    peer,
-                    Priority::Uncertified,
-                    DiffusionMessage::Bundle(bundle.clone()),
-                );
-                holders.insert(peer);
-            }
-        }
-        self.delayed_offers
-            .push_back((effects.now + ORIGIN_OFFER_DELAY, bundle.clone()));
-        self.store_bundle(bundle);
-        self.accept_bundle(effects, verified);
-    }
-
     pub(super) fn handle_subscription(
         &mut self,
         effects: &mut Effects,
@@ -85,6 +52,7 @@ impl Diffusion {
     ) {
         for offer in offers.into_iter().take(MAX_OFFERS_PER_PEER) {
             if self.cache.is_known(offer.id()) {
+                self.publisher.record_offer(peer, offer.id());
                 self.mesh[peer]
                     .unsent_offers
                     .retain(|unsent| unsent.id() != offer.id());
@@ -111,6 +79,7 @@ impl Diffusion {
         let is_useful = !self.verifications.contains_key(&hash)
             && (self.is_bundle_missing(hash) || self.is_new_loose_bundle(now, &bundle));
         if is_useful {
+            self.mesh[peer].record_delivery(size);
             let holders = self.offers.get_holders(id) | PeerSet::from_index(peer);
             self.start_verification(
                 effects,
@@ -182,12 +151,6 @@ impl Diffusion {
     /// Sends the coalesced requests, and the offers that are due.
     pub(super) fn send_inventories(&mut self, effects: &mut Effects) {
         let now = effects.now;
-        while let Some((_, bundle)) = self
-            .delayed_offers
-            .pop_front_if(|(due_at, _)| *due_at <= now)
-        {
-            self.queue_offers(now, &bundle, PeerSet::default());
-        }
         for index in self.mesh.members().iter() {
             let peer = &self.mesh[index];
             let are_offers_due = !peer.unsent_offers.is_empty()
@@ -234,7 +197,7 @@ impl Diffusion {
         self.add_to_assemblies(effects, &verified);
     }
 
-    fn queue_offers(&mut self, now: Timestamp, bundle: &Bundle, holders: PeerSet) {
+    pub(super) fn queue_offers(&mut self, now: Timestamp, bundle: &Bundle, holders: PeerSet) {
         if !self.is_current(now, bundle) {
             return;
         }

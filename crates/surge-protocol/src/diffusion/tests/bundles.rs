@@ -36,6 +36,25 @@ fn each_bundle_reaches_each_node_once() {
 }
 
 #[test]
+fn busy_origin_uploads_about_one_copy_and_recovers_lost_pushes() {
+    let mut network = Network::create_ring(20, 6);
+    network.nodes[1].filter_message = |_| None;
+    for _ in 0..120 {
+        let bundle = network.create_bundle(0, 32);
+        network.nodes[0].publish_bundle(bundle);
+        network.run_for_ms(25);
+    }
+    network.run_for_ms(5_000);
+    assert!(
+        network.nodes[2..]
+            .iter()
+            .all(|node| node.list_bundles().len() == 120)
+    );
+    let upload_count = network.nodes[0].sent_bundle_count;
+    assert!(upload_count < 150, "the origin sent {upload_count} bundles");
+}
+
+#[test]
 fn new_peer_is_offered_the_loose_bundles() {
     let mut network = Network::new(2);
     let bundle = network.create_bundle(0, 1);

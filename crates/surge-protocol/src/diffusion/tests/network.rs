@@ -41,6 +41,7 @@ pub struct TestNode {
     pub diffusion: Diffusion,
     pub effects: Effects,
     pub store: ObjectStore,
+    pub sent_bundle_count: usize,
     pub events: Vec<DiffusionEvent>,
     pub received_bytes: BTreeMap<&'static str, usize>,
     /// Changes or drops each message that the node sends.
@@ -141,6 +142,7 @@ impl Network {
             diffusion: Diffusion::new(self.fixture.config.clone(), &settings, Arc::new(view)),
             effects: Effects::new(self.now, settings.random_seed),
             store: ObjectStore::default(),
+            sent_bundle_count: 0,
             events: Vec::new(),
             received_bytes: BTreeMap::new(),
             filter_message: Some,
@@ -216,6 +218,7 @@ impl Network {
                     message: Message::Diffusion(message),
                     ..
                 } => {
+                    node.sent_bundle_count += usize::from(message.kind() == "bundle");
                     let message =
                         surge_crypto::codec::decode(&surge_crypto::codec::encode(&message))
                             .unwrap();

@@ -1,0 +1,155 @@
+//! Gets this node's own bundles into the mesh with as few uploads as its load requires.
+//!
+//! A gateway that takes the whole surge can upload each bundle only once, so an origin pushes a
+//! bundle instead of offering it. An offer from a third node shows that the bundle is spreading.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use rand::seq::IteratorRandom;
+use surge_consensus::{Bundle, Timestamp, VerifiedBundle};
+
+use super::{
+    Diffusion, DiffusionMessage, ShortId,
+    mesh::Mesh,
+    peer::{PeerIndex, PeerSet},
+};
+use crate::{Effects, Priority, token_bucket::TokenBucket};
+
+/// Most peers to which a new bundle is pushed.
+const MAX_PUSH_COUNT: usize = 3;
+/// More than one copy is pushed only while all pushes use less than this share of the uplink.
+const PUSH_LINK_DIVISOR: u64 = 2;
+/// Share of the uplink for repeating a single push that seems lost.
+const RETRY_LINK_DIVISOR: u64 = 20;
+const BURST_BYTES: u64 = 100_000;
+/// Excess of pushes over their share that is remembered across pauses in the load.
+const MAX_PUSH_DEBT_BYTES: u64 = 1_000_000;
+/// Time after its upload within which a pushed bundle normally reaches the origin's other peers.
+const SPREAD_TIMEOUT: Duration = Duration::from_secs(3);
+/// Number of such periods after which even a busy origin offers a bundle to all its peers.
+const BUSY_WAIT_COUNT: u8 = 3;
+/// A bundle that this many other peers have offered no longer depends on its origin.
+const SUFFICIENT_HOLDER_COUNT: u32 = 4;
+
+#[derive(Debug)]
+struct PushedBundle {
+    bundle: Bundle,
+    targets: PeerSet,
+    /// Peers outside `targets` that have offered the bundle.
+    holders: PeerSet,
+    due_at: Timestamp,
+    remaining_wait_count: u8,
+}
+
+impl PushedBundle {
+    /// Pushes the bundle to the better of two random peers that have not been sent it.
+    fn push_copy(&mut self, effects: &mut Effects, mesh: &mut Mesh) {
+        let candidates = (mesh.members() & !self.targets)
+            .iter()
+            .choose_multiple(&mut effects.rng, 2);
+        if let Some(peer) = candidates
+            .into_iter()
+            .min_by_key(|&peer| (mesh[peer].is_suspected(effects.now), mesh[peer].queue_delay))
+        {
+            mesh.send_data(
+                effects,
+                peer,
+                Priority::Uncertified,
+                DiffusionMessage::Bundle(self.bundle.clone()),
+            );
+            self.targets.insert(peer);
+        }
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Publisher {
+    pushed: BTreeMap<ShortId, PushedBundle>,
+    push_allowance: TokenBucket,
+    retry_allowance: TokenBucket,
+}
+
+impl Publisher {
+    pub fn new(link_bytes_per_s: u64) -> Self {
+        Self {
+            pushed: BTreeMap::new(),
+            push_allowance: TokenBucket::new(link_bytes_per_s / PUSH_LINK_DIVISOR, BURST_BYTES),
+            retry_allowance: TokenBucket::new(link_bytes_per_s / RETRY_LINK_DIVISOR, BURST_BYTES),
+        }
+    }
+
+    pub fn record_offer(&mut self, peer: PeerIndex, id: ShortId) {
+        if let Some(pushed) = self.pushed.get_mut(&id) {
+            pushed.holders |= PeerSet::from_index(peer) & !pushed.targets;
+        }
+    }
+
+    pub fn remove_peer(&mut self, peer: PeerIndex) {
+        for pushed in self.pushed.values_mut() {
+            pushed.targets.remove(peer);
+            pushed.holders.remove(peer);
+        }
+    }
+}
+
+impl Diffusion {
+    /// Stores and pushes a bundle that this node has sealed.
+    pub fn publish_bundle(&mut self, effects: &mut Effects, verified: Arc<VerifiedBundle>) {
+        let bundle = &verified.bundle;
+        let allowance = &mut self.publisher.push_allowance;
+        let mut copy_count = 0;
+        while copy_count == 0 || copy_count < MAX_PUSH_COUNT && allowance.has_tokens(effects.now) {
+            allowance.take(effects.now, bundle.size().into());
+            copy_count += 1;
+        }
+        allowance.limit_debt(MAX_PUSH_DEBT_BYTES);
+        let mut pushed = PushedBundle {
+            bundle: bundle.clone(),
+            targets: PeerSet::default(),
+            holders: PeerSet::default(),
+            due_at: effects.now + self.mesh.get_uplink_queue_delay() + SPREAD_TIMEOUT,
+            remaining_wait_count: if copy_count == 1 { BUSY_WAIT_COUNT } else { 1 },
+        };
+        (0..copy_count).for_each(|_| pushed.push_copy(effects, &mut self.mesh));
+        // A node without peers offers the bundle when one subscribes.
+        if !pushed.targets.is_empty() {
+            self.publisher.pushed.insert(bundle.hash().into(), pushed);
+        }
+        self.store_bundle(bundle);
+        self.accept_bundle(effects, verified);
+    }
+
+    /// Pushes again, or offers, the bundles that have not spread in time.
+    pub(super) fn follow_up_pushes(&mut self, effects: &mut Effects) {
+        let now = effects.now;
+        let due: Vec<_> = self
+            .publisher
+            .pushed
+            .extract_if(.., |_, pushed| pushed.due_at <= now)
+            .collect();
+        for (id, mut pushed) in due {
+            if pushed.holders.len() >= SUFFICIENT_HOLDER_COUNT {
+                continue;
+            }
+            pushed.remaining_wait_count -= 1;
+            if pushed.remaining_wait_count == 0 {
+                self.queue_offers(now, &pushed.bundle, pushed.holders);
+                continue;
+            }
+            if pushed.holders.is_empty()
+                && self
+                    .publisher
+                    .retry_allowance
+                    .try_take(now, pushed.bundle.size().into())
+            {
+                pushed
+                    .targets
+                    .iter()
+                    .for_each(|peer| self.mesh[peer].mark_suspected(now));
+                pushed.push_copy(effects, &mut self.mesh);
+            }
+            pushed.due_at = now + SPREAD_TIMEOUT;
+            self.publisher.pushed.insert(id, pushed);
+        }
+    }
+}
