@@ -68,11 +68,11 @@ impl Mesh {
         }
     }
 
-    pub fn add_peer(&mut self, now: Timestamp, id: PeerId, info: &PeerInfo) {
+    pub fn add_peer(&mut self, id: PeerId, info: &PeerInfo) {
         let Some(index) = (!self.members).iter().next() else {
             return;
         };
-        let peer = Peer::new(now, id, info, self.link_bytes_per_s);
+        let peer = Peer::new(id, info, self.link_bytes_per_s);
         match self.peers.get_mut(index) {
             Some(entry) => *entry = peer,
             None => self.peers.push(peer),
@@ -176,9 +176,7 @@ impl Mesh {
         bytes: u64,
     ) -> Option<Priority> {
         let queue_delay = self.get_uplink_queue_delay();
-        if priority == Priority::History
-            || priority != Priority::Block && !self[index].credit.try_take(now, bytes)
-        {
+        if priority == Priority::History {
             let has_room = queue_delay + self.get_transfer_time(self.history_queue_bytes)
                 < MAX_HISTORY_QUEUE_DELAY;
             self.refusal_count += u64::from(!has_room);

@@ -164,7 +164,7 @@ impl Diffusion {
     }
 
     pub fn add_peer(&mut self, effects: &mut Effects, peer: PeerId, info: &PeerInfo) {
-        self.mesh.add_peer(effects.now, peer, info);
+        self.mesh.add_peer(peer, info);
         let salt = self.cache.origins.salt();
         effects.send(
             peer,

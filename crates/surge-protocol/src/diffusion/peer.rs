@@ -22,15 +22,6 @@ const SERVICE_BURST_BYTES: u64 = 400_000;
 /// Bytes of offers, requests and useless data that a peer may send at once.
 const OVERHEAD_BURST_BYTES: u64 = 2_000_000;
 
-/// A peer without credit gets only spare capacity. Each byte sent to it costs one credit, and each
-/// byte that it delivers earns several, so only a peer that uploads almost nothing runs out.
-const MAX_CREDIT_BYTES: u64 = 2_000_000;
-/// Small, so that reconnecting gains little.
-const INITIAL_CREDIT_BYTES: u64 = 100_000;
-const CREDIT_PER_DELIVERED_BYTE: u64 = 8;
-/// Share of the uplink at which credit also grows unconditionally.
-const CREDIT_LINK_DIVISOR: u64 = 50;
-
 /// Index of a peer in the [`Mesh`](super::mesh::Mesh). It is reused after the peer leaves.
 pub(super) type PeerIndex = usize;
 
@@ -99,7 +90,7 @@ pub(super) struct Peer {
     pub unsent_requests: Vec<ShortId>,
     pub inventory_sent_at: Timestamp,
     pub overhead_allowance: TokenBucket,
-    pub credit: TokenBucket,
+
     /// Whether the peer has been reported for replacement.
     pub is_reported: bool,
     suspected_until: Timestamp,
@@ -110,9 +101,7 @@ pub(super) struct Peer {
 }
 
 impl Peer {
-    pub fn new(now: Timestamp, id: PeerId, info: &PeerInfo, link_bytes_per_s: u64) -> Self {
-        let mut credit = TokenBucket::new(link_bytes_per_s / CREDIT_LINK_DIVISOR, MAX_CREDIT_BYTES);
-        credit.take(now, MAX_CREDIT_BYTES - INITIAL_CREDIT_BYTES);
+    pub fn new(id: PeerId, info: &PeerInfo, link_bytes_per_s: u64) -> Self {
         Self {
             id,
             round_trip_time: info.round_trip_time,
@@ -125,7 +114,6 @@ impl Peer {
             unsent_requests: Vec::new(),
             inventory_sent_at: Timestamp::default(),
             overhead_allowance: TokenBucket::new(link_bytes_per_s / 25, OVERHEAD_BURST_BYTES),
-            credit,
             is_reported: false,
             suspected_until: Timestamp::default(),
             timed_out_at: Timestamp::default(),
@@ -138,10 +126,6 @@ impl Peer {
 
     pub fn is_suspected(&self, now: Timestamp) -> bool {
         now < self.suspected_until
-    }
-
-    pub fn record_delivery(&mut self, bytes: u64) {
-        self.credit.refund(bytes * CREDIT_PER_DELIVERED_BYTE);
     }
 
     pub fn mark_suspected(&mut self, now: Timestamp) {

@@ -21,7 +21,9 @@ const MAX_PUSH_COUNT: usize = 3;
 const PUSH_LINK_DIVISOR: u64 = 2;
 /// Share of the uplink for repeating a single push that seems lost.
 const RETRY_LINK_DIVISOR: u64 = 20;
-const BURST_BYTES: u64 = 100_000;
+/// Covers what one dead peer is sent before the first loss is noticed.
+const RETRY_BURST_BYTES: u64 = 300_000;
+const PUSH_BURST_BYTES: u64 = 100_000;
 /// Excess of pushes over their share that is remembered across pauses in the load.
 const MAX_PUSH_DEBT_BYTES: u64 = 1_000_000;
 /// Time after its upload within which a pushed bundle normally reaches the origin's other peers.
@@ -73,8 +75,14 @@ impl Publisher {
     pub fn new(link_bytes_per_s: u64) -> Self {
         Self {
             pushed: BTreeMap::new(),
-            push_allowance: TokenBucket::new(link_bytes_per_s / PUSH_LINK_DIVISOR, BURST_BYTES),
-            retry_allowance: TokenBucket::new(link_bytes_per_s / RETRY_LINK_DIVISOR, BURST_BYTES),
+            push_allowance: TokenBucket::new(
+                link_bytes_per_s / PUSH_LINK_DIVISOR,
+                PUSH_BURST_BYTES,
+            ),
+            retry_allowance: TokenBucket::new(
+                link_bytes_per_s / RETRY_LINK_DIVISOR,
+                RETRY_BURST_BYTES,
+            ),
         }
     }
 

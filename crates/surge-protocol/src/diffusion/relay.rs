@@ -79,7 +79,6 @@ impl Diffusion {
         let is_useful = !self.verifications.contains_key(&hash)
             && (self.is_bundle_missing(hash) || self.is_new_loose_bundle(now, &bundle));
         if is_useful {
-            self.mesh[peer].record_delivery(size);
             let holders = self.offers.get_holders(id) | PeerSet::from_index(peer);
             self.start_verification(
                 effects,
