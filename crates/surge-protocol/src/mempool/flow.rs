@@ -29,9 +29,9 @@ const CONGESTION_HOLD: Duration = Duration::from_secs(10);
 /// A queue that has not emptied for this long holds overload, not a burst.
 const BURST_DURATION: Duration = Duration::from_secs(40);
 /// Queueing delay that is admitted during a burst.
-const BURST_QUEUE_DELAY: Duration = Duration::from_secs(22);
+const BURST_QUEUE_DELAY: Duration = Duration::from_secs(40);
 /// Queueing delay that is admitted under sustained overload.
-const OVERLOAD_QUEUE_DELAY: Duration = Duration::from_secs(10);
+const OVERLOAD_QUEUE_DELAY: Duration = Duration::from_secs(30);
 /// Largest release after an idle period, as time at the pacing rate.
 const PACING_BURST: Duration = Duration::from_millis(250);
 /// Wait for a bundle to fill, per pool. It limits the network to about 150 partial bundles a second.

@@ -273,7 +273,7 @@ impl BundlePool {
         self.selection_horizon
     }
 
-    /// Whether an EB was lost since the last commit.
+    /// Whether the whole branch was lost since the last commit.
     pub fn is_lane_stalled(&self) -> bool {
         self.is_lane_stalled
     }
@@ -306,7 +306,8 @@ impl BundlePool {
         });
         self.selection_horizon = horizon;
         for manifest in change.iter_removed().filter_map(|segment| segment.manifest) {
-            self.is_lane_stalled = true;
+            // A new block routinely bypasses the newest EB, while the older ones go on to commit.
+            self.is_lane_stalled |= change.new.branch.endorser_blocks.is_empty();
             self.load_dropped_bundles(effects, manifest);
         }
     }

@@ -151,7 +151,7 @@ impl Views {
 /// The blocks and the live branch after the common ancestor of two views.
 pub(super) struct Suffix {
     pub blocks: Vec<Arc<AppliedBlock>>,
-    branch: Arc<BranchView>,
+    pub branch: Arc<BranchView>,
 }
 
 impl Suffix {
