@@ -6,6 +6,7 @@ mod hosts;
 mod node;
 mod operator;
 mod randomized;
+mod restore;
 mod scenario;
 
 use std::process::ExitCode;
@@ -19,6 +20,8 @@ const MAX_WORKER_THREAD_COUNT: usize = 4;
 pub enum Command {
     /// Runs one node.
     Node(node::NodeCommand),
+    /// Creates a node's data directory from a backup.
+    Restore(restore::RestoreCommand),
     /// Runs a local network with a funded faucet, until SIGINT or SIGTERM.
     Devnet(devnet::DevnetCommand),
     /// Runs a scenario on real node processes, checks the promises and writes a report.
@@ -46,6 +49,7 @@ impl Command {
         match self {
             Self::Node(command) => command.run()?,
             Self::FaultyNode(command) => command.run()?,
+            Self::Restore(command) => command.run()?,
             Self::Devnet(command) => command.run()?,
             Self::Operator(command) => command.run()?,
             Self::Bench(command) => return command.run(),

@@ -1,0 +1,251 @@
+//! Times queries on one node of a devnet, while all of a surge enters at that same node.
+//!
+//! One address holds 100,000 outputs, and every transaction of the surge spends one of them and
+//! returns it. A first phase has no queries, which shows their effect on inclusion. Requests are
+//! open loop: a latency runs from the scheduled time, whatever earlier requests are doing.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::Parser;
+use rand::Rng;
+use reqwest::{Client, RequestBuilder};
+use surge_crypto::ed25519::SecretKey;
+use surge_ledger::{
+    Address, BuiltTransaction, LedgerParameters, Output, OutputReference, TransactionBuilder,
+    TransactionId, Value,
+};
+use surge_node::api::types::{ActivityReport, NodeStatus, UnspentOutput};
+use surge_testbed::devnet::DevnetManifest;
+use surge_testbed::key_file::{KeyRole, read_signing_key};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until};
+
+const OUTPUT_COUNT: usize = 100_000;
+const OUTPUTS_PER_SPLIT: usize = 400;
+const TRANSACTIONS_PER_S: u32 = 2_000;
+/// 40,000 clients that each poll every 5 s.
+const QUERIES_PER_S: u32 = 8_000;
+
+#[derive(Parser)]
+struct Arguments {
+    /// Duration of each of the two phases.
+    #[arg(long, default_value_t = 120)]
+    phase_s: u32,
+    /// Passed by `cargo bench`.
+    #[arg(long, hide = true)]
+    bench: bool,
+}
+
+/// Its nodes end with it.
+struct Devnet(Child);
+
+impl Drop for Devnet {
+    fn drop(&mut self) {
+        self.0
+            .kill()
+            .and_then(|()| self.0.wait())
+            .expect("the devnet stops");
+    }
+}
+
+struct Wallet {
+    key: SecretKey,
+    address: Address,
+    unspent: VecDeque<(OutputReference, Output)>,
+}
+
+impl Wallet {
+    /// Spends the oldest output into `split_count` small outputs and change.
+    fn create_transaction(&mut self, split_count: usize) -> Result<BuiltTransaction> {
+        let (reference, output) = self
+            .unspent
+            .pop_front()
+            .expect("every transaction has change");
+        let outputs = std::iter::repeat_n(
+            Output::new(&self.address, &Value::from_coin(1_000_000_000)),
+            split_count,
+        );
+        let builder = outputs.fold(
+            TransactionBuilder::new().add_input(reference, &output),
+            TransactionBuilder::add_output,
+        );
+        let built =
+            builder
+                .pad_to(500)
+                .build(&LedgerParameters::default(), &self.address, &[&self.key])?;
+        self.unspent.extend(built.outputs.iter().cloned());
+        Ok(built)
+    }
+}
+
+struct Benchmark {
+    client: Client,
+    url: String,
+    wallet: Wallet,
+    submitted_ids: Vec<TransactionId>,
+}
+
+impl Benchmark {
+    async fn connect(directory: &Path) -> Result<Self> {
+        let manifest: DevnetManifest = surge_node::read_json(&directory.join("devnet.json"))?;
+        let key = read_signing_key(
+            &directory.join(manifest.faucet.signing_key_file),
+            KeyRole::Payment,
+        )?;
+        Ok(Self {
+            client: Client::builder().no_proxy().build()?,
+            url: manifest.nodes[0].api_url.clone(),
+            wallet: Wallet {
+                key,
+                address: manifest.faucet.address,
+                unspent: VecDeque::new(),
+            },
+            submitted_ids: Vec::new(),
+        })
+    }
+
+    fn begin_query(&self, path: &str) -> RequestBuilder {
+        self.client.get(format!("{}{path}", self.url))
+    }
+
+    async fn get_json<T: serde::de::DeserializeOwned>(&self, path: &str) -> Result<T> {
+        Ok(self.begin_query(path).send().await?.json().await?)
+    }
+
+    fn begin_submission(&mut self, split_count: usize) -> Result<RequestBuilder> {
+        let transaction = self.wallet.create_transaction(split_count)?;
+        self.submitted_ids.push(transaction.id);
+        Ok(self
+            .client
+            .post(format!("{}/api/v0/tx/submit", self.url))
+            .body(transaction.bytes))
+    }
+
+    async fn create_outputs(&mut self) -> Result<()> {
+        let path = format!("/v1/addresses/{}/utxos?count=1", self.wallet.address);
+        let [funds]: [UnspentOutput; 1] = self.get_json(&path).await?;
+        self.wallet.unspent.push_back((
+            funds.transaction_id.get_output_reference(funds.index),
+            Output::from_bytes(&funds.cbor.0)?,
+        ));
+        for _ in 0..OUTPUT_COUNT / OUTPUTS_PER_SPLIT {
+            self.begin_submission(OUTPUTS_PER_SPLIT)?
+                .send()
+                .await?
+                .error_for_status()?;
+            // The change funds the next split.
+            self.wallet.unspent.rotate_right(1);
+        }
+        let last_page = format!("{path}&page={OUTPUT_COUNT}");
+        while self
+            .get_json::<Vec<UnspentOutput>>(&last_page)
+            .await?
+            .is_empty()
+        {
+            sleep(Duration::from_secs(1)).await;
+        }
+        Ok(())
+    }
+
+    fn choose_query(&self, max_height: u64) -> (&'static str, RequestBuilder) {
+        let mut rng = rand::rng();
+        let (kind, path) = match rng.random_range(0..10) {
+            0 => (
+                "UTxO page",
+                format!(
+                    "/api/v0/addresses/{}/utxos?page={}",
+                    self.wallet.address,
+                    rng.random_range(1..=OUTPUT_COUNT / 100)
+                ),
+            ),
+            1 => (
+                "block",
+                format!("/v1/blocks/{}", rng.random_range(0..=max_height)),
+            ),
+            _ => {
+                // A client first polls 5 s after its submission.
+                let index =
+                    rng.random_range(0..self.submitted_ids.len() - 5 * TRANSACTIONS_PER_S as usize);
+                (
+                    "status",
+                    format!("/v1/transactions/{}", self.submitted_ids[index]),
+                )
+            }
+        };
+        (kind, self.begin_query(&path))
+    }
+
+    async fn run_phase(&mut self, duration_s: u32, queries_per_s: u32) -> Result<()> {
+        println!(
+            "{TRANSACTIONS_PER_S} tx/s and {queries_per_s} queries/s at {}",
+            self.url
+        );
+        let max_height = self.get_json::<NodeStatus>("/v1/status").await?.tip.height;
+        let (start_time, mut requests) = (Instant::now(), JoinSet::new());
+        let mut samples = BTreeMap::<_, Vec<_>>::new();
+        let mut add_sample = |(kind, sample)| samples.entry(kind).or_default().push(sample);
+        for index in 0..duration_s * TRANSACTIONS_PER_S {
+            let scheduled_time =
+                start_time + Duration::from_secs(index.into()) / TRANSACTIONS_PER_S;
+            sleep_until(scheduled_time).await;
+            let submission = ("submission", self.begin_submission(0)?);
+            let queries =
+                (0..queries_per_s / TRANSACTIONS_PER_S).map(|_| self.choose_query(max_height));
+            for (kind, request) in queries.chain([submission]) {
+                requests.spawn(async move {
+                    let is_ok = async { request.send().await?.error_for_status()?.bytes().await }
+                        .await
+                        .is_ok();
+                    (kind, (scheduled_time.elapsed(), is_ok))
+                });
+            }
+            while let Some(result) = requests.try_join_next() {
+                add_sample(result?);
+            }
+        }
+        requests.join_all().await.into_iter().for_each(add_sample);
+        for (kind, mut samples) in samples {
+            samples.sort_unstable();
+            let [p50, p99] = [50, 99].map(|percent| samples[samples.len() * percent / 100].0);
+            let failure_count = samples.iter().filter(|(_, is_ok)| !is_ok).count();
+            println!(
+                "  {kind}: p50 {p50:.1?}, p99 {p99:.1?}; {failure_count} of {} failed",
+                samples.len()
+            );
+        }
+        if let Some(latency) = self
+            .get_json::<ActivityReport>("/v1/activity")
+            .await?
+            .latency
+        {
+            println!(
+                "  inclusion of the last {}: p50 {} ms, p99 {} ms",
+                latency.sample_count, latency.p50_ms, latency.p99_ms
+            );
+        }
+        Ok(())
+    }
+}
+
+#[tokio::main(worker_threads = 2)]
+async fn main() -> Result<()> {
+    let arguments = Arguments::parse();
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
+    let mut command = Command::new(env!("CARGO_BIN_EXE_surge"));
+    command
+        .args(["devnet", "--nodes", "3", "--rtt-ms", "100", "--dir"])
+        .arg(directory.path());
+    let mut devnet = Devnet(command.stdout(Stdio::null()).spawn()?);
+    while !directory.path().join("devnet.json").exists() {
+        anyhow::ensure!(devnet.0.try_wait()?.is_none(), "surge devnet exited");
+        sleep(Duration::from_millis(100)).await;
+    }
+    let mut benchmark = Benchmark::connect(directory.path()).await?;
+    benchmark.create_outputs().await?;
+    benchmark.run_phase(arguments.phase_s, 0).await?;
+    benchmark.run_phase(arguments.phase_s, QUERIES_PER_S).await
+}
