@@ -67,7 +67,11 @@ impl Node {
         let view = chain.view().clone();
         effects.notify(Notification::ChainChanged(view.clone()));
         Self {
-            peers: PeerManager::new(&settings, keys.node_key.public_key()),
+            peers: PeerManager::new(
+                &settings,
+                keys.node_key.public_key(),
+                &recovered.peer_addresses,
+            ),
             diffusion: Diffusion::new(config.clone(), &settings, view.clone()),
             lane: Lane::new(config.clone(), view.clone(), signing_floor),
             mempool: Mempool::new(

@@ -1,6 +1,6 @@
 //! What the state machine writes to disk, and how jobs read it back.
 
-use std::sync::Arc;
+use std::{net::SocketAddr, sync::Arc};
 
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
@@ -112,6 +112,8 @@ pub enum Record {
     Justified(CheckpointCertificate),
     /// A certificate that finalizes its source. Kept for good, by the source's height.
     Finalized(CheckpointCertificate),
+    /// The peer addresses that the node has learned. Replaces the previous ones.
+    PeerAddresses(Vec<SocketAddr>),
     /// A message that the node is about to send. The store keeps the newest of each kind.
     Signed {
         kind: SignedKind,
@@ -228,6 +230,7 @@ pub struct RecoveredState {
     pub finalized: Option<CheckpointCertificate>,
     /// The greatest slot of any [`Record::Signed`].
     pub last_signed_slot: Option<Slot>,
+    pub peer_addresses: Vec<SocketAddr>,
 }
 
 impl RecoveredState {
@@ -240,6 +243,7 @@ impl RecoveredState {
             justified: None,
             finalized: None,
             last_signed_slot: None,
+            peer_addresses: Vec::new(),
         }
     }
 }

@@ -199,6 +199,9 @@ fn read_node_state(reader: &Reader, confirmed: Arc<AppliedBlock>) -> Result<Reco
         admissions: reader.collect_values(live, Prefix::Admission)?,
         justified: reader.get_value(live, Prefix::Justified.to_key())?,
         finalized: reader.get_finality_proof(Height::MAX)?,
+        peer_addresses: reader
+            .get_value(live, Prefix::PeerAddresses.to_key())?
+            .unwrap_or_default(),
         last_signed_slot: signed.iter().map(|(slot, _)| *slot).max(),
     })
 }

@@ -105,6 +105,8 @@ pub enum Prefix {
     Marker = 14,
     /// `chain`: the next height whose objects pruning deletes.
     PruneCursor = 15,
+    /// `live`: the learned peer addresses.
+    PeerAddresses = 16,
 }
 
 impl Prefix {

@@ -176,6 +176,10 @@ impl<'a> BatchBuilder<'a> {
                 self.batch
                     .insert(&tables.chain, key, codec::encode(certificate));
             }
+            Record::PeerAddresses(addresses) => self.insert_live(
+                Prefix::PeerAddresses.to_key().into(),
+                codec::encode(addresses),
+            ),
             Record::Justified(certificate) => self.insert_live(
                 Prefix::Justified.to_key().into(),
                 codec::encode(certificate),

@@ -7,7 +7,7 @@ use rand::{Rng, seq::index::sample};
 use surge_consensus::Timestamp;
 use surge_crypto::ed25519;
 
-use crate::Effects;
+use crate::{Effects, Record};
 
 /// Most learned addresses. A further one replaces a random one.
 const MAX_ADDRESSES: usize = 512;
@@ -18,6 +18,8 @@ const MAX_UNREACHABLE_ADDRESSES: usize = 4;
 /// Delay before an address is dialed again. It doubles with each consecutive failure.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DOUBLINGS: u32 = 6;
+/// Minimum time between two writes of the learned addresses.
+const STORE_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Default)]
 pub(super) struct AddressRecord {
@@ -34,18 +36,36 @@ pub(super) struct AddressBook {
     records: IndexMap<SocketAddr, AddressRecord>,
     bootstrap_count: usize,
     unreachable: VecDeque<SocketAddr>,
+    has_unstored_addresses: bool,
+    store_at: Timestamp,
 }
 
 impl AddressBook {
-    pub fn new(bootstrap_addresses: &[SocketAddr]) -> Self {
-        let records: IndexMap<_, _> = bootstrap_addresses
+    pub fn new(bootstrap_addresses: &[SocketAddr], stored_addresses: &[SocketAddr]) -> Self {
+        let mut records: IndexMap<_, _> = bootstrap_addresses
             .iter()
             .map(|&address| (address, AddressRecord::default()))
             .collect();
+        let bootstrap_count = records.len();
+        for &address in stored_addresses.iter().take(MAX_ADDRESSES) {
+            records.entry(address).or_default();
+        }
         Self {
-            bootstrap_count: records.len(),
+            bootstrap_count,
             records,
             unreachable: VecDeque::new(),
+            has_unstored_addresses: false,
+            store_at: Timestamp::default(),
+        }
+    }
+
+    /// Writes the learned addresses, if they have changed and a write is due.
+    pub fn store_addresses(&mut self, effects: &mut Effects) {
+        if self.has_unstored_addresses && self.store_at <= effects.now {
+            self.has_unstored_addresses = false;
+            self.store_at = effects.now + STORE_INTERVAL;
+            let addresses = self.records.keys().skip(self.bootstrap_count).copied();
+            effects.write(vec![Record::PeerAddresses(addresses.collect())]);
         }
     }
 
@@ -68,6 +88,7 @@ impl AddressBook {
                 .random_range(self.bootstrap_count..self.records.len());
             self.records.swap_remove_index(index);
         }
+        self.has_unstored_addresses |= !self.records.contains_key(&address);
         Some(self.records.entry(address).or_default())
     }
 

@@ -100,13 +100,18 @@ pub struct PeerManager {
 }
 
 impl PeerManager {
-    pub fn new(settings: &NodeSettings, own_identity: ed25519::PublicKey) -> Self {
+    /// `stored_addresses` let a restarted node find peers while every bootstrap node is down.
+    pub fn new(
+        settings: &NodeSettings,
+        own_identity: ed25519::PublicKey,
+        stored_addresses: &[SocketAddr],
+    ) -> Self {
         Self {
             own_identity,
             own_address: settings.public_address,
             target_peer_count: settings.target_peer_count.clamp(2, MAX_TARGET_PEERS),
             connections: BTreeMap::new(),
-            address_book: AddressBook::new(&settings.bootstrap_addresses),
+            address_book: AddressBook::new(&settings.bootstrap_addresses, stored_addresses),
             dial_schedule: DialSchedule::default(),
             refused_until: IndexMap::new(),
             events: VecDeque::new(),
@@ -199,6 +204,7 @@ impl PeerManager {
             self.close_connection(effects, peer, "timeout outside the mesh");
         }
         self.start_dials(effects);
+        self.address_book.store_addresses(effects);
     }
 
     /// Disconnects a peer that broke the protocol, and refuses its identity for ten minutes.

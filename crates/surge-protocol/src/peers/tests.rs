@@ -45,7 +45,7 @@ impl Network {
                 random_seed: get_identity(node).0,
             };
             (
-                PeerManager::new(&settings, get_identity(node)),
+                PeerManager::new(&settings, get_identity(node), &[]),
                 Effects::new(now, settings.random_seed),
             )
         };

@@ -83,7 +83,9 @@ fn restart_recovers_headers_checkpoints_and_the_signing_record() {
     let child = fixture
         .network
         .extend_chain(&fixture.tip, BlockContent::default());
+    let peer_addresses = vec!["127.0.0.1:3001".parse().unwrap()];
     fixture.write_durably(&[
+        Record::PeerAddresses(peer_addresses.clone()),
         Record::Header(child.header.clone().unwrap()),
         Record::Finalized(create_certificate(&fixture.network, 300)),
         Record::Finalized(create_certificate(&fixture.network, 5)),
@@ -110,6 +112,7 @@ fn restart_recovers_headers_checkpoints_and_the_signing_record() {
         [Some(301), Some(300)]
     );
     assert_eq!(state.last_signed_slot, Some(90));
+    assert_eq!(state.peer_addresses, peer_addresses);
     let proofs = [4, 5, 299].map(|height| get_height(fixture.database.get_finality_proof(height)));
     assert_eq!(proofs, [None, Some(5), Some(5)]);
 }

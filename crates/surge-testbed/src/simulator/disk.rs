@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, HashMap},
+    net::SocketAddr,
     sync::Arc,
 };
 
@@ -33,6 +34,7 @@ pub struct Disk {
     justified: Option<CheckpointCertificate>,
     finality_proofs: BTreeMap<Height, CheckpointCertificate>,
     last_signed_slot: Option<Slot>,
+    peer_addresses: Vec<SocketAddr>,
 }
 
 impl Disk {
@@ -49,6 +51,7 @@ impl Disk {
             justified: None,
             finality_proofs: BTreeMap::new(),
             last_signed_slot: None,
+            peer_addresses: Vec::new(),
         }
     }
 
@@ -64,6 +67,7 @@ impl Disk {
             }
             Record::Confirm(block) => self.confirm_block(block),
             Record::Admission(admission) => self.insert_admission(admission),
+            Record::PeerAddresses(addresses) => self.peer_addresses = addresses,
             Record::Justified(certificate) => self.justified = Some(certificate),
             Record::Finalized(certificate) => {
                 self.finality_proofs
@@ -89,6 +93,7 @@ impl Disk {
             justified: self.justified.clone(),
             finalized: self.get_finality_proof(Height::MAX),
             last_signed_slot: self.last_signed_slot,
+            peer_addresses: self.peer_addresses.clone(),
         }
     }
 

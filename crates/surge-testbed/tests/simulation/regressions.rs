@@ -1,6 +1,6 @@
 //! The situations in which randomized seeds have failed.
 
-use crate::run::{Run, describe_surge};
+use crate::run::{Run, describe_fault, describe_surge};
 
 #[test]
 fn cip164_forges_valid_blocks_after_skipping_a_certified_eb() {
@@ -9,4 +9,13 @@ fn cip164_forges_valid_blocks_after_skipping_a_certified_eb() {
         run.report.chain.certified_eb_count > u64::from(run.report.chain.committed_eb_count) + 1
     );
     run.assert_all_landed();
+}
+
+#[test]
+fn restarted_nodes_find_each_other_while_every_bootstrap_node_is_down() {
+    let text = describe_surge(6, 5)
+        + &describe_fault("kill", 0..3, 10..110)
+        + &describe_fault("kill", 3..6, 10..12);
+    let run = Run::new(&text);
+    assert!((3..6).all(|node| run.count_adoptions(node, 15..110) > 0));
 }

@@ -13,15 +13,24 @@ use rand::{
 use rand_chacha::ChaCha8Rng;
 use surge_consensus::ChainRule;
 use surge_ledger::Coin;
-use toml::{Table, toml};
+use toml::{Table, Value, toml};
 
-use crate::{network::distribute_stake, scenario::FaultKind, simulator::Settings};
+use crate::{
+    network::distribute_stake,
+    scenario::{Fault, FaultKind},
+    simulator::Settings,
+};
 
 /// Covers the longest TTL, the commit window after it, and confirmation.
 const DRAIN_TIMEOUT_S: u32 = 1_200;
 
 /// The shortest epoch that a genesis permits with the longest checkpoint round.
 const MIN_EPOCH_MS: u32 = 30_000;
+
+/// Time from the end of the load and the faults to the probe: a last burst, which shows that both
+/// lanes work again.
+const PROBE_DELAY_S: u32 = 15;
+pub(super) const PROBE_DURATION_S: u32 = 10;
 
 const FAULT_KINDS: [FaultKind; 15] = {
     use FaultKind::*;
@@ -57,11 +66,14 @@ impl Case {
         let mut generator = Generator(ChaCha8Rng::seed_from_u64(seed.into()));
         let (chain, network) = (generator.generate_chain(), generator.generate_network());
         let load_duration_s = generator.draw(20..=70);
-        let load = generator.generate_load(load_duration_s);
-        let faults = generator.generate_faults(
-            &distribute_stake(&network.clone().try_into()?),
-            load_duration_s,
-        );
+        let stakes = distribute_stake(&network.clone().try_into()?);
+        let faults = generator.generate_faults(&stakes, load_duration_s);
+        let parsed_faults: Vec<Fault> = Value::from(faults.clone()).try_into()?;
+        let end_times_s = parsed_faults
+            .iter()
+            .map(|fault| (fault.at_s + fault.duration_s) as u32);
+        let probe_start_s = end_times_s.fold(load_duration_s, u32::max) + PROBE_DELAY_S;
+        let load = generator.generate_load(stakes.len() as u32, load_duration_s, probe_start_s);
         let scenario = toml! {
             seed = seed
             drain_timeout_s = DRAIN_TIMEOUT_S
@@ -103,6 +115,7 @@ impl Generator {
         };
         let confirmation_depth = self.draw(1..=5);
         let epoch_length_blocks = self.choose(&[3, 6, 12, 30, 20_000]);
+        let max_eb_bytes = self.choose(&[400_000, 12_000_000]);
         let vote_deadline_ms = self.choose(&[5_000, 7_000, 11_000]);
         toml! {
             rule = (rule.to_string())
@@ -119,6 +132,8 @@ impl Generator {
             max_commit_age_ms = (self.choose(&[45_000, 180_000]))
             bundle_lifetime_ms = (self.choose(&[40_000, 120_000]))
             max_body_bytes = (self.choose(&[17_000, 17_000, 30_000, 90_112]))
+            max_eb_bytes = max_eb_bytes
+            max_commit_bytes = (max_eb_bytes * self.draw(1..=2))
             budget_depth_bytes = (self.choose(&[200_000, 12_000_000]))
             budget_rate_bytes_s = (self.choose(&[30_000, 200_000]))
         }
@@ -153,7 +168,8 @@ impl Generator {
         }
     }
 
-    fn generate_load(&mut self, duration_s: u32) -> Table {
+    fn generate_load(&mut self, node_count: u32, duration_s: u32, probe_start_s: u32) -> Table {
+        let first_entry_node = self.choose(&[0, 0, node_count - 2]);
         let mix = toml! {
             transfer = 10
             order = (self.draw(0..=10))
@@ -169,6 +185,7 @@ impl Generator {
             max_size_bytes = (self.choose(&[6_000, 16_000]))
             ttl_s = (self.choose(&[30, 120, 600]))
             copy_count = (self.choose(&[1, 1, 2]))
+            entry_nodes = (Vec::from_iter(first_entry_node..node_count))
             mix = mix
         };
         let high_fees = toml! {
@@ -177,10 +194,18 @@ impl Generator {
             tx_per_s = 0.5
             fee_multiplier = 10
         };
+        // A liquidation spends only a genesis output, so it cannot fail because of an earlier row.
+        let probe = toml! {
+            start_s = probe_start_s
+            duration_s = PROBE_DURATION_S
+            tx_per_s = 2
+            size_bytes = 12_000
+            mix = { liquidation = 1 }
+        };
         toml! {
             trader_count = (self.choose(&[10, 100]))
             market_count = 3
-            phases = (vec![surge, high_fees])
+            phases = (vec![surge, high_fees, probe])
         }
     }
 

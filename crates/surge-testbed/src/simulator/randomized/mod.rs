@@ -10,8 +10,15 @@ use std::ops::Range;
 use anyhow::Result;
 
 pub use self::case::Case;
+use self::case::PROBE_DURATION_S;
 use super::{Simulation, simulate};
-use crate::{checker::check_history, network::NetworkPlan, record::Violation, scenario::Scenario};
+use crate::{
+    checker::check_history,
+    client::Outcome,
+    network::NetworkPlan,
+    record::{RunRecord, Violation},
+    scenario::Scenario,
+};
 
 /// Counters that stay at zero: neither an honest node nor any of the faulty behaviours sends an invalid message.
 const MISBEHAVIOR_METRICS: [&str; 3] = [
@@ -19,6 +26,9 @@ const MISBEHAVIOR_METRICS: [&str; 3] = [
     "invalid_blocks_total",
     "invalid_ebs_total",
 ];
+
+/// Forks can cost a few EBs their quorum, but not this many in a row.
+const MAX_UNCERTIFIED_EB_COUNT: u64 = 4;
 
 impl Case {
     /// Simulates the case and checks its history.
@@ -28,6 +38,7 @@ impl Case {
         let violations = check_history(&plan, &simulation.record)
             .into_iter()
             .chain(check_liveness(&plan, &simulation))
+            .chain(check_probe(&plan, &simulation.record))
             .chain(check_metrics(&simulation));
         simulation.violations.extend(violations);
         Ok((plan, simulation))
@@ -80,4 +91,33 @@ fn check_metrics(simulation: &Simulation) -> Vec<Violation> {
         .filter(|&(_, count)| count > 0)
         .map(create_violation)
         .collect()
+}
+
+/// Checks that no admitted row of the probe expired, and that every node saw EBs certify again.
+fn check_probe(plan: &NetworkPlan, record: &RunRecord) -> Option<Violation> {
+    let start_ms = plan.load_end_ms() - PROBE_DURATION_S * 1_000;
+    let rows = record
+        .rows
+        .iter()
+        .filter(|row| row.scheduled_ms >= start_ms);
+    let expired_rows = rows.filter(|row| Outcome::of_row(row) == Outcome::Expired);
+    let expiries = expired_rows.map(|row| format!("row {} of the probe expired", row.row_index));
+    let stalls = record.nodes.iter().enumerate().filter_map(|(index, node)| {
+        let first = node
+            .samples
+            .iter()
+            .rfind(|sample| sample.at_ms <= start_ms)?;
+        let last = node.samples.last()?;
+        let eb_count = last.announced_eb_count - first.announced_eb_count;
+        let is_stalled = eb_count > MAX_UNCERTIFIED_EB_COUNT
+            && last.certified_eb_count == first.certified_eb_count;
+        is_stalled.then(|| {
+            format!("node {index} saw {eb_count} EBs after {start_ms} ms, and no certificate")
+        })
+    });
+    let evidence = expiries.chain(stalls).next()?;
+    Some(Violation {
+        promise: "recovers_after_faults",
+        evidence,
+    })
 }
