@@ -1,0 +1,7 @@
+//! Tests of the `surge` binary, with real node processes on loopback.
+
+mod bad_input;
+mod devnet;
+mod faults;
+mod hosts;
+mod support;
