@@ -37,7 +37,7 @@ pub struct RunRecord {
     pub start_time_s: u64,
     pub end_ms: RunTime,
     /// Whether the record was merged from reduced host records. There, the times of an attempt
-    /// are rounded, and [`Position::index`] is 0 wherever all reports on a transaction agreed.
+    /// are rounded, and each [`Position::index`] of a landed transaction counts from its landing.
     pub is_reduced: bool,
     pub rows: Vec<RowRecord>,
     /// One entry per node, by index.
@@ -216,7 +216,7 @@ pub struct CounterSample {
     pub certified_eb_count: u64,
     /// Zero in a simulation.
     pub cpu_ms: u64,
-    /// The peak resident set of the current process. Zero in a simulation.
+    /// The resident set at the time of the sample. Zero in a simulation.
     pub peak_rss_bytes: u64,
 }
 

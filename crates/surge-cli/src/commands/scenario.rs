@@ -95,10 +95,10 @@ impl RunOptions {
             scenario.network.node_count = self.node_count.unwrap_or(scenario.network.node_count);
             self.overrides.apply(scenario);
         };
-        let plan = NetworkPlan::new(&match scenario_file {
-            Some(path) => Scenario::load(&path, override_settings)?,
-            None => create_builtin_scenario(override_settings)?,
-        })?;
+        let plan = match scenario_file {
+            Some(path) => NetworkPlan::load(&path, override_settings)?,
+            None => NetworkPlan::new(&create_builtin_scenario(override_settings)?)?,
+        };
         eprintln!(
             "Sending {} transactions over {} s to {} nodes, then waiting until they are confirmed.",
             plan.workload.row_count(),

@@ -13,8 +13,13 @@ fn start_devnet(workspace: &Workspace, options: &str) -> (Process, Vec<Value>) {
     let read_manifest = || workspace.read_json("net/devnet.json");
     let stale_manifests = [Value::Null, read_manifest()];
     let process = workspace.spawn(&format!("devnet --dir net {options}"));
-    wait_until("devnet.json is written", || !stale_manifests.contains(&read_manifest()));
-    (process, read_manifest()["nodes"].as_array().unwrap().clone())
+    wait_until("devnet.json is written", || {
+        !stale_manifests.contains(&read_manifest())
+    });
+    (
+        process,
+        read_manifest()["nodes"].as_array().unwrap().clone(),
+    )
 }
 
 /// Returns null if the request fails.
@@ -32,17 +37,31 @@ fn is_listening(node: &Value) -> bool {
 fn devnet_resumes_its_chain_and_a_wiped_node_rejoins_from_another_directory() {
     let workspace = Workspace::new();
     let (devnet, nodes) = start_devnet(&workspace, "--nodes 3 --confirmation-depth 1");
-    assert!(nodes.iter().all(|node| get_json(node, "/v1/status")["synced"] == true));
+    assert!(
+        nodes
+            .iter()
+            .all(|node| get_json(node, "/v1/status")["synced"] == true)
+    );
     let key_file = fs::metadata(workspace.get_path("net/faucet.skey")).unwrap();
     assert_eq!(key_file.permissions().mode() & 0o777, 0o600);
-    assert!(workspace.run("devnet --dir net", 2).contains("another process is using"));
-    wait_until("a block is confirmed", || get_json(&nodes[0], "/v1/status")["confirmed"]["height"].as_u64() > Some(0));
+    assert!(
+        workspace
+            .run("devnet --dir net", 2)
+            .contains("another process is using")
+    );
+    wait_until("a block is confirmed", || {
+        get_json(&nodes[0], "/v1/status")["confirmed"]["height"].as_u64() > Some(0)
+    });
     let first_block = get_json(&nodes[0], "/v1/blocks/1");
     assert_eq!(first_block["height"], 1);
     assert!(devnet.stop(Signal::INT).success());
     assert!(!nodes.iter().any(is_listening));
 
-    assert!(workspace.run("devnet --dir net --nodes 4", 2).contains("was created with 3"));
+    assert!(
+        workspace
+            .run("devnet --dir net --nodes 4", 2)
+            .contains("was created with 3")
+    );
     let (devnet, resumed_nodes) = start_devnet(&workspace, "--nodes 3");
     assert_eq!(get_json(&nodes[0], "/v1/blocks/1"), first_block);
 
@@ -52,8 +71,13 @@ fn devnet_resumes_its_chain_and_a_wiped_node_rejoins_from_another_directory() {
     let get_node_path = |key: &str| workspace.get_path("net").join(node[key].as_str().unwrap());
     fs::remove_dir_all(get_node_path("data_directory")).unwrap();
     let other_workspace = Workspace::new();
-    let restarted = other_workspace.spawn(&format!("node --config {}", get_node_path("config_file").display()));
-    wait_until("the node has caught up", || get_json(node, "/v1/blocks/1") == first_block);
+    let restarted = other_workspace.spawn(&format!(
+        "node --config {}",
+        get_node_path("config_file").display()
+    ));
+    wait_until("the node has caught up", || {
+        get_json(node, "/v1/blocks/1") == first_block
+    });
     assert!(restarted.stop(Signal::TERM).success());
     assert!(devnet.stop(Signal::TERM).success());
     assert!(!nodes.iter().any(is_listening));
@@ -63,7 +87,10 @@ fn devnet_resumes_its_chain_and_a_wiped_node_rejoins_from_another_directory() {
 #[cfg(target_os = "linux")]
 fn running_and_paused_nodes_end_with_a_killed_devnet() {
     let workspace = Workspace::new();
-    let (devnet, nodes) = start_devnet(&workspace, "--nodes 2 --chain-rule cip164 --link-mbit-s 10 --rtt-ms 50");
+    let (devnet, nodes) = start_devnet(
+        &workspace,
+        "--nodes 2 --chain-rule cip164 --link-mbit-s 10 --rtt-ms 50",
+    );
     assert_eq!(get_json(&nodes[0], "/v1/status")["chain_rule"], "cip164");
     send_signal(nodes[1]["pid"].as_u64().unwrap(), Signal::STOP);
     devnet.stop(Signal::KILL);
@@ -74,5 +101,7 @@ fn running_and_paused_nodes_end_with_a_killed_devnet() {
 fn single_node_devnet_forges() {
     let workspace = Workspace::new();
     let (_devnet, nodes) = start_devnet(&workspace, "--nodes 1");
-    wait_until("the node has forged", || get_json(&nodes[0], "/v1/blocks/1")["height"] == 1);
+    wait_until("the node has forged", || {
+        get_json(&nodes[0], "/v1/blocks/1")["height"] == 1
+    });
 }

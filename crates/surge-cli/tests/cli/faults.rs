@@ -13,9 +13,12 @@ type Fault = (&'static str, u32, u32, &'static str);
 
 fn create_workspace(faults: &[Fault]) -> Workspace {
     let mix = "{ transfer = 5, order = 3, cancel = 1, settle = 1, double_spend = 0.3 }";
-    let mut scenario = format!("{FAST_CHAIN}phases = [{{ duration_s = 40, tx_per_s = 50, mix = {mix} }}]\n");
+    let mut scenario =
+        format!("{FAST_CHAIN}phases = [{{ duration_s = 40, tx_per_s = 50, mix = {mix} }}]\n");
     for (kind, at_s, duration_s, targets) in faults {
-        scenario += &format!("[[faults]]\nkind = '{kind}'\nat_s = {at_s}\nduration_s = {duration_s}\n{targets}\n");
+        scenario += &format!(
+            "[[faults]]\nkind = '{kind}'\nat_s = {at_s}\nduration_s = {duration_s}\n{targets}\n"
+        );
     }
     let workspace = Workspace::new();
     workspace.write_file("scenario.toml", &scenario);
@@ -24,7 +27,10 @@ fn create_workspace(faults: &[Fault]) -> Workspace {
 
 fn run_bench(faults: &[Fault]) -> Value {
     let workspace = create_workspace(faults);
-    println!("{}", workspace.run("bench scenario.toml --output-dir out", 0));
+    println!(
+        "{}",
+        workspace.run("bench scenario.toml --output-dir out", 0)
+    );
     let report = workspace.read_json("out/report.json");
     assert_eq!(report["mode"], "processes");
     assert_eq!(report["submitted_count"], 2_000);
@@ -39,13 +45,19 @@ fn run_bench(faults: &[Fault]) -> Value {
 
 #[test]
 fn every_row_lands_when_one_node_is_killed_and_another_paused() {
-    let report = run_bench(&[("kill", 8, 8, "nodes = [0]"), ("pause", 22, 12, "nodes = [3]")]);
+    let report = run_bench(&[
+        ("kill", 8, 8, "nodes = [0]"),
+        ("pause", 22, 12, "nodes = [3]"),
+    ]);
     assert_eq!(report["landed_count"], 2_000);
 }
 
 #[test]
 fn nodes_return_with_an_empty_and_an_old_disk() {
-    let report = run_bench(&[("wipe_disk", 14, 3, "nodes = [1]"), ("old_disk", 32, 3, "nodes = [4]")]);
+    let report = run_bench(&[
+        ("wipe_disk", 14, 3, "nodes = [1]"),
+        ("old_disk", 32, 3, "nodes = [4]"),
+    ]);
     assert_eq!(report["landed_count"], 2_000);
 }
 

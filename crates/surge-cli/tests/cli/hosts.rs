@@ -14,17 +14,39 @@ use crate::support::{FAST_CHAIN, Workspace};
 fn records_merge_after_a_host_restarts() {
     let workspace = Workspace::new();
     let fault = "[[faults]]\nkind = 'kill'\nat_s = 10\nduration_s = 3\nnodes = [1]";
-    workspace.write_file("scenario.toml", &format!("{FAST_CHAIN}phases = [{{ duration_s = 25, tx_per_s = 40 }}]\n{fault}"));
+    workspace.write_file(
+        "scenario.toml",
+        &format!("{FAST_CHAIN}phases = [{{ duration_s = 25, tx_per_s = 40 }}]\n{fault}"),
+    );
     let endpoints = allocate_loopback_endpoints([0, 0, 1].into_iter()).unwrap();
-    let lines = endpoints.iter().map(|endpoint| format!("127.0.0.1,{},{}\n", endpoint.region, endpoint.address.port()));
-    workspace.write_file("hosts.csv", &format!("address,region,first_port\n{}", lines.collect::<String>()));
+    let lines = endpoints.iter().map(|endpoint| {
+        format!(
+            "127.0.0.1,{},{}\n",
+            endpoint.region,
+            endpoint.address.port()
+        )
+    });
+    workspace.write_file(
+        "hosts.csv",
+        &format!("address,region,first_port\n{}", lines.collect::<String>()),
+    );
 
     let start_time_s = get_unix_time_s() + 1;
-    let get_options = |host| format!("scenario.toml --hosts hosts.csv --start-time {start_time_s} --host-index {host} --dir {host}");
-    let hashes = [0, 1, 2].map(|host| workspace.run(&format!("hosts genesis {}", get_options(host)), 0));
+    let get_options = |host| {
+        format!(
+            "scenario.toml --hosts hosts.csv --start-time {start_time_s} --host-index {host} --dir {host}"
+        )
+    };
+    let hashes =
+        [0, 1, 2].map(|host| workspace.run(&format!("hosts genesis {}", get_options(host)), 0));
     assert!(hashes.iter().all(|hash| *hash == hashes[0]));
     let start_nodes = |host| workspace.spawn(&format!("hosts start --dir {host}"));
-    let start_load = |host| workspace.spawn(&format!("hosts load {} --record-file {host}.record", get_options(host)));
+    let start_load = |host| {
+        workspace.spawn(&format!(
+            "hosts load {} --record-file {host}.record",
+            get_options(host)
+        ))
+    };
     let [_first_node, faulted_node, _third_node] = [0, 1, 2].map(start_nodes);
     let [first_load, faulted_load, third_load] = [0, 1, 2].map(start_load);
 
@@ -36,15 +58,30 @@ fn records_merge_after_a_host_restarts() {
     for mut load in [first_load, start_load(1), start_load(2)] {
         assert!(load.wait_for_exit().success());
     }
-    assert!(workspace.run("hosts status --dir 2", 0).contains("complete"));
+    assert!(
+        workspace
+            .run("hosts status --dir 2", 0)
+            .contains("complete")
+    );
 
     let merge = "hosts merge scenario.toml --hosts hosts.csv --output-dir out 0.record 1.record";
     workspace.run(&format!("{merge} 2.record"), 0);
     let report = workspace.read_json("out/report.json");
-    assert_eq!([&report["submitted_count"], &report["landed_count"]], [1_000; 2]);
+    assert_eq!(
+        [&report["submitted_count"], &report["landed_count"]],
+        [1_000; 2]
+    );
     assert!(report["latency_s"]["max"].is_number());
 
-    assert!(workspace.run(merge, 1).contains("hosts [2] are missing or incomplete"));
+    assert!(
+        workspace
+            .run(merge, 1)
+            .contains("hosts [2] are missing or incomplete")
+    );
     assert!(workspace.read_json("out/report.json")["latency_s"]["max"].is_null());
-    assert!(workspace.run(&format!("{merge} --seed 2"), 2).contains("has genesis"));
+    assert!(
+        workspace
+            .run(&format!("{merge} --seed 2"), 2)
+            .contains("has genesis")
+    );
 }

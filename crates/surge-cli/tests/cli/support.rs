@@ -58,12 +58,15 @@ impl Workspace {
 
     /// Returns null if the file does not exist.
     pub fn read_json(&self, name: &str) -> Value {
-        fs::read(self.get_path(name)).map_or(Value::Null, |bytes| serde_json::from_slice(&bytes).unwrap())
+        fs::read(self.get_path(name))
+            .map_or(Value::Null, |bytes| serde_json::from_slice(&bytes).unwrap())
     }
 
     pub fn create_command(&self, arguments: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_surge"));
-        command.args(arguments.split_whitespace()).current_dir(&self.0);
+        command
+            .args(arguments.split_whitespace())
+            .current_dir(&self.0);
         command
     }
 
@@ -72,13 +75,27 @@ impl Workspace {
     pub fn run(&self, arguments: &str, expected_code: i32) -> String {
         let output = self.create_command(arguments).output().unwrap();
         let text = String::from_utf8([output.stderr, output.stdout].concat()).unwrap();
-        assert_eq!(output.status.code(), Some(expected_code), "surge {arguments}\n{text}");
+        assert_eq!(
+            output.status.code(),
+            Some(expected_code),
+            "surge {arguments}\n{text}"
+        );
         text
     }
 
     pub fn spawn(&self, arguments: &str) -> Process {
-        let log = fs::File::options().create(true).append(true).open(self.get_path("stderr.log")).unwrap();
-        Process(self.create_command(arguments).stdout(Stdio::null()).stderr(log).spawn().unwrap())
+        let log = fs::File::options()
+            .create(true)
+            .append(true)
+            .open(self.get_path("stderr.log"))
+            .unwrap();
+        Process(
+            self.create_command(arguments)
+                .stdout(Stdio::null())
+                .stderr(log)
+                .spawn()
+                .unwrap(),
+        )
     }
 }
 
@@ -96,7 +113,9 @@ pub struct Process(Child);
 
 impl Process {
     pub fn wait_for_exit(&mut self) -> ExitStatus {
-        wait_until("the process has ended", || self.0.try_wait().unwrap().is_some());
+        wait_until("the process has ended", || {
+            self.0.try_wait().unwrap().is_some()
+        });
         self.0.wait().unwrap()
     }
 
@@ -121,7 +140,10 @@ pub fn send_signal(pid: u64, signal: Signal) {
 pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
     let start = Instant::now();
     while !condition() {
-        assert!(start.elapsed() < TIMEOUT, "timeout while waiting until {description}");
+        assert!(
+            start.elapsed() < TIMEOUT,
+            "timeout while waiting until {description}"
+        );
         std::thread::sleep(Duration::from_millis(200));
     }
     println!("after {:.1?}: {description}", start.elapsed());

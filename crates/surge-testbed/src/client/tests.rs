@@ -1,1 +1,307 @@
+use itertools::Itertools;
+use surge_crypto::Hash32;
 
+use super::{submission::INVALID_RETRY_MS, *};
+use crate::{
+    network::LOAD_START_MS,
+    record::{Answer, BlockPoint, NodeEventKind, Position, ReportedStatus},
+    report::Report,
+    scenario::Scenario,
+    workload::{LoadItem, LoadSubmission, RowKind},
+};
+
+const NODE_COUNT: usize = 3;
+
+struct Fixture {
+    plan: NetworkPlan,
+    client: Client,
+    now: RunTime,
+}
+
+fn create_item(row: u8) -> LoadItem {
+    let submission = LoadSubmission {
+        entry_node: 0,
+        transaction_id: TransactionId(Hash32([row; 32])),
+        bytes: vec![row].into(),
+    };
+    LoadItem {
+        row_index: row.into(),
+        offset_ms: 0,
+        kind: RowKind::Transfer,
+        submissions: vec![submission],
+    }
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let text = format!(
+            "network.node_count = {NODE_COUNT}\nload.phases = [{{ duration_s = 10, tx_per_s = 1 }}]"
+        );
+        let plan = NetworkPlan::new(&Scenario::parse(&text, |_| ()).unwrap()).unwrap();
+        let mut fixture = Self {
+            client: Client::new(&plan),
+            plan,
+            now: LOAD_START_MS,
+        };
+        (0..NODE_COUNT).for_each(|node| fixture.start_node(node));
+        fixture
+    }
+
+    fn send_event(&mut self, node: usize, kind: NodeEventKind) {
+        self.client.handle_node_event(
+            node,
+            NodeEvent {
+                at_ms: self.now,
+                kind,
+            },
+        );
+    }
+
+    fn start_node(&mut self, node: usize) {
+        self.send_event(node, NodeEventKind::Connected);
+        self.send_event(node, NodeEventKind::Sync { is_synced: true });
+    }
+
+    fn advance_time(&mut self, duration_ms: RunTime) {
+        self.now += duration_ms;
+        self.client.handle_tick(self.now);
+    }
+
+    /// Returns the node and the rows of each request.
+    fn answer_requests(&mut self, answer: Answer) -> Vec<(usize, Vec<u8>)> {
+        let mut sent = Vec::new();
+        while let Some(request) = self.client.poll_request(self.now) {
+            sent.push((request.node, request.transactions.concat()));
+            let answers = vec![answer; request.transactions.len()];
+            self.client.handle_answers(self.now, request, &answers);
+        }
+        sent
+    }
+
+    fn submit_row(&mut self, row: u8, answer: Answer) -> Vec<(usize, Vec<u8>)> {
+        self.client.start_row(create_item(row));
+        self.answer_requests(answer)
+    }
+
+    /// Makes `nodes` adopt a block of the current slot that applies `rows`.
+    fn add_block(&mut self, nodes: &[usize], height: u64, rows: &[u8]) -> BlockPoint {
+        let slot = u64::from(self.now) / self.plan.slot_length_ms();
+        let hash = Hash32::digest(&[slot, height].map(u64::to_le_bytes).concat());
+        let point = BlockPoint {
+            height,
+            slot,
+            hash: BlockHash(hash),
+            state_hash: hash,
+        };
+        for &node in nodes {
+            self.send_event(
+                node,
+                NodeEventKind::Block {
+                    point,
+                    parent_hash: BlockHash::default(),
+                },
+            );
+        }
+        let transaction_ids = rows
+            .iter()
+            .map(|&row| TransactionId(Hash32([row; 32])))
+            .collect();
+        self.client.add_block_contents(
+            point.hash,
+            BlockContents {
+                height,
+                eb_count: 0,
+                eb_transaction_count: 0,
+                transaction_ids,
+            },
+        );
+        point
+    }
+
+    fn create_report(self) -> Report {
+        Report::new(
+            &self.plan,
+            &self.client.finish(Mode::Simulation, 0, self.now),
+            Vec::new(),
+        )
+    }
+}
+
+#[test]
+fn failover_order_starts_at_the_entry_node_and_visits_every_node() {
+    for node_count in 1..50 {
+        let order = iter_failover_order(node_count / 2, node_count).collect_vec();
+        assert_eq!(order[0], node_count / 2);
+        assert!(order.into_iter().sorted().eq(0..node_count));
+    }
+}
+
+#[test]
+fn client_fails_over_and_its_clock_keeps_running() {
+    let mut fixture = Fixture::new();
+    assert_eq!(fixture.submit_row(0, Answer::Admitted), [(0, vec![0])]);
+    fixture.send_event(0, NodeEventKind::Unreachable);
+    fixture.advance_time(1_000);
+    assert_eq!(
+        fixture.submit_row(1, Answer::Admitted),
+        [(1, vec![0]), (1, vec![1])]
+    );
+    fixture.advance_time(6_000);
+    fixture.add_block(&[1, 2], 1, &[0, 1]);
+    assert_eq!(fixture.create_report().load.latency_s.max, Some(7.0));
+}
+
+#[test]
+fn overload_is_a_miss_and_is_not_retried() {
+    let mut fixture = Fixture::new();
+    fixture.submit_row(0, Answer::Admitted);
+    fixture.submit_row(1, Answer::Overloaded);
+    assert_eq!(fixture.client.poll_refusal(), Some(1));
+    fixture.advance_time(2_000);
+    assert_eq!(fixture.answer_requests(Answer::Admitted), []);
+    fixture.add_block(&[0], 1, &[0]);
+    let load = fixture.create_report().load;
+    assert_eq!((load.landed_count, load.refused_count), (1, 1));
+    assert_eq!((load.latency_s.p50, load.latency_s.p99), (Some(2.0), None));
+    assert_eq!(load.within_60_s_fraction, Some(0.5));
+}
+
+#[test]
+fn invalid_transactions_are_retried_in_order_and_then_refused() {
+    let mut fixture = Fixture::new();
+    fixture.submit_row(0, Answer::Invalid);
+    fixture.submit_row(1, Answer::Invalid);
+    assert_eq!(fixture.client.poll_refusal(), None);
+    fixture.advance_time(INVALID_RETRY_MS);
+    assert_eq!(fixture.answer_requests(Answer::Invalid), [(0, vec![0, 1])]);
+    fixture.advance_time(1_000);
+    assert_eq!(fixture.answer_requests(Answer::Invalid), []);
+    assert_eq!(fixture.client.get_progress(fixture.now).refused_count, 2);
+}
+
+#[test]
+fn latency_counts_the_winning_block_and_rate_excludes_the_drain() {
+    let mut fixture = Fixture::new();
+    fixture.submit_row(0, Answer::Admitted);
+    fixture.submit_row(1, Answer::Admitted);
+    fixture.add_block(&[0], 1, &[0, 1]);
+    fixture.advance_time(20_000);
+    fixture.add_block(&[0, 1, 2], 1, &[]);
+    fixture.add_block(&[0, 1, 2], 2, &[0]);
+    let Report { load, chain, .. } = fixture.create_report();
+    assert_eq!((load.landed_count, load.unresolved_count), (1, 1));
+    assert_eq!(load.latency_s.p50, Some(20.0));
+    assert_eq!(load.landed_tx_per_s, 0.0);
+    assert_eq!(chain.orphaned_block_fraction, Some(1.0 / 3.0));
+}
+
+#[test]
+fn run_drains_when_every_node_has_confirmed_the_load() {
+    let mut fixture = Fixture::new();
+    fixture.submit_row(0, Answer::Admitted);
+    fixture.advance_time(20_000);
+    assert!(!fixture.client.is_drained(fixture.now));
+    let point = fixture.add_block(&[0, 1, 2], 1, &[0]);
+    fixture.advance_time(10_000);
+    for node in 0..NODE_COUNT {
+        assert!(!fixture.client.is_drained(fixture.now));
+        fixture.send_event(node, NodeEventKind::Confirmation(point));
+    }
+    assert!(fixture.client.is_drained(fixture.now));
+    assert_eq!(
+        fixture.create_report().load.confirmation_latency_s.max,
+        Some(30.0)
+    );
+}
+
+#[test]
+fn restarted_node_is_queried_before_any_resubmission() {
+    let mut fixture = Fixture::new();
+    fixture.submit_row(7, Answer::Admitted);
+    (0..NODE_COUNT).for_each(|node| fixture.send_event(node, NodeEventKind::Unreachable));
+    fixture.start_node(0);
+    assert_eq!(
+        fixture.client.poll_status_query().unwrap().ids,
+        [TransactionId(Hash32([7; 32]))]
+    );
+    fixture.advance_time(0);
+    assert_eq!(fixture.answer_requests(Answer::Admitted), []);
+    fixture.advance_time(1_000);
+    assert_eq!(fixture.answer_requests(Answer::Admitted), [(0, vec![7])]);
+}
+
+#[test]
+fn restored_client_keeps_landings_and_resends_only_unanswered_rows() {
+    let mut fixture = Fixture::new();
+    fixture.submit_row(0, Answer::Admitted);
+    fixture.submit_row(1, Answer::Admitted);
+    fixture.client.start_row(create_item(2));
+    fixture.add_block(&[0], 1, &[0]);
+    fixture.advance_time(1_000);
+    let history = std::mem::replace(&mut fixture.client, Client::new(&fixture.plan)).get_history();
+    for (row, stored) in (0..).zip(fixture.client.restore_history(history)) {
+        fixture.client.restore_row(create_item(row), stored);
+    }
+    fixture.advance_time(1_000);
+    assert_eq!(fixture.answer_requests(Answer::Admitted), [(0, vec![2])]);
+    fixture.add_block(&[0], 2, &[1, 2]);
+    assert_eq!(fixture.create_report().load.landed_count, 3);
+}
+
+#[test]
+fn reduced_history_keeps_a_wrong_position() {
+    for (reported_index, is_correct) in [(1, true), (0, false)] {
+        let mut fixture = Fixture::new();
+        fixture.submit_row(0, Answer::Admitted);
+        fixture.add_block(&[0], 1, &[9, 0]);
+        fixture.advance_time(1_000);
+        fixture.client.start_final_queries();
+        let query = fixture.client.poll_status_query().unwrap();
+        fixture.client.handle_statuses(
+            fixture.now,
+            query,
+            &[ReportedStatus::Confirmed(Position {
+                height: 1,
+                index: reported_index,
+            })],
+        );
+        let mut history = fixture.client.get_history();
+        history.reduce();
+        let submission = &history
+            .rows
+            .remove(0)
+            .into_record(&create_item(0))
+            .submissions[0];
+        let expected = ReportedStatus::Confirmed(submission.landing.unwrap().position);
+        assert_eq!(
+            submission.attempts[0].final_status == Some(expected),
+            is_correct
+        );
+    }
+}
+
+#[test]
+fn convergence_ends_when_the_node_has_the_common_tip() {
+    let mut fixture = Fixture::new();
+    let (start_ms, end_ms) = (fixture.now, fixture.now + 10_000);
+    fixture.client.faults.push(FaultRecord {
+        kind: crate::scenario::FaultKind::Pause,
+        nodes: vec![2],
+        start_ms,
+        end_ms,
+        skew_ms: 0,
+    });
+    fixture.advance_time(1_100);
+    let point = fixture.add_block(&[0, 1], 1, &[]);
+    fixture.advance_time(12_900);
+    fixture.send_event(
+        2,
+        NodeEventKind::Block {
+            point,
+            parent_hash: BlockHash::default(),
+        },
+    );
+    let chain = fixture.create_report().chain;
+    assert_eq!(chain.max_convergence_s, Some(4.0));
+    assert_eq!(chain.block_adoption_s.max, Some(0.1));
+}

@@ -8,7 +8,8 @@ use std::{
     path::Path,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use itertools::Itertools;
 use serde::Deserialize;
 
 use crate::process::Endpoint;
@@ -109,11 +110,22 @@ impl HostList {
             host.resolve_endpoints()
                 .with_context(|| format!("cannot use the host {}", host.address))
         };
-        Ok(self
+        let endpoints = self
             .0
             .iter()
             .map(resolve_host)
             .collect::<Result<Vec<_>>>()?
-            .concat())
+            .concat();
+        if let Some(address) = endpoints
+            .iter()
+            .map(|endpoint| endpoint.address)
+            .duplicates()
+            .next()
+        {
+            bail!(
+                "two nodes of the host list have the address {address}; change one host's first_port"
+            );
+        }
+        Ok(endpoints)
     }
 }

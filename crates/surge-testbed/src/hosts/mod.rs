@@ -39,15 +39,12 @@ impl Deployment {
         override_settings: impl FnOnce(&mut Scenario),
     ) -> Result<Self> {
         let hosts = HostList::load(hosts_file)?;
-        let scenario = Scenario::load(scenario_file, |scenario| {
+        let plan = NetworkPlan::load(scenario_file, |scenario| {
             override_settings(scenario);
             scenario.network.node_regions = hosts.list_node_regions();
             scenario.network.node_count = scenario.network.node_regions.len();
         })?;
-        Ok(Self {
-            plan: NetworkPlan::new(&scenario)?,
-            hosts,
-        })
+        Ok(Self { plan, hosts })
     }
 
     /// Writes the genesis, and the keys and configurations of the nodes of `host_index` or of all

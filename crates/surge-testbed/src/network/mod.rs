@@ -1,7 +1,10 @@
 //! Derives a concrete network from a scenario's seed: regions, stake, keys, genesis and the
 //! targets of each fault. `bench`, `simulate` and the commands for many hosts use the same plan.
 
-use std::{sync::Arc, time::Duration};
+#[cfg(test)]
+mod tests;
+
+use std::{path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use rand::{SeedableRng, seq::SliceRandom};
@@ -44,6 +47,12 @@ pub struct NetworkPlan {
 }
 
 impl NetworkPlan {
+    /// Reads the scenario at `path`, applies `override_settings` and expands the result.
+    pub fn load(path: &Path, override_settings: impl FnOnce(&mut Scenario)) -> Result<Self> {
+        Self::new(&Scenario::load(path, override_settings)?)
+            .with_context(|| format!("invalid scenario {}", path.display()))
+    }
+
     /// Expands `scenario`. The keys derive from its seed, so they are fit for tests only.
     pub fn new(scenario: &Scenario) -> Result<Self> {
         let node_count = scenario.network.node_count;

@@ -1,0 +1,57 @@
+use itertools::Itertools;
+
+use super::*;
+use crate::hosts::ShardMap;
+
+fn create_plan(network: &str, fault: &str, node_regions: Vec<usize>) -> NetworkPlan {
+    let text = format!(
+        "[network]\n{network}\n[load]\nphases = [{{ duration_s = 1, tx_per_s = 1 }}]\n\
+         [[faults]]\nat_s = 100\nduration_s = 10\nkind = 'kill'\n{fault}"
+    );
+    let scenario = Scenario::parse(&text, |scenario| {
+        scenario.network.node_regions = node_regions
+    });
+    NetworkPlan::new(&scenario.unwrap()).unwrap()
+}
+
+fn get_faulted_stake_fraction(plan: &NetworkPlan) -> f64 {
+    let stakes = plan.faults[0]
+        .nodes
+        .iter()
+        .map(|&node| plan.nodes[node].stake);
+    stakes.sum::<u64>() as f64 / TOTAL_STAKE
+}
+
+const ZIPF_NETWORK: &str = "node_count = 40\nstake_distribution = 'zipf'";
+
+#[test]
+fn region_gets_its_share_of_nodes_and_stake() {
+    let listed_regions = [vec![0; 16], vec![1; 16], vec![2; 8]].concat();
+    for node_regions in [Vec::new(), listed_regions] {
+        let plan = create_plan(ZIPF_NETWORK, "region = 2", node_regions);
+        assert_eq!(plan.faults[0].nodes.len(), 8);
+        assert!((get_faulted_stake_fraction(&plan) - 0.2).abs() < 0.01);
+    }
+}
+
+#[test]
+fn stake_fraction_selects_at_least_that_share() {
+    let plan = create_plan(ZIPF_NETWORK, "stake_fraction = 0.26", Vec::new());
+    assert!((0.26..0.265).contains(&get_faulted_stake_fraction(&plan)));
+    let plan = create_plan("node_count = 10", "stake_fraction = 0.3", Vec::new());
+    assert_eq!(plan.faults[0].nodes.len(), 3);
+}
+
+#[test]
+fn rows_of_faulted_hosts_move_to_distinct_hosts_around_the_fault_only() {
+    let plan = create_plan("node_count = 20", "nodes = [4, 5, 6, 7]", Vec::new());
+    let shards = ShardMap::new((0..20).collect(), &plan.faults);
+    let list_hosts = |offset_ms| {
+        (4..8)
+            .map(|node| shards.get_host(offset_ms, node))
+            .collect_vec()
+    };
+    assert_eq!(list_hosts(0), [4, 5, 6, 7]);
+    assert_eq!(list_hosts(400_000), [4, 5, 6, 7]);
+    assert!(list_hosts(105_000).into_iter().chain(4..8).all_unique());
+}
