@@ -15,9 +15,6 @@ const CONVERGENCE_TIMEOUT_MS: RunTime = 60_000;
 /// The checkpoint rounds in which a deep block must confirm. It takes up to three without a
 /// fault: one until the next vote, one to justify, and one to finalize.
 const CONFIRMATION_TIMEOUT_ROUNDS: u64 = 6;
-/// A checkpoint lies at most one epoch after the confirmed block. Each further epoch up to a deep
-/// block takes one round to justify and one to finalize.
-const ROUNDS_PER_EPOCH: u64 = 2;
 
 pub(super) fn check_liveness(
     history: &History,
@@ -102,24 +99,15 @@ fn check_confirmation_delay(
     let timeline = &history.timelines[node];
     let timeout_ms =
         (CONFIRMATION_TIMEOUT_ROUNDS * history.consensus.checkpoint_round_ms) as RunTime;
-    // Pools that return from a fault vote only once they have converged.
-    let start_ms = if period.start == 0 {
-        0
-    } else {
-        period.start + CONVERGENCE_TIMEOUT_MS
-    };
+    let start_ms = period.start + compute_recovery_ms(history, node, period.start, timeout_ms);
     for (state, span) in timeline.iter_states(start_ms..period.end.saturating_sub(timeout_ms)) {
         let deep_height = state
             .common_height
             .saturating_sub(history.consensus.confirmation_depth);
-        let epoch_count = get_epoch(history, deep_height)
-            .saturating_sub(get_epoch(history, state.max_confirmed_height) + 1);
-        let timeout_ms = timeout_ms
-            + (ROUNDS_PER_EPOCH * epoch_count * history.consensus.checkpoint_round_ms) as RunTime;
         let confirmed_height = timeline
             .get_state(span.start + timeout_ms)
             .max_confirmed_height;
-        if confirmed_height < deep_height && span.start + timeout_ms <= period.end {
+        if confirmed_height < deep_height {
             return findings.add_violation(Promise::DeepBlocksConfirm, format_args!(
                 "node {node} had block {deep_height} at the confirmation depth at {} ms, but only height {confirmed_height} confirmed {timeout_ms} ms later; a quorum was connected during {period:?} ms",
                 span.start
@@ -128,15 +116,27 @@ fn check_confirmation_delay(
     }
 }
 
-/// Returns the epoch of the winning block at `height`.
-fn get_epoch(history: &History, height: u64) -> u64 {
-    let block = history
-        .record
-        .chain
-        .iter()
-        .take(height as usize)
-        .next_back();
-    block.map_or(0, |block| {
-        block.point.slot / history.consensus.epoch_length_slots
-    })
+/// Returns the time in which confirmation must catch up once a quorum has returned at `at_ms`.
+///
+/// Returning pools first converge. A checkpoint then advances by at most one epoch, so each whole
+/// epoch that passed unconfirmed adds `timeout_ms`. Lag that arises after `at_ms` adds nothing.
+fn compute_recovery_ms(
+    history: &History,
+    node: usize,
+    at_ms: RunTime,
+    timeout_ms: RunTime,
+) -> RunTime {
+    if at_ms == 0 {
+        return 0;
+    }
+    let confirmed_height = history.timelines[node]
+        .get_state(at_ms)
+        .max_confirmed_height;
+    let mut confirmed_blocks = history.record.chain.iter().take(confirmed_height as usize);
+    let confirmed_slot = confirmed_blocks
+        .next_back()
+        .map_or(0, |block| block.point.slot);
+    let slot = u64::from(at_ms) / history.consensus.slot_length_ms;
+    let epoch_count = slot.saturating_sub(confirmed_slot) / history.consensus.epoch_length_slots;
+    CONVERGENCE_TIMEOUT_MS + timeout_ms * epoch_count as RunTime
 }

@@ -1,0 +1,135 @@
+"""Clients that load and query each node, whether or not it calls itself synced."""
+
+import json
+import random
+import threading
+import time
+from collections import Counter
+from pathlib import Path
+from typing import Any
+
+from devnet import NO_RESPONSE, Faucet, Node, Output, Payment, parse_outputs
+
+UNAVAILABLE_CODES = (NO_RESPONSE, 425, 503)
+
+
+class History:
+    """Writes every request and answer to `path`, and counts violations by phase."""
+
+    def __init__(self, path: Path) -> None:
+        self.file = path.open("w")
+        self.lock = threading.Lock()
+        self.phase = "start"
+        self.answer_counts: Counter[int] = Counter()
+        self.violation_counts: Counter[tuple[str, str]] = Counter()
+        # The first report of each confirmed block and position, by any node.
+        self.final_facts: dict[int | str, object] = {}
+
+    def send_request(self, node: Node, path: str, body: bytes | None = None) -> tuple[int, Any]:
+        sent_s = time.time()
+        code, answer = node.send_request(path, body)
+        line = json.dumps(
+            [sent_s, time.time(), node.index, path, body and body.hex(), code, answer]
+        )
+        with self.lock:
+            self.answer_counts[code] += 1
+            print(line, file=self.file)
+        return code, answer
+
+    def check_claim(self, holds: bool, claim: str, evidence: object = "") -> None:
+        if not holds:
+            with self.lock:
+                self.violation_counts[self.phase, claim] += 1
+                if self.violation_counts[self.phase, claim] == 1:
+                    print(f"  BROKEN: {claim}: {str(evidence)[:300]}", flush=True)
+
+
+class Client:
+    """Sends chains of payments to one node, and holds the node to its earlier answers."""
+
+    def __init__(self, history: History, node: Node, faucet: Faucet, funds: list[Output]) -> None:
+        self.history, self.node, self.faucet, self.funds = history, node, faucet, funds
+        self.admitted: list[Payment] = []
+        self.confirmed_count = 0
+        self.confirmed_height = 0
+        # The admissions from this index on were lost with the disk, and are sent again.
+        self.stored_count = 0
+        self.lock = threading.Lock()
+
+    def run_until(self, stop: threading.Event) -> None:
+        while not stop.wait(0.05):
+            with self.lock:
+                self.check_admissions()
+                self.check_confirmed_data()
+                self.submit_payment()
+
+    def forget_admissions(self) -> None:
+        with self.lock:
+            self.stored_count = self.confirmed_count
+
+    def expect_success(self, claim: str, path: str, body: bytes | None = None) -> Any:
+        """Return the body of a 200. Every other definite answer breaks `claim`."""
+        code, answer = self.history.send_request(self.node, path, body)
+        evidence = (self.node.index, path, code, answer)
+        self.history.check_claim(code == 200 or code in UNAVAILABLE_CODES, claim, evidence)
+        return answer if code == 200 else None
+
+    def submit_payment(self) -> None:
+        parent_index = self.stored_count - len(self.funds)
+        is_first = parent_index < 0
+        spent = self.funds[self.stored_count] if is_first else self.admitted[parent_index].created
+        payment = self.faucet.sign_payment(spent)
+        if self.expect_success("a valid payment is admitted", "/api/v0/tx/submit", payment.cbor):
+            self.admitted[self.stored_count : self.stored_count + 1] = [payment]
+            self.stored_count += 1
+
+    def is_confirmed(self, claim: str, payment: Payment) -> bool | None:
+        """Return `None` if the node gives no status."""
+        status = self.expect_success(claim, f"/v1/transactions/{payment.id}")
+        if status is None:
+            return None
+        evidence = (self.node.index, status)
+        self.history.check_claim(not status.get("final"), "a valid payment lands", evidence)
+        if status["status"] == "confirmed":
+            self.check_final_fact(payment.id, (status["block_hash"], status["index"]))
+        return bool(status["status"] == "confirmed")
+
+    def check_final_fact(self, key: int | str, value: object) -> None:
+        first = self.history.final_facts.setdefault(key, value)
+        self.history.check_claim(first == value, "confirmed data never changes", (first, value))
+
+    def check_admissions(self) -> None:
+        claim = "an admitted payment has a status"
+        pending = self.admitted[self.confirmed_count : self.stored_count]
+        for payment in pending[-1:]:
+            self.is_confirmed(claim, payment)
+        for payment in pending[:10]:
+            if not self.is_confirmed(claim, payment):
+                break
+            self.confirmed_count += 1
+
+    def check_confirmed_data(self) -> None:
+        check_claim, index = self.history.check_claim, self.node.index
+        status = self.expect_success("the node has a status", "/v1/status")
+        if status:
+            height = status["confirmed"]["height"]
+            self.check_final_fact(height, status["confirmed"])
+            has_regressed = status["synced"] and height < self.confirmed_height
+            evidence = f"node {index} went from {self.confirmed_height} to {height}"
+            check_claim(not has_regressed, "a synced node keeps its confirmed height", evidence)
+            self.confirmed_height = max(self.confirmed_height, height)
+        block_path = f"/v1/blocks/{random.randint(0, self.confirmed_height)}/transactions"
+        self.expect_success("a confirmed block is served", block_path)
+        if self.confirmed_count == 0:
+            return
+        newest_index = self.confirmed_count - 1
+        payment = self.admitted[random.choice([newest_index, random.randint(0, newest_index)])]
+        claim = "a confirmed payment stays confirmed"
+        check_claim(self.is_confirmed(claim, payment) is not False, claim, (index, payment.id))
+        claim = "a confirmed payment is served unchanged"
+        if answer := self.expect_success(claim, f"/api/v0/txs/{payment.id}/cbor"):
+            check_claim(answer["cbor"] == payment.cbor.hex(), claim, (index, payment.id))
+        self.expect_success("a known payment answers 200", "/api/v0/tx/submit", payment.cbor)
+        claim = "a confirmed spend removes its output"
+        utxos = self.expect_success(claim, self.faucet.outputs_path)
+        check_claim(payment.spent not in parse_outputs(utxos or []), claim, (index, payment.spent))

@@ -1,0 +1,117 @@
+"""Controls the processes of one `surge devnet`, and signs payments from its faucet."""
+
+import hashlib
+import http.client
+import json
+import os
+import select
+import signal
+import subprocess
+import time
+from collections.abc import Callable
+from contextlib import closing, suppress
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import cbor2
+from nacl.signing import SigningKey
+
+NO_RESPONSE = 0
+FEE = 200_000
+
+
+def wait_until(condition: Callable[[], bool], timeout_s: float) -> bool:
+    """Return whether `condition` held within `timeout_s`."""
+    deadline = time.monotonic() + timeout_s
+    while not condition():
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(0.1)
+    return True
+
+
+class Node:
+    """One node process and its HTTP API."""
+
+    def __init__(self, binary: Path, directory: Path, entry: dict[str, Any]) -> None:
+        self.binary = binary
+        self.index: int = entry["index"]
+        self.address: str = entry["api_url"].removeprefix("http://")
+        self.config_file: Path = directory / entry["config_file"]
+        self.data_directory: Path = directory / entry["data_directory"]
+        self.pid: int = entry["pid"]
+        # A pidfd cannot signal another process after the pid is reused.
+        self.pidfd = os.pidfd_open(self.pid)
+
+    def send_request(self, path: str, body: bytes | None = None) -> tuple[int, Any]:
+        """Return the status code and the JSON body, or `NO_RESPONSE`."""
+        headers = {"Content-Type": "application/cbor"}
+        try:
+            with closing(http.client.HTTPConnection(self.address, timeout=5)) as connection:
+                connection.request("POST" if body else "GET", path, body, headers)
+                response = connection.getresponse()
+                return response.status, json.load(response)
+        except (OSError, http.client.HTTPException):
+            return NO_RESPONSE, None
+
+    def send_signal(self, number: signal.Signals) -> None:
+        with suppress(ProcessLookupError):
+            signal.pidfd_send_signal(self.pidfd, number)
+
+    def has_exited(self) -> bool:
+        return bool(select.select([self.pidfd], [], [], 0)[0])
+
+    def kill_process(self) -> None:
+        self.send_signal(signal.SIGKILL)
+        select.select([self.pidfd], [], [])
+
+    def start_process(self) -> None:
+        with open(self.config_file.with_name("restart.log"), "ab") as log:
+            # The node inherits Python's ignored SIGXFSZ, so a file size limit fails its writes.
+            command = [self.binary, "node", "--config", self.config_file]
+            self.process = subprocess.Popen(command, stderr=log, restore_signals=False)
+        os.close(self.pidfd)
+        self.pid = self.process.pid
+        self.pidfd = os.pidfd_open(self.pid)
+
+
+@dataclass(frozen=True)
+class Output:
+    transaction_id: str
+    index: int
+    lovelace: int
+
+
+@dataclass(frozen=True)
+class Payment:
+    id: str
+    cbor: bytes
+    spent: Output
+    created: Output
+
+
+class Faucet:
+    """Pays single outputs back to the faucet's own address."""
+
+    def __init__(self, directory: Path, entry: dict[str, str]) -> None:
+        envelope = json.loads((directory / entry["signing_key_file"]).read_text())
+        self.key = SigningKey(cbor2.loads(bytes.fromhex(envelope["cborHex"])))
+        self.outputs_path = f"/api/v0/addresses/{entry['address']}/utxos"
+
+    def sign_payment(self, spent: Output, fee: int = FEE, ttl: int = 2**32) -> Payment:
+        public_key = bytes(self.key.verify_key)
+        address = b"\x60" + hashlib.blake2b(public_key, digest_size=28).digest()
+        inputs = [[bytes.fromhex(spent.transaction_id), spent.index]]
+        body = {0: inputs, 1: [[address, spent.lovelace - fee]], 2: fee, 3: ttl}
+        digest = hashlib.blake2b(cbor2.dumps(body), digest_size=32).digest()
+        witnesses = {0: [[public_key, self.key.sign(digest).signature]]}
+        created = Output(digest.hex(), 0, spent.lovelace - fee)
+        return Payment(digest.hex(), cbor2.dumps([body, witnesses, True, None]), spent, created)
+
+
+def parse_outputs(utxos: list[dict[str, Any]]) -> list[Output]:
+    return [
+        Output(utxo["tx_hash"], utxo["output_index"], int(utxo["amount"][0]["quantity"]))
+        for utxo in utxos
+    ]
