@@ -1,0 +1,182 @@
+//! Block adoption on the live path, in catch-up and in replay.
+
+use surge_consensus::{testing::*, *};
+use surge_protocol::chain::{ChainMessage, ChainPoint};
+
+use crate::harness::Harness;
+
+type CreateCertificate = fn(&TestNetwork, &Committee, VoteSubject) -> Certificate;
+
+const EXACT_QUORUM: CreateCertificate =
+    |network, committee, subject| network.create_certificate(committee, subject, 0..2);
+
+/// Sends a block that announces an EB, and returns an unsent child that commits it.
+fn forge_commit(
+    harness: &mut Harness,
+    funds: std::ops::Range<usize>,
+    create_certificate: CreateCertificate,
+) -> ForgedBlock {
+    let data = harness.create_endorser_block(funds);
+    let anchor = harness.forge_announcement(&data, None);
+    harness.send_block(&anchor);
+    let (announcement, tip) = (anchor.header.announcement().unwrap(), harness.get_tip());
+    let network = &harness.network;
+    let certificate = create_certificate(
+        network,
+        &tip.praos.context().committee,
+        VoteSubject::EndorserBlock(announcement.id()),
+    );
+    let content = BlockContent {
+        min_slot: tip.slot
+            + network
+                .config
+                .count_slots(network.config.lane.min_commit_age_ms),
+        commits: vec![(
+            EbCommit {
+                announcement,
+                certificate,
+            },
+            EbInput::Data(data),
+        )],
+        ..BlockContent::default()
+    };
+    harness.forge_block(&tip, content)
+}
+
+#[test]
+fn only_a_certificate_of_75_percent_is_adopted_live_or_in_catch_up() {
+    let cases: [(CreateCertificate, bool); 5] = [
+        (EXACT_QUORUM, true),
+        (
+            |network, committee, subject| network.create_certificate(committee, subject, 0..1),
+            false,
+        ),
+        (
+            |network, committee, subject| Certificate {
+                signers: network.create_certificate(committee, subject, 0..4).signers,
+                ..network.create_certificate(committee, subject, 0..1)
+            },
+            false,
+        ),
+        (
+            |network, committee, subject| {
+                let certificate = EXACT_QUORUM(network, committee, subject);
+                let mut signers = Bitmap::new(9);
+                certificate
+                    .signers
+                    .iter_ones()
+                    .for_each(|seat| _ = signers.set(seat));
+                Certificate {
+                    signers,
+                    ..certificate
+                }
+            },
+            false,
+        ),
+        (
+            |network, _, subject| {
+                let other = TestNetwork::new(ChainRule::Pipelined, &[1, 2, 4, 3]);
+                network.create_certificate(
+                    &other.genesis_block.praos.context().committee,
+                    subject,
+                    1..4,
+                )
+            },
+            false,
+        ),
+    ];
+    for chain_rule in [ChainRule::Cip164, ChainRule::Pipelined] {
+        for (create_certificate, is_valid) in cases {
+            let mut harness = Harness::new(chain_rule);
+            let block = forge_commit(&mut harness, 0..10, create_certificate);
+            harness.send_block(&block);
+            for _ in ["live", "catch-up"] {
+                harness.run_for_ms(6_000);
+                assert_eq!(harness.get_tip().height, 1 + u64::from(is_valid));
+                assert_eq!(
+                    harness.get_metric("invalid_blocks_total", None),
+                    u64::from(!is_valid)
+                );
+                harness.restart_node(false, ChainPoint::from(&block.header));
+            }
+        }
+    }
+}
+
+#[test]
+fn node_extends_the_other_chain_and_restarts_after_an_invalid_certificate() {
+    let mut harness = Harness::new(ChainRule::Pipelined);
+    let invalid = forge_commit(&mut harness, 0..10, |network, committee, _| {
+        EXACT_QUORUM(
+            network,
+            committee,
+            VoteSubject::EndorserBlock(AnnouncementId::default()),
+        )
+    });
+    harness.send_block(&invalid);
+    let sibling = harness.forge_block(&harness.get_tip(), BlockContent::default());
+    harness.send_block(&sibling);
+    assert_eq!(harness.get_metric("invalid_blocks_total", None), 1);
+    assert_eq!(harness.get_tip().hash, sibling.header.hash());
+    harness.restart_node(true, ChainPoint::from(&sibling.header));
+    harness.run_for_ms(4_000);
+    assert!(harness.is_synced);
+    assert_eq!(harness.get_tip().hash, sibling.header.hash());
+}
+
+#[test]
+fn live_restarted_and_fresh_nodes_agree_after_skipped_ebs_and_a_rollback() {
+    let mut harness = Harness::new(ChainRule::Pipelined);
+    let skipped = harness.forge_announcement(&harness.create_endorser_block(0..10), None);
+    harness.send_block(&skipped);
+    let committed = forge_commit(&mut harness, 10..20, EXACT_QUORUM);
+    harness.send_block(&committed);
+    let orphan = forge_commit(&mut harness, 20..30, EXACT_QUORUM);
+    let mut parent = harness.get_tip();
+    harness.send_block(&orphan);
+    assert_eq!(harness.get_tip().hash, orphan.header.hash());
+    for _ in 0..2 {
+        let block = harness.forge_block(&parent, BlockContent::default());
+        harness.send_block(&block);
+        parent = harness.network.apply_block(&parent, &block).unwrap();
+    }
+
+    let is_unspent = |index: usize| {
+        harness
+            .get_tip()
+            .ledger
+            .get_output(&harness.network.funds[index].0)
+            .is_some()
+    };
+    assert_eq!([0, 10, 20].map(is_unspent), [true, false, true]);
+    let list_state_hashes = |harness: &Harness| {
+        harness
+            .view
+            .unconfirmed
+            .iter()
+            .map(|block| block.state_hash)
+            .collect::<Vec<_>>()
+    };
+    let expected = list_state_hashes(&harness);
+    assert_eq!(expected.last(), Some(&parent.state_hash));
+    for keeps_disk in [true, false] {
+        harness.restart_node(keeps_disk, ChainPoint::from(&*parent));
+        harness.run_for_ms(10_000);
+        assert_eq!(list_state_hashes(&harness), expected);
+    }
+}
+
+#[test]
+fn claim_of_a_longer_chain_without_headers_does_not_unsync_a_node() {
+    let mut harness = Harness::new(ChainRule::Pipelined);
+    harness.send_message(ChainMessage::Tip(ChainPoint {
+        height: u64::MAX,
+        hash: BlockHash::default(),
+    }));
+    harness.send_message(ChainMessage::GetHeaders {
+        from_height: u64::MAX,
+        target: BlockHash::default(),
+    });
+    harness.run_for_ms(20_000);
+    assert!(harness.is_synced);
+}

@@ -1,0 +1,384 @@
+//! Drives a `Node` whose only peer is scripted. Jobs, writes and messages complete at once.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use surge_consensus::{testing::*, *};
+use surge_ledger::{Slot, TransactionId};
+use surge_protocol::{
+    chain::{ChainMessage, ChainPoint},
+    diffusion::Diffusion,
+    finality::FinalityMessage,
+    lane::LaneMessage,
+    peers::PeerMessage,
+    votes::VoteCache,
+    *,
+};
+
+const PRODUCER_INDEX: usize = 0;
+/// The node under test has a seat, but too little stake to lead a slot.
+const VOTER_INDEX: usize = 3;
+const STAKES: [u64; 4] = [749_000_000, 1_000_000, 249_999_999, 1];
+
+#[derive(Default)]
+struct Disk {
+    objects: BTreeMap<ObjectKey, Object>,
+    headers: Vec<Header>,
+}
+
+impl Disk {
+    fn write_records(&mut self, records: Vec<Record>) {
+        for record in records {
+            match record {
+                Record::Object { object, .. } => drop(self.objects.insert(object.key(), object)),
+                Record::Header(header) => self.headers.push(header),
+                _ => {}
+            }
+        }
+    }
+}
+
+impl Store for Disk {
+    fn get_object(&self, key: &ObjectKey) -> Option<Object> {
+        self.objects.get(key).cloned()
+    }
+
+    fn get_confirmed_block(&self, _: Height) -> Option<ConfirmedBlock> {
+        None
+    }
+
+    fn get_transaction_location(&self, _: &TransactionId) -> Option<TransactionLocation> {
+        None
+    }
+
+    fn get_admission(&self, _: &TransactionId) -> Option<Admission> {
+        None
+    }
+
+    fn get_finality_proof(&self, _: Height) -> Option<CheckpointCertificate> {
+        None
+    }
+}
+
+pub struct Harness {
+    pub network: TestNetwork,
+    pub view: Arc<ChainView>,
+    pub votes: Vec<(AnnouncementId, Timestamp)>,
+    pub is_synced: bool,
+    pub now: Timestamp,
+    node: Node,
+    disk: Disk,
+    peer: PeerId,
+    /// Serves the scripted peer's data.
+    server: Diffusion,
+    server_effects: Effects,
+    server_disk: Disk,
+    served_headers: BTreeMap<BlockHash, Header>,
+}
+
+fn create_settings() -> NodeSettings {
+    NodeSettings {
+        link_bytes_per_s: 1_250_000,
+        target_peer_count: 4,
+        public_address: None,
+        bootstrap_addresses: Vec::new(),
+        random_seed: [7; 32],
+    }
+}
+
+fn create_node(network: &TestNetwork, disk: &Disk, now: Timestamp) -> Node {
+    let recovered = RecoveredState {
+        headers: disk.headers.clone(),
+        ..RecoveredState::from_genesis(network.genesis_block.clone())
+    };
+    Node::new(
+        network.config.clone(),
+        create_settings(),
+        network.pools[VOTER_INDEX].keys.clone(),
+        recovered,
+        now,
+    )
+}
+
+impl Harness {
+    pub fn new(chain_rule: ChainRule) -> Self {
+        Self::with_genesis(chain_rule, |_| {})
+    }
+
+    pub fn with_genesis(chain_rule: ChainRule, edit_genesis: impl FnOnce(&mut Genesis)) -> Self {
+        let network = TestNetwork::with_genesis(chain_rule, &STAKES, edit_genesis);
+        let now = network.config.start_time;
+        let view = Arc::new(ChainView {
+            confirmed: network.genesis_block.clone(),
+            unconfirmed: Vec::new(),
+        });
+        let mut harness = Self {
+            node: create_node(&network, &Disk::default(), now),
+            server: Diffusion::new(network.config.clone(), &create_settings(), view.clone()),
+            server_effects: Effects::new(now, [8; 32]),
+            server_disk: Disk::default(),
+            served_headers: BTreeMap::new(),
+            disk: Disk::default(),
+            peer: PeerId(0),
+            votes: Vec::new(),
+            is_synced: false,
+            network,
+            view,
+            now,
+        };
+        harness.connect_peer(ChainPoint::from(&*harness.get_tip()));
+        harness.run_for_ms(4_000);
+        assert!(harness.is_synced);
+        harness
+    }
+
+    pub fn get_tip(&self) -> Arc<AppliedBlock> {
+        self.view.tip().clone()
+    }
+
+    /// Restarts the node, and reconnects the peer with `tip` as its chain.
+    pub fn restart_node(&mut self, keeps_disk: bool, tip: ChainPoint) {
+        if !keeps_disk {
+            self.disk = Disk::default();
+        }
+        self.node = create_node(&self.network, &self.disk, self.now);
+        self.is_synced = false;
+        self.connect_peer(tip);
+    }
+
+    /// Signs a child of `parent` for a slot that has not begun.
+    pub fn forge_block(&self, parent: &AppliedBlock, content: BlockContent) -> ForgedBlock {
+        let min_slot = content.min_slot.max(self.get_slot() + 1);
+        self.network.forge_block(
+            parent,
+            BlockContent {
+                min_slot,
+                ..content
+            },
+        )
+    }
+
+    /// Signs a child of the tip that announces `data`, and lets the peer serve `data`.
+    pub fn forge_announcement(
+        &mut self,
+        data: &Arc<EbData>,
+        eb_tip: Option<AnnouncementId>,
+    ) -> ForgedBlock {
+        self.serve_endorser_block(data);
+        let content = BlockContent {
+            proposal: Some(create_proposal(data)),
+            eb_tip,
+            ..BlockContent::default()
+        };
+        self.forge_block(&self.get_tip(), content)
+    }
+
+    pub fn create_endorser_block(&self, fund_indexes: std::ops::Range<usize>) -> Arc<EbData> {
+        let payments: Vec<_> = fund_indexes
+            .map(|index| self.network.create_payment(index))
+            .collect();
+        self.network
+            .create_endorser_block(self.get_slot(), &payments)
+    }
+
+    /// Waits for the block's slot and floods it.
+    pub fn send_block(&mut self, block: &ForgedBlock) {
+        self.run_until(self.network.config.get_slot_start(block.header.slot));
+        self.send_message(ChainMessage::Header(block.header.clone()));
+        self.serve_block(block);
+        self.run_for_ms(200);
+    }
+
+    pub fn serve_block(&mut self, block: &ForgedBlock) {
+        self.served_headers
+            .insert(block.header.hash(), block.header.clone());
+        self.server
+            .publish_body(&mut self.server_effects, &block.header, block.body.clone());
+    }
+
+    pub fn serve_endorser_block(&mut self, data: &Arc<EbData>) {
+        let slot = self.get_slot();
+        self.server
+            .publish_endorser_block(&mut self.server_effects, slot, data.clone());
+    }
+
+    /// Waits for the slot of a follow-up of the tip and floods it.
+    pub fn send_follow_up(
+        &mut self,
+        index: u16,
+        parent: Option<AnnouncementId>,
+        data: &Arc<EbData>,
+    ) -> AnnouncementId {
+        self.serve_endorser_block(data);
+        let (config, anchor) = (
+            self.network.config.clone(),
+            self.get_tip().header.clone().unwrap(),
+        );
+        let announcement = Announcement {
+            anchor: anchor.hash(),
+            index,
+            parent,
+            proposal: create_proposal(data),
+        };
+        let mut keys = self
+            .network
+            .get_pool_keys(self.network.find_issuer(&anchor));
+        let follow_up = FollowUp::sign(&config, announcement.clone(), &anchor, &mut keys).unwrap();
+        self.run_until(config.get_slot_start(config.get_announcement_slot(anchor.slot, index)));
+        self.send_message(LaneMessage::FollowUp(follow_up));
+        announcement.id()
+    }
+
+    pub fn send_message(&mut self, message: impl Into<Message>) {
+        self.handle_event(Event::Message {
+            peer: self.peer,
+            message: message.into(),
+        });
+    }
+
+    pub fn list_voted_ids(&self) -> Vec<AnnouncementId> {
+        self.votes.iter().map(|(id, _)| *id).collect()
+    }
+
+    pub fn get_metric(&self, name: &str, label: Option<&str>) -> u64 {
+        let has_label =
+            |metric: &Metric| metric.label.as_ref().map(|(_, value)| value.as_str()) == label;
+        let metrics = self.node.collect_metrics().into_iter();
+        metrics
+            .filter(|metric| metric.name == name && has_label(metric))
+            .map(|metric| metric.value)
+            .sum()
+    }
+
+    pub fn run_for_ms(&mut self, duration_ms: u64) {
+        self.run_until(self.now + Duration::from_millis(duration_ms));
+    }
+
+    pub fn run_until(&mut self, time: Timestamp) {
+        while self.now < time {
+            self.now += TICK_INTERVAL;
+            self.server_effects.now = self.now;
+            self.server.handle_tick(&mut self.server_effects);
+            self.handle_event(Event::Tick {
+                uplink_queue_bytes: 0,
+            });
+        }
+    }
+
+    fn get_slot(&self) -> Slot {
+        self.network.config.get_slot(self.now)
+    }
+
+    fn connect_peer(&mut self, tip: ChainPoint) {
+        self.server.remove_peer(&mut self.server_effects, self.peer);
+        self.peer.0 += 1;
+        let info = PeerInfo {
+            identity: self.network.pools[PRODUCER_INDEX]
+                .keys
+                .node_key
+                .public_key(),
+            address: "127.0.0.1:3001".parse().unwrap(),
+            is_outbound: false,
+            round_trip_time: Duration::from_millis(10),
+        };
+        self.handle_event(Event::PeerConnected {
+            peer: self.peer,
+            info: info.clone(),
+        });
+        self.send_message(PeerMessage::Join(None));
+        self.server
+            .add_peer(&mut self.server_effects, self.peer, &info);
+        self.send_message(FinalityMessage::Status {
+            justified: None,
+            finalized: None,
+        });
+        self.send_message(ChainMessage::Tip(tip));
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        self.node.handle_event(self.now, event);
+        loop {
+            let reply = if let Some(output) = self.node.poll_output() {
+                self.handle_node_output(output)
+            } else if let Some(output) = self.server_effects.poll_output() {
+                self.handle_server_output(output)
+            } else {
+                return;
+            };
+            if let Some(event) = reply {
+                self.node.handle_event(self.now, event);
+            }
+        }
+    }
+
+    fn handle_node_output(&mut self, output: Output) -> Option<Event> {
+        match output {
+            Output::Job(job) => return Some(Event::JobFinished(run_job(job, &self.disk))),
+            Output::Write {
+                ticket, records, ..
+            } => {
+                self.disk.write_records(records);
+                return Some(Event::Written(ticket));
+            }
+            Output::Send {
+                message:
+                    Message::Chain(ChainMessage::GetHeaders {
+                        from_height,
+                        target,
+                    }),
+                peer,
+                ..
+            } => {
+                let get_parent = |header: &&Header| self.served_headers.get(&header.parent_hash);
+                let ancestry = std::iter::successors(self.served_headers.get(&target), get_parent);
+                let mut headers: Vec<_> = ancestry
+                    .filter(|header| header.height >= from_height)
+                    .cloned()
+                    .collect();
+                headers.reverse();
+                return Some(Event::Message {
+                    peer,
+                    message: ChainMessage::Headers(headers).into(),
+                });
+            }
+            Output::Send {
+                message: Message::Diffusion(message),
+                peer,
+                ..
+            } => {
+                self.server
+                    .handle_message(&mut self.server_effects, peer, message);
+            }
+            Output::Notify(Notification::ChainChanged(view)) => self.view = view,
+            Output::Notify(Notification::SyncChanged { is_synced }) => self.is_synced = is_synced,
+            Output::Notify(Notification::EbVoted { id }) => self.votes.push((id, self.now)),
+            _ => {}
+        }
+        None
+    }
+
+    fn handle_server_output(&mut self, output: Output) -> Option<Event> {
+        match output {
+            Output::Send { peer, message, .. } => return Some(Event::Message { peer, message }),
+            Output::Write { records, .. } => self.server_disk.write_records(records),
+            Output::Job(job) => {
+                if let JobResult::Diffusion(result) = run_job(job, &self.server_disk) {
+                    self.server
+                        .handle_job_result(&mut self.server_effects, result);
+                }
+            }
+            _ => {}
+        }
+        None
+    }
+}
+
+fn run_job(job: Job, store: &Disk) -> JobResult {
+    job.run(&JobContext {
+        store,
+        vote_cache: &VoteCache::default(),
+    })
+}
+
+pub fn get_announcement_id(block: &ForgedBlock) -> AnnouncementId {
+    block.header.announcement().unwrap().id()
+}

@@ -1,0 +1,315 @@
+//! The voting conditions.
+
+use std::{sync::Arc, time::Duration};
+
+use surge_consensus::{testing::*, *};
+use surge_ledger::{Output, Value, verify_transaction};
+use surge_protocol::chain::ChainPoint;
+
+use crate::harness::{Harness, get_announcement_id};
+
+const CHAIN_RULES: [ChainRule; 2] = [ChainRule::Cip164, ChainRule::Pipelined];
+const PAST_DEADLINE_MS: u64 = 12_000;
+
+fn count_abstentions(harness: &Harness, reason: &str) -> u64 {
+    harness.get_metric("eb_abstentions_total", Some(reason))
+}
+
+/// Returns an EB whose only transaction `corrupt` has changed after it was signed.
+fn create_corrupt_block(harness: &Harness, corrupt: fn(&mut Vec<u8>)) -> Arc<EbData> {
+    let network = &harness.network;
+    let payment = network.sign_transaction(network.begin_payment(0));
+    let mut bytes = payment.bytes().to_vec();
+    corrupt(&mut bytes);
+    let bundle = Bundle::sign(
+        &network.config,
+        &network.pools[0].keys.node_key,
+        0,
+        false,
+        vec![bytes.into()],
+    );
+    select_bundles(vec![Arc::new(VerifiedBundle {
+        bundle,
+        transactions: vec![payment],
+    })])
+}
+
+#[test]
+fn valid_eb_earns_one_vote_after_the_equivocation_wait() {
+    for chain_rule in CHAIN_RULES {
+        let mut harness = Harness::new(chain_rule);
+        let block = harness.forge_announcement(&harness.create_endorser_block(0..20), None);
+        harness.send_block(&block);
+        harness.run_for_ms(PAST_DEADLINE_MS);
+        assert_eq!(harness.list_voted_ids(), [get_announcement_id(&block)]);
+        assert!(
+            harness.votes[0].1
+                >= harness.network.config.get_slot_start(block.header.slot)
+                    + Duration::from_secs(3)
+        );
+    }
+}
+
+#[test]
+fn eb_with_an_invalid_transaction_earns_no_vote() {
+    let cases: [fn(&Harness) -> Arc<EbData>; 4] = [
+        |harness| {
+            create_corrupt_block(harness, |bytes| {
+                *bytes.iter_mut().nth_back(40).unwrap() ^= 1
+            })
+        },
+        |harness| create_corrupt_block(harness, |bytes| bytes.fill(0xff)),
+        |Harness { network, .. }| {
+            let output = Output::new(&network.wallet_address, &Value::from_coin(2_000_000_000));
+            let overspend = network
+                .begin_payment(0)
+                .add_output(output)
+                .build_with_fee(500_000, &[&network.wallet_key]);
+            network.create_endorser_block(0, &[verify_transaction(&overspend.bytes).unwrap()])
+        },
+        |Harness { network, .. }| {
+            network.create_endorser_block(
+                0,
+                &[
+                    network.create_payment(0),
+                    network.sign_transaction(network.begin_payment(0)),
+                ],
+            )
+        },
+    ];
+    for create_data in cases {
+        let mut harness = Harness::new(ChainRule::Pipelined);
+        let block = harness.forge_announcement(&create_data(&harness), None);
+        harness.send_block(&block);
+        harness.run_for_ms(PAST_DEADLINE_MS);
+        assert_eq!(harness.get_metric("invalid_ebs_total", None), 1);
+        assert_eq!(harness.votes, []);
+        assert_eq!(harness.get_tip().hash, block.header.hash());
+        assert!(
+            harness.get_tip().ledger.iter_outputs().eq(harness
+                .network
+                .genesis_block
+                .ledger
+                .iter_outputs())
+        );
+    }
+}
+
+#[test]
+fn no_vote_follows_a_second_header_of_the_same_election() {
+    for (delay_ms, expected_vote_count) in [(0, 0), (1_000, 0), (2_700, 0), (5_000, 1)] {
+        let mut harness = Harness::new(ChainRule::Pipelined);
+        let [first, second] = [0..10, 10..20]
+            .map(|funds| harness.forge_announcement(&harness.create_endorser_block(funds), None));
+        harness.send_block(&first);
+        harness.run_for_ms(delay_ms);
+        harness.send_block(&second);
+        harness.run_for_ms(PAST_DEADLINE_MS);
+        assert_eq!(
+            harness.list_voted_ids(),
+            vec![get_announcement_id(&first); expected_vote_count]
+        );
+        assert_eq!(
+            harness.get_metric(
+                "equivocations_total",
+                Some(&first.header.issuer().to_string())
+            ),
+            1
+        );
+    }
+}
+
+#[test]
+fn two_follow_ups_with_one_index_earn_no_vote() {
+    let mut harness = Harness::new(ChainRule::Pipelined);
+    harness.send_block(&harness.forge_block(&harness.get_tip(), BlockContent::default()));
+    let first_id = harness.send_follow_up(1, None, &harness.create_endorser_block(0..5));
+    for funds in [5..10, 10..15] {
+        harness.send_follow_up(2, Some(first_id), &harness.create_endorser_block(funds));
+    }
+    harness.run_for_ms(PAST_DEADLINE_MS);
+    assert_eq!(harness.list_voted_ids(), [first_id]);
+    assert_eq!(count_abstentions(&harness, "equivocation"), 2);
+}
+
+#[test]
+fn voter_with_a_wiped_disk_does_not_vote_for_the_other_header() {
+    let mut harness = Harness::new(ChainRule::Pipelined);
+    let [first, second] = [0..10, 10..20]
+        .map(|funds| harness.forge_announcement(&harness.create_endorser_block(funds), None));
+    harness.send_block(&first);
+    harness.run_for_ms(3_500);
+    harness.restart_node(false, ChainPoint::from(&second.header));
+    harness.send_block(&second);
+    harness.run_for_ms(PAST_DEADLINE_MS);
+    assert!(harness.is_synced);
+    assert_eq!(harness.get_tip().hash, second.header.hash());
+    assert_eq!(harness.list_voted_ids(), [get_announcement_id(&first)]);
+}
+
+#[test]
+fn announcement_that_arrives_after_l_hdr_earns_no_vote() {
+    let mut harness = Harness::new(ChainRule::Pipelined);
+    let block = harness.forge_announcement(&harness.create_endorser_block(0..5), None);
+    harness.run_until(
+        harness.network.config.get_slot_start(block.header.slot) + Duration::from_millis(1_025),
+    );
+    harness.send_block(&block);
+    harness.run_for_ms(PAST_DEADLINE_MS);
+    assert_eq!(
+        (
+            harness.votes.len(),
+            count_abstentions(&harness, "late_announcement")
+        ),
+        (0, 1)
+    );
+}
+
+#[test]
+fn eb_that_repeats_a_transaction_of_its_pending_parent_earns_no_vote() {
+    let mut harness = Harness::new(ChainRule::Pipelined);
+    let parent = harness.forge_announcement(&harness.create_endorser_block(0..5), None);
+    harness.send_block(&parent);
+    harness.send_follow_up(
+        1,
+        Some(get_announcement_id(&parent)),
+        &harness.create_endorser_block(4..9),
+    );
+    harness.run_for_ms(PAST_DEADLINE_MS);
+    assert_eq!(harness.list_voted_ids(), [get_announcement_id(&parent)]);
+    assert_eq!(count_abstentions(&harness, "invalid_eb"), 1);
+}
+
+#[test]
+fn eb_on_a_branch_that_a_ranking_block_invalidated_earns_no_vote() {
+    let mut harness = Harness::new(ChainRule::Pipelined);
+    let parent = harness.forge_announcement(&harness.create_endorser_block(0..5), None);
+    let eb_tip = Some(get_announcement_id(&parent));
+    harness.send_block(&parent);
+    harness.run_for_ms(4_000);
+    let rival = harness
+        .network
+        .sign_transaction(harness.network.begin_payment(2));
+    harness.send_block(&harness.forge_block(
+        &harness.get_tip(),
+        BlockContent {
+            transactions: vec![rival],
+            eb_tip,
+            ..BlockContent::default()
+        },
+    ));
+    harness.send_follow_up(1, eb_tip, &harness.create_endorser_block(5..10));
+    harness.run_for_ms(PAST_DEADLINE_MS);
+    assert_eq!(harness.list_voted_ids(), [get_announcement_id(&parent)]);
+    assert_eq!(count_abstentions(&harness, "not_on_live_branch"), 1);
+}
+
+#[test]
+fn only_a_valid_certificate_earns_reuse_credit() {
+    for (signers, expected_vote_count) in [(0..2, 2), (0..1, 1)] {
+        let mut harness = Harness::new(ChainRule::Pipelined);
+        let data = harness.create_endorser_block(0..40);
+        let replaced = harness.forge_announcement(&data, None);
+        harness.send_block(&replaced);
+        harness.run_for_ms(4_000);
+        let (id, tip) = (get_announcement_id(&replaced), harness.get_tip());
+        let context = tip.praos.context();
+        let certificate = harness.network.create_certificate(
+            &context.committee,
+            VoteSubject::EndorserBlock(id),
+            signers,
+        );
+        // This level leaves room to pay for the manifest, but not for the bundles.
+        let budget_level = context.parameters.budget_depth_bytes - 1_000;
+        let proposal = EbProposal {
+            eb: data.get_reference(),
+            budget_level,
+            replaces: Some(Replacement { id, certificate }),
+        };
+        harness.send_block(&harness.forge_block(
+            &tip,
+            BlockContent {
+                proposal: Some(proposal),
+                ..BlockContent::default()
+            },
+        ));
+        harness.run_for_ms(PAST_DEADLINE_MS);
+        assert_eq!(harness.votes.len() as u64, expected_vote_count);
+        assert_eq!(
+            count_abstentions(&harness, "over_branch_budget"),
+            2 - expected_vote_count
+        );
+    }
+}
+
+#[test]
+fn abandoning_branches_does_not_refill_the_budget() {
+    let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
+        genesis.parameters.budget_depth_bytes = 300_000;
+        genesis.parameters.budget_rate_bytes_s = 1_000;
+    });
+    for first_fund in [0, 500, 1_000] {
+        let block = harness.forge_announcement(
+            &harness.create_endorser_block(first_fund..first_fund + 500),
+            None,
+        );
+        harness.send_block(&block);
+        harness.run_for_ms(PAST_DEADLINE_MS);
+    }
+    assert_eq!(
+        (
+            harness.votes.len(),
+            count_abstentions(&harness, "over_traffic_budget")
+        ),
+        (2, 1)
+    );
+}
+
+#[test]
+fn hundred_stale_ebs_are_not_fetched() {
+    let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
+        genesis.lane.follow_up_interval_ms = 1_000
+    });
+    harness.send_block(&harness.forge_block(&harness.get_tip(), BlockContent::default()));
+    harness.run_for_ms(100_000 + 2 * PAST_DEADLINE_MS);
+    let mut eb_tip = None;
+    for index in 1..=100 {
+        let data = harness.create_endorser_block(index..index + 1);
+        eb_tip = Some(harness.send_follow_up(index as u16, eb_tip, &data));
+    }
+    harness.send_block(&harness.forge_block(
+        &harness.get_tip(),
+        BlockContent {
+            eb_tip,
+            ..BlockContent::default()
+        },
+    ));
+    harness.run_for_ms(PAST_DEADLINE_MS);
+    assert_eq!(harness.get_metric("bundles_received_total", None), 0);
+
+    let fresh = harness.forge_announcement(&harness.create_endorser_block(0..1), None);
+    harness.send_block(&fresh);
+    harness.run_for_ms(PAST_DEADLINE_MS);
+    assert_eq!(harness.list_voted_ids(), [get_announcement_id(&fresh)]);
+}
+
+#[test]
+fn eb_applies_the_witnesses_of_the_bundle_that_it_names() {
+    let mut harness = Harness::new(ChainRule::Pipelined);
+    let signed = harness
+        .network
+        .sign_transaction(harness.network.begin_payment(0));
+    let valid =
+        harness.forge_announcement(&harness.network.create_endorser_block(0, &[signed]), None);
+    harness.send_block(&valid);
+    harness.run_for_ms(4_000);
+    // The same transaction id, which the node has now verified, with another signature.
+    let data = create_corrupt_block(&harness, |bytes| {
+        *bytes.iter_mut().nth_back(40).unwrap() ^= 1
+    });
+    let forged = harness.forge_announcement(&data, None);
+    harness.send_block(&forged);
+    harness.run_for_ms(PAST_DEADLINE_MS);
+    assert_eq!(harness.list_voted_ids(), [get_announcement_id(&valid)]);
+    assert_eq!(harness.get_metric("invalid_ebs_total", None), 1);
+}
