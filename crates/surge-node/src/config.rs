@@ -141,7 +141,7 @@ impl NodeConfig {
         check_range(
             "peers.target_peer_count",
             peers.target_peer_count as f64,
-            1.0..=64.0,
+            2.0..=40.0,
         )?;
         let Some(link) = &self.link_emulation else {
             return Ok(());

@@ -16,3 +16,6 @@ pub use config::{ConfigError, DelayGroup, LinkEmulation, NodeConfig, PeerConfig}
 pub use driver::{DriverHooks, NodeWrapper, run_node};
 pub use error::NodeError;
 pub use files::{read_json, read_keys, write_keys};
+
+#[cfg(test)]
+mod tests;

@@ -30,6 +30,7 @@ pub struct Metrics {
     pub(crate) disk_errors: IntCounter,
     pub(crate) disk_free_bytes: IntGauge,
     pub(crate) clock_offset_seconds: Gauge,
+    pub(crate) kes_expiry_timestamp_seconds: IntGauge,
 }
 
 impl Default for Metrics {
@@ -109,6 +110,10 @@ impl Metrics {
                     "surge_clock_offset_seconds",
                     "The local clock minus the median clock of the peers",
                 )?,
+            )?,
+            kes_expiry_timestamp_seconds: add_gauge(
+                "surge_kes_expiry_timestamp_seconds",
+                "Unix time from which the pool cannot forge with its KES key; 0 for a relay",
             )?,
             protocol: Mutex::default(),
             peers: Mutex::default(),

@@ -31,15 +31,22 @@ fn a_diff_does_not_apply_after_an_output_that_it_spends_or_reads_is_spent() {
         spend_output(&funds[0]).add_reference_input(funds[1].0, &funds[1].1),
         &[],
     );
-    let diff = chain.clone().apply(&[&reader]).unwrap();
-    for (index, is_conflict) in [(0, true), (1, true), (2, false)] {
-        let mut fork = chain.clone();
-        let other = fork
-            .apply(&[&chain.sign(spend_output(&funds[index]), &[])])
+    let validate = |transaction: &surge_ledger::BuiltTransaction, lane| {
+        let mut batch = chain.begin_batch(lane);
+        batch
+            .apply(&surge_ledger::verify_transaction(&transaction.bytes).unwrap())
             .unwrap();
+        batch.finish()
+    };
+    let (after_reader, diff) = validate(&reader, Lane::Endorser);
+    assert!(after_reader.apply_diff(&diff).is_err());
+    let cases = [Lane::Ranking, Lane::Endorser]
+        .map(|lane| [(lane, 0, true), (lane, 1, true), (lane, 2, false)]);
+    for (lane, index, is_conflict) in cases.concat() {
+        let (fork, other) = validate(&chain.sign(spend_output(&funds[index]), &[]), lane);
         assert_eq!(diff.is_invalidated_by(&other), is_conflict);
         assert_eq!(
-            fork.state.apply_diff(&diff).err(),
+            fork.apply_diff(&diff).err(),
             is_conflict.then_some(TransactionError::MissingInput(funds[index].0))
         );
     }

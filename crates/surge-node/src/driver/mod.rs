@@ -26,6 +26,7 @@ use std::{
 };
 
 use surge_consensus::{ChainConfig, Genesis, NodeKeys};
+use surge_crypto::kes;
 use surge_protocol::{Event, JobContext, Node, StateMachine, votes::VoteCache};
 use surge_storage::{Database, StorageError};
 use tokio::{
@@ -195,6 +196,18 @@ impl Instance {
             confirmed_slot: AtomicU64::default(),
             is_stopping: AtomicBool::default(),
         });
+        if let Some(pool) = &keys.pool {
+            let end_period = pool
+                .operational_certificate
+                .start_period
+                .saturating_add(kes::PERIOD_COUNT.into());
+            let expiry =
+                chain.get_slot_start(end_period.saturating_mul(chain.consensus.kes_period_slots));
+            shared
+                .metrics
+                .kes_expiry_timestamp_seconds
+                .set((expiry.0 / 1_000_000) as i64);
+        }
         let (submission_sender, submissions) =
             tokio::sync::mpsc::channel(tasks::MAX_OUTSTANDING_SUBMISSION_COUNT);
         let api = ApiState::new(

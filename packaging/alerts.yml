@@ -1,0 +1,79 @@
+# Example Prometheus alert rules. They assume a scrape job named `surge`.
+groups:
+  - name: surge
+    rules:
+      - alert: SurgeNodeDown
+        expr: up{job="surge"} == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: The node does not answer.
+      - alert: SurgeNotSynced
+        expr: surge_synced == 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: The node is not synced, so it does not forge, vote or admit transactions.
+      - alert: SurgeChainStalled
+        expr: changes(surge_tip_height[3m]) == 0
+        for: 3m
+        labels: { severity: critical }
+        annotations:
+          summary: The tip does not advance.
+      - alert: SurgeConfirmationStalled
+        expr: changes(surge_confirmed_height[5m]) == 0 and surge_synced == 1
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: Confirmation has paused. Less than 75% of stake is connected and voting.
+      - alert: SurgeLaneWithoutQuorum
+        expr: increase(surge_ebs_announced_total[2m]) > 5 and increase(surge_ebs_certified_total[2m]) == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: Endorser blocks are announced, but none is certified.
+      - alert: SurgeFewPeers
+        expr: sum without (role) (surge_mesh_peers) < 4
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The node has fewer than 4 peers.
+      - alert: SurgeClockDrift
+        expr: abs(surge_clock_offset_seconds) > 0.25
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: The clock differs from the peers' median by more than 250 ms.
+      - alert: SurgeDiskSpaceLow
+        expr: surge_disk_free_bytes < 10e9
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: Less than 10 GB of disk space is free.
+      - alert: SurgeDiskErrors
+        expr: increase(surge_disk_errors_total[5m]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: Disk writes fail, so the node signs and admits nothing.
+      - alert: SurgeUplinkCongested
+        expr: surge_uplink_queue_bytes > 1e6
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: More than 1 MB waits for the uplink.
+      - alert: SurgeCpuSaturated
+        expr: rate(surge_job_wait_seconds_sum{class="lane"}[2m]) / rate(surge_job_wait_seconds_count{class="lane"}[2m]) > 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: Validation waits more than 1 s for a core, so votes may be late.
+      - alert: SurgeKesKeyExpiring
+        expr: (surge_kes_expiry_timestamp_seconds > 0) - time() < 14 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: The KES key expires within 14 days. Run `surge pool rotate-kes` and restart.
+      - alert: SurgeEquivocation
+        expr: surge_equivocations_total > 0 unless surge_equivocations_total == surge_equivocations_total offset 10m
+        labels: { severity: warning }
+        annotations:
+          summary: A pool signed twice. If it is yours, two nodes are using its keys.
