@@ -19,8 +19,8 @@ use std::{
 };
 
 use surge_consensus::{
-    Anchor, Announcement, AnnouncementId, Certificate, ChainConfig, Committee, Timestamp,
-    ValidatedEb, VoteSubject,
+    Anchor, Announcement, AnnouncementId, Certificate, ChainConfig, ChainRule, Committee,
+    Timestamp, ValidatedEb, VoteSubject,
 };
 use surge_ledger::{Coin, PoolId};
 
@@ -143,14 +143,16 @@ impl Lane {
     }
 
     pub fn set_chain(&mut self, effects: &Effects, view: Arc<ChainView>) {
-        // An honest producer may miss or cut an uncertified EB, and with it all descendants.
+        // An honest producer may miss or cut an uncertified EB, and with it all descendants. Under
+        // cip164 it must also skip a certified one that is too young.
+        let may_skip = self.config.chain_rule == ChainRule::Cip164;
         let branch = self.select_branch(effects.now, view.tip().slot).into_iter();
         let certified_ids: Vec<_> = branch
             .map_while(|entry| entry.certificate.as_ref().map(|_| entry.id))
             .collect();
         let mut conflicting_blocks = BTreeMap::new();
         for entry in self.graph.entries.values_mut() {
-            if update_conflict(entry, &view) && certified_ids.contains(&entry.id) {
+            if update_conflict(entry, &view) && !may_skip && certified_ids.contains(&entry.id) {
                 conflicting_blocks.extend(
                     entry
                         .conflicting_block

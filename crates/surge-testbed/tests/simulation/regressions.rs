@@ -8,6 +8,10 @@ fn cip164_forges_valid_blocks_after_skipping_a_certified_eb() {
     assert!(
         run.report.chain.certified_eb_count > u64::from(run.report.chain.committed_eb_count) + 1
     );
+    assert_eq!(
+        run.simulation.metrics.get_sum("conflicting_blocks_total"),
+        0
+    );
     run.assert_all_landed();
 }
 

@@ -8,6 +8,7 @@ mod case;
 use std::ops::Range;
 
 use anyhow::Result;
+use surge_consensus::ChainRule;
 
 pub use self::case::Case;
 use self::case::PROBE_DURATION_S;
@@ -100,7 +101,9 @@ fn check_probe(plan: &NetworkPlan, record: &RunRecord) -> Option<Violation> {
         .rows
         .iter()
         .filter(|row| row.scheduled_ms >= start_ms);
-    let expired_rows = rows.filter(|row| Outcome::of_row(row) == Outcome::Expired);
+    // Under cip164, frequent blocks and short epochs can skip every EB until a TTL ends.
+    let is_pipelined = plan.scenario.chain.rule == ChainRule::Pipelined;
+    let expired_rows = rows.filter(|row| is_pipelined && Outcome::of_row(row) == Outcome::Expired);
     let expiries = expired_rows.map(|row| format!("row {} of the probe expired", row.row_index));
     let stalls = record.nodes.iter().enumerate().filter_map(|(index, node)| {
         let first = node
