@@ -69,7 +69,7 @@ class Node:
     def start_process(self) -> None:
         with open(self.config_file.with_name("restart.log"), "ab") as log:
             # The node inherits Python's ignored SIGXFSZ, so a file size limit fails its writes.
-            command = [self.binary, "node", "--config", self.config_file]
+            command = [str(self.binary), "node", "--config", str(self.config_file)]
             self.process = subprocess.Popen(command, stderr=log, restore_signals=False)
         os.close(self.pidfd)
         self.pid = self.process.pid
