@@ -185,10 +185,16 @@ impl LocalTransactions {
         matches.into_iter().map(|(id, _)| *id).collect()
     }
 
-    /// Returns the oldest queued transaction of the highest fee level.
+    /// Returns the oldest queued transaction of the highest fee level, or first its queued ancestors.
+    /// A parent that returns from a lost EB is queued behind its children, which no producer can
+    /// select, and which would otherwise fill the release window until they expire.
     pub fn peek_queue(&self, is_urgent: bool) -> Option<&Arc<VerifiedTransaction>> {
         let (_, id) = self.queues.get(is_urgent).first_key_value()?;
-        self.get_entry(id).map(Entry::transaction)
+        let ancestry = std::iter::successors(self.get_entry(id), |entry| {
+            self.iter_parents(entry.transaction())
+                .find(|parent| parent.stage == Stage::Queued)
+        });
+        ancestry.last().map(Entry::transaction)
     }
 
     /// Returns a transaction whose deadline has passed.
