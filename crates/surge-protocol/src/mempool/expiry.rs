@@ -4,7 +4,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use surge_consensus::{AppliedBlock, Timestamp};
+use surge_consensus::{AppliedBlock, ChainRule, Timestamp};
 use surge_ledger::{
     LedgerState, OutputReference, TransactionError, TransactionId, VerifiedTransaction,
 };
@@ -119,6 +119,7 @@ impl Mempool {
     pub(super) fn handle_deadlines(&mut self, effects: &mut Effects) {
         let now = effects.now;
         let mut expired = Vec::new();
+        let mut has_overdue = false;
         for _ in 0..MAX_DEADLINES_PER_SERVICE {
             let Some(entry) = self.local.peek_due(now) else {
                 break;
@@ -126,6 +127,7 @@ impl Mempool {
             let (transaction, stage) = (entry.transaction().clone(), entry.stage());
             self.local
                 .set_stage(&transaction.id(), stage, now + RECHECK_INTERVAL);
+            has_overdue |= matches!(stage, Stage::Bundled(_));
             match stage {
                 Stage::Expired(time) if time + EXPIRED_RETENTION <= now => {
                     drop(self.local.remove_entry(&transaction.id()))
@@ -141,6 +143,14 @@ impl Mempool {
                     self.retry_transaction(effects, &transaction, now)
                 }
             }
+        }
+        // Under CIP-164, only a ranking block selects, so a long wait is normal. Throttling
+        // before the backlog can fill the next EBs would leave them short.
+        if has_overdue
+            && (self.config.chain_rule == ChainRule::Pipelined
+                || self.pool.count_loose_bytes() > 2 * self.get_parameters().max_eb_bytes)
+        {
+            self.flow.record_delay(now);
         }
         self.check_finality(effects, expired);
     }
@@ -194,7 +204,6 @@ impl Mempool {
         bundled_time: Timestamp,
     ) {
         let (now, lane) = (effects.now, &self.config.lane);
-        self.flow.record_delay(now);
         let is_lost = bundled_time + REBUNDLE_LAG < self.pool.selection_horizon()
             || bundled_time + Duration::from_millis(lane.bundle_lifetime_ms) < now;
         // An EB announced just before the TTL may arrive until its vote deadline.
