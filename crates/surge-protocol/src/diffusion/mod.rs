@@ -64,6 +64,11 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
 const PROBE_LINK_DIVISOR: u64 = 20;
 const PROBE_BURST_BYTES: u64 = 100_000;
 
+/// IP, UDP and QUIC bytes around a small message, which usually has a packet to itself.
+const PACKET_OVERHEAD_BYTES: u64 = 60;
+/// Most that one such message costs the request budget, so that a large one cannot stall requests.
+const MAX_CONTROL_CHARGE_BYTES: u64 = 1_500;
+
 /// The state of a demanded EB.
 #[derive(Clone, Debug)]
 pub enum EbStatus {
@@ -202,8 +207,11 @@ impl Diffusion {
             message,
             DiffusionMessage::Bundle(_) | DiffusionMessage::Chunks(_, ChunkMessage::Data { .. })
         ) {
+            let bytes = minicbor::len(&message) as u64 + PACKET_OVERHEAD_BYTES;
             self.mesh
-                .record_overhead(effects.now, peer, minicbor::len(&message) as u64);
+                .downlink
+                .take(effects.now, bytes.min(MAX_CONTROL_CHARGE_BYTES));
+            self.mesh.record_overhead(effects.now, peer, bytes);
         }
         match message {
             DiffusionMessage::Subscribe { salt } => self.handle_subscription(effects, peer, salt),

@@ -9,7 +9,7 @@ use super::{
     offers::MAX_OFFERS_PER_PEER,
     peer::{PeerIndex, PeerSet},
 };
-use crate::{Effects, Job, JobClass, Object, PeerId, Priority, cost};
+use crate::{Effects, Job, JobClass, Object, PeerId, cost};
 
 /// Offers to one peer are coalesced for this long, unless a request to it carries them earlier.
 const OFFER_INTERVAL: Duration = Duration::from_millis(100);

@@ -120,8 +120,8 @@ impl ChunkExchange {
         expiry_slot: Slot,
         pool_count: usize,
     ) {
-        // Each hop doubles the copies. Beyond a tenth of the network, many would be duplicates.
-        let push_hop_count = (pool_count / 32)
+        // Each hop doubles the copies. Beyond a third of the network, many would be duplicates.
+        let push_hop_count = (pool_count / 12)
             .max(1)
             .ilog2()
             .min(MAX_PUSH_HOP_COUNT.into()) as u8;

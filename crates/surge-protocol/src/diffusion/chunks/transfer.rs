@@ -30,6 +30,8 @@ const MIN_DUPLICATE_GAIN: Duration = Duration::from_millis(120);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// Peers to which a pushed chunk is pushed on.
 const PUSH_FANOUT: usize = 2;
+/// One of them is the farthest of this many, because a push saves most on a long round trip.
+const FAR_SAMPLE_COUNT: usize = 4;
 /// A body up to this size is pushed to every peer, which costs little more than offering it.
 const MAX_FLOODED_BYTES: usize = 1_400;
 
@@ -235,11 +237,11 @@ impl Transfer {
             PUSH_FANOUT
         };
         let candidates = mesh.members() & !self.chunks[usize::from(index)].informed;
-        for peer in mesh
-            .shuffle_push_targets(effects, candidates)
-            .into_iter()
-            .take(fanout)
-        {
+        let mut targets = mesh.shuffle_push_targets(effects, candidates);
+        let sample_count = targets.len().min(FAR_SAMPLE_COUNT);
+        targets[..sample_count].sort_by_key(|&peer| mesh[peer].round_trip_time);
+        targets.rotate_left(sample_count.saturating_sub(1));
+        for peer in targets.into_iter().take(fanout) {
             self.send_chunk(effects, mesh, peer, priority, index, push_hop_count);
         }
     }
