@@ -1,0 +1,294 @@
+//! Validates the encoding of every kind of message against `docs/wire.cddl`.
+
+use std::collections::BTreeSet;
+
+use minicbor::{Decode, Encode};
+use surge_consensus::testing::{BlockContent, TestNetwork, create_proposal, select_bundles};
+use surge_consensus::*;
+use surge_crypto::{Hash32, codec};
+use surge_protocol::chain::ChainMessage;
+use surge_protocol::diffusion::{BundleOffer, ChunkMessage, DiffusionMessage};
+use surge_protocol::finality::FinalityMessage;
+use surge_protocol::lane::LaneMessage;
+use surge_protocol::mempool::{EncodedTransaction, MempoolMessage};
+use surge_protocol::peers::PeerMessage;
+use surge_protocol::votes::VoteMessage;
+use surge_protocol::{Message, ObjectKey, Priority};
+
+const SCHEMA: &str = include_str!("../../../docs/wire.cddl");
+
+fn assert_valid(rule: &str, bytes: &[u8]) {
+    if let Err(error) = cddl_cat::validate_cbor_bytes(rule, SCHEMA, bytes) {
+        panic!("{bytes:02x?} is not a `{rule}` of docs/wire.cddl: {error}");
+    }
+}
+
+/// Validates `samples`, and checks that they include every variant that the decoder of `T` knows.
+fn check_variants<T>(samples: Vec<T>, to_message: impl Fn(T) -> Message)
+where
+    T: Encode<()> + for<'b> Decode<'b, ()>,
+{
+    let sampled: BTreeSet<u8> = samples
+        .iter()
+        .map(|sample| codec::encode(sample)[1])
+        .collect();
+    let is_known = |&variant: &u8| {
+        !minicbor::decode::<T>(&[0x82, variant, 0x80])
+            .is_err_and(|error| error.is_unknown_variant())
+    };
+    assert_eq!(
+        sampled,
+        (0..24).filter(is_known).collect(),
+        "add each new variant to this test and to docs/wire.cddl"
+    );
+    for sample in samples {
+        assert_valid("message", &codec::encode(&to_message(sample)));
+    }
+}
+
+struct Objects {
+    bundle: Bundle,
+    manifest: Manifest,
+    /// One header without optional fields, and one with all of them.
+    headers: [Header; 2],
+    commit: EbCommit,
+    follow_up: FollowUp,
+}
+
+fn create_objects() -> Objects {
+    let network = TestNetwork::new(ChainRule::Pipelined, &[1]);
+    let payment = network.create_payment(0);
+    let bundle = Bundle::sign(
+        &network.config,
+        &network.wallet_key,
+        0,
+        false,
+        vec![payment.bytes().clone()],
+    );
+    let data = select_bundles(
+        verify_bundles(&network.config, std::slice::from_ref(&bundle))
+            .into_iter()
+            .flatten()
+            .collect(),
+    );
+    let forge_header = |content| network.forge_block(&network.genesis_block, content).header;
+    let plain = forge_header(BlockContent::default());
+    let announcement = Announcement {
+        anchor: plain.hash(),
+        index: 1,
+        parent: None,
+        proposal: create_proposal(&data),
+    };
+    let commit = network.create_commit(announcement.clone());
+    let replaces = Some(Replacement {
+        id: announcement.id(),
+        certificate: commit.certificate.clone(),
+    });
+    let full = forge_header(BlockContent {
+        transactions: vec![payment],
+        eb_tip: Some(announcement.id()),
+        proposal: Some(EbProposal {
+            replaces,
+            ..create_proposal(&data)
+        }),
+        ..BlockContent::default()
+    });
+    let child = Announcement {
+        index: 2,
+        parent: Some(announcement.id()),
+        ..announcement
+    };
+    let follow_up = FollowUp::sign(
+        &network.config,
+        child,
+        &plain,
+        &mut network.get_pool_keys(0),
+    )
+    .unwrap();
+    Objects {
+        bundle,
+        manifest: data.manifest.clone(),
+        headers: [plain, full],
+        commit,
+        follow_up,
+    }
+}
+
+#[test]
+fn peer_and_mempool_messages_match_the_schema() {
+    let addresses = ["127.0.0.1:3001", "[::1]:3001"].map(|text| text.parse().unwrap());
+    check_variants(
+        vec![
+            PeerMessage::Join(None),
+            PeerMessage::Join(Some(addresses[0])),
+            PeerMessage::JoinReply {
+                is_accepted: true,
+                addresses: addresses.into(),
+            },
+            PeerMessage::Leave,
+        ],
+        Message::from,
+    );
+    check_variants(
+        vec![
+            MempoolMessage::Forward(vec![EncodedTransaction(
+                create_objects().bundle.transactions()[0].clone(),
+            )]),
+            MempoolMessage::Refuse(vec![Default::default()]),
+            MempoolMessage::Route {
+                root: BlockHash::default(),
+                delay_ms: u16::MAX,
+            },
+            MempoolMessage::Claim(vec![u32::MAX]),
+            MempoolMessage::Deny(vec![0]),
+        ],
+        Message::from,
+    );
+}
+
+#[test]
+fn chain_and_lane_messages_match_the_schema() {
+    let Objects {
+        headers, follow_up, ..
+    } = create_objects();
+    check_variants(
+        vec![
+            ChainMessage::Header(headers[0].clone()),
+            ChainMessage::Tip((&headers[0]).into()),
+            ChainMessage::GetTip,
+            ChainMessage::GetHeaders {
+                from_height: 1,
+                target: headers[0].hash(),
+            },
+            ChainMessage::Headers(headers.into()),
+        ],
+        Message::from,
+    );
+    check_variants(
+        vec![
+            LaneMessage::GetAncestry(follow_up.announcement().id()),
+            LaneMessage::FollowUp(follow_up),
+        ],
+        Message::from,
+    );
+}
+
+#[test]
+fn diffusion_messages_and_their_objects_match_the_schema() {
+    let Objects {
+        bundle,
+        manifest,
+        commit,
+        ..
+    } = create_objects();
+    assert_valid("manifest", manifest.bytes());
+    assert_valid(
+        "body",
+        BlockBody::new(vec![commit], bundle.transactions().to_vec()).bytes(),
+    );
+    let (hash, priority) = (bundle.hash(), Priority::History);
+    check_variants(
+        vec![
+            DiffusionMessage::Subscribe { salt: u64::MAX },
+            DiffusionMessage::Inventory {
+                queue_delay_ms: 1,
+                offers: vec![BundleOffer::new(&bundle, 1)],
+                requests: vec![hash.into()],
+            },
+            DiffusionMessage::GetBundles {
+                priority,
+                hashes: vec![hash],
+            },
+            DiffusionMessage::Bundle(bundle),
+            DiffusionMessage::BundlesUnavailable(vec![hash.into()]),
+            DiffusionMessage::Chunks(ObjectKey::Body(BlockHash::default()), ChunkMessage::Query),
+        ],
+        Message::from,
+    );
+    check_variants(
+        vec![
+            ChunkMessage::Query,
+            ChunkMessage::Hashes(vec![Hash32::default()]),
+            ChunkMessage::Offer(vec![0, 1]),
+            ChunkMessage::Request {
+                priority,
+                indexes: vec![0],
+            },
+            ChunkMessage::Data {
+                index: 0,
+                push_hop_count: 1,
+                bytes: manifest.bytes().clone(),
+            },
+            ChunkMessage::Unavailable,
+        ],
+        |message| DiffusionMessage::Chunks(ObjectKey::Manifest(manifest.hash()), message).into(),
+    );
+}
+
+#[test]
+fn vote_and_finality_messages_match_the_schema() {
+    let EbCommit {
+        announcement,
+        certificate,
+    } = create_objects().commit;
+    let checkpoint = Checkpoint {
+        round: 1,
+        block: announcement.anchor,
+        height: 1,
+        snapshot_index: 0,
+    };
+    let link = CheckpointLink {
+        source: checkpoint,
+        target: checkpoint,
+    };
+    let subject = VoteSubject::EndorserBlock(announcement.id());
+    let vote = Vote {
+        seat: 0,
+        signature: certificate.signature,
+    };
+    check_variants(
+        vec![
+            VoteMessage::OwnVote { subject, vote },
+            VoteMessage::VoteRequest {
+                subject,
+                excluded_seats: certificate.signers.clone(),
+            },
+            VoteMessage::Votes {
+                subject,
+                votes: vec![vote],
+            },
+            VoteMessage::CertificateRequest {
+                subject: VoteSubject::Checkpoint(link),
+            },
+            VoteMessage::Certificate {
+                subject,
+                certificate: certificate.clone(),
+            },
+        ],
+        Message::from,
+    );
+    let proof = Some(Box::new(CheckpointCertificate { link, certificate }));
+    check_variants(
+        vec![
+            FinalityMessage::Status {
+                justified: None,
+                finalized: None,
+            },
+            FinalityMessage::Status {
+                justified: proof.clone(),
+                finalized: proof.clone(),
+            },
+            FinalityMessage::ProofRequest { max_height: 1 },
+            FinalityMessage::Proof(None),
+            FinalityMessage::Proof(proof),
+        ],
+        Message::from,
+    );
+}
+
+#[test]
+fn the_validator_checks_embedded_objects() {
+    let bundle = codec::encode(&create_objects().bundle);
+    assert_valid("bundle", &bundle);
+    assert!(cddl_cat::validate_cbor_bytes("header", SCHEMA, &bundle).is_err());
+}
