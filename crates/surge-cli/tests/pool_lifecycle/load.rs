@@ -36,7 +36,8 @@ impl Load {
     pub fn start(api_url: String) -> Self {
         let (stop, stopped) = mpsc::channel();
         let thread = std::thread::spawn(move || {
-            let runtime = tokio::runtime::Builder::new_current_thread()
+            let runtime = tokio::runtime::Builder::new_multi_thread()
+                .worker_threads(1)
                 .enable_all()
                 .build()
                 .unwrap();
@@ -48,19 +49,28 @@ impl Load {
             let outputs = funds
                 .iter_outputs(0)
                 .take_while(|_| stopped.recv_timeout(INTERVAL) == Err(RecvTimeoutError::Timeout));
-            let admitted_ids = outputs.filter_map(|(reference, output)| {
+            // Open loop: the rate must not depend on how long the node takes to answer.
+            let mut submissions = tokio::task::JoinSet::new();
+            for (reference, output) in outputs {
                 let builder = TransactionBuilder::new()
                     .add_input(reference, &output)
                     .pad_to(TRANSACTION_BYTES);
                 let payment = builder
                     .build(&LedgerParameters::default(), &funds.address, &[&key])
                     .unwrap();
-                runtime
-                    .block_on(api.submit_transaction(payment.bytes))
-                    .ok()
-                    .map(|()| payment.id)
-            });
-            admitted_ids.collect()
+                let api = api.clone();
+                let submission = async move {
+                    api.submit_transaction(payment.bytes)
+                        .await
+                        .map(|()| payment.id)
+                };
+                submissions.spawn_on(submission, runtime.handle());
+            }
+            runtime
+                .block_on(submissions.join_all())
+                .into_iter()
+                .flatten()
+                .collect()
         });
         Self { stop, thread }
     }

@@ -18,6 +18,8 @@ use crate::{
 /// Why a transaction cannot be balanced.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BuildError {
+    #[error("a transaction needs at least one input")]
+    NoInputs,
     #[error(
         "inputs hold {available} lovelace, but outputs, deposits, fee and minimum change need {required}"
     )]
@@ -185,6 +187,9 @@ impl TransactionBuilder {
         change_address: &Address,
         signer_count: usize,
     ) -> Result<UnsignedTransaction, BuildError> {
+        if self.inputs.is_empty() {
+            return Err(BuildError::NoInputs);
+        }
         let (consumed, produced) = self.sum_values().ok_or(BuildError::Overflow)?;
         let mut change = subtract_assets(&consumed, &produced)?;
         let scripts = self

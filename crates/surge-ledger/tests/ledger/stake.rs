@@ -375,3 +375,16 @@ fn retirement_refunds_the_deposit_even_if_its_epoch_has_no_block() {
     assert_eq!(chain.state.get_pool_stakes().len(), 2);
     assert_eq!(get_rewards(&chain, OPERATOR), 500 * ADA);
 }
+
+#[test]
+fn a_withdrawal_that_covers_its_own_fee_still_needs_an_input() {
+    let action = StakeAction::Withdraw {
+        address: get_reward_address(DELEGATOR),
+        amount: 100 * ADA,
+    };
+    let builder = TransactionBuilder::new().add_stake_action(action);
+    assert_error!(
+        builder.balance(&LedgerParameters::default(), &get_address(None), 1),
+        BuildError::NoInputs
+    );
+}

@@ -5,7 +5,8 @@ use std::{sync::Arc, time::Duration};
 use indexmap::IndexSet;
 use surge_consensus::Timestamp;
 use surge_ledger::{
-    BatchContext, Coin, Lane, TransactionError, TransactionId, VerifiedTransaction,
+    BatchContext, Coin, Epoch, Lane, LedgerState, TransactionError, TransactionId,
+    VerifiedTransaction,
 };
 
 use super::{
@@ -111,9 +112,7 @@ impl Mempool {
             lane: Lane::Ranking,
         };
         let batch = self
-            .views
-            .branch
-            .ledger
+            .select_ledger(transaction, context.epoch)
             .begin_batch(&self.get_parameters().ledger, context);
         batch.check_transaction(transaction, |reference| {
             if let Some(output) = self.local.get_output(reference) {
@@ -129,6 +128,23 @@ impl Mempool {
                 .get_output(reference)
                 .or_else(|| self.pool.find_output(reference).filter(|_| !is_spent()))
         })
+    }
+
+    /// Returns the live branch's state. Rewards and pools change at an epoch transition, so for
+    /// stake actions it includes one that is due but that no block has applied yet.
+    fn select_ledger(&mut self, transaction: &VerifiedTransaction, epoch: Epoch) -> LedgerState {
+        let branch = &self.views.branch;
+        if !transaction.is_ranking_block_only()
+            || epoch <= self.views.chain.tip().praos.context().epoch
+        {
+            return branch.ledger.clone();
+        }
+        self.transitioned_ledger
+            .take_if(|(cached_epoch, _)| *cached_epoch != epoch);
+        self.transitioned_ledger
+            .get_or_insert_with(|| (epoch, branch.ledger.begin_epoch(epoch)))
+            .1
+            .clone()
     }
 
     /// Ranks `transaction` no higher than its queued parents, so that it is released after them.

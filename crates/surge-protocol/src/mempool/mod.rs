@@ -29,7 +29,9 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use minicbor::{CborLen, Decode, Encode};
 use surge_consensus::{BlockHash, ChainConfig, Parameters, Timestamp, VerifiedBundle};
 use surge_crypto::ed25519;
-use surge_ledger::{Slot, TransactionError, TransactionId, VerifiedTransaction};
+use surge_ledger::{
+    Epoch, LedgerState, Slot, TransactionError, TransactionId, VerifiedTransaction,
+};
 
 pub use self::{claims::ClaimKey, forwarding::EncodedTransaction, selection::MempoolSnapshot};
 use self::{
@@ -122,6 +124,8 @@ pub struct Mempool {
     unanswered: VecDeque<(WriteTicket, SubmissionId)>,
     /// The newest write of a pending admission.
     admission_ticket: WriteTicket,
+    /// The live branch after a due epoch transition, which is too slow to repeat per submission.
+    transitioned_ledger: Option<(Epoch, LedgerState)>,
     flow: FlowControl,
     claims: ClaimTree,
     forwarder: Forwarder,
@@ -152,6 +156,7 @@ impl Mempool {
             recovery: Some(Recovery::new(&admissions, &chain)),
             unanswered: VecDeque::new(),
             admission_ticket: WriteTicket::default(),
+            transitioned_ledger: None,
             flow: FlowControl::new(settings.link_bytes_per_s),
             claims: ClaimTree::default(),
             forwarder: Forwarder::default(),
@@ -253,6 +258,7 @@ impl Mempool {
         branch: Arc<BranchView>,
     ) {
         let previous = std::mem::replace(&mut self.views, Views { chain, branch });
+        self.transitioned_ledger = None;
         let change = self.views.compute_change(&previous);
         self.pool.apply_change(effects, &change, &self.views);
         self.settle_transactions(effects, &change);

@@ -1,7 +1,7 @@
 //! Answers to clients, replacement and overload.
 
 use surge_consensus::{ChainRule, testing::TestNetwork, verify_bundles};
-use surge_ledger::TransactionError;
+use surge_ledger::{Credential, RewardAddress, StakeAction, TransactionError, verify_transaction};
 use surge_protocol::{SubmissionId, SubmitError};
 
 use crate::node::*;
@@ -130,4 +130,32 @@ fn a_stalled_lane_bounds_release_and_admission_but_not_high_fees() {
     assert!(node.sealed.last().unwrap().bundle.is_urgent());
     assert_eq!(node.select_body(1_000)[0], liquidation.id());
     assert_eq!(node.select_all()[0], liquidation.id());
+}
+
+#[test]
+fn new_rewards_can_be_withdrawn_before_the_first_block_of_the_epoch() {
+    let network = TestNetwork::new(ChainRule::Pipelined, &[1]);
+    let mut node = TestNode::new(&network);
+    node.add_body(&[&network.create_payment(0)]);
+    node.effects.now = network
+        .config
+        .get_slot_start(network.config.consensus.epoch_length_slots);
+    let (pool, parameters) = (&network.pools[0], &network.genesis.parameters.ledger);
+    let address = RewardAddress {
+        network_id: parameters.network_id,
+        credential: Credential::Key(pool.genesis_pool.reward_key_hash),
+    };
+    let action = StakeAction::Withdraw {
+        address,
+        amount: network.create_payment(0).fee(),
+    };
+    let built = network.begin_payment(1).add_stake_action(action).build(
+        parameters,
+        &network.wallet_address,
+        &[&network.wallet_key, &pool.cold_key],
+    );
+    assert!(
+        node.submit_transaction(&verify_transaction(&built.unwrap().bytes).unwrap())
+            .is_ok()
+    );
 }

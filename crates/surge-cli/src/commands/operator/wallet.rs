@@ -128,7 +128,7 @@ impl Wallet {
             };
             let quantities = funds.iter().map(|(_, output)| match &error {
                 BuildError::InsufficientAsset { asset, .. } => output.value().get_quantity(asset),
-                BuildError::InsufficientCoin { .. } => output.coin(),
+                BuildError::NoInputs | BuildError::InsufficientCoin { .. } => output.coin(),
                 BuildError::Overflow => 0,
             });
             let Some((1.., index)) = quantities.zip(0..).max() else {
