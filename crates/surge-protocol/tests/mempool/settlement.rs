@@ -116,3 +116,22 @@ fn a_restart_resolves_every_admission() {
     node.advance_seconds(15);
     assert_eq!(node.get_sealed_ids(), [pending.id(), included.id()]);
 }
+
+#[test]
+fn a_revived_parent_is_bundled_before_its_child() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let parent = network.create_payment(0);
+    let child = network.create_child(&parent);
+    node.submit_transaction(&parent).unwrap();
+    node.submit_transaction(&child).unwrap();
+    while node.sealed.is_empty() {
+        node.advance_step();
+    }
+    node.add_body(&[&parent]);
+    node.roll_back_chain();
+    node.advance_seconds(60);
+    node.add_body(&[]);
+    node.advance_seconds(6);
+    assert_eq!(node.get_sealed_ids(), [parent.id(), child.id()].repeat(2));
+}

@@ -31,6 +31,7 @@ const MIN_EPOCH_MS: u32 = 30_000;
 /// lanes work again.
 const PROBE_DELAY_S: u32 = 15;
 pub(super) const PROBE_DURATION_S: u32 = 10;
+pub(super) const PROBE_TTL_S: u32 = 600;
 
 const FAULT_KINDS: [FaultKind; 15] = {
     use FaultKind::*;
@@ -200,6 +201,7 @@ impl Generator {
             duration_s = PROBE_DURATION_S
             tx_per_s = 2
             size_bytes = 12_000
+            ttl_s = PROBE_TTL_S
             mix = { liquidation = 1 }
         };
         toml! {

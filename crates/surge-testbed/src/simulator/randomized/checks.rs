@@ -1,0 +1,121 @@
+//! The checks that hold for every generated case, beyond the promises that hold for any scenario.
+
+use surge_consensus::ChainRule;
+
+use super::case::{PROBE_DURATION_S, PROBE_TTL_S};
+use crate::{
+    client::Outcome,
+    network::NetworkPlan,
+    record::{RowRecord, RunRecord, RunTime, Violation},
+    simulator::{SimulatedBlock, Simulation},
+};
+
+/// Counters that stay at zero: neither an honest node nor any of the faulty behaviours sends an invalid message.
+const MISBEHAVIOR_METRICS: [&str; 3] = [
+    "peer_bans_total",
+    "invalid_blocks_total",
+    "invalid_ebs_total",
+];
+
+/// Forks can cost a few EBs their quorum, but not this many in a row.
+const MAX_UNCERTIFIED_EB_COUNT: u64 = 4;
+
+/// Time in which a node notices that no producer has one of its bundles, and sends it again.
+const RESEND_PERIOD_MS: RunTime = 60_000;
+/// Most empty blocks that may pass over a valid transaction after that.
+const MAX_EMPTY_BLOCK_COUNT: usize = 5;
+
+pub fn check_case(plan: &NetworkPlan, simulation: &Simulation) -> Vec<Violation> {
+    let record = &simulation.record;
+    let probe_start_ms = plan.load_end_ms() - PROBE_DURATION_S * 1_000;
+    let mut probe_rows = record
+        .rows
+        .iter()
+        .filter(|row| row.scheduled_ms >= probe_start_ms);
+    let failures = [
+        ("recovers_after_faults", check_drain(plan, record)),
+        (
+            "recovers_after_faults",
+            probe_rows.find_map(|row| check_probe_row(plan, simulation, row)),
+        ),
+        (
+            "recovers_after_faults",
+            check_certification(record, probe_start_ms),
+        ),
+        ("honest_nodes_agree", check_metrics(simulation)),
+    ];
+    failures
+        .into_iter()
+        .filter_map(|(promise, evidence)| {
+            Some(Violation {
+                promise,
+                evidence: evidence?,
+            })
+        })
+        .collect()
+}
+
+fn check_drain(plan: &NetworkPlan, record: &RunRecord) -> Option<String> {
+    let duration_s = (record.end_ms - plan.drain_start_ms()) / 1_000;
+    (record.end_ms >= plan.drain_deadline_ms())
+        .then(|| format!("the load had not drained {duration_s} s after it ended"))
+}
+
+fn check_probe_row(plan: &NetworkPlan, simulation: &Simulation, row: &RowRecord) -> Option<String> {
+    let (index, outcome) = (row.row_index, Outcome::of_row(row));
+    // Under cip164, frequent blocks and short epochs can skip every EB until a TTL ends.
+    if outcome == Outcome::Expired && plan.scenario.chain.rule == ChainRule::Pipelined {
+        return Some(format!("row {index} of the probe expired"));
+    }
+    let landing = row
+        .submissions
+        .iter()
+        .find_map(|submission| submission.landing);
+    let height = landing.map_or(usize::MAX, |landing| landing.position.height as usize);
+    let empty_blocks = simulation.chain.blocks.iter().take(height).filter(|block| {
+        let age_ms = plan
+            .get_slot_start_ms(block.header.slot)
+            .saturating_sub(row.scheduled_ms);
+        block.body.size() == 0
+            && !has_pending_eb(simulation, block)
+            && (RESEND_PERIOD_MS..PROBE_TTL_S * 1_000).contains(&age_ms)
+    });
+    let block_count = empty_blocks.count();
+    (outcome != Outcome::Refused && block_count > MAX_EMPTY_BLOCK_COUNT)
+        .then(|| format!("{block_count} empty blocks passed over row {index} of the probe"))
+}
+
+/// Whether `block` announces or builds on an uncommitted EB, whose transactions it must leave out.
+fn has_pending_eb(simulation: &Simulation, block: &SimulatedBlock) -> bool {
+    let ancestry = simulation.chain.blocks[..block.header.height as usize]
+        .iter()
+        .rev();
+    let last_commit = ancestry
+        .filter_map(|block| block.endorser_blocks.last())
+        .map(|eb| eb.id)
+        .next();
+    block.header.proposal.is_some() || block.header.eb_tip != last_commit
+}
+
+fn check_certification(record: &RunRecord, start_ms: RunTime) -> Option<String> {
+    record.nodes.iter().enumerate().find_map(|(index, node)| {
+        let first = node
+            .samples
+            .iter()
+            .rfind(|sample| sample.at_ms <= start_ms)?;
+        let last = node.samples.last()?;
+        let eb_count = last.announced_eb_count - first.announced_eb_count;
+        let is_stalled = eb_count > MAX_UNCERTIFIED_EB_COUNT
+            && last.certified_eb_count == first.certified_eb_count;
+        is_stalled.then(|| {
+            format!("node {index} saw {eb_count} EBs after {start_ms} ms, and no certificate")
+        })
+    })
+}
+
+fn check_metrics(simulation: &Simulation) -> Option<String> {
+    MISBEHAVIOR_METRICS.into_iter().find_map(|name| {
+        let count = simulation.metrics.get_sum(name);
+        (count > 0).then(|| format!("{name} is {count}; expected 0"))
+    })
+}
