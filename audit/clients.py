@@ -5,12 +5,17 @@ import random
 import threading
 import time
 from collections import Counter
+from contextlib import suppress
+from http.client import HTTPException
+from operator import itemgetter
 from pathlib import Path
 from typing import Any
+from urllib.request import ProxyHandler, Request, build_opener
 
 from devnet import NO_RESPONSE, Faucet, Node, Output, Payment, parse_outputs
 
 UNAVAILABLE_CODES = (NO_RESPONSE, 425, 503)
+get_hashes = itemgetter("hash", "state_hash")
 
 
 class History:
@@ -35,6 +40,10 @@ class History:
             self.answer_counts[code] += 1
             print(line, file=self.file)
         return code, answer
+
+    def check_final_fact(self, key: int | str, value: object) -> None:
+        first = self.final_facts.setdefault(key, value)
+        self.check_claim(first == value, "confirmed data never changes", (first, value))
 
     def check_claim(self, holds: bool, claim: str, evidence: object = "") -> None:
         if not holds:
@@ -91,12 +100,8 @@ class Client:
         evidence = (self.node.index, status)
         self.history.check_claim(not status.get("final"), "a valid payment lands", evidence)
         if status["status"] == "confirmed":
-            self.check_final_fact(payment.id, (status["block_hash"], status["index"]))
+            self.history.check_final_fact(payment.id, (status["block_hash"], status["index"]))
         return bool(status["status"] == "confirmed")
-
-    def check_final_fact(self, key: int | str, value: object) -> None:
-        first = self.history.final_facts.setdefault(key, value)
-        self.history.check_claim(first == value, "confirmed data never changes", (first, value))
 
     def check_admissions(self) -> None:
         claim = "an admitted payment has a status"
@@ -113,7 +118,7 @@ class Client:
         status = self.expect_success("the node has a status", "/v1/status")
         if status:
             height = status["confirmed"]["height"]
-            self.check_final_fact(height, status["confirmed"])
+            self.history.check_final_fact(height, get_hashes(status["confirmed"]))
             has_regressed = status["synced"] and height < self.confirmed_height
             evidence = f"node {index} went from {self.confirmed_height} to {height}"
             check_claim(not has_regressed, "a synced node keeps its confirmed height", evidence)
@@ -133,3 +138,40 @@ class Client:
         claim = "a confirmed spend removes its output"
         utxos = self.expect_success(claim, self.faucet.outputs_path)
         check_claim(payment.spent not in parse_outputs(utxos or []), claim, (index, payment.spent))
+
+
+def follow_events(history: History, nodes: list[Node], stop: threading.Event) -> None:
+    """Follow one event stream, and resume it on a random node whenever it is idle for 1 s."""
+    chain: list[str] = []
+    headers: dict[str, str] = {}
+    confirmed_height = 0
+    opener = build_opener(ProxyHandler({}))
+    while not stop.wait(0.05):
+        url = f"http://{random.choice(nodes).address}/v1/events?from_height=1"
+        fields: dict[str, str] = {}
+        with (
+            suppress(OSError, HTTPException),
+            opener.open(Request(url, headers=headers), timeout=1) as stream,
+        ):
+            for line in stream:
+                name, _, value = line.decode().partition(":")
+                fields[name] = value.strip()
+                if line != b"\n" or "data" not in fields:
+                    continue
+                event = json.loads(fields.pop("data"))
+                if event["type"] == "sync":
+                    continue
+                headers["Last-Event-ID"] = fields["id"]
+                height = event["height"]
+                if event["type"] == "block":
+                    holds = height == len(chain) + 1 and chain[-1:] in ([], [event["parent_hash"]])
+                    chain.append(event["hash"])
+                elif event["type"] == "rollback":
+                    holds = confirmed_height <= height < len(chain)
+                    del chain[height:]
+                else:
+                    holds = height == confirmed_height + 1 and chain[height - 1] == event["hash"]
+                    confirmed_height = height
+                    history.check_final_fact(height, get_hashes(event))
+                history.check_claim(holds, "events resume on any node", (url, event))
+    print(f"Blocks confirmed on the event stream: {confirmed_height}")

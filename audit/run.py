@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-from clients import Client, History
+from clients import Client, History, follow_events
 from devnet import FEE, Faucet, Node, Payment, parse_outputs, wait_until
 
 NODE_COUNT = 8
@@ -124,6 +124,10 @@ class Audit:
     def run_pause(self) -> None:
         with self.pause_nodes(0, 5):
             time.sleep(70)
+            client = self.clients[1]
+            path = f"/v1/transactions/{client.admitted[client.confirmed_count - 1].id}"
+        for client in (self.clients[0], self.clients[5]):
+            client.expect_success("a node that is catching up never answers 404", path)
 
     def run_empty_disk(self) -> None:
         self.wipe_disks(0, 6)
@@ -156,9 +160,10 @@ class Audit:
         self.check_convergence()
         resource.prlimit(node.pid, resource.RLIMIT_FSIZE, (0, unlimited))
         time.sleep(20)
-        print(f"  the node exited: {node.has_exited()}")
-        with self.stop_nodes(node.index):
-            pass
+        self.history.check_claim(not node.has_exited(), "a node outlives failed writes")
+        if node.has_exited():
+            node.start_process()
+        resource.prlimit(node.pid, resource.RLIMIT_FSIZE, (unlimited, unlimited))
 
     def run_isolated_empty_disk(self) -> None:
         with self.pause_nodes(*range(1, NODE_COUNT)):
@@ -179,9 +184,12 @@ def run_phases(binary: Path, directory: Path, phases: list[str]) -> History:
     history, stop = History(directory / "history.jsonl"), threading.Event()
     directory /= "devnet"
     with ExitStack() as cleanup:
+        log = cleanup.enter_context(directory.with_suffix(".log").open("w"))
         options = ["--nodes", str(NODE_COUNT), "--confirmation-depth", "2", "--rtt-ms", "50"]
         devnet = cleanup.enter_context(
-            subprocess.Popen([binary, "devnet", "--dir", directory, *options])
+            subprocess.Popen(
+                [binary, "devnet", "--dir", directory, *options], stdout=log, stderr=log
+            )
         )
         cleanup.callback(devnet.terminate)
         wait_until((directory / "devnet.json").exists, CONVERGENCE_TIMEOUT_S)
@@ -190,7 +198,8 @@ def run_phases(binary: Path, directory: Path, phases: list[str]) -> History:
         for node in nodes:
             cleanup.callback(node.kill_process)
         audit = Audit(history, nodes, Faucet(directory, manifest["faucet"]))
-        executor = cleanup.enter_context(ThreadPoolExecutor(NODE_COUNT))
+        executor = cleanup.enter_context(ThreadPoolExecutor(NODE_COUNT + 1))
+        cleanup.callback(executor.submit(follow_events, history, nodes, stop).result)
         for client in audit.clients:
             cleanup.callback(executor.submit(client.run_until, stop).result)
         cleanup.callback(stop.set)
