@@ -7,22 +7,23 @@ use surge_crypto::Hash32;
 use crate::{Store, chain, diffusion, finality, lane, mempool, production, votes};
 
 /// CPU time of unit operations on one core. The simulator charges these for each job.
+/// `journal/node-performance.md` has the measured job times.
 pub mod cost {
     use std::time::Duration;
 
     /// Decoding a transaction and batch-verifying its signatures.
-    pub const VERIFY_TRANSACTION: Duration = Duration::from_micros(45);
+    pub const VERIFY_TRANSACTION: Duration = Duration::from_micros(50);
     /// Decoding the transactions of a stored bundle.
     pub const RESTORE_BUNDLE: Duration = Duration::from_micros(100);
     /// Applying a transaction to a ledger batch without hashing.
-    pub const SELECT_TRANSACTION: Duration = Duration::from_micros(4);
+    pub const SELECT_TRANSACTION: Duration = Duration::from_micros(7);
     /// Applying a transaction and updating the state hash.
-    pub const APPLY_TRANSACTION: Duration = Duration::from_micros(8);
-    /// Rechecking the inputs of a validated transaction at commit.
-    pub const COMMIT_TRANSACTION: Duration = Duration::from_micros(2);
+    pub const APPLY_TRANSACTION: Duration = Duration::from_micros(10);
+    /// Committing a validated transaction. Its inputs are rarely looked up again.
+    pub const COMMIT_TRANSACTION: Duration = Duration::from_nanos(300);
     pub const VERIFY_HEADER: Duration = Duration::from_micros(400);
     pub const EVALUATE_LEADERSHIP: Duration = Duration::from_micros(150);
-    pub const VERIFY_CERTIFICATE: Duration = Duration::from_millis(3);
+    pub const VERIFY_CERTIFICATE: Duration = Duration::from_millis(4);
     /// One vote in a batch. A batch also costs [`VERIFY_CERTIFICATE`].
     pub const VERIFY_VOTE: Duration = Duration::from_micros(150);
     pub const READ_RECORD: Duration = Duration::from_micros(100);

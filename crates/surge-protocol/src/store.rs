@@ -11,6 +11,9 @@ use surge_consensus::{
 use surge_crypto::Hash32;
 use surge_ledger::{Coin, Slot, TransactionId, restore_transaction};
 
+/// Most transactions that one write indexes, which takes about 20 ms.
+const CONFIRM_STEP_TRANSACTION_COUNT: usize = 4_096;
+
 /// Position of a write in the order of all writes since the node started. The first is 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct WriteTicket(pub u64);
@@ -102,6 +105,12 @@ pub enum Record {
     Object { object: Object, expiry_slot: Slot },
     /// The header of an applied block. Deleted when a block at its height is confirmed.
     Header(Header),
+    /// Indexes the first `transaction_count` transactions of the next confirmed block, so that its
+    /// [`Record::Confirm`] has less to do. Nothing becomes visible until that record.
+    PrepareConfirm {
+        block: Arc<AppliedBlock>,
+        transaction_count: usize,
+    },
     /// The next confirmed block. The store indexes it and its transactions, applies its diffs to
     /// the stored ledger state, and deletes the admissions of its transactions. Its body,
     /// manifests and bundles were written earlier.
@@ -120,6 +129,22 @@ pub enum Record {
         slot: Slot,
         bytes: Bytes,
     },
+}
+
+impl Record {
+    /// Returns the records that confirm `block`, in steps that each occupy the disk only briefly.
+    pub fn split_confirmation(block: Arc<AppliedBlock>) -> Vec<Self> {
+        let total_count = block.diffs().map(|diff| diff.transaction_ids().len()).sum();
+        let steps =
+            (CONFIRM_STEP_TRANSACTION_COUNT..total_count).step_by(CONFIRM_STEP_TRANSACTION_COUNT);
+        steps
+            .map(|transaction_count| Self::PrepareConfirm {
+                block: block.clone(),
+                transaction_count,
+            })
+            .chain([Self::Confirm(block.clone())])
+            .collect()
+    }
 }
 
 /// A committed EB in the index of confirmed blocks.

@@ -104,7 +104,17 @@ impl Reader {
         &self,
         id: &TransactionId,
     ) -> Result<Option<TransactionLocation>> {
-        self.get_value(&self.tables.transactions, id)
+        let Some(location) =
+            self.get_value::<TransactionLocation>(&self.tables.transactions, id)?
+        else {
+            return Ok(None);
+        };
+        // `Record::PrepareConfirm` writes locations ahead of their block.
+        let block = self.get_bytes(
+            &self.tables.chain,
+            Prefix::Block.join_number(location.height),
+        )?;
+        Ok(block.map(|_| location))
     }
 
     /// Returns the admission of a transaction that is not confirmed.

@@ -149,6 +149,7 @@ impl Opener {
             .map(|header| (header.height, get_header_key(header.height, &header.hash())));
         let writer = Writer {
             confirmed_height,
+            prepared_transaction_count: 0,
             first_delta_height: find_first_delta(&reader)?.unwrap_or(confirmed_height + 1),
             next_snapshot_index,
             leases: reader

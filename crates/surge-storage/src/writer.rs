@@ -2,6 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
+use std::{mem, ops::Range};
 
 use fjall::{OwnedWriteBatch, PersistMode};
 use minicbor::bytes::ByteSlice;
@@ -25,6 +26,8 @@ pub struct Writer {
     pub corruption: Arc<CorruptionFlag>,
     pub snapshotter: Snapshotter,
     pub confirmed_height: Height,
+    /// The transactions of the next block that [`Record::PrepareConfirm`] has indexed.
+    pub prepared_transaction_count: usize,
     /// The smallest height whose UTxO delta may be stored.
     pub first_delta_height: Height,
     /// The smallest snapshot index that is not stored yet.
@@ -80,7 +83,27 @@ impl Writer {
     }
 }
 
-/// Adds `block` and its transactions to the indexes, and advances the markers.
+/// Stores the locations of the transactions of `block` that have these `indexes`.
+fn index_transactions(
+    batch: &mut OwnedWriteBatch,
+    tables: &Tables,
+    block: &AppliedBlock,
+    indexes: Range<usize>,
+) {
+    let ids = block.diffs().flat_map(|diff| diff.transaction_ids());
+    let mut locations: Vec<_> = ids.zip(0..).take(indexes.end).skip(indexes.start).collect();
+    // Sorted keys share their search paths in the write buffer, which avoids most cache misses.
+    locations.sort_unstable();
+    for (id, index) in locations {
+        let location = TransactionLocation {
+            height: block.height,
+            index,
+        };
+        batch.insert(&tables.transactions, id.as_ref(), codec::encode(&location));
+    }
+}
+
+/// Adds `block` and its spends to the indexes, and advances the markers.
 pub fn index_block(batch: &mut OwnedWriteBatch, tables: &Tables, block: &AppliedBlock) {
     let height = block.height;
     let ids: Vec<_> = block
@@ -102,17 +125,6 @@ pub fn index_block(batch: &mut OwnedWriteBatch, tables: &Tables, block: &Applied
         Prefix::TransactionIds.join_number(height),
         codec::encode(&ids),
     );
-
-    // Sorted keys share their search paths in the write buffer, which avoids most cache misses.
-    let mut locations: Vec<_> = ids.iter().zip(0..).collect();
-    locations.sort_unstable();
-    for (id, index) in locations {
-        batch.insert(
-            &tables.transactions,
-            id.as_ref(),
-            codec::encode(&TransactionLocation { height, index }),
-        );
-    }
     index_spends(batch, tables, block);
     for keyspace in tables.all() {
         batch.insert(keyspace, get_marker_key(height), []);
@@ -162,6 +174,18 @@ impl<'a> BatchBuilder<'a> {
                 object,
                 expiry_slot,
             } => self.add_object(object, *expiry_slot),
+            Record::PrepareConfirm {
+                block,
+                transaction_count,
+            } => {
+                if block.height == self.writer.confirmed_height + 1 {
+                    let start = mem::replace(
+                        &mut self.writer.prepared_transaction_count,
+                        *transaction_count,
+                    );
+                    index_transactions(&mut self.batch, tables, block, start..*transaction_count);
+                }
+            }
             Record::Confirm(block) => self.confirm_block(block)?,
             Record::Admission(admission) => self.add_admission(admission)?,
             Record::Header(header) if header.height <= self.writer.confirmed_height => {}
@@ -262,6 +286,13 @@ impl<'a> BatchBuilder<'a> {
         }
         self.writer.confirmed_height = block.height;
         self.confirmed_blocks.push(block);
+        let start = mem::take(&mut self.writer.prepared_transaction_count);
+        index_transactions(
+            &mut self.batch,
+            &self.reader.tables,
+            block,
+            start..usize::MAX,
+        );
         index_block(&mut self.batch, &self.reader.tables, block);
         self.store_state(block);
         self.end_leases(block);

@@ -84,8 +84,11 @@ pub(crate) struct Chain {
     header_server: HeaderServer,
     adoption: Adoption,
     sync_status: SyncStatus,
-    /// The newest block whose confirmation is being written.
+    /// The latest write of the confirmation in progress, and the newest block that it confirms.
     confirming: Option<(WriteTicket, Arc<AppliedBlock>)>,
+    /// The rest of that confirmation. Writes are ordered, so these are issued one at a time, and a
+    /// forged header or a vote waits for at most one of them.
+    confirmation_steps: VecDeque<Record>,
     next_prune_time: Timestamp,
     is_dirty: bool,
     events: VecDeque<ChainEvent>,
@@ -119,6 +122,7 @@ impl Chain {
             adoption: Adoption::new(config.clone()),
             sync_status: SyncStatus::new(now),
             confirming: None,
+            confirmation_steps: VecDeque::new(),
             next_prune_time: now,
             is_dirty: true,
             events: VecDeque::new(),
@@ -243,6 +247,9 @@ impl Chain {
         else {
             return;
         };
+        if !self.confirmation_steps.is_empty() {
+            return self.write_confirmation_step(effects, block);
+        }
         let newly_confirmed = self
             .view
             .unconfirmed
@@ -455,12 +462,14 @@ impl Chain {
             .take_while(|block| block.height <= height)
             .cloned();
         if let Some(newest) = blocks.clone().last() {
-            // One write per block bounds the size of an atomic batch.
-            let ticket = blocks
-                .map(|block| effects.write(vec![Record::Confirm(block)]))
-                .max();
-            self.confirming = ticket.zip(Some(newest));
+            self.confirmation_steps = blocks.flat_map(Record::split_confirmation).collect();
+            self.write_confirmation_step(effects, newest);
         }
+    }
+
+    fn write_confirmation_step(&mut self, effects: &mut Effects, newest: Arc<AppliedBlock>) {
+        let step = self.confirmation_steps.pop_front();
+        self.confirming = step.map(|record| (effects.write_urgently(vec![record]), newest));
     }
 
     fn update_sync_status(&mut self, now: Timestamp, has_peer_checkpoints: bool) {

@@ -65,6 +65,7 @@ impl Disk {
             Record::Header(header) => {
                 self.headers.insert((header.height, header.hash()), header);
             }
+            Record::PrepareConfirm { .. } => {}
             Record::Confirm(block) => self.confirm_block(block),
             Record::Admission(admission) => self.insert_admission(admission),
             Record::PeerAddresses(addresses) => self.peer_addresses = addresses,
