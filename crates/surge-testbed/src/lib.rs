@@ -15,3 +15,5 @@ pub mod report;
 pub mod scenario;
 pub mod simulator;
 pub mod workload;
+
+mod csv_input;

@@ -12,12 +12,11 @@ use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
 use serde::Deserialize;
 
-use crate::process::Endpoint;
+use crate::{csv_input::read_rows, process::Endpoint};
 
 const DEFAULT_FIRST_PORT: u16 = 3001;
 
 #[derive(Clone, Debug, Deserialize)]
-#[serde(deny_unknown_fields)]
 struct Host {
     /// A host name or an IPv4 address.
     address: String,
@@ -60,12 +59,17 @@ pub struct HostList(Vec<Host>);
 impl HostList {
     /// Reads the file at `path`.
     pub fn load(path: &Path) -> Result<Self> {
-        let reader = csv::ReaderBuilder::new()
-            .trim(csv::Trim::All)
-            .from_path(path);
-        let hosts =
-            reader.and_then(|reader| reader.into_deserialize().collect::<csv::Result<Vec<_>>>());
-        let hosts = hosts.with_context(|| format!("invalid host list {}", path.display()))?;
+        let mut hosts = Vec::new();
+        read_rows(
+            path,
+            &["address", "region"],
+            &["node_count", "first_port"],
+            |host| {
+                hosts.push(host);
+                Ok(())
+            },
+        )
+        .with_context(|| format!("invalid host list {}", path.display()))?;
         ensure!(
             !hosts.is_empty(),
             "the host list {} has no host",

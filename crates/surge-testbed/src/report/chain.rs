@@ -24,7 +24,7 @@ pub struct ChainFigures {
     /// Of the winning blocks that were forged while the load ran.
     pub block_adoption_s: Percentiles,
     pub orphaned_block_fraction: Option<f64>,
-    /// As counted by the node that saw the most.
+    /// As counted by the node that saw the most. A node that restarts may miss a few.
     pub announced_eb_count: u64,
     pub certified_eb_count: u64,
     pub committed_eb_count: u32,

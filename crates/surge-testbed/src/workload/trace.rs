@@ -2,12 +2,11 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result, anyhow, ensure};
-use csv::{ErrorKind, ReaderBuilder, StringRecord, Trim};
+use anyhow::{Context, Result};
 use serde::Deserialize;
 
 use super::row::{self, EntryNodes, MAX_OFFSET_MS, MAX_ROW_COUNT, Row, RowKind, RowTable};
-use crate::scenario::check_range;
+use crate::{csv_input::read_rows, scenario::check_range};
 
 const COLUMNS: [&str; 8] = [
     "offset_ms",
@@ -21,7 +20,7 @@ const COLUMNS: [&str; 8] = [
 ];
 
 #[derive(Deserialize)]
-struct TraceRow<'a> {
+struct TraceRow {
     offset_ms: u32,
     trader: u32,
     market: u16,
@@ -29,49 +28,20 @@ struct TraceRow<'a> {
     size_bytes: u32,
     fee_multiplier: f64,
     ttl_s: u32,
-    entry_nodes: &'a str,
+    entry_nodes: String,
 }
 
 pub(super) fn read_trace(path: &Path, trader_count: u32, node_count: usize) -> Result<RowTable> {
-    let mut reader = ReaderBuilder::new().trim(Trim::All).from_path(path)?;
-    let header = reader.headers()?.clone();
-    let names: Vec<_> = header.iter().collect();
-    ensure!(
-        names.len() == COLUMNS.len() && COLUMNS.iter().all(|column| names.contains(column)),
-        "line 1 has the columns {names:?}; expected the comma-separated header {}",
-        COLUMNS.join(",")
-    );
     let mut table = RowTable::default();
-    let mut record = StringRecord::new();
-    while reader.read_record(&mut record)? {
-        if record.iter().all(str::is_empty) {
-            continue;
-        }
-        let line = record.position().map_or(0, csv::Position::line);
-        let row = parse_record(&record, &header)
-            .and_then(|fields| convert_row(&fields, &mut table, trader_count, node_count));
-        table
-            .rows
-            .push(row.with_context(|| format!("line {line}"))?);
-    }
+    read_rows(path, &COLUMNS, &[], |fields: TraceRow| {
+        let row = convert_row(&fields, &mut table, trader_count, node_count)?;
+        table.rows.push(row);
+        Ok(())
+    })?;
     check_range("the number of rows", table.rows.len(), 1..=MAX_ROW_COUNT)?;
     table.rows.sort_by_key(|row| row.offset_ms);
     table.duration_ms = table.rows.last().map_or(0, |row| row.offset_ms + 1);
     Ok(table)
-}
-
-fn parse_record<'a>(record: &'a StringRecord, header: &'a StringRecord) -> Result<TraceRow<'a>> {
-    record
-        .deserialize(Some(header))
-        .map_err(|error| match error.kind() {
-            ErrorKind::Deserialize { err, .. } => match err.field().map(|index| index as usize) {
-                Some(index) => {
-                    anyhow!("{} is {:?}: {}", &header[index], &record[index], err.kind())
-                }
-                None => anyhow!("{}", err.kind()),
-            },
-            _ => error.into(),
-        })
 }
 
 fn convert_row(
