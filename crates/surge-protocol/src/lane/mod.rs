@@ -45,7 +45,7 @@ use crate::{
 const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A node trails the lane if it has not validated a certified EB of this age.
-const TRAILING_AGE: Duration = Duration::from_secs(9);
+const TRAILING_AGE: Duration = Duration::from_secs(14);
 
 /// What the lane reports to the other components.
 #[derive(Debug)]
