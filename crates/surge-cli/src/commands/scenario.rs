@@ -139,6 +139,9 @@ pub struct SimulateCommand {
     /// Has no effect on the result [default: chosen from the node count].
     #[arg(long, value_name = "N")]
     thread_count: Option<NonZeroUsize>,
+    /// Time of slot 0. With that of a real run, the same pools lead the same slots.
+    #[arg(long, value_name = "UNIX_S", default_value_t = simulator::Settings::default().start_time_s)]
+    start_time: u64,
 }
 
 impl SimulateCommand {
@@ -147,6 +150,7 @@ impl SimulateCommand {
         let output = &self.options.output;
         let _lock = lock_directory(&output.directory)?;
         let settings = simulator::Settings {
+            start_time_s: self.start_time,
             thread_count: self.thread_count,
             ..Default::default()
         };

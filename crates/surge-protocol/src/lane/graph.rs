@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, iter, sync::Arc, time::Duration};
 
 use surge_consensus::{
-    Anchor, Announcement, AnnouncementId, AppliedBlock, Certificate, ChainConfig, EbData, FollowUp,
-    Header, Timestamp, ValidatedEb,
+    Anchor, Announcement, AnnouncementId, AppliedBlock, Certificate, ChainConfig, ChainRule,
+    EbData, FollowUp, Header, Timestamp, ValidatedEb,
 };
 use surge_ledger::Slot;
 
@@ -97,7 +97,10 @@ impl PendingEb {
         !matches!(self.validation, Validation::Invalid)
             && now <= self.get_commit_deadline(config)
             && self.conflicting_block.is_none()
-            && tip.get_anchor(&self.announcement.anchor).is_some()
+            && match config.chain_rule {
+                ChainRule::Cip164 => tip.hash == self.announcement.anchor,
+                ChainRule::Pipelined => tip.get_anchor(&self.announcement.anchor).is_some(),
+            }
     }
 }
 

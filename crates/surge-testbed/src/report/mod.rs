@@ -37,6 +37,8 @@ pub struct Report {
     pub chain_rule: ChainRule,
     pub node_count: usize,
     pub seed: u64,
+    /// Unix time of slot 0.
+    pub start_time_s: u64,
     pub link_mbit_s: f64,
     pub violations: Vec<Violation>,
     /// One sentence per threshold of the scenario's `[expect]` table that the run missed.
@@ -59,6 +61,7 @@ impl Report {
             chain_rule: plan.scenario.chain.rule,
             node_count: plan.nodes.len(),
             seed: plan.scenario.seed,
+            start_time_s: record.start_time_s,
             link_mbit_s: plan.scenario.network.link_mbit_s,
             violations,
             missed_expectations: Vec::new(),

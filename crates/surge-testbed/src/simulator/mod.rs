@@ -24,11 +24,7 @@ use anyhow::Result;
 use rayon::prelude::*;
 use surge_consensus::Timestamp;
 
-use self::{
-    api::Api,
-    host::Host,
-    world::{START_TIME_S, World},
-};
+use self::{api::Api, host::Host, world::World};
 pub use self::{
     chain::{SimulatedBlock, SimulatedChain},
     metrics::MetricTotals,
@@ -50,6 +46,8 @@ const MAX_DEFAULT_THREAD_COUNT: usize = 16;
 /// The properties of the simulated hosts that a scenario does not describe.
 #[derive(Clone, Debug)]
 pub struct Settings {
+    /// Unix time of slot 0. It is part of the genesis, so it determines the slot leaders.
+    pub start_time_s: u64,
     /// Has no effect on the result. `None` selects it from the node count.
     pub thread_count: Option<NonZeroUsize>,
     /// Whether nodes share the results of keyed jobs. Has no effect on the result if all keys are correct.
@@ -65,6 +63,7 @@ pub struct Settings {
 impl Default for Settings {
     fn default() -> Self {
         Self {
+            start_time_s: 1_800_000_000,
             thread_count: None,
             shares_job_results: true,
             job_cost_factor: 1,
@@ -211,7 +210,7 @@ impl<'a> Simulator<'a> {
         self.api.answer_queries(self.now, &self.hosts);
         let record = self.api.client.finish(
             Mode::Simulation,
-            START_TIME_S,
+            self.world.settings.start_time_s,
             self.world.get_run_time(self.now),
         );
         let blocks = record

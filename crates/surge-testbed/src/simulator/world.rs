@@ -13,8 +13,6 @@ use crate::{
     scenario::FaultKind,
 };
 
-/// Unix time of slot 0 in every simulation.
-pub const START_TIME_S: u64 = 1_800_000_000;
 /// Lower bound on the one-way delay, and so on the length of a window.
 const MIN_DELAY: Duration = Duration::from_millis(1);
 
@@ -33,7 +31,7 @@ pub struct World<'a> {
 
 impl<'a> World<'a> {
     pub fn new(plan: &'a NetworkPlan, settings: &'a Settings) -> Result<Self> {
-        let (config, genesis_block) = plan.create_genesis(START_TIME_S).build()?;
+        let (config, genesis_block) = plan.create_genesis(settings.start_time_s).build()?;
         Ok(Self {
             plan,
             settings,

@@ -23,3 +23,19 @@ fn restarted_nodes_find_each_other_while_every_bootstrap_node_is_down() {
     let run = Run::new(&text);
     assert!((3..6).all(|node| run.count_adoptions(node, 15..110) > 0));
 }
+
+#[test]
+fn cip164_resends_the_expired_bundles_of_a_skipped_eb() {
+    // No gap between blocks reaches the commit age, so every certified EB is skipped.
+    let chain = "rule = \"cip164\"\nbundle_lifetime_ms = 15000\nmin_commit_age_ms = 170000\n";
+    let run = Run::new(&format!("{chain}{}", describe_surge(4, 15)));
+    assert!(run.report.chain.certified_eb_count > 0);
+    let (empty, filled): (Vec<_>, Vec<_>) = run
+        .iter_blocks(40..120)
+        .partition(|block| block.body.size() == 0);
+    assert!(
+        empty.len() < filled.len(),
+        "{} blocks are empty",
+        empty.len()
+    );
+}

@@ -271,6 +271,7 @@ impl Generator {
             job_cost_factor: self.choose(&[1, 1, 5, 25]),
             disk_sync_duration: Duration::from_millis(self.choose(&[1, 10, 150])),
             max_clock_offset: Duration::from_millis(self.choose(&[1, 20, 200])),
+            ..Settings::default()
         }
     }
 }
