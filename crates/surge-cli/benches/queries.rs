@@ -66,7 +66,7 @@ impl Wallet {
             .pop_front()
             .expect("every transaction has change");
         let outputs = std::iter::repeat_n(
-            Output::new(&self.address, &Value::from_coin(1_000_000_000)),
+            Output::new(&self.address, &Value::from_coin(100_000_000)),
             split_count,
         );
         let builder = outputs.fold(

@@ -2,7 +2,7 @@
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
-use surge_consensus::Timestamp;
+use surge_consensus::{Height, Timestamp};
 use surge_crypto::ed25519;
 use surge_ledger::{TransactionError, VerifiedTransaction};
 
@@ -90,6 +90,8 @@ pub enum Event {
     JobFinished(JobResult),
     /// Every write up to and including this ticket is durable and visible to [`Store`](crate::Store).
     Written(WriteTicket),
+    /// An object of the confirmed block at this height could not be read.
+    BlockDamaged(Height),
     /// Free disk space fell below, or rose above, the reserve that admission must leave.
     DiskSpace {
         is_low: bool,

@@ -4,7 +4,7 @@ use std::{fmt, time::Duration};
 
 use surge_crypto::Hash32;
 
-use crate::{Store, chain, diffusion, finality, lane, mempool, production, votes};
+use crate::{Store, chain, diffusion, finality, lane, mempool, production, repair, votes};
 
 /// CPU time of unit operations on one core. The simulator charges these for each job.
 /// `journal/node-performance.md` has the measured job times.
@@ -57,6 +57,7 @@ pub enum JobResult {
     Mempool(mempool::MempoolJobResult),
     Votes(votes::VoteJobResult),
     Finality(finality::FinalityJobResult),
+    Repair(repair::RepairJobResult),
     /// The job has no result.
     Done(()),
 }

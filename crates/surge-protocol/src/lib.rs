@@ -21,6 +21,7 @@ pub mod lane;
 pub mod mempool;
 pub mod peers;
 pub mod production;
+pub mod repair;
 pub mod votes;
 
 mod config;

@@ -17,6 +17,7 @@ use crate::{
     mempool::Mempool,
     peers::{PeerEvent, PeerManager},
     production::{Producer, Product, Sources},
+    repair::Repair,
     votes::{VoteEvent, VotePool},
 };
 
@@ -36,6 +37,8 @@ pub struct Node {
     votes: VotePool,
     finality: Finality,
     producer: Producer,
+    repair: Repair,
+    repair_demand: Demand,
     chain_demand: Demand,
     lane_demand: Vec<EbDemand>,
     is_disk_low: bool,
@@ -88,6 +91,8 @@ impl Node {
             effects,
             chain,
             finality,
+            repair: Repair::default(),
+            repair_demand: Demand::default(),
             chain_demand: Demand::default(),
             lane_demand: Vec::new(),
             is_disk_low: false,
@@ -97,6 +102,7 @@ impl Node {
     fn handle_tick(&mut self) {
         let effects = &mut self.effects;
         self.peers.handle_tick(effects);
+        self.repair.handle_tick(effects);
         self.chain
             .handle_tick(effects, self.finality.is_caught_up());
         // Signing decisions below must see the chain's newest view and sync status.
@@ -177,6 +183,7 @@ impl Node {
             JobResult::Mempool(result) => self.mempool.handle_job_result(effects, result),
             JobResult::Votes(result) => self.votes.handle_job_result(effects, result),
             JobResult::Finality(result) => self.finality.handle_job_result(effects, result),
+            JobResult::Repair(result) => self.repair.handle_job_result(effects, result),
             JobResult::Done(()) => {}
         }
     }
@@ -248,7 +255,8 @@ impl Node {
             .chain
             .advance(&mut self.effects, &self.diffusion, &self.lane);
         let lane_demand = self.lane.advance(&mut self.effects, &self.diffusion);
-        if chain_demand.is_none() && lane_demand.is_none() {
+        let repair_demand = self.repair.advance(&self.diffusion);
+        if chain_demand.is_none() && lane_demand.is_none() && repair_demand.is_none() {
             return false;
         }
         if let Some(demand) = chain_demand {
@@ -257,8 +265,15 @@ impl Node {
         if let Some(demand) = lane_demand {
             self.lane_demand = demand;
         }
+        if let Some(demand) = repair_demand {
+            self.repair_demand = demand;
+        }
         let mut demand = self.chain_demand.clone();
         demand.endorser_blocks.extend_from_slice(&self.lane_demand);
+        demand.bodies.extend_from_slice(&self.repair_demand.bodies);
+        demand
+            .endorser_blocks
+            .extend(&self.repair_demand.endorser_blocks);
         self.diffusion.set_demand(&mut self.effects, demand);
         true
     }
@@ -402,6 +417,7 @@ impl StateMachine for Node {
                 effects.written_ticket = ticket;
                 self.handle_written();
             }
+            Event::BlockDamaged(height) => self.repair.start_repair(effects, height),
             Event::DiskSpace { is_low } => self.is_disk_low = is_low,
         }
         self.route_internal_events();

@@ -222,13 +222,13 @@ impl<'a> BatchBuilder<'a> {
 
     fn add_object(&mut self, object: &Object, expiry_slot: Slot) {
         let (key, tables) = (object.key(), &self.reader.tables);
-        let stored = self.reader.read_object(&key);
-        if !matches!(stored, Ok(Some(_))) {
-            let bytes = match object {
-                Object::Body(_, body) => body.bytes(),
-                Object::Manifest(manifest) => manifest.bytes(),
-                Object::Bundle(bundle) => bundle.bytes(),
-            };
+        let bytes = match object {
+            Object::Body(_, body) => body.bytes(),
+            Object::Manifest(manifest) => manifest.bytes(),
+            Object::Bundle(bundle) => bundle.bytes(),
+        };
+        let stored = self.reader.get_bytes(&tables.objects, codec::encode(&key));
+        if !matches!(&stored, Ok(Some(stored_bytes)) if stored_bytes[..] == bytes[..]) {
             self.batch
                 .insert(&tables.objects, codec::encode(&key), &bytes[..]);
         }

@@ -372,7 +372,12 @@ impl<'a> Chain<'a> {
                 axum::http::StatusCode::GONE,
                 format!("this node has pruned the transactions up to height {pruned_height}"),
             ),
-            _ => report_missing_data(record.height()),
+            _ => {
+                if record.height() <= self.view.confirmed.height {
+                    self.state.damaged_height.send_replace(record.height());
+                }
+                report_missing_data(record.height())
+            }
         }
     }
 }

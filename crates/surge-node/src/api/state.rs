@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use surge_consensus::{AppliedBlock, ChainConfig, EpochContext, Genesis, Timestamp};
+use surge_consensus::{AppliedBlock, ChainConfig, EpochContext, Genesis, Height, Timestamp};
 use surge_ledger::{Coin, Output, Slot, TransactionId};
 use surge_protocol::{BranchView, ChainView, Notification, SubmitError};
 use surge_storage::Database;
@@ -48,6 +48,7 @@ pub struct ApiState {
     pub(super) submissions: mpsc::Sender<Submission>,
     pub(super) metrics: Arc<Metrics>,
     pub(super) view: watch::Sender<NodeView>,
+    pub(super) damaged_height: watch::Sender<Height>,
     pub(super) activity: Mutex<Activity>,
     pub(super) address_index: Mutex<AddressIndex>,
     pub(super) pending: PendingTransactions,
@@ -91,6 +92,7 @@ impl ApiState {
             submissions,
             metrics,
             view: watch::Sender::new(view),
+            damaged_height: watch::Sender::default(),
             activity: Mutex::default(),
             address_index: Mutex::default(),
             pending: PendingTransactions::default(),
@@ -120,6 +122,11 @@ impl ApiState {
             }
             _ => {}
         }
+    }
+
+    /// Returns a receiver that changes whenever a query cannot read an object of a confirmed block.
+    pub fn watch_damaged_heights(&self) -> watch::Receiver<Height> {
+        self.damaged_height.subscribe()
     }
 
     pub(super) fn get_view(&self) -> NodeView {

@@ -281,6 +281,6 @@ fn get_event_label(event: &Event) -> &'static str {
         Event::Message { .. } => "message",
         Event::Submit { .. } => "submission",
         Event::JobFinished(_) => "job_result",
-        Event::Written(_) | Event::DiskSpace { .. } => "disk",
+        Event::Written(_) | Event::BlockDamaged(_) | Event::DiskSpace { .. } => "disk",
     }
 }

@@ -221,6 +221,10 @@ impl Instance {
         let _context = runtime.enter();
         spawn_api(config, listener, api.clone(), shared.clone())?;
         tokio::spawn(tasks::forward_submissions(shared.clone(), submissions));
+        tokio::spawn(tasks::forward_damaged_heights(
+            shared.clone(),
+            api.watch_damaged_heights(),
+        ));
         if let Some(count) = config.retained_block_count {
             tokio::spawn(tasks::prune_history(shared.clone(), count));
         }

@@ -7,10 +7,11 @@ use std::{
     time::Duration,
 };
 
-use surge_consensus::ChainConfig;
+use surge_consensus::{ChainConfig, Height};
+use surge_protocol::Event;
 use tokio::{
     signal::unix::{SignalKind, signal},
-    sync::{Semaphore, mpsc},
+    sync::{Semaphore, mpsc, watch},
 };
 
 use super::{Input, Shared};
@@ -18,6 +19,8 @@ use crate::{api::Submission, files};
 
 /// Bound on the submissions that the state machine has not answered. As many more may be queued.
 pub const MAX_OUTSTANDING_SUBMISSION_COUNT: usize = 8192;
+/// Bounds the events that queries can cause.
+const DAMAGE_REPORT_INTERVAL: Duration = Duration::from_millis(250);
 const PRUNE_INTERVAL: Duration = Duration::from_secs(5);
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(30);
 /// The node warns when its clock differs from the median of its peers' by more than this.
@@ -42,6 +45,16 @@ pub async fn forward_submissions(shared: Arc<Shared>, mut submissions: mpsc::Rec
         && let Some(submission) = submissions.recv().await
     {
         shared.send_input(Input::Submission(submission, permit));
+    }
+}
+
+/// Asks the state machine to repair each confirmed block that the API could not read.
+pub async fn forward_damaged_heights(shared: Arc<Shared>, mut heights: watch::Receiver<Height>) {
+    while heights.changed().await.is_ok() {
+        shared.send_input(Input::Event(Event::BlockDamaged(
+            *heights.borrow_and_update(),
+        )));
+        tokio::time::sleep(DAMAGE_REPORT_INTERVAL).await;
     }
 }
 

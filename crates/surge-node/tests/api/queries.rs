@@ -224,3 +224,22 @@ async fn openapi_document_defines_every_schema_that_it_references() {
         assert!(document.pointer(pointer).is_some(), "{pointer}");
     }
 }
+
+#[tokio::test]
+async fn damaged_body_answers_503_and_requests_a_repair() {
+    let mut fixture = Fixture::start().await;
+    fixture.include_transactions(&[&fixture.network.create_payment(0)]);
+    fixture.confirm_blocks(1);
+    let block = &fixture.view.confirmed;
+    fixture.write_object(Object::Body(block.hash, Default::default()));
+    assert_eq!(fixture.get_status_code("/v1/blocks/1").await, 200);
+    let original = Object::Body(block.hash, block.body.clone());
+    fixture.include_transactions(&[]);
+    fixture.confirm_blocks(1);
+
+    let path = format!("/api/v0/txs/{}", fixture.network.create_payment(0).id());
+    assert_eq!(fixture.get_status_code(&path).await, 503);
+    assert_eq!(*fixture.state.watch_damaged_heights().borrow(), 1);
+    fixture.write_object(original);
+    assert_eq!(fixture.get_status_code(&path).await, 200);
+}

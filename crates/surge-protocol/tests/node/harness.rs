@@ -20,8 +20,9 @@ const VOTER_INDEX: usize = 3;
 const STAKES: [u64; 4] = [749_000_000, 1_000_000, 249_999_999, 1];
 
 #[derive(Default)]
-struct Disk {
-    objects: BTreeMap<ObjectKey, Object>,
+pub struct Disk {
+    pub confirmed_blocks: BTreeMap<Height, ConfirmedBlock>,
+    pub objects: BTreeMap<ObjectKey, Object>,
     headers: Vec<Header>,
 }
 
@@ -42,8 +43,8 @@ impl Store for Disk {
         self.objects.get(key).cloned()
     }
 
-    fn get_confirmed_block(&self, _: Height) -> Option<ConfirmedBlock> {
-        None
+    fn get_confirmed_block(&self, height: Height) -> Option<ConfirmedBlock> {
+        self.confirmed_blocks.get(&height).cloned()
     }
 
     fn get_transaction_location(&self, _: &TransactionId) -> Option<TransactionLocation> {
@@ -66,7 +67,7 @@ pub struct Harness {
     pub is_synced: bool,
     pub now: Timestamp,
     node: Node,
-    disk: Disk,
+    pub disk: Disk,
     peer: PeerId,
     /// Serves the scripted peer's data.
     server: Diffusion,
@@ -294,7 +295,7 @@ impl Harness {
         self.send_message(ChainMessage::Tip(tip));
     }
 
-    fn handle_event(&mut self, event: Event) {
+    pub fn handle_event(&mut self, event: Event) {
         self.node.handle_event(self.now, event);
         loop {
             let reply = if let Some(output) = self.node.poll_output() {

@@ -2,4 +2,5 @@
 
 mod adoption;
 mod harness;
+mod repair;
 mod voting;
