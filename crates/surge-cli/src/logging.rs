@@ -25,6 +25,8 @@ pub fn install_logger(format: LogFormat, is_simulation: bool) {
     let logger = tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_writer(io::stderr)
+        // Reporting a failed write on the same stream would panic, for example on a full disk.
+        .log_internal_errors(false)
         .with_ansi(io::stderr().is_terminal());
     match format {
         LogFormat::Json => logger.json().init(),

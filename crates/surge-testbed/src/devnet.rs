@@ -167,6 +167,7 @@ fn create_network(options: &DevnetOptions) -> Result<DevnetManifest> {
         endpoints: &endpoints,
         is_emulated: options.link_mbit_s.is_some() || options.rtt_ms.is_some(),
     };
+    layout.write_genesis(&genesis)?;
     let mut manifest = DevnetManifest {
         faucet: Faucet {
             address,
@@ -179,7 +180,6 @@ fn create_network(options: &DevnetOptions) -> Result<DevnetManifest> {
         KeyRole::Payment,
         &faucet_key,
     )?;
-    layout.write_genesis(&genesis)?;
     for (index, (node, endpoint)) in nodes.iter().zip(&endpoints).enumerate() {
         layout.write_node(index, &node.keys, &[])?;
         let NodeFiles {

@@ -110,6 +110,18 @@ fn bench_never_deletes_a_directory_that_it_did_not_create() {
 }
 
 #[test]
+fn devnet_never_replaces_another_genesis() {
+    let workspace = Workspace::new();
+    workspace.write_file("genesis.json", "7");
+    assert_rejected(
+        &workspace,
+        "devnet --dir .",
+        &["genesis.json", "another network"],
+    );
+    assert_eq!(workspace.read_json("genesis.json"), 7);
+}
+
+#[test]
 fn missed_expectation_exits_with_1() {
     let workspace = Workspace::new();
     for (limit_s, expected_code) in [(120.0, 0), (0.001, 1)] {

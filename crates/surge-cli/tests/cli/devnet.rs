@@ -98,6 +98,16 @@ fn running_and_paused_nodes_end_with_a_killed_devnet() {
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn node_runs_when_its_log_cannot_be_written() {
+    let workspace = Workspace::new();
+    fs::create_dir_all(workspace.get_path("net/node-0")).unwrap();
+    std::os::unix::fs::symlink("/dev/full", workspace.get_path("net/node-0/node.log")).unwrap();
+    let (_devnet, nodes) = start_devnet(&workspace, "--nodes 1");
+    assert_eq!(get_json(&nodes[0], "/v1/status")["synced"], true);
+}
+
+#[test]
 fn single_node_devnet_forges() {
     let workspace = Workspace::new();
     let (_devnet, nodes) = start_devnet(&workspace, "--nodes 1");

@@ -4,4 +4,5 @@ mod bad_input;
 mod devnet;
 mod faults;
 mod hosts;
+mod pool_lifecycle;
 mod support;

@@ -10,7 +10,7 @@ use std::{
 use rustix::process::{Pid, Signal};
 use serde_json::Value;
 
-const TIMEOUT: Duration = Duration::from_secs(180);
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// The start of a scenario whose chain has 2 s blocks, with bodies so small that 40 tx/s need
 /// endorser blocks.

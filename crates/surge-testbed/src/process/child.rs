@@ -2,6 +2,8 @@
 
 use std::{
     fs::File,
+    io::{self, Read, Seek, SeekFrom},
+    path::Path,
     process::{self, Stdio},
     time::Duration,
 };
@@ -44,7 +46,7 @@ impl NodeProcess {
         Ok(())
     }
 
-    fn spawn_child(&self) -> std::io::Result<Child> {
+    fn spawn_child(&self) -> io::Result<Child> {
         let log = File::options()
             .create(true)
             .append(true)
@@ -88,7 +90,7 @@ impl NodeProcess {
     pub fn poll_exit(&mut self) -> Option<String> {
         let status = self.child.as_mut()?.try_wait().ok()??;
         self.child = None;
-        let log = std::fs::read_to_string(&self.files.log_file).unwrap_or_default();
+        let log = read_log_tail(&self.files.log_file).unwrap_or_default();
         let last_line = log
             .lines()
             .rfind(|line| !line.is_empty() && !line.starts_with("note:"))
@@ -124,6 +126,17 @@ impl NodeProcess {
     pub fn pid(&self) -> Option<u32> {
         self.child.as_ref()?.id()
     }
+}
+
+fn read_log_tail(path: &Path) -> io::Result<String> {
+    const TAIL_BYTES: u64 = 4_096;
+    let mut file = File::open(path)?;
+    file.seek(SeekFrom::Start(
+        file.metadata()?.len().saturating_sub(TAIL_BYTES),
+    ))?;
+    let mut bytes = Vec::new();
+    file.take(TAIL_BYTES).read_to_end(&mut bytes)?;
+    Ok(String::from_utf8_lossy(&bytes).into_owned())
 }
 
 /// Stops all `nodes` at once and waits for them.

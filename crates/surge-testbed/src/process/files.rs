@@ -7,7 +7,7 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
 use serde::Serialize;
 use surge_consensus::{ChainConfig, Genesis, NodeKeys};
@@ -98,7 +98,13 @@ impl NetworkLayout<'_> {
 
     /// Writes the genesis file that all configurations name.
     pub fn write_genesis(&self, genesis: &Genesis) -> Result<()> {
-        write_json(&self.directory.join(GENESIS_FILE), genesis)
+        let path = self.directory.join(GENESIS_FILE);
+        ensure!(
+            !path.exists(),
+            "{} belongs to another network; choose another directory",
+            path.display()
+        );
+        write_json(&path, genesis)
     }
 
     /// Writes the keys and the configuration of node `index`, and the faults that it must run.

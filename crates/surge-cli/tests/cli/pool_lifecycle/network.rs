@@ -4,16 +4,16 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::PathBuf;
 use std::process::{Child, Command};
-use std::time::{Duration, Instant};
 
 use serde_json::Value;
 use surge_testbed::process::{Endpoint, allocate_loopback_endpoints};
 
+use crate::support::Workspace;
+
 pub const NODE_NAMES: [&str; 4] = ["first", "second", "newcomer", "relay"];
-const TIMEOUT: Duration = Duration::from_secs(120);
 
 pub struct Network {
-    directory: tempfile::TempDir,
+    workspace: Workspace,
     pub endpoints: BTreeMap<&'static str, Endpoint>,
     processes: BTreeMap<&'static str, Child>,
 }
@@ -22,22 +22,19 @@ impl Network {
     pub fn new() -> Self {
         let endpoints = allocate_loopback_endpoints(NODE_NAMES.iter().map(|_| 0)).unwrap();
         Self {
-            directory: tempfile::tempdir().unwrap(),
+            workspace: Workspace::new(),
             endpoints: NODE_NAMES.into_iter().zip(endpoints).collect(),
             processes: BTreeMap::new(),
         }
     }
 
     pub fn get_path(&self, name: &str) -> PathBuf {
-        self.directory.path().join(name)
+        self.workspace.get_path(name)
     }
 
     fn create_command(&self, arguments: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_surge"));
-        command
-            .args(arguments.split_whitespace())
-            .current_dir(&self.directory)
-            .env("SURGE_API_URL", self.endpoints["first"].api_url());
+        let mut command = self.workspace.create_command(arguments);
+        command.env("SURGE_API_URL", self.endpoints["first"].api_url());
         command
     }
 
@@ -101,21 +98,5 @@ impl Network {
 impl Drop for Network {
     fn drop(&mut self) {
         NODE_NAMES.into_iter().for_each(|name| self.stop_node(name));
-        if std::thread::panicking() {
-            self.directory.disable_cleanup(true);
-            println!("the nodes' logs are in {}", self.directory.path().display());
-        }
     }
-}
-
-pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
-    let start = Instant::now();
-    while !condition() {
-        assert!(
-            start.elapsed() < TIMEOUT,
-            "timeout while waiting until {description}"
-        );
-        std::thread::sleep(Duration::from_millis(200));
-    }
-    println!("after {:.1?}: {description}", start.elapsed());
 }

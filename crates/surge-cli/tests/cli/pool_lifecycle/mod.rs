@@ -9,7 +9,9 @@ use std::collections::BTreeSet;
 use std::os::unix::fs::PermissionsExt;
 
 use load::Load;
-use network::{NODE_NAMES, Network, wait_until};
+use network::{NODE_NAMES, Network};
+
+use crate::support::wait_until;
 use surge_consensus::{Genesis, LaneTiming};
 use surge_ledger::TransactionId;
 use surge_testbed::driver::NodeApi;
