@@ -80,6 +80,7 @@ impl Mempool {
             transaction,
             slot: self.get_slot(effects),
             was_selected: false,
+            bundle_time: None,
         };
         let record = admitted.create_record(AdmissionStatus::Pending);
         match validity {

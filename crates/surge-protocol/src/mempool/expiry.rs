@@ -125,6 +125,7 @@ impl Mempool {
                 break;
             };
             let (transaction, stage) = (entry.transaction().clone(), entry.stage());
+            let bundle_time = entry.admitted.bundle_time;
             self.local
                 .set_stage(&transaction.id(), stage, now + RECHECK_INTERVAL);
             has_overdue |= matches!(stage, Stage::Bundled(_));
@@ -133,7 +134,9 @@ impl Mempool {
                     drop(self.local.remove_entry(&transaction.id()))
                 }
                 Stage::Expired(_) => expired.push(transaction),
-                Stage::Bundled(time) => self.handle_overdue(effects, &transaction, time),
+                Stage::Bundled(time) => {
+                    self.handle_overdue(effects, &transaction, time, bundle_time.unwrap_or(time))
+                }
                 Stage::Forwarded(peer) => {
                     self.forwarder.record_timeout(now, peer);
                     self.retry_transaction(effects, &transaction, now);
@@ -201,11 +204,12 @@ impl Mempool {
         &mut self,
         effects: &mut Effects,
         transaction: &VerifiedTransaction,
-        bundled_time: Timestamp,
+        selectable_time: Timestamp,
+        bundle_time: Timestamp,
     ) {
         let (now, lane) = (effects.now, &self.config.lane);
-        let is_lost = bundled_time + REBUNDLE_LAG < self.pool.selection_horizon()
-            || bundled_time + Duration::from_millis(lane.bundle_lifetime_ms) < now;
+        let is_lost = selectable_time + REBUNDLE_LAG < self.pool.selection_horizon()
+            || bundle_time + Duration::from_millis(lane.bundle_lifetime_ms) < now;
         // An EB announced just before the TTL may arrive until its vote deadline.
         let is_past_ttl = self.get_queue_deadline(transaction)
             + Duration::from_millis(lane.vote_deadline_ms)

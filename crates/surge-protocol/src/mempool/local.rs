@@ -44,6 +44,8 @@ pub(super) struct Admitted {
     pub slot: Slot,
     /// Whether it has counted toward the release window. A cut EB must not count twice.
     pub was_selected: bool,
+    /// When the newest bundle with it arrived. A lost EB can outlive that bundle.
+    pub bundle_time: Option<Timestamp>,
 }
 
 /// Determines when a transaction is released.
@@ -292,6 +294,7 @@ impl LocalTransactions {
                     && entry.transaction().bytes() == transaction.bytes()
             };
             if self.get_entry(&transaction.id()).is_some_and(is_first_copy) {
+                self.entries[&transaction.id()].admitted.bundle_time = Some(now);
                 self.set_stage(
                     &transaction.id(),
                     Stage::Bundled(now),

@@ -28,6 +28,10 @@ const CHECK_BLOCK_COUNT: usize = 12;
 /// transactions again before then.
 const SKIP_TIMEOUT: Duration = Duration::from_secs(40);
 
+/// Time for which an expired bundle outlives its selection by the live branch. If that EB is lost,
+/// bodies can carry its transactions until their entry nodes have bundled them again.
+const LOST_EB_RETENTION: Duration = Duration::from_secs(20);
+
 /// One bit per transaction of a bundle.
 pub(super) type Mask = u128;
 const _: () = assert!(MAX_BUNDLE_TRANSACTIONS <= Mask::BITS as usize);
@@ -70,6 +74,8 @@ struct PoolEntry {
     unselected: Mask,
     /// Transactions that landed by another path, lost a conflict or expired.
     obsolete: Mask,
+    /// The last check at which the live branch selected from the bundle.
+    selection_time: Timestamp,
 }
 
 impl PoolEntry {
@@ -152,6 +158,7 @@ impl BundlePool {
             uncommitted: all,
             unselected: all,
             obsolete: 0,
+            selection_time: Timestamp::default(),
         };
         self.entries.insert(hash, entry);
         self.checks.push_back((now + CHECK_INTERVAL, hash));
@@ -212,10 +219,13 @@ impl BundlePool {
         let slot = self.config.get_slot(now);
         while let Some((_, hash)) = self.checks.pop_front_if(|(time, _)| *time <= now) {
             let entry = &mut self.entries[&hash];
+            if entry.unselected != entry.uncommitted {
+                entry.selection_time = now;
+            }
+            let is_expired = entry.bundle.bundle.is_expired(&self.config, slot)
+                && entry.selection_time + LOST_EB_RETENTION < now;
             // Judged before this check's marks, so that a shallow rollback still finds the bundle.
-            if entry.uncommitted & !entry.obsolete == 0
-                || entry.bundle.bundle.is_expired(&self.config, slot)
-            {
+            if entry.uncommitted & !entry.obsolete == 0 || is_expired {
                 self.total_bytes -= u64::from(entry.bundle.bundle.size());
                 self.entries.swap_remove(&hash);
                 continue;

@@ -181,6 +181,7 @@ impl Mempool {
                 transaction,
                 slot: admitted_slot,
                 was_selected: false,
+                bundle_time: None,
             };
             self.local
                 .insert_entry(admitted, rank, stage, effects.now + HOLD_TIMEOUT / 2);

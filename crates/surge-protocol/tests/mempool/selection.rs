@@ -158,3 +158,15 @@ fn one_origin_cannot_use_up_the_attempts_of_a_selection() {
     assert_eq!(node.select_body(90_000), [payment.id()]);
     assert_eq!(node.select_all(), [payment.id()]);
 }
+
+#[test]
+fn a_body_carries_the_expired_bundles_of_a_skipped_eb() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let payments = [network.create_payment(0)];
+    node.receive_transactions(&payments);
+    node.announce_endorser_block(&node.select_endorser_block(1_000_000).unwrap());
+    node.advance_seconds(140);
+    node.branch = BranchView::new(&node.chain.tip().ledger, Vec::new());
+    assert_eq!(node.select_body(90_000), collect_ids(&payments));
+}

@@ -135,3 +135,17 @@ fn a_revived_parent_is_bundled_before_its_child() {
     node.advance_seconds(6);
     assert_eq!(node.get_sealed_ids(), [parent.id(), child.id()].repeat(2));
 }
+
+#[test]
+fn a_revived_transaction_whose_bundle_has_expired_is_sent_again() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let payment = network.create_payment(0);
+    node.submit_transaction(&payment).unwrap();
+    node.advance_seconds(1);
+    node.add_body(&[&payment]);
+    node.advance_seconds(120);
+    node.roll_back_chain();
+    node.advance_seconds(13);
+    assert_eq!(node.get_sealed_ids(), [payment.id(); 2]);
+}
