@@ -14,14 +14,16 @@ use super::chain::{Chain, find_fork_height, get_blocks_after};
 use super::error::ApiResult;
 use super::types::Latency;
 
-/// Age at which a transaction is checked for expiry, at every later block. Most land before it.
-const EXPIRY_CHECK_AGE: Duration = Duration::from_secs(60);
+/// Time between checks that a transaction is still pending. The first is at the next block, which
+/// drops the resubmission of a transaction that has already landed.
+const STATUS_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 const LATENCY_SAMPLE_COUNT: usize = 50_000;
 
 struct Entry {
     transaction: Arc<VerifiedTransaction>,
     /// `None` if the transaction was read back from the store.
     admitted_at: Option<Instant>,
+    next_check_at: Instant,
 }
 
 /// The mempool's admission limit bounds its size.
@@ -41,6 +43,7 @@ impl PendingTransactions {
             .lock()
             .entry(transaction.id())
             .or_insert(Entry {
+                next_check_at: Instant::now(),
                 transaction,
                 admitted_at,
             });
@@ -108,20 +111,15 @@ impl PendingTransactions {
 
     fn remove_expired(&self, chain: &Chain) -> ApiResult<()> {
         let now = Instant::now();
-        let is_old = |entry: &&Entry| {
-            entry
-                .admitted_at
-                .is_none_or(|time| now - time > EXPIRY_CHECK_AGE)
-        };
-        let old_ids: Vec<_> = self
-            .entries
-            .lock()
-            .values()
-            .filter(is_old)
-            .map(|entry| entry.transaction.id())
-            .collect();
+        let mut due_ids = Vec::new();
+        for (id, entry) in self.entries.lock().iter_mut() {
+            if entry.next_check_at <= now {
+                entry.next_check_at = now + STATUS_CHECK_INTERVAL;
+                due_ids.push(*id);
+            }
+        }
         let mut expired = foldhash::HashSet::default();
-        for id in old_ids {
+        for id in due_ids {
             if !is_pending(chain, &id)? {
                 expired.insert(id);
             }

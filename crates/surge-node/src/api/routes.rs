@@ -3,12 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::body::HttpBody;
 use axum::extract::{DefaultBodyLimit, FromRef, Request, State};
 use axum::http::{Method, StatusCode, Uri, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router, routing::get};
 use serde_json::{Value, json};
+use tokio::sync::Semaphore;
 use utoipa::OpenApi;
 use utoipa::openapi::{self, Content, Ref, ResponseBuilder};
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -20,6 +22,8 @@ use super::types::ErrorBody;
 use super::{ApiState, blockfrost, dashboard, v1};
 
 const MAX_REQUEST_BYTES: usize = 4 << 20;
+/// Bounds the bodies of all running requests together. Further requests wait unread.
+const MAX_BUFFERED_BYTES: usize = 128 << 20;
 /// Time from the request's headers to the response's headers.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -64,14 +68,31 @@ pub fn create_router(
             )
         })
         .layer((
-            middleware::from_fn(run_request),
+            middleware::from_fn_with_state(
+                Arc::new(Semaphore::new(MAX_BUFFERED_BYTES)),
+                run_request,
+            ),
             DefaultBodyLimit::max(MAX_REQUEST_BYTES),
         ))
         .with_state(RouterState { state, submitter })
 }
 
-async fn run_request(request: Request, next: Next) -> Response {
-    match tokio::time::timeout(REQUEST_TIMEOUT, next.run(request)).await {
+async fn run_request(
+    State(buffer_permits): State<Arc<Semaphore>>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let body_bytes = request
+        .body()
+        .size_hint()
+        .upper()
+        .unwrap_or(u64::MAX)
+        .min(MAX_REQUEST_BYTES as u64);
+    let response = async {
+        let _permit = buffer_permits.acquire_many(body_bytes as u32).await;
+        next.run(request).await
+    };
+    match tokio::time::timeout(REQUEST_TIMEOUT, response).await {
         Ok(response) => convert_rejection(response).await,
         // Not 503, which tells a client that its submission was refused.
         Err(_) => ApiError::new(

@@ -178,3 +178,25 @@ async fn pending_outputs_include_the_live_branch() {
     assert_eq!(oldest, [(fixture.network.funds[1].0, false)]);
     assert_eq!(fixture.get_json("/v1/status").await["lane_active"], true);
 }
+
+#[tokio::test]
+async fn rolled_back_transaction_has_pending_outputs_again() {
+    let mut fixture = Fixture::start().await;
+    let payment = fixture.network.create_payment(0);
+    fixture.admit_transaction(&payment).await;
+    fixture.include_transactions(&[&payment]);
+    check_newest_outputs(&fixture, true, [(Some(&payment), false), (None, false)]).await;
+    fixture.view.unconfirmed.clear();
+    fixture.include_transactions(&[]);
+
+    // A background task reads the admission back.
+    let (address, query) = (
+        &fixture.network.wallet_address,
+        "order=desc&count=1&pending=true",
+    );
+    let expected = [(payment.id().get_output_reference(0), true)];
+    let restored = async { while list_outputs(&fixture, address, query).await != expected {} };
+    tokio::time::timeout(std::time::Duration::from_secs(60), restored)
+        .await
+        .unwrap();
+}
