@@ -126,6 +126,9 @@ impl Node {
         self.lane.handle_tick(effects);
         self.votes.handle_tick(effects);
         self.mempool.handle_tick(effects);
+        self.mempool
+            .set_download_backlog(self.diffusion.download_backlog_bytes());
+        self.diffusion.set_gateway(self.mempool.is_gateway());
         self.diffusion.handle_tick(effects);
     }
 

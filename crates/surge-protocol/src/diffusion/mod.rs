@@ -129,6 +129,8 @@ pub struct Diffusion {
     bodies: Vec<BlockHash>,
     assemblies: IndexMap<EbReference, Assembly>,
     publisher: Publisher,
+    is_gateway: bool,
+    download_backlog_bytes: u64,
     probe_allowance: TokenBucket,
     writer: ObjectWriter,
     events: VecDeque<DiffusionEvent>,
@@ -154,6 +156,8 @@ impl Diffusion {
             chunks: ChunkExchange::new(settings.link_bytes_per_s),
             bodies: Vec::new(),
             assemblies: IndexMap::new(),
+            is_gateway: false,
+            download_backlog_bytes: 0,
             publisher: Publisher::new(settings.link_bytes_per_s),
             probe_allowance: TokenBucket::new(
                 settings.link_bytes_per_s / PROBE_LINK_DIVISOR,
@@ -279,12 +283,23 @@ impl Diffusion {
                 .remove_expired(now, |offer| self.cache.origins.get_rank(offer).is_none());
             self.writer.flush(effects);
             self.follow_up_pushes(effects);
+            self.download_backlog_bytes = self.offers.count_backlog_bytes(&self.cache.origins);
         }
         self.chunks.handle_tick(effects, &mut self.mesh);
         if self.verifications.len() < MAX_PENDING_VERIFICATIONS {
             self.schedule_requests(effects);
         }
         self.send_inventories(effects);
+    }
+
+    /// Reserves the uplink for the node's own transactions: a gateway offers no other bundles.
+    pub fn set_gateway(&mut self, is_gateway: bool) {
+        self.is_gateway = is_gateway;
+    }
+
+    /// Returns the size of the bundles that wait for this node's downlink.
+    pub fn download_backlog_bytes(&self) -> u64 {
+        self.download_backlog_bytes
     }
 
     /// Adopts the origins' stake from the new tip, and drops the bundles that new blocks commit.

@@ -23,6 +23,11 @@ const HOLDER_PENALTY: Duration = Duration::from_secs(1);
 /// region with a backlog all fetch the same bundles from afar and have nothing to give each other.
 const MAX_JITTER: Duration = Duration::from_secs(1);
 
+/// Origins above this rank, which junk soon reaches, do not count toward the download backlog.
+const MAX_BACKLOG_RANK: u32 = 4;
+/// Most that the offers of one peer alone, which may be false, add to the download backlog.
+const MAX_BACKLOG_BYTES_PER_PEER: u64 = 600_000;
+
 #[derive(Debug)]
 struct Entry {
     holders: PeerSet,
@@ -112,6 +117,28 @@ impl OfferTable {
             .into_iter()
             .map(|(_, offer, holders)| (offer, holders))
             .collect()
+    }
+
+    /// Returns the size of the offered bundles that indicate load rather than misbehaviour.
+    pub fn count_backlog_bytes(&self, origins: &Origins) -> u64 {
+        let mut shared_bytes = 0;
+        let mut exclusive_bytes = [0; MAX_PEERS];
+        for (&offer, entry) in &self.entries {
+            if origins
+                .get_rank(offer)
+                .is_some_and(|rank| rank <= MAX_BACKLOG_RANK)
+            {
+                match entry.holders.iter().next() {
+                    Some(peer) if entry.holders.len() == 1 => exclusive_bytes[peer] += offer.size(),
+                    _ => shared_bytes += offer.size(),
+                }
+            }
+        }
+        shared_bytes
+            + exclusive_bytes
+                .into_iter()
+                .map(|bytes| bytes.min(MAX_BACKLOG_BYTES_PER_PEER))
+                .sum::<u64>()
     }
 
     pub fn count_offers(&self) -> usize {

@@ -13,6 +13,8 @@ use crate::{Effects, Job, JobClass, Object, PeerId, cost};
 
 /// Offers to one peer are coalesced for this long, unless a request to it carries them earlier.
 const OFFER_INTERVAL: Duration = Duration::from_millis(100);
+/// The least queue delay that a gateway advertises, so that its peers ask others first.
+const GATEWAY_QUEUE_DELAY: Duration = Duration::from_secs(1);
 /// Tolerated clock skew of an origin. A bundle from further in the future is not relayed.
 const MAX_CLOCK_SKEW: Duration = Duration::from_secs(10);
 /// Most bundles that wait for verification before requests pause and pushed bundles are dropped.
@@ -123,7 +125,9 @@ impl Diffusion {
                 if sender.is_some() {
                     self.received_bundle_count += 1;
                     self.store_bundle(&verified.bundle);
-                    self.queue_offers(effects.now, &verified.bundle, holders);
+                    if !self.is_gateway {
+                        self.queue_offers(effects.now, &verified.bundle, holders);
+                    }
                 }
                 self.accept_bundle(effects, verified);
             }
@@ -208,8 +212,11 @@ impl Diffusion {
     }
 
     fn send_inventory(&mut self, effects: &mut Effects, index: PeerIndex) {
-        let queue_delay_ms =
-            u16::try_from(self.mesh.get_uplink_queue_delay().as_millis()).unwrap_or(u16::MAX);
+        let mut queue_delay = self.mesh.get_uplink_queue_delay();
+        if self.is_gateway {
+            queue_delay += GATEWAY_QUEUE_DELAY;
+        }
+        let queue_delay_ms = u16::try_from(queue_delay.as_millis()).unwrap_or(u16::MAX);
         let peer = &mut self.mesh[index];
         peer.inventory_sent_at = effects.now;
         let (offers, requests) = (

@@ -189,6 +189,7 @@ impl Mempool {
             || self.local.count_bytes_ahead(rank.level) >= queue_limit
         {
             self.counters.refused += 1;
+            self.flow.record_refusal();
             return Err(OVERLOADED);
         }
         for id in &replaced_ids {
@@ -200,6 +201,8 @@ impl Mempool {
         }
         self.counters.replaced += replaced_ids.len() as u64;
         self.counters.admitted += 1;
+        self.flow
+            .record_admission(effects.now, transaction.size() as u64);
         let deadline = self.get_queue_deadline(transaction);
         self.local
             .insert_entry(admitted, rank, Stage::Queued, deadline);

@@ -7,31 +7,36 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use surge_consensus::{EpochContext, MAX_BUNDLE_BYTES, Timestamp};
+use surge_consensus::{EpochContext, Timestamp};
 use surge_ledger::Coin;
 
 use super::local::ByUrgency;
 
 /// Time from sealing to selection above which windows shrink.
-const TARGET_DELAY: Duration = Duration::from_secs(9);
+const TARGET_DELAY: Duration = Duration::from_secs(8);
 /// The reserve that all nodes share, as time at the budget rate.
 const RESERVE_DURATION: Duration = Duration::from_secs(3);
 /// Period over which the selection rate is measured. It spans several EBs.
 const SELECTION_PERIOD: Duration = Duration::from_secs(20);
 /// Period over which the arrival rate of bundles is measured.
 const ARRIVAL_PERIOD: Duration = Duration::from_secs(5);
-/// Age at arrival from which a bundle indicates congestion. Diffusion normally takes under 2 s.
-const LATE_ARRIVAL_AGE: Duration = Duration::from_secs(4);
-/// Excess of late over timely arrivals that signals congestion.
-const LATE_ARRIVAL_THRESHOLD: u32 = 32;
+/// Offered but undownloaded bundles that indicate congestion, as time at the pacing rate.
+const MAX_DOWNLOAD_BACKLOG: Duration = Duration::from_millis(2_500);
 /// Minimum time for which one signal keeps the window enforced.
 const CONGESTION_HOLD: Duration = Duration::from_secs(10);
-/// A queue that has not emptied for this long holds overload, not a burst.
-const BURST_DURATION: Duration = Duration::from_secs(40);
-/// Queueing delay that is admitted during a burst.
-const BURST_QUEUE_DELAY: Duration = Duration::from_secs(40);
-/// Queueing delay that is admitted under sustained overload.
-const OVERLOAD_QUEUE_DELAY: Duration = Duration::from_secs(30);
+/// Queue that is admitted during a burst, as time at the node's recent selection rate. It drains
+/// sooner, because a burst raises that rate.
+const BURST_QUEUE_DELAY: Duration = Duration::from_secs(30);
+/// A burst of this duration is admitted whole, whatever the selection rate was before it.
+const MAX_BURST_DURATION: Duration = Duration::from_secs(10);
+/// Upper bound of any queue, as time at the pacing rate.
+const MAX_QUEUE_DELAY: Duration = Duration::from_secs(22);
+/// Queue that is admitted once a burst has overflowed, and so turned out to be overload.
+const OVERLOAD_QUEUE_DELAY: Duration = Duration::from_secs(8);
+/// Overload ends after this long without a refusal.
+const OVERLOAD_HOLD: Duration = Duration::from_secs(15);
+/// Period of the rates that must follow the start of a burst.
+const RECENT_PERIOD: Duration = Duration::from_secs(2);
 /// Largest release after an idle period, as time at the pacing rate.
 const PACING_BURST: Duration = Duration::from_millis(250);
 /// Wait for a bundle to fill, per pool. It limits the network to about 150 partial bundles a second.
@@ -92,11 +97,16 @@ pub(super) struct FlowControl {
     pool_count: u32,
     now: Timestamp,
     arrivals: RateMeter,
+    admissions: RateMeter,
     selections: ByUrgency<RateMeter>,
-    late_arrival_excess: u32,
+    /// The highest rate of `admissions` since the queue was empty.
+    peak_admission_rate: u64,
+    has_download_backlog: bool,
     /// The newest congestion signal, while the window is enforced.
     congestion_time: Option<Timestamp>,
-    queue_empty_time: Timestamp,
+    queued_bytes: u64,
+    overload_end_time: Timestamp,
+    releases: RateMeter,
     /// When the bytes released so far will have left at the pacing rate.
     pacing_time: Timestamp,
 }
@@ -110,13 +120,17 @@ impl FlowControl {
             pool_count: 0,
             now: Timestamp::default(),
             arrivals: RateMeter::new(ARRIVAL_PERIOD),
+            admissions: RateMeter::new(RECENT_PERIOD),
             selections: ByUrgency {
                 ordinary: RateMeter::new(SELECTION_PERIOD),
                 urgent: RateMeter::new(SELECTION_PERIOD),
             },
-            late_arrival_excess: 0,
+            peak_admission_rate: 0,
+            has_download_backlog: false,
             congestion_time: None,
-            queue_empty_time: Timestamp::default(),
+            queued_bytes: 0,
+            overload_end_time: Timestamp::default(),
+            releases: RateMeter::new(RECENT_PERIOD),
             pacing_time: Timestamp::default(),
         }
     }
@@ -131,29 +145,39 @@ impl FlowControl {
         self.share_bytes_per_s = (stake_share as u64).midpoint(rate / u64::from(self.pool_count));
     }
 
-    pub fn advance_time(&mut self, now: Timestamp, has_queue: bool) {
+    pub fn advance_time(&mut self, now: Timestamp, queued_bytes: u64) {
+        self.queued_bytes = queued_bytes;
         self.now = now;
         self.arrivals.advance_time(now);
+        self.admissions.advance_time(now);
+        self.releases.advance_time(now);
         self.selections.ordinary.advance_time(now);
         self.selections.urgent.advance_time(now);
         self.pacing_time = self.pacing_time.max(now - PACING_BURST);
         // The window stays until the queue is empty, or all nodes would release theirs at once.
-        if !has_queue {
-            self.queue_empty_time = now;
+        if queued_bytes == 0 {
+            self.peak_admission_rate = self.admissions.get_rate();
             self.congestion_time
                 .take_if(|time| *time + CONGESTION_HOLD <= now);
         }
     }
 
-    /// Records a bundle of any origin that arrived `age` after it was sealed.
-    pub fn record_arrival(&mut self, now: Timestamp, bytes: u64, age: Duration) {
+    /// Records a bundle of any origin.
+    pub fn record_arrival(&mut self, now: Timestamp, bytes: u64) {
         self.arrivals.record_bytes(now, bytes);
-        if age < LATE_ARRIVAL_AGE {
-            self.late_arrival_excess = self.late_arrival_excess.saturating_sub(1);
-        } else if self.late_arrival_excess < LATE_ARRIVAL_THRESHOLD {
-            self.late_arrival_excess += 1;
-        } else {
-            self.record_delay(now);
+    }
+
+    pub fn record_admission(&mut self, now: Timestamp, bytes: u64) {
+        self.admissions.record_bytes(now, bytes);
+        self.peak_admission_rate = self.peak_admission_rate.max(self.admissions.get_rate());
+    }
+
+    /// Sets the size of the bundles that peers hold and this node has not downloaded.
+    pub fn set_download_backlog(&mut self, bytes: u64) {
+        self.has_download_backlog =
+            bytes > count_bytes(self.get_pacing_rate(), MAX_DOWNLOAD_BACKLOG);
+        if self.has_download_backlog {
+            self.record_delay(self.now);
         }
     }
 
@@ -169,7 +193,18 @@ impl FlowControl {
         self.selections.get_mut(is_urgent).record_bytes(now, bytes);
     }
 
+    pub fn record_refusal(&mut self) {
+        self.overload_end_time = self.now + OVERLOAD_HOLD;
+    }
+
+    /// Returns whether the node's own transactions need over half of its uplink.
+    pub fn is_gateway(&self) -> bool {
+        let selection_rate = self.selections.ordinary.get_rate();
+        self.releases.get_rate().max(selection_rate) > self.link_bytes_per_s / 2
+    }
+
     pub fn record_release(&mut self, bytes: u64) {
+        self.releases.record_bytes(self.now, bytes);
         self.pacing_time += Duration::from_micros(bytes * 1_000_000 / self.get_pacing_rate());
     }
 
@@ -185,16 +220,22 @@ impl FlowControl {
         let selection_rate =
             self.selections.ordinary.get_rate() + self.selections.urgent.get_rate();
         let drain_rate = selection_rate.max(self.share_bytes_per_s);
-        if self.now > self.queue_empty_time + BURST_DURATION {
+        if self.now < self.overload_end_time {
             return count_bytes(drain_rate, OVERLOAD_QUEUE_DELAY).max(1);
         }
-        let maximum = count_bytes(self.get_pacing_rate(), BURST_QUEUE_DELAY);
+        let maximum = count_bytes(self.get_pacing_rate(), MAX_QUEUE_DELAY);
         if !self.is_congested() {
             return maximum;
         }
-        // At the start of a surge, only the bytes in flight indicate the node's part of the load.
-        let estimate = count_bytes(drain_rate, BURST_QUEUE_DELAY).max(2 * in_flight.get_total());
-        maximum.min(estimate + 4 * MAX_BUNDLE_BYTES as u64)
+        // At the start of a surge, only its admissions indicate the node's part of the load.
+        let burst_bytes = count_bytes(self.peak_admission_rate, MAX_BURST_DURATION);
+        // While the lane stalls, only the bytes in flight do.
+        let stalled_bytes = 3 * in_flight.get_total();
+        maximum.min(
+            burst_bytes
+                .max(count_bytes(drain_rate, BURST_QUEUE_DELAY))
+                .max(stalled_bytes),
+        )
     }
 
     /// Returns how long a transaction waits for its bundle to fill.
@@ -229,9 +270,20 @@ impl FlowControl {
     /// Urgent transactions have their own window, which a stalled lane cannot fill with others.
     fn get_window(&self, is_urgent: bool, in_flight: ByUrgency<u64>) -> u64 {
         let selection_rate = self.selections.get(is_urgent).get_rate();
-        let urgent_bytes = if is_urgent { in_flight.ordinary / 4 } else { 0 };
-        count_bytes(selection_rate, TARGET_DELAY + self.get_seal_delay() / 2)
+        // Without the queue's term, the busiest entry nodes would hold the whole backlog of a burst.
+        let demand_bytes = if is_urgent {
+            in_flight.ordinary
+        } else {
+            self.queued_bytes
+        };
+        let window_bytes = count_bytes(selection_rate, TARGET_DELAY + self.get_seal_delay() / 2)
             + count_bytes(self.share_bytes_per_s, RESERVE_DURATION)
-            + urgent_bytes
+            + demand_bytes / 4;
+        // A backlog that has not diffused delays the votes on every EB that references part of it.
+        if self.has_download_backlog && !is_urgent {
+            window_bytes / 2
+        } else {
+            window_bytes
+        }
     }
 }

@@ -221,7 +221,7 @@ impl Mempool {
         // Ticks jitter, so a whole interval from now would often skip the tick that is due.
         self.next_service_time = effects.now + (SERVICE_INTERVAL - crate::TICK_INTERVAL / 2);
         self.flow
-            .advance_time(effects.now, self.local.queued_bytes() > 0);
+            .advance_time(effects.now, self.local.queued_bytes());
         self.pool.check_bundles(effects.now, &self.views);
         if self.is_synced {
             self.handle_deadlines(effects);
@@ -274,11 +274,21 @@ impl Mempool {
             .now
             .duration_since(self.config.get_slot_start(bundle.bundle.slot()));
         self.flow
-            .record_arrival(effects.now, bundle.bundle.size().into(), age);
+            .record_arrival(effects.now, bundle.bundle.size().into());
         // A bundle that is about to expire must not keep this node from bundling a transaction.
         if age < Duration::from_millis(self.config.lane.bundle_lifetime_ms / 2) {
             self.local.mark_bundled(effects.now, &bundle.transactions);
         }
+    }
+
+    /// Sets the size of the bundles that peers hold and this node has not downloaded.
+    pub fn set_download_backlog(&mut self, bytes: u64) {
+        self.flow.set_download_backlog(bytes);
+    }
+
+    /// Returns whether the node's own transactions need over half of its uplink.
+    pub fn is_gateway(&self) -> bool {
+        self.flow.is_gateway()
     }
 
     /// Returns the next bundle that this node has sealed.

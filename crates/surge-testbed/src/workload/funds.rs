@@ -35,7 +35,7 @@ pub(super) struct Funds {
     pub traders: BTreeMap<u32, Account>,
     /// By market. Each owns that market's pool output.
     pub batchers: BTreeMap<u32, Account>,
-    /// By market. Each owns one position per liquidation.
+    /// By market. Each owns one position per liquidation or double spend.
     pub liquidators: BTreeMap<u32, Account>,
     /// The coin of a payment, order or position. It can pay the largest fee of the load.
     pub unit_coin: Coin,
@@ -71,12 +71,11 @@ impl Funds {
         }
 
         let mut market_counts: BTreeMap<u32, usize> = BTreeMap::new();
-        for row in rows
-            .iter()
-            .filter(|row| !matches!(row.kind, RowKind::Transfer | RowKind::DoubleSpend))
-        {
-            *market_counts.entry(row.market.into()).or_default() +=
-                usize::from(row.kind == RowKind::Liquidation);
+        for row in rows.iter().filter(|row| row.kind != RowKind::Transfer) {
+            *market_counts.entry(row.market.into()).or_default() += usize::from(matches!(
+                row.kind,
+                RowKind::Liquidation | RowKind::DoubleSpend
+            ));
         }
         let settlement_count = rows
             .iter()
@@ -129,16 +128,16 @@ fn count_trader_outputs(rows: &[Row]) -> BTreeMap<u32, usize> {
     let mut wallets: Vec<Option<(usize, VecDeque<u32>)>> = vec![None; trader_count];
     for row in rows {
         let (output_count, change_times) = wallets[row.trader as usize].get_or_insert_default();
-        if matches!(row.kind, RowKind::Settle | RowKind::Liquidation) {
+        if matches!(
+            row.kind,
+            RowKind::Settle | RowKind::Liquidation | RowKind::DoubleSpend
+        ) {
             continue;
         }
         let mature_change =
             change_times.pop_front_if(|time| *time + CHANGE_MATURITY_MS <= row.offset_ms);
         *output_count += usize::from(mature_change.is_none());
-        // The winner of a double spend is unknown, so its change is never spent.
-        if row.kind != RowKind::DoubleSpend {
-            change_times.push_back(row.offset_ms);
-        }
+        change_times.push_back(row.offset_ms);
     }
     (0..)
         .zip(wallets)

@@ -144,7 +144,9 @@ impl<'a> LoadGenerator<'a> {
             let entry_nodes = &table.entry_sets[row.entry_set as usize];
             let signer = match row.kind {
                 RowKind::Settle => &funds.batchers[&row.market.into()],
-                RowKind::Liquidation => &funds.liquidators[&row.market.into()],
+                RowKind::Liquidation | RowKind::DoubleSpend => {
+                    &funds.liquidators[&row.market.into()]
+                }
                 _ => &funds.traders[&row.trader],
             };
             let transactions = match row.kind {
@@ -232,37 +234,35 @@ impl<'a> LoadGenerator<'a> {
     }
 
     fn build_liquidation(&mut self, row: &Row, liquidator: &Account) -> UnsignedTransaction {
-        let position = self
-            .get_market(row.market)
-            .positions
-            .pop()
-            .expect("genesis funds one position per liquidation");
-        self.balance(
-            row,
-            liquidator,
-            add_input(TransactionBuilder::new(), position),
-        )
-        .0
+        let builder = self.spend_position(row.market);
+        self.balance(row, liquidator, builder).0
     }
 
     fn build_double_spend(
         &mut self,
         row: &Row,
-        trader: &Account,
+        liquidator: &Account,
         rival_count: usize,
     ) -> Vec<UnsignedTransaction> {
-        let builder = add_input(
-            TransactionBuilder::new(),
-            self.take_wallet_output(row.trader),
-        );
-        let amounts = (self.workload.funds.unit_coin..).take(rival_count);
-        let outputs = amounts.map(|amount| Output::new(&trader.address, &Value::from_coin(amount)));
+        let builder = self.spend_position(row.market);
+        let amounts = (self.workload.funds.unit_coin / 3..).take(rival_count);
+        let outputs =
+            amounts.map(|amount| Output::new(&liquidator.address, &Value::from_coin(amount)));
         outputs
             .map(|output| {
-                self.balance(row, trader, builder.clone().add_output(output))
+                self.balance(row, liquidator, builder.clone().add_output(output))
                     .0
             })
             .collect()
+    }
+
+    fn spend_position(&mut self, market: u16) -> TransactionBuilder {
+        let position = self
+            .get_market(market)
+            .positions
+            .pop()
+            .expect("genesis funds one position per row");
+        add_input(TransactionBuilder::new(), position)
     }
 
     /// Pays for the one output of `builder` from the trader's wallet, and returns that output.

@@ -29,7 +29,7 @@ pub enum RowKind {
     Settle,
     /// A liquidator spends a funded position.
     Liquidation,
-    /// Conflicting transactions go to different nodes.
+    /// Rivals for one funded position go to different nodes.
     DoubleSpend,
 }
 

@@ -18,7 +18,7 @@ const BACKLOG_BLOCK_COUNT: u64 = 3;
 /// Most transactions that one selection tries, which bounds the time to forge.
 const MAX_ATTEMPTS: usize = 60_000;
 
-/// Excess of invalid over valid transactions at which a selection skips the rest of an origin.
+/// Excess of invalid over valid transactions that excludes an origin from the last half of the attempts.
 const MAX_ORIGIN_FAILURES: i32 = 4_000;
 
 /// Bounds the work of one selection, and keeps one origin's junk from using all of it.
@@ -31,7 +31,14 @@ struct AttemptBudget {
 impl AttemptBudget {
     fn has_attempt(&self, candidate: &Candidate) -> bool {
         let failures = self.excess_failures.get(candidate.bundle.bundle.origin());
-        self.attempt_count < MAX_ATTEMPTS && failures < Some(&MAX_ORIGIN_FAILURES)
+        // An honest gateway also fails often while one bundle of a long chain is late.
+        let is_failing = failures >= Some(&MAX_ORIGIN_FAILURES);
+        self.attempt_count
+            < if is_failing {
+                MAX_ATTEMPTS / 2
+            } else {
+                MAX_ATTEMPTS
+            }
     }
 
     fn record_attempt(&mut self, candidate: &Candidate, is_valid: bool) {
