@@ -143,6 +143,7 @@ impl Network {
                         );
                     }
                 }
+                Output::Write { .. } => {}
                 other => panic!("unexpected output {other:?}"),
             }
         }
