@@ -35,7 +35,7 @@ Now pools endorse a proposal on the chain, and parameters are fixed with the sta
 
 ## What the test of a pool's life found
 
-`cargo test -p surge-cli --test pool_lifecycle` runs four node processes with 10 s epochs.
+`cargo test -p surge-cli --test cli pool_lifecycle` runs four node processes with 10 s epochs.
 
 - Endorsements were counted after retirements, so a retiring pool's stake stayed in the total while
   its endorsement vanished, and a unanimous proposal failed.

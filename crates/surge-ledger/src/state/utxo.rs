@@ -39,7 +39,7 @@ impl FlatUtxo {
             .map(|(reference, output)| (reference, Some(output)));
         let mut updates: Vec<_> = removals.chain(insertions).collect();
         // In key order, consecutive updates find their path through the tree in the CPU cache.
-        updates.sort_unstable_by(|left, right| left.0.cmp(&right.0));
+        updates.sort_unstable_by_key(|(reference, _)| *reference);
         for (reference, output) in updates {
             match output {
                 Some(output) => self.outputs.insert(reference, output.clone()),
