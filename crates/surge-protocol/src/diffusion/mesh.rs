@@ -22,6 +22,7 @@ const REQUEST_BURST: Duration = Duration::from_millis(75);
 /// Requests for this much link time may be outstanding at one peer, or at all peers if that is more.
 const PEER_WINDOW: Duration = Duration::from_millis(55);
 const TOTAL_WINDOW: Duration = Duration::from_millis(600);
+const QUEUE_REPORT_LIFETIME: Duration = Duration::from_secs(2);
 /// Beyond this uplink queue, a peer that has used up its share is refused.
 const BUSY_QUEUE_DELAY: Duration = Duration::from_millis(700);
 /// Beyond this uplink queue, everything but bodies is refused.
@@ -145,6 +146,15 @@ impl Mesh {
             .min(effects.uplink_queue_bytes);
         self.history_queue_bytes = self.history_queue_bytes.min(total_bytes);
         self.uplink_queue_bytes = total_bytes - self.history_queue_bytes;
+    }
+
+    /// Forgets the queue delay of peers that have stopped reporting it, because they are idle.
+    pub fn expire_queue_reports(&mut self, now: Timestamp) {
+        for peer in &mut self.peers {
+            if peer.queue_reported_at + QUEUE_REPORT_LIFETIME <= now {
+                peer.queue_delay = Duration::ZERO;
+            }
+        }
     }
 
     pub fn send_control(&self, effects: &mut Effects, index: PeerIndex, message: DiffusionMessage) {

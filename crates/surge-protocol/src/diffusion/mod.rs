@@ -182,12 +182,12 @@ impl Diffusion {
         );
     }
 
-    pub fn remove_peer(&mut self, _effects: &mut Effects, peer: PeerId) {
+    pub fn remove_peer(&mut self, effects: &mut Effects, peer: PeerId) {
         let Some(peer) = self.mesh.find_peer(peer) else {
             return;
         };
         for (id, _) in self.requests.find_requests(|request| request.peer == peer) {
-            self.fail_request(id, peer);
+            self.fail_request(effects.now, id, peer);
         }
         self.verifications
             .values_mut()
@@ -225,6 +225,7 @@ impl Diffusion {
                 requests,
             } => {
                 self.mesh[peer].queue_delay = Duration::from_millis(queue_delay_ms.into());
+                self.mesh[peer].queue_reported_at = effects.now;
                 self.handle_offers(effects, peer, offers);
                 self.serve_by_id(effects, peer, &requests);
             }
@@ -232,9 +233,9 @@ impl Diffusion {
                 self.serve_by_hash(effects, peer, priority, &hashes)
             }
             DiffusionMessage::Bundle(bundle) => self.handle_bundle(effects, peer, bundle),
-            DiffusionMessage::BundlesUnavailable(ids) => {
-                ids.into_iter().for_each(|id| self.fail_request(id, peer))
-            }
+            DiffusionMessage::BundlesUnavailable(ids) => ids
+                .into_iter()
+                .for_each(|id| self.fail_request(effects.now, id, peer)),
             DiffusionMessage::Chunks(key, message) => {
                 self.chunks
                     .handle_message(effects, &mut self.mesh, peer, key, message)
@@ -277,6 +278,7 @@ impl Diffusion {
         if self.maintain_at <= now {
             self.maintain_at = now + MAINTENANCE_INTERVAL;
             self.expire_requests(now);
+            self.mesh.expire_queue_reports(now);
             self.cache.remove_expired(now);
             self.chunks.remove_expired(now);
             self.offers

@@ -79,6 +79,7 @@ pub(super) struct Peer {
     pub round_trip_time: Duration,
     /// The uplink queue that the peer reported last.
     pub queue_delay: Duration,
+    pub queue_reported_at: Timestamp,
     /// Size and number of the bundles that the peer was asked for and has not sent.
     pub requested_bytes: u64,
     pub request_count: usize,
@@ -106,6 +107,7 @@ impl Peer {
             id,
             round_trip_time: info.round_trip_time,
             queue_delay: Duration::ZERO,
+            queue_reported_at: Timestamp::default(),
             requested_bytes: 0,
             request_count: 0,
             pending_read_count: 0,

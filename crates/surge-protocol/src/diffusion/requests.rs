@@ -99,11 +99,14 @@ impl Diffusion {
     }
 
     /// Ends a request that the peer did not fulfil, so that another peer is asked.
-    pub(super) fn fail_request(&mut self, id: ShortId, peer: PeerIndex) {
+    pub(super) fn fail_request(&mut self, now: Timestamp, id: ShortId, peer: PeerIndex) {
         let Some(request) = self.requests.remove_request(&mut self.mesh, id, peer) else {
             return;
         };
         self.mesh.downlink.refund(request.bytes);
+        if self.offers.get_holders(id).contains(peer) {
+            self.mesh[peer].mark_suspected(now);
+        }
         self.offers.remove_holders(id, PeerSet::from_index(peer));
         if let Some(collection) = request.eb.and_then(|eb| self.get_collection(&eb)) {
             collection.sources.record_failure(peer);
@@ -121,7 +124,7 @@ impl Diffusion {
         for (id, request) in expired {
             self.mesh
                 .record_timeout(now, request.peer, request.priority);
-            self.fail_request(id, request.peer);
+            self.fail_request(now, id, request.peer);
         }
     }
 
@@ -207,7 +210,8 @@ impl Diffusion {
                 peers.remove(peer);
                 continue;
             };
-            let (offer, _) = candidates.remove(position);
+            let (offer, _) = candidates[position];
+            candidates.retain(|(other, _)| other.id() != offer.id());
             let request = Request {
                 peer,
                 bytes: offer.size(),

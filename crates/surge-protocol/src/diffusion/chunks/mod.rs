@@ -301,7 +301,11 @@ impl ChunkExchange {
                 }
             }
             ChunkMessage::Offer(indexes) => entry.transfer.record_offer(peer, &indexes),
-            ChunkMessage::Unavailable => entry.transfer.reset_peer(peer),
+            ChunkMessage::Unavailable => {
+                mesh.downlink
+                    .refund(entry.transfer.count_requested_bytes(peer));
+                entry.transfer.reset_peer(peer);
+            }
             ChunkMessage::Data {
                 index,
                 push_hop_count,

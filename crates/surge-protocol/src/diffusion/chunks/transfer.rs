@@ -106,6 +106,13 @@ impl Transfer {
         self.chunks.len()
     }
 
+    pub fn count_requested_bytes(&self, peer: PeerIndex) -> u64 {
+        self.iter_requests()
+            .filter(|request| request.peer == peer)
+            .count() as u64
+            * CHUNK_BYTES
+    }
+
     pub fn is_flooded(&self) -> bool {
         matches!((self.key, &self.chunks[..]), (ObjectKey::Body(_), [Chunk { bytes: Some(bytes), .. }]) if bytes.len() <= MAX_FLOODED_BYTES)
     }

@@ -108,6 +108,24 @@ fn corrupt_chunk_is_blamed_on_its_sender() {
 }
 
 #[test]
+fn withdrawn_chunk_offers_do_not_use_up_the_request_budget() {
+    let mut network = Network::new(4);
+    let key = ObjectKey::Body(publish_block(&mut network, 175).header.hash());
+    (2..4).for_each(|peer| network.connect_nodes(1, peer));
+    network.run_for_ms(100);
+    let node = &mut network.nodes[1];
+    for _ in 0..100 {
+        for message in [
+            ChunkMessage::Offer((0..20).collect()),
+            ChunkMessage::Unavailable,
+        ] {
+            node.receive_message(2, DiffusionMessage::Chunks(key, message));
+        }
+    }
+    assert!(node.diffusion.mesh.downlink.has_tokens(node.effects.now));
+}
+
+#[test]
 fn late_node_fetches_a_body_from_a_peers_disk() {
     let mut network = Network::new(2);
     let block = publish_block(&mut network, 175);

@@ -91,6 +91,47 @@ fn false_offer_from_a_silent_peer_does_not_block_the_bundle() {
 }
 
 #[test]
+fn two_offers_with_one_short_id_cause_one_request() {
+    let mut network = Network::create_ring(3, 1);
+    let bundle = network.create_bundle(0, 20);
+    let node = &mut network.nodes[0];
+    let offer = BundleOffer::new(&bundle.bundle, node.diffusion.cache.origins.salt());
+    node.receive_message(1, create_inventory([offer]));
+    node.receive_message(2, create_inventory([BundleOffer(offer.0 ^ 2)]));
+    network.run_for_ms(5_000);
+    let mesh = &network.nodes[0].diffusion.mesh;
+    assert!(
+        mesh.members()
+            .iter()
+            .all(|peer| mesh[peer].request_count == 0)
+    );
+}
+
+#[test]
+fn peers_that_refuse_their_own_offers_do_not_use_up_the_request_budget() {
+    let mut network = Network::new(10);
+    let bundles: Vec<_> = (0..30).map(|_| network.create_bundle(0, 30)).collect();
+    let offer = BundleOffer::new(
+        &bundles[0].bundle,
+        network.nodes[0].diffusion.cache.origins.salt(),
+    );
+    bundles
+        .into_iter()
+        .for_each(|bundle| network.nodes[9].publish_bundle(bundle));
+    (1..10).for_each(|peer| network.connect_nodes(0, peer));
+    // The honest peer is the farthest, so it is asked last.
+    network.nodes[0].diffusion.mesh[8].round_trip_time *= 4;
+    let mut false_offers = (1..).map(|index| BundleOffer(offer.0 ^ index << 24));
+    for _ in 0..60 {
+        for peer in 1..9 {
+            network.nodes[0].receive_message(peer, create_inventory(false_offers.by_ref().take(8)));
+        }
+        network.run_for_ms(25);
+    }
+    assert_eq!(network.nodes[0].list_bundles().len(), 30);
+}
+
+#[test]
 fn peer_that_keeps_withholding_is_reported() {
     let mut network = Network::new(2);
     network.connect_nodes(0, 1);
