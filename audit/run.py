@@ -18,7 +18,7 @@ from pathlib import Path
 from clients import Client, History, follow_events
 from devnet import FEE, Faucet, Node, Payment, parse_outputs, wait_until
 
-NODE_COUNT = 8
+POOL_COUNT = 8
 CHAINS_PER_NODE = 5
 CONVERGENCE_TIMEOUT_S = 60
 CONFIRMATION_TIMEOUT_S = 180
@@ -109,7 +109,7 @@ class Audit:
         self.history.check_claim(
             is_decided, "one rival confirms and the rest expire", list_statuses()
         )
-        with self.stop_nodes(*range(NODE_COUNT)):
+        with self.stop_nodes(*range(POOL_COUNT)):
             print(f"  {len(admitted)} rivals were admitted")
         self.check_convergence()
         statuses = list_statuses()
@@ -117,17 +117,19 @@ class Audit:
 
     def run_crash_loop(self) -> None:
         for _ in range(25):
-            with self.stop_nodes(*random.sample(range(NODE_COUNT), random.randint(1, NODE_COUNT))):
+            with self.stop_nodes(*random.sample(range(POOL_COUNT), random.randint(1, POOL_COUNT))):
                 time.sleep(0.1)
             time.sleep(random.choice([0.05, 0.3, 2, 5]))
 
     def run_pause(self) -> None:
-        with self.pause_nodes(0, 5):
+        claim, source = "a node that is catching up never answers 404", self.clients[1]
+        with ThreadPoolExecutor() as executor, self.pause_nodes(0, 5):
             time.sleep(70)
-            client = self.clients[1]
-            path = f"/v1/transactions/{client.admitted[client.confirmed_count - 1].id}"
-        for client in (self.clients[0], self.clients[5]):
-            client.expect_success("a node that is catching up never answers 404", path)
+            path = f"/v1/transactions/{source.admitted[source.confirmed_count - 1].id}"
+            # These requests wait in the sockets, so they are the first that the nodes handle.
+            for client in [self.clients[0], self.clients[5]] * 3:
+                executor.submit(client.expect_success, claim, path)
+            time.sleep(0.5)
 
     def run_empty_disk(self) -> None:
         self.wipe_disks(0, 6)
@@ -166,12 +168,12 @@ class Audit:
         resource.prlimit(node.pid, resource.RLIMIT_FSIZE, (unlimited, unlimited))
 
     def run_isolated_empty_disk(self) -> None:
-        with self.pause_nodes(*range(1, NODE_COUNT)):
+        with self.pause_nodes(*range(1, POOL_COUNT)):
             self.wipe_disks(0)
             time.sleep(40)
 
     def run_isolated_empty_pair(self) -> None:
-        with self.pause_nodes(*range(2, NODE_COUNT)):
+        with self.pause_nodes(*range(2, POOL_COUNT)):
             self.wipe_disks(0, 1)
             time.sleep(40)
 
@@ -185,7 +187,7 @@ def run_phases(binary: Path, directory: Path, phases: list[str]) -> History:
     directory /= "devnet"
     with ExitStack() as cleanup:
         log = cleanup.enter_context(directory.with_suffix(".log").open("w"))
-        options = ["--nodes", str(NODE_COUNT), "--confirmation-depth", "2", "--rtt-ms", "50"]
+        options = ["--nodes", str(POOL_COUNT), "--confirmation-depth", "2", "--rtt-ms", "50"]
         devnet = cleanup.enter_context(
             subprocess.Popen(
                 [binary, "devnet", "--dir", directory, *options], stdout=log, stderr=log
@@ -198,7 +200,7 @@ def run_phases(binary: Path, directory: Path, phases: list[str]) -> History:
         for node in nodes:
             cleanup.callback(node.kill_process)
         audit = Audit(history, nodes, Faucet(directory, manifest["faucet"]))
-        executor = cleanup.enter_context(ThreadPoolExecutor(NODE_COUNT + 1))
+        executor = cleanup.enter_context(ThreadPoolExecutor(POOL_COUNT + 1))
         cleanup.callback(executor.submit(follow_events, history, nodes, stop).result)
         for client in audit.clients:
             cleanup.callback(executor.submit(client.run_until, stop).result)
