@@ -1,0 +1,49 @@
+# Randomized seeds
+
+## Problem
+
+Fixed fault scenarios test the situations that their author thought of. The promises must also hold
+when a kill overlaps a partition at an epoch boundary, under the other chain rule, with a slow disk.
+Ten thousand such runs need a cost of about one core-second each.
+
+## Cost
+
+A profile of the seeds shows 46% in Curve25519 (mostly one VRF proof per pool and slot), 25% in BLS,
+4% in the protocol and 3% in the simulator and its clients. Fake signatures would make a seed several
+times cheaper, but would need a second implementation behind every key type, and would hide faults in
+signing domains and KES periods. The generator shrinks the network instead: 3 to 7 nodes in 96% of
+seeds, longer slots, and 17 kB bodies, which switch the lane on at a few transactions a second. The
+first 120 seeds took 1.07 core-seconds each.
+
+## What the seeds found
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Under `cip164`, pools rejected their own headers | They claimed reuse credit for a skipped EB, which that rule forbids | No credit under `cip164` |
+| Confirmation fell further behind in every epoch of 12 s | A checkpoint lies at most one epoch past the confirmed block, and takes two rounds to finalize | A genesis needs three rounds per epoch |
+| Two restarted nodes stayed unsynced for 86 s | They knew only the bootstrap addresses, and those nodes were down | Learned addresses are stored |
+| 24 empty blocks in a row while hundreds of valid transactions waited for their TTL | A parent that returned from a lost EB was queued behind its children. They filled the release window, timed out and took the head of the queue again | Queued ancestors go first. Expired rows in that seed: 421 before, 40 after |
+| Under `cip164`, 13 empty blocks in a row | A skipped EB stayed on the producer's branch for the 180 s commit window, so nobody sent its transactions again | Only the tip's EB is viable under `cip164` |
+| Two or three empty blocks after each long gap | The bundles of a pending EB expired. When it was lost, producers had dropped them, and entry nodes counted their lifetime from the loss | Entry nodes count from the bundle's arrival (p99 in that seed: 291 s to 200 s). Producers keep a selected bundle 20 s longer |
+| Honest pools were named for conflicting blocks under `cip164` | Skipping a young EB is what that rule requires | Counted under `pipelined` only |
+| A node that caught up called two certified EBs invalid | It validated them on a later state, which had spent their inputs | Not counted as invalid; the verdict itself was harmless |
+
+No seed has broken a safety promise or a signing rule.
+
+## What the checks missed
+
+The first version failed a seed only if the load did not drain. 119 of 120 seeds passed while the log
+was full of rejected headers, and the mempool deadlock passed too, because a transaction that expires
+has drained. Three checks closed that gap:
+
+- Any ban, invalid block or invalid EB fails the seed. No faulty behaviour sends invalid data.
+- A burst of independent transactions follows the last fault, and must not expire.
+- No more than five empty blocks may pass over one of those transactions.
+
+The second check is wrong for `cip164`: with 30 s epochs and a commit age of two block intervals, one
+seed committed none of 54 EBs, as that rule dictates. Limiting the check to `pipelined` nearly hid the
+mempool deadlock, which had appeared under `cip164` with the same message. The third check replaces it
+there, and found the next two faults within 400 seeds.
+
+Two alarms were the checker's own: it expected a node to be synced while every other node was down,
+and it compared a status with an admission that came after it.

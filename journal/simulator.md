@@ -1,0 +1,28 @@
+# The simulator
+
+## Problem
+
+One machine holds about 80 real nodes at full load, and the target is 600 to 1,000. The simulator
+must run the production state machine at that size, repeat a run exactly, and reach a third of real
+time. Only the design below was built. The rejected ones were estimated.
+
+## Decisions
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Validation | A keyed job runs once, and all nodes share its result. Each is still charged its cost | Verifying on every node: 600 × 2,000 tx/s × 45 µs is 54 cores |
+| Disks | One archive of objects, and one bit per object and node | A copy per node: 1.8 GB each for a 30-minute surge |
+| Parallelism | Windows of the shortest one-way delay, 15 ms. Packets are ordered by arrival time and a sequence number of their sender, so thread scheduling cannot show | One global event queue: one core, a tenth of real time at peak |
+| Links | Packets, emitted lazily when a host's time advances | A fluid model needs fewer events, but preemption, shared packets and acknowledgements each become a special case, and overhead is a figure under test |
+| Outages | The receiver holds a packet until the outage ends, or drops it if the connection would time out first | Real retransmission needs sender state for every packet in flight |
+
+Sharing results would hide a job whose key omits an input. A test runs one scenario with and without
+sharing, on one and three threads, and compares the records. 15% of randomized seeds run unshared.
+
+## Speed
+
+600 nodes at 2,000 tx/s took 3.0 to 4.1 s per virtual second, with 8 threads that got 2.7 cores of an
+overloaded machine. A 60 s surge with its drain took 900 core-seconds and 2.7 GB. The profile is flat:
+no function is above 5%, and most of the top ones are cache misses on shared bundles and packets. At
+40 nodes, Curve25519 is about a third of the time, because each transaction is signed once and verified
+twice.
