@@ -153,7 +153,7 @@ impl Node {
 
     fn handle_submission(&mut self, id: SubmissionId, transaction: Arc<VerifiedTransaction>) {
         // A trailing node would mistake its own backlog for overload of the network.
-        let error = if !self.chain.is_synced() || self.lane.is_trailing() {
+        let error = if !self.chain.is_serving() || self.lane.is_trailing() {
             SubmitError::NotSynced
         } else if self.is_disk_low {
             SubmitError::DiskFull
@@ -312,15 +312,19 @@ impl Node {
                 self.diffusion.set_chain(effects, view.clone());
                 self.lane.set_chain(effects, view);
             }
-            ChainEvent::SyncChanged(is_synced) => {
+            ChainEvent::SyncChanged => {
+                let (is_synced, is_serving) = (self.chain.is_synced(), self.chain.is_serving());
                 tracing::info!(
                     is_synced,
+                    is_serving,
                     height = self.chain.view().tip().height,
                     "the sync status changed"
                 );
                 self.lane.set_synced(is_synced);
                 self.mempool.set_synced(effects, is_synced);
-                effects.notify(Notification::SyncChanged { is_synced });
+                effects.notify(Notification::SyncChanged {
+                    is_synced: is_serving,
+                });
             }
         }
     }

@@ -156,6 +156,7 @@ fn chain_and_lane_messages_match_the_schema() {
             ChainMessage::Header(headers[0].clone()),
             ChainMessage::Tip((&headers[0]).into()),
             ChainMessage::GetTip,
+            ChainMessage::Live,
             ChainMessage::GetHeaders {
                 from_height: 1,
                 target: headers[0].hash(),

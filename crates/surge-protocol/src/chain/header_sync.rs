@@ -32,6 +32,8 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 struct PeerChain {
     /// The tip that the peer claims to have applied.
     tip: Option<ChainPoint>,
+    /// Whether the peer has sent [`ChainMessage::Live`].
+    is_live: bool,
     /// The newest block that the peer named, in a tip or a header.
     target: Option<ChainPoint>,
     /// The last verified header of the peer's previous response, from which the next continues.
@@ -116,6 +118,19 @@ impl HeaderSync {
 
     pub fn iter_peer_tips(&self) -> impl Iterator<Item = ChainPoint> {
         self.peers.values().filter_map(|state| state.tip)
+    }
+
+    pub fn handle_live(&mut self, peer: PeerId) {
+        self.peers
+            .entry(peer)
+            .and_modify(|state| state.is_live = true);
+    }
+
+    /// Returns whether a peer that follows the live network has selected the block `hash`.
+    pub fn is_tip_of_live_peer(&self, hash: BlockHash) -> bool {
+        self.peers
+            .values()
+            .any(|state| state.is_live && state.tip.is_some_and(|tip| tip.hash == hash))
     }
 
     /// Iterates over the blocks that must be applied before more of a peer's headers verify.

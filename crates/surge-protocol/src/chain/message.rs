@@ -58,4 +58,7 @@ pub enum ChainMessage {
     /// Answers [`ChainMessage::GetHeaders`] with consecutive headers, oldest first.
     #[n(4)]
     Headers(#[n(0)] Vec<Header>),
+    /// Since its start, the sender has had evidence that it follows the live network.
+    #[n(5)]
+    Live,
 }

@@ -14,7 +14,7 @@ mod tree;
 use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
 use surge_consensus::{
-    Anchor, AppliedBlock, BlockError, BlockHash, ChainConfig, Checkpoint, Header, Timestamp,
+    Anchor, AppliedBlock, BlockError, BlockHash, ChainConfig, Checkpoint, Header, Round, Timestamp,
     is_preferred,
 };
 use surge_ledger::PoolId;
@@ -37,6 +37,10 @@ use crate::{
 
 /// How often headers that nothing refers to are removed from the tree.
 const PRUNE_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Finalizing a block takes this many rounds. If the disk's justified checkpoint, or genesis, is
+/// more recent, the node has missed no confirmed block.
+const FINALIZATION_ROUND_COUNT: Round = 2;
 
 /// The result of a job of the chain component.
 #[derive(Clone, Debug)]
@@ -61,7 +65,8 @@ pub(crate) enum ChainEvent {
     /// A verified header entered the tree. Its block may still be invalid.
     HeaderVerified(Anchor),
     ViewChanged(Arc<ChainView>),
-    SyncChanged(bool),
+    /// [`Chain::is_synced`] or [`Chain::is_serving`] changed.
+    SyncChanged,
 }
 
 /// The checkpoints that constrain fork choice and confirmation.
@@ -84,6 +89,9 @@ pub(crate) struct Chain {
     header_server: HeaderServer,
     adoption: Adoption,
     sync_status: SyncStatus,
+    /// The round in which the node started, until it has evidence that it follows the live network:
+    /// a checkpoint justified in a later round, or the same tip as a peer that has such evidence.
+    unproven_start_round: Option<Round>,
     /// The latest write of the confirmation in progress, and the newest block that it confirms.
     confirming: Option<(WriteTicket, Arc<AppliedBlock>)>,
     /// The rest of that confirmation. Writes are ordered, so these are issued one at a time, and a
@@ -105,6 +113,7 @@ impl Chain {
         now: Timestamp,
     ) -> Self {
         let confirmed = recovered.confirmed.clone();
+        let active_round = checkpoints.justified.round;
         let mut tree = BlockTree::new(confirmed.clone());
         let mut header_sync = HeaderSync::new(config.clone());
         header_sync.restore_headers(&mut tree, recovered.headers.clone());
@@ -121,6 +130,8 @@ impl Chain {
             header_server: HeaderServer::default(),
             adoption: Adoption::new(config.clone()),
             sync_status: SyncStatus::new(now),
+            unproven_start_round: Some(config.get_round(now))
+                .filter(|&round| round >= active_round + FINALIZATION_ROUND_COUNT),
             confirming: None,
             confirmation_steps: VecDeque::new(),
             next_prune_time: now,
@@ -136,6 +147,13 @@ impl Chain {
         &self.view
     }
 
+    /// Returns whether the node may answer clients. Agreeing with its peers is not enough, because
+    /// they may all have restarted on old or empty disks too.
+    pub fn is_serving(&self) -> bool {
+        self.is_synced() && self.unproven_start_round.is_none()
+    }
+
+    /// Returns whether the node has caught up with its peers, and so may sign.
     pub fn is_synced(&self) -> bool {
         self.sync_status.is_synced()
     }
@@ -169,6 +187,9 @@ impl Chain {
     pub fn add_peer(&mut self, effects: &mut Effects, peer: PeerId) {
         self.header_sync.add_peer(peer);
         effects.send(peer, Priority::Control, self.create_tip_message());
+        if self.unproven_start_round.is_none() {
+            effects.send(peer, Priority::Control, ChainMessage::Live);
+        }
     }
 
     pub fn remove_peer(&mut self, peer: PeerId) {
@@ -183,6 +204,7 @@ impl Chain {
                 self.header_sync.handle_header(effects, tree, peer, header)
             }
             ChainMessage::Tip(tip) => self.header_sync.handle_tip(effects, tree, peer, tip),
+            ChainMessage::Live => self.header_sync.handle_live(peer),
             ChainMessage::GetTip => effects.send(peer, Priority::Vote, self.create_tip_message()),
             ChainMessage::GetHeaders {
                 from_height,
@@ -292,13 +314,13 @@ impl Chain {
             );
             self.is_dirty = true;
         }
-        self.update_sync_status(effects.now, has_peer_checkpoints);
+        self.update_sync_status(effects, has_peer_checkpoints);
     }
 
     /// Discards what the node believed about its peers before it was suspended.
     pub fn handle_resume(&mut self, effects: &mut Effects) {
         self.header_sync.refresh_tips(effects);
-        self.update_sync_status(effects.now, false);
+        self.update_sync_status(effects, false);
     }
 
     /// Tells the chain that a body or an EB has arrived or been validated.
@@ -353,7 +375,7 @@ impl Chain {
             Metric::new(
                 "synced",
                 "Whether the node has caught up",
-                self.is_synced().into(),
+                self.is_serving().into(),
             ),
             Metric::new(
                 "tip_height",
@@ -472,7 +494,7 @@ impl Chain {
         self.confirming = step.map(|record| (effects.write_urgently(vec![record]), newest));
     }
 
-    fn update_sync_status(&mut self, now: Timestamp, has_peer_checkpoints: bool) {
+    fn update_sync_status(&mut self, effects: &mut Effects, has_peer_checkpoints: bool) {
         let tip = self.view.tip();
         let stake = &tip.praos.context().stake;
         let own_pool = self.pool_id.and_then(|id| stake.get_pool(&id));
@@ -493,10 +515,20 @@ impl Chain {
             has_peer_checkpoints: has_peer_checkpoints && self.confirming.is_none(),
             is_only_pool: own_pool.is_some_and(|pool| pool.stake == stake.total_stake()),
         };
-        let was_synced = self.is_synced();
-        self.sync_status.update(now, &evidence);
-        if self.is_synced() != was_synced {
-            self.events.push_back(ChainEvent::SyncChanged(!was_synced));
+        let previous = (self.is_synced(), self.is_serving());
+        self.sync_status.update(effects.now, &evidence);
+        if let Some(start_round) = self.unproven_start_round
+            && self.is_synced()
+            && evidence.has_peer_checkpoints
+            && (self.checkpoints.justified.round > start_round
+                || self.header_sync.is_tip_of_live_peer(tip.hash))
+        {
+            self.unproven_start_round = None;
+            self.header_sync
+                .broadcast(effects, &ChainMessage::Live, None);
+        }
+        if (self.is_synced(), self.is_serving()) != previous {
+            self.events.push_back(ChainEvent::SyncChanged);
         }
     }
 }

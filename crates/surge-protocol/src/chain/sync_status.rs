@@ -1,4 +1,4 @@
-//! Decides whether the node has caught up, and so may sign and answer clients.
+//! Decides whether the node has caught up, and so may sign.
 //!
 //! The age of the tip plays no part, and peers need not be synced themselves. A network in which
 //! every node restarts therefore resumes by itself.

@@ -180,3 +180,16 @@ fn claim_of_a_longer_chain_without_headers_does_not_unsync_a_node() {
     harness.run_for_ms(20_000);
     assert!(harness.is_synced);
 }
+
+#[test]
+fn two_nodes_with_empty_disks_do_not_serve_clients() {
+    let mut harness = Harness::new(ChainRule::Pipelined);
+    harness.run_for_ms(30_000);
+    harness.is_peer_live = false;
+    harness.restart_node(false, ChainPoint::from(&*harness.get_tip()));
+    harness.run_for_ms(120_000);
+    assert!(!harness.is_synced);
+    harness.send_message(ChainMessage::Live);
+    harness.run_for_ms(100);
+    assert!(harness.is_synced);
+}

@@ -65,6 +65,7 @@ pub struct Harness {
     pub view: Arc<ChainView>,
     pub votes: Vec<(AnnouncementId, Timestamp)>,
     pub is_synced: bool,
+    pub is_peer_live: bool,
     pub now: Timestamp,
     node: Node,
     pub disk: Disk,
@@ -122,6 +123,7 @@ impl Harness {
             peer: PeerId(0),
             votes: Vec::new(),
             is_synced: false,
+            is_peer_live: true,
             network,
             view,
             now,
@@ -293,6 +295,9 @@ impl Harness {
             finalized: None,
         });
         self.send_message(ChainMessage::Tip(tip));
+        if self.is_peer_live {
+            self.send_message(ChainMessage::Live);
+        }
     }
 
     pub fn handle_event(&mut self, event: Event) {
