@@ -58,6 +58,26 @@ pub struct EbProposal {
     pub replaces: Option<Replacement>,
 }
 
+/// The certificate in [`EbProposal::replaces`] has more seats than any committee.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the certificate in `replaces` has {actual} seats; the maximum is {maximum}")]
+pub struct ReplacementSizeError {
+    actual: usize,
+    maximum: usize,
+}
+
+impl EbProposal {
+    /// Bounds the only field of variable length. An invalid certificate there merely earns no
+    /// credit, so without this bound a certified announcement might not fit in any body.
+    pub(crate) fn check_size(&self, config: &ChainConfig) -> Result<(), ReplacementSizeError> {
+        let replaces = self.replaces.as_ref();
+        let actual = replaces.map_or(0, |replacement| replacement.certificate.signers.len());
+        let maximum = config.consensus.committee_size.into();
+        ensure!(actual <= maximum, ReplacementSizeError { actual, maximum });
+        Ok(())
+    }
+}
+
 /// Positions an endorser block on one fork and in ledger order.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
 pub struct Announcement {
@@ -101,6 +121,8 @@ pub enum FollowUpError {
         expected: BlockHash,
     },
     #[error(transparent)]
+    ReplacementSize(#[from] ReplacementSizeError),
+    #[error(transparent)]
     Kes(#[from] KesError),
 }
 
@@ -135,6 +157,7 @@ impl FollowUp {
 
     /// Verifies that the issuer of `anchor`, which must be a verified header, signed this.
     pub fn verify(&self, config: &ChainConfig, anchor: &Header) -> Result<(), FollowUpError> {
+        self.announcement().proposal.check_size(config)?;
         let (slot, digest) = prepare_signature(config, self.announcement(), anchor)?;
         let certificate = &anchor.operational_certificate;
         Ok(certificate.verify_kes_signature(config, slot, &digest, &self.0.signature)?)

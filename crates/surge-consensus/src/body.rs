@@ -85,6 +85,15 @@ impl BlockBody {
         max_body_bytes.saturating_sub((minicbor::len(commits) + ARRAY_HEADER_BYTES) as u64)
     }
 
+    /// Returns how many leading `commits` fit in a body.
+    pub fn count_fitting_commits(commits: &[EbCommit], max_body_bytes: u64) -> usize {
+        (1..=commits.len())
+            .take_while(|&count| {
+                Self::compute_transaction_capacity(&commits[..count], max_body_bytes) > 0
+            })
+            .count()
+    }
+
     /// Returns the encoding that the header's chunk hashes cover.
     pub fn bytes(&self) -> &Bytes {
         &self.0.bytes

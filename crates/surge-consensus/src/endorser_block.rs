@@ -8,17 +8,17 @@ use surge_ledger::{
     VerifiedTransaction,
 };
 
-use crate::format::{check_size, saturate_size};
+use crate::format::saturate_size;
 use crate::{
-    BundleHash, ChainConfig, EbReference, EpochContext, FormatError, MAX_MANIFEST_BYTES, Manifest,
+    BundleHash, ChainConfig, EbReference, EpochContext, MAX_MANIFEST_BYTES, Manifest, Parameters,
     VerifiedBundle,
 };
 
 /// Why an endorser block is invalid.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum EbError {
-    #[error("invalid manifest: {0}")]
-    Manifest(#[from] FormatError),
+    #[error("manifest_bytes is {0}; the maximum is {MAX_MANIFEST_BYTES}")]
+    ManifestTooLarge(u32),
     #[error("the manifest has no entry")]
     Empty,
     #[error("{actual} bundles were supplied for {expected} manifest entries")]
@@ -45,6 +45,19 @@ pub enum EbError {
         id: TransactionId,
         error: Box<TransactionError>,
     },
+}
+
+impl EbReference {
+    /// Checks the declared sizes, which bound the download, against their limits.
+    pub fn check_sizes(&self, parameters: &Parameters) -> Result<(), EbError> {
+        let (actual, maximum) = (self.referenced_bytes(), parameters.max_eb_bytes);
+        ensure!(actual <= maximum, EbError::TooLarge { actual, maximum });
+        ensure!(
+            self.manifest_bytes as usize <= MAX_MANIFEST_BYTES,
+            EbError::ManifestTooLarge(self.manifest_bytes)
+        );
+        Ok(())
+    }
 }
 
 /// A manifest with all the data that it references.
@@ -106,7 +119,6 @@ impl EbData {
     }
 
     fn check_entries(&self, config: &ChainConfig, slot: Slot) -> Result<(), EbError> {
-        check_size(self.manifest.bytes(), MAX_MANIFEST_BYTES)?;
         let entries = self.manifest.entries();
         ensure!(!entries.is_empty(), EbError::Empty);
         let (actual, expected) = (self.bundles.len(), entries.len());
@@ -168,11 +180,7 @@ pub(crate) fn apply_endorser_block(
     reference: &EbReference,
     data: &EbData,
 ) -> Result<(LedgerState, Arc<ValidatedEb>), EbError> {
-    let (actual, maximum) = (
-        reference.referenced_bytes(),
-        context.parameters.max_eb_bytes,
-    );
-    ensure!(actual <= maximum, EbError::TooLarge { actual, maximum });
+    reference.check_sizes(&context.parameters)?;
     data.check_entries(config, slot)?;
     let actual = data.get_reference();
     ensure!(

@@ -47,6 +47,7 @@ mod vote;
 
 pub use announcement::{
     Announcement, EbProposal, EbReference, FollowUp, FollowUpError, Replacement,
+    ReplacementSizeError,
 };
 pub use bitmap::Bitmap;
 pub use body::{BODY_CHUNK_BYTES, BlockBody, EbCommit, MAX_BODY_BYTES, TRANSACTION_FRAMING_BYTES};

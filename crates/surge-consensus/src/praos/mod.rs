@@ -14,7 +14,7 @@ pub use self::leader::{LeaderProof, evaluate_leadership};
 use crate::stake::ValidatorSet;
 use crate::{
     BODY_CHUNK_BYTES, BlockHash, ChainConfig, ChainRule, Committee, EpochContext, Header, Height,
-    KesError, Parameters,
+    KesError, Parameters, ReplacementSizeError,
 };
 
 /// Why a header does not extend a chain.
@@ -48,6 +48,8 @@ pub enum HeaderError {
     NotLeader { pool_id: PoolId, slot: Slot },
     #[error("the operational certificate's counter is {actual}; the minimum is {minimum}")]
     RevokedCertificate { actual: u64, minimum: u64 },
+    #[error(transparent)]
+    ReplacementSize(#[from] ReplacementSizeError),
     #[error(transparent)]
     Kes(#[from] KesError),
 }
@@ -256,14 +258,13 @@ fn check_declarations(
         actual == expected,
         HeaderError::ChunkCount { actual, expected }
     );
-    let has_replacement = header
-        .proposal
-        .as_ref()
-        .is_some_and(|proposal| proposal.replaces.is_some());
-    ensure!(
-        !has_replacement || config.chain_rule == ChainRule::Pipelined,
-        HeaderError::ReplacementNotPermitted
-    );
+    if let Some(proposal) = &header.proposal {
+        ensure!(
+            proposal.replaces.is_none() || config.chain_rule == ChainRule::Pipelined,
+            HeaderError::ReplacementNotPermitted
+        );
+        proposal.check_size(config)?;
+    }
     Ok(())
 }
 

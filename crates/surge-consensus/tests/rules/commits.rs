@@ -398,3 +398,15 @@ fn restore_detects_missing_and_changed_state() {
     summary.snapshots.insert(1, StakeSnapshot::new(pools));
     assert_error!(restore(summary, 0), RestoreError::StateHash { .. });
 }
+
+#[test]
+fn only_the_commits_that_fit_in_a_body_are_counted() {
+    let network = TestNetwork::new(ChainRule::Pipelined, &[1]);
+    let data = network.create_endorser_block(0, &[network.create_payment(0)]);
+    let [_, block] = network.commit_endorser_block(&network.genesis_block, &data, &[]);
+    let commits = vec![block.body.commits()[0].clone(); 200];
+    let get_size = |count: usize| BlockBody::new(commits[..count].to_vec(), Vec::new()).size();
+    let count = BlockBody::count_fitting_commits(&commits, 17_000);
+    assert!((get_size(count)..get_size(count + 1)).contains(&17_000));
+    assert_eq!(BlockBody::count_fitting_commits(&commits, 90_112), 200);
+}

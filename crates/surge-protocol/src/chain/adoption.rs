@@ -118,6 +118,13 @@ impl Adoption {
             let Some(body) = diffusion.get_body(&hash) else {
                 continue;
             };
+            // Diffusion checks only the chunk hashes, which do not fix the declared size.
+            let (actual, expected) = (header.body_bytes, body.size());
+            if actual != expected {
+                let reason = format!("body_bytes is {actual}; expected {expected}");
+                step.invalid_blocks.push((hash, reason));
+                continue;
+            }
 
             let is_certified = self.certified_blocks.contains(&hash);
             let is_buried = header.height + MIN_PREFETCH_DEPTH <= self.target_height;
@@ -226,6 +233,6 @@ fn estimate_certificate_cost(commits: &[EbCommit]) -> Duration {
 fn estimate_input_cost(input: &EbInput) -> Duration {
     match input {
         EbInput::Validated(eb) => cost::COMMIT_TRANSACTION * eb.diff.transaction_ids().len() as u32,
-        EbInput::Data(data) => cost::APPLY_TRANSACTION * data.iter_transactions().count() as u32,
+        EbInput::Data(data) => cost::APPLY_TRANSACTION * data.count_transactions() as u32,
     }
 }

@@ -252,6 +252,10 @@ impl HeaderSync {
             );
             return effects.report_violation(peer, reason);
         }
+        // Siblings would let one election put a whole batch of equivocating headers in the tree.
+        if !headers.is_sorted_by(|parent, child| child.parent_hash == parent.hash()) {
+            return effects.report_violation(peer, "sent headers that are not consecutive");
+        }
         if !self
             .peers
             .get(&peer)

@@ -69,8 +69,11 @@ impl Lane {
             anchor,
             Some(follow_up.clone()),
         );
+        let clock_tolerance = Duration::from_millis(self.config.lane.header_diffusion_ms);
         let is_floodable = self.is_floodable(effects, &entry);
-        if !is_floodable && self.missing_ancestor != Some(entry.id) {
+        if entry.time > effects.now + clock_tolerance
+            || !is_floodable && !self.is_requested_ancestor(&entry)
+        {
             return;
         }
         if let Err(error) = follow_up.verify(&self.config, &entry.anchor.header) {
@@ -125,13 +128,22 @@ impl Lane {
 
     /// Returns whether a follow-up can still earn votes or prove an equivocation.
     fn is_floodable(&self, effects: &Effects, entry: &PendingEb) -> bool {
-        let clock_tolerance = Duration::from_millis(self.config.lane.header_diffusion_ms);
-        entry.time <= effects.now + clock_tolerance
-            && effects.now <= entry.get_vote_deadline(&self.config)
+        effects.now <= entry.get_vote_deadline(&self.config)
             && self
                 .equivocations
                 .has_capacity(&entry.anchor.header, entry.announcement.index)
             && !self.is_superseded(&entry.anchor, entry.slot)
+    }
+
+    /// Returns whether `entry` fills the gap in the live branch. It must precede its child, which
+    /// bounds the ancestry that one announcement makes the node fetch.
+    fn is_requested_ancestor(&self, entry: &PendingEb) -> bool {
+        let id = Some(entry.id);
+        let eb_tip = self.view.tip().header.as_ref().and_then(|tip| tip.eb_tip);
+        let is_later_child =
+            |child: &PendingEb| child.announcement.parent == id && entry.precedes(child);
+        self.missing_ancestor == id
+            && (eb_tip == id || self.graph.entries.values().any(is_later_child))
     }
 
     /// Returns whether the anchor's producer must have seen a longer chain by `slot`.

@@ -76,6 +76,12 @@ impl PendingEb {
         }
     }
 
+    /// Returns whether this comes before `child` on the chain, and not after it in time.
+    pub fn precedes(&self, child: &Self) -> bool {
+        let get_position = |entry: &Self| (entry.anchor.header.height, entry.announcement.index);
+        self.slot <= child.slot && get_position(self) < get_position(child)
+    }
+
     pub fn get_vote_deadline(&self, config: &ChainConfig) -> Timestamp {
         self.time + Duration::from_millis(config.lane.vote_deadline_ms)
     }
@@ -142,10 +148,7 @@ impl AnnouncementGraph {
             if entry.slot < committed_slot {
                 return Ok(Vec::new());
             }
-            let is_out_of_order = branch.last().is_some_and(|child| {
-                child.slot < entry.slot || child.anchor.header.height < entry.anchor.header.height
-            });
-            if is_out_of_order {
+            if branch.last().is_some_and(|child| !entry.precedes(child)) {
                 branch.clear();
             }
             branch.push(entry);

@@ -27,7 +27,7 @@ use surge_ledger::{Coin, PoolId};
 use self::{
     budget::TrafficBucket,
     equivocation::EquivocationDetector,
-    graph::{AnnouncementGraph, MissingAncestor, PendingEb},
+    graph::{AnnouncementGraph, MissingAncestor, PendingEb, Validation},
     validation::update_conflict,
     voting::Abstention,
 };
@@ -293,12 +293,17 @@ impl Lane {
         }));
     }
 
-    fn insert_entry(&mut self, effects: &mut Effects, entry: PendingEb) {
+    fn insert_entry(&mut self, effects: &mut Effects, mut entry: PendingEb) {
         let expires = entry.get_commit_deadline(&self.config);
         if effects.now > expires {
             return;
         }
         let (id, slot, eb) = (entry.id, entry.slot, entry.announcement.proposal.eb);
+        if let Err(error) = eb.check_sizes(&entry.anchor.context.parameters) {
+            tracing::warn!(%id, %error, "rejected an invalid EB");
+            entry.validation = Validation::Invalid;
+            self.invalid_count += 1;
+        }
         let is_late = voting::is_late(
             &self.config.lane,
             entry.time,

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use surge_consensus::{
-    AnnouncementId, ChainRule, EbCommit, Manifest, Parameters, Replacement, Timestamp, ValidatedEb,
-    budget, count_committable,
+    AnnouncementId, BlockBody, ChainRule, EbCommit, Manifest, Parameters, Replacement, Timestamp,
+    ValidatedEb, budget, count_committable,
 };
 use surge_ledger::Slot;
 
@@ -47,13 +47,17 @@ impl Lane {
             };
             Some((commit, entry.validated()?.clone()))
         });
-        let mut commits: Vec<_> = ready.collect();
-        let announcements = commits.iter().map(|(commit, _)| &commit.announcement);
+        let (mut commits, validated): (Vec<_>, Vec<_>) = ready.unzip();
+        let announcements = commits.iter().map(|commit| &commit.announcement);
         commits.truncate(count_committable(
             &self.config,
             self.view.tip(),
             slot,
             announcements,
+        ));
+        commits.truncate(BlockBody::count_fitting_commits(
+            &commits,
+            parameters.max_body_bytes,
         ));
         if self.config.chain_rule == ChainRule::Cip164 {
             branch.truncate(commits.len());
@@ -61,7 +65,7 @@ impl Lane {
         BlockPlan {
             eb_tip: self.get_branch_end(&branch),
             announcement: self.plan_announcement(now, parameters, slot, &branch, commits.len()),
-            commits,
+            commits: commits.into_iter().zip(validated).collect(),
         }
     }
 

@@ -14,9 +14,6 @@ use crate::{
     mempool::MempoolSnapshot,
 };
 
-/// Upper bound on the CBOR framing of a body beyond its commits and transactions.
-const BODY_FRAMING_BYTES: u64 = 16;
-
 /// An unsigned block or follow-up.
 #[derive(Clone, Debug)]
 pub enum Draft {
@@ -103,8 +100,10 @@ impl Drafter {
         if config.chain_rule == ChainRule::Cip164 && !body.commits().is_empty() {
             return ledger;
         }
-        let used_bytes = body.bytes().len() as u64 + BODY_FRAMING_BYTES;
-        let max_bytes = context.parameters.max_body_bytes.saturating_sub(used_bytes);
+        let max_bytes = BlockBody::compute_transaction_capacity(
+            body.commits(),
+            context.parameters.max_body_bytes,
+        );
         let pending = BranchView::new(&ledger, plan.pending.clone());
         let mut transactions = self
             .mempool

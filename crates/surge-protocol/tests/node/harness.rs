@@ -69,6 +69,8 @@ pub struct Harness {
     pub now: Timestamp,
     node: Node,
     pub disk: Disk,
+    /// Replaces the scripted peer's next response to a header request.
+    pub header_response: Option<Vec<Header>>,
     peer: PeerId,
     /// Serves the scripted peer's data.
     server: Diffusion,
@@ -120,6 +122,7 @@ impl Harness {
             server_disk: Disk::default(),
             served_headers: BTreeMap::new(),
             disk: Disk::default(),
+            header_response: None,
             peer: PeerId(0),
             votes: Vec::new(),
             is_synced: false,
@@ -212,23 +215,37 @@ impl Harness {
         data: &Arc<EbData>,
     ) -> AnnouncementId {
         self.serve_endorser_block(data);
-        let (config, anchor) = (
-            self.network.config.clone(),
-            self.get_tip().header.clone().unwrap(),
-        );
+        let follow_up = self.sign_follow_up(index, parent, create_proposal(data));
+        let id = follow_up.announcement().id();
+        self.send_in_slot(follow_up);
+        id
+    }
+
+    /// Signs a follow-up of the tip.
+    pub fn sign_follow_up(
+        &self,
+        index: u16,
+        parent: Option<AnnouncementId>,
+        proposal: EbProposal,
+    ) -> FollowUp {
+        let (network, anchor) = (&self.network, self.get_tip().header.clone().unwrap());
         let announcement = Announcement {
             anchor: anchor.hash(),
             index,
             parent,
-            proposal: create_proposal(data),
+            proposal,
         };
-        let mut keys = self
-            .network
-            .get_pool_keys(self.network.find_issuer(&anchor));
-        let follow_up = FollowUp::sign(&config, announcement.clone(), &anchor, &mut keys).unwrap();
-        self.run_until(config.get_slot_start(config.get_announcement_slot(anchor.slot, index)));
+        let mut keys = network.get_pool_keys(network.find_issuer(&anchor));
+        FollowUp::sign(&network.config, announcement, &anchor, &mut keys).unwrap()
+    }
+
+    /// Waits for the slot of a signed follow-up of the tip and floods it.
+    pub fn send_in_slot(&mut self, follow_up: FollowUp) {
+        let config = &self.network.config;
+        let slot =
+            config.get_announcement_slot(self.get_tip().slot, follow_up.announcement().index);
+        self.run_until(config.get_slot_start(slot));
         self.send_message(LaneMessage::FollowUp(follow_up));
-        announcement.id()
     }
 
     pub fn send_message(&mut self, message: impl Into<Message>) {
@@ -341,6 +358,7 @@ impl Harness {
                     .cloned()
                     .collect();
                 headers.reverse();
+                let headers = self.header_response.take().unwrap_or(headers);
                 return Some(Event::Message {
                     peer,
                     message: ChainMessage::Headers(headers).into(),

@@ -2,5 +2,6 @@
 
 mod adoption;
 mod harness;
+mod malformed;
 mod repair;
 mod voting;
