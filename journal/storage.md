@@ -1,0 +1,71 @@
+# The store
+
+## Problem
+
+At 2,000 tx/s a confirmation holds 10,000 transactions or more. Writes are acknowledged in order,
+so a forged header waits behind a running confirmation. The store must also keep memory and restart
+time flat, and lose no admission when a file is damaged.
+
+Figures come from `cargo bench -p surge-storage --bench history`: one surge is 3.6 million
+transactions of 500 B with two inputs and two outputs, on 300,000 outputs, written unpaced and with
+no admissions. The 32-core machine had a load average of 40 to 140, so times are pessimistic.
+
+## A deadlock in the engine
+
+The first run ended with 1,468 MiB resident, and its restart took 16.3 s and 1,245 MiB. After 40 s
+the same process looked healthy, and every test passed.
+
+The first guess, that a rarely written keyspace kept old journals alive, was wrong: at 40 s only one
+journal existed. fjall 3.1.14's source gave the cause. Each write to a full memtable queues a
+rotation request. During a long compaction these fill the worker's queue of 1,000, and the only
+worker then blocks on sending a flush request to that queue. Nothing is flushed again.
+
+A second worker was not tried: by the source, it spins while the other compacts. The writer now
+rotates memtables itself. With that alone: 332 MiB, and a restart of 2.1 s and 75 MiB.
+
+## CPU
+
+The three variants ran side by side. The first is the store of commit 819c617.
+
+| Variant | CPU per transaction | Confirmation p50 | p99 |
+|---|---:|---:|---:|
+| One spender entry per input; default compaction | 34.9 µs | 51 ms | 153 ms |
+| One spender record per block and shard | 17.1 µs | 34 ms | 98 ms |
+| The same, with 4 MiB tables and 8 tables in level 0 | 12.1 µs | 33 ms | 74 ms |
+
+The spender index serves only Blockfrost's `consumed_by_tx`, yet it made two thirds of all entries.
+Dropping it would report spent outputs as unspent. Its lookup now scans 1/256 of the inputs between
+an output's creation and its spend. Smaller tables were not measured without the sharded index.
+
+## Ten surges
+
+`--surge-count 10 --retained-block-count 100`. RSS includes the generator and its ledger.
+
+| Surge | CPU per transaction | Lookup: present, absent | RSS | Disk | Restart |
+|---:|---:|---:|---:|---:|---:|
+| 1 | 11.9 µs | 16 µs, 4 µs | 368 MiB | 1,104 MB | 1.2 s, 115 MiB |
+| 2 | 15.3 µs | 18 µs, 5 µs | 405 MiB | 1,608 MB | 1.1 s, 95 MiB |
+| 5 | 16.0 µs | 43 µs, 8 µs | 413 MiB | 3,011 MB | 0.6 s, 97 MiB |
+| 10 | 14.3 µs | 31 µs, 16 µs | 425 MiB | 5,555 MB | 1.1 s, 91 MiB |
+
+Over all ten, CPU was 11.9 to 17.1 µs and opening the store took 0.6 to 1.8 s. Lookups are not flat:
+they slow by two to four times, presumably as filters outgrow the 16 MiB cache. A surge adds about
+0.5 GB with pruning and 2.5 GB without.
+
+## Decided by argument, not built
+
+- **The UTxO set in the tree.** It would add 40,000 entries to each confirmation for a set that only
+  a restart reads. One delta record per block and a background snapshot cost one entry.
+- **Salvage from the damaged store.** fjall refuses to open after a journal checksum error, and
+  silently truncates after other damage, so nothing can be salvaged reliably. Hence the replica,
+  at the price of a second `fdatasync` for each group with an admission or a signature. Its sequence
+  number, and a marker that each confirmation moves in every keyspace, expose silent truncation.
+
+## Checks
+
+Tests change a byte in, truncate and delete each file of a data directory in turn. They found that
+a missing manifest surfaces as `AlreadyExists`, which had been retried as an I/O error.
+
+A devnet node ran on a 700 MB tmpfs that was filled to the last byte for 25 s. It kept answering
+status queries, refused submissions with 503, and confirmed its pending transaction after the space
+returned, without a restart.
