@@ -10,7 +10,7 @@ use crate::{
     workload::{LoadItem, LoadSubmission, RowKind},
 };
 
-const NODE_COUNT: usize = 3;
+const FIXTURE_NODE_COUNT: usize = 3;
 
 struct Fixture {
     plan: NetworkPlan,
@@ -35,7 +35,7 @@ fn create_item(row: u8) -> LoadItem {
 impl Fixture {
     fn new() -> Self {
         let text = format!(
-            "network.node_count = {NODE_COUNT}\nload.phases = [{{ duration_s = 10, tx_per_s = 1 }}]"
+            "network.node_count = {FIXTURE_NODE_COUNT}\nload.phases = [{{ duration_s = 10, tx_per_s = 1 }}]"
         );
         let plan = NetworkPlan::new(&Scenario::parse(&text, |_| ()).unwrap()).unwrap();
         let mut fixture = Self {
@@ -43,7 +43,7 @@ impl Fixture {
             plan,
             now: LOAD_START_MS,
         };
-        (0..NODE_COUNT).for_each(|node| fixture.start_node(node));
+        (0..FIXTURE_NODE_COUNT).for_each(|node| fixture.start_node(node));
         fixture
     }
 
@@ -203,7 +203,7 @@ fn run_drains_when_every_node_has_confirmed_the_load() {
     assert!(!fixture.client.is_drained(fixture.now));
     let point = fixture.add_block(&[0, 1, 2], 1, &[0]);
     fixture.advance_time(10_000);
-    for node in 0..NODE_COUNT {
+    for node in 0..FIXTURE_NODE_COUNT {
         assert!(!fixture.client.is_drained(fixture.now));
         fixture.send_event(node, NodeEventKind::Confirmation(point));
     }
@@ -218,7 +218,7 @@ fn run_drains_when_every_node_has_confirmed_the_load() {
 fn restarted_node_is_queried_before_any_resubmission() {
     let mut fixture = Fixture::new();
     fixture.submit_row(7, Answer::Admitted);
-    (0..NODE_COUNT).for_each(|node| fixture.send_event(node, NodeEventKind::Unreachable));
+    (0..FIXTURE_NODE_COUNT).for_each(|node| fixture.send_event(node, NodeEventKind::Unreachable));
     fixture.start_node(0);
     assert_eq!(
         fixture.client.poll_status_query().unwrap().ids,
