@@ -1,6 +1,7 @@
 //! BLS12-381 signatures in the MinSig variant, with the proof-of-possession scheme.
 //!
-//! Aggregates are secure only over keys whose [`PublicKey::verify_possession`] has succeeded.
+//! Aggregates are secure only over keys whose owners have signed a message that covers the key.
+//! The ledger requires that proof when a pool registers a key.
 
 use blst::{BLST_ERROR, MultiPoint, min_sig};
 use zeroize::Zeroizing;
@@ -9,7 +10,6 @@ use crate::macros::{define_byte_array, impl_secret_formats};
 use crate::{CryptoError, codec, impl_byte_formats};
 
 const SIGNATURE_DOMAIN: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
-const POSSESSION_DOMAIN: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 
 /// An invalid batch passes with probability 2^-64.
 const COEFFICIENT_BITS: usize = 64;
@@ -62,16 +62,6 @@ impl SecretKey {
     pub fn sign(&self, message: &[u8]) -> Signature {
         Signature(self.scalar.sign(message, SIGNATURE_DOMAIN, &[]).compress())
     }
-
-    /// Proves that the holder of the public key knows this key.
-    pub fn prove_possession(&self) -> Signature {
-        let message = self.public_key.to_bytes();
-        Signature(
-            self.scalar
-                .sign(&message, POSSESSION_DOMAIN, &[])
-                .compress(),
-        )
-    }
 }
 
 impl_secret_formats!(SecretKey);
@@ -89,16 +79,6 @@ impl PublicKey {
             SIGNATURE_DOMAIN,
             message,
             &signature.to_group_element()?,
-        )
-    }
-
-    /// Checks a proof from [`SecretKey::prove_possession`].
-    pub fn verify_possession(&self, proof: &Signature) -> Result<(), CryptoError> {
-        check_pairing(
-            &self.0,
-            POSSESSION_DOMAIN,
-            &self.to_bytes(),
-            &proof.to_group_element()?,
         )
     }
 }

@@ -130,22 +130,6 @@ fn bls_batch_rejects_invalid_signatures_with_a_valid_sum() {
 }
 
 #[test]
-fn bls_signature_on_the_key_is_not_a_proof_of_possession() {
-    let key = bls::SecretKey::from_seed(&[1; 32]);
-    let public_key = key.public_key();
-    assert!(
-        public_key
-            .verify_possession(&key.prove_possession())
-            .is_ok()
-    );
-    assert!(
-        public_key
-            .verify_possession(&key.sign(&public_key.to_bytes()))
-            .is_err()
-    );
-}
-
-#[test]
 fn bls_identity_is_not_a_public_key() {
     let mut identity = [0; 96];
     identity[0] = 0xc0;

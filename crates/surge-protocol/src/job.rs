@@ -22,7 +22,6 @@ pub mod cost {
     /// Committing a validated transaction. Its inputs are rarely looked up again.
     pub const COMMIT_TRANSACTION: Duration = Duration::from_nanos(300);
     pub const VERIFY_HEADER: Duration = Duration::from_micros(400);
-    pub const EVALUATE_LEADERSHIP: Duration = Duration::from_micros(150);
     pub const VERIFY_CERTIFICATE: Duration = Duration::from_millis(4);
     /// One vote in a batch. A batch also costs [`VERIFY_CERTIFICATE`].
     pub const VERIFY_VOTE: Duration = Duration::from_micros(150);

@@ -22,6 +22,7 @@ pub mod mempool;
 pub mod peers;
 pub mod production;
 pub mod repair;
+pub mod testing;
 pub mod votes;
 
 mod config;

@@ -1,30 +1,27 @@
 //! Answers peers' header requests from the block tree and the store.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use surge_consensus::{BlockHash, Header, Height, Timestamp};
+use surge_consensus::{BlockHash, Header, Height};
 
 use super::{ChainJobResult, MAX_HEADER_BATCH_COUNT, tree::BlockTree};
-use crate::{ChainView, Effects, Job, JobClass, PeerId, cost};
+use crate::{ChainView, Effects, Job, JobClass, PeerId, cost, token_bucket::TokenBucket};
 
-/// Requests of one peer that follow each other faster than this are dropped.
-const MIN_REQUEST_INTERVAL: Duration = Duration::from_millis(50);
-/// Added for each header served, which limits a peer to about 40 kB/s of the uplink.
-const REQUEST_INTERVAL_PER_HEADER: Duration = Duration::from_millis(25);
-/// How far a peer may run ahead of those intervals.
-const BURST_ALLOWANCE: Duration = Duration::from_secs(8);
+/// Limits a peer to about 40 kB/s of the uplink. Requests beyond the limit are dropped.
+const HEADERS_PER_S: u64 = 40;
+const BURST_HEADER_COUNT: u64 = 320;
+/// A request counts as this many headers besides those that it returns.
+const REQUEST_CHARGE_COUNT: u64 = 2;
 
 /// Limits the rate at which each peer is served.
 #[derive(Debug, Default)]
 pub(super) struct HeaderServer {
-    /// The time until which each peer has used its allowance.
-    busy_times: BTreeMap<PeerId, Timestamp>,
+    allowances: BTreeMap<PeerId, TokenBucket>,
 }
 
 impl HeaderServer {
     pub fn remove_peer(&mut self, peer: PeerId) {
-        self.busy_times.remove(&peer);
+        self.allowances.remove(&peer);
     }
 
     /// Spawns the job that produces [`ChainJobResult::HeadersRead`] for a request.
@@ -37,8 +34,11 @@ impl HeaderServer {
         from_height: Height,
         target: BlockHash,
     ) {
-        let busy_time = self.busy_times.entry(peer).or_default();
-        if *busy_time > effects.now + BURST_ALLOWANCE {
+        let allowance = self
+            .allowances
+            .entry(peer)
+            .or_insert(TokenBucket::new(HEADERS_PER_S, BURST_HEADER_COUNT));
+        if !allowance.has_tokens(effects.now) {
             return;
         }
         let end_height = from_height.saturating_add(MAX_HEADER_BATCH_COUNT as Height);
@@ -55,9 +55,8 @@ impl HeaderServer {
             .collect();
         let stored_heights = from_height..end_height.min(view.confirmed.height + 1);
         let stored_count = stored_heights.clone().count() as u32;
-        *busy_time = effects.now.max(*busy_time)
-            + MIN_REQUEST_INTERVAL
-            + REQUEST_INTERVAL_PER_HEADER * (stored_count + recent.len() as u32);
+        let header_count = u64::from(stored_count) + recent.len() as u64;
+        allowance.take(effects.now, REQUEST_CHARGE_COUNT + header_count);
 
         let class = if stored_count == 0 {
             JobClass::Block

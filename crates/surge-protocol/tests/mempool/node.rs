@@ -1,10 +1,6 @@
 //! One mempool with an in-memory store, and a chain that the test controls.
 
-use std::{
-    collections::{BTreeMap, HashSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use surge_consensus::{
     AppliedBlock, ChainRule, EbData, EbInput, VerifiedBundle, budget,
@@ -15,6 +11,7 @@ use surge_crypto::ed25519;
 use surge_ledger::{Slot, TransactionId, VerifiedTransaction};
 use surge_protocol::{
     mempool::{Mempool, MempoolMessage},
+    testing::MemoryStore,
     *,
 };
 
@@ -33,38 +30,6 @@ pub fn collect_ids<'a>(
         .into_iter()
         .map(|transaction| transaction.id())
         .collect()
-}
-
-#[derive(Default)]
-struct MemoryStore {
-    admissions: BTreeMap<TransactionId, Admission>,
-    locations: BTreeMap<TransactionId, TransactionLocation>,
-    objects: BTreeMap<ObjectKey, Object>,
-}
-
-impl Store for MemoryStore {
-    fn get_object(&self, key: &ObjectKey) -> Option<Object> {
-        self.objects.get(key).cloned()
-    }
-
-    fn get_confirmed_block(&self, _: u64) -> Option<ConfirmedBlock> {
-        None
-    }
-
-    fn get_transaction_location(&self, id: &TransactionId) -> Option<TransactionLocation> {
-        self.locations.get(id).copied()
-    }
-
-    fn get_admission(&self, id: &TransactionId) -> Option<Admission> {
-        self.admissions
-            .get(id)
-            .filter(|_| !self.locations.contains_key(id))
-            .cloned()
-    }
-
-    fn get_finality_proof(&self, _: u64) -> Option<surge_consensus::CheckpointCertificate> {
-        None
-    }
 }
 
 pub struct TestNode {
@@ -193,11 +158,7 @@ impl TestNode {
     }
 
     fn run_job(&mut self, job: Job) {
-        let context = JobContext {
-            store: &self.store,
-            vote_cache: &Default::default(),
-        };
-        let JobResult::Mempool(result) = job.run(&context) else {
+        let JobResult::Mempool(result) = self.store.run_job(job) else {
             panic!("unexpected job result")
         };
         self.mempool.handle_job_result(&mut self.effects, result);

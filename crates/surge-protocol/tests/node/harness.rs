@@ -3,14 +3,14 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use surge_consensus::{testing::*, *};
-use surge_ledger::{Slot, TransactionId};
+use surge_ledger::Slot;
 use surge_protocol::{
     chain::{ChainMessage, ChainPoint},
     diffusion::Diffusion,
     finality::FinalityMessage,
     lane::LaneMessage,
     peers::PeerMessage,
-    votes::VoteCache,
+    testing::MemoryStore,
     *,
 };
 
@@ -18,47 +18,6 @@ const PRODUCER_INDEX: usize = 0;
 /// The node under test has a seat, but too little stake to lead a slot.
 const VOTER_INDEX: usize = 3;
 const STAKES: [u64; 4] = [749_000_000, 1_000_000, 249_999_999, 1];
-
-#[derive(Default)]
-pub struct Disk {
-    pub confirmed_blocks: BTreeMap<Height, ConfirmedBlock>,
-    pub objects: BTreeMap<ObjectKey, Object>,
-    headers: Vec<Header>,
-}
-
-impl Disk {
-    fn write_records(&mut self, records: Vec<Record>) {
-        for record in records {
-            match record {
-                Record::Object { object, .. } => drop(self.objects.insert(object.key(), object)),
-                Record::Header(header) => self.headers.push(header),
-                _ => {}
-            }
-        }
-    }
-}
-
-impl Store for Disk {
-    fn get_object(&self, key: &ObjectKey) -> Option<Object> {
-        self.objects.get(key).cloned()
-    }
-
-    fn get_confirmed_block(&self, height: Height) -> Option<ConfirmedBlock> {
-        self.confirmed_blocks.get(&height).cloned()
-    }
-
-    fn get_transaction_location(&self, _: &TransactionId) -> Option<TransactionLocation> {
-        None
-    }
-
-    fn get_admission(&self, _: &TransactionId) -> Option<Admission> {
-        None
-    }
-
-    fn get_finality_proof(&self, _: Height) -> Option<CheckpointCertificate> {
-        None
-    }
-}
 
 pub struct Harness {
     pub network: TestNetwork,
@@ -68,14 +27,14 @@ pub struct Harness {
     pub is_peer_live: bool,
     pub now: Timestamp,
     node: Node,
-    pub disk: Disk,
+    pub disk: MemoryStore,
     /// Replaces the scripted peer's next response to a header request.
     pub header_response: Option<Vec<Header>>,
     peer: PeerId,
     /// Serves the scripted peer's data.
     server: Diffusion,
     server_effects: Effects,
-    server_disk: Disk,
+    server_disk: MemoryStore,
     served_headers: BTreeMap<BlockHash, Header>,
 }
 
@@ -89,7 +48,7 @@ fn create_settings() -> NodeSettings {
     }
 }
 
-fn create_node(network: &TestNetwork, disk: &Disk, now: Timestamp) -> Node {
+fn create_node(network: &TestNetwork, disk: &MemoryStore, now: Timestamp) -> Node {
     let recovered = RecoveredState {
         headers: disk.headers.clone(),
         ..RecoveredState::from_genesis(network.genesis_block.clone())
@@ -116,12 +75,12 @@ impl Harness {
             unconfirmed: Vec::new(),
         });
         let mut harness = Self {
-            node: create_node(&network, &Disk::default(), now),
+            node: create_node(&network, &MemoryStore::default(), now),
             server: Diffusion::new(network.config.clone(), &create_settings(), view.clone()),
             server_effects: Effects::new(now, [8; 32]),
-            server_disk: Disk::default(),
+            server_disk: MemoryStore::default(),
             served_headers: BTreeMap::new(),
-            disk: Disk::default(),
+            disk: MemoryStore::default(),
             header_response: None,
             peer: PeerId(0),
             votes: Vec::new(),
@@ -144,7 +103,7 @@ impl Harness {
     /// Restarts the node, and reconnects the peer with `tip` as its chain.
     pub fn restart_node(&mut self, keeps_disk: bool, tip: ChainPoint) {
         if !keeps_disk {
-            self.disk = Disk::default();
+            self.disk = MemoryStore::default();
         }
         self.node = create_node(&self.network, &self.disk, self.now);
         self.is_synced = false;
@@ -335,7 +294,7 @@ impl Harness {
 
     fn handle_node_output(&mut self, output: Output) -> Option<Event> {
         match output {
-            Output::Job(job) => return Some(Event::JobFinished(run_job(job, &self.disk))),
+            Output::Job(job) => return Some(Event::JobFinished(self.disk.run_job(job))),
             Output::Write {
                 ticket, records, ..
             } => {
@@ -385,7 +344,7 @@ impl Harness {
             Output::Send { peer, message, .. } => return Some(Event::Message { peer, message }),
             Output::Write { records, .. } => self.server_disk.write_records(records),
             Output::Job(job) => {
-                if let JobResult::Diffusion(result) = run_job(job, &self.server_disk) {
+                if let JobResult::Diffusion(result) = self.server_disk.run_job(job) {
                     self.server
                         .handle_job_result(&mut self.server_effects, result);
                 }
@@ -394,13 +353,6 @@ impl Harness {
         }
         None
     }
-}
-
-fn run_job(job: Job, store: &Disk) -> JobResult {
-    job.run(&JobContext {
-        store,
-        vote_cache: &VoteCache::default(),
-    })
 }
 
 pub fn get_announcement_id(block: &ForgedBlock) -> AnnouncementId {

@@ -5,9 +5,10 @@ use std::time::Duration;
 use surge_consensus::testing::TestNetwork;
 use surge_consensus::{ChainRule, Height};
 use surge_protocol::finality::FinalityMessage;
+use surge_protocol::testing::MemoryStore;
 use surge_protocol::{Store, cost};
 
-use crate::network::{Network, ProofStore, WRITE_LATENCY};
+use crate::network::{Network, WRITE_LATENCY};
 
 const ROUND: Duration = Duration::from_secs(10);
 
@@ -66,7 +67,7 @@ fn finality_pauses_in_an_even_partition_and_resumes_epochs_later() {
 fn node_with_an_empty_disk_catches_up_across_epochs_and_skips_its_start_round() {
     let mut network = create_network();
     network.run_for(25 * ROUND);
-    network.nodes[0].store = ProofStore::default();
+    network.nodes[0].store = MemoryStore::default();
     network.restart_node(0);
     network.connect_nodes(0, 3);
     network.run_for(ROUND / 100);

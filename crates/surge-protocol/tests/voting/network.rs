@@ -11,13 +11,12 @@ use surge_consensus::{
     AppliedBlock, ChainConfig, CheckpointCertificate, Height, NodeKeys, Timestamp, VoteSubject,
 };
 use surge_crypto::{Hash32, codec};
-use surge_ledger::TransactionId;
 use surge_protocol::finality::Finality;
+use surge_protocol::testing::MemoryStore;
 use surge_protocol::votes::{VoteCache, VoteEvent, VotePool};
 use surge_protocol::{
-    Admission, ChainView, ConfirmedBlock, Effects, Event, JobContext, JobResult, Message, Object,
-    ObjectKey, Output, PeerId, PeerInfo, Record, RecoveredState, Store, TICK_INTERVAL,
-    TransactionLocation,
+    ChainView, Effects, Event, JobContext, JobResult, Message, Output, PeerId, PeerInfo,
+    RecoveredState, Store, TICK_INTERVAL,
 };
 
 pub const WRITE_LATENCY: Duration = Duration::from_millis(10);
@@ -26,57 +25,13 @@ pub const WRITE_LATENCY: Duration = Duration::from_millis(10);
 const PACKET_OVERHEAD_BYTES: usize = 120;
 const PACKET_PAYLOAD_BYTES: usize = 1_400;
 
-/// A store of checkpoint certificates only.
-#[derive(Default)]
-pub struct ProofStore {
-    justified: Option<CheckpointCertificate>,
-    finalized: BTreeMap<Height, CheckpointCertificate>,
-}
-
-impl ProofStore {
-    fn write_record(&mut self, record: Record) {
-        match record {
-            Record::Justified(proof) => self.justified = Some(proof),
-            Record::Finalized(proof) => {
-                drop(self.finalized.insert(proof.link.source.height, proof))
-            }
-            _ => {}
-        }
-    }
-}
-
-impl Store for ProofStore {
-    fn get_object(&self, _: &ObjectKey) -> Option<Object> {
-        None
-    }
-
-    fn get_confirmed_block(&self, _: Height) -> Option<ConfirmedBlock> {
-        None
-    }
-
-    fn get_transaction_location(&self, _: &TransactionId) -> Option<TransactionLocation> {
-        None
-    }
-
-    fn get_admission(&self, _: &TransactionId) -> Option<Admission> {
-        None
-    }
-
-    fn get_finality_proof(&self, max_height: Height) -> Option<CheckpointCertificate> {
-        self.finalized
-            .range(..=max_height)
-            .next_back()
-            .map(|(_, proof)| proof.clone())
-    }
-}
-
 pub struct TestNode {
     pub effects: Effects,
     pub votes: VotePool,
     pub finality: Finality,
     pub view: ChainView,
     pub keys: NodeKeys,
-    pub store: ProofStore,
+    pub store: MemoryStore,
     /// Messages between nodes in different partitions are dropped.
     pub partition: usize,
     pub banned_peers: BTreeSet<usize>,
@@ -202,7 +157,7 @@ impl Network {
                 unconfirmed: Vec::new(),
             },
             keys,
-            store: ProofStore::default(),
+            store: MemoryStore::default(),
             partition: 0,
             banned_peers: BTreeSet::new(),
             sent_bytes: 0,
@@ -341,9 +296,7 @@ impl Network {
             Output::Write {
                 ticket, records, ..
             } => {
-                records
-                    .into_iter()
-                    .for_each(|record| node.store.write_record(record));
+                node.store.write_records(records);
                 self.schedule_event(WRITE_LATENCY, index, Event::Written(ticket));
             }
             output => panic!("unexpected output {output:?}"),

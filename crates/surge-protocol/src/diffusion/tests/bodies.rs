@@ -44,7 +44,7 @@ fn assert_delivered(network: &Network, block: &ForgedBlock) {
                 .bytes(),
             block.body.bytes()
         );
-        assert!(node.store.0.contains_key(&ObjectKey::Body(hash)));
+        assert!(node.store.objects.contains_key(&ObjectKey::Body(hash)));
     }
 }
 

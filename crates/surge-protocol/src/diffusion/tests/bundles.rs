@@ -30,7 +30,10 @@ fn each_bundle_reaches_each_node_once() {
     }
     network.run_for_ms(3_000);
     for node in &network.nodes {
-        assert_eq!((node.list_bundles().len(), node.store.0.len()), (60, 60));
+        assert_eq!(
+            (node.list_bundles().len(), node.store.objects.len()),
+            (60, 60)
+        );
         assert_eq!(node.diffusion.mesh.wasted_bytes, 0);
     }
 }
@@ -165,7 +168,7 @@ fn invalid_bundle_is_a_violation_and_is_not_relayed() {
         network
             .nodes
             .iter()
-            .all(|node| node.store.0.is_empty() && node.events.is_empty())
+            .all(|node| node.store.objects.is_empty() && node.events.is_empty())
     );
 }
 
@@ -190,7 +193,7 @@ fn expired_future_and_stakeless_bundles_are_dropped_without_a_ban() {
         network.nodes[0].receive_message(1, DiffusionMessage::Bundle(bundle));
     }
     network.run_for_ms(1_000);
-    assert!(network.nodes[0].store.0.is_empty());
+    assert!(network.nodes[0].store.objects.is_empty());
     assert_eq!(network.nodes[0].effects.poll_violation(), None);
 }
 

@@ -55,7 +55,7 @@ fn late_node_fetches_an_eb_from_several_disks_at_the_link_rate() {
     assert!(network.nodes[0].get_received_bytes("bundle") as u64 <= LINK_BYTES_PER_S);
     network.run_for_ms(1_000);
     assert!(network.nodes[0].has_endorser_block(&data));
-    assert_eq!(network.nodes[0].store.0.len(), 126);
+    assert_eq!(network.nodes[0].store.objects.len(), 126);
     assert!(
         network.nodes[0].list_bundles().is_empty(),
         "expired bundles must not reach the mempool"
@@ -134,7 +134,7 @@ fn restarted_node_downloads_only_what_its_disk_lacks() {
     let lost = data.bundles[3].bundle.clone();
     network.nodes[0]
         .store
-        .0
+        .objects
         .remove(&ObjectKey::Bundle(lost.hash()));
     network.connect_nodes(0, 1);
     network.nodes[0].set_demand(create_demand([data.get_reference()], Priority::Committed));
@@ -142,7 +142,10 @@ fn restarted_node_downloads_only_what_its_disk_lacks() {
     let node = &network.nodes[0];
     assert!(
         node.has_endorser_block(&data)
-            && node.store.0.contains_key(&ObjectKey::Bundle(lost.hash()))
+            && node
+                .store
+                .objects
+                .contains_key(&ObjectKey::Bundle(lost.hash()))
     );
     assert_eq!(
         node.get_received_bytes("bundle"),

@@ -3,44 +3,18 @@
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use surge_consensus::{
-    Bundle, BundleHash, ChainRule, CheckpointCertificate, EbData, Height, Timestamp,
-    VerifiedBundle, testing::TestNetwork,
+    Bundle, BundleHash, ChainRule, EbData, Timestamp, VerifiedBundle, testing::TestNetwork,
 };
-use surge_ledger::{Slot, TransactionId};
+use surge_ledger::Slot;
 
-use crate::{diffusion::*, *};
+use crate::{diffusion::*, testing::MemoryStore, *};
 
 pub const LINK_BYTES_PER_S: u64 = 1_250_000;
-
-#[derive(Default)]
-pub struct ObjectStore(pub BTreeMap<ObjectKey, Object>);
-
-impl Store for ObjectStore {
-    fn get_object(&self, key: &ObjectKey) -> Option<Object> {
-        self.0.get(key).cloned()
-    }
-
-    fn get_confirmed_block(&self, _: Height) -> Option<ConfirmedBlock> {
-        None
-    }
-
-    fn get_transaction_location(&self, _: &TransactionId) -> Option<TransactionLocation> {
-        None
-    }
-
-    fn get_admission(&self, _: &TransactionId) -> Option<Admission> {
-        None
-    }
-
-    fn get_finality_proof(&self, _: Height) -> Option<CheckpointCertificate> {
-        None
-    }
-}
 
 pub struct TestNode {
     pub diffusion: Diffusion,
     pub effects: Effects,
-    pub store: ObjectStore,
+    pub store: MemoryStore,
     pub sent_bundle_count: usize,
     pub events: Vec<DiffusionEvent>,
     pub received_bytes: BTreeMap<&'static str, usize>,
@@ -141,7 +115,7 @@ impl Network {
         TestNode {
             diffusion: Diffusion::new(self.fixture.config.clone(), &settings, Arc::new(view)),
             effects: Effects::new(self.now, settings.random_seed),
-            store: ObjectStore::default(),
+            store: MemoryStore::default(),
             sent_bundle_count: 0,
             events: Vec::new(),
             received_bytes: BTreeMap::new(),
@@ -228,20 +202,12 @@ impl Network {
                     );
                 }
                 Output::Job(job) => {
-                    let context = JobContext {
-                        store: &node.store,
-                        vote_cache: &Default::default(),
-                    };
-                    if let JobResult::Diffusion(result) = job.run(&context) {
+                    if let JobResult::Diffusion(result) = node.store.run_job(job) {
                         node.diffusion.handle_job_result(&mut node.effects, result);
                     }
                 }
                 Output::Write { records, .. } => {
-                    for record in records {
-                        if let Record::Object { object, .. } = record {
-                            node.store.0.insert(object.key(), object);
-                        }
-                    }
+                    node.store.write_records(records);
                 }
                 other => panic!("unexpected output {other:?}"),
             }

@@ -1,0 +1,73 @@
+//! An in-memory store for the tests of this crate.
+
+use std::collections::BTreeMap;
+
+use surge_consensus::{CheckpointCertificate, Header, Height};
+use surge_ledger::TransactionId;
+
+use crate::{
+    Admission, ConfirmedBlock, Job, JobContext, JobResult, Object, ObjectKey, Record, Store,
+    TransactionLocation,
+};
+
+/// A [`Store`] whose contents a test can read and change. It never deletes anything.
+#[derive(Debug, Default)]
+pub struct MemoryStore {
+    pub objects: BTreeMap<ObjectKey, Object>,
+    pub headers: Vec<Header>,
+    pub confirmed_blocks: BTreeMap<Height, ConfirmedBlock>,
+    pub locations: BTreeMap<TransactionId, TransactionLocation>,
+    pub admissions: BTreeMap<TransactionId, Admission>,
+    pub justified: Option<CheckpointCertificate>,
+    pub finalized: BTreeMap<Height, CheckpointCertificate>,
+}
+
+impl MemoryStore {
+    /// Stores `records`. A test fills `confirmed_blocks` and `locations` itself.
+    pub fn write_records(&mut self, records: Vec<Record>) {
+        for record in records {
+            match record {
+                Record::Object { object, .. } => _ = self.objects.insert(object.key(), object),
+                Record::Header(header) => self.headers.push(header),
+                Record::Admission(admission) => _ = self.admissions.insert(admission.id, admission),
+                Record::Justified(proof) => self.justified = Some(proof),
+                Record::Finalized(proof) => {
+                    _ = self.finalized.insert(proof.link.source.height, proof)
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Runs `job` on this store, with an empty vote cache.
+    pub fn run_job(&self, job: Job) -> JobResult {
+        job.run(&JobContext {
+            store: self,
+            vote_cache: &Default::default(),
+        })
+    }
+}
+
+impl Store for MemoryStore {
+    fn get_object(&self, key: &ObjectKey) -> Option<Object> {
+        self.objects.get(key).cloned()
+    }
+
+    fn get_confirmed_block(&self, height: Height) -> Option<ConfirmedBlock> {
+        self.confirmed_blocks.get(&height).cloned()
+    }
+
+    fn get_transaction_location(&self, id: &TransactionId) -> Option<TransactionLocation> {
+        self.locations.get(id).copied()
+    }
+
+    fn get_admission(&self, id: &TransactionId) -> Option<Admission> {
+        let admission = self.admissions.get(id).cloned();
+        admission.filter(|_| !self.locations.contains_key(id))
+    }
+
+    fn get_finality_proof(&self, max_height: Height) -> Option<CheckpointCertificate> {
+        let (_, proof) = self.finalized.range(..=max_height).next_back()?;
+        Some(proof.clone())
+    }
+}
