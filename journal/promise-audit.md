@@ -1,0 +1,64 @@
+# Auditing the promises
+
+The checker and the devnet audit were written from the promises and the manuals, without reading
+the state machine. [docs/checker.md](../docs/checker.md) describes both.
+
+## Claims
+
+| Source | Claim | Check |
+|---|---|---|
+| Promise 1 | Confirmed transactions are never lost, reordered or double-spent | History, replay, audit |
+| Promise 1 | Confirmed implies k deep; with 75% of stake, k deep soon implies confirmed | History |
+| Promise 2 | 75% of stake signed each applied batch; one body per announcement | Replay |
+| Promise 3 | One order and one state hash per block | History, replay, audit |
+| Promise 4 | Convergence within 60 s | History, audit |
+| Promise 5 | Refused or pending; a pending transaction keeps a status | History, audit |
+| `integrating.md` | A node that is catching up answers 503, never 404 or an old value | Audit |
+| `integrating.md` | A known transaction answers 200; events resume on any node | Audit |
+| `mempool.md` | A refusal leaves no record; a final expiry is final | History, audit |
+| `storage.md` | `kill -9` and a damaged store lose no admission; failed writes are retried | Audit |
+
+Not audited: fee order and replacement, rate limits, pruning, backups, rewards, and power loss or a
+really full disk on real processes. The audit fails writes with a file size limit instead.
+
+## First pass
+
+All process runs shared one host with builds, at up to 99% CPU, so their latencies mean little.
+
+| Run | Load | Result |
+|---|---|---|
+| `surge bench scenarios/audit/outages.toml`: kill, empty disk, pause, 60/40 partition past k, kill of all | 10 processes, 39,750 transactions | Held; slowest convergence 6.0 s |
+| `surge bench scenarios/audit/byzantine.toml`: all five attacks, clock skew, empty disk | 10 processes, 53,000 rows | Held; convergence 14.3 s |
+| `audit/run.py`, all phases, in three runs | 8 processes, 33,235 confirmed payments, 363,548 answers of 200 | Findings 1, 2, 3 and 5 |
+| `surge simulate scenarios/audit/long-outages.toml` | 20 simulated nodes, 2,000 tx/s | Finding 4 |
+| `surge check-seeds --seed-count 250` | Simulated | Held |
+
+| # | Finding | Reproduction |
+|---|---|---|
+| 1 | Two nodes with empty disks that reached only each other called themselves synced at height 0. They answered 404 for transactions that they had confirmed, and listed spent outputs | Phase `isolated_empty_pair`; `scenarios/audit/isolated-empty-disks.toml` |
+| 2 | An expiry with `final: true` became `final: false` after `kill -9`, in 3 of 3 tries | Phase `conflict` |
+| 3 | A node aborted when it could not write its log, as on a full disk | Phase `write_failure`; `surge node --config FILE 2>/dev/full` |
+| 4 | At 2,000 tx/s, convergence took 62 s after a 30 s pause, 215 s after a 60 s partition and 213 s after a 120 s pause. The last two converged only after the load had ended | `scenarios/audit/long-outages.toml` |
+| 5 | Right after a 70 s pause, a node answered 404 for a transaction that was confirmed meanwhile, in 1 of 4 tries | Phase `pause` |
+
+`surge bench` passed on the code that had findings 1, 2 and 5. Its clients avoid a node that is down
+or unsynced, and sample few statuses. The audit's clients keep asking, which is why both exist.
+
+## Decisions in the checker
+
+**Objects, not a list of transactions.** `/v1/blocks/{height}/raw` lists transactions without
+manifests or bundles, so nothing ties them to the certified hash, and a node that applied the other
+body of an equivocation would pass. The route `/objects` was added for that reason.
+
+**Convergence at all times.** The check bounds every period in which a connected node lacks the
+common tip, not only the one after a fault. This needs no rule for overlapping faults, and it also
+catches a node that converges once and then falls behind.
+
+**Short epochs.** 5 of the first 120 seeds broke `deep_blocks_confirm`. All had epochs of 12 s, and a
+checkpoint advances by at most one epoch. The genesis now requires three rounds per epoch. A first
+change also lengthened the timeout by the node's current lag in epochs (9b9f873). The review
+rejected that, because it excuses a node that keeps falling behind. Only the epochs that are
+unconfirmed when a quorum returns now count (4c9fcd3).
+
+Accepted in review, as no weaker than before: a node without any running peer need not converge; a
+status sample is compared with the admission before it; the pool test's load is open loop.
