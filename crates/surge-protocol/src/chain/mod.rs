@@ -5,6 +5,7 @@
 //! effects are on disk. It then becomes the root of the block tree and can never be rolled back.
 
 mod adoption;
+mod confirmation;
 mod header_server;
 mod header_sync;
 mod message;
@@ -23,14 +24,14 @@ use tracing::{debug, error, warn};
 pub use self::message::{ChainMessage, ChainPoint, MAX_HEADER_BATCH_COUNT};
 use self::{
     adoption::{Adoption, RECENT_BLOCK_AGE},
+    confirmation::Confirmation,
     header_server::HeaderServer,
     header_sync::HeaderSync,
     sync_status::{SyncEvidence, SyncStatus},
     tree::BlockTree,
 };
 use crate::{
-    ChainView, Effects, Job, JobClass, Metric, PeerId, Priority, Record, RecoveredState,
-    WriteTicket, cost,
+    ChainView, Effects, Metric, PeerId, Priority, Record, RecoveredState,
     diffusion::{Demand, Diffusion},
     lane::Lane,
 };
@@ -92,11 +93,7 @@ pub(crate) struct Chain {
     /// The round in which the node started, until it has evidence that it follows the live network:
     /// a checkpoint justified in a later round, or the same tip as a peer that has such evidence.
     unproven_start_round: Option<Round>,
-    /// The latest write of the confirmation in progress, and the newest block that it confirms.
-    confirming: Option<(WriteTicket, Arc<AppliedBlock>)>,
-    /// The rest of that confirmation. Writes are ordered, so these are issued one at a time, and a
-    /// forged header or a vote waits for at most one of them.
-    confirmation_steps: VecDeque<Record>,
+    confirmation: Option<Confirmation>,
     next_prune_time: Timestamp,
     is_dirty: bool,
     events: VecDeque<ChainEvent>,
@@ -132,8 +129,7 @@ impl Chain {
             sync_status: SyncStatus::new(now),
             unproven_start_round: Some(config.get_round(now))
                 .filter(|&round| round >= active_round + FINALIZATION_ROUND_COUNT),
-            confirming: None,
-            confirmation_steps: VecDeque::new(),
+            confirmation: None,
             next_prune_time: now,
             is_dirty: true,
             events: VecDeque::new(),
@@ -263,34 +259,13 @@ impl Chain {
     }
 
     pub fn handle_written(&mut self, effects: &mut Effects) {
-        let Some((_, block)) = self
-            .confirming
-            .take_if(|(ticket, _)| *ticket <= effects.written_ticket)
-        else {
-            return;
-        };
-        if !self.confirmation_steps.is_empty() {
-            return self.write_confirmation_step(effects, block);
+        if let Some(confirmation) = self
+            .confirmation
+            .take_if(|confirmation| confirmation.continue_writes(effects))
+        {
+            self.tree.advance_root(confirmation.finish(effects));
+            self.select_chain(effects);
         }
-        let newly_confirmed = self
-            .view
-            .unconfirmed
-            .iter()
-            .take_while(|other| other.height <= block.height);
-        let transaction_count: usize = newly_confirmed
-            .flat_map(|other| other.diffs())
-            .map(|diff| diff.transaction_ids().len())
-            .sum();
-        let cost = cost::APPLY_TRANSACTION * transaction_count as u32;
-        let ledger = block.ledger.clone();
-        effects.spawn(Job::new(
-            "flatten_ledger",
-            JobClass::Background,
-            cost,
-            move |_| ledger.flatten(),
-        ));
-        self.tree.advance_root(block);
-        self.select_chain(effects);
     }
 
     /// `has_peer_checkpoints` tells whether the node has the checkpoints that most peers claim.
@@ -459,39 +434,10 @@ impl Chain {
             self.header_sync
                 .broadcast(effects, &self.create_tip_message(), None);
         }
-        self.confirm_blocks(effects);
-    }
-
-    fn confirm_blocks(&mut self, effects: &mut Effects) {
-        let finalized = self.checkpoints.finalized;
-        let is_on_chain = self
-            .view
-            .get_block(finalized.height)
-            .is_some_and(|block| block.hash == finalized.block);
-        if !is_on_chain || self.confirming.is_some() {
-            return;
+        if self.confirmation.is_none() {
+            let depth = self.config.consensus.confirmation_depth;
+            self.confirmation = Confirmation::start(effects, &self.view, finalized, depth);
         }
-        let deep_height = self
-            .view
-            .tip()
-            .height
-            .saturating_sub(self.config.consensus.confirmation_depth);
-        let height = finalized.height.min(deep_height);
-        let blocks = self
-            .view
-            .unconfirmed
-            .iter()
-            .take_while(|block| block.height <= height)
-            .cloned();
-        if let Some(newest) = blocks.clone().last() {
-            self.confirmation_steps = blocks.flat_map(Record::split_confirmation).collect();
-            self.write_confirmation_step(effects, newest);
-        }
-    }
-
-    fn write_confirmation_step(&mut self, effects: &mut Effects, newest: Arc<AppliedBlock>) {
-        let step = self.confirmation_steps.pop_front();
-        self.confirming = step.map(|record| (effects.write_urgently(vec![record]), newest));
     }
 
     fn update_sync_status(&mut self, effects: &mut Effects, has_peer_checkpoints: bool) {
@@ -512,7 +458,7 @@ impl Chain {
                 .collect(),
             is_restoring: self.header_sync.is_restoring(tip.height),
             has_justified_block: self.has_justified_block(),
-            has_peer_checkpoints: has_peer_checkpoints && self.confirming.is_none(),
+            has_peer_checkpoints: has_peer_checkpoints && self.confirmation.is_none(),
             is_only_pool: own_pool.is_some_and(|pool| pool.stake == stake.total_stake()),
         };
         let previous = (self.is_synced(), self.is_serving());

@@ -1,0 +1,74 @@
+//! Writes the blocks that are deep enough and that a finalized checkpoint covers.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use surge_consensus::{AppliedBlock, Checkpoint};
+
+use crate::{ChainView, Effects, Job, JobClass, Record, WriteTicket, cost};
+
+/// The confirmation of consecutive blocks, while its writes are in progress.
+#[derive(Debug)]
+pub(super) struct Confirmation {
+    newest_block: Arc<AppliedBlock>,
+    transaction_count: usize,
+    /// The latest write.
+    ticket: WriteTicket,
+    /// Writes are ordered, so these are issued one at a time, and a forged header or a vote waits
+    /// for at most one of them.
+    remaining_steps: VecDeque<Record>,
+}
+
+impl Confirmation {
+    /// Issues the first write. Returns `None` if `view` has no block to confirm.
+    pub fn start(
+        effects: &mut Effects,
+        view: &ChainView,
+        finalized: Checkpoint,
+        confirmation_depth: u64,
+    ) -> Option<Self> {
+        if view.get_block(finalized.height)?.hash != finalized.block {
+            return None;
+        }
+        let deep_height = view.tip().height.saturating_sub(confirmation_depth);
+        let height = finalized.height.min(deep_height);
+        let blocks = view
+            .unconfirmed
+            .iter()
+            .take_while(|block| block.height <= height);
+        let newest_block = blocks.clone().last()?.clone();
+        let diffs = blocks.clone().flat_map(|block| block.diffs());
+        let mut remaining_steps: VecDeque<_> = blocks
+            .cloned()
+            .flat_map(Record::split_confirmation)
+            .collect();
+        Some(Self {
+            newest_block,
+            transaction_count: diffs.map(|diff| diff.transaction_ids().len()).sum(),
+            ticket: effects.write_urgently(vec![remaining_steps.pop_front()?]),
+            remaining_steps,
+        })
+    }
+
+    /// Issues the next write if the previous one is durable. Returns whether all are durable.
+    pub fn continue_writes(&mut self, effects: &mut Effects) -> bool {
+        if self.ticket <= effects.written_ticket
+            && let Some(record) = self.remaining_steps.pop_front()
+        {
+            self.ticket = effects.write_urgently(vec![record]);
+        }
+        self.ticket <= effects.written_ticket
+    }
+
+    /// Starts to merge the ledger layers of the confirmed blocks, and returns the newest block.
+    pub fn finish(self, effects: &mut Effects) -> Arc<AppliedBlock> {
+        let cost = cost::APPLY_TRANSACTION * self.transaction_count as u32;
+        let ledger = self.newest_block.ledger.clone();
+        effects.spawn(Job::new(
+            "flatten_ledger",
+            JobClass::Background,
+            cost,
+            move |_| ledger.flatten(),
+        ));
+        self.newest_block
+    }
+}
