@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use surge_crypto::Hash32;
-use surge_ledger::{Epoch, Slot};
+use surge_ledger::{Epoch, Slot, TransactionId};
 
 use crate::{ChainRule, ConsensusParameters, LaneTiming, Parameters, Round, Timestamp};
 
@@ -23,6 +23,8 @@ pub struct ChainConfig {
     pub consensus: ConsensusParameters,
     /// Deadlines of the endorser block lane.
     pub lane: LaneTiming,
+    /// The ids in the references of the genesis outputs, in ascending order.
+    pub(crate) genesis_transaction_ids: Arc<[TransactionId]>,
     /// The parameters at genesis. Those in force at any later time are in its `EpochContext`.
     pub initial_parameters: Arc<Parameters>,
 }
@@ -68,6 +70,11 @@ impl ChainConfig {
     /// Returns the KES period that contains `slot`, counted from the start of the chain.
     pub fn get_kes_period(&self, slot: Slot) -> u64 {
         slot / self.consensus.kes_period_slots
+    }
+
+    /// Returns whether genesis, rather than a block, created the outputs of `id`.
+    pub fn is_genesis_transaction(&self, id: &TransactionId) -> bool {
+        self.genesis_transaction_ids.binary_search(id).is_ok()
     }
 
     /// Returns the digest that a key signs for `content`, bound to `domain` and to this chain.

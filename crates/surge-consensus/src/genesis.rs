@@ -1,5 +1,6 @@
 //! The genesis file: its format, its validation and the first block that it yields.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -103,6 +104,11 @@ impl Genesis {
         check_consensus(consensus)?;
         check_lane(lane)?;
         check_parameters(parameters)?;
+        ledger.check_funds()?;
+        let transaction_ids: BTreeSet<_> = ledger
+            .iter_outputs()
+            .map(|(reference, _)| reference.transaction_id)
+            .collect();
         let hashed_fields = (
             version,
             start_time_s,
@@ -121,6 +127,7 @@ impl Genesis {
             chain_rule: *chain_rule,
             consensus: consensus.clone(),
             lane: lane.clone(),
+            genesis_transaction_ids: transaction_ids.into_iter().collect(),
             initial_parameters: Arc::new(parameters.clone()),
         }))
     }

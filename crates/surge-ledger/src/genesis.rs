@@ -97,7 +97,8 @@ impl LedgerGenesis {
             .flat_map(|(index, entry)| entry.iter_outputs(index))
     }
 
-    pub(crate) fn check_funds(&self) -> Result<(), StateError> {
+    /// Checks that every output is well-formed and that the supply is within its bound.
+    pub fn check_funds(&self) -> Result<(), StateError> {
         let mut supply: u128 = self.pools.iter().map(|pool| u128::from(pool.stake)).sum();
         for (index, entry) in self.outputs.iter().enumerate() {
             Output::with_attachments(&entry.address, &entry.value, None, None)

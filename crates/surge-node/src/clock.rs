@@ -6,5 +6,8 @@ use surge_consensus::Timestamp;
 
 /// Reads the system's wall clock.
 pub fn get_time() -> Timestamp {
-    Timestamp(0) + SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default()
+    Timestamp(0)
+        + SystemTime::now()
+            .duration_since(UNIX_EPOCH)
+            .unwrap_or_default()
 }

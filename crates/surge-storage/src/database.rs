@@ -1,5 +1,6 @@
 //! The handle that threads share.
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
@@ -8,8 +9,8 @@ use parking_lot::{Mutex, RwLock};
 use surge_consensus::{AppliedBlock, ChainConfig, CheckpointCertificate, Height};
 use surge_ledger::TransactionId;
 use surge_protocol::{
-    Admission, ConfirmedBlock, Object, ObjectKey, Record, RecoveredState, Store,
-    TransactionLocation,
+    Admission, AdmissionStatus, ConfirmedBlock, Expiry, Object, ObjectKey, Record, RecoveredState,
+    Store, TransactionLocation,
 };
 
 use crate::directory::{Directory, Format};
@@ -30,6 +31,8 @@ const MIN_REOPEN_FREE_BYTES: u64 = 16 << 20;
 pub struct Database {
     pub(crate) opener: Opener,
     corruption: Arc<CorruptionFlag>,
+    /// The transactions whose final expiry was written since the last sync.
+    unsynced_expiries: Mutex<HashSet<TransactionId>>,
     /// `None` while the store is closed or being reopened.
     tables: RwLock<Option<Arc<Tables>>>,
     /// `None` once the store is closed.
@@ -60,6 +63,7 @@ impl Database {
         let database = Self {
             opener,
             corruption: writer.corruption.clone(),
+            unsynced_expiries: Mutex::default(),
             tables: RwLock::new(Some(writer.tables.clone())),
             write_state: Mutex::new(Some(WriteState {
                 engines: Some((writer, replica)),
@@ -79,7 +83,17 @@ impl Database {
 
     /// Applies `records` atomically. They are visible at once, and durable after [`Self::sync`].
     pub fn write(&self, records: &[Record]) -> Result<()> {
+        let expired_ids = records.iter().filter_map(|record| match record {
+            Record::Admission(Admission {
+                id,
+                status: AdmissionStatus::Expired(Expiry { is_final: true, .. }),
+                ..
+            }) => Some(*id),
+            _ => None,
+        });
+
         self.run_writer(|writer, _, unsynced| {
+            self.unsynced_expiries.lock().extend(expired_ids);
             writer.write(records)?;
             unsynced.push(records.to_vec());
             Ok(())
@@ -90,6 +104,7 @@ impl Database {
     pub fn sync(&self) -> Result<()> {
         self.run_writer(|writer, replica, unsynced| {
             writer.sync(replica)?;
+            self.unsynced_expiries.lock().clear();
             let newest_block = unsynced
                 .drain(..)
                 .flatten()
@@ -103,6 +118,11 @@ impl Database {
             }
             Ok(())
         })
+    }
+
+    /// Returns whether the final expiry that a reader has seen for `id` survives a crash.
+    pub fn is_expiry_durable(&self, id: &TransactionId) -> bool {
+        !self.unsynced_expiries.lock().contains(id)
     }
 
     /// Deletes some of the transaction data below the newest `retained_block_count` confirmed

@@ -197,6 +197,7 @@ impl<'a> Chain<'a> {
                 {
                     Some(AdmissionStatus::Pending) => TransactionStatus::Pending,
                     Some(AdmissionStatus::Expired(Expiry { reason, is_final })) => {
+                        let is_final = is_final && self.state.database.is_expiry_durable(id);
                         TransactionStatus::Expired { reason, is_final }
                     }
                     None => TransactionStatus::Unknown,

@@ -4,10 +4,8 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use surge_consensus::{AppliedBlock, ChainRule, Timestamp};
-use surge_ledger::{
-    LedgerState, OutputReference, TransactionError, TransactionId, VerifiedTransaction,
-};
+use surge_consensus::{AppliedBlock, ChainConfig, ChainRule, Timestamp};
+use surge_ledger::{OutputReference, TransactionError, TransactionId, VerifiedTransaction};
 
 use super::{
     JobOutput, Mempool, MempoolJobResult,
@@ -60,10 +58,8 @@ pub(super) enum FinalOutcome {
 
 /// Decides from confirmed history whether any chain can still include a transaction.
 pub(super) struct FinalityCheck {
-    pub confirmed: Arc<AppliedBlock>,
-    pub commit_window_slots: u64,
-    /// An earlier confirmed state. It shows that a genesis output, which no block created, existed.
-    pub earlier_ledger: Option<LedgerState>,
+    confirmed: Arc<AppliedBlock>,
+    config: Arc<ChainConfig>,
 }
 
 impl FinalityCheck {
@@ -75,8 +71,9 @@ impl FinalityCheck {
         if store.get_transaction_location(&transaction.id()).is_some() {
             return Some(FinalOutcome::Confirmed);
         }
+        let commit_window_slots = self.config.count_slots(self.config.lane.max_commit_age_ms);
         let reason = match transaction.ttl() {
-            Some(ttl) if ttl.saturating_add(self.commit_window_slots) <= self.confirmed.slot => {
+            Some(ttl) if ttl.saturating_add(commit_window_slots) <= self.confirmed.slot => {
                 format!("its validity interval ended at slot {ttl}")
             }
             _ => transaction
@@ -96,12 +93,7 @@ impl FinalityCheck {
         let was_created = store
             .get_transaction_location(&parent)
             .is_some_and(|location| location.height <= self.confirmed.height);
-        if was_created
-            || self
-                .earlier_ledger
-                .as_ref()
-                .is_some_and(|ledger| ledger.get_output(input).is_some())
-        {
+        if was_created || self.config.is_genesis_transaction(&parent) {
             return Some(format!(
                 "input {input} was spent by a confirmed transaction"
             ));
@@ -194,8 +186,7 @@ impl Mempool {
     pub(super) fn create_finality_check(&self) -> FinalityCheck {
         FinalityCheck {
             confirmed: self.views.chain.confirmed.clone(),
-            commit_window_slots: self.config.count_slots(self.config.lane.max_commit_age_ms),
-            earlier_ledger: None,
+            config: self.config.clone(),
         }
     }
 

@@ -22,6 +22,9 @@ const SELECTION_PERIOD: Duration = Duration::from_secs(20);
 const ARRIVAL_PERIOD: Duration = Duration::from_secs(5);
 /// Offered but undownloaded bundles that indicate congestion, as time at the pacing rate.
 const MAX_DOWNLOAD_BACKLOG: Duration = Duration::from_millis(2_500);
+/// The window doubles after this long without a signal. A gap between EBs lowers the measured
+/// selection rate, which would otherwise keep the links underused.
+const PROBE_DELAY: Duration = Duration::from_secs(6);
 /// Minimum time for which one signal keeps the window enforced.
 const CONGESTION_HOLD: Duration = Duration::from_secs(10);
 /// Queue that is admitted during a burst, as time at the node's recent selection rate. It drains
@@ -183,7 +186,7 @@ impl FlowControl {
 
     /// Records that data is overdue. On an idle link, that only means a long gap between blocks.
     pub fn record_delay(&mut self, now: Timestamp) {
-        if self.is_link_busy() {
+        if self.is_link_busy() || self.queued_bytes > 0 {
             self.congestion_time = Some(now);
         }
     }
@@ -282,6 +285,8 @@ impl FlowControl {
         // A backlog that has not diffused delays the votes on every EB that references part of it.
         if self.has_download_backlog && !is_urgent {
             window_bytes / 2
+        } else if self.congestion_time < Some(self.now - PROBE_DELAY) {
+            window_bytes * 2
         } else {
             window_bytes
         }

@@ -43,7 +43,7 @@ use self::{
     pool::BundlePool,
     release::Staging,
     segments::Views,
-    settlement::{Recovery, Settlements},
+    settlement::{RecoveredIds, Settlements},
 };
 use crate::{
     Admission, BranchView, ChainView, Effects, Metric, NodeSettings, Output, PeerId, PeerInfo,
@@ -119,7 +119,7 @@ pub struct Mempool {
     local: LocalTransactions,
     settlements: Settlements,
     /// Admissions from before the start, until the node has caught up.
-    recovery: Option<Recovery>,
+    recovered_ids: Option<RecoveredIds>,
     /// Submissions that are answered once their write is durable, in ticket order.
     unanswered: VecDeque<(WriteTicket, SubmissionId)>,
     /// The newest write of a pending admission.
@@ -153,7 +153,7 @@ impl Mempool {
             has_stake: false,
             local: LocalTransactions::default(),
             settlements: Settlements::default(),
-            recovery: Some(Recovery::new(&admissions, &chain)),
+            recovered_ids: Some(admissions.iter().map(|admission| admission.id).collect()),
             unanswered: VecDeque::new(),
             admission_ticket: WriteTicket::default(),
             transitioned_ledger: None,
@@ -245,8 +245,8 @@ impl Mempool {
     /// Pauses or resumes bundling and expiry, which need a current ledger state.
     pub fn set_synced(&mut self, effects: &mut Effects, is_synced: bool) {
         self.is_synced = is_synced;
-        if let Some(recovery) = self.recovery.take_if(|_| is_synced) {
-            self.recover_admissions(effects, recovery);
+        if let Some(recovered_ids) = self.recovered_ids.take_if(|_| is_synced) {
+            self.recover_admissions(effects, recovered_ids);
         }
     }
 

@@ -7,16 +7,16 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use foldhash::fast::RandomState;
 use indexmap::{IndexMap, IndexSet};
-use surge_ledger::{LedgerState, TransactionId, VerifiedTransaction, verify_transactions};
+use surge_ledger::{TransactionId, VerifiedTransaction, verify_transactions};
 
 use super::{
     JobOutput, Mempool, MempoolJobResult,
-    expiry::{FinalOutcome, FinalityCheck},
+    expiry::FinalOutcome,
     local::{Admitted, SELECTION_TIMEOUT, Stage},
     release::HOLD_TIMEOUT,
     segments::{Change, Segment, SegmentId, Views, iter_block_segments},
 };
-use crate::{Admission, AdmissionStatus, ChainView, Effects, Job, JobClass, Record, cost};
+use crate::{Admission, AdmissionStatus, Effects, Job, JobClass, Record, cost};
 
 /// Depth below which included transactions stay in memory. A deeper rollback reads them from disk.
 const RETAINED_BLOCK_COUNT: usize = 2;
@@ -75,21 +75,7 @@ impl Settlements {
 }
 
 /// The admissions that were on disk when the node started.
-#[derive(Debug)]
-pub(super) struct Recovery {
-    ids: IndexSet<TransactionId, RandomState>,
-    /// The confirmed state at the start.
-    ledger: LedgerState,
-}
-
-impl Recovery {
-    pub fn new(admissions: &[Admission], chain: &ChainView) -> Self {
-        Self {
-            ids: admissions.iter().map(|admission| admission.id).collect(),
-            ledger: chain.confirmed.ledger.clone(),
-        }
-    }
-}
+pub(super) type RecoveredIds = IndexSet<TransactionId, RandomState>;
 
 impl Mempool {
     pub(super) fn settle_transactions(&mut self, effects: &mut Effects, change: &Change) {
@@ -128,11 +114,7 @@ impl Mempool {
     }
 
     /// Reads back the admissions from before the start that the chain does not include.
-    pub(super) fn recover_admissions(
-        &mut self,
-        effects: &mut Effects,
-        Recovery { mut ids, ledger }: Recovery,
-    ) {
+    pub(super) fn recover_admissions(&mut self, effects: &mut Effects, mut ids: RecoveredIds) {
         if ids.is_empty() {
             return;
         }
@@ -146,7 +128,7 @@ impl Mempool {
                 self.settlements.add_included(segment.id, *id, None);
             }
         }
-        self.load_admissions(effects, ids.into_iter().collect(), Some(ledger));
+        self.load_admissions(effects, ids.into_iter().collect());
     }
 
     /// Tracks admissions that were read from disk. Their bundles may still be in other nodes'
@@ -204,7 +186,7 @@ impl Mempool {
             .iter()
             .filter(|(_, admitted)| admitted.is_none())
             .map(|(id, _)| *id);
-        self.load_admissions(effects, stored_ids.collect(), None);
+        self.load_admissions(effects, stored_ids.collect());
         let conflicting = settlement
             .conflicting
             .into_iter()
@@ -309,19 +291,11 @@ impl Mempool {
         }
     }
 
-    fn load_admissions(
-        &self,
-        effects: &mut Effects,
-        ids: Vec<TransactionId>,
-        earlier_ledger: Option<LedgerState>,
-    ) {
+    fn load_admissions(&self, effects: &mut Effects, ids: Vec<TransactionId>) {
         if ids.is_empty() {
             return;
         }
-        let check = FinalityCheck {
-            earlier_ledger,
-            ..self.create_finality_check()
-        };
+        let check = self.create_finality_check();
         let cost = (cost::READ_RECORD + cost::VERIFY_TRANSACTION) * ids.len() as u32;
         effects.spawn(Job::new(
             "load_admissions",

@@ -149,3 +149,18 @@ fn a_revived_transaction_whose_bundle_has_expired_is_sent_again() {
     node.advance_seconds(13);
     assert_eq!(node.get_sealed_ids(), [payment.id(); 2]);
 }
+
+#[test]
+fn a_lost_genesis_input_is_final_although_the_crash_preceded_that_record() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let loser = network.create_payment(0);
+    node.submit_transaction(&loser).unwrap();
+    node.restart_mempool();
+    node.add_body(&[&network.sign_transaction(network.begin_payment(0))]);
+    node.confirm_tip();
+    node.restart_mempool();
+    node.mempool.set_synced(&mut node.effects, true);
+    node.process_outputs();
+    assert!(node.get_expiry(&loser).unwrap().is_final);
+}

@@ -118,6 +118,20 @@ fn restart_recovers_headers_checkpoints_and_the_signing_record() {
 }
 
 #[test]
+fn a_final_expiry_is_durable_only_after_a_sync() {
+    let network = Fixture::new().network;
+    let directory = tempfile::tempdir().unwrap();
+    let (database, _) = open_database(&network, directory.path());
+    let payment = network.create_payment(0);
+    database
+        .write(&[create_admission(&payment, create_expiry(true))])
+        .unwrap();
+    assert!(!database.is_expiry_durable(&payment.id()));
+    database.sync().unwrap();
+    assert!(database.is_expiry_durable(&payment.id()));
+}
+
+#[test]
 fn admission_ends_confirmed_or_finally_expired() {
     let mut fixture = Fixture::new();
     let payments = fixture.create_payments(0..4);
