@@ -43,7 +43,7 @@ pub use event::{
 };
 pub use job::{Job, JobClass, JobContext, JobResult, cost};
 pub use message::{MAX_MESSAGE_BYTES, Message, Priority, WIRE_VERSION};
-pub use node::Node;
+pub use node::{Node, SUSPENSION_THRESHOLD};
 pub use notification::{Metric, Notification};
 pub use store::{
     Admission, AdmissionStatus, ConfirmedBlock, ConfirmedEb, Expiry, Object, ObjectKey, Record,

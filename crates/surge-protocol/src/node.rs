@@ -22,7 +22,7 @@ use crate::{
 };
 
 /// A gap this long between events means that the process was suspended, so its view is stale.
-const SUSPENSION_THRESHOLD: Duration = Duration::from_secs(4);
+pub const SUSPENSION_THRESHOLD: Duration = Duration::from_secs(4);
 
 /// A pool or relay. See [`StateMachine`] for how to drive it.
 pub struct Node {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use surge_consensus::{AppliedBlock, ChainConfig, EpochContext, Genesis, Height, Timestamp};
 use surge_ledger::{Coin, Output, Slot, TransactionId};
-use surge_protocol::{BranchView, ChainView, Notification, SubmitError};
+use surge_protocol::{BranchView, ChainView, Notification, SUSPENSION_THRESHOLD, SubmitError};
 use surge_storage::Database;
 use tokio::sync::{Semaphore, mpsc, watch};
 
@@ -53,6 +53,7 @@ pub struct ApiState {
     pub(super) address_index: Mutex<AddressIndex>,
     pub(super) pending: PendingTransactions,
 
+    last_tick_time: Mutex<Option<Timestamp>>,
     query_permits: [Arc<Semaphore>; 3],
 }
 
@@ -93,6 +94,7 @@ impl ApiState {
             metrics,
             view: watch::Sender::new(view),
             damaged_height: watch::Sender::default(),
+            last_tick_time: Mutex::default(),
             activity: Mutex::default(),
             address_index: Mutex::default(),
             pending: PendingTransactions::default(),
@@ -129,8 +131,20 @@ impl ApiState {
         self.damaged_height.subscribe()
     }
 
+    /// Records that the state machine has handled a tick at `now` and published its results.
+    pub fn handle_tick(&self, now: Timestamp) {
+        *self.last_tick_time.lock() = Some(now);
+    }
+
+    /// After the process was suspended, a query can run before the state machine notices, so a view
+    /// without a recent tick counts as unsynced.
     pub(super) fn get_view(&self) -> NodeView {
-        self.view.borrow().clone()
+        // Read first, so that the view is at least as new as the tick.
+        let last_tick_time = *self.last_tick_time.lock();
+        let mut view = self.view.borrow().clone();
+        view.is_synced &= last_tick_time
+            .is_none_or(|time| get_time().duration_since(time) < SUSPENSION_THRESHOLD);
+        view
     }
 
     /// Fails with 503 while the node catches up, because any answer could be stale.

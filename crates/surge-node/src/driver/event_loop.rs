@@ -87,11 +87,13 @@ impl<'a> EventLoop<'a> {
         let mut last_tick_index = 0;
         let mut next_metrics_update = Instant::now();
         loop {
-            let tick_index = clock::get_time().0 / tick_us;
+            let now = clock::get_time();
+            let tick_index = now.0 / tick_us;
             if mem::replace(&mut last_tick_index, tick_index) != tick_index {
                 self.handle_event(Event::Tick {
                     uplink_queue_bytes: metrics.uplink_queue_bytes.get() as u64,
                 });
+                self.api.handle_tick(now);
                 self.submit_commands();
                 if Instant::now() >= next_metrics_update {
                     next_metrics_update = Instant::now() + METRICS_INTERVAL;

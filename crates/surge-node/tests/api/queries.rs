@@ -243,3 +243,16 @@ async fn damaged_body_answers_503_and_requests_a_repair() {
     fixture.write_object(original);
     assert_eq!(fixture.get_status_code(&path).await, 200);
 }
+
+#[tokio::test]
+async fn view_from_before_a_suspension_answers_503() {
+    let fixture = Fixture::start().await;
+    let path = format!("/v1/transactions/{}", "00".repeat(32));
+    fixture
+        .state
+        .handle_tick(surge_node::get_time() - surge_protocol::SUSPENSION_THRESHOLD);
+    assert_eq!(fixture.get_status_code(&path).await, 503);
+    assert_eq!(fixture.get_json("/v1/status").await["synced"], false);
+    fixture.state.handle_tick(surge_node::get_time());
+    assert_eq!(fixture.get_status_code(&path).await, 404);
+}
