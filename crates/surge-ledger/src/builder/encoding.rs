@@ -98,7 +98,7 @@ impl TransactionBuilder {
         if self.target_size == 0 {
             return plain;
         }
-        let seed = plain.compute_id().0;
+        let seed = (plain.compute_id().0, self.padding_seed);
         let mut metadata = self.metadata.clone();
         let mut assemble_with_padding = |size| {
             metadata.insert(padding::LABEL, Raw(padding::encode_padding(seed, size)));

@@ -61,6 +61,7 @@ pub struct TransactionBuilder {
     implicit_deposit: Coin,
     fee_percent: u64,
     target_size: usize,
+    padding_seed: u64,
 }
 
 impl TransactionBuilder {
@@ -160,6 +161,12 @@ impl TransactionBuilder {
     /// its hash take about 42 bytes, so a transaction closer to `size` than that is not padded.
     pub fn pad_to(mut self, size: usize) -> Self {
         self.target_size = size;
+        self
+    }
+
+    /// Selects the padding, which distinguishes transactions that are otherwise equal.
+    pub fn set_padding_seed(mut self, seed: u64) -> Self {
+        self.padding_seed = seed;
         self
     }
 

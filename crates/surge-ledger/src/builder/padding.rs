@@ -16,8 +16,9 @@ const BREAK: u8 = 0xff;
 const MAX_SHORT_STRING_BYTES: usize = 23;
 
 /// Returns a list of pseudorandom byte strings that is `size` bytes longer than the empty list.
-pub fn encode_padding(seed: Hash32, mut size: usize) -> Vec<u8> {
+pub fn encode_padding((seed, stream): (Hash32, u64), mut size: usize) -> Vec<u8> {
     let mut generator = ChaCha8Rng::from_seed(seed.0);
+    generator.set_stream(stream);
     let mut list = vec![INDEFINITE_ARRAY];
     while size > 0 {
         let length = match size.saturating_sub(2) {

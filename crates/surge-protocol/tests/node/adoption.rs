@@ -65,7 +65,7 @@ fn only_a_certificate_of_75_percent_is_adopted_live_or_in_catch_up() {
                 certificate
                     .signers
                     .iter_ones()
-                    .for_each(|seat| _ = signers.set(seat));
+                    .for_each(|seat| signers.set(seat));
                 Certificate {
                     signers,
                     ..certificate

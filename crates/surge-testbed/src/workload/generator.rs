@@ -291,6 +291,7 @@ impl<'a> LoadGenerator<'a> {
             + Duration::from_millis(row.offset_ms.into())
             + Duration::from_secs(row.ttl_s.into());
         let transaction = builder
+            .set_padding_seed(self.row_index as u64)
             .set_ttl(self.config.get_slot(expiry_time))
             .set_fee_percent(row.fee_percent.into())
             .pad_to(row.size_bytes.into())

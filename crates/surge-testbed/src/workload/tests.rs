@@ -106,3 +106,17 @@ fn a_trace_error_names_the_line_and_the_cause() {
         );
     }
 }
+
+#[test]
+fn a_row_that_reuses_a_refused_input_is_another_transaction() {
+    let config =
+        "trader_count = 1\nphases = [{ duration_s = 1, tx_per_s = 200, mix = { settle = 1 } }]";
+    let workload = Workload::new(&toml::from_str(config).unwrap(), 1, 1).unwrap();
+    let network = surge_consensus::testing::TestNetwork::new(ChainRule::Pipelined, &[1]);
+    let mut generator = workload.generate(&network.config, Timestamp(0));
+    let mut ids = BTreeSet::new();
+    while let Some(item) = generator.next() {
+        assert!(ids.insert(item.submissions[0].transaction_id));
+        generator.report_refusal(item.row_index);
+    }
+}
