@@ -87,14 +87,20 @@ impl Context {
         *self.action_counts.entry(action).or_default() += 1;
     }
 
-    /// Proposes a 10 MB endorser block that does not exist.
+    /// Proposes a large endorser block that does not exist.
     pub fn create_junk_proposal(&mut self) -> EbProposal {
         let hash = EbHash(Hash32(self.rng.random()));
+        // Nodes reject an oversized announcement without asking for its data.
+        let max_eb_bytes = self
+            .view
+            .as_ref()
+            .map_or(0, |view| view.tip().praos.context().parameters.max_eb_bytes);
+        let bundle_bytes = (max_eb_bytes / 10 * 9).min(10_000_000) as u32;
         let eb = EbReference {
             hash,
-            manifest_bytes: 30_000,
-            bundle_bytes: 10_000_000,
-            transaction_bytes: 9_000_000,
+            manifest_bytes: bundle_bytes / 300,
+            bundle_bytes,
+            transaction_bytes: bundle_bytes / 10 * 9,
         };
         EbProposal {
             eb,

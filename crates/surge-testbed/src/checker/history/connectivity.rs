@@ -22,6 +22,9 @@ const MAX_VOTING_SKEW_MS: u64 = 2_000;
 pub(super) enum Reach {
     /// The node is stopped, has no running peer, or is on a side of a partition that has no quorum.
     Disconnected,
+    /// Like `Network`, but every running node has restarted. Until a quorum returns, none of them
+    /// may be able to tell that it follows the live network, so it need not answer clients.
+    RestartedNetwork,
     /// The node reaches every running node, but too little stake votes.
     Network,
     /// The node reaches a quorum of voting stake.
@@ -56,9 +59,14 @@ impl Connectivity {
             let is_active =
                 |fault: &&FaultRecord| (fault.start_ms..fault.end_ms).contains(&start_ms);
             let faults: Vec<_> = record.faults.iter().filter(is_active).collect();
+            let has_restarted = |node| {
+                record.faults.iter().any(|fault| {
+                    fault.kind.is_crash() && fault.end_ms <= start_ms && fault.nodes.contains(&node)
+                })
+            };
             (
                 start_ms..end_ms,
-                compute_reaches(&faults, &seat_stakes, total_stake),
+                compute_reaches(&faults, has_restarted, &seat_stakes, total_stake),
             )
         });
         Self {
@@ -81,7 +89,12 @@ impl Connectivity {
     }
 }
 
-fn compute_reaches(faults: &[&FaultRecord], seat_stakes: &[u64], total_stake: u64) -> Vec<Reach> {
+fn compute_reaches(
+    faults: &[&FaultRecord],
+    has_restarted: impl Fn(usize) -> bool,
+    seat_stakes: &[u64],
+    total_stake: u64,
+) -> Vec<Reach> {
     let iter_faults = |node: usize| {
         faults
             .iter()
@@ -109,13 +122,19 @@ fn compute_reaches(faults: &[&FaultRecord], seat_stakes: &[u64], total_stake: u6
     let running_count = (0..seat_stakes.len())
         .filter(|&node| !is_stopped(node))
         .count();
+    let network_reach =
+        if (0..seat_stakes.len()).all(|node| is_stopped(node) || has_restarted(node)) {
+            Reach::RestartedNetwork
+        } else {
+            Reach::Network
+        };
     let get_reach = |node| {
         if is_stopped(node) {
             Reach::Disconnected
         } else if is_quorum(stake_by_side[&get_side(node)], total_stake) {
             Reach::Quorum
         } else if stake_by_side.len() == 1 && running_count > 1 {
-            Reach::Network
+            network_reach
         } else {
             Reach::Disconnected
         }

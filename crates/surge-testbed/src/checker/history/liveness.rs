@@ -24,8 +24,10 @@ pub(super) fn check_liveness(
     let due_times = list_due_times(history);
     for node in history.iter_honest_nodes() {
         let end_ms = history.get_observation_end(node);
-        for period in connectivity.iter_periods(node, Reach::Network, end_ms) {
-            check_convergence(history, node, period, &due_times, findings);
+        for reach in [Reach::RestartedNetwork, Reach::Network] {
+            for period in connectivity.iter_periods(node, reach, end_ms) {
+                check_convergence(history, node, reach, period, &due_times, findings);
+            }
         }
         for period in connectivity.iter_periods(node, Reach::Quorum, end_ms) {
             check_confirmation_delay(history, node, period, findings);
@@ -59,6 +61,7 @@ fn list_due_times(history: &History) -> Vec<RunTime> {
 fn check_convergence(
     history: &History,
     node: usize,
+    reach: Reach,
     period: Period,
     due_times: &[RunTime],
     findings: &mut Findings,
@@ -69,7 +72,7 @@ fn check_convergence(
             .get(state.common_height as usize)
             .copied()
             .unwrap_or(RunTime::MAX);
-        if state.is_serving {
+        if state.is_serving || reach == Reach::RestartedNetwork {
             span.start.max(next_due_ms)..span.end
         } else {
             span
