@@ -84,6 +84,22 @@ class Audit:
                 shutil.rmtree(self.nodes[index].data_directory)
                 self.clients[index].forget_admissions()
 
+    def back_up_disks(self, *indexes: int) -> None:
+        """Copy the disks, and wait until the copies lack confirmed payments."""
+        with self.stop_nodes(*indexes):
+            for index in indexes:
+                directory = self.nodes[index].data_directory
+                shutil.copytree(directory, directory.with_name("backup"))
+        self.check_confirmation()
+
+    def restore_disks(self, *indexes: int) -> None:
+        with self.stop_nodes(*indexes):
+            for index in indexes:
+                directory = self.nodes[index].data_directory
+                shutil.rmtree(directory)
+                directory.with_name("backup").rename(directory)
+                self.clients[index].forget_admissions()
+
     def run_conflict(self) -> None:
         def submit_payment(node: Node, payment: Payment) -> int:
             return self.history.send_request(node, "/api/v0/tx/submit", payment.cbor)[0]
@@ -135,14 +151,8 @@ class Audit:
         self.wipe_disks(0, 6)
 
     def run_old_disk(self) -> None:
-        directory = self.nodes[4].data_directory
-        with self.stop_nodes(4):
-            backup = shutil.copytree(directory, directory.with_name("backup"))
-        self.check_confirmation()
-        with self.stop_nodes(4):
-            shutil.rmtree(directory)
-            backup.rename(directory)
-            self.clients[4].forget_admissions()
+        self.back_up_disks(4)
+        self.restore_disks(4)
 
     def run_corrupt_disk(self) -> None:
         patterns = {1: "utxo", 3: "**/*.jnl", 5: "**/tables/[0-9]*", 7: "**/*"}
@@ -175,6 +185,12 @@ class Audit:
     def run_isolated_empty_pair(self) -> None:
         with self.pause_nodes(*range(2, POOL_COUNT)):
             self.wipe_disks(0, 1)
+            time.sleep(40)
+
+    def run_isolated_old_pair(self) -> None:
+        self.back_up_disks(0, 1)
+        with self.pause_nodes(*range(2, POOL_COUNT)):
+            self.restore_disks(0, 1)
             time.sleep(40)
 
 
