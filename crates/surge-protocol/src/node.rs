@@ -452,5 +452,6 @@ fn get_checkpoints(finality: &Finality) -> Checkpoints {
     Checkpoints {
         justified: finality.justified(),
         finalized: finality.finalized(),
+        older_finalized: finality.older_finalized(),
     }
 }

@@ -75,6 +75,8 @@ pub(crate) enum ChainEvent {
 pub(crate) struct Checkpoints {
     pub justified: Checkpoint,
     pub finalized: Checkpoint,
+    /// Confirms blocks until the chain reaches `finalized`.
+    pub older_finalized: Checkpoint,
 }
 
 #[derive(Debug)]
@@ -401,6 +403,7 @@ impl Chain {
         let Checkpoints {
             justified,
             finalized,
+            older_finalized,
         } = self.checkpoints;
         let mut bases = [justified.block, finalized.block, self.base].into_iter();
         self.base = bases
@@ -436,7 +439,9 @@ impl Chain {
         }
         if self.confirmation.is_none() {
             let depth = self.config.consensus.confirmation_depth;
-            self.confirmation = Confirmation::start(effects, &self.view, finalized, depth);
+            self.confirmation = [finalized, older_finalized]
+                .into_iter()
+                .find_map(|checkpoint| Confirmation::start(effects, &self.view, checkpoint, depth));
         }
     }
 

@@ -14,8 +14,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use surge_consensus::{
-    CertificateError, ChainConfig, Checkpoint, CheckpointCertificate, Committee, Height, PoolKeys,
-    Timestamp,
+    CertificateError, ChainConfig, Checkpoint, CheckpointCertificate, CheckpointLink, Committee,
+    Height, PoolKeys, Timestamp,
 };
 use surge_crypto::codec;
 
@@ -31,6 +31,10 @@ use rounds::Rounds;
 
 /// Minimum time between a reply to a peer's proof request and the next request that is served.
 const MIN_SERVE_INTERVAL: Duration = Duration::from_millis(50);
+
+/// A node that catches up fetches an older proof once it has this many unconfirmed blocks. Their
+/// effects stay in memory, and the newest finalized block may be two epochs ahead.
+const MAX_CATCH_UP_BLOCK_COUNT: usize = 64;
 
 /// The result of a job that [`Finality`] spawned.
 #[derive(Clone, Debug)]
@@ -108,6 +112,11 @@ impl Finality {
     /// The highest finalized checkpoint whose certificate is durable.
     pub fn finalized(&self) -> Checkpoint {
         self.durable.state.finalized
+    }
+
+    /// A finalized checkpoint below [`Self::finalized`], for a node that has not reached that block.
+    pub fn older_finalized(&self) -> Checkpoint {
+        self.durable.older_finalized
     }
 
     /// Whether a majority of peers, if there are any, have reported nothing newer than this node
@@ -253,13 +262,20 @@ impl Finality {
             self.durable.is_advanced_by(&certificate.link)
                 && get_committee(view, certificate).is_none()
         };
+        let needs_older_proof = self.finalized().height > view.tip().height
+            && view.unconfirmed.len() >= MAX_CATCH_UP_BLOCK_COUNT;
+        let proved_height = if needs_older_proof {
+            self.older_finalized().height.max(view.confirmed.height)
+        } else {
+            self.finalized().height
+        };
         let peers_ahead = self
             .peers
             .iter()
-            .filter(|(_, peer)| peer.iter_status().any(is_unverifiable));
+            .filter(|(_, peer)| needs_older_proof || peer.iter_status().any(is_unverifiable));
         let limits = peers_ahead.map(|(id, peer)| (*id, peer.proof.as_ref().map(ProofLimit::from)));
         self.catch_up
-            .request_proof(effects, view, self.durable.state.finalized.height, limits);
+            .request_proof(effects, view, proved_height, limits);
     }
 
     /// Appends this component's gauges.
@@ -296,10 +312,15 @@ impl Finality {
             return;
         }
         let proofs = self.newest_proofs();
+        let is_useful = |link: &CheckpointLink| {
+            let unconfirmed_heights = view.confirmed.height + 1..=view.tip().height;
+            proofs.is_advanced_by(link)
+                || proofs.is_older_proof(link) && unconfirmed_heights.contains(&link.source.height)
+        };
         let candidate = self.peers.iter().find_map(|(id, peer)| {
             let certificates = peer.iter_status().chain(&peer.proof);
             certificates
-                .filter(|certificate| proofs.is_advanced_by(&certificate.link))
+                .filter(|certificate| is_useful(&certificate.link))
                 .find_map(|certificate| {
                     Some((
                         *id,

@@ -1,6 +1,6 @@
 //! The newest justified and finalized checkpoints, with the certificates that prove them.
 
-use surge_consensus::{CheckpointCertificate, CheckpointLink, FinalityState};
+use surge_consensus::{Checkpoint, CheckpointCertificate, CheckpointLink, FinalityState};
 use surge_crypto::Hash32;
 
 use super::FinalityMessage;
@@ -9,6 +9,8 @@ use crate::Record;
 #[derive(Clone, Debug)]
 pub(super) struct Proofs {
     pub state: FinalityState,
+    /// The highest checkpoint that was proved final after a higher one had been.
+    pub older_finalized: Checkpoint,
     justified: Option<CheckpointCertificate>,
     finalized: Option<CheckpointCertificate>,
 }
@@ -17,6 +19,7 @@ impl Proofs {
     pub fn new(genesis_hash: Hash32) -> Self {
         Self {
             state: FinalityState::new(genesis_hash),
+            older_finalized: Checkpoint::genesis(genesis_hash),
             justified: None,
             finalized: None,
         }
@@ -25,6 +28,12 @@ impl Proofs {
     /// Whether a certificate on `link` would justify or finalize something newer.
     pub fn is_advanced_by(&self, link: &CheckpointLink) -> bool {
         self.state.apply_link(link) != self.state
+    }
+
+    /// Whether a certificate on `link` would advance `older_finalized`.
+    pub fn is_older_proof(&self, link: &CheckpointLink) -> bool {
+        let heights = self.older_finalized.height + 1..self.state.finalized.height;
+        link.is_finalizing() && heights.contains(&link.source.height)
     }
 
     /// Applies a verified `certificate` and returns the records that store the change.
@@ -41,6 +50,9 @@ impl Proofs {
         }
         if self.state.finalized != previous.finalized {
             self.finalized = Some(certificate.clone());
+            records.push(Record::Finalized(certificate.clone()));
+        } else if self.is_older_proof(&certificate.link) {
+            self.older_finalized = certificate.link.source;
             records.push(Record::Finalized(certificate.clone()));
         }
         records

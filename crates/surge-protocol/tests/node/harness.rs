@@ -34,7 +34,7 @@ pub struct Harness {
     /// Serves the scripted peer's data.
     server: Diffusion,
     server_effects: Effects,
-    server_disk: MemoryStore,
+    pub server_disk: MemoryStore,
     served_headers: BTreeMap<BlockHash, Header>,
 }
 
@@ -330,6 +330,15 @@ impl Harness {
             } => {
                 self.server
                     .handle_message(&mut self.server_effects, peer, message);
+            }
+            Output::Send {
+                message: Message::Finality(FinalityMessage::ProofRequest { max_height }),
+                peer,
+                ..
+            } => {
+                let proof = self.server_disk.get_finality_proof(max_height);
+                let message = FinalityMessage::Proof(proof.map(Box::new)).into();
+                return Some(Event::Message { peer, message });
             }
             Output::Notify(Notification::ChainChanged(view)) => self.view = view,
             Output::Notify(Notification::SyncChanged { is_synced }) => self.is_synced = is_synced,
