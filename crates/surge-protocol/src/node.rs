@@ -128,6 +128,9 @@ impl Node {
         self.mempool.handle_tick(effects);
         self.mempool
             .set_download_backlog(self.diffusion.download_backlog_bytes());
+        if self.lane.is_trailing() {
+            self.mempool.record_trailing();
+        }
         self.diffusion.set_gateway(self.mempool.is_gateway());
         self.diffusion.handle_tick(effects);
     }

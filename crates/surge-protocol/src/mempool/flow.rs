@@ -25,6 +25,8 @@ const MAX_DOWNLOAD_BACKLOG: Duration = Duration::from_millis(2_500);
 /// The window doubles after this long without a signal. A gap between EBs lowers the measured
 /// selection rate, which would otherwise keep the links underused.
 const PROBE_DELAY: Duration = Duration::from_secs(6);
+/// Time after trailing the network during which the node still downloads what it missed.
+const CATCH_UP_DURATION: Duration = Duration::from_secs(40);
 /// Minimum time for which one signal keeps the window enforced.
 const CONGESTION_HOLD: Duration = Duration::from_secs(10);
 /// Queue that is admitted during a burst, as time at the node's recent selection rate. It drains
@@ -105,6 +107,7 @@ pub(super) struct FlowControl {
     /// The highest rate of `admissions` since the queue was empty.
     peak_admission_rate: u64,
     has_download_backlog: bool,
+    catch_up_end_time: Timestamp,
     /// The newest congestion signal, while the window is enforced.
     congestion_time: Option<Timestamp>,
     queued_bytes: u64,
@@ -130,6 +133,7 @@ impl FlowControl {
             },
             peak_admission_rate: 0,
             has_download_backlog: false,
+            catch_up_end_time: Timestamp::default(),
             congestion_time: None,
             queued_bytes: 0,
             overload_end_time: Timestamp::default(),
@@ -194,6 +198,11 @@ impl FlowControl {
     /// Records that a producer selected a local transaction, or one that conflicts with it.
     pub fn record_selection(&mut self, now: Timestamp, is_urgent: bool, bytes: u64) {
         self.selections.get_mut(is_urgent).record_bytes(now, bytes);
+    }
+
+    /// Records that the node lacks certified data, so that its selection rate understates its load.
+    pub fn record_trailing(&mut self) {
+        self.catch_up_end_time = self.now + CATCH_UP_DURATION;
     }
 
     pub fn record_refusal(&mut self) {
@@ -272,7 +281,13 @@ impl FlowControl {
 
     /// Urgent transactions have their own window, which a stalled lane cannot fill with others.
     fn get_window(&self, is_urgent: bool, in_flight: ByUrgency<u64>) -> u64 {
-        let selection_rate = self.selections.get(is_urgent).get_rate();
+        let mut selection_rate = self.selections.get(is_urgent).get_rate();
+        // Clients return to a node that has caught up, and its own backlog is no sign of overload.
+        let is_catching_up =
+            self.now < self.catch_up_end_time && self.now >= self.overload_end_time;
+        if is_catching_up {
+            selection_rate = selection_rate.max(self.admissions.get_rate());
+        }
         // Without the queue's term, the busiest entry nodes would hold the whole backlog of a burst.
         let demand_bytes = if is_urgent {
             in_flight.ordinary
@@ -283,7 +298,7 @@ impl FlowControl {
             + count_bytes(self.share_bytes_per_s, RESERVE_DURATION)
             + demand_bytes / 4;
         // A backlog that has not diffused delays the votes on every EB that references part of it.
-        if self.has_download_backlog && !is_urgent {
+        if self.has_download_backlog && !is_urgent && !is_catching_up {
             window_bytes / 2
         } else if self.congestion_time < Some(self.now - PROBE_DELAY) {
             window_bytes * 2

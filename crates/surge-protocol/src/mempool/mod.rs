@@ -286,6 +286,11 @@ impl Mempool {
         self.flow.set_download_backlog(bytes);
     }
 
+    /// Records that the node lacks data that a quorum has validated.
+    pub fn record_trailing(&mut self) {
+        self.flow.record_trailing();
+    }
+
     /// Returns whether the node's own transactions need over half of its uplink.
     pub fn is_gateway(&self) -> bool {
         self.flow.is_gateway()
