@@ -29,8 +29,13 @@ impl MetricTotals {
 
     /// Returns the sum of the metric `name` whose label has the value `label`.
     pub fn get_labeled_sum(&self, name: &str, label: &str) -> u64 {
-        let is_selected = |key: &MetricKey| key.0 == name && key.1.as_ref().is_some_and(|(_, value)| value == label);
-        self.0.iter().find(|(key, _)| is_selected(key)).map_or(0, |(_, total)| total.sum)
+        let is_selected = |key: &MetricKey| {
+            key.0 == name && key.1.as_ref().is_some_and(|(_, value)| value == label)
+        };
+        self.0
+            .iter()
+            .find(|(key, _)| is_selected(key))
+            .map_or(0, |(_, total)| total.sum)
     }
 
     pub(super) fn add_metric(&mut self, metric: Metric) {
