@@ -232,7 +232,7 @@ impl FlowControl {
         let selection_rate =
             self.selections.ordinary.get_rate() + self.selections.urgent.get_rate();
         let drain_rate = selection_rate.max(self.share_bytes_per_s);
-        if self.now < self.overload_end_time {
+        if self.is_overloaded() {
             return count_bytes(drain_rate, OVERLOAD_QUEUE_DELAY).max(1);
         }
         let maximum = count_bytes(self.get_pacing_rate(), MAX_QUEUE_DELAY);
@@ -268,6 +268,10 @@ impl FlowControl {
         self.congestion_time.is_some()
     }
 
+    fn is_overloaded(&self) -> bool {
+        self.now < self.overload_end_time
+    }
+
     fn is_link_busy(&self) -> bool {
         self.get_arrival_rate() > self.get_pacing_rate() / 8
     }
@@ -283,20 +287,21 @@ impl FlowControl {
     fn get_window(&self, is_urgent: bool, in_flight: ByUrgency<u64>) -> u64 {
         let mut selection_rate = self.selections.get(is_urgent).get_rate();
         // Clients return to a node that has caught up, and its own backlog is no sign of overload.
-        let is_catching_up =
-            self.now < self.catch_up_end_time && self.now >= self.overload_end_time;
+        let is_catching_up = self.now < self.catch_up_end_time && !self.is_overloaded();
         if is_catching_up {
             selection_rate = selection_rate.max(self.admissions.get_rate());
         }
         // Without the queue's term, the busiest entry nodes would hold the whole backlog of a burst.
         let demand_bytes = if is_urgent {
-            in_flight.ordinary
+            in_flight.ordinary / 4
+        } else if self.is_overloaded() {
+            self.queued_bytes / 4
         } else {
-            self.queued_bytes
+            self.queued_bytes / 2
         };
         let window_bytes = count_bytes(selection_rate, TARGET_DELAY + self.get_seal_delay() / 2)
             + count_bytes(self.share_bytes_per_s, RESERVE_DURATION)
-            + demand_bytes / 4;
+            + demand_bytes;
         // A backlog that has not diffused delays the votes on every EB that references part of it.
         if self.has_download_backlog && !is_urgent && !is_catching_up {
             window_bytes / 2
