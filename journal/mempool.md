@@ -1,0 +1,89 @@
+# Mempool: congestion control, gateways and duplicates
+
+A surge of 2,000 tx/s fills over 90% of what a link can carry. The mempool must absorb a burst, refuse an overload, and send each transaction once, while no node sees the total load.
+
+Figures are **simulated**, from `surge simulate scenarios/traffic/NAME.toml` on 40 nodes, one run each, unless stated. Latencies are in seconds. Diffusion changed between runs too, so only the steps marked "alone" isolate one change. None of these scenarios was run on real processes.
+
+## Release window
+
+The first plan was to release while the loose bundles that a node holds total under 10 s × R. It was not built: under overload the link is the bottleneck, so the backlog is in bundles that the node has *not* received. Instead each node has a window, acknowledged by producers' selection, as in FAST TCP.
+
+### Congestion signal
+
+`overload`, shortened to 130 s of 10,000 tx/s, seed 1:
+
+| Signal | Admitted in the first 30 s | Bundled twice | RB adoption p95 | Liquidation p99 |
+|---|---:|---:|---:|---:|
+| Most bundles arrive 2.5-4 s old (the design of 53c951b) | 251,602 | 14,128 | 1.65 | 52.3 |
+| **Offered but undownloaded bytes exceed 2.5 s × R** (e38f95e, with a new queue limit) | 165,395 | 0 | 0.99 | 45.1 |
+
+Age was the wrong guess. The likely cause is that pushed and rare bundles arrive first, so arrivals stay young while the backlog grows.
+
+### Bursts
+
+| `bursts` | Seed | Refused of 431,340 | Worst p99 of a kind |
+|---|---:|---:|---:|
+| Queue of 22 s; 10 s once it has stood for 40 s (53c951b) | 1 | 14,969 by 216 s | missed |
+| 6 s after 90 s, and a quarter of the queue added to the window | 1 | 19,671 | missed |
+| Queue of 40 s, shortened only after a refusal | 1 | 3,594 by 246 s | run not finished |
+| Queue of 30 s plus twice the bytes in flight | 1 | 0 | 54.9 |
+| Download backlog as the signal; 10 s of the peak rate (e38f95e) | 2 | 0 | 61.0 |
+| Window doubled after 6 s without a signal, alone | 2 | 0 | 62.9 |
+| **Half of the queue added to the window, alone** (67d81be) | 2, 3 | 0 | 58.0, 55.2 |
+
+Most refusals and late rows were at the home nodes of the busiest markets: a fair share by stake leaves them the whole backlog. A standing queue is no sign of overload either, because a surge drains it with only 7% of the link.
+
+Doubling did not help bursts. It is for gaps between EBs, after which the window had held the network at about 0.9 MB/s. With a tenth of the stake paused for 20 s, refusals fell from 7,076 to 247 of 280,150, together with the new queue limits.
+
+## Gateways
+
+| Case | Before | Change | After |
+|---|---|---|---|
+| One pool takes the surge | 130,568 of 300,300 refused, p50 235 | Push one copy, and offer no other node's bundles | None refused, p99 34.3 |
+| A node without stake takes it | 13,540 of 300,300 refused; 145 peer replacements | The same rule on offers, and the new queue limits | None refused, p99 43.8 (another seed) |
+| A gateway restarts after 20 s | 23,846 refused once its clients returned | For 40 s after trailing, size the window by the admission rate | None refused, p99 51.4 |
+
+## Duplicates
+
+| Option | Assessment |
+|---|---|
+| Bundle every copy | 1,800 tx/s to three nodes needs 2.7 MB/s. Calculated |
+| Random hold | With 1.3 s of diffusion, 10% duplicates needs a hold of over 30 s. Calculated, not built |
+| Home pool by input hash | Needs a route between any two nodes, which a mesh of degree 12 lacks. Not built |
+| **4-byte claims on a spanning tree** | Bundles hold 1.5% more than the load on 40 nodes. On 600 nodes, for 40 s, they hold no duplicate |
+
+## Results
+
+Surges last 240 s. The seed is 2 unless stated. Only `launch` and `bursts` at 40 nodes ran on 67d81be; the others ran on it less one to three of the window changes above.
+
+| Scenario | p50 | p99 | Notes |
+|---|---:|---:|---|
+| `normal` | 5.4 | 23.1 | All in ranking blocks. Seed 1: p99 29.3 |
+| `lane-switch` | 24.7 | 33.2 | 87-93% in ranking blocks in the 30 s after each surge, then all |
+| `launch`, seed 3 | 24.9 | 40.3 | |
+| `one-gateway` | 25.0 | 37.0 | 600 nodes, 60 s: p99 49.2 |
+| `five-gateways` | 24.6 | 36.6 | |
+| `relay-gateway` | 26.3 | 43.8 | |
+| `bursts`, seed 3 | 30.4 | 52.6 | 600 nodes, one burst: nothing refused, but **p99 65.1** before 67d81be |
+| `hot-market` | 25.4 | 35.7 | Settlements 37.9. The time from order to settlement was not measured |
+| `duplicates` | 25.1 | 36.2 | 600 nodes, 40 s: p99 37.0 |
+| `conflicts` | 24.7 | 39.5 | Winners 39.4 |
+| `overload` | | | 2,200 tx/s land. Admitted rows: p99 83.5; liquidations 57.7; all rows 34.5 from 100 s after the end. 99.9% of answers within 1 s |
+| `no-quorum` | | | Liquidations 38.7, racing rivals 38.0 |
+| `gateway-crash` | 28.0 | 51.4 | **Settlements 65.5** |
+
+Known weaknesses:
+
+- The start of an overload looks like a burst. Rows admitted in its first minute have a p99 of 130.
+- Without a quorum, 74,776 transactions were bundled twice.
+
+## Forging time
+
+Measured, not simulated: `cargo run --release --example selection_benchmark`, median of nine, in two runs on a 32-core host with a load average of 70-116.
+
+| Mempool | EB of 4.4 MB (4 s of surge) | EB of 12 MB (a full bucket) |
+|---|---:|---:|
+| 14 MB, about what the windows allow | 40-43 ms | 89-108 ms |
+| 96 MB, the bound | 73-91 ms | 117-160 ms |
+
+The target of 50 ms holds only for the usual case. Time follows the EB's size, at about 5 µs per transaction. It also grows with the mempool, because a full body ranks every transaction by fee.
