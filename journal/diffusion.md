@@ -3,7 +3,7 @@
 **Problem.** Payload fills 80% of every link. Bundles must reach every node once, at close to the
 link rate, while a full ranking block body that no node has seen crosses the same links in 1.25 s.
 
-All figures are **simulated**: 10 Mb/s, three regions, 30-300 ms, 0.05% loss, one seed per row.
+Except in the last section, figures are **simulated**: 10 Mb/s, three regions, 30-300 ms, 0.05% loss, one seed per row.
 "Whole node" rows are `surge simulate` runs. "Isolated" rows run only diffusion and peers on the
 simulator's transport, with synthetic 6.7 kB bundles and a full body every 3 s. Both used a
 temporary build, not kept, with adjustable constants, arrival traces and Ed25519 stubbed out; the
@@ -120,3 +120,11 @@ missed 20 s holds the common tip while it still trails the live EBs.
 The returning nodes download 11-14% more bundles than the others, about all of the spare capacity,
 and need 100 s or more to close the gap. Until then they adopt some blocks seconds late. They are
 more than 5% of stake, so they can set the adoption figure.
+
+## Real QUIC
+
+On 40 processes at 2,000 tx/s for five minutes, the median node received 1.082 IP bytes per payload
+byte (simulated: 1.079). Adoption took 0.23 s at p50, 0.59 s at p95 and 1.27 s at most; few bodies
+were full. On 60 one-core machines, before chunks were pushed toward far peers, full bodies took
+1.1-1.45 s, where the simulator gave 0.88 / 1.00 s. That gap is not explained, and no process run has
+had every body full.
