@@ -26,3 +26,11 @@ overloaded machine. A 60 s surge with its drain took 900 core-seconds and 2.7 GB
 no function is above 5%, and most of the top ones are cache misses on shared bundles and packets. At
 40 nodes, Curve25519 is about a third of the time, because each transaction is signed once and verified
 twice.
+
+## Calibration
+
+The gaps between blocks dominate a short run's latency, so two runs with different leaders cannot be
+compared within 10%. Giving the simulator the real run's start time removes that noise. With no
+constant fitted to the run, p50 differed by 0.7% and wire bytes by 0.3% on 40 nodes; the table is in
+`docs/simulator.md`. The simulator is optimistic in the tail of block adoption (0.79 s against 1.27 s).
+It has neither QUIC's congestion window nor a saturated CPU, and the run does not tell which matters.
