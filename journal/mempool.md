@@ -54,7 +54,7 @@ Doubling did not help bursts. It is for gaps between EBs, after which the window
 
 ## Results
 
-Surges last 240 s. The seed is 2 unless stated. Only `launch` and `bursts` at 40 nodes ran on 67d81be; the others ran on it less one to three of the window changes above.
+Surges last 240 s. The seed is 2 unless stated. Only `launch` and `bursts` ran on 67d81be; the others ran on it less one to three of the window changes above.
 
 | Scenario | p50 | p99 | Notes |
 |---|---:|---:|---|
@@ -64,7 +64,7 @@ Surges last 240 s. The seed is 2 unless stated. Only `launch` and `bursts` at 40
 | `one-gateway` | 25.0 | 37.0 | 600 nodes, 60 s: p99 49.2 |
 | `five-gateways` | 24.6 | 36.6 | |
 | `relay-gateway` | 26.3 | 43.8 | |
-| `bursts`, seed 3 | 30.4 | 52.6 | 600 nodes, one burst: nothing refused, but **p99 65.1** before 67d81be |
+| `bursts`, seed 3 | 30.4 | 52.6 | 600 nodes, one burst: nothing refused, but **p99 64.5** (65.1 before 67d81be), with RB adoption p95 1.29 |
 | `hot-market` | 25.4 | 35.7 | Settlements 37.9. The time from order to settlement was not measured |
 | `duplicates` | 25.1 | 36.2 | 600 nodes, 40 s: p99 37.0 |
 | `conflicts` | 24.7 | 39.5 | Winners 39.4 |
