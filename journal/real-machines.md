@@ -1,0 +1,88 @@
+# Runs on real machines
+
+One node per one-core virtual machine, in three regions, with the 10 Mb/s cap, 30-300 ms and 0.05%
+loss applied outside the process, and an MTU of 1,500. A network tunnel took 15-20% of each core.
+Clients that fail over to another machine share its capped link, which the real deployment would not
+make them do. The load is 2,000 tx/s. Several changes went into each run, so a row does not isolate
+one gain.
+
+| Run | Machines, surge | Refused | p50 | Within 60 s | Adoption p50, p95 | Orphans | Convergence after power loss; after a 30 s pause |
+|---|---|---:|---:|---:|---|---:|---|
+| 1 | 12, 200 s | 27% | 105.9 s | 38% | 1.38, 3.97 s | 6.7% | 32 s; 9 s |
+| 2 | 60, 330 s | 3.2% | 31.4 s | 84% | 1.17, 2.29 s | 13.9% | 197 s; 35 s |
+| 3 | 60, 290 s, read before it had drained | 1.0% | 27.6 s | 96% | 0.29, 1.35 s | 3.1% | 74 s; over 85 s |
+| 4 | 60, 250 s, then power loss on all | 3.7% | 27.6 s | 86% | 0.31, 8.66 s | 2.3% | 91 s; 25 s |
+| 5 | 600, 1,800 s | 36% | 36.9 s | 62% | 0.30, 0.62 s | 4.3% | 125 s; 28 s |
+
+Each of these runs missed the p99 of 60 s. None broke a safety promise.
+
+## Run 1: the core was the limit
+
+The cores were 80-99% busy. The simulator had predicted no trouble, because it models a node with
+several cores. Shares of one core in profiles before and after the changes, the latter from run 2:
+
+| Cost | Before | Change | After |
+|---|---:|---|---:|
+| Each host built all rows while it sent its own | 15% | Prepare the shard before the start | about 1% |
+| Kernel work for 35 syncs a second | about 16% | Group commit for admissions: 4 a second | about 4% |
+| A hash lookup in each of 60 ledger layers | about 8% | One hash, and a Bloom filter per layer | under 0.5% per symbol |
+| The system allocator | about 7% | mimalloc | about 1% |
+
+## Run 2: restarts and drafting
+
+The cores were about 60% busy. A restarted node needed 37 s to apply its 20 unconfirmed blocks again,
+mostly to verify signatures, and by then was too far behind to catch up before the surge ended.
+Restoring stored bundles without verifying them again cut that to 11-16 s. Drafting moved ahead of the
+slot ([chain-and-lane.md](chain-and-lane.md)), and a commit stopped looking up every input again:
+100 ms to 25 ms per block.
+
+## Run 3: starved requests and needless full bodies
+
+Missed blocks were requested at the lowest priority, and stalled. About one block in five had a full
+body, and only those were slow: 1.0-1.4 s against 0.3 s. The mempool took any bypassed EB for a stalled
+lane and filled the next body. Now only the loss of the whole branch counts.
+
+## Run 4: overlapping recoveries, and power loss on all
+
+The paused nodes still trailed when others lost power, and 13 healthy nodes then began to answer 503.
+The adoption figure is that of the trailing nodes. After power loss on all 60, every node was at the
+common tip within 21.5 s and no admitted transaction was left unresolved. The records were read before
+the final status queries, so the checker could not confirm every status.
+
+## Run 5: 600 machines, commit 8f7fcc8
+
+| Surge time | 425 answers | Invalid | Landed after 60 s | p50, p99 of those that landed |
+|---|---:|---:|---:|---|
+| 0-100 s | 0 | 0 | 774 | 30.9, 58.8 s |
+| 100-200 s | 0 | 0 | 3,549 | 30.9, 61.8 s |
+| 200-300 s | 0 | 0 | 0 | 30.8, 44.0 s |
+| 300-400 s | 2,773 | 0 | 3,144 | 30.8, 65.1 s |
+| 400-500 s, power loss at 456 s | 3,820 | 122 | 4,416 | 31.0, 80.9 s |
+| 500-600 s | 12,000 | 4,203 | 8,864 | 39.0, 86.9 s |
+| 600-700 s | 17,633 | 12,061 | 2,662 | 30.9, 70.0 s |
+| 900-1,000 s, after the pause | 60 | 45,051 | 16,302 | 34.3, 69.3 s |
+| 1,700-1,800 s | 0 | 186,923 | 0 | 24.0, 34.1 s |
+
+Each interval has about 198,500 recorded rows. The checker replayed 354 blocks, 442 certificates and
+2,340,650 transactions without a violation. Three things went wrong.
+
+1. **One entry node fell behind before any fault.** It had 10,483 of the late rows of the first 455 s,
+   about nine in ten, and gave the first 425 answers. After the power loss five others joined it.
+   Their metrics were not saved, so the cause is open: either the core, or a release window that gives
+   a busy node with little stake too small a share. The window has since gained a term for the queue,
+   which has not run on these machines.
+2. **The load destroyed itself.** Three machines were lost, with their records and their unsent rows.
+   A transfer merges payments that other traders sent at least 75 s earlier, so each missing row
+   invalidated later ones, and the share grew until 94% of the rows were invalid. The pause and the
+   equivocation therefore ran at a reduced rate. This went unnoticed until the end, because one host
+   was sampled early and none in the last 20 minutes.
+3. **Convergence after the power loss** took up to 125 s. An outage of 10 s, a start and a replay on
+   one core together exceed the lag that the spare link can repay in a minute.
+
+Over a third of the announced EBs were bypassed in the first ten minutes, against a quarter on 40
+processes. The likely cause is that an EB references bundles that are still spreading, so the next
+producer has not validated it yet.
+
+**Before the next large run:** give every row a second host that sends it if the first is silent;
+reproduce the slow entry node in the simulator with a CPU limit; fetch live bundles during the replay;
+watch the refusal count of every host each minute.
