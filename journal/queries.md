@@ -1,0 +1,43 @@
+# Queries during a surge
+
+## Problem
+
+40,000 clients poll every 5 s, and one address holds 100,000 outputs. Queries must take at most
+50 ms at p99, and must not delay consensus.
+
+## Design
+
+The alternatives were rejected by argument and not built.
+
+- **Queries read immutable views**, on blocking threads in three classes, so a status lookup waits
+  neither for the state machine nor for a large response.
+- **The address index is in memory**, one vector of references per address, so any page costs the
+  same. On disk it would add four random entries per transaction; `storage.md` measures 18 µs for two.
+  The first address query builds it, so a node that serves none pays nothing.
+- **An event's id is a position on the chain.** A log of events would have to be bounded, would be
+  lost in a restart and would differ between nodes.
+
+## Measurement
+
+`cargo bench -p surge-cli --bench queries -- --phase-s 80`, one run: 3 nodes, 100 ms round trips,
+1,000 Mb/s links. All 2,000 tx/s and all 8,000 queries/s went to one node, over pooled connections,
+not 40,000 sockets. Two other test networks shared the 32 cores, at a load average of 27 to 41; this
+run had a higher scheduling priority.
+
+| Request | Count | p50 | p99 | Failed |
+|---|---:|---:|---:|---:|
+| Status | 512,651 | 1.6 ms | 8.7 ms | 0 |
+| Block | 63,618 | 1.6 ms | 8.5 ms | 0 |
+| A page of the 100,000 outputs | 63,731 | 2.9 ms | 10.4 ms | 0 |
+| Submission | 160,000 | 144 ms | 271 ms | 0 |
+| Submission, without queries | 160,000 | 147 ms | 272 ms | 0 |
+
+The p99 of inclusion was 31.0 s at the end of the phase without queries, and 37.1 s with them. Each
+covers only 25 s of transactions, and the dashboard showed 38.6 s earlier in the first phase. Gaps
+between blocks dominate, so this run cannot resolve a small effect on consensus.
+
+## A stale answer after a pause
+
+The audit found a 404 for a confirmed transaction, right after a 70 s pause. Because queries do not
+pass through the state machine, one could run before it noticed the pause. A view whose last tick is
+4 s old now counts as unsynced.
