@@ -27,6 +27,9 @@ no function is above 5%, and most of the top ones are cache misses on shared bun
 40 nodes, Curve25519 is about a third of the time, because each transaction is signed once and verified
 twice.
 
+A later build on a quieter machine ran 1,000 nodes at 2,000 tx/s at 1.6 to 2.3 s per virtual second on
+6 threads. That 60 s surge took 840 core-seconds and 7.7 GB.
+
 ## Calibration
 
 The gaps between blocks dominate a short run's latency, so two runs with different leaders cannot be
