@@ -44,6 +44,25 @@ All process runs shared one host with builds, at up to 99% CPU, so their latenci
 `surge bench` passed on the code that had findings 1, 2 and 5. Its clients avoid a node that is down
 or unsynced, and sample few statuses. The audit's clients keep asking, which is why both exist.
 
+## Second pass, on 237eb5d
+
+| Run | Result |
+|---|---|
+| `outages.toml` on processes | Held; slowest convergence 8.0 s. 1 of 39,750 rows was refused as invalid just after the partition; the cause was not traced |
+| `byzantine.toml` on processes | Held; convergence 25.1 s; all 53,000 rows landed |
+| `audit/run.py`, all ten phases, in three runs | Held: 16,560 confirmed payments, 194,260 answers of 200, slowest convergence 6.4 s |
+| `long-outages.toml`, simulated | **Promise 4 is broken**: 217 s after the 60 s partition and 216 s after the 120 s pause. The 30 s pause now takes 16 s |
+
+Findings 1 (7292215), 2 (7c241a3), 3 (ae403c3) and 5 (3fc7834) no longer reproduce. **Finding 4 is
+open**: a node replays every missed block, and a surge leaves too little of its link for that.
+
+The fix of finding 1 has two limits, which `protocol.md` states. Such nodes give clients no answer,
+but they do forge and vote. And a node trusts a stored checkpoint that is under two rounds old, so
+isolated nodes on disks that recent may still answer from an old chain; that case was not run.
+
+`surge check` replayed 42,016 transactions of a live node in 0.82 s of CPU, with its start. That
+extrapolates to about 70 s of CPU for 3.6 million on this host; that size was not run.
+
 ## Decisions in the checker
 
 **Objects, not a list of transactions.** `/v1/blocks/{height}/raw` lists transactions without
@@ -62,3 +81,8 @@ unconfirmed when a quorum returns now count (4c9fcd3).
 
 Accepted in review, as no weaker than before: a node without any running peer need not converge; a
 status sample is compared with the admission before it; the pool test's load is open loop.
+
+One later change does relax `converges` (5d5e8a0). If every running node has restarted and no quorum
+votes, the nodes must still reach the common tip, but need not serve clients. The review accepted
+it: promise 4 asks for convergence, and such nodes cannot tell their state from that of finding 1.
+The price is availability. As a side effect, the report can list one lag twice.
