@@ -38,6 +38,17 @@ fn ebs_certify_while_20_percent_withhold_votes() {
 }
 
 #[test]
+fn ebs_certify_while_10_or_24_percent_withhold_votes() {
+    for (node_count, voter_count) in [(10, 9), (25, 19)] {
+        let fault = describe_fault("withhold_votes", voter_count..node_count, 0..100);
+        let run = Run::new(&(describe_surge(node_count, 60) + &fault));
+        run.assert_counted("faulty_actions_total", Some("withheld_vote"));
+        assert!(run.iter_ebs(0..80).count() >= 8);
+        run.assert_all_landed();
+    }
+}
+
+#[test]
 fn lane_stops_and_recovers_when_26_percent_withhold_votes() {
     let run =
         Run::new(&(describe_surge(19, 70) + &describe_fault("withhold_votes", 14..19, 0..60)));
