@@ -86,3 +86,15 @@ producer has not validated it yet.
 **Before the next large run:** give every row a second host that sends it if the first is silent;
 reproduce the slow entry node in the simulator with a CPU limit; fetch live bundles during the replay;
 watch the refusal count of every host each minute.
+
+## Runs 6 and 7: both chain rules on 12 machines, commit 4b85a9a
+
+Transfers only, 150 s, no faults. `pipelined` landed all 300,075 rows with a p99 of 36.9 s, on the
+kind of machines on which run 1 had failed. `cip164` landed 457 tx/s on a chain of only six blocks.
+
+The simulator gave nearly the same latency, but an adoption p95 of 0.23 s against 1.16 s. The real
+chain had several full bodies and the simulated one hardly any; they had different leaders, and the
+reason for the full bodies was not traced.
+
+After run 7 one machine was replaced by an empty one, which had no cap of its own. It answered 503,
+fetched 84 MB in 74 s, and then had the tip and state hash of another node.
