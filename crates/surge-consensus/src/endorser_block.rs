@@ -3,15 +3,18 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
+use bytes::Bytes;
+use surge_crypto::Hash32;
 use surge_ledger::{
     BatchContext, Epoch, Lane, LedgerDiff, LedgerState, Slot, TransactionError, TransactionId,
-    VerifiedTransaction,
+    VerifiedTransaction, WriteSetError, WriteSetSegment, hash_write_set,
 };
 
 use crate::format::saturate_size;
+use crate::manifest::split_segments;
 use crate::{
-    BundleHash, ChainConfig, EbReference, EpochContext, MAX_MANIFEST_BYTES, Manifest, Parameters,
-    VerifiedBundle,
+    BundleHash, ChainConfig, EbReference, EpochContext, MAX_MANIFEST_BYTES, Manifest,
+    ManifestEntry, Parameters, VerifiedBundle,
 };
 
 /// Why an endorser block is invalid.
@@ -45,6 +48,20 @@ pub enum EbError {
         id: TransactionId,
         error: Box<TransactionError>,
     },
+    #[error("write_set_hashes differs from the hashes of the selected transactions")]
+    WriteSetHashes,
+    #[error(transparent)]
+    WriteSet(#[from] WriteSetError),
+}
+
+impl EbError {
+    /// Returns the segment that a peer must send again. The endorser block may then be valid.
+    pub fn get_mismatched_segment(&self) -> Option<&WriteSetSegment> {
+        match self {
+            Self::WriteSet(WriteSetError::Mismatch(segment)) => Some(segment),
+            _ => None,
+        }
+    }
 }
 
 impl EbReference {
@@ -78,6 +95,15 @@ pub(crate) struct BundleTotals {
 }
 
 impl EbData {
+    /// Creates the endorser block of `entries`, given one of `bundles` per entry.
+    pub fn new(entries: Vec<ManifestEntry>, bundles: Vec<Arc<VerifiedBundle>>) -> Self {
+        let write_set_hashes = hash_segments(&entries, &bundles);
+        Self {
+            manifest: Manifest::new(entries, write_set_hashes),
+            bundles,
+        }
+    }
+
     /// Computes the hash and sizes that an announcement must declare.
     pub fn get_reference(&self) -> EbReference {
         let totals = self.compute_totals(|_| true);
@@ -87,12 +113,6 @@ impl EbData {
             bundle_bytes: saturate_size(totals.bundle_bytes),
             transaction_bytes: saturate_size(totals.transaction_bytes),
         }
-    }
-
-    /// Returns the number of selected transactions.
-    pub fn count_transactions(&self) -> usize {
-        let entries = self.manifest.entries().iter();
-        entries.map(|entry| entry.selection.count_ones()).sum()
     }
 
     /// Iterates over the selected transactions in ledger order.
@@ -146,6 +166,52 @@ impl EbData {
     }
 }
 
+fn hash_segments(entries: &[ManifestEntry], bundles: &[Arc<VerifiedBundle>]) -> Vec<Hash32> {
+    let mut bundles = bundles.iter();
+    let hash_segment = |segment: &[ManifestEntry]| {
+        let entries = segment.iter().zip(&mut bundles);
+        let selected = entries.flat_map(|(entry, bundle)| entry.select_from(&bundle.transactions));
+        hash_write_set(selected.map(AsRef::as_ref))
+    };
+    split_segments(entries).map(hash_segment).collect()
+}
+
+/// A manifest with the write set of its transactions, which stands in for a certified endorser
+/// block's bundles.
+#[derive(Clone, Debug)]
+pub struct EbWriteSet {
+    /// The endorser block.
+    pub manifest: Manifest,
+    /// One untrusted encoding per element of [`Manifest::write_set_hashes`].
+    pub segments: Vec<Bytes>,
+}
+
+impl EbWriteSet {
+    /// Applies the write set to `ledger`. The caller must have verified a certificate of an
+    /// announcement with this `scope`, because no transaction is validated.
+    pub fn apply_to(
+        &self,
+        ledger: &LedgerState,
+        scope: (EbReference, Slot, Epoch),
+    ) -> Result<(LedgerState, Arc<ValidatedEb>), EbError> {
+        let hashes = self.manifest.write_set_hashes().iter().enumerate();
+        let segments = hashes.map(|(index, &hash)| WriteSetSegment {
+            hash,
+            bytes: self.segments.get(index).cloned().unwrap_or_default(),
+        });
+        let (ledger, diff) = ledger.apply_write_set(&Vec::from_iter(segments))?;
+        let manifest = self.manifest.clone();
+        Ok((
+            ledger,
+            Arc::new(ValidatedEb {
+                manifest,
+                diff,
+                scope,
+            }),
+        ))
+    }
+}
+
 /// The effect of a valid endorser block. It holds no bundle.
 #[derive(Clone, Debug)]
 pub struct ValidatedEb {
@@ -189,6 +255,12 @@ pub(crate) fn apply_endorser_block(
             declared: Box::new(*reference),
             actual: Box::new(actual)
         }
+    );
+
+    let hashes = hash_segments(data.manifest.entries(), &data.bundles);
+    ensure!(
+        hashes == data.manifest.write_set_hashes(),
+        EbError::WriteSetHashes
     );
 
     let batch_context = BatchContext {

@@ -1,5 +1,6 @@
 //! Manifests: an endorser block's list of bundles and of the transactions selected from each.
 
+use std::iter;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -11,6 +12,8 @@ use crate::{BODY_CHUNK_BYTES, Bitmap, Bundle, BundleHash, EbHash, FormatError};
 
 /// Maximum size of an encoded manifest: about 12,000 entries.
 pub const MAX_MANIFEST_BYTES: usize = 512_000;
+/// Most bundle bytes that the entries of one write set segment reference.
+const MAX_SEGMENT_BUNDLE_BYTES: u64 = 128_000;
 
 /// Selects transactions from one bundle. They apply in the bundle's order.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
@@ -56,6 +59,7 @@ struct ManifestContent {
     chunk_hashes: Vec<Hash32>,
     bytes: Bytes,
     entries: Vec<ManifestEntry>,
+    write_set_hashes: Vec<Hash32>,
 }
 
 impl EbHash {
@@ -69,18 +73,23 @@ impl EbHash {
 
 impl Manifest {
     /// Encodes a manifest. Peers reject it if it exceeds [`MAX_MANIFEST_BYTES`].
-    pub fn new(entries: Vec<ManifestEntry>) -> Self {
-        Self::from_parts(codec::encode(&entries).into_boxed_slice().into(), entries)
+    pub fn new(entries: Vec<ManifestEntry>, write_set_hashes: Vec<Hash32>) -> Self {
+        let bytes = codec::encode(&(&entries, &write_set_hashes)).into_boxed_slice();
+        Self::from_parts(bytes.into(), entries, write_set_hashes)
     }
 
     /// Decodes the result of [`Manifest::bytes`].
     pub fn from_bytes(bytes: Bytes) -> Result<Self, FormatError> {
         check_size(&bytes, MAX_MANIFEST_BYTES)?;
-        let entries = codec::decode(&bytes)?;
-        Ok(Self::from_parts(bytes, entries))
+        let (entries, write_set_hashes) = codec::decode(&bytes)?;
+        Ok(Self::from_parts(bytes, entries, write_set_hashes))
     }
 
-    fn from_parts(bytes: Bytes, entries: Vec<ManifestEntry>) -> Self {
+    fn from_parts(
+        bytes: Bytes,
+        entries: Vec<ManifestEntry>,
+        write_set_hashes: Vec<Hash32>,
+    ) -> Self {
         let chunk_hashes: Vec<_> = bytes.chunks(BODY_CHUNK_BYTES).map(Hash32::digest).collect();
         let hash = EbHash::from_chunk_hashes(&chunk_hashes);
         Self(Arc::new(ManifestContent {
@@ -88,6 +97,7 @@ impl Manifest {
             chunk_hashes,
             bytes,
             entries,
+            write_set_hashes,
         }))
     }
 
@@ -110,6 +120,38 @@ impl Manifest {
     pub fn entries(&self) -> &[ManifestEntry] {
         &self.0.entries
     }
+
+    /// Returns the hash of the write set of each segment. Voters check them, so a certificate
+    /// lets a node that is far behind apply the write set before it has the bundles.
+    pub fn write_set_hashes(&self) -> &[Hash32] {
+        &self.0.write_set_hashes
+    }
+
+    /// Iterates over the entries of each write set segment.
+    pub fn iter_segments(&self) -> impl Iterator<Item = &[ManifestEntry]> {
+        split_segments(self.entries())
+    }
+
+    /// Returns the number of selected transactions.
+    pub fn count_transactions(&self) -> usize {
+        let entries = self.entries().iter();
+        entries.map(|entry| entry.selection.count_ones()).sum()
+    }
+}
+
+/// Splits `entries` into the longest non-empty runs within [`MAX_SEGMENT_BUNDLE_BYTES`].
+pub(crate) fn split_segments(
+    mut entries: &[ManifestEntry],
+) -> impl Iterator<Item = &[ManifestEntry]> {
+    iter::from_fn(move || {
+        let mut total_bytes = 0;
+        let fitting = entries.iter().take_while(|entry| {
+            total_bytes += u64::from(entry.bundle_bytes);
+            total_bytes <= MAX_SEGMENT_BUNDLE_BYTES
+        });
+        let count = fitting.count().max(1);
+        entries.split_off(..count)
+    })
 }
 
 impl_byte_string_codec!(Manifest);

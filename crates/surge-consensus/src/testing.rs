@@ -12,8 +12,8 @@ use surge_ledger::{
 use crate::{
     Announcement, AnnouncementId, AppliedBlock, BlockBody, BlockError, Bundle, Certificate,
     ChainConfig, ChainRule, Committee, EbCommit, EbData, EbInput, EbProposal, GeneratedPool,
-    Genesis, Header, HeaderDraft, LeaderProof, Manifest, ManifestEntry, PoolKeys, VerifiedBundle,
-    Vote, VoteSubject, apply_block, evaluate_leadership, generate_pool,
+    Genesis, Header, HeaderDraft, LeaderProof, ManifestEntry, PoolKeys, VerifiedBundle, Vote,
+    VoteSubject, apply_block, evaluate_leadership, generate_pool,
 };
 
 /// Number of genesis outputs that the fixture's wallet owns.
@@ -314,10 +314,7 @@ pub fn select_bundles(bundles: Vec<Arc<VerifiedBundle>>) -> Arc<EbData> {
         let count = verified.transactions.len();
         ManifestEntry::new(&verified.bundle, 0..count)
     });
-    Arc::new(EbData {
-        manifest: Manifest::new(entries.collect()),
-        bundles,
-    })
+    Arc::new(EbData::new(entries.collect(), bundles))
 }
 
 /// Creates a proposal of `data` with an empty token bucket and no reuse credit.

@@ -22,6 +22,7 @@ mod state;
 mod transaction;
 mod types;
 mod value;
+mod write_set;
 
 pub use address::{Address, AddressError, Credential, RewardAddress};
 pub use builder::{BuildError, BuiltTransaction, TransactionBuilder, UnsignedTransaction};
@@ -44,3 +45,6 @@ pub use transaction::{
 };
 pub use types::{Coin, Epoch, OutputReference, PoolId, Slot, TransactionId};
 pub use value::{AssetId, Value};
+pub use write_set::{
+    WriteSetError, WriteSetForm, WriteSetSegment, encode_write_set, hash_write_set,
+};

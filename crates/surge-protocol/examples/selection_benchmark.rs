@@ -80,7 +80,7 @@ fn time_selection(
             available_bytes,
             &HashSet::new(),
         );
-        selected_count = data.map_or(0, |data| data.count_transactions());
+        selected_count = data.map_or(0, |data| data.manifest.count_transactions());
         start.elapsed()
     });
     durations.sort();

@@ -28,10 +28,8 @@ fn validate_data(network: &TestNetwork, data: &EbData) -> Result<Arc<ValidatedEb
 }
 
 fn create_data(bundle: &Arc<VerifiedBundle>, entries: Vec<ManifestEntry>) -> EbData {
-    EbData {
-        bundles: vec![bundle.clone(); entries.len()],
-        manifest: Manifest::new(entries),
-    }
+    let bundles = vec![bundle.clone(); entries.len()];
+    EbData::new(entries, bundles)
 }
 
 #[test]

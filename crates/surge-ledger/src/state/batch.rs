@@ -57,8 +57,9 @@ impl LedgerBatch {
             self.evaluate_transaction(transaction, |reference| self.get_output(reference))?;
         if let Some(stake) = stake {
             self.state.stake = stake;
+            self.diff.has_stake_actions = true;
         }
-        self.diff.push(transaction, spent);
+        self.diff.push(transaction.into(), spent);
         Ok(())
     }
 
@@ -75,10 +76,7 @@ impl LedgerBatch {
 
     /// Returns the output at `reference` if it is unspent after the transactions applied so far.
     pub fn get_output(&self, reference: &OutputReference) -> Option<Output> {
-        self.diff
-            .get_effect(reference)
-            .unwrap_or_else(|| self.view.get_output(reference))
-            .cloned()
+        self.view.get_output_after(&self.diff, reference).cloned()
     }
 
     /// The ids of the transactions applied so far.

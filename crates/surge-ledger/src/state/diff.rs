@@ -9,7 +9,8 @@ use indexmap::{IndexMap, IndexSet};
 use surge_crypto::LatticeHash;
 
 use super::filter::ReferenceFilter;
-use crate::{Coin, Credential, Output, OutputReference, TransactionId, VerifiedTransaction};
+use crate::write_set::TransactionWrites;
+use crate::{Coin, Credential, Output, OutputReference, TransactionId};
 
 /// Transaction ids in ledger order.
 pub type TransactionIdSet = IndexSet<TransactionId, RandomState>;
@@ -114,13 +115,13 @@ impl LedgerDiff {
     }
 
     /// Appends a valid `transaction`, whose inputs resolve to `spent`.
-    pub(super) fn push(&mut self, transaction: &VerifiedTransaction, spent: Vec<Output>) {
-        for reference in transaction.reference_inputs() {
+    pub(super) fn push(&mut self, transaction: TransactionWrites, spent: Vec<Output>) {
+        for reference in transaction.reference_inputs {
             if self.find_output_index(reference).is_none() {
                 self.reads.insert(*reference);
             }
         }
-        for (reference, output) in transaction.inputs().iter().zip(spent) {
+        for (reference, output) in transaction.inputs.iter().zip(spent) {
             let own_output = self
                 .find_output_index(reference)
                 .and_then(|index| self.outputs[index].take());
@@ -129,12 +130,11 @@ impl LedgerDiff {
             self.spent_outputs
                 .push(own_output.is_none().then_some(output));
         }
-        self.transaction_ids.insert(transaction.id());
+        self.transaction_ids.insert(transaction.id);
         self.outputs
-            .extend(transaction.outputs().iter().cloned().map(Some));
+            .extend(transaction.outputs.iter().cloned().map(Some));
         self.output_ends.push(self.outputs.len() as u32);
-        self.fees += transaction.fee();
-        self.has_stake_actions |= transaction.is_ranking_block_only();
+        self.fees += transaction.fee;
     }
 
     /// Computes the totals of the net change and releases spare capacity.

@@ -1,6 +1,7 @@
 //! Immutable ledger states that share structure, so that a rollback is dropping a value.
 
 mod batch;
+mod certified;
 mod diff;
 mod filter;
 mod summary;

@@ -1,5 +1,7 @@
 //! The UTxO set as a persistent map below a chain of shared diffs.
 
+use std::iter;
+use std::ops::Bound;
 use std::sync::Arc;
 
 use imbl::OrdMap;
@@ -8,7 +10,7 @@ use parking_lot::RwLock;
 use super::LedgerDiff;
 use super::diff::OutputTotals;
 use super::filter::FilterKey;
-use crate::{Coin, Credential, Output, OutputReference};
+use crate::{Coin, Credential, Output, OutputReference, TransactionId};
 
 /// A UTxO set without layers. Clones share structure.
 #[derive(Clone, Default)]
@@ -133,6 +135,26 @@ impl UtxoView {
             .filter(|diff| diff.filter.may_contain(key))
             .find_map(|diff| diff.get_effect(reference))
             .unwrap_or_else(|| self.base.outputs.get(reference))
+    }
+
+    /// Returns the output at `reference` if it is unspent after a further, unsealed `diff`.
+    pub fn get_output_after<'a>(
+        &'a self,
+        diff: &'a LedgerDiff,
+        reference: &OutputReference,
+    ) -> Option<&'a Output> {
+        diff.get_effect(reference)
+            .unwrap_or_else(|| self.get_output(reference))
+    }
+
+    /// Iterates, from `start` upward, over the transactions that have an output below all layers.
+    pub fn iter_base_ids(&self, start: TransactionId) -> impl Iterator<Item = TransactionId> {
+        let mut bound = Bound::Included(start.get_output_reference(0));
+        iter::from_fn(move || {
+            let (reference, _) = self.base.outputs.range((bound, Bound::Unbounded)).next()?;
+            bound = Bound::Excluded(reference.transaction_id.get_output_reference(u16::MAX));
+            Some(reference.transaction_id)
+        })
     }
 
     /// Returns the lovelace in all outputs whose address has the stake `credential`.

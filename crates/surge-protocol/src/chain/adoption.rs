@@ -233,6 +233,6 @@ fn estimate_certificate_cost(commits: &[EbCommit]) -> Duration {
 fn estimate_input_cost(input: &EbInput) -> Duration {
     match input {
         EbInput::Validated(eb) => cost::COMMIT_TRANSACTION * eb.diff.transaction_ids().len() as u32,
-        EbInput::Data(data) => cost::APPLY_TRANSACTION * data.count_transactions() as u32,
+        EbInput::Data(data) => cost::APPLY_TRANSACTION * data.manifest.count_transactions() as u32,
     }
 }

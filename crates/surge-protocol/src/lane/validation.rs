@@ -176,7 +176,7 @@ impl Lane {
         let (config, context) = (self.config.clone(), entry.anchor.context.clone());
         let (id, slot, reference) = (entry.id, entry.slot, entry.announcement.proposal.eb);
         let base_height = entry.anchor.header.height.max(self.view.confirmed.height);
-        let cost = cost::APPLY_TRANSACTION * data.count_transactions() as u32;
+        let cost = cost::APPLY_TRANSACTION * data.manifest.count_transactions() as u32;
         Job::new("validate_eb", JobClass::Lane, cost, move |_| {
             let result =
                 validate_endorser_block(&config, &context, &ledger, slot, &reference, &data);

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use rand::Rng;
 use surge_consensus::{
-    Announcement, BlockBody, EbData, EbProposal, FollowUp, Header, HeaderDraft, Manifest, Timestamp,
+    Announcement, BlockBody, EbData, EbProposal, FollowUp, Header, HeaderDraft, Timestamp,
 };
 use surge_protocol::{
     Event, JobResult, Message, ObjectKey, Output, PeerId, Priority, chain::ChainMessage,
@@ -152,14 +152,12 @@ impl Equivocation {
             return context.create_junk_proposal();
         };
         let entry_count = data.bundles.len() - 1;
-        let manifest = Manifest::new(data.manifest.entries()[..entry_count].to_vec());
-        let key = ObjectKey::Manifest(manifest.hash());
-        self.server.insert_object(key, manifest.bytes().clone());
+        let entries = data.manifest.entries()[..entry_count].to_vec();
+        let shortened = EbData::new(entries, data.bundles[..entry_count].to_vec());
+        let key = ObjectKey::Manifest(shortened.manifest.hash());
+        self.server
+            .insert_object(key, shortened.manifest.bytes().clone());
         objects.push(key);
-        let shortened = EbData {
-            manifest,
-            bundles: data.bundles[..entry_count].to_vec(),
-        };
         EbProposal {
             eb: shortened.get_reference(),
             ..proposal.clone()

@@ -1,7 +1,7 @@
 use std::{mem, sync::Arc};
 
 use surge_consensus::{
-    EbData, EbInput, EbReference, Manifest,
+    EbData, EbInput, EbReference,
     testing::{BlockContent, create_proposal, select_bundles},
 };
 
@@ -161,10 +161,7 @@ fn false_sizes_invalidate_only_the_reference_that_declares_them() {
     let honest = data.get_reference();
     let mut entries = data.manifest.entries().to_vec();
     entries[0].bundle_bytes -= 1;
-    let understated = Arc::new(EbData {
-        manifest: Manifest::new(entries),
-        bundles: data.bundles.clone(),
-    });
+    let understated = Arc::new(EbData::new(entries, data.bundles.clone()));
     let false_references = [
         EbReference {
             manifest_bytes: 1,

@@ -7,8 +7,8 @@ use std::{
 
 use foldhash::HashMap;
 use surge_consensus::{
-    BundleHash, ChainConfig, EbData, EpochContext, MAX_MANIFEST_BYTES, Manifest, ManifestEntry,
-    Parameters, budget,
+    BundleHash, ChainConfig, EbData, EpochContext, MAX_MANIFEST_BYTES, ManifestEntry, Parameters,
+    budget,
 };
 use surge_ledger::{Lane, LedgerBatch, Slot, TransactionError, TransactionId};
 
@@ -21,8 +21,10 @@ use crate::{
     },
 };
 
-/// Upper bound on the encoding of one manifest entry, and of the array header with the first.
+/// Upper bound on the encoding of one manifest entry with its share of a write set hash.
 const MAX_ENTRY_BYTES: u64 = 64;
+/// The same for the first entry, which also brings a whole hash and the array headers.
+const MAX_FIRST_ENTRY_BYTES: u64 = MAX_ENTRY_BYTES + 48;
 
 impl MempoolSnapshot {
     /// Returns an EB that is valid on `pending.ledger` and is charged at most `available_bytes`,
@@ -192,7 +194,8 @@ impl ManifestBuilder<'_> {
             .last()
             .is_some_and(|last| last.shares_entry_with(&position))
         {
-            sizes.manifest_bytes += MAX_ENTRY_BYTES;
+            sizes.manifest_bytes =
+                MAX_FIRST_ENTRY_BYTES.max(sizes.manifest_bytes + MAX_ENTRY_BYTES);
         }
         sizes.bundle_bytes += added_bytes;
         if !self.paid.contains(&bundle.hash()) {
@@ -248,9 +251,6 @@ impl ManifestBuilder<'_> {
                 )
             })
             .unzip();
-        (!entries.is_empty()).then(|| EbData {
-            manifest: Manifest::new(entries),
-            bundles,
-        })
+        (!entries.is_empty()).then(|| EbData::new(entries, bundles))
     }
 }

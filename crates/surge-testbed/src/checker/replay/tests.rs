@@ -41,7 +41,7 @@ fn create_bundle(network: &TestNetwork, fund_index: usize) -> Bundle {
 }
 
 fn create_manifest(bundle: &Bundle) -> Manifest {
-    Manifest::new(vec![ManifestEntry::new(bundle, [0])])
+    Manifest::new(vec![ManifestEntry::new(bundle, [0])], Vec::new())
 }
 
 fn create_proposal(bundle: &Bundle) -> EbProposal {

@@ -1,0 +1,157 @@
+//! Expands an untrusted segment with the help of the UTxO set, and checks its hash.
+
+use foldhash::HashMap;
+use surge_crypto::{Hash32, codec};
+
+use super::encoding::{ID_PREFIX_BYTES, PackedOutput, PackedSegment, WriteSetForm};
+use super::{TransactionWrites, hash_writes};
+use crate::{Coin, Credential, Output, OutputReference, TransactionId};
+
+/// Bound on a segment after decompression.
+const MAX_SEGMENT_BYTES: usize = 512_000;
+
+type IdPrefix = [u8; ID_PREFIX_BYTES];
+
+/// The transaction ids that each abbreviated input of some segments may stand for.
+pub(crate) struct IdIndex(HashMap<IdPrefix, Vec<TransactionId>>);
+
+impl IdIndex {
+    /// Creates an index of the ids in `segments` themselves.
+    pub fn new(segments: &[PackedSegment]) -> Self {
+        let compact = segments
+            .iter()
+            .filter(|segment| segment.form == WriteSetForm::Compact);
+        let prefixes = compact.flat_map(|segment| segment.input_ids.as_chunks().0);
+        let mut index = Self(prefixes.map(|prefix| (*prefix, Vec::new())).collect());
+        index.insert_ids(segments.iter().flat_map(PackedSegment::iter_ids));
+        index
+    }
+
+    /// Adds those of `ids` that an input may stand for.
+    pub fn insert_ids(&mut self, ids: impl Iterator<Item = TransactionId>) {
+        for id in ids {
+            if let Some(candidates) = self.0.get_mut(&id.as_ref()[..ID_PREFIX_BYTES]) {
+                candidates.push(id);
+            }
+        }
+    }
+
+    /// Adds the matching ids of a sorted set. `iter_from` iterates over it from a lower bound.
+    pub fn insert_sorted_ids<I: Iterator<Item = TransactionId>>(
+        &mut self,
+        iter_from: impl Fn(TransactionId) -> I,
+    ) {
+        for (prefix, candidates) in &mut self.0 {
+            let mut lower_bound = Hash32::default();
+            lower_bound.0[..ID_PREFIX_BYTES].copy_from_slice(prefix);
+            let ids = iter_from(TransactionId(lower_bound));
+            candidates.extend(ids.take_while(|id| id.as_ref().starts_with(prefix)));
+        }
+    }
+
+    /// Returns the least unspent reference that `id`, which may be a prefix, and `index` describe.
+    fn resolve_input(
+        &self,
+        id: &[u8],
+        index: u16,
+        is_unspent: impl Fn(&OutputReference) -> bool,
+    ) -> Option<OutputReference> {
+        if let Ok(id) = id.try_into() {
+            return Some(TransactionId(Hash32(id)).get_output_reference(index));
+        }
+        let candidates = self.0.get(id)?.iter();
+        candidates
+            .map(|id| id.get_output_reference(index))
+            .filter(is_unspent)
+            .min()
+    }
+}
+
+/// The owned form of [`TransactionWrites`].
+pub(crate) struct ExpandedTransaction {
+    id: TransactionId,
+    fee: Coin,
+    inputs: Vec<OutputReference>,
+    reference_inputs: Vec<OutputReference>,
+    outputs: Vec<Output>,
+}
+
+impl ExpandedTransaction {
+    pub fn as_writes(&self) -> TransactionWrites<'_> {
+        TransactionWrites {
+            id: self.id,
+            fee: self.fee,
+            inputs: &self.inputs,
+            reference_inputs: &self.reference_inputs,
+            outputs: &self.outputs,
+        }
+    }
+}
+
+/// Returns `None` unless `bytes` is a well-formed segment.
+pub(crate) fn decode_segment(bytes: &[u8]) -> Option<PackedSegment> {
+    codec::decode(&zstd::bulk::decompress(bytes, MAX_SEGMENT_BYTES).ok()?).ok()
+}
+
+impl PackedSegment {
+    fn iter_ids(&self) -> impl Iterator<Item = TransactionId> {
+        self.ids
+            .as_chunks()
+            .0
+            .iter()
+            .map(|id| TransactionId(Hash32(*id)))
+    }
+
+    /// Returns the transactions if they have `expected_hash`. `get_output` reads the UTxO set
+    /// before the segment.
+    pub fn expand<'a>(
+        &self,
+        expected_hash: Hash32,
+        id_index: &IdIndex,
+        get_output: impl Fn(&OutputReference) -> Option<&'a Output>,
+    ) -> Option<Vec<ExpandedTransaction>> {
+        let mut input_ids = self.input_ids.chunks_exact(self.form.get_input_id_bytes());
+        let mut created: HashMap<OutputReference, Output> = HashMap::default();
+        let mut transactions = Vec::new();
+        for (id, packed) in self.iter_ids().zip(&self.transactions) {
+            let get_output =
+                |input: &OutputReference| created.get(input).or_else(|| get_output(input));
+            let mut resolve_inputs = |indexes: &[u16]| -> Option<Vec<_>> {
+                let is_unspent = |input: &OutputReference| get_output(input).is_some();
+                let resolve_input =
+                    |&index| id_index.resolve_input(input_ids.next()?, index, is_unspent);
+                indexes.iter().map(resolve_input).collect()
+            };
+            let inputs = resolve_inputs(&packed.input_indexes)?;
+            let reference_inputs = resolve_inputs(&packed.reference_input_indexes)?;
+            let owner = inputs
+                .first()
+                .and_then(get_output)
+                .map(Output::payment_credential);
+            let outputs = packed.outputs.iter().map(|output| output.expand(owner));
+            let outputs: Vec<_> = outputs.collect::<Option<_>>()?;
+            created.extend(id.enumerate_outputs(outputs.iter().cloned()));
+            transactions.push(ExpandedTransaction {
+                id,
+                fee: packed.fee,
+                inputs,
+                reference_inputs,
+                outputs,
+            });
+        }
+        let hash = hash_writes(transactions.iter().map(ExpandedTransaction::as_writes));
+        (hash == expected_hash).then_some(transactions)
+    }
+}
+
+impl PackedOutput {
+    fn expand(&self, owner: Option<Credential>) -> Option<Output> {
+        match (&self.tail, owner) {
+            (None, _) => Output::from_bytes(&self.head).ok(),
+            (Some(tail), Some(Credential::Key(key_hash))) => {
+                Output::from_bytes(&[&self.head[..], &key_hash.0, tail].concat()).ok()
+            }
+            _ => None,
+        }
+    }
+}
