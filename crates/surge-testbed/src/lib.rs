@@ -8,6 +8,7 @@ pub mod driver;
 pub mod faulty;
 pub mod hosts;
 pub mod key_file;
+pub mod metric_series;
 pub mod network;
 pub mod process;
 pub mod record;

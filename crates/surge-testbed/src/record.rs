@@ -11,7 +11,7 @@ use surge_ledger::TransactionId;
 pub use surge_node::api::types::BlockPoint;
 use surge_node::api::types::{Inclusion, TransactionStatus};
 
-use crate::{scenario::FaultKind, workload::RowKind};
+use crate::{metric_series::MetricSeries, scenario::FaultKind, workload::RowKind};
 
 /// Milliseconds since the start of slot 0, on the observer's clock.
 pub type RunTime = u32;
@@ -110,6 +110,9 @@ pub enum Answer {
     Unavailable,
     /// The connection failed or timed out. The node may have admitted the transaction.
     NoResponse,
+    /// The transaction landed, but the record of the host that sent it is lost. The attempt names
+    /// the node on which another host saw it land, and has the scheduled time.
+    Unrecorded,
 }
 
 /// The position of a transaction on a chain.
@@ -171,6 +174,10 @@ pub struct NodeRecord {
     pub events: Vec<NodeEvent>,
     /// In order of time, one per [`SAMPLE_INTERVAL`](crate::client::SAMPLE_INTERVAL).
     pub samples: Vec<CounterSample>,
+    /// Empty in a simulation.
+    pub metrics: MetricSeries,
+    /// The time from which nothing is known, if the record of the node's host is incomplete.
+    pub truncated_at_ms: Option<RunTime>,
 }
 
 /// One observation of a node.

@@ -40,13 +40,19 @@ pub enum HostsCommand {
         #[arg(long, value_name = "FILE")]
         record_file: PathBuf,
     },
-    /// Prints one line on the progress of this host's load.
-    Status(HostDirectory),
+    /// Prints one line that names this host's problems, or nothing if it is healthy.
+    Status {
+        #[command(flatten)]
+        host: HostDirectory,
+        /// Also prints the progress of the load.
+        #[arg(long)]
+        verbose: bool,
+    },
     /// Merges the records of all hosts, checks the promises and writes the report.
     Merge {
         #[command(flatten)]
         deployment: DeploymentOptions,
-        /// The record file of each host.
+        /// The record files. Of several from one host, the newest counts.
         #[arg(required = true)]
         records: Vec<PathBuf>,
         /// When a fault was really injected, in Unix seconds. Repeat it for each fault.
@@ -61,7 +67,7 @@ pub enum HostsCommand {
 pub struct DeploymentOptions {
     /// A TOML scenario.
     scenario: PathBuf,
-    /// CSV with the columns address and region, and optionally node_count and first_port.
+    /// CSV with the columns address and region, and optionally node_count, first_port and heartbeat_port.
     #[arg(long, value_name = "FILE")]
     hosts: PathBuf,
     #[command(flatten)]
@@ -131,7 +137,12 @@ impl HostsCommand {
                     create_progress_printer(),
                 ))?;
             }
-            Self::Status(host) => println!("{}", hosts::read_status(&host.dir)?),
+            Self::Status { host, verbose } => {
+                let status = hosts::read_status(&host.dir, verbose)?;
+                if !status.is_empty() {
+                    println!("{status}");
+                }
+            }
             Self::Merge {
                 deployment,
                 records,

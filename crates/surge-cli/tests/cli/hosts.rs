@@ -18,17 +18,21 @@ fn records_merge_after_a_host_restarts() {
         "scenario.toml",
         &format!("{FAST_CHAIN}phases = [{{ duration_s = 25, tx_per_s = 40 }}]\n{fault}"),
     );
-    let endpoints = allocate_loopback_endpoints([0, 0, 1].into_iter()).unwrap();
-    let lines = endpoints.iter().map(|endpoint| {
+    let endpoints = allocate_loopback_endpoints([0, 0, 0, 0, 1, 1].into_iter()).unwrap();
+    let lines = endpoints.as_chunks().0.iter().map(|[node, load]| {
         format!(
-            "127.0.0.1,{},{}\n",
-            endpoint.region,
-            endpoint.address.port()
+            "127.0.0.1,{},{},{}\n",
+            node.region,
+            node.address.port(),
+            load.address.port()
         )
     });
     workspace.write_file(
         "hosts.csv",
-        &format!("address,region,first_port\n{}", lines.collect::<String>()),
+        &format!(
+            "address,region,first_port,heartbeat_port\n{}",
+            lines.collect::<String>()
+        ),
     );
 
     let start_time_s = get_unix_time_s() + 1;
@@ -72,13 +76,16 @@ fn records_merge_after_a_host_restarts() {
         [1_000; 2]
     );
     assert!(report["latency_s"]["max"].is_number());
+    assert!(report["failover_count"].as_u64().unwrap() > 0);
 
     assert!(
         workspace
             .run(merge, 1)
             .contains("hosts [2] are missing or incomplete")
     );
-    assert!(workspace.read_json("out/report.json")["latency_s"]["max"].is_null());
+    let report = workspace.read_json("out/report.json");
+    assert_eq!(report["truncated_nodes"], serde_json::json!([2]));
+    assert!(report["witnessed_count"].as_u64().unwrap() > 0);
     assert!(
         workspace
             .run(&format!("{merge} --seed 2"), 2)

@@ -8,7 +8,7 @@ use tokio::task::spawn_blocking;
 
 use crate::{
     driver::RunClock,
-    process::{Endpoint, NodeProcess, write_json},
+    process::{Endpoint, NodeProcess},
     record::FaultRecord,
     scenario::FaultKind,
 };
@@ -120,15 +120,9 @@ impl<'a> FaultInjector<'a> {
 
     fn write_partitions(&self) -> Result<()> {
         for (node, process) in self.nodes.iter().enumerate() {
-            let is_cut_off = |peer: &usize| {
-                let mut partitions = self
-                    .iter_active()
-                    .filter(|fault| fault.kind == FaultKind::Partition);
-                partitions.any(|fault| fault.nodes.contains(&node) != fault.nodes.contains(peer))
-            };
-            let peers = (0..self.nodes.len()).filter(is_cut_off);
-            let addresses: Vec<_> = peers.map(|peer| self.endpoints[peer].address).collect();
-            write_json(&process.files.partition_file, &addresses)?;
+            process
+                .files
+                .write_partition(node, self.endpoints, self.iter_active())?;
         }
         Ok(())
     }

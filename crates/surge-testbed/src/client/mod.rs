@@ -3,13 +3,16 @@
 //! The HTTP driver and the simulator both feed a [`Client`], so they share its rules:
 //!
 //! - `submission`: where a transaction goes, and when it is retried or refused.
+//! - `prepared`: what differs when several hosts hold a load that was signed in advance.
 //! - `chain`: which chain wins, and where each transaction lands on it.
 //! - `status`: which statuses are queried, and when the run has drained.
 //! - `outcome`: what counts as landed, refused or expired, and with what latency.
 
 mod chain;
+mod health;
 mod node;
 mod outcome;
+mod prepared;
 mod progress;
 mod status;
 mod storage;
@@ -27,6 +30,7 @@ use surge_consensus::BlockHash;
 use surge_ledger::TransactionId;
 
 use crate::{
+    metric_series::MetricValues,
     network::NetworkPlan,
     record::{
         ChainBlock, CounterSample, FaultRecord, Mode, NodeEvent, RowRecord, RunRecord, RunTime,
@@ -35,6 +39,7 @@ use crate::{
 };
 pub use chain::BlockContents;
 use chain::ObservedBlock;
+pub use health::Health;
 pub use node::NodeView;
 use node::ObservedNode;
 pub use outcome::{Outcome, Timeline};
@@ -45,8 +50,12 @@ pub use submission::{SubmitRequest, iter_failover_order};
 
 /// Time after which a request without an answer counts as `Answer::NoResponse`.
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// The latency within which a row counts as on time.
+pub const TARGET_LATENCY_MS: RunTime = 60_000;
 /// Period at which a driver calls [`Client::add_sample`] for each node.
 pub const SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
+/// Period at which a driver calls [`Client::add_metrics`]. A multiple of [`SAMPLE_INTERVAL`].
+pub const METRICS_INTERVAL: Duration = Duration::from_secs(30);
 
 /// Indexes of a row in `Client::rows` and of a submission in that row. Sorts in order of sending.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -57,9 +66,10 @@ struct SubmissionKey {
 
 /// The clients of one run, and what they have observed.
 pub struct Client {
-    /// For a load that was prepared in advance: later rows spend the outputs of a refused row, so it
-    /// is sent until a node admits it. It still counts as refused.
-    pub resends_refused_rows: bool,
+    /// For a load that was prepared in advance: the first entry nodes of the rows that this host
+    /// sends. Later rows spend the outputs of a refused row, so it is sent until a node admits it.
+    /// It still counts as refused.
+    pub active_entry_nodes: Option<BTreeSet<usize>>,
     rows: Vec<RowRecord>,
     rows_by_transaction: HashMap<TransactionId, u32>,
     nodes: Vec<ObservedNode>,
@@ -99,7 +109,7 @@ impl Client {
             unanswered_request_count: 0,
             refusals: VecDeque::new(),
             refused_count: 0,
-            resends_refused_rows: false,
+            active_entry_nodes: None,
             blocks: HashMap::new(),
             chain: Vec::new(),
             status_queries: VecDeque::new(),
@@ -132,6 +142,11 @@ impl Client {
     /// Records the counters of the current process of `node`.
     pub fn add_sample(&mut self, node: usize, sample: CounterSample) {
         self.nodes[node].add_sample(sample);
+    }
+
+    /// Records the metrics of the current process of `node`.
+    pub fn add_metrics(&mut self, node: usize, at_ms: RunTime, values: &MetricValues) {
+        self.nodes[node].record.metrics.add_sample(at_ms, values);
     }
 
     /// Ends the run at `now`. The record has the scheduled times of the faults.

@@ -2,6 +2,7 @@
 
 use serde::Serialize;
 
+use super::submission::has_stayed_invalid;
 use crate::record::{
     Answer, BlockPoint, NodeEventKind, NodeRecord, ReportedStatus, RowRecord, RunRecord, RunTime,
     Submission,
@@ -19,6 +20,8 @@ pub enum Outcome {
     Expired,
     /// Admitted, but neither landed nor expired when the run ended.
     Unresolved,
+    /// No record has an answer to it, or shows that it landed.
+    Unrecorded,
 }
 
 impl Outcome {
@@ -28,7 +31,7 @@ impl Outcome {
             .submissions
             .iter()
             .flat_map(|submission| &submission.attempts);
-        if was_overloaded(row) {
+        if was_refused(row) {
             Self::Refused
         } else if row
             .submissions
@@ -36,6 +39,8 @@ impl Outcome {
             .any(|submission| submission.landing.is_some())
         {
             Self::Landed
+        } else if attempts.clone().next().is_none() {
+            Self::Unrecorded
         } else if !row.submissions.iter().any(Submission::is_admitted) {
             Self::Refused
         } else if attempts
@@ -48,13 +53,13 @@ impl Outcome {
     }
 }
 
-/// Returns whether every transaction of `row` got a 425 before any node admitted it.
-fn was_overloaded(row: &RowRecord) -> bool {
+/// Returns whether every transaction of `row` was refused before any node admitted it.
+pub(super) fn was_refused(row: &RowRecord) -> bool {
     row.submissions.iter().all(|submission| {
-        let answers = submission.attempts.iter().map(|attempt| attempt.answer);
-        answers
-            .take_while(|&answer| answer != Answer::Admitted)
-            .any(|answer| answer == Answer::Overloaded)
+        let attempts = submission.attempts.iter();
+        attempts
+            .take_while(|attempt| attempt.answer != Answer::Admitted)
+            .any(|attempt| attempt.answer == Answer::Overloaded || has_stayed_invalid(attempt))
     })
 }
 
@@ -122,7 +127,7 @@ impl Timeline {
 }
 
 fn compute_latency_ms(times: &BlockTimes, row: &RowRecord) -> Option<RunTime> {
-    if was_overloaded(row) {
+    if was_refused(row) {
         return None;
     }
     let get_report_time = |submission: &Submission| {

@@ -92,7 +92,10 @@ impl Client {
     /// honest node has confirmed all that landed, or the drain's deadline has passed.
     pub fn is_drained(&self, now: RunTime) -> bool {
         let is_idle = self.requests.is_empty()
-            && self.retry_queue.is_empty()
+            && self
+                .retry_queue
+                .iter()
+                .all(|&key| self.is_retry_deferred(key, now))
             && self.unanswered_request_count == 0;
         now >= self.drain.deadline_ms
             || (is_idle && !self.drain.has_unresolved_transactions && self.is_load_confirmed())

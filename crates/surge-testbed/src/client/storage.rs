@@ -3,10 +3,12 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::{Client, ObservedBlock, submission::create_row};
+use super::{Client, METRICS_INTERVAL, ObservedBlock, SAMPLE_INTERVAL, submission::create_row};
 use crate::{
+    network::LOAD_START_MS,
     record::{
-        Attempt, ChainBlock, Landing, NodeRecord, ReportedStatus, RowRecord, RunTime, StatusSample,
+        Attempt, ChainBlock, CounterSample, Landing, NodeRecord, ReportedStatus, RowRecord,
+        RunTime, StatusSample, convert_to_run_time,
     },
     workload::LoadItem,
 };
@@ -93,6 +95,9 @@ impl StoredRow {
 impl StoredHistory {
     /// Drops the incompressible detail on which no latency or promise depends.
     pub fn reduce(&mut self) {
+        for (_, node) in &mut self.nodes {
+            node.samples = reduce_samples(&node.samples);
+        }
         self.rows
             .iter_mut()
             .flat_map(|row| &mut row.0)
@@ -106,6 +111,25 @@ impl StoredHistory {
             index % stride == 0 || (is_unknown && unknown_count <= REDUCED_SAMPLE_COUNT)
         });
     }
+}
+
+/// Keeps the last sample of each interval, with the interval's largest resident set.
+fn reduce_samples(samples: &[CounterSample]) -> Vec<CounterSample> {
+    // An interval ends just after the sample at a multiple of its length from the load's start.
+    let get_interval = |sample: &CounterSample| {
+        let offset_ms = sample
+            .at_ms
+            .saturating_sub(LOAD_START_MS + convert_to_run_time(SAMPLE_INTERVAL / 2));
+        offset_ms.div_ceil(convert_to_run_time(METRICS_INTERVAL))
+    };
+    let intervals = samples.chunk_by(|left, right| get_interval(left) == get_interval(right));
+    let reduce_interval = |samples: &[CounterSample]| {
+        Some(CounterSample {
+            peak_rss_bytes: samples.iter().map(|sample| sample.peak_rss_bytes).max()?,
+            ..samples.last()?.clone()
+        })
+    };
+    intervals.filter_map(reduce_interval).collect()
 }
 
 impl Client {

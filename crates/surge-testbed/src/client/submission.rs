@@ -28,7 +28,7 @@ pub(super) const INVALID_RETRY_MS: RunTime = 45_000;
 /// Age after which a transaction is never sent again. It bounds the clients' memory.
 const MAX_RESEND_AGE_MS: RunTime = 600_000;
 /// Depth on its own node at which a client stops watching over a transaction.
-const SETTLED_DEPTH: usize = 3;
+pub(super) const SETTLED_DEPTH: usize = 3;
 /// Upper bounds on one retry request.
 const MAX_BATCH_COUNT: usize = surge_node::api::types::MAX_SUBMIT_BATCH_COUNT;
 const MAX_BATCH_BYTES: usize = 500_000;
@@ -67,6 +67,11 @@ pub fn iter_failover_order(entry_node: usize, node_count: usize) -> impl Iterato
         .find(|&stride| num_integer::gcd(stride, node_count) == 1)
         .unwrap_or(1);
     (0..node_count).map(move |step| (entry_node + step * stride) % node_count)
+}
+
+/// Whether a node has answered 400 for so long that the row counts as refused.
+pub(super) fn has_stayed_invalid(attempt: &Attempt) -> bool {
+    attempt.answer == Answer::Invalid && attempt.answered_ms >= attempt.sent_ms + INVALID_RETRY_MS
 }
 
 /// Returns the record of `item` before anything was sent.
@@ -179,10 +184,10 @@ impl Client {
             return;
         };
         let should_retry = match attempt.answer {
-            Answer::Admitted => return,
+            Answer::Admitted | Answer::Unrecorded => return,
             Answer::Unavailable | Answer::NoResponse => true,
-            Answer::Invalid => attempt.answered_ms < attempt.sent_ms + INVALID_RETRY_MS,
-            Answer::Overloaded => submission.is_admitted() || self.resends_refused_rows,
+            Answer::Invalid => !has_stayed_invalid(attempt) || self.is_prepared(),
+            Answer::Overloaded => submission.is_admitted() || self.is_prepared(),
         };
         if should_retry {
             self.retry_queue.insert(key);
@@ -206,10 +211,13 @@ impl Client {
     }
 
     /// Returns the first available node from `entry_node` on. All clients of one node choose the
-    /// same substitute, so a transaction follows its pending parent.
+    /// same substitute, so a transaction follows its pending parent. A host of a prepared load
+    /// prefers its own nodes, because requests to others share the link with peer traffic.
     fn select_node(&self, entry_node: usize, now: RunTime) -> Option<usize> {
-        let mut candidates = iter_failover_order(entry_node, self.nodes.len());
-        candidates.find(|&node| self.nodes[node].is_available(now))
+        let iter_nodes = || iter_failover_order(entry_node, self.nodes.len());
+        let find_local_node = || iter_nodes().find(|&node| self.is_node_serving(node, now));
+        let local_node = self.is_prepared().then(find_local_node).flatten();
+        local_node.or_else(|| iter_nodes().find(|&node| self.nodes[node].is_available(now)))
     }
 
     /// Returns the depth at which the node that admitted `submission` last reports it included.
@@ -248,8 +256,10 @@ impl Client {
         let mut open_transactions = std::mem::take(&mut self.open_transactions);
         open_transactions.retain(|key, _| {
             let row = &self.rows[key.row as usize];
-            let is_settled =
-                |submission| self.get_reported_depth(submission) >= Some(SETTLED_DEPTH);
+            let is_settled = |submission| {
+                self.get_reported_depth(submission) >= Some(SETTLED_DEPTH)
+                    || self.is_settled_by_any_host(submission)
+            };
             now < row.scheduled_ms + MAX_RESEND_AGE_MS && !row.submissions.iter().any(is_settled)
         });
         self.open_transactions = open_transactions;
@@ -264,6 +274,9 @@ impl Client {
             let Some(bytes) = self.open_transactions.get(key) else {
                 return false;
             };
+            if self.is_retry_deferred(*key, now) {
+                return true;
+            }
             let entry_node = usize::from(key.get(&self.rows).entry_node);
             let substitute = *substitutes
                 .entry(entry_node)

@@ -305,3 +305,66 @@ fn convergence_ends_when_the_node_has_the_common_tip() {
     assert_eq!(chain.max_convergence_s, Some(4.0));
     assert_eq!(chain.block_adoption_s.max, Some(0.1));
 }
+
+impl Fixture {
+    fn set_active_entry_nodes(&mut self, nodes: &[usize]) {
+        self.client.active_entry_nodes = Some(nodes.iter().copied().collect());
+    }
+}
+
+#[test]
+fn backup_sends_in_order_the_rows_that_have_not_settled() {
+    let mut fixture = Fixture::new();
+    fixture.set_active_entry_nodes(&[]);
+    (0..3).for_each(|row| {
+        fixture
+            .client
+            .start_or_queue_row(create_item(row), fixture.now)
+    });
+    fixture.add_block(&[0, 1, 2], 1, &[0]);
+    for height in 2..=4 {
+        fixture.add_block(&[0, 1, 2], height, &[]);
+    }
+    fixture.advance_time(1_000);
+    assert_eq!(fixture.answer_requests(Answer::Admitted), []);
+    fixture.set_active_entry_nodes(&[0]);
+    fixture.advance_time(1_000);
+    assert_eq!(fixture.answer_requests(Answer::Admitted), [(0, vec![1, 2])]);
+}
+
+#[test]
+fn refused_prepared_row_is_sent_until_admitted_and_stays_a_miss() {
+    for answer in [Answer::Overloaded, Answer::Invalid] {
+        let mut fixture = Fixture::new();
+        fixture.set_active_entry_nodes(&[0]);
+        fixture.submit_row(0, answer);
+        fixture.advance_time(INVALID_RETRY_MS);
+        fixture.answer_requests(answer);
+        fixture.advance_time(prepared::SLOW_RETRY_INTERVAL_MS);
+        assert_eq!(fixture.answer_requests(Answer::Admitted), [(0, vec![0])]);
+        assert_eq!(
+            fixture
+                .client
+                .measure_health(fixture.now, 0..1)
+                .refused_count,
+            1
+        );
+        fixture.add_block(&[0], 1, &[0]);
+        let load = fixture.create_report().load;
+        assert_eq!((load.refused_count, load.latency_s.p50), (1, None));
+    }
+}
+
+#[test]
+fn prepared_backlog_has_a_bounded_number_of_requests() {
+    let mut fixture = Fixture::new();
+    fixture.set_active_entry_nodes(&[0]);
+    (0..5_000).for_each(|_| {
+        fixture
+            .client
+            .start_or_queue_row(create_item(0), fixture.now)
+    });
+    fixture.advance_time(1_000);
+    let requests = std::iter::from_fn(|| fixture.client.poll_request(fixture.now));
+    assert_eq!(requests.count(), prepared::MAX_UNANSWERED_REQUEST_COUNT + 1);
+}

@@ -6,6 +6,7 @@ mod api;
 mod clock;
 mod cpu;
 mod generator;
+mod metrics;
 mod observer;
 
 use std::{collections::VecDeque, time::Duration};
@@ -21,6 +22,7 @@ use tokio::{
 
 use crate::{
     client::{BlockContents, Client, StatusQuery, StoredRow, SubmitRequest},
+    metric_series::MetricValues,
     record::{Answer, CounterSample, NodeEvent, ReportedStatus},
     workload::LoadItem,
 };
@@ -44,6 +46,7 @@ enum Input {
     Statuses(StatusQuery, Vec<ReportedStatus>),
     NodeEvent(usize, NodeEvent),
     Sample(usize, CounterSample),
+    Metrics(usize, MetricValues),
     BlockContents(BlockHash, BlockContents),
 }
 
@@ -114,6 +117,12 @@ impl HttpDriver {
 
     /// Runs the client for about one second.
     pub async fn run_until_tick(&mut self) {
+        self.wait_for_tick().await;
+        self.handle_tick();
+    }
+
+    /// Handles inputs until [`Self::handle_tick`] is due.
+    pub async fn wait_for_tick(&mut self) {
         loop {
             tokio::select! {
                 Some(input) = self.inputs.recv() => self.handle_input(input),
@@ -122,6 +131,10 @@ impl HttpDriver {
             }
             self.send_requests();
         }
+    }
+
+    /// Advances the client's timers.
+    pub fn handle_tick(&mut self) {
         self.client.handle_tick(self.clock.now());
         self.send_requests();
         self.fetch_missing_blocks();
@@ -161,7 +174,7 @@ impl HttpDriver {
         match input {
             Input::Row(item) => match self.stored_rows.pop_front() {
                 Some(stored) => self.client.restore_row(item, stored),
-                None => self.client.start_row(item),
+                None => self.client.start_or_queue_row(item, now),
             },
             Input::GeneratorCaughtUp => self.generator = GeneratorState::Running,
             Input::GeneratorFinished => self.generator = GeneratorState::Finished,
@@ -169,6 +182,7 @@ impl HttpDriver {
             Input::Statuses(query, statuses) => self.client.handle_statuses(now, query, &statuses),
             Input::NodeEvent(node, event) => self.client.handle_node_event(node, event),
             Input::Sample(node, sample) => self.client.add_sample(node, sample),
+            Input::Metrics(node, values) => self.client.add_metrics(node, now, &values),
             Input::BlockContents(hash, contents) => self.client.add_block_contents(hash, contents),
         }
     }

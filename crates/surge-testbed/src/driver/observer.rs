@@ -4,15 +4,14 @@ use std::{pin::pin, time::Duration};
 
 use anyhow::Result;
 use futures_util::TryStreamExt;
-use prometheus_parse::{Scrape, Value};
 use surge_node::api::types::ChainEvent;
 use tokio::{sync::mpsc, time::sleep};
 
-use super::{Input, NodeApi, RunClock};
+use super::{Input, NodeApi, RunClock, metrics};
 use crate::{
-    client::SAMPLE_INTERVAL,
+    client::{METRICS_INTERVAL, SAMPLE_INTERVAL},
     network::LOAD_START_MS,
-    record::{CounterSample, NodeEvent, NodeEventKind, RunTime, convert_to_run_time},
+    record::{NodeEvent, NodeEventKind, convert_to_run_time},
 };
 
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(200);
@@ -84,8 +83,16 @@ impl Observer {
             let remaining = self.clock.get_remaining(sample_ms);
             if !remaining.is_zero() {
                 sleep(remaining).await;
-                if let Ok(sample) = fetch_sample(&self.api, self.clock).await {
+                if let Ok(scrape) = metrics::fetch_metrics(&self.api).await {
+                    let sample = metrics::extract_counters(&scrape, self.clock.now());
                     self.inputs.send(Input::Sample(self.node, sample)).await?;
+                    if sample_ms
+                        .abs_diff(LOAD_START_MS)
+                        .is_multiple_of(convert_to_run_time(METRICS_INTERVAL))
+                    {
+                        let values = metrics::extract_values(&scrape);
+                        self.inputs.send(Input::Metrics(self.node, values)).await?;
+                    }
                 }
             }
             sample_ms += interval_ms;
@@ -111,39 +118,4 @@ fn convert_event(event: ChainEvent) -> (Option<u64>, NodeEventKind) {
             (Some(at_ms), NodeEventKind::Sync { is_synced: synced })
         }
     }
-}
-
-async fn fetch_sample(api: &NodeApi, clock: RunClock) -> Result<CounterSample> {
-    let body = api.get_bytes("/metrics").await?;
-    parse_sample(str::from_utf8(&body)?, clock.now())
-}
-
-fn parse_sample(text: &str, at_ms: RunTime) -> Result<CounterSample> {
-    let mut sample = CounterSample {
-        at_ms,
-        ..CounterSample::default()
-    };
-    for metric in Scrape::parse(text.lines().map(|line| Ok(line.into())))?.samples {
-        let (Value::Counter(value) | Value::Gauge(value)) = metric.value else {
-            continue;
-        };
-        let count = value as u64;
-        match (
-            metric.metric.as_str(),
-            metric.labels.get("direction"),
-            metric.labels.get("kind"),
-        ) {
-            ("surge_ip_bytes_total", Some("received"), _) => sample.received_ip_bytes = count,
-            ("surge_ip_bytes_total", Some("sent"), _) => sample.sent_ip_bytes = count,
-            ("surge_message_bytes_total", Some("received"), Some(kind)) => {
-                sample.received_bytes_by_kind.insert(kind.into(), count);
-            }
-            ("surge_ebs_announced_total", ..) => sample.announced_eb_count = count,
-            ("surge_ebs_certified_total", ..) => sample.certified_eb_count = count,
-            ("process_cpu_seconds_total", ..) => sample.cpu_ms = (value * 1_000.0) as u64,
-            ("process_resident_memory_bytes", ..) => sample.peak_rss_bytes = count,
-            _ => {}
-        }
-    }
-    Ok(sample)
 }

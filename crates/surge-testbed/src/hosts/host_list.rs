@@ -1,9 +1,9 @@
-//! The host list: CSV with the columns `address` and `region`, and optionally `node_count` and
-//! `first_port`. Hosts and their nodes are numbered in the order of the lines.
+//! The host list: CSV with the columns `address` and `region`, and optionally `node_count`,
+//! `first_port` and `heartbeat_port`. Hosts and their nodes are numbered in the order of the lines.
 
 use std::{
-    net::{IpAddr, ToSocketAddrs},
-    num::NonZeroU8,
+    net::{IpAddr, SocketAddr, ToSocketAddrs},
+    num::{NonZeroU8, NonZeroU16},
     ops::Range,
     path::Path,
 };
@@ -15,6 +15,7 @@ use serde::Deserialize;
 use crate::{csv_input::read_rows, process::Endpoint};
 
 const DEFAULT_FIRST_PORT: u16 = 3001;
+const DEFAULT_HEARTBEAT_PORT: u16 = 3000;
 
 #[derive(Clone, Debug, Deserialize)]
 struct Host {
@@ -24,6 +25,8 @@ struct Host {
     node_count: Option<NonZeroU8>,
     /// Each node uses one port: UDP for its peers and TCP for its API.
     first_port: Option<u16>,
+    /// The UDP port of the load process.
+    heartbeat_port: Option<NonZeroU16>,
 }
 
 impl Host {
@@ -31,12 +34,16 @@ impl Host {
         self.node_count.map_or(1, NonZeroU8::get).into()
     }
 
-    fn resolve_endpoints(&self) -> Result<Vec<Endpoint>> {
+    fn resolve_ip(&self) -> Result<IpAddr> {
         let addresses = (self.address.as_str(), 0).to_socket_addrs()?;
-        let ip = addresses
+        addresses
             .map(|address| address.ip())
             .find(IpAddr::is_ipv4)
-            .context("it has no IPv4 address")?;
+            .context("it has no IPv4 address")
+    }
+
+    fn resolve_endpoints(&self) -> Result<Vec<Endpoint>> {
+        let ip = self.resolve_ip()?;
         let first_port = self.first_port.unwrap_or(DEFAULT_FIRST_PORT);
         let ports = first_port..=u16::MAX;
         ensure!(
@@ -63,7 +70,7 @@ impl HostList {
         read_rows(
             path,
             &["address", "region"],
-            &["node_count", "first_port"],
+            &["node_count", "first_port", "heartbeat_port"],
             |host| {
                 hosts.push(host);
                 Ok(())
@@ -107,6 +114,16 @@ impl HostList {
             .into_iter()
             .map(|index| self.0[index].region)
             .collect()
+    }
+
+    pub(super) fn resolve_heartbeat_addresses(&self) -> Result<Vec<SocketAddr>> {
+        let resolve_host = |host: &Host| {
+            let port = host
+                .heartbeat_port
+                .map_or(DEFAULT_HEARTBEAT_PORT, NonZeroU16::get);
+            Ok((host.resolve_ip()?, port).into())
+        };
+        self.0.iter().map(resolve_host).collect()
     }
 
     pub(super) fn resolve_endpoints(&self) -> Result<Vec<Endpoint>> {

@@ -1,26 +1,30 @@
 //! Sends one host's shard of the load, observes its nodes and saves what it sees.
 
 use std::{
-    fs,
+    collections::BTreeSet,
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result};
+use anyhow::Result;
+use futures_util::TryFutureExt;
 use surge_crypto::Hash32;
 use tokio::task::spawn_blocking;
 
-use super::{Deployment, Shard, ShardMap, record_file::HostRecord};
+use super::{
+    Deployment, failover::Failover, partitions::apply_partitions, record_file::HostRecord,
+    shard::ShardMap, status::HostStatus,
+};
 use crate::{
     client::{Client, Progress},
     driver::{HttpDriver, LoadSource, NodeApi, RunClock},
     process::{self, Endpoint},
-    record::RunTime,
+    record::{NodeEvent, NodeEventKind, RunTime},
 };
 
 /// Under the host's directory: the full record from which a restart resumes, and the status line.
-const STATE_DIRECTORY: &str = "load";
+pub(super) const STATE_DIRECTORY: &str = "load";
 const STATE_FILE: &str = "state";
-const STATUS_FILE: &str = "status.txt";
+const STATUS_INTERVAL_TICKS: usize = 5;
 const SAVE_INTERVAL_MS: RunTime = 5_000;
 /// Saves are further apart by a millisecond per this many rows, which keeps the cost
 /// of saving near 1% of a core.
@@ -40,6 +44,14 @@ pub struct LoadOptions {
     pub record_file: PathBuf,
 }
 
+impl LoadOptions {
+    fn clock(&self) -> RunClock {
+        RunClock {
+            start_time_s: self.start_time_s,
+        }
+    }
+}
+
 /// Runs the host's clients until they have drained. Resumes the state of an earlier process.
 pub async fn run_load(
     deployment: &Deployment,
@@ -49,7 +61,27 @@ pub async fn run_load(
     let state_directory = options.directory.join(STATE_DIRECTORY);
     let _lock = process::lock_directory(&state_directory)?;
     let state_file = state_directory.join(STATE_FILE);
-    let (mut driver, genesis_hash) = start_driver(deployment, options, &state_file)?;
+    let Deployment { plan, hosts } = deployment;
+    let nodes = hosts.get_nodes(options.host_index)?;
+    let shard_map = ShardMap::new(&hosts.list_node_hosts());
+    let mut failover = Failover::bind(
+        hosts,
+        shard_map.clone(),
+        options.host_index,
+        options.clock(),
+    )?;
+    HostStatus::Preparing.write(&options.directory)?;
+    let (mut driver, genesis_hash) = start_driver(deployment, options, &shard_map, &state_file)?;
+    let partitions = apply_partitions(
+        plan.faults.clone(),
+        hosts.resolve_endpoints()?,
+        nodes.clone(),
+        options.directory.clone(),
+        driver.clock,
+    );
+    tokio::spawn(
+        partitions.inspect_err(|error| tracing::error!("cannot apply a partition: {error:#}")),
+    );
     let create_record = |driver: &HttpDriver, is_complete| HostRecord {
         genesis_hash,
         start_time_s: options.start_time_s,
@@ -60,9 +92,15 @@ pub async fn run_load(
         history: driver.client.get_history(),
     };
     let (mut next_save_ms, mut next_export_ms) = (0, 0);
+    let mut status_ticks = (0..STATUS_INTERVAL_TICKS).cycle();
     let mut save = spawn_blocking(|| Ok(()));
     while !driver.is_drained() {
-        driver.run_until_tick().await;
+        driver.wait_for_tick().await;
+        failover.handle_tick(&mut driver.client)?;
+        driver.handle_tick();
+        if status_ticks.next() == Some(0) {
+            HostStatus::measure(&driver, nodes.clone()).write(&options.directory)?;
+        }
         let now = driver.clock.now();
         let progress = driver.client.get_progress(now);
         if now >= next_save_ms && save.is_finished() {
@@ -75,46 +113,24 @@ pub async fn run_load(
                 options.record_file.clone()
             });
             let (record, state_file) = (create_record(&driver, false), state_file.clone());
-            let status = format!(
-                "{progress} | CPU {:.0}%",
-                driver.cpu.get_recent_fraction() * 100.0
-            );
-            save = spawn_blocking(move || {
-                save_record(record, &status, &state_file, record_file.as_deref())
-            });
+            save = spawn_blocking(move || save_record(record, &state_file, record_file.as_deref()));
         }
         on_progress(progress);
     }
     save.await??;
     driver.query_final_statuses().await;
-    let status = format!(
-        "{} | complete",
-        driver.client.get_progress(driver.clock.now())
-    );
     save_record(
         create_record(&driver, true),
-        &status,
         &state_file,
         Some(&options.record_file),
-    )
-}
-
-/// Returns the newest status line of the load in `directory`, with its age.
-pub fn read_status(directory: &Path) -> Result<String> {
-    let path = directory.join(STATE_DIRECTORY).join(STATUS_FILE);
-    let status = fs::read_to_string(&path).with_context(|| {
-        format!(
-            "cannot read {}; `surge hosts load` writes it",
-            path.display()
-        )
-    })?;
-    let age = path.metadata()?.modified()?.elapsed().unwrap_or_default();
-    Ok(format!("{status} | {} s ago", age.as_secs()))
+    )?;
+    HostStatus::Complete.write(&options.directory)
 }
 
 fn start_driver(
     deployment: &Deployment,
     options: &LoadOptions,
+    shard_map: &ShardMap,
     state_file: &Path,
 ) -> Result<(HttpDriver, Hash32)> {
     let Deployment { plan, hosts } = deployment;
@@ -122,39 +138,35 @@ fn start_driver(
     let config = plan.create_genesis(options.start_time_s).build_config()?;
     let genesis_hash = config.genesis_hash;
     let mut client = Client::new(plan);
-    client.resends_refused_rows = true;
+    client.active_entry_nodes = Some(BTreeSet::new());
     let mut stored_rows = Vec::new();
     if state_file.exists() {
         let record = HostRecord::read(state_file)?;
         record.check_genesis(genesis_hash)?;
         stored_rows = client.restore_history(record.history);
+        // The nodes may have failed with the earlier process.
+        let event = NodeEvent {
+            at_ms: options.clock().now(),
+            kind: NodeEventKind::Unreachable,
+        };
+        nodes
+            .clone()
+            .for_each(|node| client.handle_node_event(node, event));
     }
-    let shard = Shard {
-        map: ShardMap::new(hosts.list_node_hosts(), &plan.faults),
-        host_index: options.host_index,
-    };
-    let load = LoadSource::Prepared(shard.prepare_rows(
+    let load = LoadSource::Prepared(shard_map.prepare_rows(
+        options.host_index,
         &plan.workload,
         &config,
         &state_file.with_file_name(format!("rows-{genesis_hash}")),
     )?);
     let apis = NodeApi::connect_all(hosts.resolve_endpoints()?.iter().map(Endpoint::api_url))?;
-    let mut driver = HttpDriver::start(
-        client,
-        RunClock {
-            start_time_s: options.start_time_s,
-        },
-        load,
-        apis,
-        nodes,
-    )?;
+    let mut driver = HttpDriver::start(client, options.clock(), load, apis, nodes)?;
     driver.stored_rows = stored_rows.into();
     Ok((driver, genesis_hash))
 }
 
 fn save_record(
     mut record: HostRecord,
-    status: &str,
     state_file: &Path,
     record_file: Option<&Path>,
 ) -> Result<()> {
@@ -170,5 +182,5 @@ fn save_record(
             },
         )?;
     }
-    Ok(fs::write(state_file.with_file_name(STATUS_FILE), status)?)
+    Ok(())
 }

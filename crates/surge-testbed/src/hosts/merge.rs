@@ -3,15 +3,28 @@
 use std::{collections::BTreeMap, path::PathBuf, str::FromStr};
 
 use anyhow::{Context, Result, ensure};
+use rayon::prelude::*;
 use surge_consensus::ChainConfig;
 
-use super::{Deployment, ShardMap, record_file::HostRecord};
+use super::{
+    Deployment,
+    record_file::HostRecord,
+    shard::{Member, ShardMap},
+};
 use crate::{
     checker::check_history,
+    client::StoredRow,
     driver::RunClock,
     network::{LOAD_START_MS, get_load_start},
-    record::{ChainBlock, FaultRecord, Mode, NodeRecord, RowRecord, RunRecord, RunTime, Violation},
+    record::{
+        Answer, Attempt, ChainBlock, FaultRecord, Mode, NodeRecord, RowRecord, RunRecord, RunTime,
+        Violation,
+    },
+    workload::LoadItem,
 };
+
+/// Share of the hosts whose records may be incomplete. The report names their nodes.
+const MAX_INCOMPLETE_HOST_PERCENT: usize = 2;
 
 /// When a fault was really injected. Its text form is `INDEX=START..END`, in Unix seconds.
 #[derive(Clone, Copy, Debug)]
@@ -44,23 +57,21 @@ impl FromStr for FaultTimes {
 
 /// Reads `record_files` and checks the promises.
 ///
-/// A host whose record is missing or incomplete yields a violation, and
-/// its unrecorded rows count as misses.
+/// Of several records of one host, the newest counts. Rows that no record covers are misses.
 pub fn merge_records(
     deployment: &Deployment,
     record_files: &[PathBuf],
     fault_times: &[FaultTimes],
 ) -> Result<(RunRecord, Vec<Violation>)> {
-    let mut parts = BTreeMap::new();
-    for path in record_files {
-        let part = HostRecord::read(path)?;
-        let index = part.host_index;
-        ensure!(
-            parts.insert(index, part).is_none(),
-            "{} is the second record of host {index}",
-            path.display()
-        );
-    }
+    let mut parts = record_files
+        .par_iter()
+        .map(|path| HostRecord::read(path))
+        .collect::<Result<Vec<_>>>()?;
+    parts.sort_by_key(|part| part.end_ms);
+    let mut parts: BTreeMap<_, _> = parts
+        .into_iter()
+        .map(|part| (part.host_index, part))
+        .collect();
     let longest = parts
         .values()
         .max_by_key(|part| (part.history.chain.len(), part.end_ms))
@@ -97,14 +108,7 @@ pub fn merge_records(
         }
     }
     record.status_samples.sort_by_key(|sample| sample.at_ms);
-    let is_incomplete = |index: &usize| parts.get(index).is_none_or(|part| !part.is_complete);
-    let incomplete_hosts: Vec<_> = (0..deployment.hosts.host_count())
-        .filter(is_incomplete)
-        .collect();
-    let violation = (!incomplete_hosts.is_empty()).then(|| Violation {
-        promise: "complete_record",
-        evidence: format!("the records of hosts {incomplete_hosts:?} are missing or incomplete"),
-    });
+    let violation = mark_incomplete_hosts(deployment, &parts, &mut record.nodes)?;
     record.rows = merge_rows(deployment, &config, parts, &record.chain, record.end_ms);
     let violations = violation
         .into_iter()
@@ -132,7 +136,39 @@ fn apply_fault_times(
     Ok(faults)
 }
 
-/// Generates the load again, and joins each row with its history from the host that sent it.
+/// Marks the nodes of the hosts whose records are missing or incomplete. Returns a violation if
+/// they are too many for the check to be conclusive.
+fn mark_incomplete_hosts(
+    deployment: &Deployment,
+    parts: &BTreeMap<usize, HostRecord>,
+    nodes: &mut [NodeRecord],
+) -> Result<Option<Violation>> {
+    let host_count = deployment.hosts.host_count();
+    let is_incomplete = |host: &usize| parts.get(host).is_none_or(|part| !part.is_complete);
+    let hosts: Vec<_> = (0..host_count).filter(is_incomplete).collect();
+    for &host in &hosts {
+        for node in &mut nodes[deployment.hosts.get_nodes(host)?] {
+            node.truncated_at_ms = Some(parts.get(&host).map_or(0, |part| part.end_ms));
+        }
+    }
+    Ok(
+        (hosts.len() * 100 > host_count * MAX_INCOMPLETE_HOST_PERCENT).then(|| Violation {
+            promise: "complete_record",
+            evidence: format!("the records of hosts {hosts:?} are missing or incomplete"),
+        }),
+    )
+}
+
+/// The rows of one host's record.
+#[derive(Default)]
+struct HostRows {
+    rows: std::vec::IntoIter<StoredRow>,
+    /// Number of blocks that the host's chain shares with the winning chain.
+    common_height: usize,
+    is_complete: bool,
+}
+
+/// Generates the load again, and joins each row with its histories from the hosts that held it.
 fn merge_rows(
     deployment: &Deployment,
     config: &ChainConfig,
@@ -140,33 +176,71 @@ fn merge_rows(
     chain: &[ChainBlock],
     end_ms: RunTime,
 ) -> Vec<RowRecord> {
-    let shard_map = ShardMap::new(deployment.hosts.list_node_hosts(), &deployment.plan.faults);
-    let open_history = |(index, HostRecord { history, .. })| {
-        let common_height = history
-            .chain
-            .iter()
-            .zip(chain)
-            .take_while(|(own, winning)| own == winning)
-            .count();
-        (index, (history.rows.into_iter(), common_height))
+    let shard_map = ShardMap::new(&deployment.hosts.list_node_hosts());
+    let open_part = |(host, part): (usize, HostRecord)| {
+        let blocks = part.history.chain.iter().zip(chain);
+        let rows = HostRows {
+            common_height: blocks.take_while(|(own, winning)| own == winning).count(),
+            rows: part.history.rows.into_iter(),
+            is_complete: part.is_complete,
+        };
+        (host, rows)
     };
-    let mut histories: BTreeMap<usize, _> = parts.into_iter().map(open_history).collect();
+    let mut hosts = parts.into_iter().map(open_part).collect();
     let mut generator = deployment
         .plan
         .workload
         .generate(config, get_load_start(config));
     let offsets_ms = (0..end_ms.saturating_sub(LOAD_START_MS)).step_by(1_000);
     let items = offsets_ms.flat_map(|offset_ms| generator.generate_until(offset_ms.into()));
-    let rows = items.map(|item| {
-        let host = shard_map.get_host(item.offset_ms, item.submissions[0].entry_node);
-        let (stored_rows, common_height) = histories.entry(host).or_default();
-        let mut row = stored_rows.next().unwrap_or_default().into_record(&item);
-        for submission in &mut row.submissions {
-            submission
-                .landing
-                .take_if(|landing| landing.position.height as usize > *common_height);
+    items
+        .map(|item| {
+            merge_row(
+                &item,
+                shard_map.get_group(item.submissions[0].entry_node),
+                &mut hosts,
+            )
+        })
+        .collect()
+}
+
+fn merge_row(
+    item: &LoadItem,
+    group: &[Member],
+    hosts: &mut BTreeMap<usize, HostRows>,
+) -> RowRecord {
+    let mut row = StoredRow::default().into_record(item);
+    let (mut witness_node, mut is_complete) = (None, true);
+    for member in group {
+        let host = hosts.entry(member.host).or_default();
+        is_complete &= host.is_complete;
+        let history = host.rows.next().unwrap_or_default().into_record(item);
+        for (merged, part) in row.submissions.iter_mut().zip(history.submissions) {
+            merged.attempts.extend(part.attempts);
+            if let Some(landing) = part.landing
+                && landing.position.height as usize <= host.common_height
+            {
+                merged.landing = Some(landing);
+                witness_node.get_or_insert(member.node as u16);
+            }
         }
-        row
-    });
-    rows.collect()
+    }
+    for submission in &mut row.submissions {
+        submission.attempts.sort_by_key(|attempt| attempt.sent_ms);
+        // With complete records, a refused transaction that landed is for the checker to report.
+        let has_lost_admission =
+            submission.attempts.is_empty() || !(is_complete || submission.is_admitted());
+        if let Some(node) =
+            witness_node.filter(|_| has_lost_admission && submission.landing.is_some())
+        {
+            submission.attempts.push(Attempt {
+                node,
+                sent_ms: row.scheduled_ms,
+                answered_ms: row.scheduled_ms,
+                answer: Answer::Unrecorded,
+                final_status: None,
+            });
+        }
+    }
+    row
 }

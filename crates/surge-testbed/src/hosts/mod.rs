@@ -1,14 +1,18 @@
 //! Runs a scenario on many hosts, without a coordinator.
 //!
 //! Every host derives the same [`Deployment`] from the scenario and the host list. It writes the
-//! files of its own nodes, sends its [`Shard`] of the load and saves a compact record. The records
+//! files of its own nodes, sends its shard of the load and saves a compact record. The records
 //! merge into the usual report.
 
+mod election;
+mod failover;
 mod host_list;
 mod load;
 mod merge;
+mod partitions;
 mod record_file;
 mod shard;
+mod status;
 
 use std::{fs, path::Path};
 
@@ -21,9 +25,9 @@ use crate::{
     scenario::{MAX_NODE_COUNT, Scenario},
 };
 pub use host_list::HostList;
-pub use load::{LoadOptions, read_status, run_load};
+pub use load::{LoadOptions, run_load};
 pub use merge::{FaultTimes, merge_records};
-pub use shard::{Shard, ShardMap};
+pub use status::read_status;
 
 /// A scenario placed on hosts.
 pub struct Deployment {

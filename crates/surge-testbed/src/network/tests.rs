@@ -1,7 +1,4 @@
-use itertools::Itertools;
-
 use super::*;
-use crate::hosts::ShardMap;
 
 fn create_plan(network: &str, fault: &str, node_regions: Vec<usize>) -> NetworkPlan {
     let text = format!(
@@ -40,18 +37,4 @@ fn stake_fraction_selects_at_least_that_share() {
     assert!((0.26..0.265).contains(&get_faulted_stake_fraction(&plan)));
     let plan = create_plan("node_count = 10", "stake_fraction = 0.3", Vec::new());
     assert_eq!(plan.faults[0].nodes.len(), 3);
-}
-
-#[test]
-fn rows_of_faulted_hosts_move_to_distinct_hosts_around_the_fault_only() {
-    let plan = create_plan("node_count = 20", "nodes = [4, 5, 6, 7]", Vec::new());
-    let shards = ShardMap::new((0..20).collect(), &plan.faults);
-    let list_hosts = |offset_ms| {
-        (4..8)
-            .map(|node| shards.get_host(offset_ms, node))
-            .collect_vec()
-    };
-    assert_eq!(list_hosts(0), [4, 5, 6, 7]);
-    assert_eq!(list_hosts(400_000), [4, 5, 6, 7]);
-    assert!(list_hosts(105_000).into_iter().chain(4..8).all_unique());
 }

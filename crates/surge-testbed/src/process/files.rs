@@ -16,7 +16,7 @@ use surge_node::{DelayGroup, LinkEmulation, NodeConfig, PeerConfig, api::ApiConf
 use crate::{
     network::{NetworkPlan, list_bootstrap_nodes},
     record::FaultRecord,
-    scenario::NetworkSettings,
+    scenario::{FaultKind, NetworkSettings},
 };
 
 const GENESIS_FILE: &str = "genesis.json";
@@ -64,6 +64,26 @@ impl NodeFiles {
             faults_file: directory.join("faults.json"),
             directory,
         }
+    }
+
+    /// Cuts `node` off from the peers on the other side of any partition in `active_faults`.
+    pub fn write_partition<'a>(
+        &self,
+        node: usize,
+        endpoints: &[Endpoint],
+        active_faults: impl Iterator<Item = &'a FaultRecord>,
+    ) -> Result<()> {
+        let partitions = active_faults
+            .filter(|fault| fault.kind == FaultKind::Partition)
+            .collect_vec();
+        let is_cut_off = |peer: &usize| {
+            partitions
+                .iter()
+                .any(|fault| fault.nodes.contains(&node) != fault.nodes.contains(peer))
+        };
+        let peers = (0..endpoints.len()).filter(is_cut_off);
+        let addresses = peers.map(|peer| endpoints[peer].address).collect_vec();
+        write_json(&self.partition_file, &addresses)
     }
 }
 
@@ -178,7 +198,7 @@ impl NetworkLayout<'_> {
 }
 
 /// A host's public address may belong to a NAT gateway, so its node listens on all interfaces.
-fn get_listen_address(public_address: SocketAddr) -> SocketAddr {
+pub fn get_listen_address(public_address: SocketAddr) -> SocketAddr {
     match public_address.ip().is_loopback() {
         true => public_address,
         false => (Ipv4Addr::UNSPECIFIED, public_address.port()).into(),

@@ -8,7 +8,9 @@ use anyhow::Result;
 use tokio::signal::unix::{SignalKind, signal};
 
 pub use child::{NodeProcess, exit_with_parent, log_exits, stop_nodes};
-pub use files::{Endpoint, NetworkLayout, NodeFiles, lock_directory, write_json};
+pub use files::{
+    Endpoint, NetworkLayout, NodeFiles, get_listen_address, lock_directory, write_json,
+};
 pub use ports::allocate_loopback_endpoints;
 
 /// Starts to catch SIGINT and SIGTERM, and returns a future that ends at the first of them.

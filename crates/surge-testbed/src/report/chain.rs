@@ -147,7 +147,9 @@ impl Analysis<'_> {
             let was_offline = self.recoveries[node]
                 .iter()
                 .any(|recovery| recovery.has_delayed(forged_ms, adopted_ms));
-            (is_honest(&self.record.faults, node) && !was_offline)
+            let is_unknown =
+                adopted_ms == RunTime::MAX && self.record.nodes[node].truncated_at_ms.is_some();
+            (is_honest(&self.record.faults, node) && !was_offline && !is_unknown)
                 .then_some((adopted_ms, self.plan.nodes[node].stake))
         };
         let adoptions: Vec<_> = (0..self.plan.nodes.len())
@@ -200,6 +202,9 @@ fn list_recoveries<'a>(
         .map(|fault| Recovery {
             fault,
             converged_ms: find_convergence_ms(plan, record, node, fault.end_ms),
+        })
+        .filter(|recovery| {
+            recovery.converged_ms.is_some() || record.nodes[node].truncated_at_ms.is_none()
         })
         .collect()
 }

@@ -8,11 +8,12 @@ use maud::{DOCTYPE, Markup, PreEscaped, html};
 
 use super::{
     LoadInterval, Report,
-    load::{INTERVAL_MS, TARGET_LATENCY_MS},
+    load::INTERVAL_MS,
     plot::{Plot, Series},
     statistics::convert_to_seconds,
     summary::{format_percent, format_percentile},
 };
+use crate::client::TARGET_LATENCY_MS;
 
 /// The link plot shows this many message kinds: those with the most bytes.
 const PLOTTED_KIND_COUNT: usize = 7;

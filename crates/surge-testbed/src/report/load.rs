@@ -8,15 +8,13 @@ use super::{
     statistics::{compute_ratio, convert_to_load_time_s, convert_to_seconds},
 };
 use crate::{
-    client::{Outcome, Timeline},
+    client::{Outcome, TARGET_LATENCY_MS, Timeline},
     network::{LOAD_START_MS, NetworkPlan},
-    record::{Answer, RowRecord, RunRecord, RunTime},
+    record::{Answer, Attempt, RowRecord, RunRecord, RunTime, Submission},
 };
 
 /// Length of a [`LoadInterval`].
 pub(super) const INTERVAL_MS: RunTime = 10_000;
-/// The latency within which a row counts as on time.
-pub(super) const TARGET_LATENCY_MS: RunTime = 60_000;
 
 /// What became of the load.
 #[derive(Clone, Debug, Serialize)]
@@ -27,6 +25,12 @@ pub struct LoadFigures {
     pub expired_count: usize,
     /// Rows that were still pending when the run ended.
     pub unresolved_count: usize,
+    /// Rows of which no record has an answer or a landing. They are misses.
+    pub unrecorded_count: usize,
+    /// Rows that another host saw land, but whose sender's record is lost.
+    pub witnessed_count: usize,
+    /// Rows that a node other than their entry node admitted.
+    pub failover_count: usize,
     pub landed_bytes: u64,
     pub offered_tx_per_s: f64,
     pub landed_tx_per_s: f64,
@@ -107,6 +111,13 @@ impl LoadFigures {
             refused_count: count_rows(Outcome::Refused),
             expired_count: count_rows(Outcome::Expired),
             unresolved_count: count_rows(Outcome::Unresolved),
+            unrecorded_count: count_rows(Outcome::Unrecorded),
+            witnessed_count: count_rows_with_attempt(rows, |_, attempt| {
+                attempt.answer == Answer::Unrecorded
+            }),
+            failover_count: count_rows_with_attempt(rows, |submission, attempt| {
+                attempt.answer == Answer::Admitted && attempt.node != submission.entry_node
+            }),
             landed_bytes: landed.iter().map(|row| u64::from(row.size_bytes)).sum(),
             offered_tx_per_s: compute_rate(rows.len()),
             landed_tx_per_s: compute_rate(
@@ -138,6 +149,21 @@ impl LoadFigures {
             load_intervals,
         }
     }
+}
+
+fn count_rows_with_attempt(
+    rows: &[RowRecord],
+    is_selected: fn(&Submission, &Attempt) -> bool,
+) -> usize {
+    let has_attempt = |submission: &Submission| {
+        submission
+            .attempts
+            .iter()
+            .any(|attempt| is_selected(submission, attempt))
+    };
+    rows.iter()
+        .filter(|row| row.submissions.iter().any(has_attempt))
+        .count()
 }
 
 fn find_landing(plan: &NetworkPlan, record: &RunRecord, row: &RowRecord) -> Option<LandedRow> {

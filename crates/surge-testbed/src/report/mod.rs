@@ -4,6 +4,7 @@
 mod chain;
 mod html;
 mod load;
+mod metrics;
 mod plot;
 mod resources;
 mod statistics;
@@ -13,6 +14,7 @@ mod transactions;
 use std::{collections::BTreeMap, fs, path::Path};
 
 use anyhow::{Context, Result};
+use itertools::Itertools;
 use serde::Serialize;
 use surge_consensus::ChainRule;
 
@@ -43,6 +45,8 @@ pub struct Report {
     pub violations: Vec<Violation>,
     /// One sentence per threshold of the scenario's `[expect]` table that the run missed.
     pub missed_expectations: Vec<String>,
+    /// Nodes whose host left no complete record. The checks cover them until their record ends.
+    pub truncated_nodes: Vec<usize>,
     #[serde(flatten)]
     pub chain: ChainFigures,
     #[serde(flatten)]
@@ -65,6 +69,11 @@ impl Report {
             link_mbit_s: plan.scenario.network.link_mbit_s,
             violations,
             missed_expectations: Vec::new(),
+            truncated_nodes: record
+                .nodes
+                .iter()
+                .positions(|node| node.truncated_at_ms.is_some())
+                .collect(),
             chain: ChainFigures::new(plan, record, &timeline),
             resources: ResourceFigures::new(plan, record, load.landed_bytes),
             load,
@@ -109,7 +118,7 @@ impl Report {
     }
 }
 
-/// Writes the three report files into `output_directory`.
+/// Writes the report files into `output_directory`.
 pub fn write_report(
     plan: &NetworkPlan,
     record: &RunRecord,
@@ -127,6 +136,7 @@ pub fn write_report(
             output_directory.join("report.html"),
             html::render_page(&report)?,
         )?;
+        metrics::write_metrics(record, &output_directory.join("metrics.csv"))?;
         transactions::write_transactions(record, &output_directory.join("transactions.csv"))
     };
     write_files()

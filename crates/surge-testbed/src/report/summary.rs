@@ -82,6 +82,15 @@ impl Report {
         if load.landed_latency_s != load.latency_s {
             lines.push(("Without misses", load.landed_latency_s.to_string()));
         }
+        if !self.truncated_nodes.is_empty() || load.unrecorded_count > 0 {
+            let gaps = format!(
+                "{} nodes have no complete record; {} rows are unrecorded, and {} were only seen to land",
+                self.truncated_nodes.len(),
+                load.unrecorded_count,
+                load.witnessed_count
+            );
+            lines.push(("Lost records", gaps));
+        }
         lines.push(("Confirmation", load.confirmation_latency_s.to_string()));
         lines
     }

@@ -83,7 +83,7 @@ pub struct LoadGenerator<'a> {
     workload: &'a Workload,
     config: ChainConfig,
     load_start: Timestamp,
-    is_selected: Box<dyn Fn(u64, usize) -> bool + Send + Sync + 'a>,
+    is_selected: Box<dyn Fn(usize) -> bool + Send + Sync + 'a>,
     /// The index of the row that is built next.
     row_index: usize,
     is_refused: Vec<bool>,
@@ -97,7 +97,7 @@ impl<'a> LoadGenerator<'a> {
             workload,
             config: config.clone(),
             load_start,
-            is_selected: Box::new(|_, _| true),
+            is_selected: Box::new(|_| true),
             row_index: 0,
             is_refused: vec![false; workload.row_count()],
             wallets: HashMap::new(),
@@ -105,8 +105,8 @@ impl<'a> LoadGenerator<'a> {
         }
     }
 
-    /// Signs and returns only the rows whose offset and first entry node `is_selected` accepts.
-    pub fn set_filter(&mut self, is_selected: impl Fn(u64, usize) -> bool + Send + Sync + 'a) {
+    /// Signs and returns only the rows whose first entry node `is_selected` accepts.
+    pub fn set_filter(&mut self, is_selected: impl Fn(usize) -> bool + Send + Sync + 'a) {
         self.is_selected = Box::new(is_selected);
     }
 
@@ -158,7 +158,7 @@ impl<'a> LoadGenerator<'a> {
                 RowKind::DoubleSpend => self.build_double_spend(row, signer, entry_nodes.len()),
             };
             self.row_index += 1;
-            if (self.is_selected)(row.offset_ms.into(), entry_nodes[0].into()) {
+            if (self.is_selected)(entry_nodes[0].into()) {
                 return Some(UnsignedRow {
                     row_index,
                     signer,

@@ -61,6 +61,9 @@ impl History<'_> {
 
     /// Returns the time until which `node` was observed. Each host of a merged record stops by itself.
     fn get_observation_end(&self, node: usize) -> RunTime {
+        if let Some(time_ms) = self.record.nodes[node].truncated_at_ms {
+            return time_ms;
+        }
         if !self.record.is_reduced {
             return self.record.end_ms;
         }

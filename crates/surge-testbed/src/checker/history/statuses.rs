@@ -16,8 +16,11 @@ use crate::{
 
 pub(super) fn check_transactions(history: &History, findings: &mut Findings) {
     let record = history.record;
-    let get_final_bounds =
-        |node| is_honest(&record.faults, node).then(|| ChainBounds::at_end(history, node));
+    let get_final_bounds = |node: usize| {
+        let is_checked =
+            is_honest(&record.faults, node) && record.nodes[node].truncated_at_ms.is_none();
+        is_checked.then(|| ChainBounds::at_end(history, node))
+    };
     let final_bounds: Vec<_> = (0..record.nodes.len()).map(get_final_bounds).collect();
     let mut sampled: HashMap<_, _> = record
         .status_samples
@@ -61,8 +64,12 @@ fn check_row(row: &RowRecord, findings: &mut Findings) {
                 .filter(|copy| copy.transaction_id == id);
             let mut attempts = copies.flat_map(|copy| &copy.attempts).peekable();
             if attempts.peek().is_some()
-                && !attempts
-                    .any(|attempt| matches!(attempt.answer, Answer::Admitted | Answer::NoResponse))
+                && !attempts.any(|attempt| {
+                    matches!(
+                        attempt.answer,
+                        Answer::Admitted | Answer::NoResponse | Answer::Unrecorded
+                    )
+                })
             {
                 findings.add_violation(
                     Promise::RefusedOrPending,
@@ -90,7 +97,7 @@ fn check_row(row: &RowRecord, findings: &mut Findings) {
     }
 }
 
-/// `bounds` has one entry per node, which is `None` for a Byzantine one.
+/// `bounds` has one entry per node, which is `None` for a Byzantine one or a truncated record.
 fn check_final_statuses(
     history: &History,
     submission: &Submission,
