@@ -11,7 +11,11 @@ use surge_ledger::TransactionId;
 pub use surge_node::api::types::BlockPoint;
 use surge_node::api::types::{Inclusion, TransactionStatus};
 
-use crate::{metric_series::MetricSeries, scenario::FaultKind, workload::RowKind};
+use crate::{
+    metric_series::MetricSeries,
+    scenario::FaultKind,
+    workload::{RowEffects, RowKind},
+};
 
 /// Milliseconds since the start of slot 0, on the observer's clock.
 pub type RunTime = u32;
@@ -58,6 +62,7 @@ pub struct RowRecord {
     pub row_index: u32,
     pub scheduled_ms: RunTime,
     pub kind: RowKind,
+    pub effects: RowEffects,
     /// One per entry node: copies of one transaction, or conflicting transactions.
     pub submissions: SmallVec<[Submission; 1]>,
 }

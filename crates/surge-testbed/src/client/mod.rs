@@ -46,7 +46,7 @@ pub use outcome::{Outcome, Timeline};
 pub use progress::Progress;
 pub use status::StatusQuery;
 pub use storage::{StoredHistory, StoredRow};
-pub use submission::{SubmitRequest, iter_failover_order};
+pub use submission::{SubmitRequest, create_row, iter_failover_order};
 
 /// Time after which a request without an answer counts as `Answer::NoResponse`.
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);

@@ -81,9 +81,8 @@ impl StoredRow {
         Self(submissions.collect())
     }
 
-    /// Joins the history with the generator's `item` for the same row.
-    pub fn into_record(self, item: &LoadItem) -> RowRecord {
-        let mut row = create_row(item);
+    /// Joins the history with its `row`, of which nothing was sent yet.
+    pub fn into_record(self, mut row: RowRecord) -> RowRecord {
         for (submission, mut stored) in row.submissions.iter_mut().zip(self.0) {
             stored.map_times(|time_ms| time_ms.saturating_add(row.scheduled_ms));
             (submission.attempts, submission.landing) = (stored.attempts, stored.landing);
@@ -173,7 +172,7 @@ impl Client {
 
     /// Continues a row that an earlier client started, and sends again what had no final answer.
     pub fn restore_row(&mut self, item: LoadItem, stored: StoredRow) {
-        for (key, _) in self.open_row(stored.into_record(&item), item) {
+        for (key, _) in self.open_row(stored.into_record(create_row(&item)), item) {
             let submission = key.get(&self.rows);
             if let Some(landing) = submission.landing
                 && let Some(block) = self

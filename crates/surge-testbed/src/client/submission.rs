@@ -75,7 +75,7 @@ pub(super) fn has_stayed_invalid(attempt: &Attempt) -> bool {
 }
 
 /// Returns the record of `item` before anything was sent.
-pub(super) fn create_row(item: &LoadItem) -> RowRecord {
+pub fn create_row(item: &LoadItem) -> RowRecord {
     let submissions = item.submissions.iter().map(|submission| Submission {
         transaction_id: submission.transaction_id,
         size_bytes: submission.bytes.len() as u32,
@@ -87,6 +87,7 @@ pub(super) fn create_row(item: &LoadItem) -> RowRecord {
         row_index: item.row_index as u32,
         scheduled_ms: LOAD_START_MS + item.offset_ms as RunTime,
         kind: item.kind,
+        effects: item.effects.clone(),
         submissions: submissions.collect(),
     }
 }

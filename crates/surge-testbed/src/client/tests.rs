@@ -28,6 +28,7 @@ fn create_item(row: u8) -> LoadItem {
         row_index: row.into(),
         offset_ms: 0,
         kind: RowKind::Transfer,
+        effects: Default::default(),
         submissions: vec![submission],
     }
 }
@@ -270,7 +271,7 @@ fn reduced_history_keeps_a_wrong_position() {
         let submission = &history
             .rows
             .remove(0)
-            .into_record(&create_item(0))
+            .into_record(create_row(&create_item(0)))
             .submissions[0];
         let expected = ReportedStatus::Confirmed(submission.landing.unwrap().position);
         assert_eq!(
@@ -367,4 +368,22 @@ fn prepared_backlog_has_a_bounded_number_of_requests() {
     fixture.advance_time(1_000);
     let requests = std::iter::from_fn(|| fixture.client.poll_request(fixture.now));
     assert_eq!(requests.count(), prepared::MAX_UNANSWERED_REQUEST_COUNT + 1);
+}
+
+#[test]
+fn time_to_settlement_runs_from_the_order() {
+    let mut fixture = Fixture::new();
+    fixture.submit_row(0, Answer::Admitted);
+    fixture.advance_time(3_000);
+    let mut settlement = create_item(1);
+    settlement.offset_ms = 3_000;
+    settlement.effects.settled_rows = [0].into();
+    fixture.client.start_row(settlement);
+    fixture.answer_requests(Answer::Admitted);
+    fixture.advance_time(4_000);
+    fixture.add_block(&[0], 1, &[0, 1]);
+    assert_eq!(
+        fixture.create_report().load.order_to_settlement_s.max,
+        Some(7.0)
+    );
 }

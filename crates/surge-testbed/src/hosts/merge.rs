@@ -9,18 +9,17 @@ use surge_consensus::ChainConfig;
 use super::{
     Deployment,
     record_file::HostRecord,
-    shard::{Member, ShardMap},
+    shard::ShardMap,
 };
 use crate::{
     checker::check_history,
-    client::StoredRow,
+    client::{StoredRow, create_row},
     driver::RunClock,
-    network::{LOAD_START_MS, get_load_start},
+    network::get_load_start,
     record::{
         Answer, Attempt, ChainBlock, FaultRecord, Mode, NodeRecord, RowRecord, RunRecord, RunTime,
         Violation,
     },
-    workload::LoadItem,
 };
 
 /// Share of the hosts whose records may be incomplete. The report names their nodes.
@@ -187,34 +186,30 @@ fn merge_rows(
         (host, rows)
     };
     let mut hosts = parts.into_iter().map(open_part).collect();
-    let mut generator = deployment
+    let rows = deployment
         .plan
         .workload
-        .generate(config, get_load_start(config));
-    let offsets_ms = (0..end_ms.saturating_sub(LOAD_START_MS)).step_by(1_000);
-    let items = offsets_ms.flat_map(|offset_ms| generator.generate_until(offset_ms.into()));
-    items
-        .map(|item| {
-            merge_row(
-                &item,
-                shard_map.get_group(item.submissions[0].entry_node),
-                &mut hosts,
-            )
-        })
+        .map_rows(config, get_load_start(config), create_row);
+    rows.take_while(|row| row.scheduled_ms < end_ms)
+        .map(|row| merge_row(&row, &shard_map, &mut hosts))
         .collect()
 }
 
 fn merge_row(
-    item: &LoadItem,
-    group: &[Member],
+    unsent_row: &RowRecord,
+    shard_map: &ShardMap,
     hosts: &mut BTreeMap<usize, HostRows>,
 ) -> RowRecord {
-    let mut row = StoredRow::default().into_record(item);
+    let mut row = unsent_row.clone();
     let (mut witness_node, mut is_complete) = (None, true);
-    for member in group {
+    for member in shard_map.get_group(row.submissions[0].entry_node.into()) {
         let host = hosts.entry(member.host).or_default();
         is_complete &= host.is_complete;
-        let history = host.rows.next().unwrap_or_default().into_record(item);
+        let history = host
+            .rows
+            .next()
+            .unwrap_or_default()
+            .into_record(unsent_row.clone());
         for (merged, part) in row.submissions.iter_mut().zip(history.submissions) {
             merged.attempts.extend(part.attempts);
             if let Some(landing) = part.landing

@@ -72,13 +72,11 @@ impl ShardMap {
         if path.exists() {
             return Ok(postcard::from_bytes(&fs::read(path)?)?);
         }
-        let mut generator = workload.generate(config, get_load_start(config));
-        generator.set_filter(|node| {
+        let items = workload.generate_shard(config, get_load_start(config), |node| {
             self.get_group(node)
                 .iter()
                 .any(|member| member.host == host)
         });
-        let items: Vec<_> = generator.collect();
         replace_file(path, &postcard::to_stdvec(&items)?)?;
         Ok(items)
     }

@@ -32,6 +32,8 @@ pub struct LoadFigures {
     /// Rows that a node other than their entry node admitted.
     pub failover_count: usize,
     pub landed_bytes: u64,
+    /// How many more outputs are unspent than in the genesis.
+    pub unspent_output_growth: i64,
     pub offered_tx_per_s: f64,
     pub landed_tx_per_s: f64,
     /// The highest mean landed rate of six consecutive intervals.
@@ -40,6 +42,8 @@ pub struct LoadFigures {
     /// Like `latency_s`, but without the misses.
     pub landed_latency_s: Percentiles,
     pub latency_by_kind_s: ByKind<Percentiles>,
+    /// From an order's scheduled time until its settlement has landed, for the orders that one spends.
+    pub order_to_settlement_s: Percentiles,
     pub confirmation_latency_s: Percentiles,
     /// From the scheduled time to the first request. Large values mean a slow load generator.
     pub send_delay_s: Percentiles,
@@ -67,6 +71,7 @@ pub struct LoadInterval {
 struct LandedRow {
     forged_ms: RunTime,
     size_bytes: u32,
+    output_growth: i16,
     is_in_body: bool,
 }
 
@@ -119,6 +124,8 @@ impl LoadFigures {
                 attempt.answer == Answer::Admitted && attempt.node != submission.entry_node
             }),
             landed_bytes: landed.iter().map(|row| u64::from(row.size_bytes)).sum(),
+            unspent_output_growth: landed.iter().map(|row| i64::from(row.output_growth)).sum(),
+            order_to_settlement_s: compute_settlement_times(rows, &latencies),
             offered_tx_per_s: compute_rate(rows.len()),
             landed_tx_per_s: compute_rate(
                 landed
@@ -166,6 +173,19 @@ fn count_rows_with_attempt(
         .count()
 }
 
+fn compute_settlement_times(rows: &[RowRecord], latencies: &[Option<RunTime>]) -> Percentiles {
+    let times = rows
+        .iter()
+        .zip(latencies)
+        .flat_map(|(settlement, &latency_ms)| {
+            let orders = settlement.effects.settled_rows.iter();
+            orders.map(move |&order| {
+                Some(settlement.scheduled_ms + latency_ms? - rows[order as usize].scheduled_ms)
+            })
+        });
+    times.collect()
+}
+
 fn find_landing(plan: &NetworkPlan, record: &RunRecord, row: &RowRecord) -> Option<LandedRow> {
     row.submissions.iter().find_map(|submission| {
         let landing = submission.landing?;
@@ -173,6 +193,7 @@ fn find_landing(plan: &NetworkPlan, record: &RunRecord, row: &RowRecord) -> Opti
         Some(LandedRow {
             forged_ms: plan.get_slot_start_ms(block.point.slot),
             size_bytes: submission.size_bytes,
+            output_growth: row.effects.output_growth,
             is_in_body: landing.is_in_body,
         })
     })

@@ -5,7 +5,7 @@ use std::{cmp::Reverse, fmt};
 use itertools::Itertools;
 
 use super::{FaultFigures, Percentiles, Report};
-use crate::record::Mode;
+use crate::{record::Mode, workload::RowKind};
 
 /// The terminal and the page show this many violations; `report.json` has them all.
 const MAX_LISTED_VIOLATION_COUNT: usize = 20;
@@ -90,6 +90,12 @@ impl Report {
                 load.witnessed_count
             );
             lines.push(("Lost records", gaps));
+        }
+        if load
+            .latency_by_kind_s
+            .contains_key(&RowKind::Settle.to_string())
+        {
+            lines.push(("Order settled", load.order_to_settlement_s.to_string()));
         }
         lines.push(("Confirmation", load.confirmation_latency_s.to_string()));
         lines

@@ -12,7 +12,10 @@ use surge_ledger::{
     TEST_NETWORK_ID, Value,
 };
 
-use super::row::{Row, RowKind};
+use super::{
+    row::{Row, RowKind},
+    segment::Segments,
+};
 
 /// A trader has enough outputs never to spend its change sooner than this. An open-loop load
 /// cannot wait for a transaction to land, and the change may next be spent at another node.
@@ -33,6 +36,8 @@ pub(super) struct Account {
 pub(super) struct Funds {
     pub genesis_outputs: Vec<GenesisOutput>,
     pub traders: BTreeMap<u32, Account>,
+    /// By trader: how many of its genesis outputs each of its wallets has.
+    pub wallet_output_counts: BTreeMap<u32, [usize; 2]>,
     /// By market. Each owns that market's pool output.
     pub batchers: BTreeMap<u32, Account>,
     /// By market. Each owns one position per liquidation or double spend.
@@ -43,7 +48,7 @@ pub(super) struct Funds {
 }
 
 impl Funds {
-    pub fn new(rows: &[Row], seed: u64) -> Self {
+    pub fn new(rows: &[Row], segments: Segments, seed: u64) -> Self {
         let parameters = LedgerParameters::default();
         let max_fee_percent = rows
             .iter()
@@ -84,13 +89,17 @@ impl Funds {
         let pool_value = Value::from_coin(unit_coin * (settlement_count + 1));
         let pool_counts = market_counts.keys().map(|&market| (market, 1)).collect();
 
+        let wallet_output_counts = count_wallet_outputs(rows, segments);
+        let trader_counts = wallet_output_counts
+            .iter()
+            .map(|(&trader, counts)| (trader, counts.iter().sum()));
         let mut outputs = Vec::new();
         Self {
             traders: create_accounts(
                 &mut outputs,
                 seed,
                 "trader",
-                count_trader_outputs(rows),
+                trader_counts.collect(),
                 &trader_value,
             ),
             batchers: create_accounts(&mut outputs, seed, "batcher", pool_counts, &pool_value),
@@ -102,8 +111,17 @@ impl Funds {
                 &Value::from_coin(unit_coin),
             ),
             genesis_outputs: outputs,
+            wallet_output_counts,
             unit_coin,
             token,
+        }
+    }
+
+    pub fn get_signer(&self, row: &Row) -> &Account {
+        match row.kind {
+            RowKind::Settle => &self.batchers[&row.market.into()],
+            RowKind::Liquidation | RowKind::DoubleSpend => &self.liquidators[&row.market.into()],
+            RowKind::Transfer | RowKind::Order | RowKind::Cancel => &self.traders[&row.trader],
         }
     }
 
@@ -118,30 +136,29 @@ impl Funds {
     }
 }
 
-/// Returns how many genesis outputs each trader needs in order to spend only mature change.
-fn count_trader_outputs(rows: &[Row]) -> BTreeMap<u32, usize> {
+/// Returns how many genesis outputs each wallet needs in order to spend only mature change.
+fn count_wallet_outputs(rows: &[Row], segments: Segments) -> BTreeMap<u32, [usize; 2]> {
     let trader_count = rows
         .iter()
         .map(|row| row.trader as usize + 1)
         .max()
         .unwrap_or(0);
-    let mut wallets: Vec<Option<(usize, VecDeque<u32>)>> = vec![None; trader_count];
+    let mut wallets: Vec<Option<[VecDeque<u32>; 2]>> = vec![None; trader_count];
     for row in rows {
-        let (output_count, change_times) = wallets[row.trader as usize].get_or_insert_default();
+        let change_times = &mut wallets[row.trader as usize].get_or_insert_default()
+            [segments.get_wallet_index(row)];
         if matches!(
             row.kind,
             RowKind::Settle | RowKind::Liquidation | RowKind::DoubleSpend
         ) {
             continue;
         }
-        let mature_change =
-            change_times.pop_front_if(|time| *time + CHANGE_MATURITY_MS <= row.offset_ms);
-        *output_count += usize::from(mature_change.is_none());
+        change_times.pop_front_if(|time| *time + CHANGE_MATURITY_MS <= row.offset_ms);
         change_times.push_back(row.offset_ms);
     }
     (0..)
         .zip(wallets)
-        .filter_map(|(trader, wallet)| Some((trader, wallet?.0)))
+        .filter_map(|(trader, wallet)| Some((trader, wallet?.map(|times| times.len()))))
         .collect()
 }
 

@@ -5,8 +5,10 @@
 
 mod funds;
 mod generator;
+mod item;
 mod phase;
 mod row;
+mod segment;
 #[cfg(test)]
 mod tests;
 mod trace;
@@ -14,13 +16,16 @@ mod trace;
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+use itertools::Itertools;
+use rayon::prelude::*;
 use serde::Deserialize;
 use surge_consensus::{ChainConfig, Timestamp};
 use surge_ledger::GenesisOutput;
 
-use self::{funds::Funds, row::RowTable};
+use self::{funds::Funds, row::RowTable, segment::Segments};
 pub use self::{
-    generator::{LoadGenerator, LoadItem, LoadSubmission},
+    generator::LoadGenerator,
+    item::{LoadItem, LoadSubmission, RowEffects},
     phase::Phase,
     row::RowKind,
 };
@@ -56,6 +61,7 @@ impl Default for LoadConfig {
 #[derive(Debug)]
 pub struct Workload {
     table: RowTable,
+    segments: Segments,
     funds: Funds,
 }
 
@@ -72,8 +78,10 @@ impl Workload {
                 .with_context(|| format!("invalid trace {}", path.display()))?,
             None => phase::expand_phases(config, seed, node_count)?,
         };
+        let segments = Segments::new(node_count);
         Ok(Self {
-            funds: Funds::new(&table.rows, seed),
+            funds: Funds::new(&table.rows, segments, seed),
+            segments,
             table,
         })
     }
@@ -102,6 +110,48 @@ impl Workload {
 
     /// Returns the transactions in order of time.
     pub fn generate(&self, config: &ChainConfig, load_start: Timestamp) -> LoadGenerator<'_> {
-        LoadGenerator::new(self, config, load_start)
+        LoadGenerator::new(self, config, load_start, |_| true)
+    }
+
+    /// Returns the transactions of the rows whose first entry node `is_selected` accepts.
+    pub fn generate_shard(
+        &self,
+        config: &ChainConfig,
+        load_start: Timestamp,
+        is_selected: impl Fn(usize) -> bool + Sync,
+    ) -> Vec<LoadItem> {
+        LoadGenerator::new(self, config, load_start, |row| {
+            is_selected(self.table.get_entry_nodes(row)[0].into())
+        })
+        .collect()
+    }
+
+    /// Builds the segments in parallel, and returns the result of `convert` for each row in order.
+    pub fn map_rows<T: Send>(
+        &self,
+        config: &ChainConfig,
+        load_start: Timestamp,
+        convert: fn(&LoadItem) -> T,
+    ) -> impl Iterator<Item = T> {
+        const WINDOW_MS: u64 = 1_000;
+        let map_segment = |segment| {
+            let mut generator = LoadGenerator::new(self, config, load_start, |row| {
+                self.segments.get_segment(row) == segment
+            });
+            let windows = 0..=u64::from(self.table.duration_ms) / WINDOW_MS;
+            let items =
+                windows.flat_map(|window| generator.generate_until((window + 1) * WINDOW_MS));
+            items
+                .map(|item| (item.row_index, convert(&item)))
+                .collect_vec()
+        };
+        let segments: Vec<_> = (0..self.segments.segment_count())
+            .into_par_iter()
+            .map(map_segment)
+            .collect();
+        segments
+            .into_iter()
+            .kmerge_by(|left, right| left.0 < right.0)
+            .map(|(_, value)| value)
     }
 }

@@ -65,6 +65,10 @@ pub(super) struct RowTable {
 }
 
 impl RowTable {
+    pub fn get_entry_nodes(&self, row: &Row) -> &EntryNodes {
+        &self.entry_sets[row.entry_set as usize]
+    }
+
     /// Returns the index of `nodes` in `entry_sets`. A double spend with one entry node also gets the next.
     pub fn intern_entry_nodes(
         &mut self,

@@ -17,8 +17,8 @@ const MIXED_LOAD: &str = "trader_count = 50
     mix = { transfer = 4, order = 4, cancel = 1, settle = 1, liquidation = 1, double_spend = 1 }";
 
 /// Applies the load, except the rows that `is_refused` selects, and returns the kinds that landed.
-fn apply_load(is_refused: impl Fn(usize) -> bool) -> BTreeSet<RowKind> {
-    let workload = Workload::new(&toml::from_str(MIXED_LOAD).unwrap(), 1, 4).unwrap();
+fn apply_load(node_count: usize, is_refused: impl Fn(usize) -> bool) -> BTreeSet<RowKind> {
+    let workload = Workload::new(&toml::from_str(MIXED_LOAD).unwrap(), 1, node_count).unwrap();
     let pools = vec![generate_pool(&[1; 32], 1_000).genesis_pool];
     let genesis = Genesis::new(
         ChainRule::Pipelined,
@@ -69,12 +69,14 @@ fn read_trace_text(text: &str) -> Result<RowTable> {
 
 #[test]
 fn every_kind_applies_to_the_ledger() {
-    assert_eq!(apply_load(|_| false).len(), 6);
+    for node_count in [4, 100] {
+        assert_eq!(apply_load(node_count, |_| false).len(), 6);
+    }
 }
 
 #[test]
 fn later_rows_do_not_depend_on_refused_rows() {
-    assert_eq!(apply_load(|row_index| row_index % 3 == 0).len(), 6);
+    assert_eq!(apply_load(4, |row_index| row_index % 3 == 0).len(), 6);
 }
 
 #[test]
@@ -119,4 +121,31 @@ fn a_row_that_reuses_a_refused_input_is_another_transaction() {
         assert!(ids.insert(item.submissions[0].transaction_id));
         generator.report_refusal(item.row_index);
     }
+}
+
+#[test]
+fn shards_and_segments_have_the_transactions_of_the_whole_load() {
+    let workload = Workload::new(&toml::from_str(MIXED_LOAD).unwrap(), 1, 100).unwrap();
+    let config = surge_consensus::testing::TestNetwork::new(ChainRule::Pipelined, &[1]).config;
+    let describe_item = |item: &LoadItem| {
+        (
+            item.submissions[0].entry_node,
+            item.submissions[0].transaction_id,
+        )
+    };
+    let mut expected = workload
+        .generate(&config, Timestamp(0))
+        .map(|item| describe_item(&item))
+        .collect_vec();
+    // Each segment is built alone, so equal ids also show that no row spends from another segment.
+    assert_eq!(
+        workload
+            .map_rows(&config, Timestamp(0), describe_item)
+            .collect_vec(),
+        expected
+    );
+    let entry_node = expected[0].0;
+    expected.retain(|(node, _)| *node == entry_node);
+    let shard = workload.generate_shard(&config, Timestamp(0), |node| node == entry_node);
+    assert_eq!(shard.iter().map(describe_item).collect_vec(), expected);
 }

@@ -89,6 +89,7 @@ fn create_record() -> RunRecord {
             row_index: 0,
             scheduled_ms: 20_000,
             kind: RowKind::Transfer,
+            effects: Default::default(),
             submissions: smallvec![submission],
         }],
         nodes: vec![

@@ -1,0 +1,34 @@
+//! What the generator yields for each row.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use surge_ledger::TransactionId;
+
+use super::RowKind;
+
+/// One row, ready to send.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LoadItem {
+    pub row_index: usize,
+    pub offset_ms: u64,
+    pub kind: RowKind,
+    pub effects: RowEffects,
+    pub submissions: Vec<LoadSubmission>,
+}
+
+/// One transaction for one node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LoadSubmission {
+    pub entry_node: usize,
+    pub transaction_id: TransactionId,
+    pub bytes: Bytes,
+}
+
+/// What a row does to the ledger if it lands.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowEffects {
+    /// The number of outputs minus the number of inputs.
+    pub output_growth: i16,
+    /// For a settlement, the rows of the orders that it spends.
+    pub settled_rows: Box<[u32]>,
+}
