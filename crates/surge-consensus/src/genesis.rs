@@ -76,16 +76,26 @@ impl Genesis {
     /// Validates the genesis, and returns the chain's constants and its block of height 0.
     pub fn build(&self) -> Result<(Arc<ChainConfig>, Arc<AppliedBlock>), GenesisError> {
         let config = self.build_config()?;
+        let block = self.build_block(&config)?;
+        Ok((config, block))
+    }
+
+    /// Validates the pools and returns the block of height 0. `config` is from [`Self::build_config`].
+    pub fn build_block(&self, config: &ChainConfig) -> Result<Arc<AppliedBlock>, GenesisError> {
         let ledger = LedgerState::from_genesis(&self.ledger)?;
         let validators = ValidatorSet::new(
-            &config,
+            config,
             ledger.get_pool_stakes(),
             config.initial_parameters.clone(),
         );
         ensure!(validators.stake.total_stake() > 0, GenesisError::NoStake);
-        let praos = PraosState::from_genesis(&config, validators);
-        let block = AppliedBlock::from_state(ledger, praos, None, Vec::new());
-        Ok((config, Arc::new(block)))
+        let praos = PraosState::from_genesis(config, validators);
+        Ok(Arc::new(AppliedBlock::from_state(
+            ledger,
+            praos,
+            None,
+            Vec::new(),
+        )))
     }
 
     /// Validates the parameters and returns the chain's constants, without building the ledger.

@@ -21,6 +21,8 @@ pub mod cost {
     pub const APPLY_TRANSACTION: Duration = Duration::from_micros(10);
     /// Committing a validated transaction. Its inputs are rarely looked up again.
     pub const COMMIT_TRANSACTION: Duration = Duration::from_nanos(300);
+    /// Rebuilding the effect of a transaction from a stored diff.
+    pub const RESTORE_TRANSACTION: Duration = Duration::from_micros(3);
     pub const VERIFY_HEADER: Duration = Duration::from_micros(400);
     pub const VERIFY_CERTIFICATE: Duration = Duration::from_millis(4);
     /// One vote in a batch. A batch also costs [`VERIFY_CERTIFICATE`].

@@ -1,12 +1,12 @@
 //! What the state machine writes to disk, and how jobs read it back.
 
-use std::{net::SocketAddr, sync::Arc};
+use std::{collections::BTreeMap, net::SocketAddr, sync::Arc};
 
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use surge_consensus::{
     AnnouncementId, AppliedBlock, BlockBody, BlockHash, Bundle, BundleHash, CheckpointCertificate,
-    EbHash, Header, Height, Manifest, VerifiedBundle,
+    EbHash, Header, Height, Manifest, StoredEb, ValidatedEb, VerifiedBundle,
 };
 use surge_crypto::Hash32;
 use surge_ledger::{Coin, Slot, TransactionId, restore_transaction};
@@ -105,6 +105,13 @@ pub enum Record {
     Object { object: Object, expiry_slot: Slot },
     /// The header of an applied block. Deleted when a block at its height is confirmed.
     Header(Header),
+    /// The effect of an EB that an applied block at `height` commits. It only shortens a restart,
+    /// so the store may lose it. Deleted when a block at that height is confirmed.
+    CommittedEb {
+        height: Height,
+        id: AnnouncementId,
+        eb: Arc<ValidatedEb>,
+    },
     /// Indexes the first `transaction_count` transactions of the next confirmed block, so that its
     /// [`Record::Confirm`] has less to do. Nothing becomes visible until that record.
     PrepareConfirm {
@@ -132,6 +139,19 @@ pub enum Record {
 }
 
 impl Record {
+    /// Returns the records from which a restart applies `block` again.
+    pub fn list_for_applied_block(block: &AppliedBlock) -> Vec<Self> {
+        let ebs = block
+            .endorser_blocks
+            .iter()
+            .map(|applied| Self::CommittedEb {
+                height: block.height,
+                id: applied.id,
+                eb: applied.eb.clone(),
+            });
+        ebs.chain(block.header.clone().map(Self::Header)).collect()
+    }
+
     /// Returns the records that confirm `block`, in steps that each occupy the disk only briefly.
     pub fn split_confirmation(block: Arc<AppliedBlock>) -> Vec<Self> {
         let total_count = block.diffs().map(|diff| diff.transaction_ids().len()).sum();
@@ -249,6 +269,8 @@ pub struct RecoveredState {
     pub confirmed: Arc<AppliedBlock>,
     /// Every [`Record::Header`] above `confirmed`, by height.
     pub headers: Vec<Header>,
+    /// Every readable [`Record::CommittedEb`] above `confirmed`.
+    pub committed_ebs: BTreeMap<AnnouncementId, Arc<StoredEb>>,
     /// Admissions that are neither confirmed nor finally expired.
     pub admissions: Vec<Admission>,
     pub justified: Option<CheckpointCertificate>,
@@ -264,6 +286,7 @@ impl RecoveredState {
         Self {
             confirmed: genesis_block,
             headers: Vec::new(),
+            committed_ebs: BTreeMap::new(),
             admissions: Vec::new(),
             justified: None,
             finalized: None,

@@ -1,8 +1,8 @@
 //! An in-memory store for the tests of this crate.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
-use surge_consensus::{CheckpointCertificate, Header, Height};
+use surge_consensus::{AnnouncementId, CheckpointCertificate, Header, Height, StoredEb};
 use surge_ledger::TransactionId;
 
 use crate::{
@@ -15,6 +15,7 @@ use crate::{
 pub struct MemoryStore {
     pub objects: BTreeMap<ObjectKey, Object>,
     pub headers: Vec<Header>,
+    pub committed_ebs: BTreeMap<AnnouncementId, Arc<StoredEb>>,
     pub confirmed_blocks: BTreeMap<Height, ConfirmedBlock>,
     pub locations: BTreeMap<TransactionId, TransactionLocation>,
     pub admissions: BTreeMap<TransactionId, Admission>,
@@ -29,6 +30,9 @@ impl MemoryStore {
             match record {
                 Record::Object { object, .. } => _ = self.objects.insert(object.key(), object),
                 Record::Header(header) => self.headers.push(header),
+                Record::CommittedEb { id, eb, .. } => {
+                    _ = self.committed_ebs.insert(id, Arc::new(eb.as_ref().into()))
+                }
                 Record::Admission(admission) => _ = self.admissions.insert(admission.id, admission),
                 Record::Justified(proof) => self.justified = Some(proof),
                 Record::Finalized(proof) => {

@@ -203,7 +203,7 @@ fn measure_restart(network: &TestNetwork, path: &Path) {
         .map(|file| file.unwrap().metadata().unwrap().len())
         .sum();
     let (start_time, start_mib) = (Instant::now(), read_memory_mib("VmRSS:"));
-    let (_database, state) = Database::open(path, &network.config, &network.genesis_block).unwrap();
+    let (_database, state) = Database::open(path, &network.config, &network.genesis).unwrap();
     println!(
         "  {} MB on disk; restart at height {} takes {:.2?} and {} MiB with the ledger",
         disk_bytes / 1_000_000,
@@ -232,7 +232,7 @@ fn main() {
         for surge_number in 1..=arguments.surge_count {
             println!("surge {surge_number}");
             let (database, _) =
-                Database::open(directory.path(), &network.config, &network.genesis_block).unwrap();
+                Database::open(directory.path(), &network.config, &network.genesis).unwrap();
             write_surge(&database, &steps, &arguments, &mut sample_ids);
             database.close();
             let status = Command::new(std::env::current_exe().unwrap())

@@ -6,13 +6,14 @@ use std::path::Path;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
-use surge_consensus::{AppliedBlock, ChainConfig, CheckpointCertificate, Height};
+use surge_consensus::{ChainConfig, CheckpointCertificate, Genesis, Height};
 use surge_ledger::TransactionId;
 use surge_protocol::{
     Admission, AdmissionStatus, ConfirmedBlock, Expiry, Object, ObjectKey, Record, RecoveredState,
     Store, TransactionLocation,
 };
 
+use crate::committed_ebs::FileChange;
 use crate::directory::{Directory, Format};
 use crate::error::{Result, StorageError};
 use crate::reader::{CorruptionFlag, Reader};
@@ -49,17 +50,25 @@ pub(crate) struct WriteState {
 
 impl Database {
     /// Opens or creates the data directory at `path`, and reads the state to start from.
+    ///
+    /// `config` must be that of `genesis`. Only a new store needs the genesis block, whose proofs
+    /// of possession take seconds to verify.
     pub fn open(
         path: &Path,
         config: &ChainConfig,
-        genesis_block: &Arc<AppliedBlock>,
+        genesis: &Genesis,
     ) -> Result<(Self, RecoveredState)> {
         let opener = Opener {
             directory: Directory::new(path),
             config: config.clone(),
         };
+        let build_block = || Ok(genesis.build_block(config)?);
+        // An invalid genesis must fail before the directory is bound to its hash.
+        let is_new = !opener.directory.store.try_exists()?;
+        let built_block = is_new.then(build_block).transpose()?;
         let lock = opener.directory.lock(&Format::new(config.genesis_hash))?;
-        let (writer, replica, recovered) = opener.recover(genesis_block)?;
+        let (writer, replica, recovered) =
+            opener.recover(|| built_block.clone().map_or_else(build_block, Ok))?;
         let database = Self {
             opener,
             corruption: writer.corruption.clone(),
@@ -115,6 +124,9 @@ impl Database {
                 });
             if let Some(block) = newest_block {
                 writer.snapshotter.handle_durable_block(&block);
+                writer
+                    .committed_ebs
+                    .queue_change(FileChange::RemoveConfirmed(block.height));
             }
             Ok(())
         })

@@ -2,7 +2,7 @@
 
 use std::{io, path::PathBuf};
 
-use surge_consensus::Height;
+use surge_consensus::{GenesisError, Height};
 use surge_crypto::{Hash32, codec::DecodeError};
 
 pub(crate) type Result<T> = std::result::Result<T, StorageError>;
@@ -24,6 +24,8 @@ pub enum StorageError {
     UnsupportedVersion { actual: u32, expected: u32 },
     #[error("the data belongs to genesis {actual}, but the configured genesis is {expected}")]
     GenesisMismatch { actual: Hash32, expected: Hash32 },
+    #[error(transparent)]
+    InvalidGenesis(#[from] GenesisError),
     #[error("cannot confirm height {actual}; the next height is {expected}")]
     HeightGap { actual: Height, expected: Height },
     #[error("data directory {0} already has a store; restore into an empty directory")]

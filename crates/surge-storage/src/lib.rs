@@ -7,6 +7,7 @@
 //! | `format` | The format version and the genesis hash |
 //! | `store/tables` | An LSM tree with every [`Record`](surge_protocol::Record) and the indexes |
 //! | `store/utxo` | A recent snapshot of the UTxO set; `tables` has the changes since |
+//! | `store/committed` | The effects of the EBs that unconfirmed blocks commit, which shorten a restart |
 //! | `replica` | A second copy of what no peer can supply: admissions and the signing record |
 //!
 //! One write is one atomic batch, so a block and its effects become visible together. Objects are
@@ -14,6 +15,7 @@
 //! LSM tree's checksums.
 
 mod backup;
+mod committed_ebs;
 mod database;
 mod directory;
 mod error;

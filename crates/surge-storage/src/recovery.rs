@@ -10,6 +10,7 @@ use surge_crypto::codec;
 use surge_ledger::Slot;
 use surge_protocol::RecoveredState;
 
+use crate::committed_ebs::CommittedEbFiles;
 use crate::directory::Directory;
 use crate::error::{Result, StorageError};
 use crate::reader::{CorruptionFlag, Reader, require};
@@ -25,16 +26,16 @@ pub struct Opener {
 }
 
 impl Opener {
-    /// Opens the store. A corrupt one is set aside, and its successor starts from `genesis` and
+    /// Opens the store. A corrupt one is set aside, and its successor starts from genesis and
     /// the replica.
     pub fn recover(
         &self,
-        genesis: &Arc<AppliedBlock>,
+        get_genesis_block: impl Fn() -> Result<Arc<AppliedBlock>>,
     ) -> Result<(Writer, Replica, RecoveredState)> {
         let replica = Replica::open(&self.directory.replica)?;
         let open_or_create = |replica| {
             if !self.directory.store.try_exists()? {
-                self.create_store(genesis, replica)?;
+                self.create_store(&get_genesis_block()?, replica)?;
             }
             self.open_store(replica)
         };
@@ -46,10 +47,7 @@ impl Opener {
             }
             result => result?,
         };
-        if state.confirmed.height == 0 {
-            // Shares the caller's copy of the genesis outputs.
-            state.confirmed = genesis.clone();
-        }
+        state.committed_ebs = writer.committed_ebs.read_ebs()?;
         let replica = self.update_replica(replica, &writer)?;
         Ok((writer, replica, state))
     }
@@ -166,6 +164,7 @@ impl Opener {
             local_sequence: tables.local.get_sequence()?,
             local_changes: Vec::new(),
             snapshotter,
+            committed_ebs: CommittedEbFiles::open(store_path)?,
             corruption,
             tables,
         };
@@ -197,6 +196,7 @@ fn read_node_state(reader: &Reader, confirmed: Arc<AppliedBlock>) -> Result<Reco
     Ok(RecoveredState {
         confirmed,
         headers: reader.collect_values(&reader.tables.unconfirmed, Prefix::Header)?,
+        committed_ebs: Default::default(),
         admissions: reader.collect_values(live, Prefix::Admission)?,
         justified: reader.get_value(live, Prefix::Justified.to_key())?,
         finalized: reader.get_finality_proof(Height::MAX)?,

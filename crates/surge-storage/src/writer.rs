@@ -11,6 +11,7 @@ use surge_crypto::codec;
 use surge_ledger::{Slot, TransactionId};
 use surge_protocol::{Admission, AdmissionStatus, Object, ObjectKey, Record, TransactionLocation};
 
+use crate::committed_ebs::{CommittedEbFiles, FileChange};
 use crate::error::{Result, StorageError};
 use crate::reader::{CorruptionFlag, Reader};
 use crate::replica::{LocalChange, Replica};
@@ -25,6 +26,7 @@ pub struct Writer {
     pub tables: Arc<Tables>,
     pub corruption: Arc<CorruptionFlag>,
     pub snapshotter: Snapshotter,
+    pub committed_ebs: CommittedEbFiles,
     pub confirmed_height: Height,
     /// The transactions of the next block that [`Record::PrepareConfirm`] has indexed.
     pub prepared_transaction_count: usize,
@@ -195,6 +197,10 @@ impl<'a> BatchBuilder<'a> {
                     .insert(&tables.unconfirmed, &key[..], codec::encode(header));
                 self.writer.headers.push((header.height, key));
             }
+            Record::CommittedEb { height, id, eb } => self
+                .writer
+                .committed_ebs
+                .queue_change(FileChange::Write(*height, *id, eb.clone())),
             Record::Finalized(certificate) => {
                 let key = Prefix::Finalized.join_number(certificate.link.source.height);
                 self.batch

@@ -9,7 +9,7 @@ use crate::parameter_update::enact_proposal;
 use crate::stake::ValidatorSet;
 use crate::{
     Anchor, Announcement, AppliedBlock, AppliedEb, BlockBody, BlockError, ChainConfig, ChainRule,
-    CommitError, CommittedEb, EbData, EpochContext, Header, ValidatedEb, VerifiedCommit,
+    CommitError, CommittedEb, EbData, EpochContext, Header, StoredEb, ValidatedEb, VerifiedCommit,
     verify_commits,
 };
 
@@ -18,6 +18,8 @@ use crate::{
 pub enum EbInput {
     /// The result of validating this announcement earlier. Only its inputs are checked again.
     Validated(Arc<ValidatedEb>),
+    /// The same, read from the node's own store after a restart.
+    Stored(Arc<StoredEb>),
     /// The complete data, which is validated in full.
     Data(Arc<EbData>),
 }
@@ -133,16 +135,29 @@ fn apply_commit(
         signer_stake,
     } = *verified;
     let reference = announcement.proposal.eb;
+    let scope = (reference, slot, context.epoch);
+    let report_conflict = |error| CommitError::Conflict(Box::new(error));
     let (next_ledger, eb) = match input {
         EbInput::Validated(eb) => {
-            ensure!(
-                eb.scope == (reference, slot, context.epoch),
-                CommitError::InputMismatch
-            );
-            let next_ledger = ledger.apply_diff(&eb.diff);
+            ensure!(eb.scope == scope, CommitError::InputMismatch);
             (
-                next_ledger.map_err(|error| CommitError::Conflict(Box::new(error)))?,
+                ledger.apply_diff(&eb.diff).map_err(report_conflict)?,
                 eb.clone(),
+            )
+        }
+        EbInput::Stored(eb) => {
+            ensure!(eb.scope == scope, CommitError::InputMismatch);
+            let (next_ledger, diff) = ledger
+                .apply_stored_diff(&eb.diff)
+                .map_err(report_conflict)?;
+            let manifest = eb.manifest.clone();
+            (
+                next_ledger,
+                Arc::new(ValidatedEb {
+                    manifest,
+                    diff,
+                    scope,
+                }),
             )
         }
         EbInput::Data(data) => {

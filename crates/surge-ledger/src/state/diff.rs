@@ -1,5 +1,7 @@
 //! The change that a sequence of transactions makes to the UTxO set.
 
+mod stored;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -8,6 +10,7 @@ use foldhash::fast::RandomState;
 use indexmap::{IndexMap, IndexSet};
 use surge_crypto::LatticeHash;
 
+pub use self::stored::StoredDiff;
 use super::filter::ReferenceFilter;
 use crate::write_set::TransactionWrites;
 use crate::{Coin, Credential, Output, OutputReference, TransactionId};
@@ -145,16 +148,20 @@ impl LedgerDiff {
         self.created()
             .for_each(|(reference, output)| totals.insert(&reference, output));
         self.totals = totals;
-        let references = self
-            .created()
-            .map(|(reference, _)| reference)
-            .chain(self.spenders.keys().copied());
-        self.filter = ReferenceFilter::new(self.outputs.len() + self.spenders.len(), references);
+        self.build_filter();
         self.transaction_ids.shrink_to_fit();
         self.output_ends.shrink_to_fit();
         self.outputs.shrink_to_fit();
         self.spenders.shrink_to_fit();
         self.spent_outputs.shrink_to_fit();
+    }
+
+    fn build_filter(&mut self) {
+        let references = self
+            .created()
+            .map(|(reference, _)| reference)
+            .chain(self.spenders.keys().copied());
+        self.filter = ReferenceFilter::new(self.outputs.len() + self.spenders.len(), references);
     }
 
     fn get_output_range(&self, transaction_index: usize) -> Range<usize> {

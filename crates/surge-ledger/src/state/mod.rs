@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 pub use batch::{BatchContext, Lane, LedgerBatch};
 use diff::OutputTotals;
-pub use diff::{LedgerDiff, TransactionIdSet};
+pub use diff::{LedgerDiff, StoredDiff, TransactionIdSet};
 pub use summary::LedgerSummary;
 use surge_crypto::{Hash32, LatticeHash};
 use utxo::{FlatUtxo, UtxoSet};

@@ -267,6 +267,17 @@ fn applying_a_diff_to_another_fork_equals_applying_its_transactions() {
                 expected,
                 "seed {seed}"
             );
+            let stored =
+                codec::decode(&codec::encode(&surge_ledger::StoredDiff::from(&*diff))).unwrap();
+            let restored = model.chain.state.apply_stored_diff(&stored);
+            let restored_hash = restored.map(|(state, restored)| {
+                assert!(restored.created().eq(diff.created()));
+                assert!(restored.spent().eq(diff.spent()));
+                assert!(restored.iter_spenders().eq(diff.iter_spenders()));
+                assert!(state.iter_outputs().eq(replica.state.iter_outputs()));
+                state.state_hash()
+            });
+            assert_eq!(restored_hash, expected, "seed {seed}");
             counts_by_success[usize::from(expected.is_ok())] += 1;
         }
     }

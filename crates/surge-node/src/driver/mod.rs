@@ -179,10 +179,16 @@ impl Instance {
         let local_address = socket.local_address;
         let settings = settings::build_settings(&config.peers, local_address)?;
         let genesis: Genesis = files::read_json(&config.genesis_file)?;
-        let (chain, genesis_block) = genesis
-            .build()
+        let chain = genesis
+            .build_config()
             .map_err(|error| NodeError::in_file(&config.genesis_file, error))?;
-        let (database, recovered) = Database::open(&config.data_directory, &chain, &genesis_block)?;
+        let (database, recovered) = Database::open(&config.data_directory, &chain, &genesis)
+            .map_err(|error| match error {
+                StorageError::InvalidGenesis(error) => {
+                    NodeError::in_file(&config.genesis_file, error)
+                }
+                error => error.into(),
+            })?;
         tracing::info!(genesis_hash = %chain.genesis_hash, confirmed_height = recovered.confirmed.height, peer_address = %local_address, api_address = %listener.local_addr()?, "starting");
 
         let (input_sender, inputs) = mpsc::channel();

@@ -41,7 +41,7 @@ impl Fixture {
         let (directory, genesis_block) =
             (tempfile::tempdir().unwrap(), network.genesis_block.clone());
         let database = Arc::new(
-            Database::open(directory.path(), &network.config, &genesis_block)
+            Database::open(directory.path(), &network.config, &network.genesis)
                 .unwrap()
                 .0,
         );

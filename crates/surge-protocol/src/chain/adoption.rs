@@ -1,10 +1,14 @@
 //! Turns verified headers into applied blocks: demands their data and spawns their validation.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use surge_consensus::{
-    AppliedBlock, BlockBody, BlockHash, ChainConfig, EbCommit, EbInput, Header, Height,
-    apply_block, verify_commits,
+    AnnouncementId, AppliedBlock, BlockBody, BlockHash, ChainConfig, EbCommit, EbInput, Header,
+    Height, StoredEb, apply_block, verify_commits,
 };
 
 use super::{ChainJobResult, tree::BlockTree};
@@ -38,6 +42,8 @@ pub(super) struct Adoption {
     busy_blocks: BTreeSet<BlockHash>,
     /// Candidates whose certificates are valid, so that their EBs are worth fetching.
     certified_blocks: BTreeSet<BlockHash>,
+    /// The EBs that the node had committed before it stopped, and has not applied again.
+    stored_ebs: BTreeMap<AnnouncementId, Arc<StoredEb>>,
 }
 
 /// What [`Adoption::advance`] found.
@@ -48,9 +54,13 @@ pub(super) struct AdoptionStep {
 }
 
 impl Adoption {
-    pub fn new(config: Arc<ChainConfig>) -> Self {
+    pub fn new(
+        config: Arc<ChainConfig>,
+        stored_ebs: BTreeMap<AnnouncementId, Arc<StoredEb>>,
+    ) -> Self {
         Self {
             config,
+            stored_ebs,
             candidates: Vec::new(),
             target_height: 0,
             busy_blocks: BTreeSet::new(),
@@ -86,6 +96,13 @@ impl Adoption {
 
     pub fn finish_job(&mut self, hash: BlockHash) {
         self.busy_blocks.remove(&hash);
+    }
+
+    /// Drops the stored EBs that are no newer than the last one that the chain of `block` commits.
+    pub fn release_stored_ebs(&mut self, block: &AppliedBlock) {
+        if let Some(committed) = block.last_committed_eb {
+            self.stored_ebs.retain(|_, eb| eb.scope.1 > committed.slot);
+        }
     }
 
     pub fn mark_certified(&mut self, hash: BlockHash) {
@@ -133,6 +150,10 @@ impl Adoption {
                 let eb = commit.announcement.proposal.eb;
                 if let Some(validated) = lane.get_validated(&commit.announcement) {
                     inputs.push(EbInput::Validated(validated.clone()));
+                    continue;
+                }
+                if let Some(stored) = self.stored_ebs.get(&commit.announcement.id()) {
+                    inputs.push(EbInput::Stored(stored.clone()));
                     continue;
                 }
                 demanded_bytes += eb.referenced_bytes();
@@ -233,6 +254,7 @@ fn estimate_certificate_cost(commits: &[EbCommit]) -> Duration {
 fn estimate_input_cost(input: &EbInput) -> Duration {
     match input {
         EbInput::Validated(eb) => cost::COMMIT_TRANSACTION * eb.diff.transaction_ids().len() as u32,
+        EbInput::Stored(eb) => cost::RESTORE_TRANSACTION * eb.diff.transaction_count() as u32,
         EbInput::Data(data) => cost::APPLY_TRANSACTION * data.manifest.count_transactions() as u32,
     }
 }

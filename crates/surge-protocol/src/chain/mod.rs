@@ -127,7 +127,7 @@ impl Chain {
             }),
             header_sync,
             header_server: HeaderServer::default(),
-            adoption: Adoption::new(config.clone()),
+            adoption: Adoption::new(config.clone(), recovered.committed_ebs.clone()),
             sync_status: SyncStatus::new(now),
             unproven_start_round: Some(config.get_round(now))
                 .filter(|&round| round >= active_round + FINALIZATION_ROUND_COUNT),
@@ -393,7 +393,8 @@ impl Chain {
         if effects.now > self.config.get_slot_start(block.slot) + RECENT_BLOCK_AGE {
             self.sync_status.record_progress(effects.now);
         }
-        effects.write(block.header.iter().cloned().map(Record::Header).collect());
+        effects.write(Record::list_for_applied_block(&block));
+        self.adoption.release_stored_ebs(&block);
         self.header_sync.resume_restore(&mut self.tree);
         self.select_chain(effects);
     }

@@ -193,3 +193,18 @@ fn two_nodes_with_empty_disks_do_not_serve_clients() {
     harness.run_for_ms(100);
     assert!(harness.is_synced);
 }
+
+#[test]
+fn restart_applies_a_stored_eb_without_its_bundles() {
+    let mut harness = Harness::new(ChainRule::Pipelined);
+    let committed = forge_commit(&mut harness, 0..10, EXACT_QUORUM);
+    harness.send_block(&committed);
+    let expected = harness.get_tip().state_hash;
+    let is_body =
+        |key: &surge_protocol::ObjectKey| matches!(key, surge_protocol::ObjectKey::Body(_));
+    harness.disk.objects.retain(|key, _| is_body(key));
+    harness.restart_node(true, ChainPoint::from(&committed.header));
+    harness.run_for_ms(100);
+    assert_eq!(harness.get_tip().state_hash, expected);
+    assert!(harness.disk.objects.keys().all(is_body));
+}

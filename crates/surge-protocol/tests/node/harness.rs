@@ -51,6 +51,7 @@ fn create_settings() -> NodeSettings {
 fn create_node(network: &TestNetwork, disk: &MemoryStore, now: Timestamp) -> Node {
     let recovered = RecoveredState {
         headers: disk.headers.clone(),
+        committed_ebs: disk.committed_ebs.clone(),
         ..RecoveredState::from_genesis(network.genesis_block.clone())
     };
     Node::new(

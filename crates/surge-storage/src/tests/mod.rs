@@ -125,7 +125,7 @@ impl Fixture {
 }
 
 fn open_database(network: &TestNetwork, path: &Path) -> (Database, RecoveredState) {
-    Database::open(path, &network.config, &network.genesis_block).unwrap()
+    Database::open(path, &network.config, &network.genesis).unwrap()
 }
 
 fn create_admission(transaction: &VerifiedTransaction, status: AdmissionStatus) -> Record {

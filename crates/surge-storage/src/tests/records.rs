@@ -267,17 +267,37 @@ fn one_write_confirms_several_blocks() {
 fn directory_belongs_to_one_process_and_one_genesis() {
     let fixture = Fixture::new();
     let other = TestNetwork::new(ChainRule::Cip164, &[1_000]);
-    let open_other = || {
-        Database::open(
-            fixture.directory.path(),
-            &other.config,
-            &other.genesis_block,
-        )
-    };
+    let open_other = || Database::open(fixture.directory.path(), &other.config, &other.genesis);
     assert!(matches!(open_other(), Err(StorageError::Locked(_))));
     fixture.database.close();
     assert!(matches!(
         open_other(),
         Err(StorageError::GenesisMismatch { .. })
     ));
+}
+
+#[test]
+fn committed_eb_survives_a_restart_until_it_is_damaged_or_confirmed() {
+    let mut fixture = Fixture::new();
+    let data = fixture
+        .network
+        .create_endorser_block(0, &fixture.create_payments(0..5));
+    let blocks = fixture
+        .network
+        .commit_endorser_block(&fixture.tip, &data, &[]);
+    fixture.write_durably(&Record::list_for_applied_block(&blocks[1]));
+    let stored = &fixture.restart().committed_ebs[&blocks[1].endorser_blocks[0].id];
+    assert_eq!(stored.diff.transaction_count(), 5);
+
+    let directory = fixture.directory.path().join("store/committed");
+    let path = directory.join(&list_files(&directory)[0]);
+    let mut bytes = std::fs::read(&path).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    std::fs::write(&path, bytes).unwrap();
+    let state = fixture.restart();
+    assert_eq!((state.committed_ebs.len(), state.headers.len()), (0, 1));
+
+    fixture.write_durably(&blocks.map(Record::Confirm));
+    fixture.database.close();
+    assert!(list_files(&directory).is_empty());
 }

@@ -6,11 +6,7 @@ use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use surge_consensus::ChainConfig;
 
-use super::{
-    Deployment,
-    record_file::HostRecord,
-    shard::ShardMap,
-};
+use super::{Deployment, record_file::HostRecord, shard::ShardMap};
 use crate::{
     checker::check_history,
     client::{StoredRow, create_row},

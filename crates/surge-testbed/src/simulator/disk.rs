@@ -7,7 +7,10 @@ use std::{
 };
 
 use fixedbitset::FixedBitSet;
-use surge_consensus::{AppliedBlock, BlockBody, BlockHash, CheckpointCertificate, Header, Height};
+use surge_consensus::{
+    AnnouncementId, AppliedBlock, BlockBody, BlockHash, CheckpointCertificate, Header, Height,
+    ValidatedEb,
+};
 use surge_crypto::{Hash32, codec};
 use surge_ledger::{Slot, TransactionId};
 use surge_protocol::{
@@ -29,6 +32,7 @@ pub struct Disk {
     leases: HashMap<ObjectIndex, Slot>,
     confirmed: Arc<AppliedBlock>,
     headers: BTreeMap<(Height, BlockHash), Header>,
+    committed_ebs: BTreeMap<(Height, AnnouncementId), Arc<ValidatedEb>>,
     open_admissions: BTreeMap<TransactionId, Admission>,
     expired_admissions: HashMap<TransactionId, Admission>,
     justified: Option<CheckpointCertificate>,
@@ -46,6 +50,7 @@ impl Disk {
             leases: HashMap::new(),
             confirmed: genesis_block,
             headers: BTreeMap::new(),
+            committed_ebs: BTreeMap::new(),
             open_admissions: BTreeMap::new(),
             expired_admissions: HashMap::new(),
             justified: None,
@@ -64,6 +69,9 @@ impl Disk {
             Record::Header(header) if header.height <= self.confirmed.height => {}
             Record::Header(header) => {
                 self.headers.insert((header.height, header.hash()), header);
+            }
+            Record::CommittedEb { height, id, eb } => {
+                self.committed_ebs.insert((height, id), eb);
             }
             Record::PrepareConfirm { .. } => {}
             Record::Confirm(block) => self.confirm_block(block),
@@ -90,6 +98,11 @@ impl Disk {
         RecoveredState {
             confirmed: Arc::new(confirmed),
             headers: self.headers.values().cloned().collect(),
+            committed_ebs: self
+                .committed_ebs
+                .iter()
+                .map(|(&(_, id), eb)| (id, Arc::new(eb.as_ref().into())))
+                .collect(),
             admissions: self.open_admissions.values().cloned().collect(),
             justified: self.justified.clone(),
             finalized: self.get_finality_proof(Height::MAX),
@@ -108,6 +121,8 @@ impl Disk {
             .ones()
             .filter(|&index| !is_corrupt(self.archive.get_object(index).key()))
             .collect();
+        self.committed_ebs
+            .retain(|_, eb| !is_corrupt(ObjectKey::Manifest(eb.manifest.hash())));
         self.headers
             .retain(|_, header| !is_corrupt(ObjectKey::Body(header.parent_hash)));
     }
@@ -143,6 +158,8 @@ impl Disk {
             self.objects.remove(index);
         }
         self.headers.retain(|&(height, _), _| height > block.height);
+        self.committed_ebs
+            .retain(|&(height, _), _| height > block.height);
         self.open_admissions.retain(|id, _| {
             !block
                 .diffs()
