@@ -215,5 +215,6 @@ pub(crate) fn check_parameters(parameters: &Parameters) -> Result<(), GenesisErr
     check_field!(parameters.budget_depth_bytes, at least 2 * max_bundle_bytes);
     check_field!(parameters.budget_rate_bytes_s, at least 1);
     check_field!(parameters.budget_allowance_bytes, at least 0);
+    check_field!(parameters.budget_burst_bytes, at least 2 * max_bundle_bytes);
     Ok(())
 }

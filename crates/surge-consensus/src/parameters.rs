@@ -111,7 +111,7 @@ impl LaneTiming {
             vote_deadline_ms,
             min_commit_age_ms: vote_deadline_ms + DIFFUSION_PERIOD_MS,
             max_commit_age_ms: 180_000,
-            follow_up_interval_ms: 4_000,
+            follow_up_interval_ms: 1_000,
             bundle_lifetime_ms: 120_000,
         }
     }
@@ -142,6 +142,10 @@ pub struct Parameters {
     /// Bytes that an endorser block may pay for without selecting half of them.
     #[n(6)]
     pub budget_allowance_bytes: u64,
+    /// Most data of one branch that a link of rate R may lack at an announcement's slot, had it
+    /// fetched each bundle from the time at which the voter received it.
+    #[n(7)]
+    pub budget_burst_bytes: u64,
 }
 
 impl Parameters {
@@ -156,9 +160,10 @@ impl Parameters {
             max_body_bytes: 90_112,
             max_eb_bytes,
             max_commit_bytes: max_eb_bytes,
-            budget_depth_bytes: 12_000_000,
+            budget_depth_bytes: 36_000_000,
             budget_rate_bytes_s: 1_100_000,
             budget_allowance_bytes: 256_000,
+            budget_burst_bytes: 12_000_000,
         }
     }
 }

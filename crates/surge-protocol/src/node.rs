@@ -375,6 +375,7 @@ impl Node {
         } = event;
         match subject {
             VoteSubject::EndorserBlock(id) => {
+                self.mempool.record_certificate();
                 self.lane
                     .handle_certificate(effects, id, certificate, signer_stake)
             }
@@ -387,7 +388,10 @@ impl Node {
 
     fn route_diffusion_event(&mut self, event: DiffusionEvent) {
         match event {
-            DiffusionEvent::Bundle(bundle) => self.mempool.add_bundle(&mut self.effects, bundle),
+            DiffusionEvent::Bundle(bundle) => {
+                self.lane.record_bundle(self.effects.now, &bundle.bundle);
+                self.mempool.add_bundle(&mut self.effects, bundle);
+            }
             DiffusionEvent::Progress => {
                 self.chain.handle_data_progress();
                 self.lane.handle_data_progress();

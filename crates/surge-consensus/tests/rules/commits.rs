@@ -151,7 +151,7 @@ fn commits_follow_the_announcement_chain_without_gaps_or_repeats() {
     let network = create_network();
     let first = Announced::from_genesis(&network);
     let second = create_follow_up(&network, &first);
-    let slot = first.get_earliest_slot(&network) + 16;
+    let slot = first.get_earliest_slot(&network) + 4;
     assert!(verify_commit(&network, &first.block, slot, &[&first.commit, &second]).is_ok());
     let announcements = [&first.commit.announcement, &second.announcement];
     assert_eq!(

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use surge_consensus::{AnnouncementId, Header};
+use surge_consensus::{AnnouncementId, Header, Timestamp};
 use surge_ledger::{PoolId, Slot};
 
 /// Two announcements prove equivocation, so no more are relayed for one election and index.
@@ -13,7 +13,8 @@ const MAX_ANNOUNCEMENTS_PER_INDEX: usize = 2;
 struct Election {
     /// Index 0 holds the headers, with or without an announcement.
     ids_by_index: BTreeMap<u16, Vec<AnnouncementId>>,
-    has_equivocated: bool,
+    /// When the node first held two messages for one index.
+    detection_time: Option<Timestamp>,
 }
 
 #[derive(Debug, Default)]
@@ -33,12 +34,21 @@ impl EquivocationDetector {
     }
 
     pub fn has_equivocated(&self, anchor: &Header) -> bool {
-        self.get_election(anchor)
-            .is_some_and(|election| election.has_equivocated)
+        self.get_detection_time(anchor).is_some()
+    }
+
+    pub fn get_detection_time(&self, anchor: &Header) -> Option<Timestamp> {
+        self.get_election(anchor)?.detection_time
     }
 
     /// Records a verified header (`index` 0) or follow-up.
-    pub fn record_message(&mut self, anchor: &Header, index: u16, id: AnnouncementId) {
+    pub fn record_message(
+        &mut self,
+        now: Timestamp,
+        anchor: &Header,
+        index: u16,
+        id: AnnouncementId,
+    ) {
         let election = self
             .elections
             .entry((anchor.slot, anchor.issuer()))
@@ -47,8 +57,8 @@ impl EquivocationDetector {
         if ids.len() < MAX_ANNOUNCEMENTS_PER_INDEX && !ids.contains(&id) {
             ids.push(id);
         }
-        if ids.len() > 1 && !election.has_equivocated {
-            election.has_equivocated = true;
+        if ids.len() > 1 && election.detection_time.is_none() {
+            election.detection_time = Some(now);
             *self.counts.entry(anchor.issuer()).or_default() += 1;
             tracing::warn!(pool = %anchor.issuer(), slot = anchor.slot, index, "detected an equivocation");
         }

@@ -92,8 +92,12 @@ impl Lane {
                 LaneMessage::FollowUp(follow_up.clone()),
             );
         }
-        self.equivocations
-            .record_message(&entry.anchor.header, announcement.index, entry.id);
+        self.equivocations.record_message(
+            effects.now,
+            &entry.anchor.header,
+            announcement.index,
+            entry.id,
+        );
         self.insert_entry(effects, entry);
     }
 

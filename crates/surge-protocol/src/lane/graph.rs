@@ -8,11 +8,15 @@ use surge_consensus::{
 };
 use surge_ledger::Slot;
 
-use super::voting::VoteState;
+use super::{traffic::LinkQueue, voting::VoteState};
 use crate::{ChainView, WriteTicket};
 
 /// How long after the vote deadline a producer still expects a certificate.
 const QUORUM_GRACE_PERIOD: Duration = Duration::from_secs(2);
+
+/// Least difference between the indexes of two follow-ups of one anchor that abandon the live
+/// branch. It bounds how often a producer can make the network validate the same data again.
+const MIN_CUT_DISTANCE: u16 = 4;
 
 /// Progress of an EB's validation.
 #[derive(Debug)]
@@ -44,6 +48,8 @@ pub(super) struct PendingEb {
     pub conflicting_block: Option<Header>,
     pub certificate: Option<Certificate>,
     pub vote: VoteState,
+    /// The data of the branch up to this EB. Empty until the EB is validated.
+    pub link_queue: LinkQueue,
 }
 
 impl PendingEb {
@@ -66,6 +72,7 @@ impl PendingEb {
             conflicting_block: None,
             certificate: None,
             vote: VoteState::Undecided,
+            link_queue: LinkQueue::default(),
         }
     }
 
@@ -114,6 +121,21 @@ impl PendingEb {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct MissingAncestor(pub AnnouncementId);
 
+/// The end of the live branch.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct LiveEnd {
+    pub id: Option<AnnouncementId>,
+    /// The first index at which the tip's producer may choose another parent than `id`.
+    min_cut_index: u16,
+}
+
+impl LiveEnd {
+    /// Returns whether the tip's announcement `index`, a child of `parent`, becomes the live end.
+    pub fn accepts_announcement(self, index: u16, parent: Option<AnnouncementId>) -> bool {
+        parent == self.id || index >= self.min_cut_index
+    }
+}
+
 #[derive(Debug, Default)]
 pub(super) struct AnnouncementGraph {
     pub entries: BTreeMap<AnnouncementId, PendingEb>,
@@ -158,21 +180,34 @@ impl AnnouncementGraph {
         Ok(branch)
     }
 
-    /// Returns the end of the live branch: `eb_tip` followed by the tip's own announcements.
-    pub fn find_live_end(&self, tip: &AppliedBlock) -> Option<AnnouncementId> {
+    /// Follows the tip's own announcements from its `eb_tip`, as far as their ancestry is known.
+    pub fn find_live_end(&self, tip: &AppliedBlock) -> LiveEnd {
         let mut own: Vec<_> = self
             .entries
             .values()
             .filter(|entry| entry.announcement.anchor == tip.hash)
             .collect();
         own.sort_by_key(|entry| (entry.announcement.index, entry.certificate.is_none()));
-        own.into_iter()
-            .fold(tip.header.as_ref()?.eb_tip, |end, entry| {
-                if entry.announcement.parent == end {
-                    Some(entry.id)
-                } else {
-                    end
-                }
-            })
+        own.dedup_by_key(|entry| entry.announcement.index);
+        let mut end = LiveEnd {
+            id: tip.header.as_ref().and_then(|header| header.eb_tip),
+            min_cut_index: 1,
+        };
+        for entry in own {
+            let Announcement { index, parent, .. } = entry.announcement;
+            let is_whole =
+                |branch: Vec<&PendingEb>| branch.last().is_some_and(|last| last.id == entry.id);
+            if parent == end.id {
+                end.id = Some(entry.id);
+            } else if end.accepts_announcement(index, parent)
+                && self.collect_branch(tip, Some(entry.id)).is_ok_and(is_whole)
+            {
+                end = LiveEnd {
+                    id: Some(entry.id),
+                    min_cut_index: index.saturating_add(MIN_CUT_DISTANCE),
+                };
+            }
+        }
+        end
     }
 }

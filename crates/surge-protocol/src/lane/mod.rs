@@ -1,6 +1,6 @@
 //! The second lane: announcements of endorser blocks (EBs), their validation and the decision to vote.
 //!
-//! The live branch is the ancestry of the tip's `eb_tip` followed by the tip's own announcements.
+//! The live branch is the ancestry of the tip's newest announcement, or else of its `eb_tip`.
 //! Voters vote only on it. A producer continues it as far as it is usable.
 
 mod budget;
@@ -8,6 +8,7 @@ mod equivocation;
 mod gossip;
 mod graph;
 mod plan;
+mod traffic;
 mod validation;
 mod voting;
 
@@ -19,21 +20,21 @@ use std::{
 };
 
 use surge_consensus::{
-    Anchor, Announcement, AnnouncementId, Certificate, ChainConfig, ChainRule, Committee,
+    Anchor, Announcement, AnnouncementId, Bundle, Certificate, ChainConfig, ChainRule, Committee,
     Timestamp, ValidatedEb, VoteSubject,
 };
 use surge_ledger::{Coin, PoolId};
 
-use self::{
-    budget::TrafficBucket,
-    equivocation::EquivocationDetector,
-    graph::{AnnouncementGraph, MissingAncestor, PendingEb, Validation},
-    validation::update_conflict,
-    voting::Abstention,
-};
 pub(crate) use self::{
     budget::collect_bundles,
     plan::{AnnouncementPlan, BlockPlan},
+};
+use self::{
+    equivocation::EquivocationDetector,
+    graph::{AnnouncementGraph, MissingAncestor, PendingEb, Validation},
+    traffic::TrafficModel,
+    validation::update_conflict,
+    voting::Abstention,
 };
 pub use self::{gossip::LaneMessage, validation::LaneJobResult};
 use crate::{
@@ -74,7 +75,7 @@ pub(crate) struct Lane {
     signing_floor: Timestamp,
     graph: AnnouncementGraph,
     equivocations: EquivocationDetector,
-    traffic: TrafficBucket,
+    traffic: TrafficModel,
     /// The live branch, up to the first EB that can no longer be committed.
     live_branch: Vec<AnnouncementId>,
     /// The ids of the last [`LaneEvent::BranchChanged`]; `None` after the chain has changed.
@@ -103,7 +104,7 @@ impl Lane {
             is_trailing: false,
             graph: AnnouncementGraph::default(),
             equivocations: EquivocationDetector::default(),
-            traffic: TrafficBucket::default(),
+            traffic: TrafficModel::default(),
             live_branch: Vec::new(),
             reported_branch: None,
             missing_ancestor: None,
@@ -177,7 +178,8 @@ impl Lane {
     pub fn handle_header(&mut self, effects: &mut Effects, anchor: Anchor) {
         let id = AnnouncementId(anchor.header.hash().0);
         let has_capacity = self.equivocations.has_capacity(&anchor.header, 0);
-        self.equivocations.record_message(&anchor.header, 0, id);
+        self.equivocations
+            .record_message(effects.now, &anchor.header, 0, id);
         if let Some(announcement) = anchor.header.announcement()
             && has_capacity
             && !self.graph.entries.contains_key(&id)
@@ -187,6 +189,13 @@ impl Lane {
                 PendingEb::new(&self.config, announcement, anchor, None),
             );
         }
+    }
+
+    /// Records that the node holds `bundle` and serves it to its peers.
+    pub fn record_bundle(&mut self, now: Timestamp, bundle: &Bundle) {
+        let slot = self.config.get_slot(now);
+        self.traffic
+            .record_arrival(&self.config, slot, bundle.hash(), bundle.size());
     }
 
     /// Records a verified certificate.
@@ -360,7 +369,7 @@ impl Lane {
         let tip = self.view.tip();
         let live_branch = self
             .graph
-            .collect_branch(tip, self.graph.find_live_end(tip));
+            .collect_branch(tip, self.graph.find_live_end(tip).id);
         let is_recent = |slot| {
             now <= self.config.get_slot_start(slot)
                 + Duration::from_millis(self.config.lane.max_commit_age_ms)

@@ -1,6 +1,6 @@
 //! Chooses the branch that a producer builds on, and what its next block commits.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use surge_consensus::{
     AnnouncementId, BlockBody, ChainRule, EbCommit, Manifest, Parameters, Replacement, Timestamp,
@@ -9,12 +9,20 @@ use surge_consensus::{
 use surge_ledger::Slot;
 
 use super::{Lane, graph::PendingEb};
+use crate::mempool::MAX_EB_TRANSACTIONS;
+
+/// Time from an EB that is not full to the next. Each EB costs one vote of every pool.
+const ANNOUNCEMENT_SPACING: Duration = Duration::from_millis(2_500);
+/// Age up to which a producer waits for the data of an EB instead of bypassing it.
+const VALIDATION_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// Everything that a producer needs from the lane to announce an EB.
 #[derive(Debug)]
 pub(crate) struct AnnouncementPlan {
     /// The parent of the next announcement.
     pub parent: Option<AnnouncementId>,
+    /// Whether `parent` is old enough, or has left a backlog, for another EB to follow.
+    pub is_due: bool,
     /// The uncommitted EBs up to `parent`.
     pub pending: Vec<(AnnouncementId, Arc<ValidatedEb>)>,
     /// Level of the branch's token bucket.
@@ -31,7 +39,7 @@ pub(crate) struct AnnouncementPlan {
 pub(crate) struct BlockPlan {
     pub commits: Vec<(EbCommit, Arc<ValidatedEb>)>,
     pub eb_tip: Option<AnnouncementId>,
-    /// `None` if a certified EB up to `eb_tip` is not validated yet. The block then carries no
+    /// `None` if an EB up to `eb_tip` is not validated yet. The block then carries no
     /// transaction and no announcement, because either might conflict with that EB.
     pub announcement: Option<AnnouncementPlan>,
 }
@@ -62,33 +70,70 @@ impl Lane {
         if self.config.chain_rule == ChainRule::Cip164 {
             branch.truncate(commits.len());
         }
+        let awaited = self.find_awaited_tip(now, slot);
         BlockPlan {
-            eb_tip: self.get_branch_end(&branch),
-            announcement: self.plan_announcement(now, parameters, slot, &branch, commits.len()),
+            eb_tip: awaited.or(self.get_branch_end(&branch)),
+            announcement: self
+                .plan_announcement(parameters, slot, &branch, commits.len())
+                .filter(|_| awaited.is_none()),
             commits: commits.into_iter().zip(validated).collect(),
         }
     }
 
-    /// Plans a follow-up of the tip at `slot`. Returns `None` if the live branch is not fully
-    /// validated, or one of the tip's own announcements has failed.
+    /// Plans a follow-up of the tip at `slot`. Returns `None` if none is due, or if its parent is
+    /// not validated yet.
     pub fn plan_follow_up(
         &self,
         now: Timestamp,
         parameters: &Parameters,
         slot: Slot,
+        index: u16,
     ) -> Option<AnnouncementPlan> {
-        let tip = self.view.tip();
-        let end = self.graph.find_live_end(tip);
-        let branch = self.graph.collect_branch(tip, end).ok()?;
-        let has_failed = |entry: &&PendingEb| {
-            !entry.is_viable(&self.config, tip, now)
-                || entry.announcement.anchor == tip.hash
-                    && entry.has_missed_quorum(&self.config, now)
-        };
-        if self.get_branch_end(&branch) != end || branch.iter().any(has_failed) {
+        let branch = self.select_branch(now, slot);
+        let live_end = self.graph.find_live_end(self.view.tip());
+        if self.find_awaited_end(now, slot, &branch).is_some()
+            || !live_end.accepts_announcement(index, self.get_branch_end(&branch))
+        {
             return None;
         }
-        self.plan_announcement(now, parameters, slot, &branch, 0)
+        self.plan_announcement(parameters, slot, &branch, 0)
+            .filter(|plan| plan.is_due)
+    }
+
+    /// Returns the unvalidated EB that a block at `slot` names as its `eb_tip`. Such a block has no
+    /// transactions, so it waits for an EB only while the lane reaches quorums.
+    pub fn find_awaited_tip(&self, now: Timestamp, slot: Slot) -> Option<AnnouncementId> {
+        let branch = self.select_branch(now, slot);
+        let is_lane_working = self.config.chain_rule == ChainRule::Pipelined
+            && branch.iter().any(|entry| entry.certificate.is_some());
+        self.find_awaited_end(now, slot, &branch)
+            .filter(|_| is_lane_working)
+    }
+
+    /// Returns the last of the live EBs that extend `branch` and are too new to be validated.
+    fn find_awaited_end(
+        &self,
+        now: Timestamp,
+        slot: Slot,
+        branch: &[&PendingEb],
+    ) -> Option<AnnouncementId> {
+        let ids: Vec<_> = branch.iter().map(|entry| entry.id).collect();
+        (self.live_branch.strip_prefix(ids.as_slice())?.iter())
+            .map_while(|id| self.graph.entries.get(id))
+            .take_while(|entry| {
+                entry.slot <= slot
+                    && now < entry.time + VALIDATION_TIMEOUT
+                    && self.may_reach_quorum(now, entry)
+            })
+            .last()
+            .map(|entry| entry.id)
+    }
+
+    fn may_reach_quorum(&self, now: Timestamp, entry: &PendingEb) -> bool {
+        self.live_branch.contains(&entry.id)
+            && !entry.has_missed_quorum(&self.config, now)
+            && !entry.vote.predicts_failure()
+            && !self.equivocations.has_equivocated(&entry.anchor.header)
     }
 
     /// Returns the branch that commits the most data soonest: the usable part of the live branch,
@@ -96,11 +141,7 @@ impl Lane {
     pub(super) fn select_branch(&self, now: Timestamp, slot: Slot) -> Vec<&PendingEb> {
         let tip = self.view.tip();
         let is_usable = |entry: &&PendingEb| {
-            let may_certify = self.live_branch.contains(&entry.id)
-                && entry.validated().is_some()
-                && !entry.has_missed_quorum(&self.config, now)
-                && !entry.vote.is_over_budget()
-                && !self.equivocations.has_equivocated(&entry.anchor.header);
+            let may_certify = entry.validated().is_some() && self.may_reach_quorum(now, entry);
             entry.slot <= slot
                 && entry.is_viable(&self.config, tip, now)
                 && (entry.certificate.is_some() || may_certify)
@@ -138,7 +179,6 @@ impl Lane {
 
     fn plan_announcement(
         &self,
-        now: Timestamp,
         parameters: &Parameters,
         slot: Slot,
         branch: &[&PendingEb],
@@ -149,12 +189,19 @@ impl Lane {
             .skip(committed_count)
             .map(|entry| Some((entry.id, entry.validated()?.clone())));
         let parent = self.get_branch_end(branch);
-        let budget_level = budget::get_available_bytes(
-            &self.config,
-            parameters,
-            self.get_budget_state(parent),
-            slot,
-        );
+        let parent_state = self.get_budget_state(parent);
+        let budget_level =
+            budget::get_available_bytes(&self.config, parameters, parent_state, slot);
+        let (is_due, burst_bytes) = match self.config.chain_rule {
+            ChainRule::Cip164 => (true, u64::MAX),
+            ChainRule::Pipelined => (
+                branch
+                    .last()
+                    .is_none_or(|parent| self.is_successor_due(parent, slot)),
+                self.traffic
+                    .get_available_bytes(&self.config, parameters, slot),
+            ),
+        };
         let replaces = self.select_replacement(branch);
         // Voters may have forgotten, or never seen, what precedes the last commit.
         let min_slot = self
@@ -167,14 +214,18 @@ impl Lane {
             parent,
             pending: pending.collect::<Option<_>>()?,
             budget_level,
-            available_bytes: budget_level.min(self.traffic.get_available_bytes(
-                &self.config,
-                parameters,
-                now,
-            )),
+            available_bytes: budget_level.min(burst_bytes),
+            is_due,
             replaces,
             paid_manifests: self.graph.collect_paid_manifests(roots, min_slot),
         })
+    }
+
+    fn is_successor_due(&self, parent: &PendingEb, slot: Slot) -> bool {
+        let is_full =
+            |eb: &Arc<ValidatedEb>| eb.diff.transaction_ids().len() >= MAX_EB_TRANSACTIONS;
+        parent.time + ANNOUNCEMENT_SPACING <= self.config.get_slot_start(slot)
+            || parent.validated().is_some_and(is_full)
     }
 
     /// Returns the certified EB outside `branch` whose uncommitted ancestry holds the most data

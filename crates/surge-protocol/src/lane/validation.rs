@@ -1,9 +1,9 @@
 //! Validates each EB once, on its anchor's state plus its ancestors, and tracks later conflicts.
 
-use std::{mem, sync::Arc};
+use std::{mem, sync::Arc, time::Duration};
 
 use surge_consensus::{
-    AnnouncementId, EbData, EbError, Header, ValidatedEb, validate_endorser_block,
+    AnnouncementId, ChainRule, EbData, EbError, Header, ValidatedEb, validate_endorser_block,
 };
 use surge_ledger::LedgerState;
 
@@ -104,7 +104,9 @@ impl Lane {
                 // Blocks that were confirmed while the job ran appear only in the older view.
                 entry.conflicting_block = find_conflicting_block(entry, &view);
                 update_conflict(entry, &self.view);
-                self.check_budgets(id, &data);
+                if let Some(reason) = self.charge_budgets(id, &data) {
+                    self.record_decision(id, Some(reason));
+                }
                 effects.notify(Notification::EbValidated {
                     id,
                     transaction_count,
@@ -128,7 +130,13 @@ impl Lane {
         effects: &Effects,
         entry: &PendingEb,
     ) -> Option<Vec<&PendingEb>> {
-        if entry.certificate.is_none() && !self.live_branch.contains(&entry.id) {
+        // Evidence that a node has this early reaches every voter before it may vote.
+        let header_deadline =
+            entry.time + Duration::from_millis(self.config.lane.header_diffusion_ms);
+        let detection_time = self.equivocations.get_detection_time(&entry.anchor.header);
+        let may_earn_votes = self.live_branch.contains(&entry.id)
+            && detection_time.is_none_or(|time| time > header_deadline);
+        if entry.certificate.is_none() && !may_earn_votes {
             return None;
         }
         let tip = self.view.tip();
@@ -188,32 +196,45 @@ impl Lane {
         .with_key(&[id.as_ref(), &base_height.to_le_bytes()])
     }
 
-    /// Abstains from a validated EB that exceeds either token bucket.
-    fn check_budgets(&mut self, id: AnnouncementId, data: &EbData) {
-        let Some(entry) = self.graph.entries.get(&id) else {
-            return;
-        };
-        let parameters = &entry.anchor.context.parameters;
-        let parent = self.get_budget_state(entry.announcement.parent);
-        let is_parent_known = parent.is_some() || entry.announcement.parent.is_none();
-        let abstention = if !is_parent_known
-            || !self
-                .graph
-                .is_within_budget(&self.config, entry, data, parent)
+    /// Charges a validated EB to the byte budgets. Returns the one that it exceeds, if any.
+    fn charge_budgets(&mut self, id: AnnouncementId, data: &EbData) -> Option<Abstention> {
+        let (config, entry) = (&self.config, self.graph.entries.get(&id)?);
+        let parent_id = entry.announcement.parent;
+        let parent_state = self.get_budget_state(parent_id);
+        let paid = self.graph.collect_paid_bundles(entry);
+        if parent_state.is_none() && parent_id.is_some()
+            || !entry.is_within_budget(config, data, parent_state, &paid)
         {
-            Some(Abstention::OverBranchBudget)
-        } else if entry.vote != VoteState::Undecided && entry.certificate.is_none() {
-            // A late announcement that nobody votes for must not drain the bucket.
-            None
-        } else {
-            let is_charged =
-                self.traffic
-                    .try_charge(&self.config, parameters, &data.manifest, entry.time);
-            (!is_charged).then_some(Abstention::OverTrafficBudget)
-        };
-        if abstention.is_some() {
-            self.record_decision(id, abstention);
+            return Some(Abstention::OverBranchBudget);
         }
+        if config.chain_rule == ChainRule::Cip164 {
+            return None;
+        }
+        let (parameters, slot) = (&entry.anchor.context.parameters, entry.slot);
+        let parent = parent_id.and_then(|id| self.graph.entries.get(&id));
+        let queue = parent
+            .map(|parent| parent.link_queue.clone())
+            .unwrap_or_default();
+        let is_paid = |hash: &_| paid.contains(hash);
+        let queue =
+            self.traffic
+                .extend_queue(config, parameters, queue, slot, &data.manifest, is_paid);
+        // A late announcement that nobody votes for must not delay other branches.
+        let is_ignored = entry.vote != VoteState::Undecided && entry.certificate.is_none();
+        let abstention =
+            if queue.compute_backlog(config, parameters, slot) > parameters.budget_burst_bytes {
+                Some(Abstention::OverBurstLimit)
+            } else if is_ignored
+                || self
+                    .traffic
+                    .try_charge(config, parameters, slot, &data.manifest)
+            {
+                None
+            } else {
+                Some(Abstention::OverTrafficBudget)
+            };
+        self.graph.entries.get_mut(&id)?.link_queue = queue;
+        abstention
     }
 }
 

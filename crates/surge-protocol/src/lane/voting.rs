@@ -22,9 +22,13 @@ pub(super) enum VoteState {
 }
 
 impl VoteState {
-    /// Returns whether the EB breaks the branch's byte budget, so that no honest node votes for it.
-    pub fn is_over_budget(self) -> bool {
-        self == Self::Abstained(Abstention::OverBranchBudget)
+    /// Returns whether the node abstained for a reason that most other nodes are likely to share.
+    pub fn predicts_failure(self) -> bool {
+        use Abstention::{LateAnnouncement, OverBranchBudget, OverBurstLimit};
+        matches!(
+            self,
+            Self::Abstained(LateAnnouncement | OverBranchBudget | OverBurstLimit)
+        )
     }
 }
 
@@ -41,6 +45,9 @@ pub(super) enum Abstention {
     /// The EB or its parent is not validated, or its data is not on disk.
     NotValidated,
     OverBranchBudget,
+    /// Too much data of the branch reached the node only recently.
+    OverBurstLimit,
+    /// The same, for all branches together.
     OverTrafficBudget,
     NotSynced,
     DeadlinePassed,

@@ -1,5 +1,6 @@
 //! Ranks transactions by what they pay beyond the minimum fee.
 
+use surge_consensus::VerifiedBundle;
 use surge_ledger::{Coin, LedgerParameters, VerifiedTransaction};
 
 /// Surplus per byte below which a fee counts as the minimum. Wallets round their estimates up.
@@ -26,6 +27,34 @@ impl FeeLevel {
     /// Returns the lowest surplus per byte that ranks above this level.
     pub fn get_outbidding_surplus(self) -> Coin {
         (self.0 + get_level_width(self.0)) * SURPLUS_UNIT
+    }
+}
+
+/// Bounds on the transactions of one bundle, with which a producer ranks it without reading them.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct FeeSummary {
+    pub min_level: FeeLevel,
+    pub max_level: FeeLevel,
+    pub has_urgent: bool,
+    pub has_ranking_block_only: bool,
+}
+
+impl FeeSummary {
+    pub fn new(parameters: &LedgerParameters, bundle: &VerifiedBundle) -> Self {
+        let transactions = &bundle.transactions;
+        let levels = transactions
+            .iter()
+            .map(|transaction| FeeLevel::new(parameters, transaction));
+        Self {
+            min_level: levels.clone().min().unwrap_or_default(),
+            max_level: levels.max().unwrap_or_default(),
+            has_urgent: transactions
+                .iter()
+                .any(|transaction| is_urgent(parameters, transaction)),
+            has_ranking_block_only: transactions
+                .iter()
+                .any(|transaction| transaction.is_ranking_block_only()),
+        }
     }
 }
 

@@ -33,7 +33,11 @@ use surge_ledger::{
     Epoch, LedgerState, Slot, TransactionError, TransactionId, VerifiedTransaction,
 };
 
-pub use self::{claims::ClaimKey, forwarding::EncodedTransaction, selection::MempoolSnapshot};
+pub use self::{
+    claims::ClaimKey,
+    forwarding::EncodedTransaction,
+    selection::{MAX_EB_TRANSACTIONS, MempoolSnapshot},
+};
 use self::{
     claims::ClaimTree,
     expiry::FinalOutcome,
@@ -267,7 +271,10 @@ impl Mempool {
 
     /// Makes the transactions of `bundle` selectable. Adding a bundle again has no effect.
     pub fn add_bundle(&mut self, effects: &mut Effects, bundle: Arc<VerifiedBundle>) {
-        if !self.pool.insert_bundle(effects.now, bundle.clone()) {
+        if !self
+            .pool
+            .insert_bundle(effects.now, bundle.clone(), &self.views)
+        {
             return;
         }
         let age = effects
@@ -308,7 +315,13 @@ impl Mempool {
             branch: self.views.branch.clone(),
             arrival_bytes_per_s: self.flow.get_arrival_rate(),
             is_lane_stalled: self.pool.is_lane_stalled(),
+            read_count: 0.into(),
         }
+    }
+
+    /// Records that an EB reached its quorum, so that ranking blocks need not carry the load.
+    pub fn record_certificate(&mut self) {
+        self.pool.record_certificate();
     }
 
     pub fn collect_metrics(&self, metrics: &mut Vec<Metric>) {

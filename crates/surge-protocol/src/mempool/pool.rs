@@ -12,6 +12,7 @@ use surge_ledger::{Output, OutputReference, Slot, TransactionId, VerifiedTransac
 
 use super::{
     JobOutput, MempoolJobResult,
+    fees::FeeSummary,
     segments::{Change, Segment, Views, iter_block_segments},
 };
 use crate::{Effects, Job, JobClass, cost, store::restore_bundle};
@@ -49,6 +50,7 @@ pub(super) struct Candidate {
     pub bundle: Arc<VerifiedBundle>,
     pub arrival_time: Timestamp,
     pub mask: Mask,
+    pub fees: FeeSummary,
 }
 
 /// Iterates over the transactions of `bundle` that are in `mask`, with their indexes.
@@ -68,6 +70,7 @@ struct PoolEntry {
     bundle: Arc<VerifiedBundle>,
     arrival_time: Timestamp,
     sequence: u64,
+    fees: FeeSummary,
     /// Transactions that no EB of the chain selects.
     uncommitted: Mask,
     /// Transactions that no EB of the chain or of the live branch selects.
@@ -129,7 +132,12 @@ impl BundlePool {
     }
 
     /// Returns whether the bundle is new and was stored.
-    pub fn insert_bundle(&mut self, now: Timestamp, bundle: Arc<VerifiedBundle>) -> bool {
+    pub fn insert_bundle(
+        &mut self,
+        now: Timestamp,
+        bundle: Arc<VerifiedBundle>,
+        views: &Views,
+    ) -> bool {
         let hash = bundle.bundle.hash();
         let limit = if bundle.bundle.is_urgent() {
             MAX_TOTAL_BYTES
@@ -152,6 +160,7 @@ impl BundlePool {
         let all = !Mask::MAX.unbounded_shl(bundle.transactions.len() as u32);
         let sequence = self.next_sequence;
         let entry = PoolEntry {
+            fees: FeeSummary::new(&views.get_context().parameters.ledger, &bundle),
             bundle,
             arrival_time: now,
             sequence,
@@ -177,7 +186,7 @@ impl BundlePool {
                 bundle.bundle.hash(),
                 self.config.get_slot_start(bundle.bundle.slot()),
             );
-            if self.insert_bundle(now, bundle) {
+            if self.insert_bundle(now, bundle, views) {
                 self.entries[&hash].arrival_time = seal_time.min(now);
             }
         }
@@ -264,6 +273,7 @@ impl BundlePool {
             bundle: entry.bundle.clone(),
             arrival_time: entry.arrival_time,
             mask: entry.uncommitted & !entry.obsolete,
+            fees: entry.fees,
         });
         candidates.filter(|candidate| candidate.mask != 0).collect()
     }
@@ -283,7 +293,11 @@ impl BundlePool {
         self.selection_horizon
     }
 
-    /// Whether the whole branch was lost since the last commit.
+    pub fn record_certificate(&mut self) {
+        self.is_lane_stalled = false;
+    }
+
+    /// Whether the whole branch was lost since the last certificate or commit.
     pub fn is_lane_stalled(&self) -> bool {
         self.is_lane_stalled
     }

@@ -136,7 +136,7 @@ impl Drafter {
             ..
         } = self;
         let pending = BranchView::new(ledger, plan.pending);
-        if !mempool.should_announce(config, context, &pending) {
+        if !plan.is_due || !mempool.should_announce(config, context, &pending) {
             return None;
         }
         let paid = collect_bundles(&plan.paid_manifests);

@@ -117,7 +117,7 @@ impl Producer {
         self.release_draft(effects, sources, keys);
     }
 
-    /// Signs the finished draft once its slot has begun. A new tip discards or restarts it.
+    /// Signs the finished draft once its slot has begun. A new tip or EB discards or restarts it.
     fn release_draft(&mut self, effects: &mut Effects, sources: Sources, keys: &mut PoolKeys) {
         let Some((slot, draft)) = self.ready.take() else {
             return;
@@ -129,6 +129,12 @@ impl Producer {
             Draft::Block { header, .. } if header.parent_hash != tip.hash && tip.slot < slot => {
                 self.start_block(effects, sources, keys, slot);
             }
+            // An EB was announced after the draft began.
+            Draft::Block { header, .. }
+                if current_slot <= slot
+                    && (sources.lane.find_awaited_tip(effects.now, slot))
+                        .is_some_and(|id| header.eb_tip != Some(id))
+                    && self.start_block(effects, sources, keys, slot).is_some() => {}
             _ if current_slot < slot => self.ready = Some((slot, draft)),
             _ => self.sign_draft(effects, keys, slot, *draft),
         }
@@ -247,7 +253,7 @@ impl Producer {
         let context = tip.praos.context().clone();
         let plan = sources
             .lane
-            .plan_follow_up(effects.now, &context.parameters, slot)?;
+            .plan_follow_up(effects.now, &context.parameters, slot, index)?;
         self.spawn_draft(effects, sources, context, slot, move |drafter| {
             drafter.draft_follow_up(plan, index)
         });
@@ -263,7 +269,8 @@ impl Producer {
         create_draft: impl FnOnce(&Drafter) -> Option<Draft> + Send + 'static,
     ) {
         let mempool = sources.mempool.get_snapshot();
-        let cost = cost::SELECT_TRANSACTION * mempool.estimate_transaction_count() as u32;
+        let cost =
+            cost::SELECT_TRANSACTION * mempool.estimate_transaction_count(&self.config) as u32;
         let drafter = Drafter {
             config: self.config.clone(),
             context,

@@ -1,8 +1,11 @@
 //! What a producer selects for ranking blocks and EBs.
 
+use std::collections::HashSet;
+
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
-use surge_protocol::BranchView;
+use surge_consensus::{ChainRule, testing::TestNetwork};
+use surge_protocol::{BranchView, mempool::MAX_EB_TRANSACTIONS};
 
 use crate::node::*;
 
@@ -86,7 +89,12 @@ fn conflicting_transactions_leave_the_pool() {
     );
     node.add_body(&winners.iter().collect::<Vec<_>>());
     node.advance_seconds(9);
-    assert_eq!(node.mempool.get_snapshot().estimate_transaction_count(), 0);
+    assert_eq!(
+        node.mempool
+            .get_snapshot()
+            .estimate_transaction_count(&network.config),
+        0
+    );
 }
 
 #[test]
@@ -157,6 +165,35 @@ fn one_origin_cannot_use_up_the_attempts_of_a_selection() {
     node.advance_seconds(1);
     assert_eq!(node.select_body(90_000), [payment.id()]);
     assert_eq!(node.select_all(), [payment.id()]);
+}
+
+#[test]
+fn forging_reads_no_more_transactions_from_a_larger_mempool() {
+    let transaction_counts = [MAX_EB_TRANSACTIONS + 100, 2 * MAX_EB_TRANSACTIONS];
+    let network = TestNetwork::with_genesis(ChainRule::Pipelined, &[1], |genesis| {
+        genesis.ledger.outputs[0].count = transaction_counts[1].try_into().unwrap();
+    });
+    let (config, context) = (&network.config, network.genesis_block.praos.context());
+    let mut node = TestNode::new(&network);
+    let mut first_index = 0;
+    let read_counts = transaction_counts.map(|transaction_count| {
+        let payments = (first_index..transaction_count).map(|index| network.create_payment(index));
+        node.receive_transactions(&payments.collect::<Vec<_>>());
+        first_index = transaction_count;
+        let (snapshot, pending) = (node.mempool.get_snapshot(), &node.branch);
+        let body = snapshot.select_body(config, context, 1, &pending.ledger, pending, 90_000);
+        assert_eq!(body.len(), 178);
+        assert!(snapshot.should_announce(config, context, pending));
+        let data =
+            snapshot.select_endorser_block(config, context, 1, pending, u64::MAX, &HashSet::new());
+        assert_eq!(
+            data.unwrap().manifest.count_transactions(),
+            MAX_EB_TRANSACTIONS
+        );
+        snapshot.read_count()
+    });
+    assert_eq!(read_counts[0], read_counts[1]);
+    assert!(read_counts[0] < MAX_EB_TRANSACTIONS + 1_000);
 }
 
 #[test]

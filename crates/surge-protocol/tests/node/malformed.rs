@@ -103,8 +103,8 @@ fn requested_ancestor_must_precede_its_child() {
             parent = Some(follow_up.announcement().id());
             follow_up
         });
-        // By index 7, the ancestors are too old to be flooded.
-        harness.send_in_slot(harness.sign_follow_up(7, parent, proposal));
+        // By index 16, the ancestors are too old to be flooded.
+        harness.send_in_slot(harness.sign_follow_up(16, parent, proposal));
         for follow_up in ancestors.into_iter().rev() {
             harness.send_message(LaneMessage::FollowUp(follow_up));
         }

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use surge_consensus::{testing::*, *};
 use surge_ledger::{Output, Value, verify_transaction};
-use surge_protocol::chain::ChainPoint;
+use surge_protocol::{chain::ChainPoint, diffusion::DiffusionMessage};
 
 use crate::harness::{Harness, get_announcement_id};
 
@@ -125,7 +125,7 @@ fn two_follow_ups_with_one_index_earn_no_vote() {
     harness.send_block(&harness.forge_block(&harness.get_tip(), BlockContent::default()));
     let first_id = harness.send_follow_up(1, None, &harness.create_endorser_block(0..5));
     for funds in [5..10, 10..15] {
-        harness.send_follow_up(2, Some(first_id), &harness.create_endorser_block(funds));
+        harness.send_follow_up(5, Some(first_id), &harness.create_endorser_block(funds));
     }
     harness.run_for_ms(PAST_DEADLINE_MS);
     assert_eq!(harness.list_voted_ids(), [first_id]);
@@ -245,7 +245,7 @@ fn only_a_valid_certificate_earns_reuse_credit() {
 #[test]
 fn abandoning_branches_does_not_refill_the_budget() {
     let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
-        genesis.parameters.budget_depth_bytes = 300_000;
+        genesis.parameters.budget_burst_bytes = 300_000;
         genesis.parameters.budget_rate_bytes_s = 1_000;
     });
     for first_fund in [0, 500, 1_000] {
@@ -262,6 +262,73 @@ fn abandoning_branches_does_not_refill_the_budget() {
             count_abstentions(&harness, "over_traffic_budget")
         ),
         (2, 1)
+    );
+}
+
+#[test]
+fn burst_limit_counts_a_bundle_from_its_arrival() {
+    for (holding_ms, expected_vote_count) in [(None, 1), (Some(0), 1), (Some(60_000), 2)] {
+        let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
+            genesis.parameters.budget_burst_bytes = 120_000;
+            genesis.parameters.budget_rate_bytes_s = 2_000;
+        });
+        harness.send_block(&harness.forge_block(&harness.get_tip(), BlockContent::default()));
+        let blocks = [0..200, 200..400].map(|funds| harness.create_endorser_block(funds));
+        if holding_ms.is_some() {
+            for verified in blocks.iter().flat_map(|data| &data.bundles) {
+                harness.send_message(DiffusionMessage::Bundle(verified.bundle.clone()));
+            }
+        }
+        let mut parent = None;
+        let first_index = holding_ms.unwrap_or(0) / 1_000 + 1;
+        for ((index, data), budget_level) in (first_index..).zip(&blocks).zip([1_000_000, 0]) {
+            harness.serve_endorser_block(data);
+            let proposal = EbProposal {
+                budget_level,
+                ..create_proposal(data)
+            };
+            let follow_up = harness.sign_follow_up(index, parent, proposal);
+            parent = Some(follow_up.announcement().id());
+            harness.send_in_slot(follow_up);
+        }
+        harness.run_for_ms(PAST_DEADLINE_MS);
+        assert_eq!(harness.votes.len() as u64, expected_vote_count);
+        assert_eq!(
+            count_abstentions(&harness, "over_burst_limit"),
+            2 - expected_vote_count
+        );
+    }
+}
+
+#[test]
+fn follow_up_may_abandon_the_live_branch_once_per_four_indexes() {
+    for (second_cut_index, is_accepted) in [(5, false), (6, true)] {
+        let mut harness = Harness::new(ChainRule::Pipelined);
+        harness.send_block(&harness.forge_block(&harness.get_tip(), BlockContent::default()));
+        let data = harness.create_endorser_block(0..5);
+        let ids = [1, 2, second_cut_index].map(|index| harness.send_follow_up(index, None, &data));
+        harness.run_for_ms(PAST_DEADLINE_MS);
+        assert_eq!(
+            harness.list_voted_ids(),
+            ids[1..2 + usize::from(is_accepted)]
+        );
+    }
+}
+
+#[test]
+fn follow_up_of_a_known_equivocator_is_not_fetched() {
+    let mut harness = Harness::new(ChainRule::Pipelined);
+    harness.send_block(&harness.forge_block(&harness.get_tip(), BlockContent::default()));
+    for funds in [0..5, 5..10] {
+        harness.send_follow_up(1, None, &harness.create_endorser_block(funds));
+    }
+    harness.run_for_ms(4_000);
+    let received_count = harness.get_metric("bundles_received_total", None);
+    harness.send_follow_up(9, None, &harness.create_endorser_block(10..15));
+    harness.run_for_ms(PAST_DEADLINE_MS);
+    assert_eq!(
+        harness.get_metric("bundles_received_total", None),
+        received_count
     );
 }
 

@@ -46,4 +46,5 @@ define_chain_settings! {
     parameters.budget_depth_bytes: u64,
     parameters.budget_rate_bytes_s: u64,
     parameters.budget_allowance_bytes: u64,
+    parameters.budget_burst_bytes: u64,
 }

@@ -1,12 +1,14 @@
 //! Chooses a ranking block's own transactions.
 
-use std::{cmp::Reverse, sync::Arc, time::Duration};
+use std::{cmp::Reverse, collections::BinaryHeap, sync::Arc, time::Duration};
 
 use foldhash::HashMap;
-use surge_consensus::{ChainConfig, EpochContext, TRANSACTION_FRAMING_BYTES};
-use surge_ledger::{Lane, LedgerState, Slot, TransactionError, TransactionId, VerifiedTransaction};
+use surge_consensus::{ChainConfig, EpochContext, TRANSACTION_FRAMING_BYTES, Timestamp};
+use surge_ledger::{
+    Lane, LedgerParameters, LedgerState, Slot, TransactionError, TransactionId, VerifiedTransaction,
+};
 
-use super::{AttemptBudget, Candidate, MempoolSnapshot, begin_batch, iter_transactions};
+use super::{AttemptBudget, Candidate, MempoolSnapshot, begin_batch};
 use crate::{
     BranchView,
     mempool::fees::{self, FeeLevel},
@@ -17,6 +19,8 @@ use crate::{
 const SURGE_BODY_BYTES: u64 = 8_192;
 /// Time in the pool after which a transaction goes into a body although the lane works.
 const OVERDUE_AGE: Duration = Duration::from_secs(20);
+/// A body is full once this many transactions have exceeded its free space.
+const MAX_OVERSIZED_COUNT: usize = 256;
 
 /// A transaction with the bundle that holds it.
 type Bundled<'a> = (&'a Candidate, &'a Arc<VerifiedTransaction>);
@@ -41,21 +45,36 @@ impl MempoolSnapshot {
             max_bytes
         };
         let candidates = self.collect_unselected(context, pending);
-        let mut stack = rank_transactions(config, context, slot, &candidates, is_lane_working);
-        stack.reverse();
+        let overdue_time = config.get_slot_start(slot) - OVERDUE_AGE;
+        let mut queue = FeeQueue::new(
+            self,
+            &context.parameters.ledger,
+            &candidates,
+            is_lane_working.then_some(overdue_time),
+        );
 
+        let mut stack = Vec::new();
+        let mut oversized_count = 0;
         let mut batch = begin_batch(ledger, context, slot, Lane::Ranking);
         let mut children: HashMap<TransactionId, Vec<Bundled>> = HashMap::default();
         let mut attempts = AttemptBudget::default();
         let mut selected = Vec::new();
         let mut used_bytes = 0;
-        while let Some((candidate, transaction)) = stack.pop().filter(|_| used_bytes < target_bytes)
+        while used_bytes < target_bytes
+            && oversized_count < MAX_OVERSIZED_COUNT
+            && let Some((candidate, transaction)) =
+                stack.pop().or_else(|| queue.pop_transaction(&attempts))
         {
+            if !attempts.has_attempt(candidate) {
+                continue;
+            }
             let size = (transaction.size() + TRANSACTION_FRAMING_BYTES) as u64;
-            if used_bytes + size > max_bytes
-                || !attempts.has_attempt(candidate)
-                || conflicts_with_branch(transaction, pending)
-            {
+            if used_bytes + size > max_bytes {
+                oversized_count += 1;
+                continue;
+            }
+            if conflicts_with_branch(transaction, pending) {
+                attempts.record_attempt(candidate, false);
                 continue;
             }
             let result = batch.apply(transaction);
@@ -83,33 +102,100 @@ impl MempoolSnapshot {
     }
 }
 
-/// Returns the eligible transactions by fee, then those that no EB can carry, then by age.
-fn rank_transactions<'a>(
-    config: &ChainConfig,
-    context: &EpochContext,
-    slot: Slot,
+/// Orders transactions by fee, then those first that no EB can carry. While the lane works, those
+/// precede all others, because it carries the high fees that a small body leaves out.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Rank(bool, FeeLevel, bool);
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct QueueEntry {
+    rank: Rank,
+    candidate_index: Reverse<usize>,
+    /// `None` for an unread bundle, whose `rank` is an upper bound on those of its transactions.
+    transaction_index: Reverse<Option<usize>>,
+}
+
+/// Yields the eligible transactions by rank, then by age. It reads a bundle only when that bundle
+/// may hold the next transaction.
+struct FeeQueue<'a> {
+    snapshot: &'a MempoolSnapshot,
+    parameters: &'a LedgerParameters,
     candidates: &'a [Candidate],
-    is_lane_working: bool,
-) -> Vec<Bundled<'a>> {
-    let parameters = &context.parameters.ledger;
-    let overdue_time = config.get_slot_start(slot) - OVERDUE_AGE;
-    let eligible = iter_transactions(candidates).filter(|(candidate, transaction)| {
-        !is_lane_working
-            || candidate.arrival_time <= overdue_time
-            || transaction.is_ranking_block_only()
-            || fees::is_urgent(parameters, transaction)
-    });
-    let mut transactions: Vec<_> = eligible.collect();
-    transactions.sort_by_cached_key(|(_, transaction)| {
-        let has_no_alternative = transaction.is_ranking_block_only();
-        // While the lane works, it carries the high fees that a small body leaves out.
-        Reverse((
-            has_no_alternative && is_lane_working,
-            FeeLevel::new(parameters, transaction),
-            has_no_alternative,
-        ))
-    });
-    transactions
+    /// While the lane works, ordinary transactions that arrived after this time are left to it.
+    overdue_time: Option<Timestamp>,
+    entries: BinaryHeap<QueueEntry>,
+}
+
+impl<'a> FeeQueue<'a> {
+    fn new(
+        snapshot: &'a MempoolSnapshot,
+        parameters: &'a LedgerParameters,
+        candidates: &'a [Candidate],
+        overdue_time: Option<Timestamp>,
+    ) -> Self {
+        let mut queue = Self {
+            snapshot,
+            parameters,
+            candidates,
+            overdue_time,
+            entries: BinaryHeap::new(),
+        };
+        for (index, Candidate { fees, .. }) in candidates.iter().enumerate() {
+            queue.push_if_eligible(
+                (index, None),
+                fees.max_level,
+                fees.has_urgent,
+                fees.has_ranking_block_only,
+            );
+        }
+        queue
+    }
+
+    fn push_if_eligible(
+        &mut self,
+        (candidate_index, transaction_index): (usize, Option<usize>),
+        level: FeeLevel,
+        is_urgent: bool,
+        has_no_alternative: bool,
+    ) {
+        let arrival_time = self.candidates[candidate_index].arrival_time;
+        if is_urgent
+            || has_no_alternative
+            || self.overdue_time.is_none_or(|time| arrival_time <= time)
+        {
+            let is_lane_working = self.overdue_time.is_some();
+            self.entries.push(QueueEntry {
+                rank: Rank(
+                    has_no_alternative && is_lane_working,
+                    level,
+                    has_no_alternative,
+                ),
+                candidate_index: Reverse(candidate_index),
+                transaction_index: Reverse(transaction_index),
+            });
+        }
+    }
+
+    fn pop_transaction(&mut self, attempts: &AttemptBudget) -> Option<Bundled<'a>> {
+        loop {
+            let entry = self.entries.pop()?;
+            let candidate = &self.candidates[entry.candidate_index.0];
+            if let Reverse(Some(index)) = entry.transaction_index {
+                return Some((candidate, &candidate.bundle.transactions[index]));
+            }
+            if !attempts.has_attempt(candidate) {
+                continue;
+            }
+            for (index, transaction) in self.snapshot.read_transactions(candidate) {
+                self.push_if_eligible(
+                    (entry.candidate_index.0, Some(index)),
+                    FeeLevel::new(self.parameters, transaction),
+                    fees::is_urgent(self.parameters, transaction),
+                    transaction.is_ranking_block_only(),
+                );
+            }
+        }
+    }
 }
 
 fn conflicts_with_branch(transaction: &VerifiedTransaction, pending: &BranchView) -> bool {

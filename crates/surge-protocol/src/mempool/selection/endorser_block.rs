@@ -12,13 +12,10 @@ use surge_consensus::{
 };
 use surge_ledger::{Lane, LedgerBatch, Slot, TransactionError, TransactionId};
 
-use super::{AttemptBudget, MempoolSnapshot, begin_batch};
+use super::{AttemptBudget, MempoolSnapshot, begin_batch, get_max_transaction_count};
 use crate::{
     BranchView,
-    mempool::{
-        fees::FeeLevel,
-        pool::{Candidate, iter_masked},
-    },
+    mempool::{fees::FeeLevel, pool::Candidate},
 };
 
 /// Upper bound on the encoding of one manifest entry with its share of a write set hash.
@@ -40,14 +37,14 @@ impl MempoolSnapshot {
     ) -> Option<EbData> {
         let mut candidates = self.collect_unselected(context, pending);
         candidates.retain(|candidate| !candidate.bundle.bundle.is_expired(config, slot));
-        candidates.sort_by_cached_key(|candidate| {
-            Reverse(compute_priority(&context.parameters, candidate))
-        });
+        candidates.sort_by_cached_key(|candidate| Reverse(compute_priority(candidate)));
         let mut builder = ManifestBuilder {
             parameters: &context.parameters,
             candidates: &candidates,
             paid,
             available_bytes,
+            max_transaction_count: get_max_transaction_count(config),
+            snapshot: self,
             batch: begin_batch(&pending.ledger, context, slot, Lane::Endorser),
             is_referenced: vec![false; candidates.len()],
             sizes: Sizes::default(),
@@ -56,21 +53,23 @@ impl MempoolSnapshot {
             children: HashMap::default(),
             attempts: AttemptBudget::default(),
         };
-        (0..candidates.len()).for_each(|index| builder.add_candidate(index));
+        for index in 0..candidates.len() {
+            if builder.is_full() {
+                break;
+            }
+            builder.add_candidate(index);
+        }
         builder.build_data()
     }
 }
 
 /// An origin sets the urgent flag freely, so the lowest fee in the bundle determines its priority.
-fn compute_priority(parameters: &Parameters, candidate: &Candidate) -> FeeLevel {
-    if !candidate.bundle.bundle.is_urgent() {
-        return FeeLevel::default();
+fn compute_priority(candidate: &Candidate) -> FeeLevel {
+    if candidate.bundle.bundle.is_urgent() {
+        candidate.fees.min_level
+    } else {
+        FeeLevel::default()
     }
-    let transactions = candidate.bundle.transactions.iter();
-    transactions
-        .map(|transaction| FeeLevel::new(&parameters.ledger, transaction))
-        .min()
-        .unwrap_or_default()
 }
 
 /// Locates a transaction among the candidates.
@@ -104,10 +103,12 @@ impl Sizes {
 }
 
 struct ManifestBuilder<'a> {
+    snapshot: &'a MempoolSnapshot,
     parameters: &'a Parameters,
     candidates: &'a [Candidate],
     paid: &'a HashSet<BundleHash>,
     available_bytes: u64,
+    max_transaction_count: usize,
     batch: LedgerBatch,
     /// By candidate index.
     is_referenced: Vec<bool>,
@@ -122,11 +123,15 @@ struct ManifestBuilder<'a> {
 }
 
 impl ManifestBuilder<'_> {
+    fn is_full(&self) -> bool {
+        self.selected.len() >= self.max_transaction_count
+    }
+
     /// Selects what it can of one bundle, then the transactions that waited for those.
     fn add_candidate(&mut self, candidate_index: usize) {
         let candidate = &self.candidates[candidate_index];
         let mut ready = BTreeSet::new();
-        for (transaction_index, _) in iter_masked(&candidate.bundle, candidate.mask) {
+        for (transaction_index, _) in self.snapshot.read_transactions(candidate) {
             if !self.try_transaction(
                 Position {
                     candidate_index,
@@ -211,6 +216,7 @@ impl ManifestBuilder<'_> {
         let is_justified_by =
             |selected_bytes| charge <= budget::compute_max_charge(self.parameters, selected_bytes);
         charge <= self.available_bytes
+            && !self.is_full()
             && sizes.manifest_bytes <= MAX_MANIFEST_BYTES as u64
             && sizes.manifest_bytes + sizes.bundle_bytes <= self.parameters.max_eb_bytes
             && (is_justified_by(sizes.unpaid_selected_bytes)
@@ -224,7 +230,8 @@ impl ManifestBuilder<'_> {
     fn estimate_valid_bytes(&self, position: Position) -> u64 {
         let candidate = &self.candidates[position.candidate_index];
         let mut inputs = foldhash::HashSet::default();
-        iter_masked(&candidate.bundle, candidate.mask)
+        self.snapshot
+            .read_transactions(candidate)
             .filter(|(index, transaction)| {
                 *index >= position.transaction_index
                     && transaction

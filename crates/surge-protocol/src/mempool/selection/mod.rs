@@ -3,10 +3,10 @@
 mod body;
 mod endorser_block;
 
-use std::sync::Arc;
+use std::{cell::Cell, sync::Arc};
 
 use foldhash::HashMap;
-use surge_consensus::{BundleHash, ChainConfig, EpochContext, ValidatedEb};
+use surge_consensus::{BundleHash, ChainConfig, ChainRule, EpochContext, ValidatedEb};
 use surge_crypto::ed25519;
 use surge_ledger::{BatchContext, Lane, LedgerBatch, LedgerState, Slot, VerifiedTransaction};
 
@@ -15,6 +15,9 @@ use crate::BranchView;
 
 /// The lane switches on when the backlog exceeds this many full ranking blocks.
 const BACKLOG_BLOCK_COUNT: u64 = 3;
+/// Most transactions that a producer puts into one EB under `pipelined`. It bounds the time to
+/// forge and to validate; a larger backlog goes into consecutive follow-ups.
+pub const MAX_EB_TRANSACTIONS: usize = 10_000;
 /// Most transactions that one selection tries, which bounds the time to forge.
 const MAX_ATTEMPTS: usize = 60_000;
 
@@ -59,9 +62,15 @@ pub struct MempoolSnapshot {
     pub(super) branch: Arc<BranchView>,
     pub(super) arrival_bytes_per_s: u64,
     pub(super) is_lane_stalled: bool,
+    pub(super) read_count: Cell<usize>,
 }
 
 impl MempoolSnapshot {
+    /// The number of transactions that selections from this snapshot have read.
+    pub fn read_count(&self) -> usize {
+        self.read_count.get()
+    }
+
     /// The lane switch: returns whether ranking blocks alone cannot carry the load.
     pub fn should_announce(
         &self,
@@ -73,7 +82,7 @@ impl MempoolSnapshot {
     }
 
     /// Estimates how many transactions a selection tries.
-    pub fn estimate_transaction_count(&self) -> usize {
+    pub fn estimate_transaction_count(&self, config: &ChainConfig) -> usize {
         let count: u32 = self
             .candidates
             .iter()
@@ -87,7 +96,16 @@ impl MempoolSnapshot {
             .sum();
         (count as usize)
             .saturating_sub(selected_count)
-            .min(MAX_ATTEMPTS)
+            .min(get_max_transaction_count(config))
+    }
+
+    /// Iterates over the transactions of `candidate` that are worth trying, with their indexes.
+    fn read_transactions<'a>(
+        &self,
+        candidate: &'a Candidate,
+    ) -> impl Iterator<Item = (usize, &'a Arc<VerifiedTransaction>)> {
+        iter_masked(&candidate.bundle, candidate.mask)
+            .inspect(|_| self.read_count.update(|count| count + 1))
     }
 
     /// Returns whether EBs are pending and the load is above the capacity of ranking blocks.
@@ -110,7 +128,9 @@ impl MempoolSnapshot {
         let candidates = self.collect_unselected(context, pending);
         let mut counted_ids = foldhash::HashSet::default();
         let mut backlog_bytes = 0;
-        iter_transactions(&candidates)
+        candidates
+            .iter()
+            .flat_map(|candidate| self.read_transactions(candidate))
             .take(MAX_ATTEMPTS)
             .any(|(_, transaction)| {
                 let mut inputs = transaction.inputs().iter();
@@ -158,6 +178,14 @@ impl MempoolSnapshot {
     }
 }
 
+/// Returns the most transactions that a producer selects for one EB.
+fn get_max_transaction_count(config: &ChainConfig) -> usize {
+    match config.chain_rule {
+        ChainRule::Cip164 => MAX_ATTEMPTS,
+        ChainRule::Pipelined => MAX_EB_TRANSACTIONS,
+    }
+}
+
 /// Distinguishes a committed EB from a cut one by a sample of its inputs. A wrong `true` only
 /// defers transactions to the next selection.
 fn is_applied(batch: &LedgerBatch, eb: &ValidatedEb) -> bool {
@@ -183,13 +211,4 @@ fn begin_batch(
             lane,
         },
     )
-}
-
-fn iter_transactions(
-    candidates: &[Candidate],
-) -> impl Iterator<Item = (&Candidate, &Arc<VerifiedTransaction>)> {
-    candidates.iter().flat_map(|candidate| {
-        iter_masked(&candidate.bundle, candidate.mask)
-            .map(move |(_, transaction)| (candidate, transaction))
-    })
 }
