@@ -188,6 +188,12 @@ pub struct EbWriteSet {
 }
 
 impl EbWriteSet {
+    /// Hashes the segments as they were received.
+    pub fn digest_segments(&self) -> Hash32 {
+        let parts: Vec<&[u8]> = self.segments.iter().map(AsRef::as_ref).collect();
+        Hash32::digest_parts("surge/write-set/encoding", &parts)
+    }
+
     /// Applies the write set to `ledger`. The caller must have verified a certificate of an
     /// announcement with this `scope`, because no transaction is validated.
     pub fn apply_to(

@@ -4,7 +4,9 @@ use std::{fmt, time::Duration};
 
 use surge_crypto::Hash32;
 
-use crate::{Store, chain, diffusion, finality, lane, mempool, production, repair, votes};
+use crate::{
+    Store, backfill, chain, diffusion, finality, lane, mempool, production, repair, votes,
+};
 
 /// CPU time of unit operations on one core. The simulator charges these for each job.
 /// `journal/node-performance.md` has the measured job times.
@@ -23,6 +25,10 @@ pub mod cost {
     pub const COMMIT_TRANSACTION: Duration = Duration::from_nanos(300);
     /// Rebuilding the effect of a transaction from a stored diff.
     pub const RESTORE_TRANSACTION: Duration = Duration::from_micros(3);
+    /// Expanding, hashing and applying one transaction of a write set.
+    pub const APPLY_WRITES: Duration = Duration::from_micros(15);
+    /// Computing a write set segment from stored bundles.
+    pub const ENCODE_SEGMENT: Duration = Duration::from_millis(3);
     pub const VERIFY_HEADER: Duration = Duration::from_micros(400);
     pub const VERIFY_CERTIFICATE: Duration = Duration::from_millis(4);
     /// One vote in a batch. A batch also costs [`VERIFY_CERTIFICATE`].
@@ -59,6 +65,7 @@ pub enum JobResult {
     Votes(votes::VoteJobResult),
     Finality(finality::FinalityJobResult),
     Repair(repair::RepairJobResult),
+    Backfill(backfill::BackfillJobResult),
     /// The job has no result.
     Done(()),
 }

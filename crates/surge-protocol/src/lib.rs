@@ -14,6 +14,7 @@
 //! 6. [`finality`] finalizes a checkpoint over that block, which confirms the transaction.
 #![deny(clippy::iter_over_hash_type)]
 
+pub mod backfill;
 pub mod chain;
 pub mod diffusion;
 pub mod finality;
@@ -46,7 +47,7 @@ pub use message::{MAX_MESSAGE_BYTES, Message, Priority, WIRE_VERSION};
 pub use node::{Node, SUSPENSION_THRESHOLD};
 pub use notification::{Metric, Notification};
 pub use store::{
-    Admission, AdmissionStatus, ConfirmedBlock, ConfirmedEb, Expiry, Object, ObjectKey, Record,
-    RecoveredState, SignedKind, Store, TransactionLocation, WriteTicket,
+    Admission, AdmissionStatus, ConfirmedBlock, ConfirmedEb, Expiry, NO_EXPIRY_SLOT, Object,
+    ObjectKey, Record, RecoveredState, SignedKind, Store, TransactionLocation, WriteTicket,
 };
 pub use view::{BranchView, ChainView};

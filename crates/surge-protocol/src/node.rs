@@ -10,8 +10,9 @@ use surge_ledger::VerifiedTransaction;
 use crate::{
     Effects, Event, JobResult, Message, Metric, NodeSettings, Notification, Output, PeerId,
     RecoveredState, StateMachine, SubmissionId, SubmitError,
+    backfill::Backfill,
     chain::{Chain, ChainEvent, Checkpoints},
-    diffusion::{Demand, Diffusion, DiffusionEvent, EbDemand},
+    diffusion::{Demand, Diffusion, DiffusionEvent},
     finality::Finality,
     lane::{Lane, LaneEvent},
     mempool::Mempool,
@@ -38,9 +39,9 @@ pub struct Node {
     finality: Finality,
     producer: Producer,
     repair: Repair,
-    repair_demand: Demand,
-    chain_demand: Demand,
-    lane_demand: Vec<EbDemand>,
+    backfill: Backfill,
+    /// What the chain, the lane, the repair and the backfill need, in that order of urgency.
+    demands: [Demand; 4],
     is_disk_low: bool,
 }
 
@@ -76,6 +77,7 @@ impl Node {
                 &recovered.peer_addresses,
             ),
             diffusion: Diffusion::new(config.clone(), &settings, view.clone()),
+            backfill: Backfill::new(view.clone(), recovered.backfill_heights),
             lane: Lane::new(config.clone(), view.clone(), signing_floor),
             mempool: Mempool::new(
                 &mut effects,
@@ -92,9 +94,7 @@ impl Node {
             chain,
             finality,
             repair: Repair::default(),
-            repair_demand: Demand::default(),
-            chain_demand: Demand::default(),
-            lane_demand: Vec::new(),
+            demands: Default::default(),
             is_disk_low: false,
         }
     }
@@ -190,6 +190,7 @@ impl Node {
             JobResult::Votes(result) => self.votes.handle_job_result(effects, result),
             JobResult::Finality(result) => self.finality.handle_job_result(effects, result),
             JobResult::Repair(result) => self.repair.handle_job_result(effects, result),
+            JobResult::Backfill(result) => self.backfill.handle_job_result(result),
             JobResult::Done(()) => {}
         }
     }
@@ -255,31 +256,31 @@ impl Node {
         }
     }
 
-    /// Lets the chain and the lane act on new data. Returns false if neither had anything new.
+    /// Lets the components act on new data. Returns false if none had anything new.
     fn advance_validation(&mut self) -> bool {
-        let chain_demand = self
-            .chain
-            .advance(&mut self.effects, &self.diffusion, &self.lane);
-        let lane_demand = self.lane.advance(&mut self.effects, &self.diffusion);
-        let repair_demand = self.repair.advance(&self.diffusion);
-        if chain_demand.is_none() && lane_demand.is_none() && repair_demand.is_none() {
+        let (effects, diffusion) = (&mut self.effects, &self.diffusion);
+        let updates = [
+            self.chain.advance(effects, diffusion, &self.lane),
+            self.lane
+                .advance(effects, diffusion)
+                .map(|endorser_blocks| Demand {
+                    bodies: Vec::new(),
+                    endorser_blocks,
+                }),
+            self.repair.advance(effects, diffusion),
+            self.backfill.advance(effects, diffusion),
+        ];
+        if updates.iter().all(Option::is_none) {
             return false;
         }
-        if let Some(demand) = chain_demand {
-            self.chain_demand = demand;
+        let mut demand = Demand::default();
+        for (current, update) in self.demands.iter_mut().zip(updates) {
+            if let Some(update) = update {
+                *current = update;
+            }
+            demand.bodies.extend_from_slice(&current.bodies);
+            demand.endorser_blocks.extend(&current.endorser_blocks);
         }
-        if let Some(demand) = lane_demand {
-            self.lane_demand = demand;
-        }
-        if let Some(demand) = repair_demand {
-            self.repair_demand = demand;
-        }
-        let mut demand = self.chain_demand.clone();
-        demand.endorser_blocks.extend_from_slice(&self.lane_demand);
-        demand.bodies.extend_from_slice(&self.repair_demand.bodies);
-        demand
-            .endorser_blocks
-            .extend(&self.repair_demand.endorser_blocks);
         self.diffusion.set_demand(&mut self.effects, demand);
         true
     }
@@ -313,7 +314,12 @@ impl Node {
             ChainEvent::ViewChanged(view) => {
                 effects.notify(Notification::ChainChanged(view.clone()));
                 self.diffusion.set_chain(effects, view.clone());
+                self.backfill.set_chain(effects, view.clone());
                 self.lane.set_chain(effects, view);
+            }
+            ChainEvent::BundlesPostponed(height) => self.backfill.add_height(effects, height),
+            ChainEvent::SegmentMismatch(segment) => {
+                self.diffusion.reject_segment(effects, &segment)
             }
             ChainEvent::SyncChanged => {
                 let (is_synced, is_serving) = (self.chain.is_synced(), self.chain.is_serving());
@@ -350,6 +356,7 @@ impl Node {
                 );
             }
             LaneEvent::Validated => self.chain.handle_data_progress(),
+            LaneEvent::SegmentMismatch(segment) => self.diffusion.reject_segment(effects, &segment),
             LaneEvent::Vote(id) => {
                 if let Some(keys) = &self.pool_keys
                     && self
@@ -395,6 +402,7 @@ impl Node {
             DiffusionEvent::Progress => {
                 self.chain.handle_data_progress();
                 self.lane.handle_data_progress();
+                self.backfill.handle_data_progress();
             }
             DiffusionEvent::InvalidBody(hash) => self
                 .chain
@@ -447,6 +455,7 @@ impl StateMachine for Node {
         self.diffusion.collect_metrics(&mut metrics);
         self.mempool.collect_metrics(&mut metrics);
         self.chain.collect_metrics(&mut metrics);
+        self.backfill.collect_metrics(&mut metrics);
         self.lane.collect_metrics(&mut metrics);
         self.votes.collect_metrics(&mut metrics);
         self.finality.collect_metrics(&mut metrics);

@@ -16,6 +16,8 @@ pub enum Notification {
     BranchChanged(Arc<BranchView>),
     /// The node caught up or fell behind. It starts unsynced.
     SyncChanged { is_synced: bool },
+    /// The number of applied blocks that may lack bundles changed. It starts at 0.
+    BackfillChanged { block_count: u64 },
     /// This node sent a block of its own.
     BlockForged(Header),
     EbAnnounced {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use surge_consensus::{Header, Height, Timestamp};
 
 use crate::diffusion::{Demand, Diffusion, EbDemand, EbStatus};
-use crate::{Effects, Job, JobClass, Priority, cost};
+use crate::{Effects, Job, JobClass, NO_EXPIRY_SLOT, Object, Priority, Record, cost};
 
 /// Ends a repair for which no peer has the data, so that another can start.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(60);
@@ -61,34 +61,67 @@ impl Repair {
     }
 
     /// Returns the new demand: once per tick during a repair, and an empty one at its end.
-    pub fn advance(&mut self, diffusion: &Diffusion) -> Option<Demand> {
+    pub fn advance(&mut self, effects: &mut Effects, diffusion: &Diffusion) -> Option<Demand> {
         if !std::mem::take(&mut self.needs_advance) {
             return None;
         }
-        let demand = self
-            .target
-            .as_ref()
-            .and_then(|(header, _)| compute_demand(header, diffusion));
-        self.target.take_if(|_| demand.is_none());
-        Some(demand.unwrap_or_default())
+        self.target
+            .take_if(|(header, _)| complete_block(effects, header, diffusion));
+        Some(create_demand(
+            self.target.iter().map(|(header, _)| header),
+            diffusion,
+        ))
     }
 }
 
-/// Returns `None` once nothing of the block is missing.
-fn compute_demand(header: &Header, diffusion: &Diffusion) -> Option<Demand> {
-    let (body, priority) = (diffusion.get_body(&header.hash()), Priority::History);
-    let commits = body.iter().flat_map(|body| body.commits());
-    let endorser_blocks: Vec<_> = commits
-        .map(|commit| EbDemand {
-            eb: commit.announcement.proposal.eb,
-            slot: header.slot,
-            priority,
-        })
-        .collect();
-    let is_missing =
-        |demand: &EbDemand| matches!(diffusion.get_endorser_block(&demand.eb), EbStatus::Missing);
-    (body.is_none() || endorser_blocks.iter().any(is_missing)).then(|| Demand {
-        bodies: vec![(header.clone(), priority)],
-        endorser_blocks,
-    })
+/// Demands the bodies of `headers`, and the EBs of those that have arrived, as history.
+pub(crate) fn create_demand<'a>(
+    headers: impl IntoIterator<Item = &'a Header>,
+    diffusion: &Diffusion,
+) -> Demand {
+    let (mut demand, priority) = (Demand::default(), Priority::History);
+    for header in headers {
+        demand.bodies.push((header.clone(), priority));
+        let body = diffusion.get_body(&header.hash()).unwrap_or_default();
+        demand
+            .endorser_blocks
+            .extend(body.commits().iter().map(|commit| EbDemand {
+                eb: commit.announcement.proposal.eb,
+                slot: header.slot,
+                priority,
+            }));
+    }
+    demand
+}
+
+/// Stores the objects of a block for good once all have arrived, and returns whether they have.
+/// The store would otherwise delete those that arrived after the block's confirmation.
+pub(crate) fn complete_block(
+    effects: &mut Effects,
+    header: &Header,
+    diffusion: &Diffusion,
+) -> bool {
+    let Some(body) = diffusion.get_body(&header.hash()) else {
+        return false;
+    };
+    let mut objects = vec![Object::Body(header.hash(), body.clone())];
+    for commit in body.commits() {
+        let EbStatus::Complete { data, .. } =
+            diffusion.get_endorser_block(&commit.announcement.proposal.eb)
+        else {
+            return false;
+        };
+        objects.push(Object::Manifest(data.manifest.clone()));
+        objects.extend(
+            data.bundles
+                .iter()
+                .map(|verified| Object::Bundle(verified.bundle.clone())),
+        );
+    }
+    let records = objects.into_iter().map(|object| Record::Object {
+        object,
+        expiry_slot: NO_EXPIRY_SLOT,
+    });
+    effects.write(records.collect());
+    true
 }

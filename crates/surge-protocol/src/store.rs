@@ -1,6 +1,6 @@
 //! What the state machine writes to disk, and how jobs read it back.
 
-use std::{collections::BTreeMap, net::SocketAddr, sync::Arc};
+use std::{collections::BTreeMap, net::SocketAddr, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
@@ -13,6 +13,9 @@ use surge_ledger::{Coin, Slot, TransactionId, restore_transaction};
 
 /// Most transactions that one write indexes, which takes about 20 ms.
 const CONFIRM_STEP_TRANSACTION_COUNT: usize = 4_096;
+
+/// The `expiry_slot` of an object that the store keeps for good.
+pub const NO_EXPIRY_SLOT: Slot = Slot::MAX;
 
 /// Position of a write in the order of all writes since the node started. The first is 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -130,6 +133,8 @@ pub enum Record {
     Finalized(CheckpointCertificate),
     /// The peer addresses that the node has learned. Replaces the previous ones.
     PeerAddresses(Vec<SocketAddr>),
+    /// The heights whose blocks may lack bundles. Replaces the previous range.
+    BackfillHeights(Range<Height>),
     /// A message that the node is about to send. The store keeps the newest of each kind.
     Signed {
         kind: SignedKind,
@@ -278,6 +283,7 @@ pub struct RecoveredState {
     /// The greatest slot of any [`Record::Signed`].
     pub last_signed_slot: Option<Slot>,
     pub peer_addresses: Vec<SocketAddr>,
+    pub backfill_heights: Range<Height>,
 }
 
 impl RecoveredState {
@@ -292,6 +298,7 @@ impl RecoveredState {
             finalized: None,
             last_signed_slot: None,
             peer_addresses: Vec::new(),
+            backfill_heights: Range::default(),
         }
     }
 }

@@ -1,6 +1,6 @@
 //! An in-memory store for the tests of this crate.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use surge_consensus::{AnnouncementId, CheckpointCertificate, Header, Height, StoredEb};
 use surge_ledger::TransactionId;
@@ -16,6 +16,7 @@ pub struct MemoryStore {
     pub objects: BTreeMap<ObjectKey, Object>,
     pub headers: Vec<Header>,
     pub committed_ebs: BTreeMap<AnnouncementId, Arc<StoredEb>>,
+    pub backfill_heights: Range<Height>,
     pub confirmed_blocks: BTreeMap<Height, ConfirmedBlock>,
     pub locations: BTreeMap<TransactionId, TransactionLocation>,
     pub admissions: BTreeMap<TransactionId, Admission>,
@@ -34,6 +35,7 @@ impl MemoryStore {
                     _ = self.committed_ebs.insert(id, Arc::new(eb.as_ref().into()))
                 }
                 Record::Admission(admission) => _ = self.admissions.insert(admission.id, admission),
+                Record::BackfillHeights(heights) => self.backfill_heights = heights,
                 Record::Justified(proof) => self.justified = Some(proof),
                 Record::Finalized(proof) => {
                     _ = self.finalized.insert(proof.link.source.height, proof)

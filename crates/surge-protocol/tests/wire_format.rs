@@ -7,7 +7,7 @@ use surge_consensus::testing::{BlockContent, TestNetwork, create_proposal, selec
 use surge_consensus::*;
 use surge_crypto::{Hash32, codec};
 use surge_protocol::chain::ChainMessage;
-use surge_protocol::diffusion::{BundleOffer, ChunkMessage, DiffusionMessage};
+use surge_protocol::diffusion::{BundleOffer, ChunkMessage, DiffusionMessage, SegmentKey};
 use surge_protocol::finality::FinalityMessage;
 use surge_protocol::lane::LaneMessage;
 use surge_protocol::mempool::{EncodedTransaction, MempoolMessage};
@@ -203,6 +203,22 @@ fn diffusion_messages_and_their_objects_match_the_schema() {
             DiffusionMessage::Bundle(bundle),
             DiffusionMessage::BundlesUnavailable(vec![hash.into()]),
             DiffusionMessage::Chunks(ObjectKey::Body(BlockHash::default()), ChunkMessage::Query),
+            DiffusionMessage::GetSegment {
+                key: SegmentKey {
+                    eb: Default::default(),
+                    index: 3,
+                },
+                form: surge_ledger::WriteSetForm::Compact,
+                priority,
+            },
+            DiffusionMessage::Segment {
+                key: SegmentKey {
+                    eb: Default::default(),
+                    index: 3,
+                },
+                form: surge_ledger::WriteSetForm::Full,
+                bytes: vec![1].into(),
+            },
         ],
         Message::from,
     );

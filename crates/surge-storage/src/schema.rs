@@ -107,6 +107,8 @@ pub enum Prefix {
     PruneCursor = 15,
     /// `live`: the learned peer addresses.
     PeerAddresses = 16,
+    /// `live`: the heights whose blocks may lack bundles.
+    BackfillHeights = 17,
 }
 
 impl Prefix {

@@ -9,7 +9,9 @@ use minicbor::bytes::ByteSlice;
 use surge_consensus::{AppliedBlock, Height};
 use surge_crypto::codec;
 use surge_ledger::{Slot, TransactionId};
-use surge_protocol::{Admission, AdmissionStatus, Object, ObjectKey, Record, TransactionLocation};
+use surge_protocol::{
+    Admission, AdmissionStatus, NO_EXPIRY_SLOT, Object, ObjectKey, Record, TransactionLocation,
+};
 
 use crate::committed_ebs::{CommittedEbFiles, FileChange};
 use crate::error::{Result, StorageError};
@@ -210,6 +212,10 @@ impl<'a> BatchBuilder<'a> {
                 Prefix::PeerAddresses.to_key().into(),
                 codec::encode(addresses),
             ),
+            Record::BackfillHeights(heights) => self.insert_live(
+                Prefix::BackfillHeights.to_key().into(),
+                codec::encode(heights),
+            ),
             Record::Justified(certificate) => self.insert_live(
                 Prefix::Justified.to_key().into(),
                 codec::encode(certificate),
@@ -237,6 +243,9 @@ impl<'a> BatchBuilder<'a> {
         if !matches!(&stored, Ok(Some(stored_bytes)) if stored_bytes[..] == bytes[..]) {
             self.batch
                 .insert(&tables.objects, codec::encode(&key), &bytes[..]);
+        }
+        if expiry_slot == NO_EXPIRY_SLOT {
+            return self.keep_object(key);
         }
         // A stored object without a lease, intact or not, belongs to a confirmed block.
         let needs_lease = match self.writer.leases.get(&key) {
@@ -342,17 +351,14 @@ impl<'a> BatchBuilder<'a> {
 
     /// Keeps the objects of `block` for good, and deletes those that no later block can reference.
     fn end_leases(&mut self, block: &AppliedBlock) {
-        let tables = &self.reader.tables;
         let eb_keys = block
             .endorser_blocks
             .iter()
             .flat_map(|applied| ObjectKey::iter_endorser_block(&applied.eb.manifest));
         for key in eb_keys.chain([ObjectKey::Body(block.hash)]) {
-            self.confirmed_objects.insert(key);
-            if self.writer.leases.remove(&key).is_some() {
-                self.batch.remove(&tables.unconfirmed, get_lease_key(&key));
-            }
+            self.keep_object(key);
         }
+        let tables = &self.reader.tables;
         for (key, _) in self
             .writer
             .leases
@@ -360,6 +366,14 @@ impl<'a> BatchBuilder<'a> {
         {
             self.batch.remove(&tables.unconfirmed, get_lease_key(&key));
             self.batch.remove(&tables.objects, codec::encode(&key));
+        }
+    }
+
+    fn keep_object(&mut self, key: ObjectKey) {
+        self.confirmed_objects.insert(key);
+        if self.writer.leases.remove(&key).is_some() {
+            self.batch
+                .remove(&self.reader.tables.unconfirmed, get_lease_key(&key));
         }
     }
 

@@ -9,8 +9,8 @@ use crate::parameter_update::enact_proposal;
 use crate::stake::ValidatorSet;
 use crate::{
     Anchor, Announcement, AppliedBlock, AppliedEb, BlockBody, BlockError, ChainConfig, ChainRule,
-    CommitError, CommittedEb, EbData, EpochContext, Header, StoredEb, ValidatedEb, VerifiedCommit,
-    verify_commits,
+    CommitError, CommittedEb, EbData, EbWriteSet, EpochContext, Header, StoredEb, ValidatedEb,
+    VerifiedCommit, verify_commits,
 };
 
 /// The content of an endorser block that a ranking block commits.
@@ -22,6 +22,8 @@ pub enum EbInput {
     Stored(Arc<StoredEb>),
     /// The complete data, which is validated in full.
     Data(Arc<EbData>),
+    /// The write set, whose validity the certificate attests. Only its inputs are checked.
+    WriteSet(Arc<EbWriteSet>),
 }
 
 /// Validates a child of `parent` and returns the state after it.
@@ -159,6 +161,13 @@ fn apply_commit(
                     scope,
                 }),
             )
+        }
+        EbInput::WriteSet(write_set) => {
+            ensure!(
+                write_set.manifest.hash() == reference.hash,
+                CommitError::InputMismatch
+            );
+            write_set.apply_to(ledger, scope)?
         }
         EbInput::Data(data) => {
             let expected_hashes = data.manifest.entries().iter().map(|entry| entry.bundle);

@@ -1,7 +1,7 @@
 //! Reasons for rejecting a ranking block.
 
 use surge_crypto::Hash32;
-use surge_ledger::{Epoch, Slot, TransactionError};
+use surge_ledger::{Epoch, Slot, TransactionError, WriteSetSegment};
 
 use crate::{AnnouncementId, BlockHash, CertificateError, EbError, HeaderError};
 
@@ -33,6 +33,17 @@ pub enum BlockError {
 }
 
 impl BlockError {
+    /// Returns the write set segment that a peer must send again. The block may then be valid.
+    pub fn get_mismatched_segment(&self) -> Option<&WriteSetSegment> {
+        match self {
+            Self::Commit {
+                error: CommitError::EndorserBlock(error),
+                ..
+            } => error.get_mismatched_segment(),
+            _ => None,
+        }
+    }
+
     /// Returns whether the caller supplied the wrong parent, body or endorser blocks. The block
     /// itself may then be valid, so its hash must not be recorded as invalid.
     pub fn is_input_mismatch(&self) -> bool {

@@ -14,6 +14,7 @@ mod formats;
 mod genesis;
 mod parameter_updates;
 mod praos;
+mod write_sets;
 
 use std::sync::Arc;
 

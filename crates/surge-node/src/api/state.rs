@@ -29,6 +29,7 @@ pub struct NodeView {
     pub branch: Arc<BranchView>,
     pub is_synced: bool,
     pub is_stopping: bool,
+    pub backfill_block_count: u64,
 }
 
 /// Each class has its own threads, so that a status lookup never waits behind a slow query.
@@ -75,6 +76,7 @@ impl ApiState {
             }),
             is_synced: false,
             is_stopping: false,
+            backfill_block_count: 0,
         };
         let genesis_entries =
             genesis
@@ -119,6 +121,9 @@ impl ApiState {
             Notification::BranchChanged(branch) => {
                 self.view.send_modify(|view| view.branch = branch)
             }
+            Notification::BackfillChanged { block_count } => self
+                .view
+                .send_modify(|view| view.backfill_block_count = block_count),
             Notification::SyncChanged { is_synced } => {
                 self.view.send_modify(|view| view.is_synced = is_synced)
             }

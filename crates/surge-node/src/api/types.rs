@@ -46,6 +46,8 @@ pub struct NodeStatus {
     pub lane_active: bool,
     /// Transactions that this node has admitted and no block includes yet.
     pub pending_count: u64,
+    /// Applied blocks whose transaction bytes the node is still fetching. Queries for those bytes get 503.
+    pub backfill_block_count: u64,
     pub tip: BlockPoint,
     pub confirmed: BlockPoint,
     /// The slot of the node's clock.

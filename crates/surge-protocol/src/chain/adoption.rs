@@ -24,9 +24,6 @@ pub(super) const MAX_PREFETCH_BLOCK_COUNT: usize = 32;
 const MAX_PREFETCH_BYTES: u64 = 16_000_000;
 /// EBs are fetched before their certificates are verified only under this many verified headers.
 const MIN_PREFETCH_DEPTH: Height = 3;
-/// Older blocks are history, which peers serve only with spare capacity. In a surge a busy peer
-/// has none, so the blocks of a short outage must rank with the certified data that they commit.
-const HISTORY_AGE: Duration = Duration::from_secs(180);
 /// Older blocks no longer count toward the diffusion time of the chain.
 pub(super) const RECENT_BLOCK_AGE: Duration = Duration::from_secs(6);
 
@@ -51,6 +48,8 @@ pub(super) struct Adoption {
 pub(super) struct AdoptionStep {
     pub demand: Demand,
     pub invalid_blocks: Vec<(BlockHash, String)>,
+    /// Heights of the blocks that are being applied without all their bundles.
+    pub incomplete_heights: Vec<Height>,
 }
 
 impl Adoption {
@@ -124,10 +123,13 @@ impl Adoption {
             let age = effects
                 .now
                 .duration_since(self.config.get_slot_start(header.slot));
-            let select_priority = |priority| match age {
-                _ if age <= RECENT_BLOCK_AGE => priority,
-                _ if age <= HISTORY_AGE => Priority::Certified,
-                _ => Priority::History,
+            // A busy peer would starve requests at a lower priority, however old the block is.
+            let select_priority = |priority| {
+                if age <= RECENT_BLOCK_AGE {
+                    priority
+                } else {
+                    Priority::Certified
+                }
             };
             step.demand
                 .bodies
@@ -145,18 +147,19 @@ impl Adoption {
 
             let is_certified = self.certified_blocks.contains(&hash);
             let is_buried = header.height + MIN_PREFETCH_DEPTH <= self.target_height;
-            let mut inputs = Vec::new();
+            let (mut inputs, mut lacks_bundles) = (Vec::new(), false);
             for commit in body.commits() {
                 let eb = commit.announcement.proposal.eb;
                 if let Some(validated) = lane.get_validated(&commit.announcement) {
                     inputs.push(EbInput::Validated(validated.clone()));
+                    lacks_bundles |= lane.lacks_bundles(&commit.announcement.id());
                     continue;
                 }
                 if let Some(stored) = self.stored_ebs.get(&commit.announcement.id()) {
                     inputs.push(EbInput::Stored(stored.clone()));
                     continue;
                 }
-                demanded_bytes += eb.referenced_bytes();
+                demanded_bytes += diffusion.estimate_download_bytes(&eb);
                 if is_certified || is_buried && demanded_bytes <= MAX_PREFETCH_BYTES {
                     let priority = select_priority(Priority::Committed);
                     step.demand.endorser_blocks.push(EbDemand {
@@ -166,6 +169,10 @@ impl Adoption {
                     });
                     match diffusion.get_endorser_block(&eb) {
                         EbStatus::Complete { data, .. } => inputs.push(EbInput::Data(data)),
+                        EbStatus::WriteSet(write_set) => {
+                            inputs.push(EbInput::WriteSet(write_set));
+                            lacks_bundles = true;
+                        }
                         EbStatus::Invalid(reason) => step.invalid_blocks.push((hash, reason)),
                         EbStatus::Missing => {}
                     }
@@ -177,6 +184,9 @@ impl Adoption {
             };
             let is_complete = inputs.len() == body.commits().len();
             if (is_complete || !is_certified) && self.busy_blocks.insert(hash) {
+                if is_complete && lacks_bundles {
+                    step.incomplete_heights.push(header.height);
+                }
                 let block = Block {
                     config: self.config.clone(),
                     parent: parent.clone(),
@@ -239,11 +249,17 @@ impl Block {
             + inputs.iter().map(estimate_input_cost).sum::<Duration>()
             + (cost::VERIFY_TRANSACTION + cost::APPLY_TRANSACTION)
                 * body.transactions().len() as u32;
+        // A peer may have sent a false write set, so the result depends on its bytes.
+        let write_sets = inputs.iter().filter_map(|input| match input {
+            EbInput::WriteSet(write_set) => Some(write_set.digest_segments().0),
+            _ => None,
+        });
+        let write_set_digests: Vec<u8> = write_sets.flatten().collect();
         Job::new("apply_block", JobClass::Block, cost, move |_| {
             let result = apply_block(&config, &parent, &header, &body, &inputs).map_err(Box::new);
             ChainJobResult::BlockApplied { hash, result }
         })
-        .with_key(&[hash.as_ref()])
+        .with_key(&[hash.as_ref(), &write_set_digests])
     }
 }
 
@@ -255,6 +271,9 @@ fn estimate_input_cost(input: &EbInput) -> Duration {
     match input {
         EbInput::Validated(eb) => cost::COMMIT_TRANSACTION * eb.diff.transaction_ids().len() as u32,
         EbInput::Stored(eb) => cost::RESTORE_TRANSACTION * eb.diff.transaction_count() as u32,
+        EbInput::WriteSet(write_set) => {
+            cost::APPLY_WRITES * write_set.manifest.count_transactions() as u32
+        }
         EbInput::Data(data) => cost::APPLY_TRANSACTION * data.manifest.count_transactions() as u32,
     }
 }

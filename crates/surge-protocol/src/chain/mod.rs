@@ -15,10 +15,10 @@ mod tree;
 use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
 use surge_consensus::{
-    Anchor, AppliedBlock, BlockError, BlockHash, ChainConfig, Checkpoint, Header, Round, Timestamp,
-    is_preferred,
+    Anchor, AppliedBlock, BlockError, BlockHash, ChainConfig, Checkpoint, Header, Height, Round,
+    Timestamp, is_preferred,
 };
-use surge_ledger::PoolId;
+use surge_ledger::{PoolId, WriteSetSegment};
 use tracing::{debug, error, warn};
 
 pub use self::message::{ChainMessage, ChainPoint, MAX_HEADER_BATCH_COUNT};
@@ -68,6 +68,9 @@ pub(crate) enum ChainEvent {
     ViewChanged(Arc<ChainView>),
     /// [`Chain::is_synced`] or [`Chain::is_serving`] changed.
     SyncChanged,
+    /// The block at this height is being applied without all its bundles.
+    BundlesPostponed(Height),
+    SegmentMismatch(WriteSetSegment),
 }
 
 /// The checkpoints that constrain fork choice and confirmation.
@@ -252,6 +255,11 @@ impl Chain {
         self.adoption.finish_job(hash);
         self.is_dirty = true;
         if let Err(error) = result {
+            if let Some(segment) = error.get_mismatched_segment() {
+                return self
+                    .events
+                    .push_back(ChainEvent::SegmentMismatch(segment.clone()));
+            }
             assert!(
                 !error.is_input_mismatch(),
                 "block {hash} was applied to the wrong inputs: {error}"
@@ -344,6 +352,9 @@ impl Chain {
         for (hash, reason) in step.invalid_blocks {
             self.invalidate_block(hash, &reason);
         }
+        let heights = step.incomplete_heights.into_iter();
+        self.events
+            .extend(heights.map(ChainEvent::BundlesPostponed));
         Some(step.demand)
     }
 

@@ -10,7 +10,10 @@ use surge_consensus::{
 };
 use surge_ledger::Slot;
 
-use super::{Diffusion, DiffusionEvent, DiffusionJobResult, EbStatus, sources::Sources};
+use super::{
+    Diffusion, DiffusionEvent, DiffusionJobResult, EbStatus, sources::Sources,
+    write_sets::WriteSetDownload,
+};
 use crate::{Effects, Job, JobClass, Object, ObjectKey, Priority, cost, store::restore_bundle};
 
 /// The newest bundles of a new EB are still spreading, and peers will offer them. Until the EB is
@@ -34,12 +37,14 @@ pub(super) enum AssemblyState {
 /// An EB whose manifest is known.
 #[derive(Debug)]
 pub(super) struct Collection {
-    manifest: Manifest,
+    pub manifest: Manifest,
     found: HashMap<BundleHash, Arc<VerifiedBundle>>,
     /// The size that the manifest declares for each bundle that has not arrived.
     pub missing: IndexMap<BundleHash, u32, RandomState>,
     pub sources: Sources,
-    is_disk_checked: bool,
+    pub is_disk_checked: bool,
+    /// If set, it is requested instead of the missing bundles.
+    pub write_set: Option<WriteSetDownload>,
 }
 
 impl Collection {
@@ -76,6 +81,14 @@ impl Diffusion {
 
     pub(super) fn is_bundle_missing(&self, hash: BundleHash) -> bool {
         self.iter_waiting_ebs(hash).next().is_some()
+    }
+
+    /// Returns whether the bundle `hash` is needed only as history, so that it is not new to anyone.
+    pub(super) fn is_history(&self, hash: BundleHash) -> bool {
+        let priorities = self
+            .iter_waiting_ebs(hash)
+            .map(|eb| self.assemblies[&eb].priority);
+        priorities.min() == Some(Priority::History)
     }
 
     /// Starts collecting bundles for every EB whose manifest has become available.
@@ -208,6 +221,7 @@ impl Diffusion {
             missing,
             sources: Sources::default(),
             is_disk_checked: false,
+            write_set: None,
         };
         self.assemblies[&eb].state = AssemblyState::Collecting(Box::new(collection));
         self.finish_if_complete(effects, &eb);

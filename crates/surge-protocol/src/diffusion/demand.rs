@@ -71,11 +71,17 @@ impl Diffusion {
                 let previous = previous_assemblies.swap_remove(&eb);
                 let state =
                     previous.map_or(AssemblyState::AwaitingManifest, |assembly| assembly.state);
-                Assembly {
+                let mut assembly = Assembly {
                     slot,
                     priority,
                     state,
+                };
+                if !assembly.accepts_write_set()
+                    && let AssemblyState::Collecting(collection) = &mut assembly.state
+                {
+                    collection.write_set = None;
                 }
+                assembly
             });
         }
         self.chunks.set_demand(effects, &mut self.mesh, objects);

@@ -2,8 +2,9 @@
 
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
-use surge_consensus::{Bundle, BundleHash, MAX_BUNDLE_BYTES};
+use surge_consensus::{Bundle, BundleHash, EbHash, MAX_BUNDLE_BYTES};
 use surge_crypto::{Hash32, ed25519};
+use surge_ledger::WriteSetForm;
 
 use crate::{ObjectKey, Priority};
 
@@ -23,6 +24,22 @@ pub struct ShortId(#[n(0)] pub u64);
 impl From<BundleHash> for ShortId {
     fn from(hash: BundleHash) -> Self {
         Self(read_prefix(&hash.0.0) >> 24)
+    }
+}
+
+/// Names one segment of an EB's write set.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct SegmentKey {
+    #[n(0)]
+    pub eb: EbHash,
+    #[n(1)]
+    pub index: u16,
+}
+
+/// Segments share the request table, and the refusal message, with bundles.
+impl From<SegmentKey> for ShortId {
+    fn from(key: SegmentKey) -> Self {
+        Self(read_prefix(&key.eb.0.0) >> 24 ^ u64::from(key.index))
     }
 }
 
@@ -107,12 +124,31 @@ pub enum DiffusionMessage {
     /// Answers a request, or is pushed by the bundle's origin.
     #[n(3)]
     Bundle(#[n(0)] Bundle),
-    /// The sender lacks the requested bundles, or is too busy to send them.
+    /// The sender lacks the requested bundles or segments, or is too busy to send them.
     #[n(4)]
     BundlesUnavailable(#[n(0)] Vec<ShortId>),
     /// A message about the chunks of a body or a manifest.
     #[n(5)]
     Chunks(#[n(0)] ObjectKey, #[n(1)] ChunkMessage),
+    /// Requests a segment of a certified EB's write set.
+    #[n(6)]
+    GetSegment {
+        #[n(0)]
+        key: SegmentKey,
+        #[n(1)]
+        form: WriteSetForm,
+        #[n(2)]
+        priority: Priority,
+    },
+    #[n(7)]
+    Segment {
+        #[n(0)]
+        key: SegmentKey,
+        #[n(1)]
+        form: WriteSetForm,
+        #[cbor(n(2), with = "surge_crypto::codec::bytes")]
+        bytes: Bytes,
+    },
 }
 
 /// A message about the chunks of one object.
@@ -158,6 +194,7 @@ impl DiffusionMessage {
             Self::GetBundles { .. } | Self::BundlesUnavailable(_) => "bundle_request",
             Self::Chunks(ObjectKey::Body(_), ChunkMessage::Data { .. }) => "body",
             Self::Chunks(_, ChunkMessage::Data { .. }) => "manifest",
+            Self::GetSegment { .. } | Self::Segment { .. } => "write_set",
             Self::Chunks(..) => "chunk_inventory",
         }
     }

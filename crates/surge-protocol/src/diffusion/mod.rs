@@ -4,7 +4,8 @@
 //! by short id once it has verified it (`relay`), and requests each offered bundle from one peer, at
 //! the rate of its own downlink (`offers`, `requests`). Bodies and manifests travel in verified
 //! chunks (`chunks`). The node states which bodies and EBs it needs with [`Diffusion::set_demand`];
-//! whatever is missing is read from disk or fetched by hash, with no offer needed (`assembly`).
+//! whatever is missing is read from disk or fetched by hash, with no offer needed (`assembly`). A
+//! node that is far behind fetches only what certified EBs change in the ledger (`write_sets`).
 //!
 //! This component holds the only cache of these objects, and writes all that it accepts to disk.
 
@@ -24,6 +25,7 @@ mod serving;
 mod sources;
 #[cfg(test)]
 mod tests;
+mod write_sets;
 mod writer;
 
 use std::{
@@ -35,12 +37,14 @@ use std::{
 use indexmap::IndexMap;
 use surge_consensus::{
     BlockBody, BlockHash, Bundle, BundleError, BundleHash, ChainConfig, EbData, EbReference,
-    Timestamp, VerifiedBundle,
+    EbWriteSet, Timestamp, VerifiedBundle,
 };
 use surge_crypto::Hash32;
 
 pub use self::demand::{Demand, EbDemand};
-pub use self::message::{BundleOffer, ChunkMessage, DiffusionMessage, OriginHint, ShortId};
+pub use self::message::{
+    BundleOffer, ChunkMessage, DiffusionMessage, OriginHint, SegmentKey, ShortId,
+};
 use self::{
     assembly::{Assembly, AssemblyState},
     cache::BundleCache,
@@ -80,6 +84,8 @@ pub enum EbStatus {
         /// The manifest and all bundles are on disk once this write is durable.
         ticket: WriteTicket,
     },
+    /// Bundles are missing, but the write set of this certified EB has arrived.
+    WriteSet(Arc<EbWriteSet>),
 }
 
 /// What diffusion tells the other components.
@@ -112,6 +118,7 @@ pub enum DiffusionJobResult {
         object: Option<Object>,
     },
     ObjectDecoded(ObjectKey, Result<Object, String>),
+    SegmentComputed(write_sets::SegmentReply),
 }
 
 /// The data path of one node.
@@ -135,7 +142,11 @@ pub struct Diffusion {
     writer: ObjectWriter,
     events: VecDeque<DiffusionEvent>,
     maintain_at: Timestamp,
+    /// Until this time, certified EBs are fetched as write sets.
+    catch_up_deadline: Timestamp,
     received_bundle_count: u64,
+    write_set_count: u64,
+    history_bytes: u64,
 }
 
 impl Diffusion {
@@ -166,7 +177,10 @@ impl Diffusion {
             writer: ObjectWriter::default(),
             events: VecDeque::new(),
             maintain_at: Timestamp::default(),
+            catch_up_deadline: Timestamp::default(),
             received_bundle_count: 0,
+            write_set_count: 0,
+            history_bytes: 0,
             config,
             view,
         }
@@ -209,7 +223,9 @@ impl Diffusion {
         };
         if !matches!(
             message,
-            DiffusionMessage::Bundle(_) | DiffusionMessage::Chunks(_, ChunkMessage::Data { .. })
+            DiffusionMessage::Bundle(_)
+                | DiffusionMessage::Segment { .. }
+                | DiffusionMessage::Chunks(_, ChunkMessage::Data { .. })
         ) {
             let bytes = minicbor::len(&message) as u64 + PACKET_OVERHEAD_BYTES;
             self.mesh
@@ -236,6 +252,14 @@ impl Diffusion {
             DiffusionMessage::BundlesUnavailable(ids) => ids
                 .into_iter()
                 .for_each(|id| self.fail_request(effects.now, id, peer)),
+            DiffusionMessage::GetSegment {
+                key,
+                form,
+                priority,
+            } => self.serve_segment(effects, peer, key, form, priority),
+            DiffusionMessage::Segment { key, form, bytes } => {
+                self.handle_segment(effects.now, peer, key, form, bytes)
+            }
             DiffusionMessage::Chunks(key, message) => {
                 self.chunks
                     .handle_message(effects, &mut self.mesh, peer, key, message)
@@ -265,6 +289,7 @@ impl Diffusion {
                     .finish_read(effects, &mut self.mesh, key, requester, object);
                 self.report_object(effects, key);
             }
+            DiffusionJobResult::SegmentComputed(reply) => self.send_segment(effects, reply),
             DiffusionJobResult::ObjectDecoded(key, result) => {
                 self.chunks.finish_decoding(effects.now, key, result);
                 self.report_object(effects, key);
@@ -278,6 +303,7 @@ impl Diffusion {
         if self.maintain_at <= now {
             self.maintain_at = now + MAINTENANCE_INTERVAL;
             self.expire_requests(now);
+            self.select_write_sets(now);
             self.mesh.expire_queue_reports(now);
             self.cache.remove_expired(now);
             self.chunks.remove_expired(now);
@@ -334,6 +360,9 @@ impl Diffusion {
     pub fn get_endorser_block(&self, eb: &EbReference) -> EbStatus {
         match self.assemblies.get(eb).map(|assembly| &assembly.state) {
             Some(AssemblyState::Finished(status)) => status.clone(),
+            Some(AssemblyState::Collecting(collection)) => (collection.write_set.as_ref())
+                .and_then(|download| download.build_write_set(&collection.manifest))
+                .map_or(EbStatus::Missing, EbStatus::WriteSet),
             _ => EbStatus::Missing,
         }
     }
@@ -350,6 +379,16 @@ impl Diffusion {
                 "bundles_received_total",
                 "Bundles received from peers and verified",
                 self.received_bundle_count,
+            ),
+            Metric::new(
+                "write_sets_total",
+                "Certified EBs fetched as write sets, ahead of their bundles",
+                self.write_set_count,
+            ),
+            Metric::new(
+                "backfill_bytes_total",
+                "Bundles received for blocks that were already applied",
+                self.history_bytes,
             ),
             Metric::new(
                 "cached_bundles",

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use derive_more::{BitAnd, BitAndAssign, BitOr, BitOrAssign, Not};
 use surge_consensus::Timestamp;
+use surge_ledger::WriteSetForm;
 
 use super::{BundleOffer, ShortId};
 use crate::{PeerId, PeerInfo, Priority, peers::MAX_PEERS, token_bucket::TokenBucket};
@@ -21,6 +22,9 @@ const TIMEOUT_COST_S: u64 = 15;
 const SERVICE_BURST_BYTES: u64 = 400_000;
 /// Bytes of offers, requests and useless data that a peer may send at once.
 const OVERHEAD_BURST_BYTES: u64 = 2_000_000;
+
+/// Write set segments computed for a peer per second: over half a link, and a tenth of a core.
+const SEGMENTS_PER_S: u64 = 40;
 
 /// Index of a peer in the [`Mesh`](super::mesh::Mesh). It is reused after the peer leaves.
 pub(super) type PeerIndex = usize;
@@ -91,7 +95,9 @@ pub(super) struct Peer {
     pub unsent_requests: Vec<ShortId>,
     pub inventory_sent_at: Timestamp,
     pub overhead_allowance: TokenBucket,
-
+    pub segment_allowance: TokenBucket,
+    /// The form in which the peer is asked for write sets.
+    pub write_set_form: WriteSetForm,
     /// Whether the peer has been reported for replacement.
     pub is_reported: bool,
     suspected_until: Timestamp,
@@ -116,6 +122,8 @@ impl Peer {
             unsent_requests: Vec::new(),
             inventory_sent_at: Timestamp::default(),
             overhead_allowance: TokenBucket::new(link_bytes_per_s / 25, OVERHEAD_BURST_BYTES),
+            segment_allowance: TokenBucket::new(SEGMENTS_PER_S, SEGMENTS_PER_S),
+            write_set_form: WriteSetForm::Compact,
             is_reported: false,
             suspected_until: Timestamp::default(),
             timed_out_at: Timestamp::default(),

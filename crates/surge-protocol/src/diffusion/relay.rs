@@ -67,14 +67,7 @@ impl Diffusion {
     pub(super) fn handle_bundle(&mut self, effects: &mut Effects, peer: PeerIndex, bundle: Bundle) {
         let (now, hash, size) = (effects.now, bundle.hash(), u64::from(bundle.size()));
         let id = ShortId::from(hash);
-        let request = self.requests.remove_request(&mut self.mesh, id, peer);
-        self.mesh.downlink.take(now, size);
-        self.mesh
-            .downlink
-            .refund(request.map_or(0, |request| request.bytes));
-        if let Some(collection) = request.and_then(|request| self.get_collection(&request.eb?)) {
-            collection.sources.record_success(peer);
-        }
+        let request = self.finish_request(now, id, peer, size);
         if request.is_none() && self.verifications.len() >= MAX_PENDING_VERIFICATIONS {
             return self.mesh.record_waste(now, peer, size);
         }
@@ -125,7 +118,7 @@ impl Diffusion {
                 if sender.is_some() {
                     self.received_bundle_count += 1;
                     self.store_bundle(&verified.bundle);
-                    if !self.is_gateway {
+                    if !self.is_gateway && !self.is_history(hash) {
                         self.queue_offers(effects.now, &verified.bundle, holders);
                     }
                 }
@@ -193,7 +186,9 @@ impl Diffusion {
             .mark_known(effects.now, verified.bundle.hash().into());
         self.cache
             .insert_bundle(verified.clone(), sealed_at + lifetime);
-        if self.is_current(effects.now, &verified.bundle) {
+        if self.is_current(effects.now, &verified.bundle)
+            && !self.is_history(verified.bundle.hash())
+        {
             self.events
                 .push_back(DiffusionEvent::Bundle(verified.clone()));
         }

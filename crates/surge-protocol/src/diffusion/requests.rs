@@ -37,7 +37,7 @@ impl RequestTable {
         self.0.contains_key(&id)
     }
 
-    fn insert_request(&mut self, mesh: &mut Mesh, id: ShortId, request: Request) {
+    pub fn insert_request(&mut self, mesh: &mut Mesh, id: ShortId, request: Request) {
         mesh.downlink.take(request.sent_at, request.bytes);
         mesh[request.peer].requested_bytes += request.bytes;
         mesh[request.peer].request_count += 1;
@@ -70,32 +70,68 @@ impl RequestTable {
 }
 
 impl Diffusion {
-    /// Sends as many requests as the downlink can take: in order of demand, then for loose bundles.
+    /// Sends as many requests as the downlink can take: in order of demand, then for loose bundles,
+    /// then for history.
     pub(super) fn schedule_requests(&mut self, effects: &mut Effects) {
         for &hash in &self.bodies {
             self.chunks
                 .request_paced(effects, &mut self.mesh, ObjectKey::Body(hash));
         }
+        self.request_endorser_blocks(effects, |priority| priority < Priority::History);
+        self.request_loose_bundles(effects.now);
+        self.request_endorser_blocks(effects, |priority| priority == Priority::History);
+    }
+
+    fn request_endorser_blocks(
+        &mut self,
+        effects: &mut Effects,
+        is_selected: fn(Priority) -> bool,
+    ) {
         for index in 0..self.assemblies.len() {
             if !self.mesh.downlink.has_tokens(effects.now) {
                 return;
             }
-            match self
-                .assemblies
-                .get_index(index)
-                .map(|(eb, assembly)| (eb.hash, &assembly.state))
-            {
-                Some((hash, AssemblyState::AwaitingManifest)) => {
-                    self.chunks
-                        .request_paced(effects, &mut self.mesh, ObjectKey::Manifest(hash));
+            let assembly = self.assemblies.get_index(index);
+            let Some((eb, assembly)) =
+                assembly.filter(|(_, assembly)| is_selected(assembly.priority))
+            else {
+                continue;
+            };
+            match &assembly.state {
+                AssemblyState::AwaitingManifest => {
+                    self.chunks.request_paced(
+                        effects,
+                        &mut self.mesh,
+                        ObjectKey::Manifest(eb.hash),
+                    );
                 }
-                Some((_, AssemblyState::Collecting(_))) => {
-                    self.request_referenced_bundles(effects, index)
+                AssemblyState::Collecting(collection) if collection.write_set.is_some() => {
+                    self.request_segments(effects, index)
                 }
-                _ => {}
+                AssemblyState::Collecting(_) => self.request_referenced_bundles(effects, index),
+                AssemblyState::Finished(_) => {}
             }
         }
-        self.request_loose_bundles(effects.now);
+    }
+
+    /// Charges a reply of `size` bytes to the downlink, and ends its request if there is one.
+    pub(super) fn finish_request(
+        &mut self,
+        now: Timestamp,
+        id: ShortId,
+        peer: PeerIndex,
+        size: u64,
+    ) -> Option<Request> {
+        self.mesh.downlink.take(now, size);
+        let request = self.requests.remove_request(&mut self.mesh, id, peer)?;
+        self.mesh.downlink.refund(request.bytes);
+        if let Some(collection) = request.eb.and_then(|eb| self.get_collection(&eb)) {
+            collection.sources.record_success(peer);
+        }
+        if request.priority == Priority::History {
+            self.history_bytes += size;
+        }
+        Some(request)
     }
 
     /// Ends a request that the peer did not fulfil, so that another peer is asked.

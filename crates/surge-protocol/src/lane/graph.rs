@@ -23,7 +23,8 @@ const MIN_CUT_DISTANCE: u16 = 4;
 pub(super) enum Validation {
     Waiting,
     Running {
-        data: Arc<EbData>,
+        /// `None` if the write set stands in for the bundles.
+        data: Option<Arc<EbData>>,
         view: Arc<ChainView>,
     },
     Valid(Arc<ValidatedEb>),
@@ -42,8 +43,8 @@ pub(super) struct PendingEb {
     /// `None` for the announcement in the anchor's header.
     pub follow_up: Option<FollowUp>,
     pub validation: Validation,
-    /// The EB's data is on disk once this is written.
-    pub data_ticket: WriteTicket,
+    /// The EB's data is on disk once this is written. `None` while the node lacks bundles.
+    pub data_ticket: Option<WriteTicket>,
     /// The ranking block whose own transactions spend an input of the EB.
     pub conflicting_block: Option<Header>,
     pub certificate: Option<Certificate>,
@@ -68,7 +69,7 @@ impl PendingEb {
             time: config.get_slot_start(slot),
             follow_up,
             validation: Validation::Waiting,
-            data_ticket: WriteTicket::default(),
+            data_ticket: None,
             conflicting_block: None,
             certificate: None,
             vote: VoteState::Undecided,

@@ -23,7 +23,7 @@ use surge_consensus::{
     Anchor, Announcement, AnnouncementId, Bundle, Certificate, ChainConfig, ChainRule, Committee,
     Timestamp, ValidatedEb, VoteSubject,
 };
-use surge_ledger::{Coin, PoolId};
+use surge_ledger::{Coin, PoolId, WriteSetSegment};
 
 pub(crate) use self::{
     budget::collect_bundles,
@@ -59,6 +59,7 @@ pub(crate) enum LaneEvent {
         expires: Timestamp,
     },
     Validated,
+    SegmentMismatch(WriteSetSegment),
     /// The announcement meets every voting condition.
     Vote(AnnouncementId),
     /// The chain, or the branch that this node would build on, changed.
@@ -132,6 +133,14 @@ impl Lane {
             .get(&announcement.id())
             .filter(|entry| entry.announcement == *announcement)?
             .validated()
+    }
+
+    /// Returns whether a validated EB is known only by its write set.
+    pub fn lacks_bundles(&self, id: &AnnouncementId) -> bool {
+        self.graph
+            .entries
+            .get(id)
+            .is_some_and(|entry| entry.data_ticket.is_none())
     }
 
     /// Returns whether the node lacks data that a quorum validated several seconds ago.

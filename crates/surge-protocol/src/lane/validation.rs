@@ -3,7 +3,8 @@
 use std::{mem, sync::Arc, time::Duration};
 
 use surge_consensus::{
-    AnnouncementId, ChainRule, EbData, EbError, Header, ValidatedEb, validate_endorser_block,
+    AnnouncementId, ChainRule, EbData, EbError, EbWriteSet, Header, ValidatedEb,
+    validate_endorser_block,
 };
 use surge_ledger::LedgerState;
 
@@ -67,11 +68,21 @@ impl Lane {
                     started.push((
                         entry.id,
                         Validation::Running {
-                            data,
+                            data: Some(data),
                             view: self.view.clone(),
                         },
-                        ticket,
+                        Some(ticket),
                     ));
+                }
+                // Another announcement with the same manifest may be the certified one.
+                EbStatus::WriteSet(_) if entry.certificate.is_none() => {}
+                EbStatus::WriteSet(write_set) => {
+                    let Some(ledger) = self.build_base_ledger(entry, &ancestors) else {
+                        continue;
+                    };
+                    effects.spawn(create_write_set_job(entry, ledger, write_set));
+                    let view = self.view.clone();
+                    started.push((entry.id, Validation::Running { data: None, view }, None));
                 }
             }
         }
@@ -104,7 +115,7 @@ impl Lane {
                 // Blocks that were confirmed while the job ran appear only in the older view.
                 entry.conflicting_block = find_conflicting_block(entry, &view);
                 update_conflict(entry, &self.view);
-                if let Some(reason) = self.charge_budgets(id, &data) {
+                if let Some(reason) = data.and_then(|data| self.charge_budgets(id, &data)) {
                     self.record_decision(id, Some(reason));
                 }
                 effects.notify(Notification::EbValidated {
@@ -112,6 +123,11 @@ impl Lane {
                     transaction_count,
                 });
                 self.events.push_back(LaneEvent::Validated);
+            }
+            (Err(ref error), _) if let Some(segment) = error.get_mismatched_segment() => {
+                entry.validation = Validation::Waiting;
+                self.events
+                    .push_back(LaneEvent::SegmentMismatch(segment.clone()));
             }
             // On a state after its anchor's, a valid EB fails if a confirmed block conflicts with it.
             (_, Validation::Running { view, .. })
@@ -236,6 +252,19 @@ impl Lane {
         self.graph.entries.get_mut(&id)?.link_queue = queue;
         abstention
     }
+}
+
+fn create_write_set_job(entry: &PendingEb, ledger: LedgerState, write_set: Arc<EbWriteSet>) -> Job {
+    let (id, reference) = (entry.id, entry.announcement.proposal.eb);
+    let scope = (reference, entry.slot, entry.anchor.context.epoch);
+    let cost = cost::APPLY_WRITES * write_set.manifest.count_transactions() as u32;
+    Job::new("apply_write_set", JobClass::Lane, cost, move |_| {
+        let result = write_set.apply_to(&ledger, scope);
+        LaneJobResult {
+            id,
+            result: result.map(|(_, eb)| eb).map_err(Box::new),
+        }
+    })
 }
 
 /// Brings `entry.conflicting_block` up to date with `view`. Returns whether a conflict is new.

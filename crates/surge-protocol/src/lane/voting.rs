@@ -158,7 +158,9 @@ impl Lane {
             is_invalid: matches!(entry.validation, Validation::Invalid),
             is_on_live_branch: self.live_branch.contains(&entry.id),
             is_validated_and_stored: entry.validated().is_some()
-                && entry.data_ticket <= effects.written_ticket,
+                && entry
+                    .data_ticket
+                    .is_some_and(|ticket| ticket <= effects.written_ticket),
         }
     }
 }

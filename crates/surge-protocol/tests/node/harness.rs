@@ -30,6 +30,8 @@ pub struct Harness {
     pub disk: MemoryStore,
     /// Replaces the scripted peer's next response to a header request.
     pub header_response: Option<Vec<Header>>,
+    /// Changes or drops each message of the scripted peer's data server.
+    pub edit_reply: fn(Message) -> Option<Message>,
     peer: PeerId,
     /// Serves the scripted peer's data.
     server: Diffusion,
@@ -52,6 +54,7 @@ fn create_node(network: &TestNetwork, disk: &MemoryStore, now: Timestamp) -> Nod
     let recovered = RecoveredState {
         headers: disk.headers.clone(),
         committed_ebs: disk.committed_ebs.clone(),
+        backfill_heights: disk.backfill_heights.clone(),
         ..RecoveredState::from_genesis(network.genesis_block.clone())
     };
     Node::new(
@@ -83,6 +86,7 @@ impl Harness {
             served_headers: BTreeMap::new(),
             disk: MemoryStore::default(),
             header_response: None,
+            edit_reply: Some,
             peer: PeerId(0),
             votes: Vec::new(),
             is_synced: false,
@@ -351,7 +355,9 @@ impl Harness {
 
     fn handle_server_output(&mut self, output: Output) -> Option<Event> {
         match output {
-            Output::Send { peer, message, .. } => return Some(Event::Message { peer, message }),
+            Output::Send { peer, message, .. } => {
+                return (self.edit_reply)(message).map(|message| Event::Message { peer, message });
+            }
             Output::Write { records, .. } => self.server_disk.write_records(records),
             Output::Job(job) => {
                 if let JobResult::Diffusion(result) = self.server_disk.run_job(job) {

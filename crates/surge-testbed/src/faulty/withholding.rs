@@ -93,6 +93,7 @@ impl Behavior for DataWithholding {
         let is_data = matches!(
             message,
             DiffusionMessage::Bundle(_)
+                | DiffusionMessage::Segment { .. }
                 | DiffusionMessage::Chunks(ObjectKey::Manifest(_), ChunkMessage::Data { .. })
         );
         if is_data && context.peer_salts.keys().next() != Some(peer) {

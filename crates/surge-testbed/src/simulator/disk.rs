@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, HashMap},
     net::SocketAddr,
+    ops::Range,
     sync::Arc,
 };
 
@@ -14,8 +15,8 @@ use surge_consensus::{
 use surge_crypto::{Hash32, codec};
 use surge_ledger::{Slot, TransactionId};
 use surge_protocol::{
-    Admission, AdmissionStatus, ConfirmedBlock, Object, ObjectKey, Record, RecoveredState, Store,
-    TransactionLocation,
+    Admission, AdmissionStatus, ConfirmedBlock, NO_EXPIRY_SLOT, Object, ObjectKey, Record,
+    RecoveredState, Store, TransactionLocation,
 };
 
 use super::archive::{Archive, ObjectIndex};
@@ -39,6 +40,7 @@ pub struct Disk {
     finality_proofs: BTreeMap<Height, CheckpointCertificate>,
     last_signed_slot: Option<Slot>,
     peer_addresses: Vec<SocketAddr>,
+    backfill_heights: Range<Height>,
 }
 
 impl Disk {
@@ -57,6 +59,7 @@ impl Disk {
             finality_proofs: BTreeMap::new(),
             last_signed_slot: None,
             peer_addresses: Vec::new(),
+            backfill_heights: Range::default(),
         }
     }
 
@@ -77,6 +80,7 @@ impl Disk {
             Record::Confirm(block) => self.confirm_block(block),
             Record::Admission(admission) => self.insert_admission(admission),
             Record::PeerAddresses(addresses) => self.peer_addresses = addresses,
+            Record::BackfillHeights(heights) => self.backfill_heights = heights,
             Record::Justified(certificate) => self.justified = Some(certificate),
             Record::Finalized(certificate) => {
                 self.finality_proofs
@@ -108,6 +112,7 @@ impl Disk {
             finalized: self.get_finality_proof(Height::MAX),
             last_signed_slot: self.last_signed_slot,
             peer_addresses: self.peer_addresses.clone(),
+            backfill_heights: self.backfill_heights.clone(),
         }
     }
 
@@ -129,7 +134,10 @@ impl Disk {
 
     fn insert_object(&mut self, object: Object, expiry_slot: Slot) {
         let index = self.archive.insert_object(object);
-        if !self.objects.contains(index)
+        if expiry_slot == NO_EXPIRY_SLOT {
+            self.objects.grow_and_insert(index);
+            self.leases.remove(&index);
+        } else if !self.objects.contains(index)
             || self
                 .leases
                 .get(&index)

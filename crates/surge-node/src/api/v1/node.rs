@@ -27,6 +27,7 @@ pub async fn get_status(State(state): SharedState) -> Json<NodeStatus> {
             .metrics
             .get_protocol_metric("mempool_pending_transactions")
             .unwrap_or(0),
+        backfill_block_count: view.backfill_block_count,
         tip: view.chain.tip().as_ref().into(),
         confirmed: view.chain.confirmed.as_ref().into(),
         current_slot,

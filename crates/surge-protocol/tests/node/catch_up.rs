@@ -1,0 +1,123 @@
+//! Catch-up from write sets, and the backfill of the bundles.
+
+use std::sync::Arc;
+
+use surge_consensus::{testing::*, *};
+use surge_ledger::WriteSetForm;
+use surge_protocol::{
+    Message, ObjectKey,
+    chain::{ChainMessage, ChainPoint},
+    diffusion::DiffusionMessage,
+};
+
+use crate::harness::Harness;
+
+/// Lets the peer serve an old block that commits `data`, and returns that block.
+fn announce_missed_block(harness: &mut Harness, data: &Arc<EbData>) -> Arc<AppliedBlock> {
+    let blocks = harness
+        .network
+        .commit_endorser_block(&harness.get_tip(), data, &[]);
+    harness.serve_endorser_block(data);
+    for block in &blocks {
+        harness.serve_block(&ForgedBlock {
+            header: block.header.clone().unwrap(),
+            body: block.body.clone(),
+            inputs: Vec::new(),
+        });
+    }
+    harness.run_for_ms(100_000);
+    harness.send_message(ChainMessage::Tip(ChainPoint::from(&*blocks[1])));
+    harness.run_for_ms(5_000);
+    blocks[1].clone()
+}
+
+/// Creates an EB of 3 MB in which every second transaction spends its predecessor's change.
+fn create_large_eb(network: &TestNetwork) -> Arc<EbData> {
+    let bundles = (0..750).map(|index| {
+        let parent = network.sign_transaction(network.begin_payment(index).pad_to(4_000));
+        let child = network.create_child(&parent);
+        network.create_bundle(0, &[parent, child])
+    });
+    select_bundles(bundles.collect())
+}
+
+fn refuse_bundles(message: Message) -> Option<Message> {
+    Some(match message {
+        Message::Diffusion(DiffusionMessage::Bundle(bundle)) => {
+            DiffusionMessage::BundlesUnavailable(vec![bundle.hash().into()]).into()
+        }
+        other => other,
+    })
+}
+
+fn corrupt_segments(mut message: Message, forms: &[WriteSetForm]) -> Option<Message> {
+    if let Message::Diffusion(DiffusionMessage::Segment { form, bytes, .. }) = &mut message
+        && forms.contains(form)
+    {
+        *bytes = surge_ledger::encode_write_set([].into_iter(), *form).into();
+    }
+    refuse_bundles(message)
+}
+
+fn has_all_objects(harness: &Harness, data: &EbData) -> bool {
+    ObjectKey::iter_endorser_block(&data.manifest)
+        .all(|key| harness.disk.objects.contains_key(&key))
+}
+
+#[test]
+fn node_reaches_the_tip_without_bundles_and_backfills_across_a_restart() {
+    let mut harness = Harness::new(ChainRule::Pipelined);
+    harness.edit_reply = refuse_bundles;
+    let data = create_large_eb(&harness.network);
+    let block = announce_missed_block(&mut harness, &data);
+    let tip = harness.get_tip();
+    assert_eq!(tip.state_hash, block.state_hash);
+    let list_ids = |block: &AppliedBlock| {
+        Vec::from_iter(
+            block
+                .diffs()
+                .flat_map(|diff| diff.transaction_ids().clone()),
+        )
+    };
+    assert_eq!(list_ids(&tip), list_ids(&block));
+    assert_eq!(harness.get_metric("backfill_blocks", None), 1);
+    assert!(!has_all_objects(&harness, &data));
+
+    harness.restart_node(true, ChainPoint::from(&*block));
+    assert_eq!(harness.get_metric("backfill_blocks", None), 1);
+    harness.edit_reply = Some;
+    harness.run_for_ms(20_000);
+    assert_eq!(harness.get_metric("backfill_blocks", None), 0);
+    assert!(has_all_objects(&harness, &data));
+}
+
+#[test]
+fn small_backlog_is_fetched_as_bundles() {
+    let mut harness = Harness::new(ChainRule::Pipelined);
+    let data = harness.create_endorser_block(0..1_000);
+    let block = announce_missed_block(&mut harness, &data);
+    assert_eq!(harness.get_tip().hash, block.hash);
+    assert_eq!(harness.get_metric("write_sets_total", None), 0);
+}
+
+#[test]
+fn unusable_compact_segment_is_requested_in_full() {
+    let mut harness = Harness::new(ChainRule::Pipelined);
+    harness.edit_reply = |message| corrupt_segments(message, &[WriteSetForm::Compact]);
+    let data = create_large_eb(&harness.network);
+    let block = announce_missed_block(&mut harness, &data);
+    assert_eq!(harness.get_tip().state_hash, block.state_hash);
+    assert_eq!(harness.get_metric("peer_bans_total", None), 0);
+}
+
+#[test]
+fn false_full_segment_bans_its_sender_and_leaves_the_block_valid() {
+    let mut harness = Harness::new(ChainRule::Pipelined);
+    harness.edit_reply =
+        |message| corrupt_segments(message, &[WriteSetForm::Compact, WriteSetForm::Full]);
+    let data = create_large_eb(&harness.network);
+    let block = announce_missed_block(&mut harness, &data);
+    assert_eq!(harness.get_tip().height, block.height - 1);
+    assert_eq!(harness.get_metric("peer_bans_total", None), 1);
+    assert_eq!(harness.get_metric("invalid_blocks_total", None), 0);
+}
