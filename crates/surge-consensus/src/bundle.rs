@@ -1,6 +1,8 @@
 //! Bundles: signed, expiring batches of transactions, and the unit of diffusion and storage.
 
-use std::sync::Arc;
+pub mod compressed;
+
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use minicbor::bytes::ByteSlice;
@@ -61,6 +63,8 @@ impl BundleFields<'_> {
 #[derive(Debug)]
 struct BundleContent {
     bytes: Bytes,
+    /// The form in which peers exchange `bytes`.
+    compressed_bytes: OnceLock<Box<[u8]>>,
     hash: BundleHash,
     origin: ed25519::PublicKey,
     slot: Slot,
@@ -113,6 +117,7 @@ impl Bundle {
             transactions: slice_transactions(&bytes, &fields.transactions),
             signature,
             bytes: bytes.clone(),
+            compressed_bytes: OnceLock::new(),
         })))
     }
 
@@ -126,7 +131,7 @@ impl Bundle {
         self.0.hash
     }
 
-    /// Returns the wire size.
+    /// Returns the uncompressed size, which all limits and budgets count.
     pub fn size(&self) -> u32 {
         saturate_size(self.0.bytes.len())
     }

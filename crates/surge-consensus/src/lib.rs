@@ -53,7 +53,7 @@ pub use bitmap::Bitmap;
 pub use body::{BODY_CHUNK_BYTES, BlockBody, EbCommit, MAX_BODY_BYTES, TRANSACTION_FRAMING_BYTES};
 pub use bundle::{
     BUNDLE_OVERHEAD_BYTES, Bundle, BundleError, MAX_BUNDLE_BYTES, MAX_BUNDLE_TRANSACTIONS,
-    VerifiedBundle, verify_bundles,
+    VerifiedBundle, compressed as compressed_bundle, verify_bundles,
 };
 pub use chain::{
     Anchor, AppliedBlock, AppliedEb, BlockError, BlockSummary, ChainSummary, CommitError,

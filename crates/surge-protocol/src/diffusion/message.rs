@@ -123,7 +123,7 @@ pub enum DiffusionMessage {
     },
     /// Answers a request, or is pushed by the bundle's origin.
     #[n(3)]
-    Bundle(#[n(0)] Bundle),
+    Bundle(#[cbor(n(0), with = "surge_consensus::compressed_bundle")] Bundle),
     /// The sender lacks the requested bundles or segments, or is too busy to send them.
     #[n(4)]
     BundlesUnavailable(#[n(0)] Vec<ShortId>),

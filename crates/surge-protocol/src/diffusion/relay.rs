@@ -65,7 +65,7 @@ impl Diffusion {
     }
 
     pub(super) fn handle_bundle(&mut self, effects: &mut Effects, peer: PeerIndex, bundle: Bundle) {
-        let (now, hash, size) = (effects.now, bundle.hash(), u64::from(bundle.size()));
+        let (now, hash, size) = (effects.now, bundle.hash(), bundle.compressed_size());
         let id = ShortId::from(hash);
         let request = self.finish_request(now, id, peer, size);
         if request.is_none() && self.verifications.len() >= MAX_PENDING_VERIFICATIONS {
