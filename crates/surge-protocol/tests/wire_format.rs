@@ -309,3 +309,21 @@ fn the_validator_checks_embedded_objects() {
     assert_valid("bundle", &bundle);
     assert!(cddl_cat::validate_cbor_bytes("header", SCHEMA, &bundle).is_err());
 }
+
+#[test]
+fn bundle_frame_may_not_be_padded_or_expand_beyond_the_limit() {
+    let bundle = create_objects().bundle;
+    let decode_frame = |frame: Vec<u8>| {
+        codec::decode::<DiffusionMessage>(&codec::encode(&(
+            3,
+            [minicbor::bytes::ByteVec::from(frame)],
+        )))
+    };
+    let frame = zstd::bulk::compress(bundle.bytes(), 1).unwrap();
+    assert!(
+        matches!(decode_frame(frame.clone()), Ok(DiffusionMessage::Bundle(decoded)) if decoded.hash() == bundle.hash())
+    );
+    let empty_frames = zstd::bulk::compress(&[], 1).unwrap().repeat(100);
+    assert!(decode_frame([frame, empty_frames].concat()).is_err());
+    assert!(decode_frame(zstd::bulk::compress(&vec![0; 10_000_000], 1).unwrap()).is_err());
+}

@@ -134,3 +134,18 @@ fn pool_with_a_skewed_clock_abstains_and_rejoins() {
     run.assert_counted("eb_abstentions_total", Some("late_announcement"));
     run.assert_all_landed();
 }
+
+#[test]
+fn outages_that_the_spare_link_cannot_replay_converge_from_write_sets() {
+    // The load takes 77% of each link, so replaying 90 s of bundles would outlast it.
+    let run = Run::new(&format!(
+        "[network]\nnode_count = 13\nlink_mbit_s = 1\n[load]\ntrader_count = 100\n\
+         phases = [{{ duration_s = 200, tx_per_s = 16, size_bytes = 6000 }}]\n{}{}{}",
+        describe_fault("pause", 0..1, 10..100),
+        describe_fault("kill", 1..2, 10..100),
+        describe_fault("partition", 2..3, 10..100),
+    ));
+    run.assert_counted("write_sets_total", None);
+    run.assert_counted("backfill_bytes_total", None);
+    assert!(run.report.chain.max_convergence_s.unwrap() <= 60.0);
+}
