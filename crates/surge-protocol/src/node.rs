@@ -128,6 +128,9 @@ impl Node {
         self.mempool.handle_tick(effects);
         self.mempool
             .set_download_backlog(self.diffusion.download_backlog_bytes());
+        if self.diffusion.is_near_origin_limit() {
+            self.mempool.record_origin_limit();
+        }
         if self.lane.is_trailing() {
             self.mempool.record_trailing();
         }

@@ -25,6 +25,8 @@ pub(super) struct Assembly {
     pub slot: Slot,
     pub priority: Priority,
     pub state: AssemblyState,
+    /// Whether the origins of its bundles have been credited.
+    pub is_credited: bool,
 }
 
 #[derive(Debug)]
@@ -161,6 +163,20 @@ impl Diffusion {
     pub(super) fn invalidate_assemblies(&mut self, hash: BundleHash, reason: &str) {
         for eb in self.iter_waiting_ebs(hash).collect::<Vec<_>>() {
             self.finish_assembly(&eb, EbStatus::Invalid(reason.to_owned()));
+        }
+    }
+
+    /// Credits the origins of each EB that has become both certified and complete.
+    pub(super) fn credit_certified_bundles(&mut self) {
+        for assembly in self.assemblies.values_mut() {
+            if let AssemblyState::Finished(EbStatus::Complete { data, .. }) = &assembly.state
+                && assembly.priority <= Priority::Certified
+                && !std::mem::replace(&mut assembly.is_credited, true)
+            {
+                for entry in data.manifest.entries() {
+                    self.cache.credit_bundle(entry.bundle);
+                }
+            }
         }
     }
 

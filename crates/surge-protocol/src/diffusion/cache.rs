@@ -22,6 +22,7 @@ struct Entry {
     evict_at: Timestamp,
     /// Whether no EB references the bundle, so that it is charged to its origin.
     is_loose: bool,
+    is_credited: bool,
 }
 
 #[derive(Debug)]
@@ -86,6 +87,7 @@ impl BundleCache {
                 bundle,
                 evict_at,
                 is_loose: true,
+                is_credited: false,
             }
         });
     }
@@ -110,6 +112,16 @@ impl BundleCache {
             .or_default()
             .push(id);
         Some(entry.bundle.clone())
+    }
+
+    /// Credits a bundle of a certified EB to its origin, at most once.
+    pub fn credit_bundle(&mut self, hash: BundleHash) {
+        if let Some(entry) = self.entries.get_mut(&hash.into())
+            && entry.bundle.bundle.hash() == hash
+            && !std::mem::replace(&mut entry.is_credited, true)
+        {
+            self.origins.credit_bundle(&entry.bundle.bundle);
+        }
     }
 
     pub fn remove_bundle(&mut self, id: ShortId) {

@@ -69,12 +69,16 @@ impl Diffusion {
             manifest.expiry_slot = manifest.expiry_slot.max(expiry_slot);
             self.assemblies.entry(eb).or_insert_with(|| {
                 let previous = previous_assemblies.swap_remove(&eb);
+                let is_credited = previous
+                    .as_ref()
+                    .is_some_and(|assembly| assembly.is_credited);
                 let state =
                     previous.map_or(AssemblyState::AwaitingManifest, |assembly| assembly.state);
                 let mut assembly = Assembly {
                     slot,
                     priority,
                     state,
+                    is_credited,
                 };
                 if !assembly.accepts_write_set()
                     && let AssemblyState::Collecting(collection) = &mut assembly.state

@@ -311,6 +311,7 @@ impl Diffusion {
                 .remove_expired(now, |offer| self.cache.origins.get_rank(offer).is_none());
             self.writer.flush(effects);
             self.follow_up_pushes(effects);
+            self.credit_certified_bundles();
             self.download_backlog_bytes = self.offers.count_backlog_bytes(&self.cache.origins);
         }
         self.chunks.handle_tick(effects, &mut self.mesh);
@@ -328,6 +329,12 @@ impl Diffusion {
     /// Returns the size of the bundles that wait for this node's downlink.
     pub fn download_backlog_bytes(&self) -> u64 {
         self.download_backlog_bytes
+    }
+
+    /// Returns whether peers will soon drop this node's bundles, because too many are loose.
+    pub fn is_near_origin_limit(&self) -> bool {
+        let origin = self.publisher.origin.as_ref();
+        origin.is_some_and(|origin| self.cache.origins.is_near_limit(origin))
     }
 
     /// Adopts the origins' stake from the new tip, and drops the bundles that new blocks commit.

@@ -2,12 +2,16 @@
 //!
 //! One figure drives all three: the bytes of an origin's bundles that no EB references. Honest
 //! bundles are referenced within seconds, whereas junk stays charged until it expires. An origin
-//! that is far above its stake's share is fetched last, and one at its limit is not fetched at all.
+//! that is far above its share is fetched last, and one at its limit is not fetched at all.
+//!
+//! The share is a reservation by stake, plus a credit for recently certified bundles. By stake
+//! alone, a busy gateway would rank with the junk and wait behind all other origins at every hop.
 
 use std::sync::Arc;
 
 use foldhash::HashMap;
 use surge_consensus::{Bundle, StakeDistribution};
+use surge_crypto::ed25519;
 
 use super::{BundleOffer, OriginHint};
 
@@ -15,9 +19,12 @@ use super::{BundleOffer, OriginHint};
 const RESERVED_BYTES: u64 = 8_000_000;
 /// Reservation of a pool with negligible stake.
 const MIN_RESERVED_BYTES: u64 = 1_024;
-/// Bytes that any origin may use beyond its reservation, for normal and for urgent bundles. One
+/// Bytes that any origin may use beyond its share, for normal and for urgent bundles. One
 /// origin may hold at most half of what is free, so that some is always left for the next.
 const SHARED_BYTES: [u64; 2] = [56_000_000, 12_000_000];
+/// Total credit above which every origin's is halved. It ages by bytes rather than by time, so that
+/// it outlasts a stalled lane. At the full load, it equals 16-32 s of the origin's bundles.
+const MAX_CREDIT_BYTES: u64 = 32_000_000;
 /// Charged per bundle on top of its size, for its index entries and offers.
 const BUNDLE_CHARGE_BYTES: u64 = 512;
 
@@ -27,6 +34,14 @@ struct Account {
     reserved_bytes: u64,
     /// Indexed by urgency.
     loose_bytes: [u64; 2],
+    /// Indexed by urgency.
+    credit_bytes: [u64; 2],
+}
+
+impl Account {
+    fn get_share(&self, class: usize) -> u64 {
+        self.reserved_bytes + self.credit_bytes[class]
+    }
 }
 
 #[derive(Debug)]
@@ -35,6 +50,7 @@ pub(super) struct Origins {
     stake: Arc<StakeDistribution>,
     accounts: HashMap<OriginHint, Account>,
     loose_bytes: [u64; 2],
+    credit_bytes: u64,
 }
 
 impl Origins {
@@ -44,6 +60,7 @@ impl Origins {
             stake: stake.clone(),
             accounts: HashMap::default(),
             loose_bytes: [0; 2],
+            credit_bytes: 0,
         };
         origins.update_reservations(u64::saturating_add);
         origins
@@ -62,14 +79,20 @@ impl Origins {
     }
 
     /// Returns the fetch rank of an offered bundle, lowest first: the base-2 logarithm of its
-    /// origin's use of its reservation. Returns `None` if the origin is unknown or at its limit.
+    /// origin's use of its share. Returns `None` if the origin is unknown or at its limit.
     pub fn get_rank(&self, offer: BundleOffer) -> Option<u32> {
         let class = usize::from(offer.is_urgent());
         let account = self.accounts.get(&offer.origin())?;
-        let multiple = account.loose_bytes[class].checked_div(account.reserved_bytes)?;
-        let free_bytes = SHARED_BYTES[class].saturating_sub(self.loose_bytes[class]);
-        (account.loose_bytes[class] < account.reserved_bytes + free_bytes / 2)
-            .then(|| (multiple + 1).ilog2())
+        let loose_bytes = account.loose_bytes[class];
+        (account.reserved_bytes > 0 && loose_bytes < self.get_limit(account, class))
+            .then(|| (loose_bytes / account.get_share(class) + 1).ilog2())
+    }
+
+    /// Returns whether the normal bundles of `origin` use over three quarters of its limit.
+    pub fn is_near_limit(&self, origin: &ed25519::PublicKey) -> bool {
+        self.accounts
+            .get(&OriginHint::new(origin, self.salt))
+            .is_some_and(|account| account.loose_bytes[0] > self.get_limit(account, 0) / 4 * 3)
     }
 
     /// Returns whether the origin of `bundle` is a pool that is below its limit.
@@ -86,17 +109,37 @@ impl Origins {
         self.update_charge(bundle, u64::saturating_sub);
     }
 
+    /// Adds a certified bundle to its origin's share.
+    pub fn credit_bundle(&mut self, bundle: &Bundle) {
+        let size = u64::from(bundle.size());
+        self.get_account(bundle).credit_bytes[usize::from(bundle.is_urgent())] += size;
+        self.credit_bytes += size;
+        if self.credit_bytes > MAX_CREDIT_BYTES {
+            self.credit_bytes /= 2;
+            self.accounts
+                .values_mut()
+                .flat_map(|account| &mut account.credit_bytes)
+                .for_each(|bytes| *bytes /= 2);
+        }
+    }
+
     pub fn count_loose_bytes(&self) -> u64 {
         self.loose_bytes.iter().sum()
+    }
+
+    fn get_limit(&self, account: &Account, class: usize) -> u64 {
+        account.get_share(class) + SHARED_BYTES[class].saturating_sub(self.loose_bytes[class]) / 2
+    }
+
+    fn get_account(&mut self, bundle: &Bundle) -> &mut Account {
+        let hint = OriginHint::new(bundle.origin(), self.salt);
+        self.accounts.entry(hint).or_default()
     }
 
     fn update_charge(&mut self, bundle: &Bundle, operation: fn(u64, u64) -> u64) {
         let class = usize::from(bundle.is_urgent());
         let charge = u64::from(bundle.size()) + BUNDLE_CHARGE_BYTES;
-        let account = self
-            .accounts
-            .entry(OriginHint::new(bundle.origin(), self.salt))
-            .or_default();
+        let account = self.get_account(bundle);
         account.loose_bytes[class] = operation(account.loose_bytes[class], charge);
         self.loose_bytes[class] = operation(self.loose_bytes[class], charge);
     }

@@ -7,6 +7,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use rand::seq::IteratorRandom;
 use surge_consensus::{Bundle, Timestamp, VerifiedBundle};
+use surge_crypto::ed25519;
 
 use super::{
     Diffusion, DiffusionMessage, ShortId,
@@ -66,6 +67,8 @@ impl PushedBundle {
 
 #[derive(Debug)]
 pub(super) struct Publisher {
+    /// The key of this node's bundles, once it has published one.
+    pub origin: Option<ed25519::PublicKey>,
     pushed: BTreeMap<ShortId, PushedBundle>,
     push_allowance: TokenBucket,
     retry_allowance: TokenBucket,
@@ -74,6 +77,7 @@ pub(super) struct Publisher {
 impl Publisher {
     pub fn new(link_bytes_per_s: u64) -> Self {
         Self {
+            origin: None,
             pushed: BTreeMap::new(),
             push_allowance: TokenBucket::new(
                 link_bytes_per_s / PUSH_LINK_DIVISOR,
@@ -104,6 +108,7 @@ impl Diffusion {
     /// Stores and pushes a bundle that this node has sealed.
     pub fn publish_bundle(&mut self, effects: &mut Effects, verified: Arc<VerifiedBundle>) {
         let bundle = &verified.bundle;
+        self.publisher.origin = Some(*bundle.origin());
         let allowance = &mut self.publisher.push_allowance;
         let mut copy_count = 0;
         while copy_count == 0 || copy_count < MAX_PUSH_COUNT && allowance.has_tokens(effects.now) {

@@ -9,13 +9,16 @@ use surge_ledger::{OutputReference, TransactionError, TransactionId, VerifiedTra
 
 use super::{
     JobOutput, Mempool, MempoolJobResult,
-    local::{Admitted, Stage},
+    local::{Admitted, SELECTION_TIMEOUT, Stage},
     settlement::write_records,
 };
 use crate::{Admission, AdmissionStatus, Effects, Expiry, Job, JobClass, Record, Store, cost};
 
 /// Period at which an overdue, orphaned or expired transaction is examined again.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// Wait for a producer that signals congestion. Until then, release continues: the links have little
+/// spare capacity, so a surge would need minutes to make up for an idle period.
+const STALL_TIMEOUT: Duration = Duration::from_secs(35);
 /// A bundle counts as lost once producers select bundles that arrived this much later.
 const REBUNDLE_LAG: Duration = Duration::from_secs(20);
 /// Wait for a missing parent to land again, before its child is reported as expired.
@@ -111,7 +114,11 @@ impl Mempool {
     pub(super) fn handle_deadlines(&mut self, effects: &mut Effects) {
         let now = effects.now;
         let mut expired = Vec::new();
-        let mut has_overdue = false;
+        let mut is_stalled = false;
+        let stall_timeout = match self.config.chain_rule {
+            ChainRule::Pipelined => STALL_TIMEOUT,
+            ChainRule::Cip164 => SELECTION_TIMEOUT,
+        };
         for _ in 0..MAX_DEADLINES_PER_SERVICE {
             let Some(entry) = self.local.peek_due(now) else {
                 break;
@@ -120,14 +127,15 @@ impl Mempool {
             let bundle_time = entry.admitted.bundle_time;
             self.local
                 .set_stage(&transaction.id(), stage, now + RECHECK_INTERVAL);
-            has_overdue |= matches!(stage, Stage::Bundled(_));
             match stage {
                 Stage::Expired(time) if time + EXPIRED_RETENTION <= now => {
                     drop(self.local.remove_entry(&transaction.id()))
                 }
                 Stage::Expired(_) => expired.push(transaction),
                 Stage::Bundled(time) => {
-                    self.handle_overdue(effects, &transaction, time, bundle_time.unwrap_or(time))
+                    let bundle_time = bundle_time.unwrap_or(time);
+                    is_stalled |= bundle_time + stall_timeout <= now;
+                    self.handle_overdue(effects, &transaction, time, bundle_time)
                 }
                 Stage::Forwarded(peer) => {
                     self.forwarder.record_timeout(now, peer);
@@ -141,11 +149,11 @@ impl Mempool {
         }
         // Under CIP-164, only a ranking block selects, so a long wait is normal. Throttling
         // before the backlog can fill the next EBs would leave them short.
-        if has_overdue
+        if is_stalled
             && (self.config.chain_rule == ChainRule::Pipelined
                 || self.pool.count_loose_bytes() > 2 * self.get_parameters().max_eb_bytes)
         {
-            self.flow.record_delay(now);
+            self.flow.record_congestion();
         }
         self.check_finality(effects, expired);
     }

@@ -22,9 +22,10 @@ const SELECTION_PERIOD: Duration = Duration::from_secs(20);
 const ARRIVAL_PERIOD: Duration = Duration::from_secs(5);
 /// Offered but undownloaded bundles that indicate congestion, as time at the pacing rate.
 const MAX_DOWNLOAD_BACKLOG: Duration = Duration::from_millis(2_500);
-/// The window doubles after this long without a signal. A gap between EBs lowers the measured
+/// The window doubles after each such period without a signal. A gap between EBs lowers the measured
 /// selection rate, which would otherwise keep the links underused.
 const PROBE_DELAY: Duration = Duration::from_secs(6);
+const MAX_DOUBLING_COUNT: u64 = 10;
 /// Time after trailing the network during which the node still downloads what it missed.
 const CATCH_UP_DURATION: Duration = Duration::from_secs(40);
 /// Minimum time for which one signal keeps the window enforced.
@@ -40,6 +41,9 @@ const MAX_QUEUE_DELAY: Duration = Duration::from_secs(22);
 const OVERLOAD_QUEUE_DELAY: Duration = Duration::from_secs(8);
 /// Overload ends after this long without a refusal.
 const OVERLOAD_HOLD: Duration = Duration::from_secs(15);
+/// Time into an overload for which children of pending transactions are admitted as in a burst.
+/// Refusing one invalidates all that its sender has already chained to it.
+const CHAIN_GRACE_DURATION: Duration = Duration::from_secs(30);
 /// Period of the rates that must follow the start of a burst.
 const RECENT_PERIOD: Duration = Duration::from_secs(2);
 /// Largest release after an idle period, as time at the pacing rate.
@@ -111,6 +115,7 @@ pub(super) struct FlowControl {
     /// The newest congestion signal, while the window is enforced.
     congestion_time: Option<Timestamp>,
     queued_bytes: u64,
+    overload_start_time: Timestamp,
     overload_end_time: Timestamp,
     releases: RateMeter,
     /// When the bytes released so far will have left at the pacing rate.
@@ -136,6 +141,7 @@ impl FlowControl {
             catch_up_end_time: Timestamp::default(),
             congestion_time: None,
             queued_bytes: 0,
+            overload_start_time: Timestamp::default(),
             overload_end_time: Timestamp::default(),
             releases: RateMeter::new(RECENT_PERIOD),
             pacing_time: Timestamp::default(),
@@ -184,14 +190,14 @@ impl FlowControl {
         self.has_download_backlog =
             bytes > count_bytes(self.get_pacing_rate(), MAX_DOWNLOAD_BACKLOG);
         if self.has_download_backlog {
-            self.record_delay(self.now);
+            self.record_congestion();
         }
     }
 
     /// Records that data is overdue. On an idle link, that only means a long gap between blocks.
-    pub fn record_delay(&mut self, now: Timestamp) {
+    pub fn record_congestion(&mut self) {
         if self.is_link_busy() || self.queued_bytes > 0 {
-            self.congestion_time = Some(now);
+            self.congestion_time = Some(self.now);
         }
     }
 
@@ -206,6 +212,9 @@ impl FlowControl {
     }
 
     pub fn record_refusal(&mut self) {
+        if !self.is_overloaded() {
+            self.overload_start_time = self.now;
+        }
         self.overload_end_time = self.now + OVERLOAD_HOLD;
     }
 
@@ -228,13 +237,21 @@ impl FlowControl {
     }
 
     /// Returns how many queued bytes may precede a newly admitted transaction.
-    pub fn get_queue_limit(&self, in_flight: ByUrgency<u64>) -> u64 {
+    pub fn get_queue_limit(&self, in_flight: ByUrgency<u64>, has_pending_parent: bool) -> u64 {
         let selection_rate =
             self.selections.ordinary.get_rate() + self.selections.urgent.get_rate();
         let drain_rate = selection_rate.max(self.share_bytes_per_s);
-        if self.is_overloaded() {
+        let has_grace = has_pending_parent
+            && (!self.is_overloaded()
+                || self.now < self.overload_start_time + CHAIN_GRACE_DURATION);
+        if self.is_overloaded() && !has_grace {
             return count_bytes(drain_rate, OVERLOAD_QUEUE_DELAY).max(1);
         }
+        let limit = self.get_burst_limit(drain_rate, in_flight);
+        if has_grace { limit + limit / 4 } else { limit }
+    }
+
+    fn get_burst_limit(&self, drain_rate: u64, in_flight: ByUrgency<u64>) -> u64 {
         let maximum = count_bytes(self.get_pacing_rate(), MAX_QUEUE_DELAY);
         if !self.is_congested() {
             return maximum;
@@ -243,11 +260,10 @@ impl FlowControl {
         let burst_bytes = count_bytes(self.peak_admission_rate, MAX_BURST_DURATION);
         // While the lane stalls, only the bytes in flight do.
         let stalled_bytes = 3 * in_flight.get_total();
-        maximum.min(
-            burst_bytes
-                .max(count_bytes(drain_rate, BURST_QUEUE_DELAY))
-                .max(stalled_bytes),
-        )
+        burst_bytes
+            .max(count_bytes(drain_rate, BURST_QUEUE_DELAY))
+            .max(stalled_bytes)
+            .min(maximum)
     }
 
     /// Returns how long a transaction waits for its bundle to fill.
@@ -284,7 +300,7 @@ impl FlowControl {
     }
 
     /// Urgent transactions have their own window, which a stalled lane cannot fill with others.
-    fn get_window(&self, is_urgent: bool, in_flight: ByUrgency<u64>) -> u64 {
+    pub fn get_window(&self, is_urgent: bool, in_flight: ByUrgency<u64>) -> u64 {
         let mut selection_rate = self.selections.get(is_urgent).get_rate();
         // Clients return to a node that has caught up, and its own backlog is no sign of overload.
         let is_catching_up = self.now < self.catch_up_end_time && !self.is_overloaded();
@@ -305,10 +321,11 @@ impl FlowControl {
         // A backlog that has not diffused delays the votes on every EB that references part of it.
         if self.has_download_backlog && !is_urgent && !is_catching_up {
             window_bytes / 2
-        } else if self.congestion_time < Some(self.now - PROBE_DELAY) {
-            window_bytes * 2
         } else {
-            window_bytes
+            let signal_age = self
+                .now
+                .duration_since(self.congestion_time.unwrap_or(self.now));
+            window_bytes << (signal_age.as_secs() / PROBE_DELAY.as_secs()).min(MAX_DOUBLING_COUNT)
         }
     }
 }

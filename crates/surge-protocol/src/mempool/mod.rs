@@ -227,6 +227,9 @@ impl Mempool {
         self.flow
             .advance_time(effects.now, self.local.queued_bytes());
         self.pool.check_bundles(effects.now, &self.views);
+        if self.pool.is_near_limit() {
+            self.flow.record_congestion();
+        }
         if self.is_synced {
             self.handle_deadlines(effects);
             self.release_transactions(effects);
@@ -293,6 +296,11 @@ impl Mempool {
         self.flow.set_download_backlog(bytes);
     }
 
+    /// Records that peers have little room left for this node's loose bundles.
+    pub fn record_origin_limit(&mut self) {
+        self.flow.record_congestion();
+    }
+
     /// Records that the node lacks data that a quorum has validated.
     pub fn record_trailing(&mut self) {
         self.flow.record_trailing();
@@ -329,7 +337,8 @@ impl Mempool {
             local, counters, ..
         } = self;
         let pending_count = local.pending_count() + self.settlements.count_uncommitted(&self.views);
-        let refused_level = local.find_full_level(self.flow.get_queue_limit(local.in_flight()));
+        let queue_limit = self.flow.get_queue_limit(local.in_flight(), false);
+        let refused_level = local.find_full_level(queue_limit);
         let fee_per_byte = self.get_parameters().ledger.fee_per_byte
             + refused_level.map_or(0, |level| level.get_outbidding_surplus());
         let samples = [
@@ -347,6 +356,16 @@ impl Mempool {
                 "mempool_queued_bytes",
                 "Admitted transactions that wait for release",
                 local.queued_bytes(),
+            ),
+            (
+                "mempool_queue_limit_bytes",
+                "Queued bytes that may precede a newly admitted transaction",
+                queue_limit,
+            ),
+            (
+                "mempool_window_bytes",
+                "Limit on the ordinary bytes in flight, enforced only under congestion",
+                self.flow.get_window(false, local.in_flight()),
             ),
             (
                 "mempool_in_flight_bytes",

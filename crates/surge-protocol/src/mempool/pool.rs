@@ -289,6 +289,12 @@ impl BundlePool {
             .sum()
     }
 
+    /// Returns whether the pool holds three quarters of its limit. Commits have then stopped, even
+    /// if producers still select.
+    pub fn is_near_limit(&self) -> bool {
+        self.total_bytes > MAX_ORDINARY_BYTES / 4 * 3
+    }
+
     pub fn selection_horizon(&self) -> Timestamp {
         self.selection_horizon
     }

@@ -98,11 +98,74 @@ fn a_higher_fee_replaces_a_rival_and_its_child_until_it_is_bundled() {
     assert!(node.get_expiry(&first).unwrap().is_final && node.get_expiry(&child).unwrap().is_final);
 }
 
+/// Returns a network that carries 10 payments a second.
+fn create_slow_network() -> TestNetwork {
+    TestNetwork::with_genesis(ChainRule::Pipelined, &[1; 3], |genesis| {
+        genesis.parameters.budget_rate_bytes_s = 5_000
+    })
+}
+
+#[test]
+fn a_load_that_fits_is_released_through_30_s_without_selection() {
+    let network = create_slow_network();
+    let mut node = TestNode::new(&network);
+    for step in 0..300 {
+        if step % 10 != 0 {
+            node.submit_transaction(&network.create_payment(step))
+                .unwrap();
+        }
+        node.advance_step();
+    }
+    node.advance_seconds(1);
+    assert_eq!(node.get_sealed_ids().len(), 270);
+}
+
+#[test]
+fn one_congestion_signal_leaves_no_standing_queue() {
+    let network = create_slow_network();
+    let mut node = TestNode::new(&network);
+    for step in 0..300 {
+        if step % 2 == 0 {
+            node.submit_transaction(&network.create_payment(step))
+                .unwrap();
+        }
+        if step == 50 {
+            node.mempool.set_download_backlog(u64::MAX);
+            node.mempool.set_download_backlog(0);
+        }
+        node.advance_step();
+    }
+    node.advance_seconds(1);
+    assert_eq!(node.get_metric("mempool_queued_bytes"), 0);
+}
+
+#[test]
+fn an_overflow_refuses_children_of_pending_transactions_last() {
+    let network = create_slow_network();
+    let mut node = TestNode::new(&network);
+    let mut parent = network.create_payment(0);
+    node.submit_transaction(&parent).unwrap();
+    assert!((1..300).any(|index| {
+        node.submit_transaction(&network.create_payment(index))
+            .is_err()
+    }));
+    let child_count = (0..1_000)
+        .take_while(|_| {
+            parent = network.create_child(&parent);
+            node.submit_transaction(&parent).is_ok()
+        })
+        .count();
+    // The allowance is a quarter of the 110 kB queue limit.
+    let child_bytes = child_count * parent.size();
+    assert!(
+        (27_000..28_000).contains(&child_bytes),
+        "{child_bytes} bytes admitted"
+    );
+}
+
 #[test]
 fn a_stalled_lane_bounds_release_and_admission_but_not_high_fees() {
-    let network = TestNetwork::with_genesis(ChainRule::Pipelined, &[1; 3], |genesis| {
-        genesis.parameters.budget_rate_bytes_s = 5_000
-    });
+    let network = create_slow_network();
     let mut node = TestNode::new(&network);
     let mut admitted_count = 0;
     for index in 0..3_000 {
@@ -114,15 +177,18 @@ fn a_stalled_lane_bounds_release_and_admission_but_not_high_fees() {
             node.advance_step();
         }
     }
-    // The network carries 10 of these transactions a second.
     assert!(
         (100..450).contains(&admitted_count),
         "{admitted_count} admitted"
     );
-    assert!(node.get_sealed_ids().len() < 200);
     assert!(
         node.get_metric("mempool_fee_per_byte") > network.genesis.parameters.ledger.fee_per_byte
     );
+    // Release stops after 35 s without a selection.
+    let sealed_count = node.get_sealed_ids().len();
+    assert!(sealed_count < 380, "{sealed_count} sealed");
+    node.advance_seconds(30);
+    assert_eq!(node.get_sealed_ids().len(), sealed_count);
 
     let liquidation = network.sign_transaction(network.begin_payment(3_000).set_fee_percent(1_000));
     node.submit_transaction(&liquidation).unwrap();

@@ -224,6 +224,25 @@ fn origin_that_floods_ranks_last_and_is_limited() {
 }
 
 #[test]
+fn busy_origin_ranks_first_while_its_bundles_are_certified() {
+    let mut network = Network::new(0);
+    let other = network.create_bundle(0, 30).bundle.clone();
+    let busy = network.create_bundle(1, 30).bundle.clone();
+    let offer = BundleOffer::new(&busy, 7);
+    let mut origins = Origins::new(7, &network.fixture.genesis_block.praos.context().stake);
+    let bundle_count = 18_000_000 / busy.size();
+    (0..bundle_count).for_each(|_| origins.charge_bundle(&busy));
+    assert!(origins.get_rank(offer) > Some(0) && origins.is_near_limit(busy.origin()));
+
+    (0..bundle_count).for_each(|_| origins.credit_bundle(&busy));
+    assert_eq!(origins.get_rank(offer), Some(0));
+    assert!(!origins.is_near_limit(busy.origin()));
+
+    (0..4 * bundle_count).for_each(|_| origins.credit_bundle(&other));
+    assert!(origins.get_rank(offer) > Some(0));
+}
+
+#[test]
 fn offers_of_one_peer_use_bounded_memory() {
     let mut network = Network::create_ring(3, 1);
     for batch in 0..100 {
