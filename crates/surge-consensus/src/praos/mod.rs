@@ -142,6 +142,15 @@ impl PraosState {
         Some(EpochContext::new(epoch, snapshot_index, nonce, validators))
     }
 
+    /// Returns the parameters of a child at `slot`, or the newest known ones if the first block of
+    /// this state's epoch has not been applied.
+    pub fn get_parameters(&self, config: &ChainConfig, slot: Slot) -> &Arc<Parameters> {
+        match &self.next_validators {
+            Some(next) if config.get_epoch(slot) > self.context.epoch => &next.parameters,
+            _ => &self.context.parameters,
+        }
+    }
+
     /// Returns the committee of the previous, current or next snapshot.
     pub fn get_committee(&self, snapshot_index: u64) -> Option<Arc<Committee>> {
         self.iter_validators()

@@ -106,6 +106,8 @@ impl Mempool {
         effects: &Effects,
         transaction: &VerifiedTransaction,
     ) -> Result<(), TransactionError> {
+        // The epoch may have begun since the last tick.
+        self.update_parameters(effects);
         let slot = self.get_slot(effects);
         let context = BatchContext {
             slot,

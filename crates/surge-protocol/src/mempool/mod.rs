@@ -117,6 +117,8 @@ pub struct Mempool {
     config: Arc<ChainConfig>,
     node_key: ed25519::SecretKey,
     views: Views,
+    /// Those of a block forged now, which differ from the tip's until an epoch's first block.
+    parameters: Arc<Parameters>,
     is_synced: bool,
     /// Whether peers accept bundles that `node_key` signs.
     has_stake: bool,
@@ -169,6 +171,7 @@ impl Mempool {
             pool: BundlePool::new(config.clone()),
             next_service_time: effects.now,
             counters: Counters::default(),
+            parameters: chain.tip().praos.context().parameters.clone(),
             views: Views { chain, branch },
             config,
         };
@@ -224,6 +227,7 @@ impl Mempool {
         }
         // Ticks jitter, so a whole interval from now would often skip the tick that is due.
         self.next_service_time = effects.now + (SERVICE_INTERVAL - crate::TICK_INTERVAL / 2);
+        self.update_parameters(effects);
         self.flow
             .advance_time(effects.now, self.local.queued_bytes());
         self.pool.check_bundles(effects.now, &self.views);
@@ -266,6 +270,7 @@ impl Mempool {
     ) {
         let previous = std::mem::replace(&mut self.views, Views { chain, branch });
         self.transitioned_ledger = None;
+        self.update_parameters(effects);
         let change = self.views.compute_change(&previous);
         self.pool.apply_change(effects, &change, &self.views);
         self.settle_transactions(effects, &change);
@@ -421,7 +426,14 @@ impl Mempool {
     }
 
     fn get_parameters(&self) -> &Parameters {
-        &self.views.get_context().parameters
+        &self.parameters
+    }
+
+    fn update_parameters(&mut self, effects: &Effects) {
+        let praos = &self.views.chain.tip().praos;
+        self.parameters = praos
+            .get_parameters(&self.config, self.get_slot(effects))
+            .clone();
     }
 
     /// Updates what depends on the tip's stake distribution.

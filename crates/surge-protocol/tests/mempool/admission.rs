@@ -1,7 +1,10 @@
 //! Answers to clients, replacement and overload.
 
 use surge_consensus::{ChainRule, testing::TestNetwork, verify_bundles};
-use surge_ledger::{Credential, RewardAddress, StakeAction, TransactionError, verify_transaction};
+use surge_ledger::{
+    Credential, Output, ParameterProposal, PoolUpdate, RewardAddress, StakeAction,
+    TransactionError, Value, verify_transaction,
+};
 use surge_protocol::{SubmissionId, SubmitError};
 
 use crate::node::*;
@@ -224,4 +227,63 @@ fn new_rewards_can_be_withdrawn_before_the_first_block_of_the_epoch() {
         node.submit_transaction(&verify_transaction(&built.unwrap().bytes).unwrap())
             .is_ok()
     );
+}
+
+#[test]
+fn a_changed_fee_applies_before_the_first_block_of_its_epoch() {
+    for fee_per_byte in [40, 48] {
+        let network = TestNetwork::new(ChainRule::Pipelined, &[1]);
+        let (config, pool) = (&network.config, &network.pools[0]);
+        let epoch_slots = config.consensus.epoch_length_slots;
+        let mut node = TestNode::new(&network);
+        let action = StakeAction::UpdatePool {
+            pool_id: pool.genesis_pool.id,
+            update: PoolUpdate::Endorsement(ParameterProposal {
+                epoch: 2,
+                changes: [("ledger.fee_per_byte".into(), fee_per_byte)].into(),
+            }),
+        };
+        let endorsement = network.begin_payment(0).add_stake_action(action).build(
+            &network.genesis.parameters.ledger,
+            &network.wallet_address,
+            &[&network.wallet_key, &pool.cold_key],
+        );
+        node.add_body(&[&verify_transaction(&endorsement.unwrap().bytes).unwrap()]);
+        node.effects.now = config.get_slot_start(epoch_slots);
+        node.add_body(&[]);
+
+        for (fund_index, slot, expected) in [
+            (1, 2 * epoch_slots - 1, 44),
+            (2, 2 * epoch_slots, fee_per_byte),
+        ] {
+            node.effects.now = config.get_slot_start(slot);
+            // The API reports this context.
+            let context = node
+                .chain
+                .tip()
+                .praos
+                .get_epoch_context(config, slot)
+                .unwrap();
+            assert_eq!(context.parameters.ledger.fee_per_byte, expected);
+            let sign_payment = |fee| {
+                let built = network
+                    .begin_payment(fund_index)
+                    .add_output(Output::new(
+                        &network.wallet_address,
+                        &Value::from_coin(network.funds[0].1.coin() - fee),
+                    ))
+                    .build_with_fee(fee, &[&network.wallet_key]);
+                verify_transaction(&built.bytes).unwrap()
+            };
+            let min_fee = context
+                .parameters
+                .ledger
+                .compute_min_fee(sign_payment(200_000).size(), 0);
+            assert!(matches!(
+                node.submit_transaction(&sign_payment(min_fee - 1)),
+                Err(SubmitError::Invalid(TransactionError::FeeTooSmall { .. }))
+            ));
+            node.submit_transaction(&sign_payment(min_fee)).unwrap();
+        }
+    }
 }
