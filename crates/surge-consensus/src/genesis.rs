@@ -22,6 +22,10 @@ const MAX_PARAMETER: u64 = 1 << 30;
 /// Why a genesis cannot start a chain.
 #[derive(Debug, thiserror::Error)]
 pub enum GenesisError {
+    #[error(
+        "consensus.epoch_length_slots is {actual}; the minimum is {minimum}, because an epoch must last 3 × confirmation_depth block intervals plus 3 checkpoint rounds"
+    )]
+    EpochTooShort { actual: u64, minimum: u64 },
     #[error("genesis version {0} is not supported; expected {GENESIS_VERSION}")]
     Version(u32),
     #[error("`{name}` is {actual}; it must be from {minimum} to {maximum}")]
@@ -176,16 +180,21 @@ fn check_consensus(consensus: &ConsensusParameters) -> Result<(), GenesisError> 
     check_field!(consensus.delta_slots, at least 1);
     // Praos's security needs block rate × Δ to be at most Cardano's 0.25.
     check_field!(consensus.slots_per_block, at least 4 * consensus.delta_slots);
-    check_field!(consensus.epoch_length_slots, at least consensus.slots_per_block);
     check_field!(consensus.security_parameter, at least 1);
     check_field!(
         consensus.confirmation_depth,
         1..=consensus.security_parameter
     );
     check_field!(consensus.checkpoint_round_ms, at least consensus.slot_length_ms);
-    // Confirmation advances by at most one epoch per two rounds, and must be able to catch up.
-    let min_epoch_slots = 3 * consensus.checkpoint_round_ms / consensus.slot_length_ms;
-    check_field!(consensus.epoch_length_slots, at least min_epoch_slots);
+    check_field!(consensus.epoch_length_slots, at least 1);
+    let (actual, minimum) = (
+        consensus.epoch_length_slots,
+        consensus.compute_min_epoch_slots(),
+    );
+    ensure!(
+        actual >= minimum,
+        GenesisError::EpochTooShort { actual, minimum }
+    );
     check_field!(consensus.committee_size, 1..=u16::MAX.into());
     check_field!(consensus.kes_period_slots, at least 1);
     Ok(())

@@ -58,6 +58,18 @@ pub struct ConsensusParameters {
 }
 
 impl ConsensusParameters {
+    /// Returns the shortest epoch within which its own first block is confirmed: Praos's window of
+    /// 3k/f slots to become k deep, and three rounds to be finalized.
+    ///
+    /// A checkpoint lies at most one epoch past the confirmed block. If k blocks could span many
+    /// epochs, a burst would bury them all at once, and each epoch would add two rounds of delay.
+    pub fn compute_min_epoch_slots(&self) -> u64 {
+        let round_slots = (3 * self.checkpoint_round_ms).div_ceil(self.slot_length_ms);
+        (3 * self.confirmation_depth)
+            .saturating_mul(self.slots_per_block)
+            .saturating_add(round_slots)
+    }
+
     /// Returns the defaults of `chain_rule`.
     pub fn new(chain_rule: ChainRule) -> Self {
         const KES_PERIOD_MS: u64 = 36 * 3_600_000;

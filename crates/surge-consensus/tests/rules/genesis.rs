@@ -12,7 +12,7 @@ fn an_unsafe_parameter_is_named_in_the_error() {
         ("/consensus/slot_length_ms", 0),
         ("/consensus/slots_per_block", 19),
         ("/consensus/epoch_length_slots", u64::MAX),
-        ("/consensus/epoch_length_slots", 119),
+        ("/consensus/epoch_length_slots", 1_319),
         ("/consensus/delta_slots", u64::MAX),
         ("/lane/vote_deadline_ms", 3_000),
         ("/lane/min_commit_age_ms", 10_999),

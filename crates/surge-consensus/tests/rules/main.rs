@@ -31,6 +31,7 @@ fn create_network() -> TestNetwork {
 
 fn create_short_epoch_network(chain_rule: ChainRule) -> TestNetwork {
     TestNetwork::with_genesis(chain_rule, &STAKES, |genesis| {
+        genesis.consensus.confirmation_depth = 5;
         genesis.consensus.epoch_length_slots = SHORT_EPOCH_SLOTS
     })
 }

@@ -15,6 +15,7 @@ const NEW_RATE: u64 = 2_000_000;
 
 fn create_network_with_stakes(stakes: &[u64]) -> TestNetwork {
     TestNetwork::with_genesis(ChainRule::Pipelined, stakes, |genesis| {
+        genesis.consensus.confirmation_depth = 5;
         genesis.consensus.epoch_length_slots = SHORT_EPOCH_SLOTS;
         genesis.parameters.budget_rate_bytes_s = OLD_RATE;
     })

@@ -16,7 +16,7 @@ const ROUND: Duration = Duration::from_secs(10);
 fn create_network() -> Network {
     let fixture = TestNetwork::with_genesis(ChainRule::Pipelined, &[1_000; 4], |genesis| {
         genesis.consensus.epoch_length_slots = 200;
-        genesis.consensus.confirmation_depth = 2;
+        genesis.consensus.confirmation_depth = 1;
     });
     let mut network = Network::new(&fixture, 70);
     network.connect_mesh();

@@ -11,7 +11,7 @@ use rand::{
     seq::{IndexedRandom, IteratorRandom, SliceRandom},
 };
 use rand_chacha::ChaCha8Rng;
-use surge_consensus::ChainRule;
+use surge_consensus::{ChainRule, ConsensusParameters};
 use surge_ledger::Coin;
 use toml::{Table, Value, toml};
 
@@ -23,9 +23,6 @@ use crate::{
 
 /// Covers the longest TTL, the commit window after it, and confirmation.
 const DRAIN_TIMEOUT_S: u32 = 1_200;
-
-/// The shortest epoch that a genesis permits with the longest checkpoint round.
-const MIN_EPOCH_MS: u32 = 30_000;
 
 /// Time from the end of the load and the faults to the probe: a last burst, which shows that both
 /// lanes work again.
@@ -118,16 +115,27 @@ impl Generator {
         let epoch_length_blocks = self.choose(&[3, 6, 12, 30, 20_000]);
         let max_eb_bytes = self.choose(&[400_000, 12_000_000]);
         let vote_deadline_ms = self.choose(&[5_000, 7_000, 11_000]);
+        let security_parameter = confirmation_depth * self.draw(1..=3);
+        let kes_period_slots = self.draw(30_000..=200_000) / slot_length_ms;
+        let checkpoint_round_ms: u32 = self.choose(&[5_000, 10_000]);
+        let consensus = ConsensusParameters {
+            slot_length_ms: slot_length_ms.into(),
+            slots_per_block: slots_per_block.into(),
+            confirmation_depth: confirmation_depth.into(),
+            checkpoint_round_ms: checkpoint_round_ms.into(),
+            ..ConsensusParameters::new(rule)
+        };
+        let min_epoch_slots = consensus.compute_min_epoch_slots() as u32;
         toml! {
             rule = (rule.to_string())
             slot_length_ms = slot_length_ms
             delta_slots = delta_slots
             slots_per_block = slots_per_block
             confirmation_depth = confirmation_depth
-            security_parameter = (confirmation_depth * self.draw(1..=3))
-            epoch_length_slots = (u32::max(epoch_length_blocks * slots_per_block, MIN_EPOCH_MS / slot_length_ms))
-            kes_period_slots = (self.draw(30_000..=200_000) / slot_length_ms)
-            checkpoint_round_ms = (self.choose(&[5_000, 10_000]))
+            security_parameter = security_parameter
+            epoch_length_slots = (u32::max(epoch_length_blocks * slots_per_block, min_epoch_slots))
+            kes_period_slots = kes_period_slots
+            checkpoint_round_ms = checkpoint_round_ms
             vote_deadline_ms = vote_deadline_ms
             min_commit_age_ms = (vote_deadline_ms + self.choose(&[2_000, 7_000]))
             max_commit_age_ms = (self.choose(&[45_000, 180_000]))
