@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use surge_consensus::{BlockHash, Header, Height};
+use surge_consensus::{BlockHash, Header, Height, Timestamp};
 
 use super::{ChainJobResult, MAX_HEADER_BATCH_COUNT, tree::BlockTree};
 use crate::{ChainView, Effects, Job, JobClass, PeerId, cost, token_bucket::TokenBucket};
@@ -12,16 +12,30 @@ const HEADERS_PER_S: u64 = 40;
 const BURST_HEADER_COUNT: u64 = 320;
 /// A request counts as this many headers besides those that it returns.
 const REQUEST_CHARGE_COUNT: u64 = 2;
+/// An honest peer asks for the tip once after each suspension.
+const TIPS_PER_S: u64 = 1;
+const BURST_TIP_COUNT: u64 = 8;
 
 /// Limits the rate at which each peer is served.
 #[derive(Debug, Default)]
 pub(super) struct HeaderServer {
     allowances: BTreeMap<PeerId, TokenBucket>,
+    /// Separate, so that a peer that has used up its headers still learns the tip.
+    tip_allowances: BTreeMap<PeerId, TokenBucket>,
 }
 
 impl HeaderServer {
     pub fn remove_peer(&mut self, peer: PeerId) {
         self.allowances.remove(&peer);
+        self.tip_allowances.remove(&peer);
+    }
+
+    /// Counts a request for the tip, and returns whether it is within the peer's limit.
+    pub fn admit_tip_request(&mut self, now: Timestamp, peer: PeerId) -> bool {
+        self.tip_allowances
+            .entry(peer)
+            .or_insert(TokenBucket::new(TIPS_PER_S, BURST_TIP_COUNT))
+            .try_take(now, 1)
     }
 
     /// Spawns the job that produces [`ChainJobResult::HeadersRead`] for a request.

@@ -13,7 +13,7 @@ use crate::{ChainView, Effects, PeerId, Priority};
 
 /// Headers older than this are fetched on demand instead of flooded.
 const FLOOD_WINDOW: Duration = Duration::from_secs(12);
-/// Two headers prove equivocation. Further ones are fetched only if a peer builds on them.
+/// Two headers prove equivocation. Further ones are fetched only if a peer adopts or extends them.
 const MAX_FLOODED_HEADERS_PER_ELECTION: usize = 2;
 /// Headers per peer that wait for their slot to begin on the local clock.
 const MAX_EARLY_HEADER_COUNT: usize = 4;
@@ -43,6 +43,8 @@ struct PeerChain {
     /// The header after `cursor` needs a stake snapshot that only applying `cursor` gives.
     is_beyond_horizon: bool,
     is_awaiting_response: bool,
+    /// Slot of the newest election for which the peer added a childless header beyond the first two.
+    surplus_header_slot: Slot,
     next_request_time: Timestamp,
     early_headers: Vec<Header>,
 }
@@ -256,19 +258,27 @@ impl HeaderSync {
         if !headers.is_sorted_by(|parent, child| child.parent_hash == parent.hash()) {
             return effects.report_violation(peer, "sent headers that are not consecutive");
         }
-        if !self
+        let Some(state) = self
             .peers
-            .get(&peer)
-            .is_some_and(|state| state.is_awaiting_response)
-        {
+            .get_mut(&peer)
+            .filter(|state| state.is_awaiting_response)
+        else {
             return;
-        }
+        };
         let current_slot = self.config.get_slot(effects.now);
         let mut cursor = None;
-        let result = headers
+        let due_count = headers
             .iter()
             .take_while(|header| header.slot <= current_slot)
+            .count();
+        let result = state
+            .trim_equivocations(tree, &headers[..due_count])
+            .iter()
             .try_for_each(|header| {
+                // Otherwise a producer could hide an equivocation from the rest of the network.
+                if effects.now <= self.config.get_slot_start(header.slot) + FLOOD_WINDOW {
+                    self.flood_header(effects, tree, Some(peer), header.clone())?;
+                }
                 self.insert_header(tree, header)
                     .map(|()| cursor = Some(ChainPoint::from(header)))
             });
@@ -350,6 +360,37 @@ impl HeaderSync {
 }
 
 impl PeerChain {
+    /// Drops the final headers of a response whose elections already have two others in the tree.
+    ///
+    /// An honest peer may have adopted a third one, so each peer adds one per election, until two
+    /// are applied. That also bounds replacements by a rising operational certificate counter.
+    fn trim_equivocations<'a>(
+        &mut self,
+        tree: &BlockTree,
+        mut headers: &'a [Header],
+    ) -> &'a [Header] {
+        while let [ancestors @ .., last] = headers
+            && !tree.contains(&last.hash())
+        {
+            let iter_rivals = || {
+                tree.iter_from_height(last.height)
+                    .filter(|other| other.slot == last.slot && other.issuer() == last.issuer())
+            };
+            if iter_rivals().count() < MAX_FLOODED_HEADERS_PER_ELECTION {
+                break;
+            }
+            let applied = iter_rivals().filter_map(|other| tree.get_applied(&other.hash()));
+            if last.slot > self.surplus_header_slot
+                && applied.count() < MAX_FLOODED_HEADERS_PER_ELECTION
+            {
+                self.surplus_header_slot = last.slot;
+                break;
+            }
+            headers = ancestors;
+        }
+        headers
+    }
+
     fn plan_request(
         &mut self,
         tree: &BlockTree,

@@ -206,7 +206,11 @@ impl Chain {
             }
             ChainMessage::Tip(tip) => self.header_sync.handle_tip(effects, tree, peer, tip),
             ChainMessage::Live => self.header_sync.handle_live(peer),
-            ChainMessage::GetTip => effects.send(peer, Priority::Vote, self.create_tip_message()),
+            ChainMessage::GetTip => {
+                if self.header_server.admit_tip_request(effects.now, peer) {
+                    effects.send(peer, Priority::Vote, self.create_tip_message());
+                }
+            }
             ChainMessage::GetHeaders {
                 from_height,
                 target,

@@ -51,6 +51,10 @@ pub(super) struct PendingEb {
     pub vote: VoteState,
     /// The data of the branch up to this EB. Empty until the EB is validated.
     pub link_queue: LinkQueue,
+    /// Whether the EB exceeds either token bucket, even if the node had already abstained.
+    pub exceeds_budget: bool,
+    /// Whether a job is verifying the certificate in `replaces`, which the budget check needs.
+    pub is_verifying_replacement: bool,
 }
 
 impl PendingEb {
@@ -74,6 +78,8 @@ impl PendingEb {
             certificate: None,
             vote: VoteState::Undecided,
             link_queue: LinkQueue::default(),
+            exceeds_budget: false,
+            is_verifying_replacement: false,
         }
     }
 

@@ -8,6 +8,7 @@ mod equivocation;
 mod gossip;
 mod graph;
 mod plan;
+mod replacement;
 mod traffic;
 mod validation;
 mod voting;
@@ -21,7 +22,7 @@ use std::{
 
 use surge_consensus::{
     Anchor, Announcement, AnnouncementId, Bundle, Certificate, ChainConfig, ChainRule, Committee,
-    Timestamp, ValidatedEb, VoteSubject,
+    Timestamp, ValidatedEb,
 };
 use surge_ledger::{Coin, PoolId, WriteSetSegment};
 
@@ -152,7 +153,8 @@ impl Lane {
         self.is_synced = is_synced;
     }
 
-    pub fn set_chain(&mut self, effects: &Effects, view: Arc<ChainView>) {
+    pub fn set_chain(&mut self, effects: &mut Effects, view: Arc<ChainView>) {
+        self.insert_selected_announcements(effects, &view);
         // An honest producer may miss or cut an uncertified EB, and with it all descendants. Under
         // cip164 it must also skip a certified one that is too young.
         let may_skip = self.config.chain_rule == ChainRule::Cip164;
@@ -189,9 +191,25 @@ impl Lane {
         let has_capacity = self.equivocations.has_capacity(&anchor.header, 0);
         self.equivocations
             .record_message(effects.now, &anchor.header, 0, id);
+        if has_capacity {
+            self.insert_header_announcement(effects, anchor);
+        }
+    }
+
+    /// Inserts the announcements of newly selected blocks, which may be the third of an election.
+    fn insert_selected_announcements(&mut self, effects: &mut Effects, view: &ChainView) {
+        for anchor in view.tip().anchors() {
+            if self.equivocations.has_equivocated(&anchor.header)
+                && self.view.tip().get_anchor(&anchor.header.hash()).is_none()
+            {
+                self.insert_header_announcement(effects, anchor.clone());
+            }
+        }
+    }
+
+    fn insert_header_announcement(&mut self, effects: &mut Effects, anchor: Anchor) {
         if let Some(announcement) = anchor.header.announcement()
-            && has_capacity
-            && !self.graph.entries.contains_key(&id)
+            && !self.graph.entries.contains_key(&announcement.id())
         {
             self.insert_entry(
                 effects,
@@ -342,36 +360,13 @@ impl Lane {
             issuer: entry.anchor.header.issuer(),
             eb,
         });
-        self.adopt_replacement_certificate(effects, &entry.announcement);
+        self.verify_replacement(effects, &mut entry);
         self.graph.entries.insert(id, entry);
         if is_late {
             self.record_decision(id, Some(Abstention::LateAnnouncement));
         }
         self.announced_count += 1;
         self.is_dirty = true;
-    }
-
-    fn adopt_replacement_certificate(
-        &mut self,
-        effects: &mut Effects,
-        announcement: &Announcement,
-    ) {
-        if let Some(replacement) = &announcement.proposal.replaces
-            && let Some(replaced) = self.graph.entries.get(&replacement.id)
-            && replaced.certificate.is_none()
-            && let Ok(signer_stake) = replacement.certificate.verify(
-                &self.config.genesis_hash,
-                &VoteSubject::EndorserBlock(replaced.id),
-                &replaced.anchor.context.committee,
-            )
-        {
-            self.handle_certificate(
-                effects,
-                replacement.id,
-                replacement.certificate.clone(),
-                signer_stake,
-            );
-        }
     }
 
     fn update_branches(&mut self, now: Timestamp) {

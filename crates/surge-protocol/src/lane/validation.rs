@@ -6,7 +6,7 @@ use surge_consensus::{
     AnnouncementId, ChainRule, EbData, EbError, EbWriteSet, Header, ValidatedEb,
     validate_endorser_block,
 };
-use surge_ledger::LedgerState;
+use surge_ledger::{Coin, LedgerState};
 
 use super::{
     Lane, LaneEvent,
@@ -18,11 +18,20 @@ use crate::{
     diffusion::{Diffusion, EbDemand, EbStatus},
 };
 
-/// The verdict on an EB.
+/// The result of a job that the lane spawned.
 #[derive(Clone, Debug)]
-pub struct LaneJobResult {
-    id: AnnouncementId,
-    result: Result<Arc<ValidatedEb>, Box<EbError>>,
+pub enum LaneJobResult {
+    /// The verdict on an EB.
+    Validated {
+        id: AnnouncementId,
+        result: Result<Arc<ValidatedEb>, Box<EbError>>,
+    },
+    /// The verdict on the certificate in the `replaces` of announcement `id`.
+    ReplacementVerified {
+        id: AnnouncementId,
+        /// `None` if the certificate is invalid.
+        signer_stake: Option<Coin>,
+    },
 }
 
 impl Lane {
@@ -49,7 +58,7 @@ impl Lane {
                 slot: entry.slot,
                 priority,
             });
-            if !matches!(entry.validation, Validation::Waiting) {
+            if !matches!(entry.validation, Validation::Waiting) || entry.is_verifying_replacement {
                 continue;
             }
             match diffusion.get_endorser_block(&eb) {
@@ -95,10 +104,20 @@ impl Lane {
         demand
     }
 
-    pub fn handle_job_result(
+    pub fn handle_job_result(&mut self, effects: &mut Effects, result: LaneJobResult) {
+        match result {
+            LaneJobResult::Validated { id, result } => self.finish_validation(effects, id, result),
+            LaneJobResult::ReplacementVerified { id, signer_stake } => {
+                self.adopt_replacement_certificate(effects, id, signer_stake)
+            }
+        }
+    }
+
+    fn finish_validation(
         &mut self,
         effects: &mut Effects,
-        LaneJobResult { id, result }: LaneJobResult,
+        id: AnnouncementId,
+        result: Result<Arc<ValidatedEb>, Box<EbError>>,
     ) {
         let entry = self.graph.entries.get_mut(&id);
         let Some(entry) =
@@ -204,7 +223,7 @@ impl Lane {
         Job::new("validate_eb", JobClass::Lane, cost, move |_| {
             let result =
                 validate_endorser_block(&config, &context, &ledger, slot, &reference, &data);
-            LaneJobResult {
+            LaneJobResult::Validated {
                 id,
                 result: result.map_err(Box::new),
             }

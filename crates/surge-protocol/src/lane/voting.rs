@@ -42,6 +42,8 @@ pub(super) enum Abstention {
     InvalidEb,
     /// The EB is not on the live branch, or it or an ancestor can no longer be committed.
     NotOnLiveBranch,
+    /// An uncertified ancestor exceeds a budget. A certificate would give reuse credit for it.
+    AncestorOverBudget,
     /// The EB or its parent is not validated, or its data is not on disk.
     NotValidated,
     OverBranchBudget,
@@ -60,6 +62,7 @@ struct Conditions {
     has_equivocated: bool,
     is_invalid: bool,
     is_on_live_branch: bool,
+    has_ancestor_over_budget: bool,
     is_validated_and_stored: bool,
 }
 
@@ -70,6 +73,10 @@ impl Conditions {
             (!self.has_equivocated, Abstention::Equivocation),
             (!self.is_invalid, Abstention::InvalidEb),
             (self.is_on_live_branch, Abstention::NotOnLiveBranch),
+            (
+                !self.has_ancestor_over_budget,
+                Abstention::AncestorOverBudget,
+            ),
             (self.is_validated_and_stored, Abstention::NotValidated),
         ];
         conditions
@@ -157,6 +164,9 @@ impl Lane {
             has_equivocated: self.equivocations.has_equivocated(&entry.anchor.header),
             is_invalid: matches!(entry.validation, Validation::Invalid),
             is_on_live_branch: self.live_branch.contains(&entry.id),
+            has_ancestor_over_budget: (self.graph.iter_ancestry(entry.announcement.parent))
+                .take_while(|ancestor| self.live_branch.contains(&ancestor.id))
+                .any(|ancestor| ancestor.exceeds_budget && ancestor.certificate.is_none()),
             is_validated_and_stored: entry.validated().is_some()
                 && entry
                     .data_ticket

@@ -208,3 +208,14 @@ fn restart_applies_a_stored_eb_without_its_bundles() {
     assert_eq!(harness.get_tip().state_hash, expected);
     assert!(harness.disk.objects.keys().all(is_body));
 }
+
+#[test]
+fn requests_for_the_tip_are_rate_limited() {
+    let mut harness = Harness::new(ChainRule::Pipelined);
+    for expected_count in [8, 1] {
+        harness.chain_messages.clear();
+        (0..100).for_each(|_| harness.send_message(ChainMessage::GetTip));
+        assert_eq!(harness.chain_messages.len(), expected_count);
+        harness.run_for_ms(1_000);
+    }
+}

@@ -23,6 +23,9 @@ pub struct Harness {
     pub network: TestNetwork,
     pub view: Arc<ChainView>,
     pub votes: Vec<(AnnouncementId, Timestamp)>,
+    /// The chain messages that the node sent and the scripted peer did not answer.
+    pub chain_messages: Vec<(PeerId, ChainMessage)>,
+    pub job_names: Vec<&'static str>,
     pub is_synced: bool,
     pub is_peer_live: bool,
     pub now: Timestamp,
@@ -89,6 +92,8 @@ impl Harness {
             edit_reply: Some,
             peer: PeerId(0),
             votes: Vec::new(),
+            chain_messages: Vec::new(),
+            job_names: Vec::new(),
             is_synced: false,
             is_peer_live: true,
             network,
@@ -252,23 +257,27 @@ impl Harness {
         self.network.config.get_slot(self.now)
     }
 
-    fn connect_peer(&mut self, tip: ChainPoint) {
-        self.server.remove_peer(&mut self.server_effects, self.peer);
-        self.peer.0 += 1;
+    /// Connects the node of the pool at `pool_index` as `peer`.
+    pub fn join_mesh(&mut self, peer: PeerId, pool_index: usize) -> PeerInfo {
         let info = PeerInfo {
-            identity: self.network.pools[PRODUCER_INDEX]
-                .keys
-                .node_key
-                .public_key(),
-            address: "127.0.0.1:3001".parse().unwrap(),
+            identity: self.network.pools[pool_index].keys.node_key.public_key(),
+            address: ([127, 0, 0, 1], 3_001 + pool_index as u16).into(),
             is_outbound: false,
             round_trip_time: Duration::from_millis(10),
         };
         self.handle_event(Event::PeerConnected {
-            peer: self.peer,
+            peer,
             info: info.clone(),
         });
-        self.send_message(PeerMessage::Join(None));
+        let message = PeerMessage::Join(None).into();
+        self.handle_event(Event::Message { peer, message });
+        info
+    }
+
+    fn connect_peer(&mut self, tip: ChainPoint) {
+        self.server.remove_peer(&mut self.server_effects, self.peer);
+        self.peer.0 += 1;
+        let info = self.join_mesh(self.peer, PRODUCER_INDEX);
         self.server
             .add_peer(&mut self.server_effects, self.peer, &info);
         self.send_message(FinalityMessage::Status {
@@ -299,7 +308,10 @@ impl Harness {
 
     fn handle_node_output(&mut self, output: Output) -> Option<Event> {
         match output {
-            Output::Job(job) => return Some(Event::JobFinished(self.disk.run_job(job))),
+            Output::Job(job) => {
+                self.job_names.push(job.name);
+                return Some(Event::JobFinished(self.disk.run_job(job)));
+            }
             Output::Write {
                 ticket, records, ..
             } => {
@@ -345,6 +357,11 @@ impl Harness {
                 let message = FinalityMessage::Proof(proof.map(Box::new)).into();
                 return Some(Event::Message { peer, message });
             }
+            Output::Send {
+                message: Message::Chain(message),
+                peer,
+                ..
+            } => self.chain_messages.push((peer, message)),
             Output::Notify(Notification::ChainChanged(view)) => self.view = view,
             Output::Notify(Notification::SyncChanged { is_synced }) => self.is_synced = is_synced,
             Output::Notify(Notification::EbVoted { id }) => self.votes.push((id, self.now)),

@@ -3,6 +3,7 @@
 mod adoption;
 mod catch_up;
 mod confirmation;
+mod equivocation;
 mod harness;
 mod malformed;
 mod repair;

@@ -234,11 +234,43 @@ fn only_a_valid_certificate_earns_reuse_credit() {
             },
         ));
         harness.run_for_ms(PAST_DEADLINE_MS);
+        assert!(harness.job_names.contains(&"verify_replacement"));
         assert_eq!(harness.votes.len() as u64, expected_vote_count);
         assert_eq!(
             count_abstentions(&harness, "over_branch_budget"),
             2 - expected_vote_count
         );
+    }
+}
+
+#[test]
+fn child_of_an_eb_that_is_over_budget_earns_no_vote() {
+    for parent_delay_ms in [0, 1_500] {
+        let mut harness = Harness::new(ChainRule::Pipelined);
+        let data = harness.create_endorser_block(0..40);
+        harness.serve_endorser_block(&data);
+        let proposal = Some(EbProposal {
+            budget_level: harness.network.genesis.parameters.budget_depth_bytes,
+            ..create_proposal(&data)
+        });
+        let parent = harness.forge_block(
+            &harness.get_tip(),
+            BlockContent {
+                proposal,
+                ..BlockContent::default()
+            },
+        );
+        let slot_start = harness.network.config.get_slot_start(parent.header.slot);
+        harness.run_until(slot_start + Duration::from_millis(parent_delay_ms));
+        harness.send_block(&parent);
+        harness.send_follow_up(
+            1,
+            Some(get_announcement_id(&parent)),
+            &harness.create_endorser_block(40..45),
+        );
+        harness.run_for_ms(PAST_DEADLINE_MS);
+        assert_eq!(harness.votes, []);
+        assert_eq!(count_abstentions(&harness, "ancestor_over_budget"), 1);
     }
 }
 

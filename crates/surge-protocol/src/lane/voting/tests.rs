@@ -106,6 +106,7 @@ impl VotingModel {
                 && !self.is_removed(Rule::NoEquivocation),
             is_invalid: false,
             is_on_live_branch: true,
+            has_ancestor_over_budget: false,
             is_validated_and_stored: pool.is_stored[eb]
                 || self.is_removed(Rule::ValidatedAndStored),
         };

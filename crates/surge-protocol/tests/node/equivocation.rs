@@ -1,0 +1,135 @@
+//! A producer signs many headers for one election, and delivers them in responses.
+
+use surge_consensus::{testing::*, *};
+use surge_protocol::{
+    PeerId,
+    chain::{ChainMessage, ChainPoint},
+};
+
+use crate::harness::{Harness, get_announcement_id};
+
+/// Returns ten blocks of one election with rising certificate counters, once their slot has begun.
+fn forge_rivals(harness: &mut Harness) -> Vec<ForgedBlock> {
+    let block = harness.forge_announcement(&harness.create_endorser_block(0..5), None);
+    harness.run_until(harness.network.config.get_slot_start(block.header.slot));
+    let network = &harness.network;
+    let pool_index = network.find_issuer(&block.header);
+    let sign_block = |counter| {
+        let mut keys = network.get_pool_keys(pool_index);
+        let cold_key = &network.pools[pool_index].cold_key;
+        keys.operational_certificate =
+            OperationalCertificate::sign(cold_key, keys.kes.public_key(), counter, 0);
+        let mut fields = HeaderFields::clone(&block.header);
+        fields.operational_certificate = keys.operational_certificate.clone();
+        ForgedBlock {
+            header: Header::sign_fields(&network.config, fields, &mut keys).unwrap(),
+            ..block.clone()
+        }
+    };
+    (0..10).map(sign_block).collect()
+}
+
+/// Claims `block` as the peer's tip, and answers the node's request with its header.
+fn offer_header(harness: &mut Harness, block: &ForgedBlock) {
+    harness.header_response = Some(vec![block.header.clone()]);
+    harness.send_message(ChainMessage::Tip(ChainPoint::from(&block.header)));
+    for _ in 0..50 {
+        harness.run_for_ms(25);
+        if harness.header_response.is_none() {
+            return;
+        }
+    }
+    panic!("the node did not request the header");
+}
+
+fn has_header(harness: &mut Harness, block: &ForgedBlock) -> bool {
+    let target = block.header.hash();
+    harness.send_message(ChainMessage::GetHeaders {
+        from_height: 1,
+        target,
+    });
+    let Some((_, ChainMessage::Headers(headers))) = harness.chain_messages.pop() else {
+        panic!("the node did not answer");
+    };
+    headers.iter().any(|header| header.hash() == target)
+}
+
+#[test]
+fn rising_certificate_counter_replaces_a_block_only_once() {
+    let mut harness = Harness::new(ChainRule::Pipelined);
+    let rivals = forge_rivals(&mut harness);
+    for block in &rivals {
+        offer_header(&mut harness, block);
+        harness.serve_block(block);
+        harness.run_for_ms(300);
+    }
+    assert_eq!(harness.get_tip().hash, rivals[1].header.hash());
+    assert_eq!(harness.get_metric("rolled_back_blocks_total", None), 1);
+}
+
+#[test]
+fn peer_adds_one_childless_header_beyond_the_first_two() {
+    let mut harness = Harness::new(ChainRule::Pipelined);
+    // The peer serves no body, so no block is applied.
+    let rivals = [0, 1, 2, 3, 4].map(|fund_index| {
+        let content = BlockContent {
+            transactions: vec![harness.network.create_payment(fund_index)],
+            ..BlockContent::default()
+        };
+        harness.forge_block(&harness.get_tip(), content)
+    });
+    harness.run_until(harness.network.config.get_slot_start(rivals[0].header.slot));
+    let results = rivals.map(|block| {
+        offer_header(&mut harness, &block);
+        has_header(&mut harness, &block)
+    });
+    assert_eq!(results, [true, true, true, false, false]);
+}
+
+#[test]
+fn first_two_recent_headers_from_responses_are_flooded() {
+    let mut harness = Harness::new(ChainRule::Pipelined);
+    let rivals = forge_rivals(&mut harness);
+    let observer = PeerId(100);
+    harness.join_mesh(observer, 1);
+    rivals[..3]
+        .iter()
+        .for_each(|block| offer_header(&mut harness, block));
+    let flooded = harness
+        .chain_messages
+        .iter()
+        .filter_map(|(peer, message)| match message {
+            ChainMessage::Header(header) if *peer == observer => Some(header.hash()),
+            _ => None,
+        });
+    assert!(flooded.eq(rivals[..2].iter().map(|block| block.header.hash())));
+}
+
+#[test]
+fn node_votes_on_a_chain_through_the_third_header_of_an_election() {
+    let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
+        (
+            genesis.lane.vote_deadline_ms,
+            genesis.lane.min_commit_age_ms,
+        ) = (60_000, 60_000)
+    });
+    let rivals = [0..1, 1..2, 2..3]
+        .map(|funds| harness.forge_announcement(&harness.create_endorser_block(funds), None));
+    rivals.iter().for_each(|block| harness.send_block(block));
+    let network = harness.network.clone();
+    let parent = network
+        .apply_block(&network.genesis_block, &rivals[2])
+        .unwrap();
+    let data = harness.create_endorser_block(5..10);
+    harness.serve_endorser_block(&data);
+    let content = BlockContent {
+        eb_tip: Some(get_announcement_id(&rivals[2])),
+        proposal: Some(create_proposal(&data)),
+        ..BlockContent::default()
+    };
+    let child = harness.forge_block(&parent, content);
+    harness.send_block(&child);
+    harness.run_for_ms(5_000);
+    assert_eq!(harness.get_tip().hash, child.header.hash());
+    assert_eq!(harness.list_voted_ids(), [get_announcement_id(&child)]);
+}
