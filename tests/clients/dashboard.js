@@ -17,6 +17,7 @@ async function expectLookup(query, expectedText) {
 
 await page.goto(NODE_URL);
 await page.locator("#sync", { hasText: "synced" }).waitFor();
+await page.locator("#peers code").nth(1).waitFor();
 assert.equal(await page.locator("#peers code").count(), 2);
 await page.locator("#blocks a").first().click();
 await page.locator("#result pre", { hasText: "state_hash" }).waitFor();

@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use surge_crypto::{Hash32, ed25519};
 use surge_ledger::{
-    Address, Coin, GenesisOutput, LedgerGenesis, Output, OutputReference, Slot, TEST_NETWORK_ID,
-    TransactionBuilder, Value, VerifiedTransaction, verify_transaction,
+    Address, Coin, GenesisOutput, LedgerGenesis, Output, OutputReference, ParameterProposal,
+    PoolUpdate, Slot, StakeAction, TEST_NETWORK_ID, TransactionBuilder, Value, VerifiedTransaction,
+    verify_transaction,
 };
 
 use crate::{
@@ -137,6 +138,24 @@ impl TestNetwork {
     pub fn create_child(&self, parent: &VerifiedTransaction) -> Arc<VerifiedTransaction> {
         let (reference, output) = parent.iter_outputs().last().expect("the parent has change");
         self.sign_transaction(TransactionBuilder::new().add_input(reference, output))
+    }
+
+    /// Creates the first pool's endorsement of `fee_per_byte` from epoch 2, paid by genesis output 0.
+    pub fn create_fee_endorsement(&self, fee_per_byte: Coin) -> Arc<VerifiedTransaction> {
+        let action = StakeAction::UpdatePool {
+            pool_id: self.pools[0].genesis_pool.id,
+            update: PoolUpdate::Endorsement(ParameterProposal {
+                epoch: 2,
+                changes: [("ledger.fee_per_byte".into(), fee_per_byte)].into(),
+            }),
+        };
+        let built = self.begin_payment(0).add_stake_action(action).build(
+            &self.genesis.parameters.ledger,
+            &self.wallet_address,
+            &[&self.wallet_key, &self.pools[0].cold_key],
+        );
+        verify_transaction(&built.expect("the input covers the fee").bytes)
+            .expect("the transaction is well-formed")
     }
 
     /// Signs a bundle with the node key of the first pool.

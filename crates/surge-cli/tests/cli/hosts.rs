@@ -1,6 +1,6 @@
 //! A run on several hosts, all of them on loopback.
 
-use std::{thread, time::Duration};
+use std::{collections::BTreeSet, thread, time::Duration};
 
 use surge_testbed::{
     driver::{RunClock, get_unix_time_s},
@@ -91,4 +91,11 @@ fn records_merge_after_a_host_restarts() {
             .run(&format!("{merge} --seed 2"), 2)
             .contains("has genesis")
     );
+}
+
+#[test]
+fn networks_that_have_not_started_share_no_port() {
+    let endpoints = (0..100).flat_map(|_| allocate_loopback_endpoints(0..30).unwrap());
+    let addresses = BTreeSet::from_iter(endpoints.map(|endpoint| endpoint.address));
+    assert_eq!(addresses.len(), 3_000);
 }

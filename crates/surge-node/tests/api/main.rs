@@ -37,7 +37,10 @@ impl Fixture {
     }
 
     async fn start_with_config(config: ApiConfig) -> Self {
-        let network = TestNetwork::new(ChainRule::Pipelined, &[600, 400]);
+        Self::start_with_network(TestNetwork::new(ChainRule::Pipelined, &[600, 400]), config).await
+    }
+
+    async fn start_with_network(network: TestNetwork, config: ApiConfig) -> Self {
         let (directory, genesis_block) =
             (tempfile::tempdir().unwrap(), network.genesis_block.clone());
         let database = Arc::new(

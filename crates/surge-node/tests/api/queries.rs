@@ -256,3 +256,33 @@ async fn view_from_before_a_suspension_answers_503() {
     fixture.state.handle_tick(surge_node::get_time());
     assert_eq!(fixture.get_status_code(&path).await, 404);
 }
+
+#[tokio::test]
+async fn parameters_of_a_future_slot_include_a_scheduled_change() {
+    let mut fixture = Fixture::start_with_network(
+        TestNetwork::with_genesis(ChainRule::Pipelined, &[1], |genesis| {
+            // The wall clock stays before slot 0.
+            genesis.start_time_s = surge_node::get_time().0 / 1_000_000 + 3_600;
+        }),
+        ApiConfig::default(),
+    )
+    .await;
+    let epoch_slots = fixture.network.config.consensus.epoch_length_slots;
+    fixture.include_transactions(&[&fixture.network.create_fee_endorsement(48)]);
+    let content = BlockContent {
+        min_slot: epoch_slots,
+        ..Default::default()
+    };
+    fixture.adopt_block(fixture.network.extend_chain(fixture.view.tip(), content));
+    for (slot, expected) in [
+        (0, 44),
+        (2 * epoch_slots - 1, 44),
+        (2 * epoch_slots, 48),
+        (u64::MAX, 48),
+    ] {
+        let parameters = fixture
+            .get_json(&format!("/v1/parameters?slot={slot}"))
+            .await;
+        assert_eq!(parameters["ledger"]["fee_per_byte"], expected);
+    }
+}

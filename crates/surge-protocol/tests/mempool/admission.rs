@@ -2,8 +2,7 @@
 
 use surge_consensus::{ChainRule, testing::TestNetwork, verify_bundles};
 use surge_ledger::{
-    Credential, Output, ParameterProposal, PoolUpdate, RewardAddress, StakeAction,
-    TransactionError, Value, verify_transaction,
+    Credential, Output, RewardAddress, StakeAction, TransactionError, Value, verify_transaction,
 };
 use surge_protocol::{SubmissionId, SubmitError};
 
@@ -233,22 +232,10 @@ fn new_rewards_can_be_withdrawn_before_the_first_block_of_the_epoch() {
 fn a_changed_fee_applies_before_the_first_block_of_its_epoch() {
     for fee_per_byte in [40, 48] {
         let network = TestNetwork::new(ChainRule::Pipelined, &[1]);
-        let (config, pool) = (&network.config, &network.pools[0]);
+        let config = &network.config;
         let epoch_slots = config.consensus.epoch_length_slots;
         let mut node = TestNode::new(&network);
-        let action = StakeAction::UpdatePool {
-            pool_id: pool.genesis_pool.id,
-            update: PoolUpdate::Endorsement(ParameterProposal {
-                epoch: 2,
-                changes: [("ledger.fee_per_byte".into(), fee_per_byte)].into(),
-            }),
-        };
-        let endorsement = network.begin_payment(0).add_stake_action(action).build(
-            &network.genesis.parameters.ledger,
-            &network.wallet_address,
-            &[&network.wallet_key, &pool.cold_key],
-        );
-        node.add_body(&[&verify_transaction(&endorsement.unwrap().bytes).unwrap()]);
+        node.add_body(&[&network.create_fee_endorsement(fee_per_byte)]);
         node.effects.now = config.get_slot_start(epoch_slots);
         node.add_body(&[]);
 

@@ -1,6 +1,9 @@
 //! A client of one node's HTTP API.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
@@ -8,7 +11,7 @@ use eventsource_stream::Eventsource;
 use futures_util::{Stream, StreamExt};
 use reqwest::{
     RequestBuilder, Response,
-    header::{AUTHORIZATION, CONTENT_TYPE, HeaderMap},
+    header::{AUTHORIZATION, CONTENT_TYPE, HeaderMap, RETRY_AFTER},
 };
 use serde::de::DeserializeOwned;
 use surge_consensus::BlockHash;
@@ -25,12 +28,14 @@ use crate::{
 
 /// Timeout of requests for whole blocks and status batches.
 const BULK_TIMEOUT: Duration = Duration::from_secs(60);
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The HTTP API of one node. Clones share a connection pool.
 #[derive(Clone, Debug)]
 pub struct NodeApi {
     http: reqwest::Client,
     url: Arc<str>,
+    retry_timeout: Duration,
 }
 
 impl NodeApi {
@@ -56,12 +61,24 @@ impl NodeApi {
         Self {
             http,
             url: url.trim_end_matches('/').into(),
+            retry_timeout: Duration::ZERO,
+        }
+    }
+
+    /// Repeats a request for up to `retry_timeout` while it times out or is answered with
+    /// `Retry-After`. Every request is idempotent, including a submission.
+    pub fn with_retry_timeout(self, retry_timeout: Duration) -> Self {
+        Self {
+            retry_timeout,
+            ..self
         }
     }
 
     /// Returns the JSON body of `path`, or `None` for status 404.
     pub async fn find_json<T: DeserializeOwned>(&self, path: &str) -> Result<Option<T>> {
-        let response = self.create_get(path).timeout(BULK_TIMEOUT).send().await?;
+        let response = self
+            .send_with_retries(self.create_get(path).timeout(BULK_TIMEOUT))
+            .await?;
         if response.status() == reqwest::StatusCode::NOT_FOUND {
             return Ok(None);
         }
@@ -70,7 +87,7 @@ impl NodeApi {
 
     /// Submits one transaction, and fails with the node's message unless it is admitted.
     pub async fn submit_transaction(&self, transaction: Bytes) -> Result<()> {
-        send_request(self.create_submission(transaction))
+        self.send_request(self.create_submission(transaction))
             .await
             .map(drop)
     }
@@ -78,12 +95,13 @@ impl NodeApi {
     /// Returns `/v1/status`, or fails after [`REQUEST_TIMEOUT`].
     pub async fn get_status(&self) -> Result<NodeStatus> {
         let request = self.create_get("/v1/status").timeout(REQUEST_TIMEOUT);
-        Ok(send_request(request).await?.json().await?)
+        Ok(self.send_request(request).await?.json().await?)
     }
 
     /// Returns the body of `path`.
     pub async fn get_bytes(&self, path: &str) -> Result<Bytes> {
-        Ok(send_request(self.create_get(path).timeout(BULK_TIMEOUT))
+        Ok(self
+            .send_request(self.create_get(path).timeout(BULK_TIMEOUT))
             .await?
             .bytes()
             .await?)
@@ -116,7 +134,7 @@ impl NodeApi {
         let request = self
             .create_post("/v1/transactions/status")
             .json(&StatusBatchRequest { ids: ids.to_vec() });
-        let reports: Vec<TransactionReport> = send_request(request).await?.json().await?;
+        let reports: Vec<TransactionReport> = self.send_request(request).await?.json().await?;
         Ok(reports
             .iter()
             .map(|report| (&report.status).into())
@@ -182,11 +200,32 @@ impl NodeApi {
     pub(super) async fn stream_events(
         &self,
     ) -> Result<impl Stream<Item = Result<ChainEvent>> + use<>> {
-        let response = send_request(self.create_get("/v1/events?from_height=1")).await?;
+        let response = self
+            .send_request(self.create_get("/v1/events?from_height=1"))
+            .await?;
         Ok(response
             .bytes_stream()
             .eventsource()
             .map(|event| Ok(serde_json::from_str(&event?.data)?)))
+    }
+
+    async fn send_request(&self, request: RequestBuilder) -> Result<Response> {
+        check_status(self.send_with_retries(request).await?).await
+    }
+
+    async fn send_with_retries(&self, request: RequestBuilder) -> Result<Response> {
+        let deadline = Instant::now() + self.retry_timeout;
+        while Instant::now() < deadline
+            && let Some(attempt) = request.try_clone()
+        {
+            match attempt.send().await {
+                Ok(response) if response.headers().contains_key(RETRY_AFTER) => {}
+                Err(error) if error.is_timeout() => {}
+                result => return Ok(result?),
+            }
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+        Ok(request.send().await?)
     }
 
     fn create_submission(&self, transaction: Bytes) -> RequestBuilder {
@@ -213,10 +252,6 @@ fn create_http_client(headers: HeaderMap) -> reqwest::Result<reqwest::Client> {
         .connect_timeout(REQUEST_TIMEOUT)
         .pool_idle_timeout(REQUEST_TIMEOUT)
         .build()
-}
-
-async fn send_request(request: RequestBuilder) -> Result<Response> {
-    check_status(request.send().await?).await
 }
 
 async fn check_status(response: Response) -> Result<Response> {

@@ -9,6 +9,8 @@ use surge_testbed::driver::NodeApi;
 use tokio::time::Instant;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// How long a command waits for a node that is catching up or overloaded.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Node")]
@@ -35,7 +37,8 @@ pub struct NodeOptions {
 
 impl NodeOptions {
     pub fn connect(&self) -> Result<NodeApi> {
-        NodeApi::connect(&self.api_url, self.api_token.as_deref())
+        let api = NodeApi::connect(&self.api_url, self.api_token.as_deref())?;
+        Ok(api.with_retry_timeout(RETRY_TIMEOUT))
     }
 }
 

@@ -6,8 +6,8 @@ use anyhow::{Context, Result, bail};
 use surge_consensus::Parameters;
 use surge_crypto::ed25519;
 use surge_ledger::{
-    Address, AssetId, BuildError, BuiltTransaction, Coin, Output, OutputReference,
-    TransactionBuilder, Value,
+    Address, AssetId, BuildError, BuiltTransaction, Coin, LedgerParameters, Output,
+    OutputReference, Slot, TransactionBuilder, Value,
 };
 use surge_node::api::types::{NodeStatus, UnspentOutput};
 use surge_testbed::driver::NodeApi;
@@ -43,19 +43,40 @@ pub struct Wallet {
     pub keys: WalletKeys,
     pub parameters: Parameters,
     pub status: NodeStatus,
+    ttl: Slot,
     options: WalletOptions,
 }
 
 impl WalletOptions {
     pub async fn open(self) -> Result<Wallet> {
         let (keys, api) = (self.files.read_keys()?, self.node.connect()?);
+        let mut parameters: Parameters = api.get_json("/v1/parameters").await?;
+        let status = api.get_status().await?;
+        let ttl = status.current_slot + VALIDITY_MS / status.slot_length_ms.max(1);
+        let later: Parameters = api.get_json(&format!("/v1/parameters?slot={ttl}")).await?;
+        raise_prices(&mut parameters.ledger, &later.ledger);
         Ok(Wallet {
             keys,
-            parameters: api.get_json("/v1/parameters").await?,
-            status: api.get_status().await?,
+            parameters,
+            status,
+            ttl,
             api,
             options: self,
         })
+    }
+}
+
+/// Raises each price to that of `later`, so that a transaction stays valid after a scheduled change.
+fn raise_prices(parameters: &mut LedgerParameters, later: &LedgerParameters) {
+    for (price, later_price) in [
+        (&mut parameters.fee_constant, later.fee_constant),
+        (&mut parameters.fee_per_byte, later.fee_per_byte),
+        (
+            &mut parameters.coins_per_utxo_byte,
+            later.coins_per_utxo_byte,
+        ),
+    ] {
+        *price = later_price.max(*price);
     }
 }
 
@@ -70,9 +91,8 @@ impl Wallet {
         builder: TransactionBuilder,
         other_keys: &[&ed25519::SecretKey],
     ) -> Result<()> {
-        let ttl = self.status.current_slot + VALIDITY_MS / self.status.slot_length_ms.max(1);
         let builder = builder
-            .set_ttl(ttl)
+            .set_ttl(self.ttl)
             .set_fee_percent(self.options.fee_percent);
         let keys = [&[&self.keys.payment], other_keys].concat();
         let BuiltTransaction { id, bytes, .. } =

@@ -20,6 +20,8 @@ const POOL_STAKE: u64 = 1_000_000_000_000;
 const POOL_DEPOSIT: u64 = 500_000_000;
 const FAUCET: &str = "--payment-key faucet.skey";
 const DELEGATOR: &str = "--payment-key delegator.skey --stake-key delegator-stake.skey";
+/// For a transaction on which the next step depends. An included one can still be rolled back.
+const CONFIRMED: &str = "--until confirmed";
 
 /// Edits the genesis for 0.6 s blocks and 10 s epochs, and adds the funds of the load.
 fn shorten_periods(genesis: &mut Genesis) {
@@ -81,10 +83,11 @@ fn wait_for_participation(network: &Network, pool_id: &str) {
             .iter()
             .position(|seat| seat["voting_key"] == voting_key && seat["stake"] != 0)
     };
+    let mut committee = serde_json::Value::Null;
     wait_until("the voting key has a seat", || {
-        find_seat(&network.query("committee")).is_some()
+        committee = network.query("committee");
+        find_seat(&committee).is_some()
     });
-    let committee = network.query("committee");
     let mut height = network.query_integer("status", "/tip/height").unwrap();
     let (mut has_forged, mut has_voted) = (false, false);
     wait_until("the pool has forged and voted", || {
@@ -112,10 +115,10 @@ fn join_network(network: &mut Network) -> String {
     let pool_id = network.run("pool create --dir newcomer");
     network.add_node("newcomer");
     let relay = format!("--api-url {}", network.endpoints["relay"].api_url());
-    network.run(&format!("pool register --dir newcomer --pledge 0 --cost 1000 --margin-basis-points 500 {FAUCET} {relay}"));
+    network.run(&format!("pool register --dir newcomer --pledge 0 --cost 1000 --margin-basis-points 500 {FAUCET} {relay} {CONFIRMED}"));
     let address = network.run(&format!("key create {DELEGATOR}"));
     network.run(&format!(
-        "pay --to {address} --lovelace {POOL_STAKE} {FAUCET} {relay}"
+        "pay --to {address} --lovelace {POOL_STAKE} {FAUCET} {relay} {CONFIRMED}"
     ));
     let delegation = network.run(&format!(
         "stake delegate --pool {pool_id} {DELEGATOR} {relay}"
@@ -131,11 +134,13 @@ fn join_network(network: &mut Network) -> String {
 fn rotate_keys(network: &mut Network, pool_id: &str) {
     let old_key = network.query(&format!("pool {pool_id}"))["voting_key"].take();
     network.run("pool rotate-kes --dir newcomer --genesis genesis.json");
-    network.run(&format!("pool rotate-voting-key --dir newcomer {FAUCET}"));
+    let rotation = network.run(&format!("pool rotate-voting-key --dir newcomer {FAUCET}"));
     network.restart_node("newcomer");
-    wait_until("the new key is registered", || {
-        network.query(&format!("pool {pool_id}"))["voting_key"] != old_key
-    });
+    network.run(&format!("wait {rotation} --timeout-s 120"));
+    assert_ne!(
+        network.query(&format!("pool {pool_id}"))["voting_key"],
+        old_key
+    );
 }
 
 fn withdraw_rewards(network: &Network, payment_key: &str, stake_key: &str, min_amount: u64) {
@@ -145,10 +150,8 @@ fn withdraw_rewards(network: &Network, payment_key: &str, stake_key: &str, min_a
     );
     assert!(network.query_integer(&account, "/rewards") >= Some(min_amount));
     let wallet = format!("--payment-key {payment_key} --stake-key {stake_key}");
-    network.run(&format!("stake withdraw {wallet}"));
-    wait_until("the rewards are withdrawn", || {
-        network.query_integer(&account, "/rewards") == Some(0)
-    });
+    network.run(&format!("stake withdraw {wallet} {CONFIRMED}"));
+    assert_eq!(network.query_integer(&account, "/rewards"), Some(0));
     network.run(&format!("stake deregister {wallet}"));
 }
 
@@ -198,7 +201,7 @@ fn a_pool_joins_forges_votes_rotates_its_keys_and_retires_under_load() {
 
     network.run(&format!(
         "pool retire --dir newcomer --epoch {} {FAUCET}",
-        get_epoch(&network) + 2
+        get_epoch(&network) + 3
     ));
     wait_until("the pool has no seat", || {
         network.query_integer("committee", "/total_stake") == Some(2 * POOL_STAKE)
@@ -206,6 +209,8 @@ fn a_pool_joins_forges_votes_rotates_its_keys_and_retires_under_load() {
     wait_until("the fee has changed", || {
         network.query_integer("parameters", "/ledger/fee_per_byte") == Some(40)
     });
+    // Until the pool's last epoch is confirmed, a rollback can change the rewards.
+    wait_for_confirmation(&network);
     let ids = load.stop();
     assert!(ids.len() > 500, "only {} payments were admitted", ids.len());
     withdraw_rewards(&network, "delegator.skey", "delegator-stake.skey", 1);

@@ -84,10 +84,31 @@ pub async fn list_unspent_outputs(
     state.run_blocking(QueryClass::Address, create_page).await
 }
 
-/// Returns the parameters of the current epoch, in the format of the genesis file.
-#[utoipa::path(get, path = "/v1/parameters", responses((status = 200, body = Object)))]
-pub async fn get_parameters(State(state): SharedState) -> ApiResult<Json<Arc<Parameters>>> {
-    Ok(Json(state.get_epoch_context()?.parameters.clone()))
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct ParameterQuery {
+    /// A future slot, such as a transaction's TTL. Parameters are known one epoch ahead.
+    #[serde(default)]
+    slot: u64,
+}
+
+/// Returns the parameters of the current epoch or at `slot`, in the format of the genesis file.
+#[utoipa::path(get, path = "/v1/parameters", params(ParameterQuery), responses((status = 200, body = Object)))]
+pub async fn get_parameters(
+    State(state): SharedState,
+    Query(query): Query<ParameterQuery>,
+) -> ApiResult<Json<Arc<Parameters>>> {
+    let (chain, slot) = (
+        state.get_synced_view()?.chain,
+        query.slot.max(state.get_current_slot()),
+    );
+    Ok(Json(
+        chain
+            .tip()
+            .praos
+            .get_parameters(&state.config, slot)
+            .clone(),
+    ))
 }
 
 /// Returns the minimum fee and the fee that currently lands in time.

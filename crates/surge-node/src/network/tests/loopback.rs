@@ -78,13 +78,25 @@ impl Host {
 }
 
 /// Forwards datagrams between one client and `server`, and counts the IP bytes toward `server`.
-fn run_relay(socket: &UdpSocket, server: SocketAddr, ip_bytes: &AtomicU64) {
+/// Returns once the sender of `stop` is dropped and the socket is idle.
+fn run_relay(
+    socket: &UdpSocket,
+    server: SocketAddr,
+    ip_bytes: &AtomicU64,
+    stop: mpsc::Receiver<()>,
+) {
     socket
-        .set_read_timeout(Some(Duration::from_secs(2)))
+        .set_read_timeout(Some(Duration::from_millis(200)))
         .unwrap();
     let mut buffer = [0; 2000];
     let mut client = server;
-    while let Ok((length, source)) = socket.recv_from(&mut buffer) {
+    loop {
+        let is_stopping = stop.try_recv() == Err(mpsc::TryRecvError::Disconnected);
+        let (length, source) = match socket.recv_from(&mut buffer) {
+            Ok(datagram) => datagram,
+            Err(_) if is_stopping => return,
+            Err(_) => continue,
+        };
         assert!(length <= 1472);
         if source != server {
             client = source;
@@ -104,27 +116,31 @@ fn check_transfer(sender_link: Option<&LinkEmulation>, receiver_link: Option<&Li
     let metrics = [Metrics::default(), Metrics::default()];
     let relay = UdpSocket::bind("127.0.0.1:0").unwrap();
     let relayed_bytes = AtomicU64::new(0);
-    thread::scope(|scope| {
-        let sender = Host::spawn(scope, 0, sender_link, &metrics[0]);
-        let receiver = Host::spawn(scope, 1, receiver_link, &metrics[1]);
-        let (relay, relayed_bytes) = (&relay, &relayed_bytes);
-        scope.spawn(move || run_relay(relay, receiver.address, relayed_bytes));
-        let (peer, info) = sender.connect(relay.local_addr().unwrap());
-        assert!(info.round_trip_time >= Duration::from_millis(40));
+    thread::scope(|relay_scope| {
+        // Dropped after the hosts' threads have sent their last datagrams.
+        let (_stop_sender, stop) = mpsc::channel();
+        thread::scope(|scope| {
+            let sender = Host::spawn(scope, 0, sender_link, &metrics[0]);
+            let receiver = Host::spawn(scope, 1, receiver_link, &metrics[1]);
+            let (relay, relayed_bytes) = (&relay, &relayed_bytes);
+            relay_scope.spawn(move || run_relay(relay, receiver.address, relayed_bytes, stop));
+            let (peer, info) = sender.connect(relay.local_addr().unwrap());
+            assert!(info.round_trip_time >= Duration::from_millis(40));
 
-        // One message at a time fits the emulated queue, so that nothing is dropped.
-        let start = Instant::now();
-        for _ in 0..6 {
-            let message = vec![7; 50_000].into();
-            sender.network.submit_commands(vec![Command::Send {
-                peer,
-                priority: Priority::Loose,
-                message,
-            }]);
-            iter::repeat_with(|| receiver.wait_for_event())
-                .find(|event| matches!(event, NetworkEvent::Message { .. }));
-        }
-        assert!(start.elapsed() >= 6 * (Duration::from_millis(200) - BURST_DURATION));
+            // One message at a time fits the emulated queue, so that nothing is dropped.
+            let start = Instant::now();
+            for _ in 0..6 {
+                let message = vec![7; 50_000].into();
+                sender.network.submit_commands(vec![Command::Send {
+                    peer,
+                    priority: Priority::Loose,
+                    message,
+                }]);
+                iter::repeat_with(|| receiver.wait_for_event())
+                    .find(|event| matches!(event, NetworkEvent::Message { .. }));
+            }
+            assert!(start.elapsed() >= 6 * (Duration::from_millis(200) - BURST_DURATION));
+        });
     });
     let counted_bytes = metrics[0].ip_bytes.with_label_values(&["sent"]).get();
     assert!(counted_bytes > 310_000);
