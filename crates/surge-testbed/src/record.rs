@@ -225,6 +225,8 @@ pub struct CounterSample {
     /// Message bytes received, by `Message::kind`.
     pub received_bytes_by_kind: BTreeMap<String, u64>,
     pub announced_eb_count: u64,
+    /// EBs that met every voting condition before their deadline.
+    pub approved_eb_count: u64,
     pub certified_eb_count: u64,
     /// Zero in a simulation.
     pub cpu_ms: u64,

@@ -26,7 +26,10 @@ fn create_workspace(faults: &[Fault]) -> Workspace {
 }
 
 fn run_bench(faults: &[Fault]) -> Value {
-    let workspace = create_workspace(faults);
+    check_bench(&create_workspace(faults))
+}
+
+fn check_bench(workspace: &Workspace) -> Value {
     println!(
         "{}",
         workspace.run("bench scenario.toml --output-dir out", 0)
@@ -62,6 +65,14 @@ fn nodes_return_with_an_empty_and_an_old_disk() {
 }
 
 #[test]
+fn node_replaces_a_corrupt_store() {
+    let workspace = create_workspace(&[("corrupt_disk", 25, 3, "nodes = [1]")]);
+    assert_eq!(check_bench(&workspace)["landed_count"], 2_000);
+    let log = fs::read_to_string(workspace.get_path("out/network/node-1/node.log")).unwrap();
+    assert!(log.contains("the store is corrupt and was set aside"));
+}
+
+#[test]
 fn nothing_is_lost_when_all_nodes_are_killed_at_once() {
     let report = run_bench(&[("kill", 28, 2, "stake_fraction = 1")]);
     assert_eq!(report["landed_count"], 2_000);
@@ -79,6 +90,10 @@ fn faulty_node_breaks_no_promise() {
     let report = run_bench(&[
         ("equivocate", 0, 15, "nodes = [2]"),
         ("withhold_votes", 15, 10, "nodes = [2]"),
+        ("withhold_data", 15, 10, "nodes = [2]"),
+        ("conflicting_block", 15, 10, "nodes = [2]"),
+        ("spam", 20, 10, "nodes = [2]"),
+        ("clock_skew", 33, 7, "nodes = [2]\nskew_ms = 1500"),
         ("kill", 30, 2, "nodes = [2]"),
     ]);
     assert_eq!(report["landed_count"], 2_000);

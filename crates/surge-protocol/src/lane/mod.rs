@@ -90,6 +90,7 @@ pub(crate) struct Lane {
     is_dirty: bool,
     events: VecDeque<LaneEvent>,
     announced_count: u64,
+    approved_count: u64,
     certified_count: u64,
     invalid_count: u64,
     abstention_counts: BTreeMap<Abstention, u64>,
@@ -116,6 +117,7 @@ impl Lane {
             is_dirty: true,
             events: VecDeque::new(),
             announced_count: 0,
+            approved_count: 0,
             certified_count: 0,
             invalid_count: 0,
             abstention_counts: BTreeMap::new(),
@@ -286,6 +288,11 @@ impl Lane {
                 "ebs_announced_total",
                 "EB announcements received",
                 self.announced_count,
+            ),
+            Metric::new(
+                "ebs_approved_total",
+                "EBs that met every voting condition in time, even if already certified",
+                self.approved_count,
             ),
             Metric::new(
                 "ebs_certified_total",

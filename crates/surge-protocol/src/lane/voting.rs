@@ -150,7 +150,10 @@ impl Lane {
         };
         entry.vote = abstention.map_or(VoteState::Voted, VoteState::Abstained);
         match abstention {
-            None => self.events.push_back(LaneEvent::Vote(id)),
+            None => {
+                self.approved_count += 1;
+                self.events.push_back(LaneEvent::Vote(id));
+            }
             Some(reason) => {
                 tracing::debug!(%id, slot = entry.slot, %reason, "abstained from an EB");
                 *self.abstention_counts.entry(reason).or_default() += 1;

@@ -1,6 +1,6 @@
 //! Injects outages into node processes. A node runs all other faults itself, on schedule.
 
-use std::{fs, path::Path, time::Duration};
+use std::{fs, os::unix::fs::FileExt, path::Path, time::Duration};
 
 use anyhow::{Context, Result};
 use itertools::Itertools;
@@ -150,6 +150,31 @@ fn modify_disk(
         fs::remove_dir_all(data_directory)?;
         if kind == FaultKind::OldDisk {
             fs::rename(&backup_directory, data_directory)?;
+        }
+    } else if kind == FaultKind::CorruptDisk {
+        corrupt_files(&data_directory.join("store"))?;
+    }
+    Ok(())
+}
+
+/// Inverts one byte of each file under `directory`, if it exists.
+fn corrupt_files(directory: &Path) -> Result<()> {
+    /// Journals are preallocated, so only their start is certain to hold data.
+    const MAX_OFFSET: u64 = 4_096;
+    if !directory.exists() {
+        return Ok(());
+    }
+    for entry in walkdir::WalkDir::new(directory) {
+        let entry = entry?;
+        let metadata = entry.metadata()?;
+        if metadata.is_file() && metadata.len() > 0 {
+            let file = fs::File::options()
+                .read(true)
+                .write(true)
+                .open(entry.path())?;
+            let (offset, mut byte) = (MAX_OFFSET.min(metadata.len() / 2), [0]);
+            file.read_exact_at(&mut byte, offset)?;
+            file.write_all_at(&[!byte[0]], offset)?;
         }
     }
     Ok(())

@@ -15,7 +15,6 @@ use crate::{
     process::{self, Endpoint, NetworkLayout, NodeFiles, NodeProcess},
     record::{Mode, RunRecord, Violation},
     report::{Report, write_report},
-    scenario::FaultKind,
 };
 use faults::FaultInjector;
 pub use sizing::create_builtin_scenario;
@@ -32,12 +31,6 @@ pub async fn run_bench(
     output_directory: &Path,
     on_progress: impl FnMut(Progress),
 ) -> Result<Report> {
-    ensure!(
-        plan.faults
-            .iter()
-            .all(|fault| fault.kind != FaultKind::CorruptDisk),
-        "the fault kind corrupt_disk is available only in `surge simulate`"
-    );
     let shutdown = process::listen_for_shutdown()?;
     let _lock = process::lock_directory(output_directory)?;
     let directory = output_directory.join(NETWORK_DIRECTORY);

@@ -112,6 +112,7 @@ impl ObservedNode {
         total.received_ip_bytes += get_increase(|sample| sample.received_ip_bytes);
         total.sent_ip_bytes += get_increase(|sample| sample.sent_ip_bytes);
         total.announced_eb_count += get_increase(|sample| sample.announced_eb_count);
+        total.approved_eb_count += get_increase(|sample| sample.approved_eb_count);
         total.certified_eb_count += get_increase(|sample| sample.certified_eb_count);
         total.cpu_ms += get_increase(|sample| sample.cpu_ms);
         for (kind, bytes) in sample.received_bytes_by_kind {

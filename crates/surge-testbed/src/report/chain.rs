@@ -28,6 +28,8 @@ pub struct ChainFigures {
     pub announced_eb_count: u64,
     pub certified_eb_count: u64,
     pub committed_eb_count: u32,
+    /// The share of honest stake that was ready to vote in time, averaged over all announced EBs.
+    pub honest_turnout_fraction: Option<f64>,
     /// `None` without an outage, or if a node never converged.
     pub max_convergence_s: Option<f64>,
     pub max_backfill_s: Option<f64>,
@@ -78,6 +80,11 @@ impl ChainFigures {
             .iter()
             .filter(|block| load_times.contains(&plan.get_slot_start_ms(block.point.slot)));
         let last_samples = record.nodes.iter().filter_map(|node| node.samples.last());
+        let announced_eb_count = last_samples
+            .clone()
+            .map(|sample| sample.announced_eb_count)
+            .max()
+            .unwrap_or(0);
         let max_convergence_s = analysis.compute_max_convergence_s(|_| true);
         Self {
             block_count: record.chain.len(),
@@ -85,16 +92,13 @@ impl ChainFigures {
                 .map(|block| analysis.compute_adoption_delay_ms(&block.point))
                 .collect(),
             orphaned_block_fraction: compute_orphaned_fraction(record),
-            announced_eb_count: last_samples
-                .clone()
-                .map(|sample| sample.announced_eb_count)
-                .max()
-                .unwrap_or(0),
+            announced_eb_count,
             certified_eb_count: last_samples
                 .map(|sample| sample.certified_eb_count)
                 .max()
                 .unwrap_or(0),
             committed_eb_count: record.chain.iter().map(|block| block.eb_count).sum(),
+            honest_turnout_fraction: compute_honest_turnout(plan, record, announced_eb_count),
             max_convergence_s,
             // A node applies every block on its way to the tip, so its history is then complete.
             max_backfill_s: max_convergence_s,
@@ -251,4 +255,17 @@ fn compute_orphaned_fraction(record: &RunRecord) -> Option<f64> {
         adopted_count.saturating_sub(record.chain.len()) as f64,
         adopted_count as f64,
     )
+}
+
+/// Certificates cannot show the turnout, because nodes stop gathering votes at the quorum.
+fn compute_honest_turnout(plan: &NetworkPlan, record: &RunRecord, eb_count: u64) -> Option<f64> {
+    let (mut approving_stake, mut honest_stake) = (0.0, 0.0);
+    for node in (0..record.nodes.len()).filter(|&node| is_honest(&record.faults, node)) {
+        if let Some(sample) = record.nodes[node].samples.last() {
+            let stake = plan.nodes[node].stake as f64;
+            approving_stake += stake * sample.approved_eb_count as f64;
+            honest_stake += stake;
+        }
+    }
+    compute_ratio(approving_stake, honest_stake * eb_count as f64)
 }

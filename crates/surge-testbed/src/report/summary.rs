@@ -110,8 +110,11 @@ impl Report {
             format_percent(self.load.ranking_block_fraction)
         );
         let endorser_blocks = format!(
-            "{} announced, {} certified, {} committed",
-            chain.announced_eb_count, chain.certified_eb_count, chain.committed_eb_count
+            "{} announced, {} certified, {} committed; turnout {} of honest stake",
+            chain.announced_eb_count,
+            chain.certified_eb_count,
+            chain.committed_eb_count,
+            format_percent(chain.honest_turnout_fraction)
         );
         let mut lines = vec![
             ("Ranking blocks", blocks),

@@ -36,7 +36,8 @@ pub enum FaultKind {
     WipeDisk,
     /// Like `Kill`, but the node restarts from a backup taken at half the run's age.
     OldDisk,
-    /// Like `Kill`, but a third of the stored objects and headers are lost. Simulation only.
+    /// Like `Kill`, but the store is damaged: one wrong byte in each of its files, or in a
+    /// simulation the loss of a third of its objects and headers.
     CorruptDisk,
     /// The targets send different announcements for one election to different peers.
     Equivocate,

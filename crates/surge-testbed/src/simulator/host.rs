@@ -159,6 +159,7 @@ impl<'a> Host<'a> {
             sent_ip_bytes: counters.sent_ip_bytes,
             received_bytes_by_kind: bytes_by_kind.collect(),
             announced_eb_count: get_metric("ebs_announced_total"),
+            approved_eb_count: get_metric("ebs_approved_total"),
             certified_eb_count: get_metric("ebs_certified_total"),
             ..CounterSample::default()
         })

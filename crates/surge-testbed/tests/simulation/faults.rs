@@ -49,6 +49,21 @@ fn ebs_certify_while_10_or_24_percent_withhold_votes() {
 }
 
 #[test]
+fn turnout_counts_honest_stake_beyond_the_quorum() {
+    let late_pool = describe_fault("clock_skew", 9..10, 0..200) + "skew_ms = 2500";
+    let lazy_pools = describe_fault("withhold_votes", 8..10, 0..200);
+    for (faults, expected) in [
+        (String::new(), 0.91..=1.0),
+        (lazy_pools, 0.91..=1.0),
+        (late_pool, 0.75..=0.9),
+    ] {
+        let run = Run::new(&(describe_surge(10, 60) + &faults));
+        let turnout = run.report.chain.honest_turnout_fraction.unwrap();
+        assert!(expected.contains(&turnout), "{turnout} with {faults}");
+    }
+}
+
+#[test]
 fn lane_stops_and_recovers_when_26_percent_withhold_votes() {
     let run =
         Run::new(&(describe_surge(19, 70) + &describe_fault("withhold_votes", 14..19, 0..60)));

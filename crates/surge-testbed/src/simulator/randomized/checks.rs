@@ -1,6 +1,6 @@
 //! The checks that hold for every generated case, beyond the promises that hold for any scenario.
 
-use surge_consensus::ChainRule;
+use surge_consensus::{ChainRule, Genesis};
 
 use super::case::{PROBE_DURATION_S, PROBE_TTL_S};
 use crate::{
@@ -24,6 +24,8 @@ const MAX_UNCERTIFIED_EB_COUNT: u64 = 4;
 const RESEND_PERIOD_MS: RunTime = 60_000;
 /// Most empty blocks that may pass over a valid transaction after that.
 const MAX_EMPTY_BLOCK_COUNT: usize = 5;
+/// Most blocks under cip164 that could have committed a transaction that expired.
+const MAX_UNUSED_COMMIT_COUNT: usize = 1;
 
 pub fn check_case(plan: &NetworkPlan, simulation: &Simulation) -> Vec<Violation> {
     let record = &simulation.record;
@@ -63,8 +65,11 @@ fn check_drain(plan: &NetworkPlan, record: &RunRecord) -> Option<String> {
 
 fn check_probe_row(plan: &NetworkPlan, simulation: &Simulation, row: &RowRecord) -> Option<String> {
     let (index, outcome) = (row.row_index, Outcome::of_row(row));
-    // Under cip164, frequent blocks and short epochs can skip every EB until a TTL ends.
-    if outcome == Outcome::Expired && plan.scenario.chain.rule == ChainRule::Pipelined {
+    // Under cip164, frequent blocks and short epochs can skip nearly every EB until a TTL ends.
+    if outcome == Outcome::Expired
+        && (plan.scenario.chain.rule == ChainRule::Pipelined
+            || count_unused_commits(plan, simulation, row) > MAX_UNUSED_COMMIT_COUNT)
+    {
         return Some(format!("row {index} of the probe expired"));
     }
     let landing = row
@@ -73,16 +78,50 @@ fn check_probe_row(plan: &NetworkPlan, simulation: &Simulation, row: &RowRecord)
         .find_map(|submission| submission.landing);
     let height = landing.map_or(usize::MAX, |landing| landing.position.height as usize);
     let empty_blocks = simulation.chain.blocks.iter().take(height).filter(|block| {
-        let age_ms = plan
-            .get_slot_start_ms(block.header.slot)
-            .saturating_sub(row.scheduled_ms);
         block.body.size() == 0
             && !has_pending_eb(simulation, block)
-            && (RESEND_PERIOD_MS..PROBE_TTL_S * 1_000).contains(&age_ms)
+            && can_select_row(plan, block, row)
     });
     let block_count = empty_blocks.count();
     (outcome != Outcome::Refused && block_count > MAX_EMPTY_BLOCK_COUNT)
         .then(|| format!("{block_count} empty blocks passed over row {index} of the probe"))
+}
+
+/// Whether `row` is still valid, and has had time to reach the producer of `block`.
+fn can_select_row(plan: &NetworkPlan, block: &SimulatedBlock, row: &RowRecord) -> bool {
+    let age_ms = plan
+        .get_slot_start_ms(block.header.slot)
+        .saturating_sub(row.scheduled_ms);
+    (RESEND_PERIOD_MS..PROBE_TTL_S * 1_000).contains(&age_ms)
+}
+
+/// Counts the blocks that cip164 permitted to commit an EB with `row`, and that committed less than
+/// half of `max_eb_bytes`.
+fn count_unused_commits(plan: &NetworkPlan, simulation: &Simulation, row: &RowRecord) -> usize {
+    let Genesis {
+        consensus,
+        lane,
+        parameters,
+        ..
+    } = plan.create_genesis(simulation.record.start_time_s);
+    let is_unused = |[anchor, block]: &&[SimulatedBlock; 2]| {
+        let (anchor_slot, slot) = (anchor.header.slot, block.header.slot);
+        let age_ms = (slot - anchor_slot) * consensus.slot_length_ms;
+        let ebs = block.endorser_blocks.iter();
+        let committed_bytes: u64 = ebs
+            .map(|eb| eb.announcement.proposal.eb.referenced_bytes())
+            .sum();
+        can_select_row(plan, anchor, row)
+            && (lane.min_commit_age_ms..lane.max_commit_age_ms).contains(&age_ms)
+            && anchor_slot / consensus.epoch_length_slots == slot / consensus.epoch_length_slots
+            && committed_bytes < parameters.max_eb_bytes / 2
+    };
+    simulation
+        .chain
+        .blocks
+        .array_windows()
+        .filter(is_unused)
+        .count()
 }
 
 /// Whether `block` announces or builds on an uncommitted EB, whose transactions it must leave out.
