@@ -42,7 +42,13 @@ where
         "add each new variant to this test and to docs/wire.cddl"
     );
     for sample in samples {
-        assert_valid("message", &codec::encode(&to_message(sample)));
+        let bytes = codec::encode(&to_message(sample));
+        assert_valid("message", &bytes);
+        // The samples also seed the fuzz target `peer_message`.
+        if let Ok(directory) = std::env::var("MESSAGE_CORPUS_DIRECTORY") {
+            std::fs::create_dir_all(&directory).unwrap();
+            std::fs::write(format!("{directory}/{}", Hash32::digest(&bytes)), bytes).unwrap();
+        }
     }
 }
 
