@@ -58,18 +58,23 @@ Kept on purpose:
 - The simulator's disk stores one bit per object, so that a thousand nodes share one archive.
 - Three short functions replace a file atomically. They differ in file mode and durability.
 
-## Found and not fixed
+## Second pass
 
-These come from reading; none was reproduced.
+Six more faults came from reading. Their tests are in `crates/surge-protocol/tests/node`.
 
-- An operational certificate's counter may rise by any amount, and the higher one wins a tie. While
-  its block is the tip, a producer can therefore make nodes fetch and apply one replacement after
-  another. Cardano permits a step of one.
-- A peer can still add one equivocating header per response, ten times a second. Those that are not
-  applied are pruned every 5 s.
-- Headers from a response are not flooded. A producer that gives a node two of them first keeps the
-  announcement in its third out of that node's graph. The node abstains until the EB is committed.
-- A voter may vote for the child of an EB that is over budget. The child cannot commit, but its
-  certificate gives reuse credit for the parent's bundles, which no bucket was charged for.
-- `GetTip` has no rate limit. Its answer is about ten times its size.
-- The certificate in `replaces` is verified on the state machine's thread.
+| Fault | Fix | Test |
+|---|---|---|
+| A peer could add one equivocating header per response, ten times a second | Beyond the first two of an election, each peer adds one header without a child | `peer_adds_one_childless_header_beyond_the_first_two` |
+| A producer could replace its tip again and again by raising its operational certificate's counter | No such header is added once two blocks of the election are applied | `rising_certificate_counter_replaces_a_block_only_once` |
+| Headers from a response were not flooded, and two of them kept a third header's announcement out of the graph | Recent ones are flooded. A selected block's announcement always enters the graph | `first_two_recent_headers_from_responses_are_flooded`, `node_votes_on_a_chain_through_the_third_header_of_an_election` |
+| The child of an EB that was over budget earned votes, and with them reuse credit for its parent | No vote while an uncertified ancestor exceeds a bucket | `child_of_an_eb_that_is_over_budget_earns_no_vote` |
+| `GetTip` had no rate limit | One a second per peer, with a burst of eight | `requests_for_the_tip_are_rate_limited` |
+| The certificate in `replaces` was verified on the state machine's thread | A job verifies it, and the EB's validation waits for the result | `only_a_valid_certificate_earns_reuse_credit` |
+
+Two alternatives were rejected:
+
+- Cardano lets the counter rise by one per block. A pool that rotates its KES key twice between two
+  of its blocks then forges only invalid ones, and `surge pool rotate-kes` works offline, so it
+  cannot know.
+- Refusing every third header would keep a node off a block that its honest peers have adopted,
+  if the producer withholds the bodies of the first two.

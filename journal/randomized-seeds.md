@@ -30,6 +30,22 @@ first 120 seeds took 1.07 core-seconds each.
 
 No seed has broken a safety promise or a signing rule.
 
+## Epochs shorter than k blocks
+
+Seeds 3393, 7496, 8291 and 9862 broke `deep_blocks_confirm`. Each had k of 4 or 5 and epochs of 3 to
+4 blocks. A checkpoint's target lies at most one epoch past the confirmed block, because forks can
+disagree about later committees, so each epoch costs two rounds. When k blocks span three epochs, a
+burst buries them together, and the last needs up to seven rounds, where the checker permits six.
+
+| Option | Result |
+|---|---|
+| Cap the target by the justified block instead of the confirmed one | Not built. Two conflicting justified blocks could seat different committees, whose quorums need not overlap |
+| Give the checker more rounds | Rejected: it weakens the promise |
+| Refuse a genesis whose epoch is shorter than 3k/f slots plus three rounds | Chosen. It is Praos's own window for a block to become k deep. The four seeds pass with that epoch length and all else unchanged |
+
+The bound is probabilistic: a stall still needs two consecutive epochs with at most k blocks between
+them, where more than 6k are expected.
+
 ## What the checks missed
 
 The first version failed a seed only if the load did not drain. 119 of 120 seeds passed while the log
@@ -44,6 +60,10 @@ The second check is wrong for `cip164`: with 30 s epochs and a commit age of two
 seed committed none of 54 EBs, as that rule dictates. Limiting the check to `pipelined` nearly hid the
 mempool deadlock, which had appeared under `cip164` with the same message. The third check replaces it
 there, and found the next two faults within 400 seeds.
+
+That third check ignores every block that announces an EB, so a `cip164` chain could commit EB after
+EB without the burst and pass. An expiry is now excused only if at most one block was permitted to
+commit its parent's EB and carried less than half of `max_eb_bytes`.
 
 Two alarms were the checker's own: it expected a node to be synced while every other node was down,
 and it compared a status with an admission that came after it.
