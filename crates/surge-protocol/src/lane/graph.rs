@@ -51,7 +51,7 @@ pub(super) struct PendingEb {
     pub vote: VoteState,
     /// The data of the branch up to this EB. Empty until the EB is validated.
     pub link_queue: LinkQueue,
-    /// Whether the EB exceeds either token bucket, even if the node had already abstained.
+    /// Whether the EB exceeds a byte budget, even if the node had already abstained.
     pub exceeds_budget: bool,
     /// Whether a job is verifying the certificate in `replaces`, which the budget check needs.
     pub is_verifying_replacement: bool,

@@ -135,6 +135,10 @@ impl Lane {
                 entry.conflicting_block = find_conflicting_block(entry, &view);
                 update_conflict(entry, &self.view);
                 if let Some(reason) = data.and_then(|data| self.charge_budgets(id, &data)) {
+                    self.graph
+                        .entries
+                        .entry(id)
+                        .and_modify(|entry| entry.exceeds_budget = true);
                     self.record_decision(id, Some(reason));
                 }
                 effects.notify(Notification::EbValidated {
@@ -279,7 +283,7 @@ fn create_write_set_job(entry: &PendingEb, ledger: LedgerState, write_set: Arc<E
     let cost = cost::APPLY_WRITES * write_set.manifest.count_transactions() as u32;
     Job::new("apply_write_set", JobClass::Lane, cost, move |_| {
         let result = write_set.apply_to(&ledger, scope);
-        LaneJobResult {
+        LaneJobResult::Validated {
             id,
             result: result.map(|(_, eb)| eb).map_err(Box::new),
         }

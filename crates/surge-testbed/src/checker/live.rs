@@ -3,11 +3,12 @@
 use std::{
     collections::{HashMap, hash_map::Entry},
     sync::Arc,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
 use surge_consensus::Genesis;
-use surge_node::api::types::{Block, BlockObjects, CommitteeReport};
+use surge_node::api::types::{Block, BlockObjects, CommitteeReport, NodeStatus};
 
 use super::{
     Promise, ReplaySummary,
@@ -17,6 +18,10 @@ use crate::{
     driver::NodeApi,
     record::{BlockPoint, RunRecord},
 };
+
+/// Time after which the nodes that are still fetching their history are left out.
+const BACKFILL_TIMEOUT: Duration = Duration::from_secs(30);
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Replays every block that one of `apis` has confirmed, and compares it with `record`, if any.
 ///
@@ -28,9 +33,9 @@ pub async fn check_live_chain(
 ) -> Result<ReplaySummary> {
     let genesis_hash = genesis.build_config()?.genesis_hash;
     let mut sources = Vec::new();
+    let backfill_deadline = Instant::now() + BACKFILL_TIMEOUT;
     for api in apis {
-        let status = api
-            .get_status()
+        let status = wait_for_backfill(api, backfill_deadline)
             .await
             .context("cannot read a node's status")?;
         ensure!(
@@ -38,8 +43,14 @@ pub async fn check_live_chain(
             "a node has genesis {}; expected {genesis_hash}",
             status.genesis_hash
         );
-        sources.push((api, status.confirmed.height as usize));
+        if status.backfill_block_count == 0 {
+            sources.push((api, status.confirmed.height as usize));
+        }
     }
+    ensure!(
+        apis.is_empty() || !sources.is_empty(),
+        "every node still lacks a part of its history after {BACKFILL_TIMEOUT:?}"
+    );
     let (mut replay, mut committees) = (Replay::new(genesis)?, HashMap::new());
     for height in 1.. {
         sources.retain(|&(_, confirmed_height)| confirmed_height >= height);
@@ -65,6 +76,17 @@ pub async fn check_live_chain(
         replay.compare_record(record);
     }
     Ok(replay.into_summary())
+}
+
+/// Returns the node's status once its history is complete, or at `deadline`.
+async fn wait_for_backfill(api: &NodeApi, deadline: Instant) -> Result<NodeStatus> {
+    loop {
+        let status = api.get_status().await?;
+        if status.backfill_block_count == 0 || Instant::now() >= deadline {
+            return Ok(status);
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
 }
 
 async fn fetch_objects(api: &NodeApi, height: usize) -> Result<BlockObjects> {
