@@ -25,8 +25,17 @@ impl NodeCommand {
         if let Some(pid) = self.parent_pid {
             exit_with_parent(pid)?;
         }
+        configure_allocator();
         Ok(run_node(NodeConfig::load(&self.config)?, hooks)?)
     }
+}
+
+/// Turns off transparent huge pages, which add about 80 MiB to a node. The simulator keeps them.
+fn configure_allocator() {
+    mimalloc::option_set_enabled(mimalloc::sys::mi_option_allow_thp, false);
+    // This fails only on a kernel that has no such pages.
+    #[cfg(target_os = "linux")]
+    let _ = rustix::thread::disable_transparent_huge_pages(true);
 }
 
 #[derive(clap::Args)]

@@ -6,17 +6,16 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use foldhash::fast::RandomState;
-use indexmap::{IndexMap, IndexSet};
 use surge_crypto::LatticeHash;
 
 pub use self::stored::StoredDiff;
 use super::filter::ReferenceFilter;
+use super::indexed_set::{IndexedSet, release_capacity};
 use crate::write_set::TransactionWrites;
 use crate::{Coin, Credential, Output, OutputReference, TransactionId};
 
 /// Transaction ids in ledger order.
-pub type TransactionIdSet = IndexSet<TransactionId, RandomState>;
+pub type TransactionIdSet = IndexedSet<TransactionId>;
 
 /// The effect of a batch of transactions, without their bytes.
 ///
@@ -29,12 +28,14 @@ pub struct LedgerDiff {
     output_ends: Vec<u32>,
     /// The outputs of all transactions; `None` if a later transaction of the diff spent it.
     outputs: Vec<Option<Output>>,
-    /// Every input, with the index of the transaction that spends it.
-    spenders: IndexMap<OutputReference, u32, RandomState>,
-    /// Parallel to `spenders`; `None` if the diff itself created the output.
+    /// The inputs of all transactions.
+    inputs: IndexedSet<OutputReference>,
+    /// Parallel to `inputs`: the index of the transaction that spends it.
+    spender_indexes: Vec<u32>,
+    /// Parallel to `inputs`; `None` if the diff itself created the output.
     spent_outputs: Vec<Option<Output>>,
     /// Reference inputs that the diff did not create.
-    reads: IndexSet<OutputReference, RandomState>,
+    reads: IndexedSet<OutputReference>,
     pub(super) fees: Coin,
     pub(super) has_stake_actions: bool,
     pub(super) totals: OutputTotals,
@@ -68,23 +69,23 @@ impl LedgerDiff {
 
     /// The outputs that the diff removes from the UTxO set, in order of spending.
     pub fn spent(&self) -> impl Iterator<Item = (OutputReference, &Output)> {
-        self.spenders
-            .keys()
+        self.inputs
+            .iter()
             .zip(&self.spent_outputs)
             .filter_map(|(reference, output)| Some((*reference, output.as_ref()?)))
     }
 
     /// Returns the transaction that spends `reference`, even if the diff also created that output.
     pub fn get_spender(&self, reference: &OutputReference) -> Option<TransactionId> {
-        self.spenders
-            .get(reference)
-            .map(|&index| self.transaction_ids[index as usize])
+        let index = self.spender_indexes[self.inputs.get_index_of(reference)?];
+        Some(self.transaction_ids[index as usize])
     }
 
     /// Every input, with the index in [`Self::transaction_ids`] of the transaction that spends it.
     pub fn iter_spenders(&self) -> impl Iterator<Item = (&OutputReference, usize)> {
-        self.spenders
+        self.inputs
             .iter()
+            .zip(&self.spender_indexes)
             .map(|(reference, &index)| (reference, index as usize))
     }
 
@@ -92,14 +93,14 @@ impl LedgerDiff {
     /// proportional to the size of `other`.
     pub fn is_invalidated_by(&self, other: &Self) -> bool {
         other
-            .spenders
-            .keys()
+            .inputs
+            .iter()
             .any(|reference| self.depends_on(reference))
     }
 
     /// Returns whether the diff spends or reads `reference`.
     pub fn depends_on(&self, reference: &OutputReference) -> bool {
-        self.spenders.contains_key(reference) || self.reads.contains(reference)
+        self.inputs.contains(reference) || self.reads.contains(reference)
     }
 
     /// The outputs that must exist for the diff to apply.
@@ -113,27 +114,27 @@ impl LedgerDiff {
     pub(super) fn get_effect(&self, reference: &OutputReference) -> Option<Option<&Output>> {
         match self.find_output_index(reference) {
             Some(index) => Some(self.outputs[index].as_ref()),
-            None => self.spenders.contains_key(reference).then_some(None),
+            None => self.inputs.contains(reference).then_some(None),
         }
     }
 
     /// Appends a valid `transaction`, whose inputs resolve to `spent`.
     pub(super) fn push(&mut self, transaction: TransactionWrites, spent: Vec<Output>) {
         for reference in transaction.reference_inputs {
-            if self.find_output_index(reference).is_none() {
-                self.reads.insert(*reference);
+            if self.find_output_index(reference).is_none() && !self.reads.contains(reference) {
+                self.reads.push(*reference);
             }
         }
         for (reference, output) in transaction.inputs.iter().zip(spent) {
             let own_output = self
                 .find_output_index(reference)
                 .and_then(|index| self.outputs[index].take());
-            self.spenders
-                .insert(*reference, self.transaction_ids.len() as u32);
+            self.inputs.push(*reference);
+            self.spender_indexes.push(self.transaction_ids.len() as u32);
             self.spent_outputs
                 .push(own_output.is_none().then_some(output));
         }
-        self.transaction_ids.insert(transaction.id);
+        self.transaction_ids.push(transaction.id);
         self.outputs
             .extend(transaction.outputs.iter().cloned().map(Some));
         self.output_ends.push(self.outputs.len() as u32);
@@ -150,18 +151,19 @@ impl LedgerDiff {
         self.totals = totals;
         self.build_filter();
         self.transaction_ids.shrink_to_fit();
-        self.output_ends.shrink_to_fit();
-        self.outputs.shrink_to_fit();
-        self.spenders.shrink_to_fit();
-        self.spent_outputs.shrink_to_fit();
+        release_capacity(&mut self.output_ends);
+        release_capacity(&mut self.outputs);
+        self.inputs.shrink_to_fit();
+        release_capacity(&mut self.spender_indexes);
+        release_capacity(&mut self.spent_outputs);
     }
 
     fn build_filter(&mut self) {
         let references = self
             .created()
             .map(|(reference, _)| reference)
-            .chain(self.spenders.keys().copied());
-        self.filter = ReferenceFilter::new(self.outputs.len() + self.spenders.len(), references);
+            .chain(self.inputs.iter().copied());
+        self.filter = ReferenceFilter::new(self.outputs.len() + self.inputs.len(), references);
     }
 
     fn get_output_range(&self, transaction_index: usize) -> Range<usize> {

@@ -4,6 +4,7 @@ mod batch;
 mod certified;
 mod diff;
 mod filter;
+mod indexed_set;
 mod summary;
 mod utxo;
 
@@ -13,6 +14,7 @@ use std::sync::Arc;
 pub use batch::{BatchContext, Lane, LedgerBatch};
 use diff::OutputTotals;
 pub use diff::{LedgerDiff, StoredDiff, TransactionIdSet};
+pub use indexed_set::IndexedSet;
 pub use summary::LedgerSummary;
 use surge_crypto::{Hash32, LatticeHash};
 use utxo::{FlatUtxo, UtxoSet};

@@ -1,6 +1,6 @@
 //! Queries on the whole selected chain: the unconfirmed blocks in memory, and the store below them.
 
-use std::{fmt, sync::Arc};
+use std::{cell::RefCell, collections::BTreeMap, fmt, sync::Arc};
 
 use bytes::Bytes;
 use serde::Deserialize;
@@ -96,6 +96,8 @@ pub struct Chain<'a> {
     /// Taken after `view`, so it has every block up to `view.confirmed`. Any later block that it
     /// has counts as absent, because its confirmation may not be durable.
     pub store: Reader,
+    /// The hashes of the confirmed blocks read so far. A batch of statuses names few blocks.
+    block_hashes: RefCell<BTreeMap<Height, BlockHash>>,
 }
 
 impl<'a> Chain<'a> {
@@ -104,6 +106,7 @@ impl<'a> Chain<'a> {
             state,
             view,
             store: state.database.read()?,
+            block_hashes: RefCell::default(),
         })
     }
 
@@ -124,6 +127,15 @@ impl<'a> Chain<'a> {
                 self.view.tip().height
             ))
         })
+    }
+
+    fn get_block_hash(&self, height: Height) -> ApiResult<BlockHash> {
+        if let Some(hash) = self.block_hashes.borrow().get(&height) {
+            return Ok(*hash);
+        }
+        let hash = self.get_block(height)?.block.hash;
+        self.block_hashes.borrow_mut().insert(height, hash);
+        Ok(hash)
     }
 
     pub fn select_block(&self, selector: BlockSelector) -> ApiResult<BlockRecord> {
@@ -213,9 +225,7 @@ impl<'a> Chain<'a> {
         };
         Ok(match self.get_unconfirmed_block(height) {
             Some(block) => TransactionStatus::Included(create_inclusion(block.hash)),
-            None => {
-                TransactionStatus::Confirmed(create_inclusion(self.get_block(height)?.block.hash))
-            }
+            None => TransactionStatus::Confirmed(create_inclusion(self.get_block_hash(height)?)),
         })
     }
 

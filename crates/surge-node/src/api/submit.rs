@@ -17,8 +17,9 @@ use super::error::{ApiError, ApiResult, check_count};
 /// Most transactions that wait for verification: about 0.2 s of work.
 const QUEUE_LENGTH: usize = 4_096;
 const MAX_BATCH_COUNT: usize = 128;
-/// Time for which a short batch waits for more transactions. A batch halves the cost of a signature.
-const BATCH_DELAY: Duration = Duration::from_millis(10);
+/// Time after a batch in which the next one fills. A large batch halves the cost of a signature and
+/// saves thread switches, and the answers wait for a group commit anyway.
+const BATCH_INTERVAL: Duration = Duration::from_millis(50);
 /// Time for which a submission waits for space in the queue before it is refused.
 const QUEUE_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -114,9 +115,6 @@ async fn wait_for_result(receiver: ApiResult<ResultReceiver>) -> ApiResult<Trans
 
 async fn run_verifier(state: Arc<ApiState>, mut queue: mpsc::Receiver<Request>) {
     while let Some(first) = queue.recv().await {
-        if queue.len() < MAX_BATCH_COUNT {
-            tokio::time::sleep(BATCH_DELAY).await;
-        }
         let requests = std::iter::once(first).chain(std::iter::from_fn(|| queue.try_recv().ok()));
         let (encoded, replies): (Vec<_>, Vec<_>) = requests
             .take(MAX_BATCH_COUNT)
@@ -131,6 +129,9 @@ async fn run_verifier(state: Arc<ApiState>, mut queue: mpsc::Receiver<Request>) 
                 Ok(transaction) => forward_transaction(&state, transaction, reply).await,
                 Err(error) => drop(reply.send(Err(ApiError::bad_request(error)))),
             }
+        }
+        if queue.len() < MAX_BATCH_COUNT {
+            tokio::time::sleep(BATCH_INTERVAL).await;
         }
     }
 }

@@ -32,8 +32,8 @@ const MAX_WRITE_DELAY: Duration = Duration::from_secs(30);
 /// What other threads send to the event loop. Each source bounds its own share of the channel.
 pub enum Input {
     Network(Vec<NetworkEvent>),
-    /// The permit counts the submission as outstanding until it is answered.
-    Submission(Submission, OwnedSemaphorePermit),
+    /// A permit counts its submission as outstanding until it is answered.
+    Submissions(Vec<(Submission, OwnedSemaphorePermit)>),
     Event(Event),
     Stop,
 }
@@ -105,19 +105,23 @@ impl<'a> EventLoop<'a> {
                 Ok(Input::Network(events)) => events
                     .into_iter()
                     .for_each(|event| self.handle_network_event(event)),
-                Ok(Input::Submission(Submission { transaction, reply }, permit)) => {
-                    self.last_submission.0 += 1;
-                    self.replies.insert(self.last_submission, (reply, permit));
-                    self.handle_event(Event::Submit {
-                        id: self.last_submission,
-                        transaction,
-                    });
-                }
+                Ok(Input::Submissions(batch)) => self.handle_submissions(batch),
                 Ok(Input::Event(event)) => self.handle_event(event),
                 Ok(Input::Stop) => return,
                 Err(_) => {}
             }
             self.submit_commands();
+        }
+    }
+
+    fn handle_submissions(&mut self, batch: Vec<(Submission, OwnedSemaphorePermit)>) {
+        for (Submission { transaction, reply }, permit) in batch {
+            self.last_submission.0 += 1;
+            self.replies.insert(self.last_submission, (reply, permit));
+            self.handle_event(Event::Submit {
+                id: self.last_submission,
+                transaction,
+            });
         }
     }
 

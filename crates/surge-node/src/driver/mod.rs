@@ -50,6 +50,9 @@ use crate::{
 /// Time for which a stopping node waits for the queries in progress.
 const API_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// Threads that serve HTTP connections. Queries and verification run on further threads.
+const MAX_API_THREAD_COUNT: usize = 2;
+
 /// Turns a new [`Node`] into the state machine that the driver runs.
 pub type NodeWrapper =
     dyn Fn(Node, &Arc<ChainConfig>, &NodeKeys) -> Box<dyn StateMachine> + Send + Sync;
@@ -72,7 +75,12 @@ impl Default for DriverHooks {
 pub fn run_node(config: NodeConfig, hooks: DriverHooks) -> Result<(), NodeError> {
     loop {
         let runtime = runtime::Builder::new_multi_thread()
-            .worker_threads(workers::count_shared_workers())
+            .worker_threads(
+                thread::available_parallelism()
+                    .map_or(1, usize::from)
+                    .min(MAX_API_THREAD_COUNT),
+            )
+            .on_thread_start(workers::lower_thread_priority)
             .thread_name("api")
             .enable_all()
             .build()?;
@@ -123,7 +131,7 @@ impl Shared {
 
     fn spawn_workers<'scope>(&'scope self, scope: &'scope Scope<'scope, '_>) -> io::Result<()> {
         name_thread("block-worker").spawn_scoped(scope, || self.run_jobs(&self.block_jobs))?;
-        for _ in 0..workers::count_shared_workers() {
+        for _ in 0..workers::SHARED_WORKER_COUNT {
             name_thread("worker").spawn_scoped(scope, || {
                 workers::lower_thread_priority();
                 self.run_jobs(&self.other_jobs);

@@ -19,6 +19,8 @@ use crate::{api::Submission, files};
 
 /// Bound on the submissions that the state machine has not answered. As many more may be queued.
 pub const MAX_OUTSTANDING_SUBMISSION_COUNT: usize = 8192;
+/// Most submissions in one input, which occupies the state machine for a few milliseconds.
+const MAX_SUBMISSION_BATCH_COUNT: usize = 128;
 /// Bounds the events that queries can cause.
 const DAMAGE_REPORT_INTERVAL: Duration = Duration::from_millis(250);
 const PRUNE_INTERVAL: Duration = Duration::from_secs(5);
@@ -44,7 +46,15 @@ pub async fn forward_submissions(shared: Arc<Shared>, mut submissions: mpsc::Rec
     while let Ok(permit) = permits.clone().acquire_owned().await
         && let Some(submission) = submissions.recv().await
     {
-        shared.send_input(Input::Submission(submission, permit));
+        // One input for all that are ready, because each input wakes the state machine's thread.
+        let mut batch = vec![(submission, permit)];
+        while batch.len() < MAX_SUBMISSION_BATCH_COUNT
+            && let Ok(permit) = permits.clone().try_acquire_owned()
+            && let Ok(submission) = submissions.try_recv()
+        {
+            batch.push((submission, permit));
+        }
+        shared.send_input(Input::Submissions(batch));
     }
 }
 

@@ -2,7 +2,6 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    thread,
     time::Instant,
 };
 
@@ -11,9 +10,11 @@ use surge_protocol::{Job, JobClass, JobContext, JobResult};
 
 use crate::metrics::Metrics;
 
-/// Two workers verify several times the link's capacity, and more would only use memory.
-const MAX_SHARED_WORKER_COUNT: usize = 2;
-/// Added to the nice value of the shared workers. On a busy core, packets and blocks then go first.
+/// Workers for the classes other than [`JobClass::Block`]. Two verify several times the link's
+/// capacity. One core needs two as well, or no bundle is relayed while a long job runs.
+pub const SHARED_WORKER_COUNT: usize = 2;
+/// Added to the nice value of the shared workers and the API. On a busy core, packets and blocks
+/// then go first, and clients cannot starve validation.
 #[cfg(target_os = "linux")]
 const SHARED_WORKER_NICE_INCREMENT: i32 = 5;
 
@@ -81,17 +82,16 @@ impl JobQueue {
     }
 }
 
-/// Returns the number of workers for the classes other than [`JobClass::Block`].
-pub fn count_shared_workers() -> usize {
-    thread::available_parallelism()
-        .map_or(1, usize::from)
-        .min(MAX_SHARED_WORKER_COUNT)
-}
-
 /// Lowers the scheduling priority of the calling thread. Only Linux has a nice value per thread.
 pub fn lower_thread_priority() {
     #[cfg(target_os = "linux")]
-    if let Err(error) = rustix::process::nice(SHARED_WORKER_NICE_INCREMENT) {
-        tracing::warn!(%error, "cannot lower the priority of a worker");
+    {
+        use rustix::process::{getpid, getpriority_process, setpriority_process};
+        // Relative to the main thread, because a thread inherits the value of its creator.
+        let result = getpriority_process(Some(getpid()))
+            .and_then(|nice| setpriority_process(None, nice + SHARED_WORKER_NICE_INCREMENT));
+        if let Err(error) = result {
+            tracing::warn!(%error, "cannot lower the priority of a thread");
+        }
     }
 }

@@ -76,7 +76,7 @@ fn node_reaches_the_tip_without_bundles_and_backfills_across_a_restart() {
         Vec::from_iter(
             block
                 .diffs()
-                .flat_map(|diff| diff.transaction_ids().clone()),
+                .flat_map(|diff| diff.transaction_ids().to_vec()),
         )
     };
     assert_eq!(list_ids(&tip), list_ids(&block));

@@ -18,9 +18,10 @@ mod transport;
 mod workers;
 mod world;
 
-use std::{num::NonZeroUsize, thread, time::Duration};
+use std::{iter, num::NonZeroUsize, thread, time::Duration};
 
 use anyhow::Result;
+use parking_lot::Mutex;
 use rayon::prelude::*;
 use surge_consensus::Timestamp;
 
@@ -123,6 +124,23 @@ pub fn simulate(
     })
 }
 
+/// Runs all `hosts` until `end_time`. Each thread starts with the same hosts in every window, whose
+/// state is then still in its CPU's cache, and afterwards takes from the ends of the other groups.
+fn run_hosts(hosts: &mut [Host], end_time: Timestamp) {
+    let group_length = hosts.len().div_ceil(rayon::current_num_threads());
+    let groups = hosts.chunks_mut(group_length);
+    let groups: Vec<_> = groups.map(|group| Mutex::new(group.iter_mut())).collect();
+    groups.par_iter().with_max_len(1).for_each(|_| {
+        let index = rayon::current_thread_index().unwrap_or(0) % groups.len();
+        let own_hosts = iter::from_fn(|| groups[index].lock().next());
+        let other_groups = groups[index + 1..].iter().chain(&groups[..index]);
+        let other_hosts = other_groups.flat_map(|group| iter::from_fn(|| group.lock().next_back()));
+        own_hosts
+            .chain(other_hosts)
+            .for_each(|host| host.run_until(end_time));
+    });
+}
+
 struct Simulator<'a> {
     world: &'a World<'a>,
     now: Timestamp,
@@ -171,10 +189,7 @@ impl<'a> Simulator<'a> {
 
     fn run_window(&mut self, end_time: Timestamp) {
         self.send_load(end_time);
-        self.hosts
-            .par_iter_mut()
-            .with_max_len(MIN_HOSTS_PER_THREAD / 2)
-            .for_each(|host| host.run_until(end_time));
+        run_hosts(&mut self.hosts, end_time);
         self.now = end_time;
         self.api.collect_observations(end_time, &mut self.hosts);
     }

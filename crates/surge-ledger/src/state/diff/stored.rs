@@ -6,7 +6,7 @@ use std::sync::Arc;
 use minicbor::{Decode, Encode};
 use surge_crypto::LatticeHash;
 
-use super::{LedgerDiff, OutputTotals};
+use super::{IndexedSet, LedgerDiff, OutputTotals};
 use crate::{
     Coin, Credential, LedgerState, Output, OutputReference, TransactionError, TransactionId,
 };
@@ -23,7 +23,7 @@ pub struct StoredDiff {
     #[n(2)]
     outputs: Vec<Option<Output>>,
     #[n(3)]
-    spenders: Vec<(OutputReference, u32)>,
+    inputs: Vec<OutputReference>,
     #[n(4)]
     reads: Vec<OutputReference>,
     #[n(5)]
@@ -32,6 +32,8 @@ pub struct StoredDiff {
     hash: LatticeHash,
     #[n(7)]
     stake: BTreeMap<Credential, i64>,
+    #[n(8)]
+    spender_indexes: Vec<u32>,
 }
 
 impl StoredDiff {
@@ -43,13 +45,13 @@ impl StoredDiff {
 
 impl From<&LedgerDiff> for StoredDiff {
     fn from(diff: &LedgerDiff) -> Self {
-        let spenders = diff.spenders.iter();
         Self {
-            transaction_ids: diff.transaction_ids.iter().copied().collect(),
+            transaction_ids: diff.transaction_ids.to_vec(),
             output_ends: diff.output_ends.clone(),
             outputs: diff.outputs.clone(),
-            spenders: spenders.map(|(input, index)| (*input, *index)).collect(),
-            reads: diff.reads.iter().copied().collect(),
+            inputs: diff.inputs.to_vec(),
+            spender_indexes: diff.spender_indexes.clone(),
+            reads: diff.reads.to_vec(),
             fees: diff.fees,
             hash: diff.totals.hash.clone(),
             stake: diff.totals.stake.clone(),
@@ -70,12 +72,13 @@ impl LedgerState {
             output.ok_or(TransactionError::MissingInput(*reference))
         };
         let mut diff = LedgerDiff {
-            transaction_ids: stored.transaction_ids.iter().copied().collect(),
+            transaction_ids: IndexedSet::from_keys(&stored.transaction_ids),
             output_ends: stored.output_ends.clone(),
             outputs: stored.outputs.clone(),
-            spenders: stored.spenders.iter().copied().collect(),
-            spent_outputs: Vec::with_capacity(stored.spenders.len()),
-            reads: stored.reads.iter().copied().collect(),
+            inputs: IndexedSet::from_keys(&stored.inputs),
+            spender_indexes: stored.spender_indexes.clone(),
+            spent_outputs: Vec::with_capacity(stored.inputs.len()),
+            reads: IndexedSet::from_keys(&stored.reads),
             fees: stored.fees,
             totals: OutputTotals {
                 hash: stored.hash.clone(),
@@ -87,7 +90,7 @@ impl LedgerState {
         for reference in &stored.reads {
             resolve_input(reference)?;
         }
-        for (reference, _) in &stored.spenders {
+        for reference in &stored.inputs {
             let is_external = diff.find_output_index(reference).is_none();
             let output = is_external.then(|| resolve_input(reference));
             diff.spent_outputs.push(output.transpose()?);
