@@ -29,7 +29,7 @@ Four hosts on loopback, 42 blocks, postcard and Zstandard level 19:
 | 9,907 | 13,152 B |
 | 16,867 | 19,285 B |
 
-A host saves its whole state by atomic replacement rather than appending to a log. That needs no second format, and the same record serves a merge in mid-run. The cost is that a power loss drops the answers since the last save, and those rows are sent again. So on many hosts, an admission lost in the last seconds before a power loss goes unnoticed unless another host sent it. The takeover around scheduled faults ensures that one does, except when all hosts fail at once.
+A host saves its whole state by atomic replacement rather than appending to a log. That needs no second format, and the same record serves a merge in mid-run. The cost is that a power loss drops the answers since the last save, and those rows are sent again. So on many hosts, an admission lost in the last seconds before a power loss goes unnoticed. `surge bench` and the simulator check those admissions.
 
 ## What failed
 

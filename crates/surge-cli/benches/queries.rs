@@ -1,8 +1,9 @@
 //! Times queries on one node of a devnet, while all of a surge enters at that same node.
 //!
 //! One address holds 100,000 outputs, and every transaction of the surge spends one of them and
-//! returns it. A first phase has no queries, which shows their effect on inclusion. Requests are
-//! open loop: a latency runs from the scheduled time, whatever earlier requests are doing.
+//! returns it. A first phase has no queries, which shows their effect on inclusion and on block
+//! adoption. Requests are open loop: a latency runs from the scheduled time, whatever earlier
+//! requests are doing.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::path::Path;
@@ -11,6 +12,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::Parser;
+use futures_util::TryStreamExt;
 use rand::Rng;
 use reqwest::{Client, RequestBuilder};
 use surge_crypto::ed25519::SecretKey;
@@ -18,9 +20,10 @@ use surge_ledger::{
     Address, BuiltTransaction, LedgerParameters, Output, OutputReference, TransactionBuilder,
     TransactionId, Value,
 };
-use surge_node::api::types::{ActivityReport, NodeStatus, UnspentOutput};
+use surge_node::api::types::{ActivityReport, ChainEvent, NodeStatus, UnspentOutput};
 use surge_testbed::devnet::DevnetManifest;
 use surge_testbed::key_file::{KeyRole, read_signing_key};
+use surge_testbed::{driver::NodeApi, report::Percentiles};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -227,7 +230,34 @@ impl Benchmark {
                 latency.sample_count, latency.p50_ms, latency.p99_ms
             );
         }
+        println!(
+            "  block adoption on this node: {}",
+            self.measure_adoption(max_height).await?
+        );
         Ok(())
+    }
+
+    /// Returns the times from the slot's start to the adoption of the blocks above `start_height`.
+    async fn measure_adoption(&self, start_height: u64) -> Result<Percentiles> {
+        let api = NodeApi::connect(&self.url, None)?;
+        let status = api.get_status().await?;
+        let mut events = std::pin::pin!(api.stream_events().await?);
+        let mut delays_ms = Vec::new();
+        while start_height + (delays_ms.len() as u64) < status.tip.height
+            && let Some(event) = events.try_next().await?
+        {
+            if let ChainEvent::Block(block) = event
+                && block.point.height > start_height
+            {
+                let slot_ms = status.start_time_ms + block.point.slot * status.slot_length_ms;
+                delays_ms.push(
+                    block
+                        .adopted_at_ms
+                        .map(|time_ms| time_ms.saturating_sub(slot_ms) as u32),
+                );
+            }
+        }
+        Ok(delays_ms.into_iter().collect())
     }
 }
 

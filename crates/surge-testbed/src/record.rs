@@ -2,7 +2,7 @@
 //!
 //! [`Client`](crate::client::Client) builds a [`RunRecord`]; the checker and the report read it.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -179,6 +179,8 @@ pub struct NodeRecord {
     pub events: Vec<NodeEvent>,
     /// In order of time, one per [`SAMPLE_INTERVAL`](crate::client::SAMPLE_INTERVAL).
     pub samples: Vec<CounterSample>,
+    /// When the node lacked data of blocks that it had applied. An open period ends at `RunTime::MAX`.
+    pub backfill_periods: Vec<Range<RunTime>>,
     /// Empty in a simulation.
     pub metrics: MetricSeries,
     /// The time from which nothing is known, if the record of the node's host is incomplete.
@@ -224,6 +226,8 @@ pub struct CounterSample {
     pub sent_ip_bytes: u64,
     /// Message bytes received, by `Message::kind`.
     pub received_bytes_by_kind: BTreeMap<String, u64>,
+    /// Message bytes received for blocks that were already applied.
+    pub backfill_bytes: u64,
     pub announced_eb_count: u64,
     /// EBs that met every voting condition before their deadline.
     pub approved_eb_count: u64,

@@ -21,6 +21,7 @@ pub struct Health {
     pub late_count: u64,
     /// Nodes that do not answer or are not synced.
     pub down_node_count: u64,
+    pub backfilling_node_count: u64,
     /// The longest mempool queue of a node.
     pub queued_bytes: u64,
     /// Time since the slot of the oldest tip.
@@ -47,6 +48,7 @@ impl Client {
             let tip_ms = node.view.chain.last().map_or(0, |tip| tip.slot) * self.slot_length_ms;
             let queued_bytes = node.record.metrics.get_last_value(QUEUE_METRIC);
             health.down_node_count += u64::from(!node.view.is_serving());
+            health.backfilling_node_count += u64::from(node.is_backfilling());
             health.queued_bytes = health.queued_bytes.max(queued_bytes as u64);
             health.tip_age_ms = health.tip_age_ms.max(u64::from(now).saturating_sub(tip_ms));
         }

@@ -149,6 +149,11 @@ impl Client {
         self.nodes[node].record.metrics.add_sample(at_ms, values);
     }
 
+    /// Records the number of applied blocks whose data `node` still lacks.
+    pub fn handle_backfill(&mut self, node: usize, now: RunTime, block_count: u64) {
+        self.nodes[node].set_backfilling(now, block_count > 0);
+    }
+
     /// Ends the run at `now`. The record has the scheduled times of the faults.
     pub fn finish(mut self, mode: Mode, start_time_s: u64, now: RunTime) -> RunRecord {
         self.follow_winning_chain();

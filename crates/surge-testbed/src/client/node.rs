@@ -3,6 +3,9 @@
 use super::SubmissionKey;
 use crate::record::{BlockPoint, CounterSample, NodeEvent, NodeEventKind, NodeRecord, RunTime};
 
+/// A backfill that resumes within this time continues the previous period.
+const MAX_BACKFILL_GAP_MS: RunTime = 10_000;
+
 /// A node's state according to its events so far.
 #[derive(Clone, Debug, Default)]
 pub struct NodeView {
@@ -88,6 +91,25 @@ impl ObservedNode {
         self.record.events.push(event);
     }
 
+    pub fn is_backfilling(&self) -> bool {
+        self.record
+            .backfill_periods
+            .last()
+            .is_some_and(|period| period.end == RunTime::MAX)
+    }
+
+    pub fn set_backfilling(&mut self, now: RunTime, is_backfilling: bool) {
+        let periods = &mut self.record.backfill_periods;
+        let recent_period = periods
+            .last_mut()
+            .filter(|period| now.saturating_sub(period.end) <= MAX_BACKFILL_GAP_MS);
+        match recent_period {
+            Some(period) if is_backfilling => period.end = RunTime::MAX,
+            Some(period) => period.end = period.end.min(now),
+            None => periods.extend(is_backfilling.then_some(now..RunTime::MAX)),
+        }
+    }
+
     pub fn restore_samples(&mut self, samples: Vec<CounterSample>) {
         self.record.samples = samples;
         self.process_sample = None;
@@ -114,6 +136,7 @@ impl ObservedNode {
         total.announced_eb_count += get_increase(|sample| sample.announced_eb_count);
         total.approved_eb_count += get_increase(|sample| sample.approved_eb_count);
         total.certified_eb_count += get_increase(|sample| sample.certified_eb_count);
+        total.backfill_bytes += get_increase(|sample| sample.backfill_bytes);
         total.cpu_ms += get_increase(|sample| sample.cpu_ms);
         for (kind, bytes) in sample.received_bytes_by_kind {
             let previous_bytes = previous

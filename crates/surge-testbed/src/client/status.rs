@@ -89,7 +89,7 @@ impl Client {
     }
 
     /// Whether the run is over: every admitted transaction has landed or expired and every
-    /// honest node has confirmed all that landed, or the drain's deadline has passed.
+    /// honest node has confirmed and stored all that landed, or the drain's deadline has passed.
     pub fn is_drained(&self, now: RunTime) -> bool {
         let is_idle = self.requests.is_empty()
             && self
@@ -125,7 +125,9 @@ impl Client {
                 Some(index) == leader || (node.is_observed() && node.is_honest)
             })
             .all(|(_, node)| {
-                node.view.is_serving() && node.view.confirmed_height >= required_height
+                node.view.is_serving()
+                    && !node.is_backfilling()
+                    && node.view.confirmed_height >= required_height
             })
     }
 

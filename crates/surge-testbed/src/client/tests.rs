@@ -282,7 +282,7 @@ fn reduced_history_keeps_a_wrong_position() {
 }
 
 #[test]
-fn convergence_ends_when_the_node_has_the_common_tip() {
+fn convergence_ends_at_the_common_tip_and_backfill_at_the_whole_history() {
     let mut fixture = Fixture::new();
     let (start_ms, end_ms) = (fixture.now, fixture.now + 10_000);
     fixture.client.faults.push(FaultRecord {
@@ -302,8 +302,24 @@ fn convergence_ends_when_the_node_has_the_common_tip() {
             parent_hash: BlockHash::default(),
         },
     );
+    fixture.client.handle_backfill(2, fixture.now, 1);
+    // Of the link's 12.5 MB in 10 s, other traffic takes 7.5 MB and backfill 2.5 MB.
+    for step in 0..2 {
+        let sample = CounterSample {
+            at_ms: fixture.now,
+            received_ip_bytes: step * 10_000_000,
+            received_bytes_by_kind: [("bundle".into(), step * 8_000_000)].into(),
+            backfill_bytes: step * 2_000_000,
+            ..CounterSample::default()
+        };
+        fixture.client.add_sample(2, sample);
+        fixture.advance_time(10_000);
+    }
+    fixture.client.handle_backfill(2, fixture.now, 0);
     let chain = fixture.create_report().chain;
     assert_eq!(chain.max_convergence_s, Some(4.0));
+    assert_eq!(chain.max_backfill_s, Some(24.0));
+    assert_eq!(chain.backfill_spare_link_fraction, Some(0.5));
     assert_eq!(chain.block_adoption_s.max, Some(0.1));
 }
 
@@ -385,5 +401,27 @@ fn time_to_settlement_runs_from_the_order() {
     assert_eq!(
         fixture.create_report().load.order_to_settlement_s.max,
         Some(7.0)
+    );
+}
+
+#[test]
+fn convergence_excludes_a_node_that_another_outage_holds() {
+    use crate::scenario::FaultKind::{Partition, Pause};
+    let mut fixture = Fixture::new();
+    for (kind, node, duration_ms) in [(Partition, 1, 10_000), (Pause, 2, 30_000)] {
+        fixture.client.faults.push(FaultRecord {
+            kind,
+            nodes: vec![node],
+            start_ms: fixture.now,
+            end_ms: fixture.now + duration_ms,
+            skew_ms: 0,
+        });
+    }
+    fixture.add_block(&[0, 1], 1, &[]);
+    fixture.advance_time(40_000);
+    let faults = fixture.create_report().chain.faults;
+    assert_eq!(
+        (faults[0].convergence_s, faults[1].convergence_s),
+        (Some(0.0), None)
     );
 }

@@ -197,9 +197,7 @@ impl NodeApi {
     }
 
     /// Opens the event stream, which first replays the node's whole chain.
-    pub(super) async fn stream_events(
-        &self,
-    ) -> Result<impl Stream<Item = Result<ChainEvent>> + use<>> {
+    pub async fn stream_events(&self) -> Result<impl Stream<Item = Result<ChainEvent>> + use<>> {
         let response = self
             .send_request(self.create_get("/v1/events?from_height=1"))
             .await?;

@@ -86,6 +86,7 @@ pub(super) fn extract_counters(scrape: &Scrape, at_ms: RunTime) -> CounterSample
             ("surge_message_bytes_total", Some("received"), Some(kind)) => {
                 sample.received_bytes_by_kind.insert(kind.into(), count);
             }
+            ("surge_backfill_bytes_total", ..) => sample.backfill_bytes = count,
             ("surge_ebs_announced_total", ..) => sample.announced_eb_count = count,
             ("surge_ebs_approved_total", ..) => sample.approved_eb_count = count,
             ("surge_ebs_certified_total", ..) => sample.certified_eb_count = count,

@@ -47,6 +47,7 @@ enum Input {
     NodeEvent(usize, NodeEvent),
     Sample(usize, CounterSample),
     Metrics(usize, MetricValues),
+    BackfillBlockCount(usize, u64),
     BlockContents(BlockHash, BlockContents),
 }
 
@@ -182,6 +183,7 @@ impl HttpDriver {
             Input::Statuses(query, statuses) => self.client.handle_statuses(now, query, &statuses),
             Input::NodeEvent(node, event) => self.client.handle_node_event(node, event),
             Input::Sample(node, sample) => self.client.add_sample(node, sample),
+            Input::BackfillBlockCount(node, count) => self.client.handle_backfill(node, now, count),
             Input::Metrics(node, values) => self.client.add_metrics(node, now, &values),
             Input::BlockContents(hash, contents) => self.client.add_block_contents(hash, contents),
         }

@@ -50,13 +50,21 @@ impl Observer {
         }
     }
 
-    /// Detects a suspended node, whose event stream stays open.
+    /// Detects a suspended node, whose event stream stays open, and follows its backfill.
     async fn probe_liveness(&self) -> Result<()> {
         let mut previous = NodeEventKind::Reachable;
         loop {
             sleep(PROBE_INTERVAL).await;
             let kind = match self.api.get_status().await {
-                Ok(_) => NodeEventKind::Reachable,
+                Ok(status) => {
+                    self.inputs
+                        .send(Input::BackfillBlockCount(
+                            self.node,
+                            status.backfill_block_count,
+                        ))
+                        .await?;
+                    NodeEventKind::Reachable
+                }
                 Err(_) => NodeEventKind::Unreachable,
             };
             if std::mem::replace(&mut previous, kind) != kind {

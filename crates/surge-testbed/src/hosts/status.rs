@@ -38,6 +38,7 @@ impl HostStatus {
         let cpu_percent = (driver.cpu.get_recent_fraction() * 100.0) as u64;
         let figures = [
             ("down", health.down_node_count, 0),
+            ("backfill", health.backfilling_node_count, 0),
             ("refused", health.refused_count, 0),
             ("invalid", health.invalid_count, 0),
             ("late", health.late_count, 0),

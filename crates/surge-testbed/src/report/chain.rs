@@ -4,7 +4,7 @@ use itertools::Itertools;
 use serde::Serialize;
 
 use super::{
-    Percentiles,
+    Percentiles, backfill,
     statistics::{compute_ratio, convert_to_load_time_s},
 };
 use crate::{
@@ -32,7 +32,10 @@ pub struct ChainFigures {
     pub honest_turnout_fraction: Option<f64>,
     /// `None` without an outage, or if a node never converged.
     pub max_convergence_s: Option<f64>,
+    /// Like `max_convergence_s`, until the history is complete.
     pub max_backfill_s: Option<f64>,
+    /// The share of the otherwise unused downlink that backfill took, after convergence.
+    pub backfill_spare_link_fraction: Option<f64>,
     pub faults: Vec<FaultFigures>,
 }
 
@@ -47,12 +50,15 @@ pub struct FaultFigures {
     pub stake_fraction: f64,
     /// Of the slowest node. `None` if the fault is no outage, or if a node never converged.
     pub convergence_s: Option<f64>,
+    /// Like `convergence_s`, until the history is complete.
+    pub backfill_s: Option<f64>,
 }
 
 /// One node's return after one outage.
 struct Recovery<'a> {
     fault: &'a FaultRecord,
     converged_ms: Option<RunTime>,
+    backfilled_ms: Option<RunTime>,
 }
 
 struct Analysis<'a> {
@@ -85,7 +91,6 @@ impl ChainFigures {
             .map(|sample| sample.announced_eb_count)
             .max()
             .unwrap_or(0);
-        let max_convergence_s = analysis.compute_max_convergence_s(|_| true);
         Self {
             block_count: record.chain.len(),
             block_adoption_s: loaded_blocks
@@ -99,9 +104,11 @@ impl ChainFigures {
                 .unwrap_or(0),
             committed_eb_count: record.chain.iter().map(|block| block.eb_count).sum(),
             honest_turnout_fraction: compute_honest_turnout(plan, record, announced_eb_count),
-            max_convergence_s,
-            // A node applies every block on its way to the tip, so its history is then complete.
-            max_backfill_s: max_convergence_s,
+            max_convergence_s: analysis
+                .compute_max_delay_s(|_| true, |recovery| recovery.converged_ms),
+            max_backfill_s: analysis
+                .compute_max_delay_s(|_| true, |recovery| recovery.backfilled_ms),
+            backfill_spare_link_fraction: analysis.compute_backfill_fraction(),
             faults: record
                 .faults
                 .iter()
@@ -125,19 +132,40 @@ impl Analysis<'_> {
             end_s: convert_to_load_time_s(fault.end_ms),
             nodes: fault.nodes.clone(),
             stake_fraction: stake as f64 / total_stake as f64,
-            convergence_s: self.compute_max_convergence_s(|other| other == fault),
+            convergence_s: self
+                .compute_max_delay_s(|other| other == fault, |recovery| recovery.converged_ms),
+            backfill_s: self
+                .compute_max_delay_s(|other| other == fault, |recovery| recovery.backfilled_ms),
         }
     }
 
-    fn compute_max_convergence_s(&self, is_selected: impl Fn(&FaultRecord) -> bool) -> Option<f64> {
+    /// Returns the longest time from the end of a selected fault until `get_time_ms` of a recovery.
+    fn compute_max_delay_s(
+        &self,
+        is_selected: impl Fn(&FaultRecord) -> bool,
+        get_time_ms: fn(&Recovery) -> Option<RunTime>,
+    ) -> Option<f64> {
         let recoveries = self
             .recoveries
             .iter()
             .flatten()
             .filter(|recovery| is_selected(recovery.fault));
         let delays =
-            recoveries.map(|recovery| Some(recovery.converged_ms? - recovery.fault.end_ms));
+            recoveries.map(|recovery| Some(get_time_ms(recovery)? - recovery.fault.end_ms));
         delays.collect::<Percentiles>().max
+    }
+
+    fn compute_backfill_fraction(&self) -> Option<f64> {
+        let nodes = self.record.nodes.iter().zip(&self.recoveries);
+        let backfills = nodes.flat_map(|(node, recoveries)| {
+            recoveries.iter().filter_map(move |recovery| {
+                Some((
+                    node,
+                    recovery.converged_ms?..recovery.backfilled_ms.unwrap_or(RunTime::MAX),
+                ))
+            })
+        });
+        backfill::compute_spare_link_fraction(backfills, self.plan.scenario.network.link_mbit_s)
     }
 
     /// Returns the time from the start of the block's slot until enough stake had adopted it.
@@ -197,15 +225,30 @@ fn list_recoveries<'a>(
         fault.kind == FaultKind::Partition
             || (fault.kind.is_outage() && fault.nodes.contains(&node))
     };
+    // A node that another outage still holds recovers only when that one ends.
+    let is_in_outage = |time_ms| {
+        record.faults.iter().any(|fault| {
+            fault.kind.is_outage()
+                && fault.nodes.contains(&node)
+                && (fault.start_ms..fault.end_ms).contains(&time_ms)
+        })
+    };
     let faults = record
         .faults
         .iter()
         .filter(affects_node)
-        .filter(|fault| fault.end_ms <= record.end_ms);
+        .filter(|fault| fault.end_ms <= record.end_ms && !is_in_outage(fault.end_ms));
     faults
-        .map(|fault| Recovery {
-            fault,
-            converged_ms: find_convergence_ms(plan, record, node, fault.end_ms),
+        .map(|fault| {
+            let converged_ms = find_convergence_ms(plan, record, node, fault.end_ms);
+            let backfilled_ms = converged_ms
+                .map(|time_ms| backfill::find_completion_ms(&record.nodes[node], time_ms))
+                .filter(|&time_ms| time_ms != RunTime::MAX);
+            Recovery {
+                fault,
+                converged_ms,
+                backfilled_ms,
+            }
         })
         .filter(|recovery| {
             recovery.converged_ms.is_some() || record.nodes[node].truncated_at_ms.is_none()

@@ -1,6 +1,7 @@
 //! Turns a [`RunRecord`] into `report.json`, `transactions.csv`, `report.html` and a terminal
 //! summary. `docs/testbed.md` defines each figure.
 
+mod backfill;
 mod chain;
 mod html;
 mod load;
@@ -114,6 +115,8 @@ impl Report {
         check_threshold!(load.landed_tx_per_s, >= min_landed_tx_per_s);
         check_threshold!(load.within_60_s_fraction, >= min_within_60_s_fraction);
         check_threshold!(load.ranking_block_fraction, >= min_ranking_block_fraction);
+        check_threshold!(chain.backfill_spare_link_fraction, >= min_backfill_spare_link_fraction);
+        check_threshold!(load.unspent_output_growth as f64, >= min_unspent_output_growth);
         misses
     }
 }

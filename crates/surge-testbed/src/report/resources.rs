@@ -15,7 +15,7 @@ use crate::{
 /// Use of the host's CPU from which it, and not the network, limits a run.
 const CPU_LIMIT_FRACTION: f64 = 0.9;
 /// Converts bytes per millisecond to Mb/s.
-const MBIT_S_PER_BYTE_MS: f64 = 0.008;
+pub(super) const MBIT_S_PER_BYTE_MS: f64 = 0.008;
 
 /// What the run cost.
 #[derive(Clone, Debug, Serialize)]

@@ -127,6 +127,15 @@ impl Report {
                 .iter()
                 .map(|fault| ("Fault", describe_fault(fault))),
         );
+        if chain.backfill_spare_link_fraction.is_some() {
+            lines.push((
+                "Backfill",
+                format!(
+                    "{} of the spare link",
+                    format_percent(chain.backfill_spare_link_fraction)
+                ),
+            ));
+        }
         lines
     }
 
@@ -183,8 +192,13 @@ fn describe_fault(fault: &FaultFigures) -> String {
         None if fault.kind.is_outage() => "; did not converge".into(),
         None => String::new(),
     };
+    let backfill = match fault.backfill_s {
+        _ if fault.backfill_s == fault.convergence_s => String::new(),
+        Some(seconds) => format!(", backfilled after {seconds:.1} s"),
+        None => ", did not finish its backfill".into(),
+    };
     format!(
-        "{} of {} of stake (node count {}) from {:.0} s to {:.0} s{recovery}",
+        "{} of {} of stake (node count {}) from {:.0} s to {:.0} s{recovery}{backfill}",
         fault.kind,
         format_percent(Some(fault.stake_fraction)),
         fault.nodes.len(),

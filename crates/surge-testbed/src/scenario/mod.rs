@@ -104,6 +104,8 @@ pub struct Expectations {
     pub min_landed_tx_per_s: Option<f64>,
     pub min_within_60_s_fraction: Option<f64>,
     pub min_ranking_block_fraction: Option<f64>,
+    pub min_backfill_spare_link_fraction: Option<f64>,
+    pub min_unspent_output_growth: Option<f64>,
 }
 
 impl Scenario {

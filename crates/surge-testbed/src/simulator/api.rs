@@ -128,7 +128,11 @@ impl<'a> Api<'a> {
 
     fn handle_observation(&mut self, node: usize, time: Timestamp, observation: Observation) {
         match observation {
-            Observation::Started => self.emit_event(node, time, NodeEventKind::Connected),
+            Observation::Started => {
+                self.client
+                    .handle_backfill(node, self.world.get_run_time(time), 0);
+                self.emit_event(node, time, NodeEventKind::Connected);
+            }
             Observation::Killed => {
                 self.streams[node] = EventStream::default();
                 self.emit_event(node, time, NodeEventKind::Unreachable);
@@ -147,6 +151,10 @@ impl<'a> Api<'a> {
             Observation::SyncChanged(is_synced) => {
                 self.streams[node].is_synced = is_synced;
                 self.emit_event(node, time, NodeEventKind::Sync { is_synced });
+            }
+            Observation::BackfillChanged(block_count) => {
+                self.client
+                    .handle_backfill(node, self.world.get_run_time(time), block_count)
             }
             Observation::Answered(id, answer) => self.handle_answer(time, id, answer),
         }

@@ -31,6 +31,7 @@ pub enum Observation {
     Resumed,
     ChainChanged(Arc<ChainView>),
     SyncChanged(bool),
+    BackfillChanged(u64),
     Answered(SubmissionId, Answer),
 }
 
@@ -161,6 +162,7 @@ impl<'a> Host<'a> {
             announced_eb_count: get_metric("ebs_announced_total"),
             approved_eb_count: get_metric("ebs_approved_total"),
             certified_eb_count: get_metric("ebs_certified_total"),
+            backfill_bytes: get_metric("backfill_bytes_total"),
             ..CounterSample::default()
         })
     }

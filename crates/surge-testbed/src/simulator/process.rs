@@ -229,6 +229,9 @@ impl Host<'_> {
                 self.observations
                     .push((self.now, Observation::ChainChanged(view)));
             }
+            Notification::BackfillChanged { block_count } => self
+                .observations
+                .push((self.now, Observation::BackfillChanged(block_count))),
             Notification::SyncChanged { is_synced } => self
                 .observations
                 .push((self.now, Observation::SyncChanged(is_synced))),
