@@ -231,6 +231,8 @@ pub struct CounterSample {
     pub announced_eb_count: u64,
     /// EBs that met every voting condition before their deadline.
     pub approved_eb_count: u64,
+    /// Abstentions, except from invalid, equivocated and abandoned EBs.
+    pub missed_eb_count: u64,
     pub certified_eb_count: u64,
     /// Zero in a simulation.
     pub cpu_ms: u64,

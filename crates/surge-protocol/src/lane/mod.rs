@@ -295,6 +295,14 @@ impl Lane {
                 self.approved_count,
             ),
             Metric::new(
+                "ebs_missed_total",
+                "Abstentions, except from invalid, equivocated and abandoned EBs",
+                (self.abstention_counts.iter())
+                    .filter(|(reason, _)| !reason.is_caused_by_producer())
+                    .map(|(_, count)| count)
+                    .sum(),
+            ),
+            Metric::new(
                 "ebs_certified_total",
                 "EB certificates received",
                 self.certified_count,

@@ -55,6 +55,17 @@ pub(super) enum Abstention {
     DeadlinePassed,
 }
 
+impl Abstention {
+    /// Returns whether no pool could have voted, so that the EB says nothing about turnout.
+    pub fn is_caused_by_producer(self) -> bool {
+        use Abstention::*;
+        matches!(
+            self,
+            Equivocation | InvalidEb | NotOnLiveBranch | OverBranchBudget
+        )
+    }
+}
+
 /// What the node knows about one EB when it decides its vote.
 #[derive(Clone, Copy, Debug)]
 struct Conditions {

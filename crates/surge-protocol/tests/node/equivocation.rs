@@ -4,6 +4,7 @@ use surge_consensus::{testing::*, *};
 use surge_protocol::{
     PeerId,
     chain::{ChainMessage, ChainPoint},
+    votes::VoteMessage,
 };
 
 use crate::harness::{Harness, get_announcement_id};
@@ -107,12 +108,7 @@ fn first_two_recent_headers_from_responses_are_flooded() {
 
 #[test]
 fn node_votes_on_a_chain_through_the_third_header_of_an_election() {
-    let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
-        (
-            genesis.lane.vote_deadline_ms,
-            genesis.lane.min_commit_age_ms,
-        ) = (60_000, 60_000)
-    });
+    let mut harness = Harness::new(ChainRule::Pipelined);
     let rivals = [0..1, 1..2, 2..3]
         .map(|funds| harness.forge_announcement(&harness.create_endorser_block(funds), None));
     rivals.iter().for_each(|block| harness.send_block(block));
@@ -129,6 +125,12 @@ fn node_votes_on_a_chain_through_the_third_header_of_an_election() {
     };
     let child = harness.forge_block(&parent, content);
     harness.send_block(&child);
+    let subject = VoteSubject::EndorserBlock(get_announcement_id(&rivals[2]));
+    let certificate = network.create_certificate(&parent.praos.context().committee, subject, 0..3);
+    harness.send_message(VoteMessage::Certificate {
+        subject,
+        certificate,
+    });
     harness.run_for_ms(5_000);
     assert_eq!(harness.get_tip().hash, child.header.hash());
     assert_eq!(harness.list_voted_ids(), [get_announcement_id(&child)]);

@@ -135,6 +135,7 @@ impl ObservedNode {
         total.sent_ip_bytes += get_increase(|sample| sample.sent_ip_bytes);
         total.announced_eb_count += get_increase(|sample| sample.announced_eb_count);
         total.approved_eb_count += get_increase(|sample| sample.approved_eb_count);
+        total.missed_eb_count += get_increase(|sample| sample.missed_eb_count);
         total.certified_eb_count += get_increase(|sample| sample.certified_eb_count);
         total.backfill_bytes += get_increase(|sample| sample.backfill_bytes);
         total.cpu_ms += get_increase(|sample| sample.cpu_ms);

@@ -28,7 +28,7 @@ pub struct ChainFigures {
     pub announced_eb_count: u64,
     pub certified_eb_count: u64,
     pub committed_eb_count: u32,
-    /// The share of honest stake that was ready to vote in time, averaged over all announced EBs.
+    /// The share of honest online stake that was ready to vote in time, averaged over live EBs.
     pub honest_turnout_fraction: Option<f64>,
     /// `None` without an outage, or if a node never converged.
     pub max_convergence_s: Option<f64>,
@@ -103,7 +103,7 @@ impl ChainFigures {
                 .max()
                 .unwrap_or(0),
             committed_eb_count: record.chain.iter().map(|block| block.eb_count).sum(),
-            honest_turnout_fraction: compute_honest_turnout(plan, record, announced_eb_count),
+            honest_turnout_fraction: compute_honest_turnout(plan, record),
             max_convergence_s: analysis
                 .compute_max_delay_s(|_| true, |recovery| recovery.converged_ms),
             max_backfill_s: analysis
@@ -301,14 +301,14 @@ fn compute_orphaned_fraction(record: &RunRecord) -> Option<f64> {
 }
 
 /// Certificates cannot show the turnout, because nodes stop gathering votes at the quorum.
-fn compute_honest_turnout(plan: &NetworkPlan, record: &RunRecord, eb_count: u64) -> Option<f64> {
-    let (mut approving_stake, mut honest_stake) = (0.0, 0.0);
+fn compute_honest_turnout(plan: &NetworkPlan, record: &RunRecord) -> Option<f64> {
+    let (mut approving_stake, mut eligible_stake) = (0.0, 0.0);
     for node in (0..record.nodes.len()).filter(|&node| is_honest(&record.faults, node)) {
         if let Some(sample) = record.nodes[node].samples.last() {
             let stake = plan.nodes[node].stake as f64;
             approving_stake += stake * sample.approved_eb_count as f64;
-            honest_stake += stake;
+            eligible_stake += stake * (sample.approved_eb_count + sample.missed_eb_count) as f64;
         }
     }
-    compute_ratio(approving_stake, honest_stake * eb_count as f64)
+    compute_ratio(approving_stake, eligible_stake)
 }

@@ -161,6 +161,7 @@ impl<'a> Host<'a> {
             received_bytes_by_kind: bytes_by_kind.collect(),
             announced_eb_count: get_metric("ebs_announced_total"),
             approved_eb_count: get_metric("ebs_approved_total"),
+            missed_eb_count: get_metric("ebs_missed_total"),
             certified_eb_count: get_metric("ebs_certified_total"),
             backfill_bytes: get_metric("backfill_bytes_total"),
             ..CounterSample::default()

@@ -53,9 +53,9 @@ fn turnout_counts_honest_stake_beyond_the_quorum() {
     let late_pool = describe_fault("clock_skew", 9..10, 0..200) + "skew_ms = 2500";
     let lazy_pools = describe_fault("withhold_votes", 8..10, 0..200);
     for (faults, expected) in [
-        (String::new(), 0.91..=1.0),
-        (lazy_pools, 0.91..=1.0),
-        (late_pool, 0.75..=0.9),
+        (String::new(), 0.95..=1.0),
+        (lazy_pools, 0.95..=1.0),
+        (late_pool, 0.85..=0.92),
     ] {
         let run = Run::new(&(describe_surge(10, 60) + &faults));
         let turnout = run.report.chain.honest_turnout_fraction.unwrap();

@@ -39,3 +39,33 @@ fn cip164_resends_the_expired_bundles_of_a_skipped_eb() {
         empty.len()
     );
 }
+
+#[test]
+fn node_many_epochs_behind_catches_up_when_epochs_are_shortest() {
+    let text = format!(
+        "epoch_length_slots = 75\n{}{}",
+        describe_surge(5, 30),
+        describe_fault("wipe_disk", 4..5, 10..600)
+    );
+    let run = Run::new(&text);
+    assert!(run.report.chain.max_convergence_s.unwrap() <= 60.0);
+    assert!(run.count_confirmations(4, 600..660) > 0);
+}
+
+#[test]
+fn cip164_block_that_commits_under_saturation_also_announces() {
+    let run = Run::new(&format!(
+        "rule = \"cip164\"\nmin_commit_age_ms = 7000\nmax_eb_bytes = 200000\n{}",
+        describe_surge(4, 150)
+    ));
+    let committing = Vec::from_iter(
+        run.iter_blocks(30..150)
+            .filter(|block| !block.endorser_blocks.is_empty()),
+    );
+    assert!(!committing.is_empty());
+    assert!(
+        committing
+            .iter()
+            .all(|block| block.header.proposal.is_some())
+    );
+}

@@ -21,8 +21,9 @@ fn node_fetches_a_certified_10_mb_eb_that_it_never_saw() {
         .iter_blocks(0..150)
         .flat_map(|block| &block.endorser_blocks);
     assert!(committed_ebs.any(|eb| eb.announcement.proposal.eb.bundle_bytes >= 10_000_000));
-    let convergence_s = run.report.chain.max_convergence_s.unwrap();
-    assert!((8.0..=60.0).contains(&convergence_s), "{convergence_s}");
+    assert!(run.report.chain.max_convergence_s.unwrap() <= 60.0);
+    let backfill_s = run.report.chain.max_backfill_s.unwrap();
+    assert!((8.0..=60.0).contains(&backfill_s), "{backfill_s}");
     run.assert_all_landed();
 }
 
