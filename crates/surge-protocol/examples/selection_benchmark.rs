@@ -8,10 +8,17 @@ use surge_consensus::{ChainRule, testing::TestNetwork};
 use surge_ledger::{BatchContext, Lane, LedgerState};
 use surge_protocol::{BranchView, ChainView, Effects, NodeSettings, mempool::Mempool};
 
+/// The allocator of the `surge` binary.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Unconfirmed EBs under the producer's state, and the transactions in each: two minutes of a surge.
 const LAYER_COUNT: usize = 30;
 const LAYER_TRANSACTION_COUNT: usize = 8_000;
-const REPEAT_COUNT: usize = 9;
+/// Transactions of 500 B in a full mempool, and in a full bundle.
+const POOL_TRANSACTION_COUNT: usize = 192_000;
+const BUNDLE_TRANSACTION_COUNT: usize = 32;
+const REPEAT_COUNT: usize = 31;
 
 fn create_layered_ledger(network: &TestNetwork) -> LedgerState {
     let context = BatchContext {
@@ -52,14 +59,9 @@ fn create_mempool(effects: &mut Effects, network: &TestNetwork) -> Mempool {
     )
 }
 
-fn time_selection(
-    network: &TestNetwork,
-    mempool: &Mempool,
-    pending: &BranchView,
-    available_bytes: u64,
-) {
+fn time_selection(network: &TestNetwork, mempool: &Mempool, pending: &BranchView) {
     let (config, context) = (&network.config, network.genesis_block.praos.context());
-    let mut selected_count = 0;
+    let (mut selected_count, mut read_count) = (0, 0);
     let mut durations = [(); REPEAT_COUNT].map(|()| {
         let start = Instant::now();
         let snapshot = mempool.get_snapshot();
@@ -77,41 +79,49 @@ fn time_selection(
             context,
             1,
             pending,
-            available_bytes,
+            context.parameters.budget_depth_bytes,
             &HashSet::new(),
         );
         selected_count = data.map_or(0, |data| data.manifest.count_transactions());
+        read_count = snapshot.read_count();
         start.elapsed()
     });
     durations.sort();
     let (minimum, median) = (durations[0], durations[REPEAT_COUNT / 2]);
-    println!("  EB of {selected_count} transactions: minimum {minimum:.1?}, median {median:.1?}");
+    println!(
+        "  EB of {selected_count} transactions, {read_count} read: minimum {minimum:.1?}, median {median:.1?}"
+    );
 }
 
 fn main() {
     let network = TestNetwork::with_genesis(ChainRule::Pipelined, &[1], |genesis| {
         genesis.ledger.outputs[0].count = 1;
-        genesis.ledger.outputs = vec![genesis.ledger.outputs[0].clone(); 420_000];
+        genesis.ledger.outputs = vec![
+            genesis.ledger.outputs[0].clone();
+            LAYER_COUNT * LAYER_TRANSACTION_COUNT + POOL_TRANSACTION_COUNT
+        ];
     });
     let pending = BranchView::new(&create_layered_ledger(&network), Vec::new());
     let mut effects = Effects::new(network.config.start_time, [0; 32]);
-    let mut mempool = create_mempool(&mut effects, &network);
-    let mut fund_indexes = LAYER_COUNT * LAYER_TRANSACTION_COUNT..;
-    let mut bundle_bytes = 0;
-    for megabytes in [14, 96] {
-        while bundle_bytes < megabytes * 1_000_000 {
-            let indexes: Vec<_> = fund_indexes.by_ref().take(29).collect();
-            let payments = indexes.iter().map(|index| network.create_payment(*index));
-            let rivals = indexes[..3]
-                .iter()
-                .map(|index| network.sign_transaction(network.begin_payment(*index).pad_to(501)));
-            let bundle = network.create_bundle(0, &payments.chain(rivals).collect::<Vec<_>>());
-            bundle_bytes += bundle.bundle.size();
-            mempool.add_bundle(&mut effects, bundle);
+    let first_fund_index = LAYER_COUNT * LAYER_TRANSACTION_COUNT;
+    let [conflicting, valid] = [(0, 1), (first_fund_index, 2)].map(|(start, half_count)| {
+        let indexes = start..start + half_count * POOL_TRANSACTION_COUNT / 2;
+        Vec::from_iter(indexes.map(|index| network.create_payment(index)))
+    });
+    for (megabytes, conflict_count) in [(3, 3), (14, 3), (96, 3), (96, 16), (48, 30)] {
+        let mut mempool = create_mempool(&mut effects, &network);
+        let parts = valid
+            .chunks(BUNDLE_TRANSACTION_COUNT - conflict_count)
+            .zip(conflicting.chunks(conflict_count));
+        for (valid, conflicting) in parts.take(megabytes * 2_000 / BUNDLE_TRANSACTION_COUNT) {
+            mempool.add_bundle(
+                &mut effects,
+                network.create_bundle(0, &[valid, conflicting].concat()),
+            );
         }
-        println!("{megabytes} MB of bundles, with a rival for a tenth of the transactions");
-        for available_bytes in [4_400_000, 12_000_000] {
-            time_selection(&network, &mempool, &pending, available_bytes);
-        }
+        println!(
+            "{megabytes} MB, {conflict_count} of {BUNDLE_TRANSACTION_COUNT} transactions in conflict with an earlier EB"
+        );
+        time_selection(&network, &mempool, &pending);
     }
 }

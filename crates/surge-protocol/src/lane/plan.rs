@@ -1,5 +1,8 @@
 //! Chooses the branch that a producer builds on, and what its next block commits.
 
+#[cfg(test)]
+mod tests;
+
 use std::{sync::Arc, time::Duration};
 
 use surge_consensus::{
@@ -8,7 +11,7 @@ use surge_consensus::{
 };
 use surge_ledger::Slot;
 
-use super::{Lane, graph::PendingEb};
+use super::{Lane, graph::PendingEb, voting::VoteState};
 use crate::mempool::MAX_EB_TRANSACTIONS;
 
 /// Time from an EB that is not full to the next. Each EB costs one vote of every pool.
@@ -224,8 +227,21 @@ impl Lane {
     fn is_successor_due(&self, parent: &PendingEb, slot: Slot) -> bool {
         let is_full =
             |eb: &Arc<ValidatedEb>| eb.diff.transaction_ids().len() >= MAX_EB_TRANSACTIONS;
-        parent.time + ANNOUNCEMENT_SPACING <= self.config.get_slot_start(slot)
-            || parent.validated().is_some_and(is_full)
+        let time = self.config.get_slot_start(slot);
+        parent.time + ANNOUNCEMENT_SPACING <= time
+            || parent.validated().is_some_and(is_full) && !self.is_quorum_lost(time)
+    }
+
+    /// Returns whether an EB with this node's vote has failed since the last certified one. Draining
+    /// a backlog quickly would then only make every node validate it again and again.
+    fn is_quorum_lost(&self, now: Timestamp) -> bool {
+        let has_failed = |entry: &PendingEb| {
+            entry.vote == VoteState::Voted && entry.has_missed_quorum(&self.config, now)
+        };
+        (self.graph.entries.values())
+            .filter(|entry| entry.certificate.is_some() || has_failed(entry))
+            .max_by_key(|entry| entry.slot)
+            .is_some_and(has_failed)
     }
 
     /// Returns the certified EB outside `branch` whose uncommitted ancestry holds the most data

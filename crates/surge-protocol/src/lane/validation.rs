@@ -134,7 +134,7 @@ impl Lane {
                 // Blocks that were confirmed while the job ran appear only in the older view.
                 entry.conflicting_block = find_conflicting_block(entry, &view);
                 update_conflict(entry, &self.view);
-                if let Some(reason) = data.and_then(|data| self.charge_budgets(id, &data)) {
+                if let Some(reason) = self.charge_budgets(id, data.as_deref()) {
                     self.graph
                         .entries
                         .entry(id)
@@ -236,13 +236,14 @@ impl Lane {
     }
 
     /// Charges a validated EB to the byte budgets. Returns the one that it exceeds, if any.
-    fn charge_budgets(&mut self, id: AnnouncementId, data: &EbData) -> Option<Abstention> {
+    /// Without `data`, the EB is certified and counts only toward the burst limit of later ones.
+    fn charge_budgets(&mut self, id: AnnouncementId, data: Option<&EbData>) -> Option<Abstention> {
         let (config, entry) = (&self.config, self.graph.entries.get(&id)?);
         let parent_id = entry.announcement.parent;
         let parent_state = self.get_budget_state(parent_id);
         let paid = self.graph.collect_paid_bundles(entry);
         if parent_state.is_none() && parent_id.is_some()
-            || !entry.is_within_budget(config, data, parent_state, &paid)
+            || data.is_some_and(|data| !entry.is_within_budget(config, data, parent_state, &paid))
         {
             return Some(Abstention::OverBranchBudget);
         }
@@ -254,20 +255,17 @@ impl Lane {
         let queue = parent
             .map(|parent| parent.link_queue.clone())
             .unwrap_or_default();
+        let manifest = &entry.validated()?.manifest;
         let is_paid = |hash: &_| paid.contains(hash);
-        let queue =
-            self.traffic
-                .extend_queue(config, parameters, queue, slot, &data.manifest, is_paid);
+        let queue = self
+            .traffic
+            .extend_queue(config, parameters, queue, slot, manifest, is_paid);
         // A late announcement that nobody votes for must not delay other branches.
         let is_ignored = entry.vote != VoteState::Undecided && entry.certificate.is_none();
         let abstention =
             if queue.compute_backlog(config, parameters, slot) > parameters.budget_burst_bytes {
                 Some(Abstention::OverBurstLimit)
-            } else if is_ignored
-                || self
-                    .traffic
-                    .try_charge(config, parameters, slot, &data.manifest)
-            {
+            } else if is_ignored || self.traffic.try_charge(config, parameters, slot, manifest) {
                 None
             } else {
                 Some(Abstention::OverTrafficBudget)

@@ -57,6 +57,20 @@ fn split_votes_lazy_voters_and_late_nodes_agree_on_one_eb() {
 }
 
 #[test]
+fn backlog_that_diffused_during_equivocation_is_endorsed_beyond_the_burst_limit() {
+    let budget = "budget_rate_bytes_s = 30000\nbudget_burst_bytes = 150000\n";
+    let run = Run::new(
+        &(budget.to_owned() + &describe_surge(5, 90) + &describe_fault("equivocate", 0..5, 20..45)),
+    );
+    run.assert_counted("eb_abstentions_total", Some("equivocation"));
+    assert!(
+        run.iter_ebs(20..90)
+            .any(|eb| eb.announcement.proposal.eb.bundle_bytes > 450_000)
+    );
+    run.assert_all_landed();
+}
+
+#[test]
 fn forging_continues_while_mempools_conflict_with_certified_ebs() {
     let load = "
         [load]

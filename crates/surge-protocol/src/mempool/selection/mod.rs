@@ -17,7 +17,7 @@ use crate::BranchView;
 const BACKLOG_BLOCK_COUNT: u64 = 3;
 /// Most transactions that a producer puts into one EB under `pipelined`. It bounds the time to
 /// forge and to validate; a larger backlog goes into consecutive follow-ups.
-pub const MAX_EB_TRANSACTIONS: usize = 10_000;
+pub const MAX_EB_TRANSACTIONS: usize = 8_000;
 /// Most transactions that one selection tries, which bounds the time to forge.
 const MAX_ATTEMPTS: usize = 60_000;
 

@@ -1,0 +1,91 @@
+use surge_consensus::{
+    ChainRule, VoteSubject,
+    testing::{BlockContent, TestNetwork, create_proposal},
+};
+
+use super::*;
+use crate::{ChainView, Effects};
+
+/// A lane that receives announcements, but never their data.
+struct Fixture {
+    network: TestNetwork,
+    effects: Effects,
+    lane: Lane,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let network = TestNetwork::with_genesis(ChainRule::Pipelined, &[1], |_| {});
+        let now = network.config.start_time;
+        let view = ChainView {
+            confirmed: network.genesis_block.clone(),
+            unconfirmed: Vec::new(),
+        };
+        Self {
+            lane: Lane::new(network.config.clone(), Arc::new(view), now),
+            effects: Effects::new(now, [0; 32]),
+            network,
+        }
+    }
+
+    fn announce_eb(&mut self, eb_tip: Option<AnnouncementId>) -> AnnouncementId {
+        let Self {
+            network,
+            effects,
+            lane,
+        } = self;
+        let data = network.create_endorser_block(0, &[network.create_payment(0)]);
+        let content = BlockContent {
+            proposal: Some(create_proposal(&data)),
+            eb_tip,
+            ..BlockContent::default()
+        };
+        let mut view = ChainView::clone(&lane.view);
+        let block = network.extend_chain(view.tip(), content);
+        effects.now = network.config.get_slot_start(block.slot);
+        lane.handle_header(effects, block.get_anchor(&block.hash).unwrap().clone());
+        let id = AnnouncementId(block.hash.0);
+        view.unconfirmed.push(block);
+        lane.set_chain(effects, Arc::new(view));
+        id
+    }
+
+    fn certify_eb(&mut self, id: AnnouncementId) {
+        let committee = &self.network.genesis_block.praos.context().committee;
+        let certificate =
+            self.network
+                .create_certificate(committee, VoteSubject::EndorserBlock(id), 0..1);
+        self.lane
+            .handle_certificate(&mut self.effects, id, certificate, committee.total_stake());
+    }
+
+    fn plan_eb_tip(&self, delay: Duration) -> Option<AnnouncementId> {
+        let (config, now) = (&self.network.config, self.effects.now + delay);
+        self.lane
+            .plan_block(now, &config.initial_parameters, config.get_slot(now))
+            .eb_tip
+    }
+}
+
+#[test]
+fn block_waits_for_a_new_eb_until_the_timeout_and_only_while_the_lane_certifies() {
+    let mut fixture = Fixture::new();
+    let parent = fixture.announce_eb(None);
+    let child = fixture.announce_eb(Some(parent));
+    assert_eq!(fixture.plan_eb_tip(Duration::from_secs(1)), None);
+    fixture.certify_eb(parent);
+    assert_eq!(fixture.plan_eb_tip(Duration::from_secs(1)), Some(child));
+    assert_eq!(fixture.plan_eb_tip(VALIDATION_TIMEOUT), Some(parent));
+}
+
+#[test]
+fn quorum_is_lost_from_a_failed_vote_until_a_newer_certificate() {
+    let mut fixture = Fixture::new();
+    let [first, second] = [None, None].map(|eb_tip| fixture.announce_eb(eb_tip));
+    let now = fixture.effects.now + Duration::from_secs(20);
+    assert!(!fixture.lane.is_quorum_lost(now));
+    fixture.lane.record_decision(first, None);
+    assert!(fixture.lane.is_quorum_lost(now));
+    fixture.certify_eb(second);
+    assert!(!fixture.lane.is_quorum_lost(now));
+}
