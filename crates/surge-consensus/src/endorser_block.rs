@@ -4,11 +4,10 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use minicbor::{Decode, Encode};
 use surge_crypto::Hash32;
 use surge_ledger::{
-    BatchContext, Epoch, Lane, LedgerDiff, LedgerState, Slot, StoredDiff, TransactionError,
-    TransactionId, VerifiedTransaction, WriteSetError, WriteSetSegment, hash_write_set,
+    BatchContext, Epoch, Lane, LedgerDiff, LedgerState, Slot, TransactionError, TransactionId,
+    VerifiedTransaction, WriteSetError, WriteSetSegment, hash_write_set,
 };
 
 use crate::format::saturate_size;
@@ -228,30 +227,6 @@ pub struct ValidatedEb {
     pub diff: Arc<LedgerDiff>,
     /// The declaration, slot and parameter epoch for which the result holds.
     pub scope: (EbReference, Slot, Epoch),
-}
-
-/// The form in which a node stores a [`ValidatedEb`], so that a restart need not validate it again.
-#[derive(Clone, Debug, Encode, Decode)]
-pub struct StoredEb {
-    /// The endorser block.
-    #[n(0)]
-    pub manifest: Manifest,
-    /// Its net change to the ledger.
-    #[n(1)]
-    pub diff: StoredDiff,
-    /// The declaration, slot and parameter epoch for which the result holds.
-    #[n(2)]
-    pub scope: (EbReference, Slot, Epoch),
-}
-
-impl From<&ValidatedEb> for StoredEb {
-    fn from(eb: &ValidatedEb) -> Self {
-        Self {
-            manifest: eb.manifest.clone(),
-            diff: eb.diff.as_ref().into(),
-            scope: eb.scope,
-        }
-    }
 }
 
 /// Validates every selected transaction of `data` in order on `ledger`.

@@ -28,7 +28,7 @@ pub use address::{Address, AddressError, Credential, RewardAddress};
 pub use builder::{BuildError, BuiltTransaction, TransactionBuilder, UnsignedTransaction};
 pub use error::{StakeError, StateError, TransactionError, UnsupportedFeature};
 pub use genesis::{GenesisOutput, GenesisPool, LedgerGenesis};
-pub use output::{Datum, Output};
+pub use output::{Datum, EncodedOutput, Output};
 pub use pallas_primitives::Metadatum;
 pub use parameters::{LedgerParameters, TEST_NETWORK_ID};
 pub use script::{NativeScript, ScriptExpression};
@@ -38,7 +38,7 @@ pub use stake::{
 };
 pub use state::{
     BatchContext, IndexedSet, Lane, LedgerBatch, LedgerDiff, LedgerState, LedgerSummary,
-    StoredDiff, TransactionIdSet,
+    TransactionIdSet,
 };
 pub use transaction::{
     MAX_TRANSACTION_BYTES, VerifiedTransaction, compute_transaction_id, restore_transaction,

@@ -41,6 +41,39 @@ impl Datum<'_> {
 #[derive(Clone)]
 pub struct Output(ThinArc<Layout, u8>);
 
+/// The CBOR of a valid output, borrowed from a ledger state or a diff.
+#[derive(Clone, Copy, Debug)]
+pub struct EncodedOutput<'a>(pub(crate) &'a [u8]);
+
+impl EncodedOutput<'_> {
+    /// Copies the output and locates its parts, without validating them again.
+    pub fn to_output(self) -> Output {
+        Output::locate_parts(self.0).expect("the bytes are those of a valid output")
+    }
+
+    /// Returns false only if the output's address does not have `credential`. It decodes nothing.
+    pub fn may_have_credential(self, credential: &Credential) -> bool {
+        let (Credential::Key(hash) | Credential::Script(hash)) = credential;
+        self.0.array_windows().any(|window| *window == hash.0)
+    }
+}
+
+impl<'a> From<&'a Output> for EncodedOutput<'a> {
+    fn from(output: &'a Output) -> Self {
+        Self(output.bytes())
+    }
+}
+
+impl<C> Encode<C> for EncodedOutput<'_> {
+    fn encode<W: minicbor::encode::Write>(
+        &self,
+        encoder: &mut Encoder<W>,
+        context: &mut C,
+    ) -> Result<(), minicbor::encode::Error<W::Error>> {
+        Raw(self.0).encode(encoder, context)
+    }
+}
+
 /// Where the parts of an output lie in its encoding. An absent part has an empty span.
 #[derive(Default)]
 struct Layout {
@@ -97,7 +130,6 @@ impl Layout {
                 }
                 (fields.decode(0)?, fields.require(1)?)
             };
-        address::check_payment_address(address)?;
         layout.address = Span::locate(bytes, address);
         layout.parse_value(bytes, value)?;
         Ok(layout)
@@ -108,7 +140,6 @@ impl Layout {
         if matches!(cbor::get_type(value)?, Type::Array | Type::ArrayIndef) {
             let fields = Fields::<2>::from_array("value", value)?;
             let assets = fields.require(1)?;
-            value::check_assets::<u64>(assets)?;
             self.coin = fields.decode(0)?;
             self.assets = Span::locate(output, assets);
         } else {
@@ -123,7 +154,6 @@ impl Layout {
             DATUM_HASH_VARIANT => parse_datum_hash(fields.require(1)?)?,
             INLINE_DATUM_VARIANT => {
                 let datum = cbor::unwrap_embedded(fields.require(1)?)?;
-                cbor::check_datum(datum)?;
                 self.is_datum_inline = true;
                 datum
             }
@@ -148,9 +178,7 @@ fn parse_reference_script(item: &[u8]) -> Result<&[u8], TransactionError> {
     if fields.decode::<u8>(0)? != NATIVE_LANGUAGE {
         return Err(UnsupportedFeature::Plutus.into());
     }
-    let script = fields.require(1)?;
-    NativeScript::from_bytes(script)?;
-    Ok(script)
+    Ok(fields.require(1)?)
 }
 
 impl Output {
@@ -194,6 +222,22 @@ impl Output {
 
     /// Validates and copies the CBOR of an output, in the array or the map format.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, TransactionError> {
+        let output = Self::locate_parts(bytes)?;
+        if let Some(Datum::Inline(datum)) = output.datum() {
+            cbor::check_datum(datum)?;
+        }
+        if let Some(script) = output.reference_script() {
+            NativeScript::from_bytes(script)?;
+        }
+        address::check_payment_address(output.address_bytes())?;
+        let assets = output.get_part(output.layout().assets);
+        if !assets.is_empty() {
+            value::check_assets::<u64>(assets)?;
+        }
+        Ok(output)
+    }
+
+    fn locate_parts(bytes: &[u8]) -> Result<Self, TransactionError> {
         Ok(Self(ThinArc::from_header_and_slice(
             Layout::parse(bytes)?,
             bytes,

@@ -23,8 +23,6 @@ pub mod cost {
     pub const APPLY_TRANSACTION: Duration = Duration::from_micros(10);
     /// Committing a validated transaction. Its inputs are rarely looked up again.
     pub const COMMIT_TRANSACTION: Duration = Duration::from_nanos(300);
-    /// Rebuilding the effect of a transaction from a stored diff.
-    pub const RESTORE_TRANSACTION: Duration = Duration::from_micros(3);
     /// Expanding, hashing and applying one transaction of a write set.
     pub const APPLY_WRITES: Duration = Duration::from_micros(15);
     /// Computing a write set segment from stored bundles.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use surge_consensus::{
     AnnouncementId, AppliedBlock, BlockBody, BlockHash, Bundle, BundleHash, CheckpointCertificate,
-    EbHash, Header, Height, Manifest, StoredEb, ValidatedEb, VerifiedBundle,
+    EbHash, Header, Height, Manifest, ValidatedEb, VerifiedBundle,
 };
 use surge_crypto::Hash32;
 use surge_ledger::{Coin, Slot, TransactionId, restore_transaction};
@@ -275,7 +275,7 @@ pub struct RecoveredState {
     /// Every [`Record::Header`] above `confirmed`, by height.
     pub headers: Vec<Header>,
     /// Every readable [`Record::CommittedEb`] above `confirmed`.
-    pub committed_ebs: BTreeMap<AnnouncementId, Arc<StoredEb>>,
+    pub committed_ebs: BTreeMap<AnnouncementId, Arc<ValidatedEb>>,
     /// Admissions that are neither confirmed nor finally expired.
     pub admissions: Vec<Admission>,
     pub justified: Option<CheckpointCertificate>,

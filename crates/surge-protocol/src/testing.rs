@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
-use surge_consensus::{AnnouncementId, CheckpointCertificate, Header, Height, StoredEb};
+use surge_consensus::{AnnouncementId, CheckpointCertificate, Header, Height, ValidatedEb};
 use surge_ledger::TransactionId;
 
 use crate::{
@@ -15,7 +15,7 @@ use crate::{
 pub struct MemoryStore {
     pub objects: BTreeMap<ObjectKey, Object>,
     pub headers: Vec<Header>,
-    pub committed_ebs: BTreeMap<AnnouncementId, Arc<StoredEb>>,
+    pub committed_ebs: BTreeMap<AnnouncementId, Arc<ValidatedEb>>,
     pub backfill_heights: Range<Height>,
     pub confirmed_blocks: BTreeMap<Height, ConfirmedBlock>,
     pub locations: BTreeMap<TransactionId, TransactionLocation>,
@@ -31,9 +31,7 @@ impl MemoryStore {
             match record {
                 Record::Object { object, .. } => _ = self.objects.insert(object.key(), object),
                 Record::Header(header) => self.headers.push(header),
-                Record::CommittedEb { id, eb, .. } => {
-                    _ = self.committed_ebs.insert(id, Arc::new(eb.as_ref().into()))
-                }
+                Record::CommittedEb { id, eb, .. } => _ = self.committed_ebs.insert(id, eb),
                 Record::Admission(admission) => _ = self.admissions.insert(admission.id, admission),
                 Record::BackfillHeights(heights) => self.backfill_heights = heights,
                 Record::Justified(proof) => self.justified = Some(proof),

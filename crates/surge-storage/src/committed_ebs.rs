@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
-use surge_consensus::{AnnouncementId, Height, StoredEb, ValidatedEb};
+use surge_consensus::{AnnouncementId, Height, ValidatedEb};
 
 use crate::error::Result;
 use crate::frame::{read_frame, write_frame};
@@ -58,13 +58,12 @@ impl CommittedEbFiles {
     }
 
     /// Returns every intact EB.
-    pub fn read_ebs(&self) -> Result<BTreeMap<AnnouncementId, Arc<StoredEb>>> {
-        let read_eb = |path: &Path| read_frame(&mut File::open(path)?);
+    pub fn read_ebs(&self) -> Result<BTreeMap<AnnouncementId, Arc<ValidatedEb>>> {
         let paths = list_paths(&self.directory)?;
         let ebs = paths
             .iter()
             .filter_map(|path| log_error(path, read_eb(path)));
-        Ok(ebs.map(|(id, eb)| (id, Arc::new(eb))).collect())
+        Ok(ebs.collect())
     }
 }
 
@@ -79,11 +78,24 @@ impl Drop for CommittedEbFiles {
     }
 }
 
+fn read_eb(path: &Path) -> Result<(AnnouncementId, Arc<ValidatedEb>)> {
+    let (id, manifest, diff, scope) = read_frame(&mut File::open(path)?)?;
+    let diff = Arc::new(diff);
+    Ok((
+        id,
+        Arc::new(ValidatedEb {
+            manifest,
+            diff,
+            scope,
+        }),
+    ))
+}
+
 fn apply_change(directory: &Path, change: FileChange) -> Result<()> {
     match change {
         FileChange::Write(height, id, eb) => {
             let mut file = File::create(directory.join(format!("{id}.{height}")))?;
-            write_frame(&mut file, &(id, StoredEb::from(&*eb)))?;
+            write_frame(&mut file, &(id, &eb.manifest, &*eb.diff, eb.scope))?;
             file.sync_data()?;
         }
         FileChange::RemoveConfirmed(confirmed_height) => {

@@ -114,14 +114,17 @@ impl Database {
         self.run_writer(|writer, replica, unsynced| {
             writer.sync(replica)?;
             self.unsynced_expiries.lock().clear();
-            let newest_block = unsynced
-                .drain(..)
-                .flatten()
-                .rev()
-                .find_map(|record| match record {
-                    Record::Confirm(block) => Some(block),
-                    _ => None,
-                });
+            let mut newest_block = None;
+            for record in unsynced.drain(..).flatten() {
+                match record {
+                    Record::Confirm(block) => newest_block = Some(block),
+                    // Only now, so that the file cannot survive a crash that loses its bundles.
+                    Record::CommittedEb { height, id, eb } => writer
+                        .committed_ebs
+                        .queue_change(FileChange::Write(height, id, eb)),
+                    _ => {}
+                }
+            }
             if let Some(block) = newest_block {
                 writer.snapshotter.handle_durable_block(&block);
                 writer

@@ -3,13 +3,13 @@
 //! Only a restart reads the set, so it needs no index. A block costs one sequential write instead
 //! of one tree update per output. A new snapshot bounds the deltas that a restart reads.
 
-use std::collections::HashSet;
 use std::fs::File;
 use std::io::{BufReader, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
+use foldhash::HashSet;
 use surge_consensus::{AppliedBlock, Height};
 use surge_crypto::codec;
 use surge_ledger::{Output, OutputReference};
@@ -34,11 +34,7 @@ pub fn get_snapshot_path(store_path: &Path) -> PathBuf {
 
 /// Encodes the references that `block` spends and the outputs that it creates.
 pub fn encode_delta(block: &AppliedBlock) -> Vec<u8> {
-    let spent: Vec<_> = block
-        .diffs()
-        .flat_map(|diff| diff.spent())
-        .map(|(reference, _)| reference)
-        .collect();
+    let spent: Vec<_> = block.diffs().flat_map(|diff| diff.spent()).collect();
     let created: Vec<_> = block.diffs().flat_map(|diff| diff.created()).collect();
     codec::encode(&(spent, created))
 }
@@ -80,7 +76,7 @@ impl Snapshotter {
         )?;
 
         // Newest first, so that an output that was spent later is dropped as soon as it is read.
-        let (mut spent, mut outputs) = (HashSet::<OutputReference>::new(), Entries::new());
+        let (mut spent, mut outputs) = (HashSet::<OutputReference>::default(), Entries::new());
         let mut add_unspent = |spent: &mut HashSet<_>, entries: Entries| {
             outputs.extend(
                 entries
@@ -127,6 +123,8 @@ impl Snapshotter {
         let path = self.path.clone();
         self.delta_bytes = 0;
         self.task = Some(thread::spawn(move || {
+            // Shares the work and the memory with the node, which flattens each confirmed block.
+            block.ledger.flatten();
             write_snapshot(&path, &block)?;
             Ok((block.height, path.metadata()?.len()))
         }));

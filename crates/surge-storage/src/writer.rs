@@ -13,7 +13,7 @@ use surge_protocol::{
     Admission, AdmissionStatus, NO_EXPIRY_SLOT, Object, ObjectKey, Record, TransactionLocation,
 };
 
-use crate::committed_ebs::{CommittedEbFiles, FileChange};
+use crate::committed_ebs::CommittedEbFiles;
 use crate::error::{Result, StorageError};
 use crate::reader::{CorruptionFlag, Reader};
 use crate::replica::{LocalChange, Replica};
@@ -199,10 +199,8 @@ impl<'a> BatchBuilder<'a> {
                     .insert(&tables.unconfirmed, &key[..], codec::encode(header));
                 self.writer.headers.push((header.height, key));
             }
-            Record::CommittedEb { height, id, eb } => self
-                .writer
-                .committed_ebs
-                .queue_change(FileChange::Write(*height, *id, eb.clone())),
+            // `Database::sync` stores it.
+            Record::CommittedEb { .. } => {}
             Record::Finalized(certificate) => {
                 let key = Prefix::Finalized.join_number(certificate.link.source.height);
                 self.batch

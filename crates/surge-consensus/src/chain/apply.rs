@@ -9,7 +9,7 @@ use crate::parameter_update::enact_proposal;
 use crate::stake::ValidatorSet;
 use crate::{
     Anchor, Announcement, AppliedBlock, AppliedEb, BlockBody, BlockError, ChainConfig, ChainRule,
-    CommitError, CommittedEb, EbData, EbWriteSet, EpochContext, Header, StoredEb, ValidatedEb,
+    CommitError, CommittedEb, EbData, EbWriteSet, EpochContext, Header, ValidatedEb,
     VerifiedCommit, verify_commits,
 };
 
@@ -18,8 +18,6 @@ use crate::{
 pub enum EbInput {
     /// The result of validating this announcement earlier. Only its inputs are checked again.
     Validated(Arc<ValidatedEb>),
-    /// The same, read from the node's own store after a restart.
-    Stored(Arc<StoredEb>),
     /// The complete data, which is validated in full.
     Data(Arc<EbData>),
     /// The write set, whose validity the certificate attests. Only its inputs are checked.
@@ -145,21 +143,6 @@ fn apply_commit(
             (
                 ledger.apply_diff(&eb.diff).map_err(report_conflict)?,
                 eb.clone(),
-            )
-        }
-        EbInput::Stored(eb) => {
-            ensure!(eb.scope == scope, CommitError::InputMismatch);
-            let (next_ledger, diff) = ledger
-                .apply_stored_diff(&eb.diff)
-                .map_err(report_conflict)?;
-            let manifest = eb.manifest.clone();
-            (
-                next_ledger,
-                Arc::new(ValidatedEb {
-                    manifest,
-                    diff,
-                    scope,
-                }),
             )
         }
         EbInput::WriteSet(write_set) => {

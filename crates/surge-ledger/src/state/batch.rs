@@ -76,7 +76,7 @@ impl LedgerBatch {
 
     /// Returns the output at `reference` if it is unspent after the transactions applied so far.
     pub fn get_output(&self, reference: &OutputReference) -> Option<Output> {
-        self.view.get_output_after(&self.diff, reference).cloned()
+        self.view.get_output_after(&self.diff, reference)
     }
 
     /// The ids of the transactions applied so far.
@@ -88,7 +88,7 @@ impl LedgerBatch {
     pub fn finish(mut self) -> (LedgerState, Arc<LedgerDiff>) {
         self.diff.seal();
         self.diff.base_hash =
-            (self.context.lane == Lane::Endorser).then(|| self.state.utxo_hash.clone());
+            (self.context.lane == Lane::Endorser).then(|| (*self.state.utxo_hash).clone());
         let diff = Arc::new(self.diff);
         (self.state.commit_diff(&diff), diff)
     }

@@ -42,7 +42,6 @@ impl LedgerState {
                 let require_outputs = |inputs: &[OutputReference]| -> Result<Vec<_>, _> {
                     let require = |input| {
                         view.get_output_after(&diff, input)
-                            .cloned()
                             .ok_or(WriteSetError::MissingInput(*input))
                     };
                     inputs.iter().map(require).collect()
@@ -53,7 +52,7 @@ impl LedgerState {
             }
         }
         diff.seal();
-        diff.base_hash = Some(self.utxo_hash.clone());
+        diff.base_hash = Some((*self.utxo_hash).clone());
         let diff = Arc::new(diff);
         Ok((self.commit_diff(&diff), diff))
     }

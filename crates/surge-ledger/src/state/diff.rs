@@ -1,18 +1,18 @@
 //! The change that a sequence of transactions makes to the UTxO set.
 
-mod stored;
-
 use std::collections::BTreeMap;
-use std::ops::Range;
-use std::sync::Arc;
+use std::mem;
+use std::sync::OnceLock;
 
+use minicbor::{Decode, Encode};
 use surge_crypto::LatticeHash;
 
-pub use self::stored::StoredDiff;
 use super::filter::ReferenceFilter;
 use super::indexed_set::{IndexedSet, release_capacity};
+use super::output_list::{OutputList, get_range};
+use super::output_map::Update;
 use crate::write_set::TransactionWrites;
-use crate::{Coin, Credential, Output, OutputReference, TransactionId};
+use crate::{Coin, Credential, EncodedOutput, Output, OutputReference, TransactionId};
 
 /// Transaction ids in ledger order.
 pub type TransactionIdSet = IndexedSet<TransactionId>;
@@ -21,28 +21,41 @@ pub type TransactionIdSet = IndexedSet<TransactionId>;
 ///
 /// Hundreds of thousands of transactions await confirmation in this form, so a created output has
 /// no key of its own: it is located through the index of its transaction.
-#[derive(Clone, Debug, Default)]
+///
+/// Decoding validates nothing, so it is for the node's own store and never for data from a peer.
+#[derive(Clone, Debug, Default, Encode, Decode)]
 pub struct LedgerDiff {
+    #[n(0)]
     transaction_ids: TransactionIdSet,
     /// For each transaction, the end of its range in `outputs`.
+    #[n(1)]
     output_ends: Vec<u32>,
-    /// The outputs of all transactions; `None` if a later transaction of the diff spent it.
-    outputs: Vec<Option<Output>>,
+    /// The outputs of all transactions, including those that `inputs` spends.
+    #[n(2)]
+    outputs: OutputList,
     /// The inputs of all transactions.
+    #[n(3)]
     inputs: IndexedSet<OutputReference>,
     /// Parallel to `inputs`: the index of the transaction that spends it.
+    #[n(4)]
     spender_indexes: Vec<u32>,
-    /// Parallel to `inputs`; `None` if the diff itself created the output.
-    spent_outputs: Vec<Option<Output>>,
+    /// Parallel to `inputs`, until [`Self::seal`] has hashed and dropped them.
+    #[cbor(skip)]
+    spent_outputs: Vec<Output>,
     /// Reference inputs that the diff did not create.
+    #[n(5)]
     reads: IndexedSet<OutputReference>,
+    #[n(6)]
     pub(super) fees: Coin,
+    #[n(7)]
     pub(super) has_stake_actions: bool,
+    #[n(8)]
     pub(super) totals: OutputTotals,
-    /// Every reference on which the diff has an effect. Filled by [`Self::seal`].
-    pub(super) filter: ReferenceFilter,
+    #[cbor(skip)]
+    filter: OnceLock<ReferenceFilter>,
     /// For an endorser-lane diff, the hash of the UTxO set on which it was validated.
-    pub(super) base_hash: Option<Arc<LatticeHash>>,
+    #[n(9)]
+    pub(super) base_hash: Option<LatticeHash>,
 }
 
 impl LedgerDiff {
@@ -57,22 +70,15 @@ impl LedgerDiff {
     }
 
     /// The outputs that the diff adds to the UTxO set, in order of creation.
-    pub fn created(&self) -> impl Iterator<Item = (OutputReference, &Output)> {
-        self.transaction_ids
-            .iter()
-            .enumerate()
-            .flat_map(|(index, id)| {
-                id.enumerate_outputs(&self.outputs[self.get_output_range(index)])
-            })
-            .filter_map(|(reference, output)| Some((reference, output.as_ref()?)))
+    pub fn created(&self) -> impl Iterator<Item = (OutputReference, EncodedOutput<'_>)> {
+        self.iter_outputs()
+            .filter(|(reference, _)| !self.inputs.contains(reference))
     }
 
     /// The outputs that the diff removes from the UTxO set, in order of spending.
-    pub fn spent(&self) -> impl Iterator<Item = (OutputReference, &Output)> {
-        self.inputs
-            .iter()
-            .zip(&self.spent_outputs)
-            .filter_map(|(reference, output)| Some((*reference, output.as_ref()?)))
+    pub fn spent(&self) -> impl Iterator<Item = OutputReference> {
+        let inputs = self.inputs.iter().copied();
+        inputs.filter(|reference| self.find_output_index(reference).is_none())
     }
 
     /// Returns the transaction that spends `reference`, even if the diff also created that output.
@@ -105,17 +111,35 @@ impl LedgerDiff {
 
     /// The outputs that must exist for the diff to apply.
     pub(super) fn iter_dependencies(&self) -> impl Iterator<Item = OutputReference> {
-        self.spent()
-            .map(|(reference, _)| reference)
-            .chain(self.reads.iter().copied())
+        self.spent().chain(self.reads.iter().copied())
     }
 
     /// Returns the value of `reference` after the diff, or `None` if the diff does not affect it.
-    pub(super) fn get_effect(&self, reference: &OutputReference) -> Option<Option<&Output>> {
-        match self.find_output_index(reference) {
-            Some(index) => Some(self.outputs[index].as_ref()),
-            None => self.inputs.contains(reference).then_some(None),
+    pub(super) fn get_effect(
+        &self,
+        reference: &OutputReference,
+    ) -> Option<Option<EncodedOutput<'_>>> {
+        if self.inputs.contains(reference) {
+            return Some(None);
         }
+        Some(Some(self.outputs.get(self.find_output_index(reference)?)))
+    }
+
+    /// Iterates over the diff's effects. Of two on one reference, the first prevails.
+    pub(super) fn iter_updates(&self) -> impl Iterator<Item = Update<'_>> {
+        let removals = self.inputs.iter().map(|reference| (*reference, None));
+        removals.chain(
+            self.iter_outputs()
+                .map(|(reference, output)| (reference, Some(output))),
+        )
+    }
+
+    /// Returns a filter of every reference on which this sealed diff has an effect.
+    pub(super) fn get_filter(&self) -> &ReferenceFilter {
+        self.filter.get_or_init(|| {
+            let references = self.iter_updates().map(|(reference, _)| reference);
+            ReferenceFilter::new(self.outputs.len() + self.inputs.len(), references)
+        })
     }
 
     /// Appends a valid `transaction`, whose inputs resolve to `spent`.
@@ -125,18 +149,15 @@ impl LedgerDiff {
                 self.reads.push(*reference);
             }
         }
-        for (reference, output) in transaction.inputs.iter().zip(spent) {
-            let own_output = self
-                .find_output_index(reference)
-                .and_then(|index| self.outputs[index].take());
+        for reference in transaction.inputs {
             self.inputs.push(*reference);
             self.spender_indexes.push(self.transaction_ids.len() as u32);
-            self.spent_outputs
-                .push(own_output.is_none().then_some(output));
         }
+        self.spent_outputs.extend(spent);
         self.transaction_ids.push(transaction.id);
-        self.outputs
-            .extend(transaction.outputs.iter().cloned().map(Some));
+        for output in transaction.outputs {
+            self.outputs.push(output.into());
+        }
         self.output_ends.push(self.outputs.len() as u32);
         self.fees += transaction.fee;
     }
@@ -144,48 +165,48 @@ impl LedgerDiff {
     /// Computes the totals of the net change and releases spare capacity.
     pub(super) fn seal(&mut self) {
         let mut totals = OutputTotals::default();
-        self.spent()
-            .for_each(|(reference, output)| totals.remove(&reference, output));
-        self.created()
-            .for_each(|(reference, output)| totals.insert(&reference, output));
+        for (reference, output) in self.inputs.iter().zip(mem::take(&mut self.spent_outputs)) {
+            if self.find_output_index(reference).is_none() {
+                totals.remove(reference, &output);
+            }
+        }
+        for (reference, output) in self.created() {
+            totals.insert(&reference, &output.to_output());
+        }
         self.totals = totals;
-        self.build_filter();
+        // Otherwise the first lookup would build it, which may be on the state machine's thread.
+        self.get_filter();
         self.transaction_ids.shrink_to_fit();
-        release_capacity(&mut self.output_ends);
-        release_capacity(&mut self.outputs);
         self.inputs.shrink_to_fit();
+        self.outputs.shrink_to_fit();
+        release_capacity(&mut self.output_ends);
         release_capacity(&mut self.spender_indexes);
-        release_capacity(&mut self.spent_outputs);
     }
 
-    fn build_filter(&mut self) {
-        let references = self
-            .created()
-            .map(|(reference, _)| reference)
-            .chain(self.inputs.iter().copied());
-        self.filter = ReferenceFilter::new(self.outputs.len() + self.inputs.len(), references);
-    }
-
-    fn get_output_range(&self, transaction_index: usize) -> Range<usize> {
-        let start = transaction_index
-            .checked_sub(1)
-            .map_or(0, |previous| self.output_ends[previous]);
-        start as usize..self.output_ends[transaction_index] as usize
+    fn iter_outputs(&self) -> impl Iterator<Item = (OutputReference, EncodedOutput<'_>)> {
+        self.transaction_ids
+            .iter()
+            .enumerate()
+            .flat_map(|(index, id)| {
+                let indexes = get_range(&self.output_ends, index);
+                id.enumerate_outputs(indexes.map(|index| self.outputs.get(index)))
+            })
     }
 
     fn find_output_index(&self, reference: &OutputReference) -> Option<usize> {
         let transaction_index = self
             .transaction_ids
             .get_index_of(&reference.transaction_id)?;
-        self.get_output_range(transaction_index)
-            .nth(reference.index.into())
+        get_range(&self.output_ends, transaction_index).nth(reference.index.into())
     }
 }
 
 /// The hash and the stake of a set of outputs, or of a change to one.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Encode, Decode)]
 pub(super) struct OutputTotals {
+    #[n(0)]
     pub hash: LatticeHash,
+    #[n(1)]
     pub stake: BTreeMap<Credential, i64>,
 }
 

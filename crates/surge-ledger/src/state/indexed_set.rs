@@ -6,6 +6,7 @@ use std::slice;
 
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
+use minicbor::{Decode, Decoder, Encode, Encoder};
 
 /// A set that dereferences to the slice of its keys.
 ///
@@ -68,16 +69,26 @@ impl<K> Default for IndexedSet<K> {
     }
 }
 
-impl<K: Hash + Eq + Copy> IndexedSet<K> {
-    /// Indexes distinct `keys`.
-    pub(super) fn from_keys(keys: &[K]) -> Self {
+impl<C, K: Encode<C>> Encode<C> for IndexedSet<K> {
+    fn encode<W: minicbor::encode::Write>(
+        &self,
+        encoder: &mut Encoder<W>,
+        context: &mut C,
+    ) -> Result<(), minicbor::encode::Error<W::Error>> {
+        self.keys.encode(encoder, context)
+    }
+}
+
+impl<'b, C, K: Decode<'b, C> + Hash + Eq> Decode<'b, C> for IndexedSet<K> {
+    fn decode(decoder: &mut Decoder<'b>, context: &mut C) -> Result<Self, minicbor::decode::Error> {
+        let keys: Vec<K> = decoder.decode_with(context)?;
         let mut set = Self {
             keys: Vec::with_capacity(keys.len()),
             indexes: HashTable::with_capacity(keys.len()),
             hasher: RandomState::default(),
         };
-        keys.iter().for_each(|key| set.push(*key));
-        set
+        keys.into_iter().for_each(|key| set.push(key));
+        Ok(set)
     }
 }
 

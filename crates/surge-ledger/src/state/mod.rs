@@ -5,6 +5,8 @@ mod certified;
 mod diff;
 mod filter;
 mod indexed_set;
+mod output_list;
+mod output_map;
 mod summary;
 mod utxo;
 
@@ -13,11 +15,11 @@ use std::sync::Arc;
 
 pub use batch::{BatchContext, Lane, LedgerBatch};
 use diff::OutputTotals;
-pub use diff::{LedgerDiff, StoredDiff, TransactionIdSet};
+pub use diff::{LedgerDiff, TransactionIdSet};
 pub use indexed_set::IndexedSet;
 pub use summary::LedgerSummary;
 use surge_crypto::{Hash32, LatticeHash};
-use utxo::{FlatUtxo, UtxoSet};
+use utxo::{FlatUtxo, UPDATES_PER_STEP, UtxoSet};
 
 use crate::stake::StakeState;
 use crate::{
@@ -64,9 +66,14 @@ impl LedgerState {
     fn from_outputs(outputs: impl IntoIterator<Item = (OutputReference, Output)>) -> Self {
         let mut flat = FlatUtxo::default();
         let mut totals = OutputTotals::default();
-        for (reference, output) in outputs {
-            totals.insert(&reference, &output);
-            flat.outputs.insert(reference, output);
+        let mut outputs = Vec::from_iter(outputs);
+        for (reference, output) in &outputs {
+            totals.insert(reference, output);
+        }
+        outputs.sort_by_key(|(reference, _)| *reference);
+        for step in outputs.chunks(UPDATES_PER_STEP) {
+            let updates = step.iter().map(|(key, output)| (*key, Some(output.into())));
+            flat.outputs.apply_updates(&Vec::from_iter(updates));
         }
         flat.add_stake(&totals);
         Self {
@@ -88,12 +95,21 @@ impl LedgerState {
 
     /// Returns the output at `reference` if it is unspent. For many lookups, a batch is faster.
     pub fn get_output(&self, reference: &OutputReference) -> Option<Output> {
-        self.utxo.get_view().get_output(reference).cloned()
+        Some(self.utxo.get_view().get_output(reference)?.to_output())
+    }
+
+    /// Returns those of `references` that are unspent, with their outputs.
+    pub fn find_outputs(
+        &self,
+        references: impl Iterator<Item = OutputReference>,
+    ) -> impl Iterator<Item = (OutputReference, Output)> {
+        let view = self.utxo.get_view();
+        references.filter_map(move |key| Some((key, view.get_output(&key)?.to_output())))
     }
 
     /// Returns all unspent outputs in ascending order of reference.
     pub fn iter_outputs(&self) -> impl Iterator<Item = (OutputReference, Output)> + use<> {
-        self.utxo.get_view().into_flat().outputs.into_iter()
+        self.utxo.get_view().into_flat(drop).outputs.into_outputs()
     }
 
     /// Applies an endorser-lane diff that was made on another state, with the same result as
@@ -120,7 +136,7 @@ impl LedgerState {
     /// `layers` that spend none of its dependencies. This is the usual case at a commit, and it
     /// saves a lookup for each input.
     fn extends_base_without_conflict(&self, layers: &[Arc<LedgerDiff>], diff: &LedgerDiff) -> bool {
-        let Some(mut hash) = diff.base_hash.as_deref().cloned() else {
+        let Some(mut hash) = diff.base_hash.clone() else {
             return false;
         };
         let mut ranking_layers = layers.iter().filter(|layer| layer.base_hash.is_none());

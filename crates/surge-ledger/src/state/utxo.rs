@@ -1,21 +1,26 @@
 //! The UTxO set as a persistent map below a chain of shared diffs.
 
 use std::iter;
-use std::ops::Bound;
 use std::sync::Arc;
 
 use imbl::OrdMap;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
 use super::LedgerDiff;
 use super::diff::OutputTotals;
 use super::filter::FilterKey;
-use crate::{Coin, Credential, Output, OutputReference, TransactionId};
+use super::output_map::{OutputMap, sort_updates};
+use crate::{Coin, Credential, EncodedOutput, Output, OutputReference, TransactionId};
+
+/// Layers whose updates are sorted and applied together. Each pass copies most pages of the map.
+const LAYERS_PER_PASS: usize = 8;
+/// Updates after which the pages that they replace are released.
+pub(super) const UPDATES_PER_STEP: usize = 2_048;
 
 /// A UTxO set without layers. Clones share structure.
 #[derive(Clone, Default)]
 pub(super) struct FlatUtxo {
-    pub outputs: OrdMap<OutputReference, Output>,
+    pub outputs: OutputMap,
     /// The lovelace in `outputs` by stake credential, registered or not. No entry is zero.
     stake: OrdMap<Credential, Coin>,
 }
@@ -33,28 +38,12 @@ impl FlatUtxo {
     fn get_stake(&self, credential: &Credential) -> Coin {
         self.stake.get(credential).copied().unwrap_or(0)
     }
-
-    fn apply_diff(&mut self, diff: &LedgerDiff) {
-        let removals = diff.spent().map(|(reference, _)| (reference, None));
-        let insertions = diff
-            .created()
-            .map(|(reference, output)| (reference, Some(output)));
-        let mut updates: Vec<_> = removals.chain(insertions).collect();
-        // In key order, consecutive updates find their path through the tree in the CPU cache.
-        updates.sort_unstable_by_key(|(reference, _)| *reference);
-        for (reference, output) in updates {
-            match output {
-                Some(output) => self.outputs.insert(reference, output.clone()),
-                None => self.outputs.remove(&reference),
-            };
-        }
-        self.add_stake(&diff.totals);
-    }
 }
 
 #[derive(Clone)]
 enum Representation {
-    Flat(FlatUtxo),
+    /// Has layers only while [`UtxoSet::flatten`] runs.
+    Root(UtxoView),
     Layered {
         parent: Arc<UtxoSet>,
         diff: Arc<LedgerDiff>,
@@ -62,11 +51,22 @@ enum Representation {
 }
 
 /// An immutable set of outputs. Only its representation changes, in [`Self::flatten`].
-pub(super) struct UtxoSet(RwLock<Representation>);
+pub(super) struct UtxoSet {
+    representation: RwLock<Representation>,
+    /// Makes concurrent callers of [`Self::flatten`] share one result.
+    flatten_lock: Mutex<()>,
+}
 
 impl UtxoSet {
     pub fn new(flat: FlatUtxo) -> Arc<Self> {
-        Arc::new(Self(RwLock::new(Representation::Flat(flat))))
+        Self::with_representation(Representation::Root(flat.into()))
+    }
+
+    fn with_representation(representation: Representation) -> Arc<Self> {
+        Arc::new(Self {
+            representation: RwLock::new(representation),
+            flatten_lock: Mutex::default(),
+        })
     }
 
     /// Returns the set after `diff`.
@@ -74,36 +74,52 @@ impl UtxoSet {
         if diff.transaction_ids().is_empty() {
             return self.clone();
         }
-        Arc::new(Self(RwLock::new(Representation::Layered {
+        Self::with_representation(Representation::Layered {
             parent: self.clone(),
             diff: diff.clone(),
-        })))
+        })
     }
 
     /// Collects the layers, so that lookups take no lock.
     pub fn get_view(&self) -> UtxoView {
         let mut diffs = Vec::new();
-        let mut representation = self.0.read().clone();
+        let mut representation = self.representation.read().clone();
         loop {
             match representation {
-                Representation::Flat(base) => return UtxoView { diffs, base },
+                Representation::Root(root) => {
+                    diffs.extend(root.diffs);
+                    return UtxoView {
+                        diffs,
+                        base: root.base,
+                    };
+                }
                 Representation::Layered { parent, diff } => {
                     diffs.push(diff);
-                    representation = parent.0.read().clone();
+                    representation = parent.representation.read().clone();
                 }
             }
         }
     }
 
     pub fn flatten(&self) {
-        let flat = Representation::Flat(self.get_view().into_flat());
-        // The old layers are freed after the lock is released.
-        let _layers = std::mem::replace(&mut *self.0.write(), flat);
+        let _guard = self.flatten_lock.lock();
+        let publish_view = |view| {
+            // The old layers and pages are freed after the lock is released.
+            let _old = std::mem::replace(
+                &mut *self.representation.write(),
+                Representation::Root(view),
+            );
+        };
+        // Publishing each step avoids two copies of the whole map.
+        publish_view(self.get_view().into_flat(publish_view).into());
     }
 
     fn take_parent(&mut self) -> Option<Arc<Self>> {
-        match std::mem::replace(self.0.get_mut(), Representation::Flat(FlatUtxo::default())) {
-            Representation::Flat(_) => None,
+        match std::mem::replace(
+            self.representation.get_mut(),
+            Representation::Root(UtxoView::default()),
+        ) {
+            Representation::Root(_) => None,
             Representation::Layered { parent, .. } => Some(parent),
         }
     }
@@ -120,40 +136,51 @@ impl Drop for UtxoSet {
 }
 
 /// The layers of a UTxO set at one moment.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(super) struct UtxoView {
     /// Newest first.
     pub diffs: Vec<Arc<LedgerDiff>>,
     base: FlatUtxo,
 }
 
+impl From<FlatUtxo> for UtxoView {
+    fn from(base: FlatUtxo) -> Self {
+        Self {
+            diffs: Vec::new(),
+            base,
+        }
+    }
+}
+
 impl UtxoView {
-    pub fn get_output(&self, reference: &OutputReference) -> Option<&Output> {
+    pub fn get_output(&self, reference: &OutputReference) -> Option<EncodedOutput<'_>> {
         let key = FilterKey::new(reference);
         self.diffs
             .iter()
-            .filter(|diff| diff.filter.may_contain(key))
+            .filter(|diff| diff.get_filter().may_contain(key))
             .find_map(|diff| diff.get_effect(reference))
             .unwrap_or_else(|| self.base.outputs.get(reference))
     }
 
     /// Returns the output at `reference` if it is unspent after a further, unsealed `diff`.
-    pub fn get_output_after<'a>(
-        &'a self,
-        diff: &'a LedgerDiff,
+    pub fn get_output_after(
+        &self,
+        diff: &LedgerDiff,
         reference: &OutputReference,
-    ) -> Option<&'a Output> {
+    ) -> Option<Output> {
         diff.get_effect(reference)
             .unwrap_or_else(|| self.get_output(reference))
+            .map(EncodedOutput::to_output)
     }
 
     /// Iterates, from `start` upward, over the transactions that have an output below all layers.
     pub fn iter_base_ids(&self, start: TransactionId) -> impl Iterator<Item = TransactionId> {
-        let mut bound = Bound::Included(start.get_output_reference(0));
-        iter::from_fn(move || {
-            let (reference, _) = self.base.outputs.range((bound, Bound::Unbounded)).next()?;
-            bound = Bound::Excluded(reference.transaction_id.get_output_reference(u16::MAX));
+        let find_next_id = |id: TransactionId| {
+            let reference = self.base.outputs.find_next(&id.get_output_reference(0))?;
             Some(reference.transaction_id)
+        };
+        iter::successors(find_next_id(start), move |id| {
+            find_next_id(increment_id(*id)?)
         })
     }
 
@@ -166,11 +193,29 @@ impl UtxoView {
         deltas.fold(self.base.get_stake(credential), Coin::wrapping_add_signed)
     }
 
-    pub fn into_flat(mut self) -> FlatUtxo {
-        self.diffs
-            .iter()
-            .rev()
-            .for_each(|diff| self.base.apply_diff(diff));
+    /// Merges the layers into the base. `report_step` receives views that are equivalent to this
+    /// one, because the layers hide every entry of the base that has changed so far.
+    pub fn into_flat(mut self, report_step: impl Fn(Self)) -> FlatUtxo {
+        for diffs in self.diffs.rchunks(LAYERS_PER_PASS) {
+            let mut updates = Vec::from_iter(diffs.iter().flat_map(|diff| diff.iter_updates()));
+            sort_updates(&mut updates);
+            for step in updates.chunks(UPDATES_PER_STEP) {
+                self.base.outputs.apply_updates(step);
+                report_step(self.clone());
+            }
+        }
+        for diff in self.diffs.iter().rev() {
+            self.base.add_stake(&diff.totals);
+        }
         self.base
     }
+}
+
+/// Returns the least id above `id`.
+fn increment_id(mut id: TransactionId) -> Option<TransactionId> {
+    let bytes = &mut id.0.0;
+    let index = bytes.iter().rposition(|&byte| byte < u8::MAX)?;
+    bytes[index] += 1;
+    bytes[index + 1..].fill(0);
+    Some(id)
 }

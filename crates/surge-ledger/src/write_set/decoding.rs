@@ -104,18 +104,18 @@ impl PackedSegment {
 
     /// Returns the transactions if they have `expected_hash`. `get_output` reads the UTxO set
     /// before the segment.
-    pub fn expand<'a>(
+    pub fn expand(
         &self,
         expected_hash: Hash32,
         id_index: &IdIndex,
-        get_output: impl Fn(&OutputReference) -> Option<&'a Output>,
+        get_output: impl Fn(&OutputReference) -> Option<Output>,
     ) -> Option<Vec<ExpandedTransaction>> {
         let mut input_ids = self.input_ids.chunks_exact(self.form.get_input_id_bytes());
         let mut created: HashMap<OutputReference, Output> = HashMap::default();
         let mut transactions = Vec::new();
         for (id, packed) in self.iter_ids().zip(&self.transactions) {
             let get_output =
-                |input: &OutputReference| created.get(input).or_else(|| get_output(input));
+                |input: &OutputReference| created.get(input).cloned().or_else(|| get_output(input));
             let mut resolve_inputs = |indexes: &[u16]| -> Option<Vec<_>> {
                 let is_unspent = |input: &OutputReference| get_output(input).is_some();
                 let resolve_input =
@@ -127,7 +127,7 @@ impl PackedSegment {
             let owner = inputs
                 .first()
                 .and_then(get_output)
-                .map(Output::payment_credential);
+                .map(|output| output.payment_credential());
             let outputs = packed.outputs.iter().map(|output| output.expand(owner));
             let outputs: Vec<_> = outputs.collect::<Option<_>>()?;
             created.extend(id.enumerate_outputs(outputs.iter().cloned()));

@@ -267,13 +267,10 @@ fn applying_a_diff_to_another_fork_equals_applying_its_transactions() {
                 expected,
                 "seed {seed}"
             );
-            let stored =
-                codec::decode(&codec::encode(&surge_ledger::StoredDiff::from(&*diff))).unwrap();
-            let restored = model.chain.state.apply_stored_diff(&stored);
-            let restored_hash = restored.map(|(state, restored)| {
-                assert!(restored.created().eq(diff.created()));
-                assert!(restored.spent().eq(diff.spent()));
-                assert!(restored.iter_spenders().eq(diff.iter_spenders()));
+            let restored: surge_ledger::LedgerDiff = codec::decode(&codec::encode(&*diff)).unwrap();
+            assert!(restored.iter_spenders().eq(diff.iter_spenders()));
+            let restored_hash = model.chain.state.apply_diff(&restored.into()).map(|state| {
+                assert!(diff.spent().all(|input| state.get_output(&input).is_none()));
                 assert!(state.iter_outputs().eq(replica.state.iter_outputs()));
                 state.state_hash()
             });

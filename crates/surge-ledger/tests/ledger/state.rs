@@ -11,10 +11,11 @@ fn a_diff_is_net_but_knows_every_spender() {
     let parent = chain.sign(spend_output(&fund), &[]);
     let child = chain.sign(spend_output(&parent.outputs[0]), &[]);
     let diff = chain.apply(&[&parent, &child]).unwrap();
-    assert!(diff.spent().eq([(fund.0, &fund.1)]));
+    assert!(diff.spent().eq([fund.0]));
     assert!(
         diff.created()
-            .eq([(child.outputs[0].0, &child.outputs[0].1)])
+            .map(|(reference, output)| (reference, output.to_output()))
+            .eq([child.outputs[0].clone()])
     );
     assert_eq!(diff.get_spender(&parent.outputs[0].0), Some(child.id));
     assert_eq!(

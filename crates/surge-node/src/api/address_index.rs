@@ -66,7 +66,7 @@ impl AddressIndex {
                 get_blocks_after(&previous, height)
                     .iter()
                     .rev()
-                    .for_each(|block| self.undo_block(block));
+                    .for_each(|block| self.undo_block(&previous, block));
                 height
             }
             None => {
@@ -76,7 +76,7 @@ impl AddressIndex {
         };
         get_blocks_after(view, fork_height)
             .iter()
-            .for_each(|block| self.apply_block(block));
+            .for_each(|block| self.apply_block(view, block));
     }
 
     /// Returns the entries of `owner` in chain order, or the transactions whose positions
@@ -136,7 +136,7 @@ impl AddressIndex {
         }
     }
 
-    fn apply_block(&mut self, block: &AppliedBlock) {
+    fn apply_block(&mut self, view: &ChainView, block: &AppliedBlock) {
         let mut offset = 0;
         for diff in block.diffs() {
             let ids = diff.transaction_ids();
@@ -149,18 +149,19 @@ impl AddressIndex {
                     height: block.height,
                     index: index as u32,
                 };
-                self.insert_output(location.into(), reference, output);
+                self.insert_output(location.into(), reference, &output.to_output());
             }
             offset += ids.len();
         }
-        self.remove_outputs(block.diffs().flat_map(|diff| diff.spent()));
+        self.remove_outputs(list_spent_outputs(view, block).into_iter());
     }
 
-    fn undo_block(&mut self, block: &AppliedBlock) {
-        for (reference, output) in block.diffs().flat_map(|diff| diff.spent()) {
-            self.insert_output(Position::UNKNOWN, reference, output);
+    fn undo_block(&mut self, view: &ChainView, block: &AppliedBlock) {
+        for (reference, output) in list_spent_outputs(view, block) {
+            self.insert_output(Position::UNKNOWN, reference, &output);
         }
-        self.remove_outputs(block.diffs().flat_map(|diff| diff.created()));
+        let created = block.diffs().flat_map(|diff| diff.created());
+        self.remove_outputs(created.map(|(reference, output)| (reference, output.to_output())));
     }
 
     fn insert_output(&mut self, position: Position, reference: OutputReference, output: &Output) {
@@ -189,7 +190,7 @@ impl AddressIndex {
     }
 
     /// Passes once over each affected address, however many of its outputs are removed.
-    fn remove_outputs<'a>(&mut self, outputs: impl Iterator<Item = (OutputReference, &'a Output)>) {
+    fn remove_outputs(&mut self, outputs: impl Iterator<Item = (OutputReference, Output)>) {
         let (references, credentials): (HashSet<_>, HashSet<_>) = outputs
             .map(|(reference, output)| (reference, output.payment_credential()))
             .unzip();
@@ -206,4 +207,15 @@ impl AddressIndex {
             }
         }
     }
+}
+
+/// Returns the outputs that `block`, an unconfirmed block of `view`, spends.
+fn list_spent_outputs(view: &ChainView, block: &AppliedBlock) -> Vec<(OutputReference, Output)> {
+    let parent = view.get_block(block.height - 1).unwrap_or(&view.confirmed);
+    let (mut ledger, mut outputs) = (parent.ledger.clone(), Vec::new());
+    for diff in block.diffs() {
+        outputs.extend(ledger.find_outputs(diff.spent()));
+        ledger = ledger.assume_diff(diff);
+    }
+    outputs
 }

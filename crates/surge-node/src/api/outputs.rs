@@ -213,7 +213,11 @@ fn apply_pending(
     let diffs = || branch.endorser_blocks.iter().map(|(_, eb)| &eb.diff);
     let transactions = chain.state.pending.get_transactions();
     let mut created = CreatedOutputs::new();
-    for (reference, output) in diffs().flat_map(|diff| diff.created()) {
+    let credential = owner.credential();
+    let outputs = diffs().flat_map(|diff| diff.created());
+    for (reference, output) in outputs.filter(|(_, output)| output.may_have_credential(&credential))
+    {
+        let output = &output.to_output();
         // The branch can lag the chain by one notification.
         if owner.owns_output(output)
             && chain

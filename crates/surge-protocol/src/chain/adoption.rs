@@ -8,7 +8,7 @@ use std::{
 
 use surge_consensus::{
     AnnouncementId, AppliedBlock, BlockBody, BlockHash, ChainConfig, EbCommit, EbInput, Header,
-    Height, StoredEb, apply_block, verify_commits,
+    Height, ValidatedEb, apply_block, verify_commits,
 };
 
 use super::{ChainJobResult, tree::BlockTree};
@@ -40,7 +40,7 @@ pub(super) struct Adoption {
     /// Candidates whose certificates are valid, so that their EBs are worth fetching.
     certified_blocks: BTreeSet<BlockHash>,
     /// The EBs that the node had committed before it stopped, and has not applied again.
-    stored_ebs: BTreeMap<AnnouncementId, Arc<StoredEb>>,
+    stored_ebs: BTreeMap<AnnouncementId, Arc<ValidatedEb>>,
 }
 
 /// What [`Adoption::advance`] found.
@@ -55,7 +55,7 @@ pub(super) struct AdoptionStep {
 impl Adoption {
     pub fn new(
         config: Arc<ChainConfig>,
-        stored_ebs: BTreeMap<AnnouncementId, Arc<StoredEb>>,
+        stored_ebs: BTreeMap<AnnouncementId, Arc<ValidatedEb>>,
     ) -> Self {
         Self {
             config,
@@ -156,7 +156,7 @@ impl Adoption {
                     continue;
                 }
                 if let Some(stored) = self.stored_ebs.get(&commit.announcement.id()) {
-                    inputs.push(EbInput::Stored(stored.clone()));
+                    inputs.push(EbInput::Validated(stored.clone()));
                     continue;
                 }
                 demanded_bytes += diffusion.estimate_download_bytes(&eb);
@@ -270,7 +270,6 @@ fn estimate_certificate_cost(commits: &[EbCommit]) -> Duration {
 fn estimate_input_cost(input: &EbInput) -> Duration {
     match input {
         EbInput::Validated(eb) => cost::COMMIT_TRANSACTION * eb.diff.transaction_ids().len() as u32,
-        EbInput::Stored(eb) => cost::RESTORE_TRANSACTION * eb.diff.transaction_count() as u32,
         EbInput::WriteSet(write_set) => {
             cost::APPLY_WRITES * write_set.manifest.count_transactions() as u32
         }

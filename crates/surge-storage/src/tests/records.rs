@@ -287,7 +287,7 @@ fn committed_eb_survives_a_restart_until_it_is_damaged_or_confirmed() {
         .commit_endorser_block(&fixture.tip, &data, &[]);
     fixture.write_durably(&Record::list_for_applied_block(&blocks[1]));
     let stored = &fixture.restart().committed_ebs[&blocks[1].endorser_blocks[0].id];
-    assert_eq!(stored.diff.transaction_count(), 5);
+    assert_eq!(stored.diff.transaction_ids().len(), 5);
 
     let directory = fixture.directory.path().join("store/committed");
     let path = directory.join(&list_files(&directory)[0]);

@@ -105,7 +105,7 @@ impl Disk {
             committed_ebs: self
                 .committed_ebs
                 .iter()
-                .map(|(&(_, id), eb)| (id, Arc::new(eb.as_ref().into())))
+                .map(|(&(_, id), eb)| (id, eb.clone()))
                 .collect(),
             admissions: self.open_admissions.values().cloned().collect(),
             justified: self.justified.clone(),

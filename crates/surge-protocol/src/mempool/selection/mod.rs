@@ -194,7 +194,7 @@ fn is_applied(batch: &LedgerBatch, eb: &ValidatedEb) -> bool {
     eb.diff
         .spent()
         .step_by(step)
-        .all(|(input, _)| batch.get_output(&input).is_none())
+        .all(|input| batch.get_output(&input).is_none())
 }
 
 fn begin_batch(

@@ -1,0 +1,55 @@
+//! Outputs packed into one buffer.
+
+use minicbor::{Decode, Encode};
+
+use super::indexed_set::release_capacity;
+use crate::EncodedOutput;
+
+/// The concatenated encodings of some outputs.
+///
+/// A node holds over a million outputs in a surge. As allocations of their own they take twice the
+/// memory, and their random lifetimes fragment the heap.
+#[derive(Clone, Debug, Default, Encode, Decode)]
+pub(super) struct OutputList {
+    /// For each output, the end of its range in `bytes`.
+    #[n(0)]
+    ends: Vec<u32>,
+    #[cbor(n(1), with = "minicbor::bytes")]
+    bytes: Vec<u8>,
+}
+
+impl OutputList {
+    /// Packs `outputs` without spare capacity.
+    pub fn new<'a>(outputs: impl ExactSizeIterator<Item = EncodedOutput<'a>> + Clone) -> Self {
+        let mut list = Self {
+            ends: Vec::with_capacity(outputs.len()),
+            bytes: Vec::with_capacity(outputs.clone().map(|output| output.0.len()).sum()),
+        };
+        outputs.for_each(|output| list.push(output));
+        list
+    }
+
+    pub fn len(&self) -> usize {
+        self.ends.len()
+    }
+
+    pub fn get(&self, index: usize) -> EncodedOutput<'_> {
+        EncodedOutput(&self.bytes[get_range(&self.ends, index)])
+    }
+
+    pub fn push(&mut self, output: EncodedOutput) {
+        self.bytes.extend_from_slice(output.0);
+        self.ends.push(self.bytes.len() as u32);
+    }
+
+    pub fn shrink_to_fit(&mut self) {
+        release_capacity(&mut self.ends);
+        release_capacity(&mut self.bytes);
+    }
+}
+
+/// Returns the range at `index` among the consecutive ranges that have these `ends`.
+pub(super) fn get_range(ends: &[u32], index: usize) -> std::ops::Range<usize> {
+    let start = index.checked_sub(1).map_or(0, |previous| ends[previous]);
+    start as usize..ends[index] as usize
+}

@@ -1,0 +1,115 @@
+//! A persistent sorted map from references to outputs, whose leaves are packed pages.
+
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+
+use imbl::OrdMap;
+
+use super::output_list::OutputList;
+use crate::{EncodedOutput, Output, OutputReference};
+
+/// Most entries of a page. An update copies its whole page.
+const MAX_PAGE_LENGTH: usize = 64;
+/// A shorter page is merged with its successor.
+const MIN_PAGE_LENGTH: usize = 16;
+
+/// The new value of a reference; `None` removes it.
+pub(super) type Update<'a> = (OutputReference, Option<EncodedOutput<'a>>);
+
+/// Consecutive entries, at least one.
+struct Page {
+    references: Box<[OutputReference]>,
+    outputs: OutputList,
+}
+
+impl Page {
+    fn iter_updates(&self) -> impl Iterator<Item = Update<'_>> {
+        let references = self.references.iter().enumerate();
+        references.map(|(index, reference)| (*reference, Some(self.outputs.get(index))))
+    }
+}
+
+/// Clones share their pages.
+#[derive(Clone, Default)]
+pub(super) struct OutputMap {
+    /// By their last reference.
+    pages: OrdMap<OutputReference, Arc<Page>>,
+}
+
+impl OutputMap {
+    pub fn get(&self, reference: &OutputReference) -> Option<EncodedOutput<'_>> {
+        let (_, page) = self.pages.get_next(reference)?;
+        let index = page.references.binary_search(reference).ok()?;
+        Some(page.outputs.get(index))
+    }
+
+    /// Returns the least reference that is not below `start`.
+    pub fn find_next(&self, start: &OutputReference) -> Option<OutputReference> {
+        let (_, page) = self.pages.get_next(start)?;
+        Some(page.references[page.references.partition_point(|other| other < start)])
+    }
+
+    /// Iterates in ascending order of reference.
+    pub fn into_outputs(self) -> impl Iterator<Item = (OutputReference, Output)> {
+        self.pages.into_iter().flat_map(|(_, page)| {
+            (0..page.references.len())
+                .map(move |index| (page.references[index], page.outputs.get(index).to_output()))
+        })
+    }
+
+    /// Applies the result of [`sort_updates`], or a part of it.
+    pub fn apply_updates(&mut self, mut updates: &[Update]) {
+        let old_pages = self.pages.clone();
+        let mut merged = Vec::new();
+        while let Some(&(first, _)) = updates.first() {
+            // The last page also takes the references beyond its end.
+            let start = old_pages
+                .get_max()
+                .map_or(first, |(last, _)| first.min(*last));
+            let mut pages = old_pages.range(start..).peekable();
+            let mut has_next_page = true;
+            while has_next_page && merged.len() < MIN_PAGE_LENGTH {
+                let page = pages.next();
+                has_next_page = pages.peek().is_some();
+                let count = page
+                    .filter(|_| has_next_page)
+                    .map_or(updates.len(), |(last, _)| {
+                        updates.iter().take_while(|(key, _)| key <= last).count()
+                    });
+                merged.extend_from_slice(&updates[..count]);
+                updates = &updates[count..];
+                if let Some((last, page)) = page {
+                    merged.extend(page.iter_updates());
+                    self.pages.remove(last);
+                }
+                sort_updates(&mut merged);
+                merged.retain(|(_, output)| output.is_some());
+            }
+            let entries = merged
+                .drain(..)
+                .filter_map(|(key, output)| Some((key, output?)));
+            self.insert_pages(&Vec::from_iter(entries));
+        }
+    }
+
+    /// Divides sorted `entries` evenly among the fewest pages.
+    fn insert_pages(&mut self, mut entries: &[(OutputReference, EncodedOutput)]) {
+        for remaining_count in (1..=entries.len().div_ceil(MAX_PAGE_LENGTH)).rev() {
+            let chunk;
+            (chunk, entries) = entries.split_at(entries.len() / remaining_count);
+            let page = Page {
+                references: chunk.iter().map(|(reference, _)| *reference).collect(),
+                outputs: OutputList::new(chunk.iter().map(|(_, output)| *output)),
+            };
+            self.pages.insert(chunk[chunk.len() - 1].0, Arc::new(page));
+        }
+    }
+}
+
+/// Sorts `updates` by reference, and keeps the first of each reference.
+pub(super) fn sort_updates(updates: &mut Vec<Update>) {
+    updates.sort_by_key(|(reference, _)| *reference);
+    updates.dedup_by_key(|(reference, _)| *reference);
+}
