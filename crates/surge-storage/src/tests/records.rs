@@ -197,6 +197,34 @@ fn only_unreferenced_objects_expire() {
 }
 
 #[test]
+fn backfilled_objects_and_heights_survive_confirmations_and_a_restart() {
+    let mut fixture = Fixture::new();
+    let bundle = fixture
+        .network
+        .create_bundle(0, &fixture.create_payments(0..1))
+        .bundle
+        .clone();
+    for expiry_slot in [2_000, surge_protocol::NO_EXPIRY_SLOT, 2_001] {
+        let object = Object::Bundle(bundle.clone());
+        fixture.write_durably(&[
+            Record::Object {
+                object,
+                expiry_slot,
+            },
+            Record::BackfillHeights(3..7),
+        ]);
+    }
+    fixture.confirm_transactions(3_000, &[]);
+    assert_eq!(fixture.restart().backfill_heights, 3..7);
+    assert!(
+        fixture
+            .database
+            .get_object(&ObjectKey::Bundle(bundle.hash()))
+            .is_some()
+    );
+}
+
+#[test]
 fn confirmation_cannot_skip_a_height() {
     let fixture = Fixture::new();
     let parent = fixture

@@ -282,9 +282,9 @@ fn requests_of_one_peer_queue_bounded_bytes() {
             && message.kind() == "bundle"
         {
             assert!(priority >= Priority::Committed);
-            total_bytes += bundle.bundle.size();
+            total_bytes += bundle.bundle.compressed_size();
             urgent_bytes += if priority < Priority::Loose {
-                bundle.bundle.size()
+                bundle.bundle.compressed_size()
             } else {
                 0
             };
