@@ -115,9 +115,10 @@ impl Mempool {
         let now = effects.now;
         let mut expired = Vec::new();
         let mut is_stalled = false;
+        // In an overload, a longer wait would only move the queue to where fees no longer order it.
         let stall_timeout = match self.config.chain_rule {
-            ChainRule::Pipelined => STALL_TIMEOUT,
-            ChainRule::Cip164 => SELECTION_TIMEOUT,
+            ChainRule::Pipelined if !self.flow.is_overloaded() => STALL_TIMEOUT,
+            _ => SELECTION_TIMEOUT,
         };
         for _ in 0..MAX_DEADLINES_PER_SERVICE {
             let Some(entry) = self.local.peek_due(now) else {

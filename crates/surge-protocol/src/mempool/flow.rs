@@ -259,7 +259,8 @@ impl FlowControl {
         // At the start of a surge, only its admissions indicate the node's part of the load.
         let burst_bytes = count_bytes(self.peak_admission_rate, MAX_BURST_DURATION);
         // While the lane stalls, only the bytes in flight do.
-        let stalled_bytes = 3 * in_flight.get_total();
+        let stalled_bytes = (3 * in_flight.get_total())
+            .min(count_bytes(self.peak_admission_rate, BURST_QUEUE_DELAY));
         burst_bytes
             .max(count_bytes(drain_rate, BURST_QUEUE_DELAY))
             .max(stalled_bytes)
@@ -284,7 +285,8 @@ impl FlowControl {
         self.congestion_time.is_some()
     }
 
-    fn is_overloaded(&self) -> bool {
+    /// Returns whether the node has recently refused a transaction.
+    pub fn is_overloaded(&self) -> bool {
         self.now < self.overload_end_time
     }
 
