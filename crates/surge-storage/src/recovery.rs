@@ -105,7 +105,7 @@ impl Opener {
             index_block(&mut batch, &tables, genesis);
             store_summary(&mut batch, &tables, genesis, &mut 0);
             batch.commit()?;
-            write_snapshot(&get_snapshot_path(path), genesis)
+            write_snapshot(&get_snapshot_path(path), genesis.clone())
         })
     }
 

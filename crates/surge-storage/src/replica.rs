@@ -7,11 +7,15 @@
 use std::path::Path;
 
 use fjall::{Keyspace, OwnedWriteBatch, PersistMode, Slice};
+use itertools::{EitherOrBoth, Itertools};
 use surge_crypto::codec;
 
 use crate::directory::{remove_directory, sync_parent};
 use crate::error::{Result, StorageError};
 use crate::schema::{LocalTables, MARKER_PREFIX, Prefix, flush_if_full, insert_entry, open_engine};
+
+/// Only a start reads the replica.
+const CACHE_BYTES: u64 = 1 << 20;
 
 /// One change of the [`LocalTables`].
 pub enum LocalChange {
@@ -84,7 +88,7 @@ impl Replica {
     }
 
     fn open_existing(path: &Path) -> Result<Self> {
-        let engine = open_engine(path)?;
+        let engine = open_engine(path, CACHE_BYTES)?;
         let tables = LocalTables::open(&engine)?;
         tables.get_sequence()?;
         sync_parent(path)?;
@@ -107,25 +111,34 @@ impl Replica {
         match self.tables.get_sequence()? {
             sequence if sequence == source.get_sequence()? => return Ok(()),
             0 => self.tables.copy_from(source)?,
-            _ => {
-                self.close_admissions(source)?;
-                copy_keyspace(&source.live, &self.tables.live)?;
-            }
+            _ => self.write(&self.list_changes(source)?)?,
         }
         Ok(self.engine.persist(PersistMode::SyncData)?)
     }
 
-    /// Removes the admissions that `source` has confirmed or finally expired.
-    fn close_admissions(&self, source: &LocalTables) -> Result<()> {
-        for entry in self.tables.live.prefix(Prefix::Admission.to_key()) {
-            let key = entry.key()?;
-            if !source.live.contains_key(&key)? {
-                if let Some(admission) = source.expired.get(&key[1..])? {
-                    self.tables.expired.insert(&key[1..], admission)?;
+    /// Compares the live records with those of `source`, in one pass over both.
+    fn list_changes(&self, source: &LocalTables) -> Result<Vec<LocalChange>> {
+        let iter_entries = |tables: &LocalTables| tables.live.iter().map(fjall::Guard::into_inner);
+        let pairs = iter_entries(&self.tables).merge_join_by(iter_entries(source), |old, new| {
+            let [old, new] = [old, new].map(|entry| Some(&entry.as_ref().ok()?.0));
+            old.cmp(&new)
+        });
+        let mut changes = Vec::new();
+        for (old, new) in pairs.map(EitherOrBoth::left_and_right) {
+            match (old.transpose()?, new.transpose()?) {
+                (old, new) if old == new => {}
+                (_, Some((key, value))) if !key.starts_with(&MARKER_PREFIX) => {
+                    changes.push(LocalChange::Insert(key, value))
                 }
-                self.tables.live.remove(key)?;
+                (Some((key, _)), None) if key.starts_with(&Prefix::Admission.to_key()) => {
+                    if let Some(admission) = source.expired.get(&key[1..])? {
+                        changes.push(LocalChange::InsertExpired(key[1..].into(), admission));
+                    }
+                    changes.push(LocalChange::Remove(key));
+                }
+                _ => {}
             }
         }
-        Ok(())
+        Ok(changes)
     }
 }

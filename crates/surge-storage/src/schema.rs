@@ -144,10 +144,10 @@ pub fn get_signed_key(kind: SignedKind) -> Vec<u8> {
     })
 }
 
-pub fn open_engine(path: &Path) -> Result<fjall::Database> {
+pub fn open_engine(path: &Path, cache_bytes: u64) -> Result<fjall::Database> {
     let builder = fjall::Database::builder(path)
         .worker_threads(1)
-        .cache_size(CACHE_BYTES)
+        .cache_size(cache_bytes)
         .max_cached_files(Some(128))
         .max_journaling_size(JOURNAL_BYTES)
         .manual_journal_persist(true);
@@ -229,7 +229,7 @@ pub struct Tables {
 
 impl Tables {
     pub fn open(store_path: &Path) -> Result<Self> {
-        let engine = open_engine(&store_path.join("tables"))?;
+        let engine = open_engine(&store_path.join("tables"), CACHE_BYTES)?;
         // This index is only scanned, which uses no filter.
         let create_spender_options = || create_options().filter_policy(FilterPolicy::disabled());
         Ok(Self {

@@ -20,9 +20,7 @@ use crate::frame::{read_frame, write_frame};
 use crate::reader::{Reader, require};
 use crate::schema::Prefix;
 
-/// A snapshot is due when the deltas have this many times its size.
-const DELTA_TO_SNAPSHOT_RATIO: u64 = 3;
-/// Deltas below this total never trigger a snapshot.
+/// A snapshot is due when the deltas exceed both its size and this total.
 const MIN_DELTA_BYTES: u64 = 16 << 20;
 const OUTPUTS_PER_FRAME: usize = 4_096;
 
@@ -113,7 +111,7 @@ impl Snapshotter {
         if self.task.as_ref().is_some_and(JoinHandle::is_finished) {
             self.join_task();
         }
-        let threshold = MIN_DELTA_BYTES.max(self.snapshot_bytes * DELTA_TO_SNAPSHOT_RATIO);
+        let threshold = MIN_DELTA_BYTES.max(self.snapshot_bytes);
         if self.task.is_none() && self.delta_bytes >= threshold {
             self.start_task(block.clone());
         }
@@ -125,8 +123,9 @@ impl Snapshotter {
         self.task = Some(thread::spawn(move || {
             // Shares the work and the memory with the node, which flattens each confirmed block.
             block.ledger.flatten();
-            write_snapshot(&path, &block)?;
-            Ok((block.height, path.metadata()?.len()))
+            let height = block.height;
+            write_snapshot(&path, block)?;
+            Ok((height, path.metadata()?.len()))
         }));
     }
 
@@ -150,10 +149,12 @@ impl Drop for Snapshotter {
 }
 
 /// Replaces the file at `path` with the UTxO set after `block`.
-pub fn write_snapshot(path: &Path, block: &AppliedBlock) -> Result<()> {
+pub fn write_snapshot(path: &Path, block: Arc<AppliedBlock>) -> Result<()> {
+    let (height, mut outputs) = (block.height, block.ledger.iter_outputs().peekable());
+    // The block would keep the whole set alive; the iterator keeps only what it has not yielded.
+    drop(block);
     replace_file(path, |file| {
-        write_frame(file, &block.height)?;
-        let mut outputs = block.ledger.iter_outputs().peekable();
+        write_frame(file, &height)?;
         while outputs.peek().is_some() {
             let entries: Entries = outputs.by_ref().take(OUTPUTS_PER_FRAME).collect();
             write_frame(file, &entries)?;

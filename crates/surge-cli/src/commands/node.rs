@@ -30,9 +30,17 @@ impl NodeCommand {
     }
 }
 
-/// Turns off transparent huge pages, which add about 80 MiB to a node. The simulator keeps them.
+/// Returns freed memory promptly, and turns off transparent huge pages, which add about 80 MiB to a
+/// node. The simulator keeps them, because it is a sixth slower without.
 fn configure_allocator() {
-    mimalloc::option_set_enabled(mimalloc::sys::mi_option_allow_thp, false);
+    use mimalloc::{option_set, sys};
+    const PURGE_DELAY_MS: std::ffi::c_long = 100;
+    option_set(sys::mi_option_purge_delay, PURGE_DELAY_MS);
+    option_set(sys::mi_option_arena_purge_mult, 1);
+    // Most blocks are freed by another thread than their allocator, so no thread keeps a full page.
+    option_set(sys::mi_option_page_full_retain, 0);
+    option_set(sys::mi_option_page_reclaim_on_free, -1);
+    option_set(sys::mi_option_allow_thp, 0);
     // This fails only on a kernel that has no such pages.
     #[cfg(target_os = "linux")]
     let _ = rustix::thread::disable_transparent_huge_pages(true);
