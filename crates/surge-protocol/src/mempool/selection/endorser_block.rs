@@ -152,7 +152,14 @@ impl ManifestBuilder<'_> {
     fn try_transaction(&mut self, position: Position, ready: &mut BTreeSet<Position>) -> bool {
         let sizes = self.compute_sizes(position);
         let candidate = &self.candidates[position.candidate_index];
-        if !self.attempts.has_attempt(candidate) || !self.is_within_limits(&sizes, position) {
+        if !self.attempts.has_attempt(candidate) || !self.is_within_limits(&sizes) {
+            return false;
+        }
+        if !self.is_charge_justified(&sizes, position) {
+            // The estimate has checked the rest of the bundle.
+            for _ in 0..(candidate.mask >> position.transaction_index).count_ones() {
+                self.attempts.record_attempt(candidate, false);
+            }
             return false;
         }
         let transaction = &candidate.bundle.transactions[position.transaction_index];
@@ -211,18 +218,22 @@ impl ManifestBuilder<'_> {
         sizes
     }
 
-    fn is_within_limits(&self, sizes: &Sizes, position: Position) -> bool {
-        let charge = sizes.get_charge();
-        let is_justified_by =
-            |selected_bytes| charge <= budget::compute_max_charge(self.parameters, selected_bytes);
-        charge <= self.available_bytes
+    fn is_within_limits(&self, sizes: &Sizes) -> bool {
+        sizes.get_charge() <= self.available_bytes
             && !self.is_full()
             && sizes.manifest_bytes <= MAX_MANIFEST_BYTES as u64
             && sizes.manifest_bytes + sizes.bundle_bytes <= self.parameters.max_eb_bytes
-            && (is_justified_by(sizes.unpaid_selected_bytes)
-                || is_justified_by(
-                    self.sizes.unpaid_selected_bytes + self.estimate_valid_bytes(position),
-                ))
+    }
+
+    /// Returns whether the EB selects enough of what it pays for, or will with the bundle's rest.
+    fn is_charge_justified(&self, sizes: &Sizes, position: Position) -> bool {
+        let is_justified_by = |selected_bytes| {
+            sizes.get_charge() <= budget::compute_max_charge(self.parameters, selected_bytes)
+        };
+        is_justified_by(sizes.unpaid_selected_bytes)
+            || is_justified_by(
+                self.sizes.unpaid_selected_bytes + self.estimate_valid_bytes(position),
+            )
     }
 
     /// Returns the size of the independent, valid transactions from `position` to the end of its
