@@ -5,4 +5,5 @@ mod devnet;
 mod faults;
 mod hosts;
 mod pool_lifecycle;
+mod retries;
 mod support;
