@@ -207,3 +207,17 @@ fn a_body_carries_the_expired_bundles_of_a_skipped_eb() {
     node.branch = BranchView::new(&node.chain.tip().ledger, Vec::new());
     assert_eq!(node.select_body(90_000), collect_ids(&payments));
 }
+
+#[test]
+fn ebs_leave_urgent_transactions_to_bodies_while_the_lane_is_stalled() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let payment = network.create_payment(0);
+    let liquidation = network.sign_transaction(network.begin_payment(1).set_fee_percent(1_000));
+    node.receive_transactions(&[payment.clone(), liquidation.clone()]);
+    assert_eq!(node.select_all().len(), 2);
+    node.announce_endorser_block(&node.select_endorser_block(u64::MAX).unwrap());
+    node.roll_back_chain();
+    assert_eq!(node.select_all(), [payment.id()]);
+    assert_eq!(node.select_body(10_000)[0], liquidation.id());
+}

@@ -7,21 +7,27 @@ use std::{
 
 use foldhash::HashMap;
 use surge_consensus::{
-    BundleHash, ChainConfig, EbData, EpochContext, MAX_MANIFEST_BYTES, ManifestEntry, Parameters,
-    budget,
+    BundleHash, ChainConfig, ChainRule, EbData, EpochContext, MAX_MANIFEST_BYTES, ManifestEntry,
+    Parameters, budget,
 };
 use surge_ledger::{Lane, LedgerBatch, Slot, TransactionError, TransactionId};
 
 use super::{AttemptBudget, MempoolSnapshot, begin_batch, get_max_transaction_count};
 use crate::{
     BranchView,
-    mempool::{fees::FeeLevel, pool::Candidate},
+    mempool::{
+        fees::{self, FeeLevel},
+        pool::Candidate,
+    },
 };
 
 /// Upper bound on the encoding of one manifest entry with its share of a write set hash.
 const MAX_ENTRY_BYTES: u64 = 64;
 /// The same for the first entry, which also brings a whole hash and the array headers.
 const MAX_FIRST_ENTRY_BYTES: u64 = MAX_ENTRY_BYTES + 48;
+/// Full bodies of urgent transactions that EBs omit while the lane is stalled. They still take any
+/// beyond that, so the lane restarts even if all transactions are urgent.
+const RESERVED_BODY_COUNT: u64 = 2;
 
 impl MempoolSnapshot {
     /// Returns an EB that is valid on `pending.ledger` and is charged at most `available_bytes`,
@@ -37,6 +43,9 @@ impl MempoolSnapshot {
     ) -> Option<EbData> {
         let mut candidates = self.collect_unselected(context, pending);
         candidates.retain(|candidate| !candidate.bundle.bundle.is_expired(config, slot));
+        if self.is_lane_stalled && config.chain_rule == ChainRule::Pipelined {
+            self.reserve_for_bodies(&context.parameters, &mut candidates);
+        }
         candidates.sort_by_cached_key(|candidate| Reverse(compute_priority(candidate)));
         let mut builder = ManifestBuilder {
             parameters: &context.parameters,
@@ -60,6 +69,28 @@ impl MempoolSnapshot {
             builder.add_candidate(index);
         }
         builder.build_data()
+    }
+
+    /// Removes the best urgent transactions from `candidates`. A body cannot take what a pending EB
+    /// selects, and without a quorum each failed EB is replaced at once.
+    fn reserve_for_bodies(&self, parameters: &Parameters, candidates: &mut [Candidate]) {
+        let mut urgent: Vec<_> = candidates
+            .iter_mut()
+            .filter(|candidate| candidate.fees.has_urgent)
+            .collect();
+        urgent.sort_by_key(|candidate| Reverse(candidate.fees.max_level));
+        let mut reserved_bytes = 0;
+        for candidate in urgent {
+            for (index, transaction) in self.read_transactions(&candidate.clone()) {
+                if fees::is_urgent(&parameters.ledger, transaction) {
+                    reserved_bytes += transaction.size() as u64;
+                    if reserved_bytes > RESERVED_BODY_COUNT * parameters.max_body_bytes {
+                        return;
+                    }
+                    candidate.mask &= !(1 << index);
+                }
+            }
+        }
     }
 }
 
