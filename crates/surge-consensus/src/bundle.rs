@@ -2,11 +2,12 @@
 
 pub mod compressed;
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use minicbor::bytes::ByteSlice;
 use minicbor::{Decode, Encode};
+use parking_lot::Mutex;
 use surge_crypto::{Hash32, codec, ed25519};
 use surge_ledger::{
     MAX_TRANSACTION_BYTES, Slot, TransactionError, VerifiedTransaction, verify_transactions,
@@ -64,7 +65,7 @@ impl BundleFields<'_> {
 struct BundleContent {
     bytes: Bytes,
     /// The form in which peers exchange `bytes`.
-    compressed_bytes: OnceLock<Box<[u8]>>,
+    compressed_bytes: Mutex<Option<Box<[u8]>>>,
     hash: BundleHash,
     origin: ed25519::PublicKey,
     slot: Slot,
@@ -117,7 +118,7 @@ impl Bundle {
             transactions: slice_transactions(&bytes, &fields.transactions),
             signature,
             bytes: bytes.clone(),
-            compressed_bytes: OnceLock::new(),
+            compressed_bytes: Mutex::default(),
         })))
     }
 

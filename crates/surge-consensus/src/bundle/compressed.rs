@@ -1,7 +1,7 @@
 //! Encodes a bundle in a peer message as a Zstandard frame, for `#[cbor(with = ...)]`.
 //!
 //! Hashes, keys and signatures do not compress, but the framing, addresses and asset names that
-//! transactions share do. Only the origin compresses; a relay forwards the frame that it received.
+//! transactions share do. The origin compresses, and a relay forwards the frame that it received.
 
 use minicbor::bytes::ByteSlice;
 use minicbor::{CborLen, Decoder, Encoder};
@@ -9,6 +9,7 @@ use minicbor::{
     decode::Error as DecodeError,
     encode::{Error as EncodeError, Write},
 };
+use parking_lot::{MappedMutexGuard, MutexGuard};
 
 use super::{Bundle, MAX_BUNDLE_BYTES};
 
@@ -22,10 +23,18 @@ impl Bundle {
         self.get_compressed_bytes().len() as u64
     }
 
-    fn get_compressed_bytes(&self) -> &[u8] {
-        self.0.compressed_bytes.get_or_init(|| {
+    /// Frees the frame, which is nearly as large as the bundle. A later message compresses it again.
+    pub fn release_compressed_bytes(&self) {
+        *self.0.compressed_bytes.lock() = None;
+    }
+
+    fn get_compressed_bytes(&self) -> MappedMutexGuard<'_, Box<[u8]>> {
+        let compress = || {
             let frame = zstd::bulk::compress(self.bytes(), COMPRESSION_LEVEL);
             frame.expect("compression in memory does not fail").into()
+        };
+        MutexGuard::map(self.0.compressed_bytes.lock(), |frame| {
+            frame.get_or_insert_with(compress)
         })
     }
 }
@@ -36,7 +45,7 @@ pub fn encode<C, W: Write>(
     encoder: &mut Encoder<W>,
     _: &mut C,
 ) -> Result<(), EncodeError<W::Error>> {
-    encoder.bytes(bundle.get_compressed_bytes())?.ok()
+    encoder.bytes(&bundle.get_compressed_bytes())?.ok()
 }
 
 /// Reads a frame whose content is a bundle of at most [`MAX_BUNDLE_BYTES`].
@@ -47,7 +56,7 @@ pub fn decode<C>(decoder: &mut Decoder, _: &mut C) -> Result<Bundle, DecodeError
         Bundle::from_bytes(bytes::Bytes::copy_from_slice(&bytes)).map_err(DecodeError::custom)?;
     // Budgets count the content, so a padded frame must not be forwarded.
     if frame.len() <= bytes.len() + MAX_FRAME_OVERHEAD_BYTES {
-        bundle.0.compressed_bytes.get_or_init(|| frame.into());
+        *bundle.0.compressed_bytes.lock() = Some(frame.into());
         return Ok(bundle);
     }
     Err(DecodeError::message(format!(
@@ -59,5 +68,5 @@ pub fn decode<C>(decoder: &mut Decoder, _: &mut C) -> Result<Bundle, DecodeError
 
 /// Returns the length of the result of [`encode`].
 pub fn cbor_len<C>(bundle: &Bundle, context: &mut C) -> usize {
-    <&ByteSlice>::from(bundle.get_compressed_bytes()).cbor_len(context)
+    <&ByteSlice>::from(&bundle.get_compressed_bytes()[..]).cbor_len(context)
 }

@@ -254,3 +254,12 @@ fn a_bundle_fits_the_largest_transaction_and_little_more() {
         FormatError::TooLarge { .. }
     );
 }
+
+#[test]
+fn bundle_is_compressed_again_after_its_frame_is_released() {
+    let network = TestNetwork::new(ChainRule::Pipelined, &[1_000]);
+    let verified = network.create_bundle(0, &[network.create_payment(0)]);
+    let expected = verified.bundle.compressed_size();
+    verified.bundle.release_compressed_bytes();
+    assert_eq!(verified.bundle.compressed_size(), expected);
+}

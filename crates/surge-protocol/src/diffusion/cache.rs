@@ -13,6 +13,8 @@ use super::{ShortId, origins::Origins};
 
 /// Time for which a bundle stays in memory after an EB references it, unless it is committed first.
 const REFERENCED_RETENTION: Duration = Duration::from_secs(30);
+/// Time for which a bundle keeps its compressed form. Later requests for it are rare.
+const FRAME_RETENTION: Duration = Duration::from_secs(10);
 /// Time for which a short id outlives its bundle, to cover clock skew.
 const KNOWN_ID_MARGIN: Duration = Duration::from_secs(10);
 
@@ -32,6 +34,7 @@ pub(super) struct BundleCache {
     entries: HashMap<ShortId, Entry>,
     /// Short ids by the second after their eviction time. An id may also appear under former times.
     evictions: BTreeMap<u64, Vec<ShortId>>,
+    frame_expiries: VecDeque<(Timestamp, ShortId)>,
     known_ids: HashSet<ShortId>,
     known_id_expiries: VecDeque<(Timestamp, ShortId)>,
     known_id_retention: Duration,
@@ -47,6 +50,7 @@ impl BundleCache {
             origins,
             entries: HashMap::default(),
             evictions: BTreeMap::new(),
+            frame_expiries: VecDeque::new(),
             known_ids: HashSet::default(),
             known_id_expiries: VecDeque::new(),
             known_id_retention: bundle_lifetime + KNOWN_ID_MARGIN,
@@ -75,9 +79,15 @@ impl BundleCache {
     }
 
     /// Adds a loose bundle that expires at `evict_at`.
-    pub fn insert_bundle(&mut self, bundle: Arc<VerifiedBundle>, evict_at: Timestamp) {
+    pub fn insert_bundle(
+        &mut self,
+        now: Timestamp,
+        bundle: Arc<VerifiedBundle>,
+        evict_at: Timestamp,
+    ) {
         let id = bundle.bundle.hash().into();
         self.entries.entry(id).or_insert_with(|| {
+            self.frame_expiries.push_back((now + FRAME_RETENTION, id));
             self.origins.charge_bundle(&bundle.bundle);
             self.evictions
                 .entry(round_up_to_second(evict_at))
@@ -146,6 +156,11 @@ impl BundleCache {
                 {
                     self.remove_bundle(id);
                 }
+            }
+        }
+        while let Some((_, id)) = self.frame_expiries.pop_front_if(|(time, _)| *time <= now) {
+            if let Some(verified) = self.get_by_id(id) {
+                verified.bundle.release_compressed_bytes();
             }
         }
         while let Some((_, id)) = self

@@ -102,7 +102,8 @@ impl Diffusion {
         for verified in &data.bundles {
             if self.cache.get_by_hash(verified.bundle.hash()).is_none() {
                 self.store_bundle(&verified.bundle);
-                self.cache.insert_bundle(verified.clone(), effects.now);
+                self.cache
+                    .insert_bundle(effects.now, verified.clone(), effects.now);
             }
             self.cache
                 .reference_bundle(effects.now, verified.bundle.hash());

@@ -185,7 +185,7 @@ impl Diffusion {
         self.cache
             .mark_known(effects.now, verified.bundle.hash().into());
         self.cache
-            .insert_bundle(verified.clone(), sealed_at + lifetime);
+            .insert_bundle(effects.now, verified.clone(), sealed_at + lifetime);
         if self.is_current(effects.now, &verified.bundle)
             && !self.is_history(verified.bundle.hash())
         {
