@@ -6,14 +6,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use surge_crypto::{Hash32, codec};
+use surge_ledger::MAX_SEGMENT_TRANSACTION_BYTES;
 
 use crate::format::{check_size, impl_byte_string_codec};
 use crate::{BODY_CHUNK_BYTES, Bitmap, Bundle, BundleHash, EbHash, FormatError};
 
 /// Maximum size of an encoded manifest: about 12,000 entries.
 pub const MAX_MANIFEST_BYTES: usize = 512_000;
-/// Most bundle bytes that the entries of one write set segment reference.
-const MAX_SEGMENT_BUNDLE_BYTES: u64 = 128_000;
 
 /// Selects transactions from one bundle. They apply in the bundle's order.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
@@ -139,7 +138,8 @@ impl Manifest {
     }
 }
 
-/// Splits `entries` into the longest non-empty runs within [`MAX_SEGMENT_BUNDLE_BYTES`].
+/// Splits `entries` into the longest non-empty runs whose bundles total at most
+/// [`MAX_SEGMENT_TRANSACTION_BYTES`].
 pub(crate) fn split_segments(
     mut entries: &[ManifestEntry],
 ) -> impl Iterator<Item = &[ManifestEntry]> {
@@ -147,7 +147,7 @@ pub(crate) fn split_segments(
         let mut total_bytes = 0;
         let fitting = entries.iter().take_while(|entry| {
             total_bytes += u64::from(entry.bundle_bytes);
-            total_bytes <= MAX_SEGMENT_BUNDLE_BYTES
+            total_bytes <= MAX_SEGMENT_TRANSACTION_BYTES
         });
         let count = fitting.count().max(1);
         entries.split_off(..count)

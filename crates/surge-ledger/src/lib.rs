@@ -47,5 +47,6 @@ pub use transaction::{
 pub use types::{Coin, Epoch, OutputReference, PoolId, Slot, TransactionId};
 pub use value::{AssetId, Value};
 pub use write_set::{
-    WriteSetError, WriteSetForm, WriteSetSegment, encode_write_set, hash_write_set,
+    MAX_SEGMENT_TRANSACTION_BYTES, WriteSetError, WriteSetForm, WriteSetSegment, encode_write_set,
+    hash_write_set,
 };

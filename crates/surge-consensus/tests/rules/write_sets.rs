@@ -141,3 +141,23 @@ fn no_mutation_of_a_segment_changes_the_result() {
         }
     }
 }
+
+#[test]
+fn compact_input_may_be_over_a_hundred_segments_older_than_its_spender() {
+    let network = create_network();
+    let mut transactions: Vec<_> = (0..720)
+        .map(|index| network.sign_transaction(network.begin_payment(index).pad_to(16_000)))
+        .collect();
+    transactions.push(network.create_child(&transactions[0]));
+    let bundles = transactions
+        .chunks(1)
+        .map(|chunk| network.create_bundle(0, chunk));
+    let data = testing::select_bundles(bundles.collect());
+    assert!(data.manifest.write_set_hashes().len() > 101);
+    let write_set = create_write_set(&data, WriteSetForm::Compact);
+    let ledger = apply_write_set(&data, &write_set, &network.genesis_block.ledger).unwrap();
+    assert_eq!(
+        ledger.state_hash(),
+        apply_data(&network, &data).unwrap().state_hash()
+    );
+}

@@ -2,9 +2,14 @@
 
 use std::sync::Arc;
 
+use super::utxo::UtxoView;
 use super::{LedgerDiff, LedgerState};
-use crate::write_set::{IdIndex, decode_segment};
+use crate::write_set::{IdIndex, TransactionWrites, decode_segment};
 use crate::{OutputReference, WriteSetError, WriteSetSegment};
+
+/// Segments that are decoded at once. A false one can take about 1 MB, and each pass reads the
+/// transaction ids of all layers.
+const SEGMENTS_PER_PASS: usize = 64;
 
 impl LedgerState {
     /// Applies the endorser-lane transactions that `segments` describe. It checks each segment
@@ -13,47 +18,63 @@ impl LedgerState {
         &self,
         segments: &[WriteSetSegment],
     ) -> Result<(Self, Arc<LedgerDiff>), WriteSetError> {
-        let create_mismatch = |segment: &WriteSetSegment| WriteSetError::Mismatch(segment.clone());
-        let decode = |segment: &WriteSetSegment| {
-            decode_segment(&segment.bytes).ok_or_else(|| create_mismatch(segment))
-        };
-        let packed_segments: Vec<_> = segments.iter().map(decode).collect::<Result<_, _>>()?;
         let view = self.utxo.get_view();
-        let mut id_index = IdIndex::new(&packed_segments);
-        id_index.insert_ids(
-            view.diffs
-                .iter()
-                .flat_map(|diff| diff.transaction_ids())
-                .copied(),
-        );
-        id_index.insert_sorted_ids(|start| view.iter_base_ids(start));
-
         let mut diff = LedgerDiff::default();
-        for (segment, packed) in segments.iter().zip(packed_segments) {
-            let transactions = packed
-                .expand(segment.hash, &id_index, |input| {
-                    view.get_output_after(&diff, input)
-                })
-                .ok_or_else(|| create_mismatch(segment))?;
-            for writes in transactions
-                .iter()
-                .map(|transaction| transaction.as_writes())
-            {
-                let require_outputs = |inputs: &[OutputReference]| -> Result<Vec<_>, _> {
-                    let require = |input| {
-                        view.get_output_after(&diff, input)
-                            .ok_or(WriteSetError::MissingInput(*input))
-                    };
-                    inputs.iter().map(require).collect()
-                };
-                require_outputs(writes.reference_inputs)?;
-                let spent = require_outputs(writes.inputs)?;
-                diff.push(writes, spent);
-            }
+        for segments in segments.chunks(SEGMENTS_PER_PASS) {
+            push_segments(&view, &mut diff, segments)?;
         }
         diff.seal();
         diff.base_hash = Some((*self.utxo_hash).clone());
         let diff = Arc::new(diff);
         Ok((self.commit_diff(&diff), diff))
     }
+}
+
+fn push_segments(
+    view: &UtxoView,
+    diff: &mut LedgerDiff,
+    segments: &[WriteSetSegment],
+) -> Result<(), WriteSetError> {
+    let create_mismatch = |segment: &WriteSetSegment| WriteSetError::Mismatch(segment.clone());
+    let decode = |segment: &WriteSetSegment| {
+        decode_segment(&segment.bytes).ok_or_else(|| create_mismatch(segment))
+    };
+    let packed_segments: Vec<_> = segments.iter().map(decode).collect::<Result<_, _>>()?;
+    let mut id_index = IdIndex::new(&packed_segments);
+    for layer in view.diffs.iter().map(AsRef::as_ref).chain([&*diff]) {
+        id_index.insert_ids(layer.transaction_ids().iter().copied());
+    }
+    id_index.insert_sorted_ids(|start| view.iter_base_ids(start));
+
+    for (segment, packed) in segments.iter().zip(packed_segments) {
+        // Only now, so that the ids of a false segment cannot make an earlier one mismatch.
+        id_index.insert_ids(packed.iter_ids());
+        let transactions = packed
+            .expand(segment.hash, &id_index, |input| {
+                view.get_output_after(diff, input)
+            })
+            .ok_or_else(|| create_mismatch(segment))?;
+        for transaction in &transactions {
+            push_writes(view, diff, transaction.as_writes())?;
+        }
+    }
+    Ok(())
+}
+
+fn push_writes(
+    view: &UtxoView,
+    diff: &mut LedgerDiff,
+    writes: TransactionWrites,
+) -> Result<(), WriteSetError> {
+    let require_outputs = |inputs: &[OutputReference]| -> Result<Vec<_>, _> {
+        let require_output = |input| {
+            view.get_output_after(diff, input)
+                .ok_or(WriteSetError::MissingInput(*input))
+        };
+        inputs.iter().map(require_output).collect()
+    };
+    require_outputs(writes.reference_inputs)?;
+    let spent = require_outputs(writes.inputs)?;
+    diff.push(writes, spent);
+    Ok(())
 }

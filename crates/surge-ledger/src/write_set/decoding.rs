@@ -1,14 +1,21 @@
 //! Expands an untrusted segment with the help of the UTxO set, and checks its hash.
 
+#[cfg(test)]
+mod tests;
+
 use foldhash::HashMap;
 use surge_crypto::{Hash32, codec};
 
 use super::encoding::{ID_PREFIX_BYTES, PackedOutput, PackedSegment, WriteSetForm};
-use super::{TransactionWrites, hash_writes};
+use super::{MAX_SEGMENT_TRANSACTION_BYTES, TransactionWrites, hash_writes};
 use crate::{Coin, Credential, Output, OutputReference, TransactionId};
 
 /// Bound on a segment after decompression.
 const MAX_SEGMENT_BYTES: usize = 512_000;
+/// Bound on the inputs plus the outputs of a segment. Each takes over 32 bytes of its transaction.
+const MAX_SEGMENT_ITEM_COUNT: usize = MAX_SEGMENT_TRANSACTION_BYTES as usize / 32;
+/// Most ids that are tried for one prefix. An input with another id needs the full form.
+const MAX_CANDIDATE_COUNT: usize = 8;
 
 type IdPrefix = [u8; ID_PREFIX_BYTES];
 
@@ -16,21 +23,21 @@ type IdPrefix = [u8; ID_PREFIX_BYTES];
 pub(crate) struct IdIndex(HashMap<IdPrefix, Vec<TransactionId>>);
 
 impl IdIndex {
-    /// Creates an index of the ids in `segments` themselves.
+    /// Creates an index of the prefixes in `segments`, without ids.
     pub fn new(segments: &[PackedSegment]) -> Self {
         let compact = segments
             .iter()
             .filter(|segment| segment.form == WriteSetForm::Compact);
         let prefixes = compact.flat_map(|segment| segment.input_ids.as_chunks().0);
-        let mut index = Self(prefixes.map(|prefix| (*prefix, Vec::new())).collect());
-        index.insert_ids(segments.iter().flat_map(PackedSegment::iter_ids));
-        index
+        Self(prefixes.map(|prefix| (*prefix, Vec::new())).collect())
     }
 
     /// Adds those of `ids` that an input may stand for.
     pub fn insert_ids(&mut self, ids: impl Iterator<Item = TransactionId>) {
         for id in ids {
-            if let Some(candidates) = self.0.get_mut(&id.as_ref()[..ID_PREFIX_BYTES]) {
+            if let Some(candidates) = self.0.get_mut(&id.as_ref()[..ID_PREFIX_BYTES])
+                && candidates.len() < MAX_CANDIDATE_COUNT
+            {
                 candidates.push(id);
             }
         }
@@ -45,7 +52,8 @@ impl IdIndex {
             let mut lower_bound = Hash32::default();
             lower_bound.0[..ID_PREFIX_BYTES].copy_from_slice(prefix);
             let ids = iter_from(TransactionId(lower_bound));
-            candidates.extend(ids.take_while(|id| id.as_ref().starts_with(prefix)));
+            let matches = ids.take_while(|id| id.as_ref().starts_with(prefix));
+            candidates.extend(matches.take(MAX_CANDIDATE_COUNT - candidates.len()));
         }
     }
 
@@ -90,11 +98,28 @@ impl ExpandedTransaction {
 
 /// Returns `None` unless `bytes` is a well-formed segment.
 pub(crate) fn decode_segment(bytes: &[u8]) -> Option<PackedSegment> {
-    codec::decode(&zstd::bulk::decompress(bytes, MAX_SEGMENT_BYTES).ok()?).ok()
+    let bytes = zstd::bulk::decompress(bytes, MAX_SEGMENT_BYTES).ok()?;
+    codec::decode(&bytes)
+        .ok()
+        .filter(PackedSegment::has_valid_counts)
 }
 
 impl PackedSegment {
-    fn iter_ids(&self) -> impl Iterator<Item = TransactionId> {
+    /// Bounds what the segment costs before its hash can be checked.
+    fn has_valid_counts(&self) -> bool {
+        let (mut input_count, mut output_count) = (0, 0);
+        for transaction in &self.transactions {
+            input_count +=
+                transaction.input_indexes.len() + transaction.reference_input_indexes.len();
+            output_count += transaction.outputs.len();
+        }
+        input_count + output_count <= MAX_SEGMENT_ITEM_COUNT
+            && self.transactions.len() <= input_count
+            && self.ids.len() == self.transactions.len() * size_of::<TransactionId>()
+            && self.input_ids.len() == input_count * self.form.get_input_id_bytes()
+    }
+
+    pub fn iter_ids(&self) -> impl Iterator<Item = TransactionId> {
         self.ids
             .as_chunks()
             .0

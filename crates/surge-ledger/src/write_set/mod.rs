@@ -14,6 +14,9 @@ pub(crate) use self::decoding::{IdIndex, decode_segment};
 pub use self::encoding::{WriteSetForm, encode_write_set};
 use crate::{Coin, Output, OutputReference, TransactionId, VerifiedTransaction};
 
+/// Most bytes of the transactions that one segment describes.
+pub const MAX_SEGMENT_TRANSACTION_BYTES: u64 = 128_000;
+
 /// What one transaction reads and writes.
 #[derive(Clone, Copy, Encode)]
 pub(crate) struct TransactionWrites<'a> {
