@@ -3,7 +3,7 @@
 
 use surge_consensus::ChainConfig;
 use surge_crypto::codec;
-use surge_protocol::{Object, ObjectKey};
+use surge_protocol::{Object, ObjectKey, diffusion::MAX_CLOCK_SKEW};
 
 use crate::error::Result;
 use crate::reader::require;
@@ -23,8 +23,10 @@ impl Writer {
             .saturating_sub(retained_block_count)
             .max(reader.get_pruned_height()?);
         // Blocks that are at most this far apart can reference the same bundle.
+        let lane = &config.lane;
+        let lead_ms = lane.vote_deadline_ms + MAX_CLOCK_SKEW.as_millis() as u64;
         let sharing_slots =
-            config.count_slots(config.lane.bundle_lifetime_ms + config.lane.max_commit_age_ms);
+            config.count_slots(lead_ms + lane.bundle_lifetime_ms + lane.max_commit_age_ms);
         let end_slot = get_block(pruned_height)?
             .slot()
             .saturating_sub(sharing_slots);

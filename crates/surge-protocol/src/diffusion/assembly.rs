@@ -198,26 +198,7 @@ impl Diffusion {
         eb: EbReference,
         manifest: Manifest,
     ) -> Result<(), String> {
-        let entries = manifest.entries().iter();
-        let mut missing: IndexMap<_, _, RandomState> = entries
-            .map(|entry| (entry.bundle, entry.bundle_bytes))
-            .collect();
-        // Checked before any download, because the announced sizes are what bounds it.
-        let manifest_bytes = manifest.bytes().len() as u64;
-        let bundle_bytes: u64 = missing.values().copied().map(u64::from).sum();
-        if (manifest_bytes, bundle_bytes) != (eb.manifest_bytes.into(), eb.bundle_bytes.into()) {
-            return Err(format!(
-                "the manifest has {manifest_bytes} bytes and lists {bundle_bytes} bundle bytes, but {eb:?} was announced"
-            ));
-        }
-        if let Some((hash, bytes)) = missing
-            .iter()
-            .find(|&(_, &bytes)| bytes as usize > MAX_BUNDLE_BYTES)
-        {
-            return Err(format!(
-                "the manifest declares {bytes} bytes for bundle {hash}, but the limit is {MAX_BUNDLE_BYTES}"
-            ));
-        }
+        let mut missing = collect_bundle_sizes(&eb, &manifest)?;
         let mut found = HashMap::default();
         missing.retain(|&hash, _| {
             let Some(bundle) = self.cache.reference_bundle(effects.now, hash) else {
@@ -268,6 +249,42 @@ impl Diffusion {
         self.assemblies[eb].state = AssemblyState::Finished(status);
         self.events.push_back(DiffusionEvent::Progress);
     }
+}
+
+/// Returns the declared size of each bundle, if those agree with the announced sizes, which bound
+/// the download.
+fn collect_bundle_sizes(
+    eb: &EbReference,
+    manifest: &Manifest,
+) -> Result<IndexMap<BundleHash, u32, RandomState>, String> {
+    let entries = manifest.entries().iter();
+    let sizes: IndexMap<_, _, RandomState> = entries
+        .map(|entry| (entry.bundle, entry.bundle_bytes))
+        .collect();
+    let manifest_bytes = manifest.bytes().len() as u64;
+    let bundle_bytes: u64 = sizes.values().copied().map(u64::from).sum();
+    if (manifest_bytes, bundle_bytes) != (eb.manifest_bytes.into(), eb.bundle_bytes.into()) {
+        return Err(format!(
+            "the manifest has {manifest_bytes} bytes and lists {bundle_bytes} bundle bytes, but {eb:?} was announced"
+        ));
+    }
+    if let Some((hash, bytes)) = sizes
+        .iter()
+        .find(|&(_, &bytes)| bytes as usize > MAX_BUNDLE_BYTES)
+    {
+        return Err(format!(
+            "the manifest declares {bytes} bytes for bundle {hash}, but the limit is {MAX_BUNDLE_BYTES}"
+        ));
+    }
+    if let Some(entry) =
+        (manifest.entries().iter()).find(|entry| entry.bundle_bytes != sizes[&entry.bundle])
+    {
+        return Err(format!(
+            "the manifest declares both {} and {} bytes for bundle {}",
+            entry.bundle_bytes, sizes[&entry.bundle], entry.bundle
+        ));
+    }
+    Ok(sizes)
 }
 
 fn create_disk_check_job(eb: EbReference, hashes: Vec<BundleHash>) -> Job {

@@ -45,6 +45,7 @@ pub use self::demand::{Demand, EbDemand};
 pub use self::message::{
     BundleOffer, ChunkMessage, DiffusionMessage, OriginHint, SegmentKey, ShortId,
 };
+pub use self::relay::MAX_CLOCK_SKEW;
 use self::{
     assembly::{Assembly, AssemblyState},
     cache::BundleCache,

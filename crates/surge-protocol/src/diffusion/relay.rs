@@ -15,8 +15,11 @@ use crate::{Effects, Job, JobClass, Object, PeerId, cost};
 const OFFER_INTERVAL: Duration = Duration::from_millis(100);
 /// The least queue delay that a gateway advertises, so that its peers ask others first.
 const GATEWAY_QUEUE_DELAY: Duration = Duration::from_secs(1);
-/// Tolerated clock skew of an origin. A bundle from further in the future is not relayed.
-const MAX_CLOCK_SKEW: Duration = Duration::from_secs(10);
+/// Tolerated clock skew of an origin. A bundle from further in the future is dropped even if an EB
+/// references it, because its slot determines how long the store keeps it.
+pub const MAX_CLOCK_SKEW: Duration = Duration::from_secs(10);
+/// A useless bundle is charged as if it compressed by at most this ratio, to bound decompression.
+const MAX_CHARGED_COMPRESSION_RATIO: u32 = 4;
 /// Most bundles that wait for verification before requests pause and pushed bundles are dropped.
 pub(super) const MAX_PENDING_VERIFICATIONS: usize = 1_024;
 
@@ -67,11 +70,17 @@ impl Diffusion {
     pub(super) fn handle_bundle(&mut self, effects: &mut Effects, peer: PeerIndex, bundle: Bundle) {
         let (now, hash, size) = (effects.now, bundle.hash(), bundle.compressed_size());
         let id = ShortId::from(hash);
-        let request = self.finish_request(now, id, peer, size);
-        if request.is_none() && self.verifications.len() >= MAX_PENDING_VERIFICATIONS {
-            return self.mesh.record_waste(now, peer, size);
+        let is_premature = self.is_premature(now, &bundle);
+        if is_premature {
+            self.fail_request(now, id, peer);
         }
-        let is_useful = !self.verifications.contains_key(&hash)
+        let request = self.finish_request(now, id, peer, size);
+        let waste_bytes = size.max((bundle.size() / MAX_CHARGED_COMPRESSION_RATIO).into());
+        if request.is_none() && self.verifications.len() >= MAX_PENDING_VERIFICATIONS {
+            return self.mesh.record_waste(now, peer, waste_bytes);
+        }
+        let is_useful = !is_premature
+            && !self.verifications.contains_key(&hash)
             && (self.is_bundle_missing(hash) || self.is_new_loose_bundle(now, &bundle));
         if is_useful {
             let holders = self.offers.get_holders(id) | PeerSet::from_index(peer);
@@ -85,7 +94,7 @@ impl Diffusion {
             );
         } else {
             self.mark_known(now, id);
-            self.mesh.record_waste(now, peer, size);
+            self.mesh.record_waste(now, peer, waste_bytes);
         }
     }
 
@@ -172,7 +181,11 @@ impl Diffusion {
     /// Returns whether `bundle` is neither expired nor from the future.
     fn is_current(&self, now: Timestamp, bundle: &Bundle) -> bool {
         !bundle.is_expired(&self.config, self.config.get_slot(now))
-            && bundle.slot() <= self.config.get_slot(now + MAX_CLOCK_SKEW)
+            && !self.is_premature(now, bundle)
+    }
+
+    fn is_premature(&self, now: Timestamp, bundle: &Bundle) -> bool {
+        bundle.slot() > self.config.get_slot(now + MAX_CLOCK_SKEW)
     }
 
     /// Hands a verified and stored bundle to the cache, the EBs that need it and the mempool.

@@ -37,6 +37,14 @@ impl RequestTable {
         self.0.contains_key(&id)
     }
 
+    /// Returns the request for `id` if it went to `peer`.
+    pub fn get_request(&self, id: ShortId, peer: PeerIndex) -> Option<Request> {
+        self.0
+            .get(&id)
+            .copied()
+            .filter(|request| request.peer == peer)
+    }
+
     pub fn insert_request(&mut self, mesh: &mut Mesh, id: ShortId, request: Request) {
         mesh.downlink.take(request.sent_at, request.bytes);
         mesh[request.peer].requested_bytes += request.bytes;

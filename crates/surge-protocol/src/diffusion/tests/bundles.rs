@@ -282,9 +282,10 @@ fn requests_of_one_peer_queue_bounded_bytes() {
             && message.kind() == "bundle"
         {
             assert!(priority >= Priority::Committed);
-            total_bytes += bundle.bundle.compressed_size();
+            total_bytes += minicbor::len(&message);
+            // A peer's allowance counts bundles before compression.
             urgent_bytes += if priority < Priority::Loose {
-                bundle.bundle.compressed_size()
+                bundle.bundle.size()
             } else {
                 0
             };
@@ -295,4 +296,19 @@ fn requests_of_one_peer_queue_bounded_bytes() {
         "{urgent_bytes} bytes overtake loose bundles"
     );
     assert!(total_bytes <= 1_000_000, "{total_bytes} bytes are queued");
+}
+
+#[test]
+fn peer_that_sends_highly_compressed_junk_is_reported() {
+    let mut network = Network::create_ring(3, 1);
+    let (config, key) = (&network.fixture.config, &network.fixture.wallet_key);
+    let bundle = Bundle::sign(config, key, 0, false, vec![vec![0; 16_000].into()]);
+    for _ in 0..1_000 {
+        network.nodes[0].receive_message(1, DiffusionMessage::Bundle(bundle.clone()));
+    }
+    network.run_for_ms(100);
+    assert!(matches!(
+        network.nodes[0].events[..],
+        [DiffusionEvent::SlowPeer(PeerId(1))]
+    ));
 }

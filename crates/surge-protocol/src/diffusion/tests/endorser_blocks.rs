@@ -1,17 +1,18 @@
 use std::{mem, sync::Arc};
 
 use surge_consensus::{
-    EbData, EbInput, EbReference,
+    EbData, EbHash, EbInput, EbReference,
     testing::{BlockContent, create_proposal, select_bundles},
 };
+use surge_ledger::{WriteSetForm, WriteSetSegment};
 
 use super::{
     network::{LINK_BYTES_PER_S, Network},
     withhold_data,
 };
 use crate::{
-    ChainView, ObjectKey, Priority,
-    diffusion::{Demand, DiffusionMessage, EbDemand, EbStatus},
+    ChainView, ObjectKey, PeerId, Priority,
+    diffusion::{Demand, DiffusionMessage, EbDemand, EbStatus, SegmentKey},
 };
 
 fn create_endorser_block(
@@ -162,7 +163,11 @@ fn false_sizes_invalidate_only_the_reference_that_declares_them() {
     let mut entries = data.manifest.entries().to_vec();
     entries[0].bundle_bytes -= 1;
     let understated = Arc::new(EbData::new(entries, data.bundles.clone()));
+    let mut entries = vec![data.manifest.entries()[0].clone(); 2];
+    entries[0].bundle_bytes = u32::MAX;
+    let inconsistent = Arc::new(EbData::new(entries, vec![data.bundles[0].clone(); 2]));
     let false_references = [
+        inconsistent.get_reference(),
         EbReference {
             manifest_bytes: 1,
             ..honest
@@ -183,6 +188,7 @@ fn false_sizes_invalidate_only_the_reference_that_declares_them() {
     ];
     network.nodes[0].publish_endorser_block(&data);
     network.nodes[0].publish_endorser_block(&understated);
+    network.nodes[0].publish_endorser_block(&inconsistent);
     network.nodes[1].set_demand(create_demand(
         false_references.into_iter().chain([honest]),
         Priority::Certified,
@@ -264,5 +270,81 @@ fn committed_bundles_leave_memory() {
     assert_eq!(
         (cache.count_bundles(), cache.origins.count_loose_bytes()),
         (0, 0)
+    );
+}
+
+#[test]
+fn eb_arrives_although_the_fastest_peer_answers_with_segments() {
+    let mut network = Network::new(3);
+    let data = create_endorser_block(&mut network, 1, 1);
+    network.nodes[1..]
+        .iter_mut()
+        .for_each(|node| node.publish_endorser_block(&data));
+    network.nodes[1].filter_message = |message| match message {
+        DiffusionMessage::Bundle(bundle) => Some(DiffusionMessage::Segment {
+            key: SegmentKey {
+                eb: EbHash(bundle.hash().0),
+                index: 0,
+            },
+            form: WriteSetForm::Compact,
+            bytes: Default::default(),
+        }),
+        other => Some(other),
+    };
+    network.run_for_ms(1_000);
+    (1..3).for_each(|peer| network.connect_nodes(0, peer));
+    network.nodes[0].set_demand(create_demand([data.get_reference()], Priority::Committed));
+    network.run_for_ms(5_000);
+    assert!(network.nodes[0].has_endorser_block(&data));
+}
+
+#[test]
+fn rejected_segment_is_requested_in_full_from_a_new_peer() {
+    let mut network = Network::new(3);
+    let data = create_endorser_block(&mut network, 1, 30);
+    network.nodes[1..]
+        .iter_mut()
+        .for_each(|node| node.publish_endorser_block(&data));
+    network.nodes[0].diffusion.catch_up_deadline.0 = u64::MAX;
+    network.nodes[0].set_demand(create_demand([data.get_reference()], Priority::Certified));
+    for (peer, form) in [(1, WriteSetForm::Compact), (2, WriteSetForm::Full)] {
+        network.connect_nodes(0, peer);
+        network.run_for_ms(3_000);
+        let node = &mut network.nodes[0];
+        let EbStatus::WriteSet(write_set) =
+            node.diffusion.get_endorser_block(&data.get_reference())
+        else {
+            panic!("the write set has not arrived from peer {peer}");
+        };
+        let segment = WriteSetSegment {
+            hash: data.manifest.write_set_hashes()[0],
+            bytes: write_set.segments[0].clone(),
+        };
+        let transactions = data.iter_transactions().map(AsRef::as_ref);
+        assert!(
+            segment.bytes == surge_ledger::encode_write_set(transactions, form),
+            "expected {form:?}"
+        );
+        node.diffusion.reject_segment(&mut node.effects, &segment);
+        node.diffusion
+            .remove_peer(&mut node.effects, PeerId(peer as u64));
+    }
+}
+
+#[test]
+fn bundle_of_a_future_slot_is_not_stored_for_an_eb() {
+    let mut network = Network::create_ring(3, 1);
+    let payment = network.fixture.create_payment(0);
+    let data = network.fixture.create_endorser_block(u64::MAX, &[payment]);
+    network.nodes[0].publish_endorser_block(&data);
+    network.nodes[1].set_demand(create_demand([data.get_reference()], Priority::Uncertified));
+    network.run_for_ms(5_000);
+    let node = &network.nodes[1];
+    assert!(node.get_received_bytes("bundle") > 0 && !node.has_endorser_block(&data));
+    assert!(
+        node.store
+            .objects
+            .keys()
+            .eq([&ObjectKey::Manifest(data.manifest.hash())])
     );
 }

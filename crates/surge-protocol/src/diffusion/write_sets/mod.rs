@@ -13,7 +13,7 @@ use surge_ledger::{WriteSetForm, WriteSetSegment};
 
 pub use self::serving::SegmentReply;
 use super::{
-    Diffusion, DiffusionEvent, DiffusionMessage, SegmentKey,
+    Diffusion, DiffusionEvent, DiffusionMessage, PACKET_OVERHEAD_BYTES, SegmentKey,
     assembly::{Assembly, AssemblyState},
     peer::PeerIndex,
     requests::Request,
@@ -41,6 +41,19 @@ struct Segment {
     /// Size of the bundles that the segment's entries reference.
     bundle_bytes: u64,
     received: Option<ReceivedSegment>,
+    was_rejected: bool,
+}
+
+impl Segment {
+    /// Returns the form to request from a peer that is usually asked for `peer_form`. After one
+    /// mismatch it is the full form, so that new connections cannot send false ones without a ban.
+    fn select_form(&self, peer_form: WriteSetForm) -> WriteSetForm {
+        if self.was_rejected {
+            WriteSetForm::Full
+        } else {
+            peer_form
+        }
+    }
 }
 
 /// The write set of one EB.
@@ -61,6 +74,7 @@ impl WriteSetDownload {
                     .map(|entry| u64::from(entry.bundle_bytes))
                     .sum(),
                 received: None,
+                was_rejected: false,
             });
         Self(segments.collect())
     }
@@ -174,7 +188,7 @@ impl Diffusion {
             };
             self.requests
                 .insert_request(&mut self.mesh, key.into(), request);
-            let form = self.mesh[peer].write_set_form;
+            let form = segment.select_form(self.mesh[peer].write_set_form);
             self.mesh.send_control(
                 effects,
                 peer,
@@ -196,21 +210,26 @@ impl Diffusion {
         bytes: Bytes,
     ) {
         let (sender, size) = (self.mesh[peer].id, bytes.len() as u64);
-        if form != self.mesh[peer].write_set_form {
-            self.fail_request(now, key.into(), peer);
-        }
-        let request = self.finish_request(now, key.into(), peer, size);
+        let peer_form = self.mesh[peer].write_set_form;
+        let request = self.requests.get_request(key.into(), peer);
         let collection = request.and_then(|request| self.get_collection(&request.eb?));
         let download = collection.and_then(|collection| collection.write_set.as_mut());
-        let Some(WriteSetDownload(segments)) = download else {
-            return self.mesh.record_waste(now, peer, size);
-        };
+        let segments = download
+            .map(|download| &mut download.0[..])
+            .unwrap_or_default();
         // No write set comes near twice the size of its bundles.
-        let is_expected =
-            |segment: &&mut Segment| segment.key == key && size <= 2 * segment.bundle_bytes;
+        let is_expected = |segment: &&mut Segment| {
+            segment.key == key
+                && form == segment.select_form(peer_form)
+                && size <= 2 * segment.bundle_bytes
+        };
         let Some(segment) = segments.iter_mut().find(is_expected) else {
-            self.mesh[peer].mark_suspected(now);
-            return self.mesh.record_waste(now, peer, size);
+            // The short id may be that of a bundle, whose request this must not fulfil.
+            self.fail_request(now, key.into(), peer);
+            self.mesh.downlink.take(now, size);
+            return self
+                .mesh
+                .record_waste(now, peer, size + PACKET_OVERHEAD_BYTES);
         };
         segment.received = Some(ReceivedSegment {
             sender,
@@ -220,6 +239,7 @@ impl Diffusion {
         if segments.iter().all(|segment| segment.received.is_some()) {
             self.events.push_back(DiffusionEvent::Progress);
         }
+        self.finish_request(now, key.into(), peer, size);
     }
 
     /// Discards a segment that did not match its hash, with all others from its sender.
@@ -241,11 +261,12 @@ impl Diffusion {
                 );
             }
         }
-        let culprit = segments.iter().find_map(|(hash, segment)| {
-            segment
+        let culprit = segments.iter_mut().find_map(|(hash, segment)| {
+            let received = segment
                 .received
-                .clone()
-                .filter(|received| **hash == rejected.hash && received.bytes == rejected.bytes)
+                .take_if(|received| **hash == rejected.hash && received.bytes == rejected.bytes)?;
+            segment.was_rejected = true;
+            Some(received)
         });
         let Some(ReceivedSegment { sender, form, .. }) = culprit else {
             return;
