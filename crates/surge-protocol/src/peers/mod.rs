@@ -146,11 +146,15 @@ impl PeerManager {
     }
 
     pub fn handle_disconnected(&mut self, _effects: &mut Effects, peer: PeerId) {
-        if let Some(connection) = self.remove_connection(peer)
-            && connection.state == ConnectionState::Active
-            && let Some(address) = connection.listen_address
+        // A redial displaces an outbound peer, so an inbound peer must not be able to cause one.
+        if let Some(Connection {
+            info,
+            state: ConnectionState::Active,
+            ..
+        }) = self.remove_connection(peer)
+            && info.is_outbound
         {
-            self.address_book.mark_unreachable(address);
+            self.address_book.mark_unreachable(info.address);
         }
     }
 
@@ -297,7 +301,10 @@ impl PeerManager {
         } = connection.info;
         let record =
             address.and_then(|address| self.address_book.insert_address(effects, address, source));
-        if let Some(record) = record {
+        // An address with the identity of a member is not dialed, so a peer claims only its own host's.
+        let is_own_host = address
+            .is_some_and(|address| address.ip().to_canonical() == source.ip().to_canonical());
+        if let Some(record) = record.filter(|_| is_own_host) {
             // The claim is unverified, so it never overrides the result of a handshake.
             record.identity.get_or_insert(identity);
             connection.listen_address = address;

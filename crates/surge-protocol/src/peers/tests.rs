@@ -294,3 +294,49 @@ fn banned_peer_is_refused_until_the_ban_ends() {
     network.run_for(10);
     assert!(network.is_connected());
 }
+
+/// Lets `identity_index` join node 0 from `source` and claim the address of node `claimed_index`.
+fn join_first_node(
+    network: &mut Network,
+    source: SocketAddr,
+    identity_index: usize,
+    claimed_index: usize,
+) -> PeerId {
+    network.link_count += 1;
+    let peer = PeerId(network.link_count);
+    let info = PeerInfo {
+        identity: get_identity(identity_index),
+        address: source,
+        is_outbound: false,
+        round_trip_time: Duration::ZERO,
+    };
+    network.deliver_event(0, Event::PeerConnected { peer, info });
+    let message = PeerMessage::Join(Some(get_address(claimed_index))).into();
+    network.deliver_event(0, Event::Message { peer, message });
+    assert!(network.nodes[0].0.is_active(peer));
+    peer
+}
+
+#[test]
+fn address_that_another_host_claims_is_still_dialed() {
+    let mut network = Network::new(2);
+    network.nodes[1].0.address_book = AddressBook::new(&[], &[]);
+    join_first_node(&mut network, ([127, 0, 0, 2], 1).into(), 9, 1);
+    network.run_for(5);
+    assert!(network.is_connected());
+}
+
+#[test]
+fn inbound_peer_does_not_take_an_outbound_slot_by_disconnecting() {
+    let mut network = Network::new(2);
+    let peer = join_first_node(&mut network, get_address(1), 1, 1);
+    network.deliver_event(0, Event::PeerDisconnected { peer });
+    // Only the redial of an unreachable address, which displaces a random peer, ignores this.
+    network.nodes[0]
+        .0
+        .address_book
+        .defer_address(get_address(1), Timestamp(u64::MAX));
+    network.nodes[1].0.address_book = AddressBook::new(&[], &[]);
+    network.run_for(10);
+    assert!(network.links.is_empty());
+}
