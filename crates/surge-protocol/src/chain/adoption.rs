@@ -13,7 +13,7 @@ use surge_consensus::{
 
 use super::{ChainJobResult, tree::BlockTree};
 use crate::{
-    Effects, Job, JobClass, Priority, cost,
+    Effects, Job, JobClass, Priority, RecoveredState, cost,
     diffusion::{Demand, Diffusion, EbDemand, EbStatus},
     lane::Lane,
 };
@@ -41,6 +41,8 @@ pub(super) struct Adoption {
     certified_blocks: BTreeSet<BlockHash>,
     /// The EBs that the node had committed before it stopped, and has not applied again.
     stored_ebs: BTreeMap<AnnouncementId, Arc<ValidatedEb>>,
+    /// Whether one of those may stem from a write set. Another fork can commit it at any height.
+    may_lack_stored_bundles: bool,
 }
 
 /// What [`Adoption::advance`] found.
@@ -53,13 +55,11 @@ pub(super) struct AdoptionStep {
 }
 
 impl Adoption {
-    pub fn new(
-        config: Arc<ChainConfig>,
-        stored_ebs: BTreeMap<AnnouncementId, Arc<ValidatedEb>>,
-    ) -> Self {
+    pub fn new(config: Arc<ChainConfig>, recovered: &RecoveredState) -> Self {
         Self {
             config,
-            stored_ebs,
+            stored_ebs: recovered.committed_ebs.clone(),
+            may_lack_stored_bundles: !recovered.backfill_heights.is_empty(),
             candidates: Vec::new(),
             target_height: 0,
             busy_blocks: BTreeSet::new(),
@@ -157,6 +157,7 @@ impl Adoption {
                 }
                 if let Some(stored) = self.stored_ebs.get(&commit.announcement.id()) {
                     inputs.push(EbInput::Validated(stored.clone()));
+                    lacks_bundles |= self.may_lack_stored_bundles;
                     continue;
                 }
                 demanded_bytes += diffusion.estimate_download_bytes(&eb);

@@ -130,7 +130,7 @@ impl Chain {
             }),
             header_sync,
             header_server: HeaderServer::default(),
-            adoption: Adoption::new(config.clone(), recovered.committed_ebs.clone()),
+            adoption: Adoption::new(config.clone(), recovered),
             sync_status: SyncStatus::new(now),
             unproven_start_round: Some(config.get_round(now))
                 .filter(|&round| round >= active_round + FINALIZATION_ROUND_COUNT),

@@ -12,19 +12,23 @@ use surge_protocol::{
 
 use crate::harness::Harness;
 
-/// Lets the peer serve an old block that commits `data`, and returns that block.
-fn announce_missed_block(harness: &mut Harness, data: &Arc<EbData>) -> Arc<AppliedBlock> {
-    let blocks = harness
-        .network
-        .commit_endorser_block(&harness.get_tip(), data, &[]);
-    harness.serve_endorser_block(data);
-    for block in &blocks {
+fn serve_blocks(harness: &mut Harness, blocks: &[Arc<AppliedBlock>]) {
+    for block in blocks {
         harness.serve_block(&ForgedBlock {
             header: block.header.clone().unwrap(),
             body: block.body.clone(),
             inputs: Vec::new(),
         });
     }
+}
+
+/// Lets the peer serve an old block that commits `data`, and returns that block.
+fn announce_missed_block(harness: &mut Harness, data: &Arc<EbData>) -> Arc<AppliedBlock> {
+    let blocks = harness
+        .network
+        .commit_endorser_block(&harness.get_tip(), data, &[]);
+    harness.serve_endorser_block(data);
+    serve_blocks(harness, &blocks);
     harness.run_for_ms(100_000);
     harness.send_message(ChainMessage::Tip(ChainPoint::from(&*blocks[1])));
     harness.run_for_ms(5_000);
@@ -88,6 +92,38 @@ fn node_reaches_the_tip_without_bundles_and_backfills_across_a_restart() {
     harness.edit_reply = Some;
     harness.run_for_ms(20_000);
     assert_eq!(harness.get_metric("backfill_blocks", None), 0);
+    assert!(has_all_objects(&harness, &data));
+}
+
+#[test]
+fn stored_eb_is_backfilled_if_another_fork_commits_it_after_a_restart() {
+    let mut harness = Harness::new(ChainRule::Pipelined);
+    harness.edit_reply = refuse_bundles;
+    let data = create_large_eb(&harness.network);
+    let abandoned = announce_missed_block(&mut harness, &data);
+    let parent = harness
+        .network
+        .extend_chain(&harness.view.unconfirmed[0], BlockContent::default());
+    let content = BlockContent {
+        min_slot: abandoned.slot + 1,
+        commits: vec![(
+            abandoned.body.commits()[0].clone(),
+            EbInput::Data(data.clone()),
+        )],
+        ..BlockContent::default()
+    };
+    let tip = harness.network.extend_chain(&parent, content);
+    serve_blocks(&mut harness, &[parent, tip.clone()]);
+
+    // A justified checkpoint on the other fork also keeps the node from applying this block again.
+    harness
+        .disk
+        .headers
+        .retain(|header| header.hash() != abandoned.hash);
+    harness.edit_reply = Some;
+    harness.restart_node(true, ChainPoint::from(&*tip));
+    harness.run_for_ms(20_000);
+    assert_eq!(harness.get_tip().hash, tip.hash);
     assert!(has_all_objects(&harness, &data));
 }
 
