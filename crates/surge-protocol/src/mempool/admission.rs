@@ -117,20 +117,32 @@ impl Mempool {
         let batch = self
             .select_ledger(transaction, context.epoch)
             .begin_batch(&self.get_parameters().ledger, context);
+        let mut pending_input = None;
         batch.check_transaction(transaction, |reference| {
             if let Some(output) = self.local.get_output(reference) {
+                pending_input = Some(*reference);
                 return Some(output.clone());
             }
-            // A loose bundle may hold a copy of a transaction that has landed, with its output spent.
-            let is_spent = || {
-                self.views
-                    .iter_unconfirmed()
-                    .any(|segment| segment.diff.get_spender(reference).is_some())
-            };
-            batch
-                .get_output(reference)
-                .or_else(|| self.pool.find_output(reference).filter(|_| !is_spent()))
-        })
+            batch.get_output(reference).or_else(|| {
+                pending_input = Some(*reference);
+                // A loose bundle may hold a copy of a transaction that has landed, with its output spent.
+                let output = self.pool.find_output(reference)?;
+                let mut segments = self.views.iter_unconfirmed();
+                segments
+                    .all(|segment| segment.diff.get_spender(reference).is_none())
+                    .then_some(output)
+            })
+        })?;
+        // That spend may be `transaction` itself, confirmed. As pending, it could expire valid children.
+        let has_landed = || {
+            transaction
+                .iter_outputs()
+                .any(|(reference, _)| batch.get_output(&reference).is_some())
+        };
+        match pending_input {
+            Some(input) if has_landed() => Err(TransactionError::MissingInput(input)),
+            _ => Ok(()),
+        }
     }
 
     /// Returns the live branch's state. Rewards and pools change at an epoch transition, so for

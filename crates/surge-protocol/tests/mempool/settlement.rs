@@ -164,3 +164,26 @@ fn a_lost_genesis_input_is_final_although_the_crash_preceded_that_record() {
     node.process_outputs();
     assert!(node.get_expiry(&loser).unwrap().is_final);
 }
+
+#[test]
+fn replayed_confirmed_parent_does_not_expire_its_valid_child() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let grandparent = network.create_payment(0);
+    let (reference, output) = grandparent.iter_outputs().last().unwrap();
+    let (read_reference, read_output) = &network.funds[1];
+    let builder = surge_ledger::TransactionBuilder::new()
+        .add_input(reference, output)
+        .add_reference_input(*read_reference, read_output);
+    let parent = network.sign_transaction(builder);
+    node.add_body(&[&grandparent, &parent]);
+    node.confirm_tip();
+
+    node.receive_transactions(&[grandparent]);
+    node.submit_transaction(&parent).unwrap();
+    let child = network.create_child(&parent);
+    node.submit_transaction(&child).unwrap();
+    node.add_body(&[&network.create_payment(1)]);
+    node.confirm_tip();
+    assert_eq!(node.get_expiry(&child), None);
+}
