@@ -32,6 +32,9 @@ fn an_unsafe_parameter_is_named_in_the_error() {
             "{pointer}: {message}"
         );
     }
+    let mut genesis = network.genesis.clone();
+    genesis.consensus.epoch_length_slots = 1_320;
+    genesis.build_config().unwrap();
     assert_error!(
         Genesis::new(ChainRule::Pipelined, 0, Default::default()).build(),
         GenesisError::NoStake

@@ -12,11 +12,11 @@ use crate::network::{Network, WRITE_LATENCY};
 
 const ROUND: Duration = Duration::from_secs(10);
 
-/// Creates four equal pools with 50 s epochs, and runs them to the middle of round 0.
+/// Creates four equal pools with 60 s epochs, and runs them to the middle of round 0.
 fn create_network() -> Network {
     let fixture = TestNetwork::with_genesis(ChainRule::Pipelined, &[1_000; 4], |genesis| {
-        genesis.consensus.epoch_length_slots = 200;
-        genesis.consensus.confirmation_depth = 1;
+        genesis.consensus.epoch_length_slots = 240;
+        genesis.consensus.confirmation_depth = 2;
     });
     let mut network = Network::new(&fixture, 70);
     network.connect_mesh();
@@ -27,7 +27,7 @@ fn create_network() -> Network {
 #[test]
 fn every_round_is_justified_and_finalizes_the_previous_one() {
     let mut network = create_network();
-    for round in 1..=30 {
+    for round in 1..=36 {
         let previous = network.nodes[0].finality.justified();
         network.run_for(ROUND);
         for node in &network.nodes {
@@ -45,7 +45,7 @@ fn finality_pauses_in_an_even_partition_and_resumes_epochs_later() {
     network.nodes[..2]
         .iter_mut()
         .for_each(|node| node.partition = 1);
-    network.run_for(12 * ROUND);
+    network.run_for(15 * ROUND);
     assert!(
         network
             .nodes
@@ -66,7 +66,7 @@ fn finality_pauses_in_an_even_partition_and_resumes_epochs_later() {
 #[test]
 fn node_with_an_empty_disk_catches_up_across_epochs_and_skips_its_start_round() {
     let mut network = create_network();
-    network.run_for(25 * ROUND);
+    network.run_for(30 * ROUND);
     network.nodes[0].store = MemoryStore::default();
     network.restart_node(0);
     network.connect_nodes(0, 3);

@@ -7,6 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use futures_util::future::try_join_all;
 use surge_consensus::Genesis;
 use surge_node::api::types::{Block, BlockObjects, CommitteeReport, NodeStatus};
 
@@ -32,12 +33,12 @@ pub async fn check_live_chain(
     record: Option<&RunRecord>,
 ) -> Result<ReplaySummary> {
     let genesis_hash = genesis.build_config()?.genesis_hash;
+    let (mut replay, mut committees) = (Replay::new(genesis)?, HashMap::new());
     let mut sources = Vec::new();
-    let backfill_deadline = Instant::now() + BACKFILL_TIMEOUT;
-    for api in apis {
-        let status = wait_for_backfill(api, backfill_deadline)
-            .await
-            .context("cannot read a node's status")?;
+    let statuses = try_join_all(apis.iter().map(wait_for_backfill))
+        .await
+        .context("cannot read a node's status")?;
+    for (api, (status, has_progressed)) in apis.iter().zip(statuses) {
         ensure!(
             status.genesis_hash == genesis_hash,
             "a node has genesis {}; expected {genesis_hash}",
@@ -45,13 +46,21 @@ pub async fn check_live_chain(
         );
         if status.backfill_block_count == 0 {
             sources.push((api, status.confirmed.height as usize));
+        } else if !has_progressed && record.is_some() {
+            // The load of a recorded run has ended, so the link has capacity.
+            replay.findings.add_violation(
+                Promise::BlocksAreAvailable,
+                format_args!(
+                    "a node lacks the bundles of {} blocks, and completed none in {BACKFILL_TIMEOUT:?}",
+                    status.backfill_block_count
+                ),
+            );
         }
     }
     ensure!(
         apis.is_empty() || !sources.is_empty(),
         "every node still lacks a part of its history after {BACKFILL_TIMEOUT:?}"
     );
-    let (mut replay, mut committees) = (Replay::new(genesis)?, HashMap::new());
     for height in 1.. {
         sources.retain(|&(_, confirmed_height)| confirmed_height >= height);
         if sources.is_empty() {
@@ -78,15 +87,18 @@ pub async fn check_live_chain(
     Ok(replay.into_summary())
 }
 
-/// Returns the node's status once its history is complete, or at `deadline`.
-async fn wait_for_backfill(api: &NodeApi, deadline: Instant) -> Result<NodeStatus> {
-    loop {
-        let status = api.get_status().await?;
-        if status.backfill_block_count == 0 || Instant::now() >= deadline {
-            return Ok(status);
-        }
+/// Returns the node's status once its history is complete, or after [`BACKFILL_TIMEOUT`], and
+/// whether its `backfill_block_count` fell in that time.
+async fn wait_for_backfill(api: &NodeApi) -> Result<(NodeStatus, bool)> {
+    let deadline = Instant::now() + BACKFILL_TIMEOUT;
+    let mut status = api.get_status().await?;
+    let initial_count = status.backfill_block_count;
+    while status.backfill_block_count > 0 && Instant::now() < deadline {
         tokio::time::sleep(POLL_INTERVAL).await;
+        status = api.get_status().await?;
     }
+    let has_progressed = status.backfill_block_count < initial_count;
+    Ok((status, has_progressed))
 }
 
 async fn fetch_objects(api: &NodeApi, height: usize) -> Result<BlockObjects> {

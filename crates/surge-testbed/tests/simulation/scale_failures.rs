@@ -24,6 +24,10 @@ fn node_fetches_a_certified_10_mb_eb_that_it_never_saw() {
     assert!(run.report.chain.max_convergence_s.unwrap() <= 60.0);
     let backfill_s = run.report.chain.max_backfill_s.unwrap();
     assert!((8.0..=60.0).contains(&backfill_s), "{backfill_s}");
+    // The node reports the end of its backfill itself, so its link must confirm it.
+    let sample = run.simulation.record.nodes[4].samples.last().unwrap();
+    let received_bytes = sample.received_bytes_by_kind["bundle"];
+    assert!(received_bytes >= 10_000_000, "{received_bytes}");
     run.assert_all_landed();
 }
 
