@@ -154,6 +154,15 @@ impl Client {
             };
             self.handle_attempt(key, attempt);
         }
+        // Traders fail over independently, so a batch does not wait for the next tick. In a prepared
+        // load it does, because requests to other hosts share the link with peer traffic.
+        let admitted_count = answers
+            .iter()
+            .filter(|&&answer| answer == Answer::Admitted)
+            .count();
+        if request.is_retry && !self.is_prepared() && 2 * admitted_count > answers.len() {
+            self.queue_retries(now);
+        }
     }
 
     /// Returns the index of a row that no node admitted and that is not retried any more.

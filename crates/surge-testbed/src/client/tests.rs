@@ -153,6 +153,22 @@ fn client_fails_over_and_its_clock_keeps_running() {
 }
 
 #[test]
+fn failover_sends_consecutive_batches_within_one_tick() {
+    let mut fixture = Fixture::new();
+    for row in 0..3 {
+        let mut item = create_item(row);
+        item.submissions[0].bytes = vec![row; 300_000].into();
+        fixture.client.start_row(item);
+    }
+    fixture.answer_requests(Answer::Admitted);
+    fixture.send_event(0, NodeEventKind::Unreachable);
+    fixture.advance_time(1_000);
+    let requests = fixture.answer_requests(Answer::Admitted);
+    let first_rows = requests.iter().map(|(node, rows)| (*node, rows[0]));
+    assert_eq!(first_rows.collect_vec(), [(1, 0), (1, 1), (1, 2)]);
+}
+
+#[test]
 fn overload_is_a_miss_and_is_not_retried() {
     let mut fixture = Fixture::new();
     fixture.submit_row(0, Answer::Admitted);
