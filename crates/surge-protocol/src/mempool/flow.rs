@@ -22,8 +22,6 @@ const SELECTION_PERIOD: Duration = Duration::from_secs(20);
 const ARRIVAL_PERIOD: Duration = Duration::from_secs(5);
 /// Offered but undownloaded bundles that indicate congestion, as time at the pacing rate.
 const MAX_DOWNLOAD_BACKLOG: Duration = Duration::from_millis(2_500);
-/// An older bundle is one that the node missed, rather than part of the current load.
-const MAX_NEW_BUNDLE_AGE: Duration = Duration::from_secs(20);
 /// The window doubles after each such period without a signal. A gap between EBs lowers the measured
 /// selection rate, which would otherwise keep the links underused.
 const PROBE_DELAY: Duration = Duration::from_secs(6);
@@ -112,9 +110,6 @@ pub(super) struct FlowControl {
     selections: ByUrgency<RateMeter>,
     /// The highest rate of `admissions` since the queue was empty.
     peak_admission_rate: u64,
-    download_backlog_bytes: u64,
-    /// The backlog that a link at the pacing rate would have: a leaky bucket of all new bundles.
-    excess_bytes: i64,
     has_download_backlog: bool,
     catch_up_end_time: Timestamp,
     /// The newest congestion signal, while the window is enforced.
@@ -142,8 +137,6 @@ impl FlowControl {
                 urgent: RateMeter::new(SELECTION_PERIOD),
             },
             peak_admission_rate: 0,
-            download_backlog_bytes: 0,
-            excess_bytes: 0,
             has_download_backlog: false,
             catch_up_end_time: Timestamp::default(),
             congestion_time: None,
@@ -167,9 +160,6 @@ impl FlowControl {
 
     pub fn advance_time(&mut self, now: Timestamp, queued_bytes: u64) {
         self.queued_bytes = queued_bytes;
-        let elapsed = now.duration_since(self.now).min(SELECTION_PERIOD);
-        self.excess_bytes =
-            (self.excess_bytes - count_bytes(self.get_pacing_rate(), elapsed) as i64).max(0);
         self.now = now;
         self.arrivals.advance_time(now);
         self.admissions.advance_time(now);
@@ -185,12 +175,9 @@ impl FlowControl {
         }
     }
 
-    /// Records a bundle of any origin that arrived `age` after it was sealed.
-    pub fn record_arrival(&mut self, now: Timestamp, bytes: u64, age: Duration) {
+    /// Records a bundle of any origin.
+    pub fn record_arrival(&mut self, now: Timestamp, bytes: u64) {
         self.arrivals.record_bytes(now, bytes);
-        if age < MAX_NEW_BUNDLE_AGE {
-            self.excess_bytes += bytes as i64;
-        }
     }
 
     pub fn record_admission(&mut self, now: Timestamp, bytes: u64) {
@@ -200,15 +187,8 @@ impl FlowControl {
 
     /// Sets the size of the bundles that peers hold and this node has not downloaded.
     pub fn set_download_backlog(&mut self, bytes: u64) {
-        let threshold = count_bytes(self.get_pacing_rate(), MAX_DOWNLOAD_BACKLOG);
-        let previous_bytes = std::mem::replace(&mut self.download_backlog_bytes, bytes);
-        self.excess_bytes += bytes as i64 - previous_bytes as i64;
-        if self.is_catching_up() {
-            self.excess_bytes = self.excess_bytes.min((threshold + threshold / 8) as i64);
-        }
-        // Without an excess, only this node is slow, and holding its transactions would not help.
         self.has_download_backlog =
-            bytes > threshold && (self.excess_bytes > threshold as i64 || self.is_overloaded());
+            bytes > count_bytes(self.get_pacing_rate(), MAX_DOWNLOAD_BACKLOG);
         if self.has_download_backlog {
             self.record_congestion();
         }
@@ -310,10 +290,6 @@ impl FlowControl {
         self.now < self.overload_end_time
     }
 
-    fn is_catching_up(&self) -> bool {
-        self.now < self.catch_up_end_time && !self.is_overloaded()
-    }
-
     fn is_link_busy(&self) -> bool {
         self.get_arrival_rate() > self.get_pacing_rate() / 8
     }
@@ -329,7 +305,7 @@ impl FlowControl {
     pub fn get_window(&self, is_urgent: bool, in_flight: ByUrgency<u64>) -> u64 {
         let mut selection_rate = self.selections.get(is_urgent).get_rate();
         // Clients return to a node that has caught up, and its own backlog is no sign of overload.
-        let is_catching_up = self.is_catching_up();
+        let is_catching_up = self.now < self.catch_up_end_time && !self.is_overloaded();
         if is_catching_up {
             selection_rate = selection_rate.max(self.admissions.get_rate());
         }

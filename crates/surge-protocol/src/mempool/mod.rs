@@ -289,7 +289,7 @@ impl Mempool {
             .now
             .duration_since(self.config.get_slot_start(bundle.bundle.slot()));
         self.flow
-            .record_arrival(effects.now, bundle.bundle.size().into(), age);
+            .record_arrival(effects.now, bundle.bundle.size().into());
         // A bundle that is about to expire must not keep this node from bundling a transaction.
         if age < Duration::from_millis(self.config.lane.bundle_lifetime_ms / 2) {
             self.local.mark_bundled(effects.now, &bundle.transactions);

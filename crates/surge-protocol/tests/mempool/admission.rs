@@ -132,34 +132,13 @@ fn one_congestion_signal_leaves_no_standing_queue() {
                 .unwrap();
         }
         if step == 50 {
-            node.mempool.set_download_backlog(50_000);
+            node.mempool.set_download_backlog(u64::MAX);
             node.mempool.set_download_backlog(0);
         }
         node.advance_step();
     }
     node.advance_seconds(1);
     assert_eq!(node.get_metric("mempool_queued_bytes"), 0);
-}
-
-#[test]
-fn a_download_backlog_is_congestion_only_if_the_load_exceeds_the_pacing_rate() {
-    let network = create_slow_network();
-    for (offered_bytes_per_step, expected) in [(450, 0), (1_500, 1)] {
-        let mut node = TestNode::new(&network);
-        for step in 0..100 {
-            node.advance_step();
-            node.mempool
-                .set_download_backlog(step * offered_bytes_per_step);
-        }
-        (0..10).for_each(|index| {
-            node.submit_transaction(&network.create_payment(index))
-                .unwrap()
-        });
-        node.advance_step();
-        node.mempool
-            .set_download_backlog(100 * offered_bytes_per_step);
-        assert_eq!(node.get_metric("mempool_congested"), expected);
-    }
 }
 
 #[test]
