@@ -42,7 +42,7 @@ Commit `f43fe22`, as 14 nodes of one network, so that all variants follow the sa
 | Variant | CPU ms/s | Peak RSS MiB | Decision |
 |---|---|---|---|
 | mimalloc with huge pages, AVX-512 Ed25519 | 258, 227 | 478, 452 | |
-| No huge pages | 252, 238 | 378, 389 | Best. Measured with `MIMALLOC_ALLOW_THP=0`; the crate feature `no_thp` has the same effect |
+| No huge pages | 252, 238 | 378, 389 | Best. Measured with `MIMALLOC_ALLOW_THP=0`; `surge node` now turns them off itself |
 | No huge pages, and purging after 25 ms (one node) | 242 | 367 | Too small a gain for another setting |
 | Huge pages, purged in 64 KiB units after 100 ms | 246, 241 | 407, 420 | |
 | glibc's allocator | 270, 344 | 430, 438 | |
@@ -50,10 +50,6 @@ Commit `f43fe22`, as 14 nodes of one network, so that all variants follow the sa
 | Thin LTO | 233, 251 | 429, 428 | Off: no CPU gain, and slower builds |
 
 Nodes differ in their share of the submissions, so differences under 30 ms/s or 30 MiB are within the noise. jemalloc needs `make` to build, so it served only for heap profiles. Its profile shows 270 MiB live: outputs 76, diffs of unconfirmed blocks 61, the store's write buffers 39, received bundles 26, and UTxO map nodes 26.
-
-## Result
-
-`surge bench scenarios/surge/5-minutes.toml --node-count 40` at `d5e1766`, with huge pages: the busiest node used 0.23 core and **564 MiB, which misses the 512 MiB target**. That run has not been repeated without huge pages. No run here lasted over six minutes, so they do not show that memory stays flat.
 
 ## Job costs
 
@@ -68,3 +64,67 @@ Nodes differ in their share of the submissions, so differences under 30 ms/s or 
 ## Rolling restart
 
 The 14 nodes above were then restarted one after another under 2,000 tx/s: SIGTERM, start, wait for `/ready`. A node stopped in 0.7-1.6 s and was ready 3.7-8.6 s after its start. All 640,000 transactions landed, with p50 24.3 s and p99 39.8 s, and no promise was broken. Two figures of that run were worse than without restarts, and neither has been investigated: block adoption p95 was 5.6 s (each node has 7% of the stake, so one that is catching up can decide it), and the busiest node reached 0.38 core and 717 MiB.
+
+## Memory over a whole surge
+
+At `d5e1766` a node peaked at 564 MiB in a five-minute surge, and at 766 MiB on 600 machines. The runs below had six nodes, each pinned to one core of a host with a load average of 35-130. The load was the 30-minute mix, with 300,000 genesis outputs. Each node took a sixth of the submissions, 330 a second, so each is a busy gateway.
+
+| Change | Gain | How it was measured |
+|---|---|---|
+| No huge pages, and 32-bit indexes in place of `indexmap` in ledger diffs | Still 540-580 MiB, peak 630 | The indexes save 54 B per transaction by arithmetic; not measured alone |
+| Outputs packed into one buffer per diff and into pages of the UTxO map; diffs drop their spent outputs; flattening releases replaced pages as it goes (`f8ba584`) | From 522-530 to 391-400 MiB | Two runs, each at height 48-49 with 26 confirmed |
+| Purge after 100 ms | 29-37 MiB | Nodes of one network, mean over 100 s |
+| A snapshot three times as often, which no longer pins the block; a 1 MiB cache for the replica | None: about 20 MiB worse. Kept for the restart | The same, over 600 s, after subtracting the purge's gain. Only this node had been restarted |
+| No thread keeps or reclaims full allocator pages | 16 MiB | The same |
+| Free a bundle's compressed frame after 10 s | 33 MiB | Two nodes each, over 265 s |
+| glibc's allocator with two arenas | Rejected: grew from 494 to 613 MiB in ten minutes | |
+
+One node ran with all but the last accepted change from 530 s to 1,490 s of a surge, and with all afterwards:
+
+| Surge time | 600 s | 800 s | 1,000 s | 1,200 s | 1,400 s | 1,600 s |
+|---|---:|---:|---:|---:|---:|---:|
+| Mean RSS of the next 100 s, MiB | 387 | 397 | 430 | 469 | 413 | 412 |
+
+Memory follows the unconfirmed transactions, not the history. Around 1,200 s the leaders were sparse and 440,000 transactions awaited confirmation, against the usual 270,000. That node's peak was **552 MiB** before the last change. With it, two nodes peaked at 511 and **519 MiB** in five minutes, so a busy gateway can still exceed 512 MiB. No single build ran for the whole 30 minutes.
+
+A heap profile near the peak shows 365 MiB live: diffs 115, bundles with their parsed transactions 70, the store 51, the UTxO map 44, and the node's own admissions 25.
+
+The first guess for the 190 MiB between live and resident memory was mimalloc's large pages, which this version does not use. Three allocator settings then differed by under 30 MiB, and only the packed layout made a large difference. Decoding a packed output must not validate it again, or a transaction with 400 reference inputs of large datums would repeat that work 400 times.
+
+## Restart at peak
+
+Time from the start of the process until it serves, after `kill -9` under 2,000 tx/s, on one core.
+
+| Change | Open the store | Apply 21-25 unconfirmed blocks | Serving |
+|---|---:|---:|---:|
+| Before, with the smaller genesis of a six-minute load | 2.0 s | 9.2 s; 4.5 s in another restart | 12.7 s; 5.8 s |
+| Store each committed EB's diff, and look up its spent outputs again (same genesis) | 1.6 s | 0.8 s | 2.6 s |
+| Diffs need no spent outputs, so they are used as stored (300,000 genesis outputs from here on) | 3.6 s | 0.1 s | 4.3 s |
+| Compare the replica in one pass, and snapshot the UTxO set when its deltas reach its size (9 restarts) | 2.4-3.7 s | 0.1 s | 3.4-5.3 s |
+| The same after 29.5 minutes of surge, with 2.5 GB on disk | 2.4 s | 0.1 s | 3.8 s |
+| The same with a cold page cache, on a store that had the former, rarer snapshots | 5.4 s | 0.2 s | 7.6 s |
+
+A restart also no longer builds the genesis block, which verifies two proofs of possession per pool. That was not measured with 600 pools.
+
+The diffs are files beside the LSM tree, whose journal would write them twice and delay votes. A file is written only after the journal sync that covers its bundles. It is trusted on its checksum: the stored lattice hash is checked by the next header's state hash, but is not computed from the outputs again. What remains of the open is mostly parsing and hashing the UTxO set, and the engine's journal.
+
+## CPU of a pool and a gateway
+
+Pinned to one core, a pool used 200-260 ms/s. Its profile is flat: Ed25519 is about a quarter, thread switches a tenth, and no other function reaches 3%. Nothing was gained there.
+
+| Change | Gain |
+|---|---|
+| Verify submissions every 50 ms instead of 10, pass them to the state machine together, and read each confirmed block once per status batch | API threads from 260-300 to 210-220 µs per submission, together, in runs at 490 and 330 submissions/s |
+| API threads have the workers' priority, and one core also gets two workers | Not measured. Clients had three times the scheduler weight of validation, and a 190 ms flatten blocked the relay of bundles |
+
+## Simulator
+
+CPU time of 30 virtual seconds of a 600-node surge, with three threads, side by side on the overloaded host.
+
+| Variant | Core-seconds | Peak RSS |
+|---|---:|---:|
+| No huge pages | 201 | 2.0 GiB |
+| Huge pages | 173 | 2.4 GiB |
+| Huge pages, each host kept on one thread, and a later commit that also hashes write sets | 169 | 2.4 GiB |
+
+So only `surge node` turns huge pages off. The last row is within the noise. No function is above 6%.
