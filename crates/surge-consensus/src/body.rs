@@ -5,11 +5,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use minicbor::bytes::ByteSlice;
 use minicbor::{CborLen, Decode, Encode};
-use surge_crypto::{Hash32, codec};
+use surge_crypto::{Hash32, codec, impl_byte_string_codec};
 
 use crate::format::{
-    borrow_transactions, check_canonical, check_size, impl_byte_string_codec, saturate_size,
-    slice_transactions,
+    borrow_transactions, check_canonical, check_size, saturate_size, slice_transactions,
 };
 use crate::{Announcement, Certificate, FormatError, Header};
 

@@ -8,14 +8,13 @@ use bytes::Bytes;
 use minicbor::bytes::ByteSlice;
 use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
-use surge_crypto::{Hash32, codec, ed25519};
+use surge_crypto::{Hash32, codec, ed25519, impl_byte_string_codec};
 use surge_ledger::{
     MAX_TRANSACTION_BYTES, Slot, TransactionError, VerifiedTransaction, verify_transactions,
 };
 
 use crate::format::{
-    borrow_transactions, check_canonical, check_size, impl_byte_string_codec, saturate_size,
-    slice_transactions,
+    borrow_transactions, check_canonical, check_size, saturate_size, slice_transactions,
 };
 use crate::{BundleHash, ChainConfig, FormatError, TRANSACTION_FRAMING_BYTES};
 

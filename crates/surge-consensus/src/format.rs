@@ -49,35 +49,3 @@ pub(crate) fn slice_transactions(buffer: &Bytes, transactions: &[&ByteSlice]) ->
         .map(|bytes| buffer.slice_ref(bytes))
         .collect()
 }
-
-/// Encodes a type that has `bytes` and `from_bytes` as a CBOR byte string.
-macro_rules! impl_byte_string_codec {
-    ($name:ty) => {
-        impl<C> minicbor::Encode<C> for $name {
-            fn encode<W: minicbor::encode::Write>(
-                &self,
-                encoder: &mut minicbor::Encoder<W>,
-                _: &mut C,
-            ) -> Result<(), minicbor::encode::Error<W::Error>> {
-                encoder.bytes(self.bytes())?.ok()
-            }
-        }
-
-        impl<'b, C> minicbor::Decode<'b, C> for $name {
-            fn decode(
-                decoder: &mut minicbor::Decoder<'b>,
-                _: &mut C,
-            ) -> Result<Self, minicbor::decode::Error> {
-                Self::from_bytes(bytes::Bytes::copy_from_slice(decoder.bytes()?))
-                    .map_err(minicbor::decode::Error::message)
-            }
-        }
-
-        impl<C> minicbor::CborLen<C> for $name {
-            fn cbor_len(&self, context: &mut C) -> usize {
-                <&minicbor::bytes::ByteSlice>::from(&self.bytes()[..]).cbor_len(context)
-            }
-        }
-    };
-}
-pub(crate) use impl_byte_string_codec;

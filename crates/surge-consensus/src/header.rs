@@ -4,10 +4,10 @@ use std::ops::Deref;
 
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
-use surge_crypto::{Hash32, Sealed, codec, kes};
+use surge_crypto::{Hash32, Sealed, codec, impl_byte_string_codec, kes};
 use surge_ledger::{PoolId, Slot};
 
-use crate::format::{check_canonical, check_size, impl_byte_string_codec};
+use crate::format::{check_canonical, check_size};
 use crate::{
     Announcement, AnnouncementId, BlockBody, BlockHash, ChainConfig, EbProposal, FormatError,
     Height, KesError, LeaderProof, OperationalCertificate, PoolKeys,

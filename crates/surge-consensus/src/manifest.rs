@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
-use surge_crypto::{Hash32, codec};
+use surge_crypto::{Hash32, codec, impl_byte_string_codec};
 use surge_ledger::MAX_SEGMENT_TRANSACTION_BYTES;
 
-use crate::format::{check_size, impl_byte_string_codec};
+use crate::format::check_size;
 use crate::{BODY_CHUNK_BYTES, Bitmap, Bundle, BundleHash, EbHash, FormatError};
 
 /// Maximum size of an encoded manifest: about 12,000 entries.

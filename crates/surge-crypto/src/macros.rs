@@ -27,22 +27,26 @@ macro_rules! define_hash {
     };
 }
 
-/// Implements CBOR, `Display`, `Debug`, `FromStr` and serde from `TryFrom<&[u8]>` and an
-/// expression for the value's bytes.
-#[doc(hidden)]
+/// Encodes a type as a CBOR byte string, given an expression for its bytes and a function that
+/// parses them. By default these are its methods `bytes` and `from_bytes`.
 #[macro_export]
-macro_rules! impl_byte_formats {
-    ($name:ident, |$value:ident| $bytes:expr) => {
+macro_rules! impl_byte_string_codec {
+    ($name:ident) => {
+        $crate::impl_byte_string_codec!($name, |value| value.bytes(), |bytes: &[u8]| {
+            Self::from_bytes(bytes.to_vec().into())
+        });
+    };
+    ($name:ident, |$value:ident| $bytes:expr, $parse:expr) => {
         const _: () = {
-            use ::std::{fmt, result::Result, str::FromStr};
-            use $crate::macro_support::{hex, minicbor, serde};
+            use ::std::result::Result;
+            use $crate::macro_support::minicbor::{self, decode, encode};
 
             impl<C> minicbor::Encode<C> for $name {
-                fn encode<W: minicbor::encode::Write>(
+                fn encode<W: encode::Write>(
                     &self,
                     encoder: &mut minicbor::Encoder<W>,
                     _: &mut C,
-                ) -> Result<(), minicbor::encode::Error<W::Error>> {
+                ) -> Result<(), encode::Error<W::Error>> {
                     let $value = self;
                     encoder.bytes($bytes)?.ok()
                 }
@@ -52,8 +56,8 @@ macro_rules! impl_byte_formats {
                 fn decode(
                     decoder: &mut minicbor::Decoder<'b>,
                     _: &mut C,
-                ) -> Result<Self, minicbor::decode::Error> {
-                    Self::try_from(decoder.bytes()?).map_err(minicbor::decode::Error::message)
+                ) -> Result<Self, decode::Error> {
+                    decoder.bytes().map($parse)?.map_err(decode::Error::message)
                 }
             }
 
@@ -63,6 +67,21 @@ macro_rules! impl_byte_formats {
                     $crate::codec::bytes::cbor_len($bytes, context)
                 }
             }
+        };
+    };
+}
+
+/// Implements CBOR, `Display`, `Debug`, `FromStr` and serde from `TryFrom<&[u8]>` and an
+/// expression for the value's bytes.
+#[doc(hidden)]
+#[macro_export]
+macro_rules! impl_byte_formats {
+    ($name:ident, |$value:ident| $bytes:expr) => {
+        const _: () = {
+            use ::std::{fmt, result::Result, str::FromStr};
+            use $crate::macro_support::{hex, serde};
+
+            $crate::impl_byte_string_codec!($name, |$value| $bytes, Self::try_from);
 
             impl fmt::Display for $name {
                 fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
