@@ -58,12 +58,7 @@ impl Backfill {
         if self.heights.is_empty() {
             return;
         }
-        let undone_block = previous.unconfirmed.iter().find(|old| {
-            old.height > view.confirmed.height
-                && view
-                    .get_block(old.height)
-                    .is_none_or(|new| new.hash != old.hash)
-        });
+        let undone_block = view.get_undone_blocks(&previous).first();
         if let Some(block) = undone_block.filter(|block| block.height < self.heights.end) {
             self.add_height(effects, block.height);
             self.add_height(effects, view.tip().height);

@@ -27,6 +27,20 @@ impl ChainView {
         }
     }
 
+    /// Returns whether `block` lies between `confirmed` and the tip, inclusive.
+    pub fn contains_block(&self, block: &AppliedBlock) -> bool {
+        self.get_block(block.height)
+            .is_some_and(|own| own.hash == block.hash)
+    }
+
+    /// Returns the blocks of an earlier view that a fork switch has undone, oldest first.
+    pub fn get_undone_blocks<'a>(&self, previous: &'a Self) -> &'a [Arc<AppliedBlock>] {
+        let common_count = (previous.unconfirmed).partition_point(|block| {
+            block.height <= self.confirmed.height || self.contains_block(block)
+        });
+        &previous.unconfirmed[common_count..]
+    }
+
     /// Returns the unconfirmed block that applies the transaction. For a transaction that is not
     /// found here, a later [`Store`](crate::Store) lookup covers the rest of the chain.
     pub fn find_transaction(&self, id: &TransactionId) -> Option<&Arc<AppliedBlock>> {

@@ -74,12 +74,7 @@ impl From<&BlockRecord> for BlockPoint {
 /// Returns the height of the newest block that both views hold.
 pub fn find_fork_height(previous: &ChainView, view: &ChainView) -> Option<Height> {
     let mut blocks = view.unconfirmed.iter().rev().chain([&view.confirmed]);
-    let is_shared = |block: &&Arc<AppliedBlock>| {
-        previous
-            .get_block(block.height)
-            .is_some_and(|other| other.hash == block.hash)
-    };
-    Some(blocks.find(is_shared)?.height)
+    Some(blocks.find(|block| previous.contains_block(block))?.height)
 }
 
 /// Returns the unconfirmed blocks above `height`, oldest first.

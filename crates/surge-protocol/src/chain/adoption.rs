@@ -215,19 +215,18 @@ struct Block {
 
 impl Block {
     fn into_commit_job(self) -> Job {
-        let Self {
-            config,
-            parent,
-            header,
-            body,
-        } = self;
-        let hash = header.hash();
+        let hash = self.header.hash();
         Job::new(
             "verify_commits",
             JobClass::Block,
-            estimate_certificate_cost(body.commits()),
+            estimate_certificate_cost(self.body.commits()),
             move |_| {
-                let result = verify_commits(&config, &parent, header.slot, body.commits());
+                let result = verify_commits(
+                    &self.config,
+                    &self.parent,
+                    self.header.slot,
+                    self.body.commits(),
+                );
                 ChainJobResult::CommitsVerified {
                     hash,
                     result: result.map(drop).map_err(Box::new),
@@ -238,18 +237,12 @@ impl Block {
     }
 
     fn into_apply_job(self, inputs: Vec<EbInput>) -> Job {
-        let Self {
-            config,
-            parent,
-            header,
-            body,
-        } = self;
-        let hash = header.hash();
+        let hash = self.header.hash();
         let cost = cost::VERIFY_HEADER
-            + estimate_certificate_cost(body.commits())
+            + estimate_certificate_cost(self.body.commits())
             + inputs.iter().map(estimate_input_cost).sum::<Duration>()
             + (cost::VERIFY_TRANSACTION + cost::APPLY_TRANSACTION)
-                * body.transactions().len() as u32;
+                * self.body.transactions().len() as u32;
         // A peer may have sent a false write set, so the result depends on its bytes.
         let write_sets = inputs.iter().filter_map(|input| match input {
             EbInput::WriteSet(write_set) => Some(write_set.digest_segments().0),
@@ -257,7 +250,14 @@ impl Block {
         });
         let write_set_digests: Vec<u8> = write_sets.flatten().collect();
         Job::new("apply_block", JobClass::Block, cost, move |_| {
-            let result = apply_block(&config, &parent, &header, &body, &inputs).map_err(Box::new);
+            let result = apply_block(
+                &self.config,
+                &self.parent,
+                &self.header,
+                &self.body,
+                &inputs,
+            )
+            .map_err(Box::new);
             ChainJobResult::BlockApplied { hash, result }
         })
         .with_key(&[hash.as_ref(), &write_set_digests])

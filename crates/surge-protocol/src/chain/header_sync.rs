@@ -2,11 +2,12 @@
 
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
-use surge_consensus::{BlockHash, ChainConfig, Header, HeaderError, Height, Timestamp};
+use surge_consensus::{BlockHash, ChainConfig, Header, HeaderError, Height};
 use surge_ledger::{PoolId, Slot};
 
 use super::{
     ChainMessage, ChainPoint, MAX_HEADER_BATCH_COUNT,
+    peer_chain::PeerChain,
     tree::{BlockTree, InsertError},
 };
 use crate::{ChainView, Effects, PeerId, Priority};
@@ -14,40 +15,15 @@ use crate::{ChainView, Effects, PeerId, Priority};
 /// Headers older than this are fetched on demand instead of flooded.
 const FLOOD_WINDOW: Duration = Duration::from_secs(12);
 /// Two headers prove equivocation. Further ones are fetched only if a peer adopts or extends them.
-const MAX_FLOODED_HEADERS_PER_ELECTION: usize = 2;
+pub(super) const MAX_FLOODED_HEADERS_PER_ELECTION: usize = 2;
 /// Headers per peer that wait for their slot to begin on the local clock.
 const MAX_EARLY_HEADER_COUNT: usize = 4;
-/// How far headers are fetched beyond the selected tip.
-const MAX_LOOKAHEAD_HEIGHT: Height = 128;
-/// Most forks are shallow, so a first request starts only this far below the tip.
-const SHALLOW_FORK_DEPTH: Height = 2;
 const MAX_CONCURRENT_REQUEST_COUNT: usize = 2;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// Delay before the next request to a peer. It bounds the verification work that a peer causes.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(100);
 /// Replaces [`REQUEST_INTERVAL`] after a response that could not be used.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
-
-#[derive(Debug, Default)]
-struct PeerChain {
-    /// The tip that the peer claims to have applied.
-    tip: Option<ChainPoint>,
-    /// Whether the peer has sent [`ChainMessage::Live`].
-    is_live: bool,
-    /// The newest block that the peer named, in a tip or a header.
-    target: Option<ChainPoint>,
-    /// The last verified header of the peer's previous response, from which the next continues.
-    cursor: Option<ChainPoint>,
-    /// The previous response did not connect, so the next request starts at the confirmed block.
-    is_deep_fork: bool,
-    /// The header after `cursor` needs a stake snapshot that only applying `cursor` gives.
-    is_beyond_horizon: bool,
-    is_awaiting_response: bool,
-    /// Slot of the newest election for which the peer added a childless header beyond the first two.
-    surplus_header_slot: Slot,
-    next_request_time: Timestamp,
-    early_headers: Vec<Header>,
-}
 
 /// What the node knows about each peer's chain.
 #[derive(Debug)]
@@ -356,70 +332,5 @@ impl HeaderSync {
             state.next_request_time = now + REQUEST_TIMEOUT;
             effects.send(peer, Priority::Control, message);
         }
-    }
-}
-
-impl PeerChain {
-    /// Drops the final headers of a response whose elections already have two others in the tree.
-    ///
-    /// An honest peer may have adopted a third one, so each peer adds one per election, until two
-    /// are applied. That also bounds replacements by a rising operational certificate counter.
-    fn trim_equivocations<'a>(
-        &mut self,
-        tree: &BlockTree,
-        mut headers: &'a [Header],
-    ) -> &'a [Header] {
-        while let [ancestors @ .., last] = headers
-            && !tree.contains(&last.hash())
-        {
-            let iter_rivals = || {
-                tree.iter_from_height(last.height)
-                    .filter(|other| other.slot == last.slot && other.issuer() == last.issuer())
-            };
-            if iter_rivals().count() < MAX_FLOODED_HEADERS_PER_ELECTION {
-                break;
-            }
-            let applied = iter_rivals().filter_map(|other| tree.get_applied(&other.hash()));
-            if last.slot > self.surplus_header_slot
-                && applied.count() < MAX_FLOODED_HEADERS_PER_ELECTION
-            {
-                self.surplus_header_slot = last.slot;
-                break;
-            }
-            headers = ancestors;
-        }
-        headers
-    }
-
-    fn plan_request(
-        &mut self,
-        tree: &BlockTree,
-        view: &ChainView,
-        min_height: Height,
-    ) -> Option<ChainMessage> {
-        let target = self.target?;
-        if target.height < min_height
-            || target.hash == view.tip().hash
-            || tree.contains(&target.hash)
-        {
-            (self.cursor, self.is_deep_fork, self.is_beyond_horizon) = (None, false, false);
-            return None;
-        }
-        let known_height = match self.cursor.filter(|cursor| tree.contains(&cursor.hash)) {
-            Some(cursor) if self.is_beyond_horizon => tree.get_applied(&cursor.hash)?.height,
-            Some(cursor) => cursor.height,
-            None if self.is_deep_fork => 0,
-            None => target
-                .height
-                .min(view.tip().height)
-                .saturating_sub(SHALLOW_FORK_DEPTH),
-        };
-        let from_height = known_height.max(view.confirmed.height) + 1;
-        (from_height <= view.tip().height + MAX_LOOKAHEAD_HEIGHT).then_some(
-            ChainMessage::GetHeaders {
-                from_height,
-                target: target.hash,
-            },
-        )
     }
 }

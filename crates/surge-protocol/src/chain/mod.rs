@@ -6,9 +6,12 @@
 
 mod adoption;
 mod confirmation;
+mod fork_choice;
 mod header_server;
 mod header_sync;
 mod message;
+mod metrics;
+mod peer_chain;
 mod sync_status;
 mod tree;
 
@@ -19,7 +22,7 @@ use surge_consensus::{
     Timestamp, is_preferred,
 };
 use surge_ledger::{PoolId, WriteSetSegment};
-use tracing::{debug, error, warn};
+use tracing::{error, warn};
 
 pub use self::message::{ChainMessage, ChainPoint, MAX_HEADER_BATCH_COUNT};
 use self::{
@@ -27,11 +30,11 @@ use self::{
     confirmation::Confirmation,
     header_server::HeaderServer,
     header_sync::HeaderSync,
-    sync_status::{SyncEvidence, SyncStatus},
+    sync_status::SyncStatus,
     tree::BlockTree,
 };
 use crate::{
-    ChainView, Effects, Metric, PeerId, Priority, Record, RecoveredState,
+    ChainView, Effects, PeerId, Priority, Record, RecoveredState,
     diffusion::{Demand, Diffusion},
     lane::Lane,
 };
@@ -317,12 +320,6 @@ impl Chain {
         self.is_dirty = true;
     }
 
-    pub fn set_checkpoints(&mut self, effects: &mut Effects, checkpoints: Checkpoints) {
-        if mem::replace(&mut self.checkpoints, checkpoints) != checkpoints {
-            self.select_chain(effects);
-        }
-    }
-
     pub fn invalidate_block(&mut self, hash: BlockHash, reason: &str) {
         warn!(%hash, reason, "rejected an invalid block");
         self.tree.invalidate(hash);
@@ -362,43 +359,8 @@ impl Chain {
         Some(step.demand)
     }
 
-    pub fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
-        metrics.extend([
-            Metric::new(
-                "synced",
-                "Whether the node has caught up",
-                self.is_serving().into(),
-            ),
-            Metric::new(
-                "tip_height",
-                "Height of the selected tip",
-                self.view.tip().height,
-            ),
-            Metric::new(
-                "confirmed_height",
-                "Height of the newest confirmed block",
-                self.view.confirmed.height,
-            ),
-            Metric::new(
-                "rolled_back_blocks_total",
-                "Blocks undone by a fork switch",
-                self.rolled_back_count,
-            ),
-            Metric::new(
-                "invalid_blocks_total",
-                "Blocks with a valid header that failed validation",
-                self.invalid_count,
-            ),
-        ]);
-    }
-
     fn create_tip_message(&self) -> ChainMessage {
         ChainMessage::Tip(ChainPoint::from(&**self.view.tip()))
-    }
-
-    fn has_justified_block(&self) -> bool {
-        let justified = self.checkpoints.justified;
-        justified.block == self.base || justified.height <= self.view.confirmed.height
     }
 
     fn insert_applied(&mut self, effects: &mut Effects, block: Arc<AppliedBlock>) {
@@ -412,90 +374,5 @@ impl Chain {
         self.adoption.release_stored_ebs(&block);
         self.header_sync.resume_restore(&mut self.tree);
         self.select_chain(effects);
-    }
-
-    fn select_chain(&mut self, effects: &mut Effects) {
-        self.is_dirty = true;
-        let Checkpoints {
-            justified,
-            finalized,
-            older_finalized,
-        } = self.checkpoints;
-        let mut bases = [justified.block, finalized.block, self.base].into_iter();
-        self.base = bases
-            .find(|hash| self.tree.get_applied(hash).is_some())
-            .unwrap_or(self.tree.root().hash);
-
-        let old_tip = self.view.tip().hash;
-        let view = self.tree.select_chain(&self.config, self.base, old_tip);
-        let has_new_tip = view.tip().hash != old_tip;
-        if has_new_tip || view.confirmed.hash != self.view.confirmed.hash {
-            let is_undone = |old: &&Arc<AppliedBlock>| {
-                old.height > view.confirmed.height
-                    && view
-                        .get_block(old.height)
-                        .is_none_or(|new| new.hash != old.hash)
-            };
-            let undone_count = self
-                .view
-                .unconfirmed
-                .iter()
-                .rev()
-                .take_while(is_undone)
-                .count();
-            self.rolled_back_count += undone_count as u64;
-            debug!(height = view.tip().height, hash = %view.tip().hash, undone_count, confirmed_height = view.confirmed.height, "selected a chain");
-            self.view = Arc::new(view);
-            self.events
-                .push_back(ChainEvent::ViewChanged(self.view.clone()));
-        }
-        if has_new_tip {
-            self.header_sync
-                .broadcast(effects, &self.create_tip_message(), None);
-        }
-        if self.confirmation.is_none() {
-            let depth = self.config.consensus.confirmation_depth;
-            self.confirmation = [finalized, older_finalized]
-                .into_iter()
-                .find_map(|checkpoint| Confirmation::start(effects, &self.view, checkpoint, depth));
-        }
-    }
-
-    fn update_sync_status(&mut self, effects: &mut Effects, has_peer_checkpoints: bool) {
-        let tip = self.view.tip();
-        let stake = &tip.praos.context().stake;
-        let own_pool = self.pool_id.and_then(|id| stake.get_pool(&id));
-        let evidence = SyncEvidence {
-            tip_height: tip.height,
-            header_height: self
-                .tree
-                .iter_from_height(tip.height)
-                .next_back()
-                .map_or(0, |header| header.height),
-            peer_heights: self
-                .header_sync
-                .iter_peer_tips()
-                .map(|point| point.height)
-                .collect(),
-            is_restoring: self.header_sync.is_restoring(tip.height),
-            has_justified_block: self.has_justified_block(),
-            has_peer_checkpoints: has_peer_checkpoints && self.confirmation.is_none(),
-            is_only_pool: own_pool.is_some_and(|pool| pool.stake == stake.total_stake()),
-        };
-        let previous = (self.is_synced(), self.is_serving());
-        self.sync_status.update(effects.now, &evidence);
-        if let Some(start_round) = self.unproven_start_round
-            && self.is_synced()
-            && evidence.has_peer_checkpoints
-            && (self.checkpoints.justified.round > start_round
-                || self.header_sync.is_tip_of_live_peer(tip.hash))
-        {
-            self.unproven_start_round = None;
-            self.header_sync
-                .broadcast(effects, &ChainMessage::Live, None);
-        }
-        if (self.is_synced(), self.is_serving()) != previous {
-            self.events.push_back(ChainEvent::SyncChanged);
-        }
     }
 }

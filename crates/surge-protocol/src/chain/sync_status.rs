@@ -7,6 +7,9 @@ use std::time::Duration;
 
 use surge_consensus::{Height, Timestamp};
 
+use super::{Chain, ChainEvent, ChainMessage};
+use crate::Effects;
+
 /// Peer tips needed for a decision. Fewer suffice after [`PEER_WAIT`].
 const PREFERRED_PEER_COUNT: usize = 5;
 const PEER_WAIT: Duration = Duration::from_secs(3);
@@ -90,5 +93,45 @@ impl SyncStatus {
                 && (has_majority && (has_best_chain || has_stalled) || is_unsubstantiated)
         };
         self.is_synced = is_current && evidence.has_justified_block;
+    }
+}
+
+impl Chain {
+    pub(super) fn update_sync_status(&mut self, effects: &mut Effects, has_peer_checkpoints: bool) {
+        let tip = self.view.tip();
+        let stake = &tip.praos.context().stake;
+        let own_pool = self.pool_id.and_then(|id| stake.get_pool(&id));
+        let evidence = SyncEvidence {
+            tip_height: tip.height,
+            header_height: self
+                .tree
+                .iter_from_height(tip.height)
+                .next_back()
+                .map_or(0, |header| header.height),
+            peer_heights: self
+                .header_sync
+                .iter_peer_tips()
+                .map(|point| point.height)
+                .collect(),
+            is_restoring: self.header_sync.is_restoring(tip.height),
+            has_justified_block: self.has_justified_block(),
+            has_peer_checkpoints: has_peer_checkpoints && self.confirmation.is_none(),
+            is_only_pool: own_pool.is_some_and(|pool| pool.stake == stake.total_stake()),
+        };
+        let previous = (self.is_synced(), self.is_serving());
+        self.sync_status.update(effects.now, &evidence);
+        if let Some(start_round) = self.unproven_start_round
+            && self.is_synced()
+            && evidence.has_peer_checkpoints
+            && (self.checkpoints.justified.round > start_round
+                || self.header_sync.is_tip_of_live_peer(tip.hash))
+        {
+            self.unproven_start_round = None;
+            self.header_sync
+                .broadcast(effects, &ChainMessage::Live, None);
+        }
+        if (self.is_synced(), self.is_serving()) != previous {
+            self.events.push_back(ChainEvent::SyncChanged);
+        }
     }
 }

@@ -15,6 +15,7 @@ mod chunks;
 mod demand;
 mod mesh;
 mod message;
+mod metrics;
 mod offers;
 mod origins;
 mod peer;
@@ -59,8 +60,8 @@ use self::{
     writer::ObjectWriter,
 };
 use crate::{
-    ChainView, Effects, Metric, NodeSettings, Object, ObjectKey, PeerId, PeerInfo, Priority,
-    WriteTicket, token_bucket::TokenBucket,
+    ChainView, Effects, NodeSettings, Object, ObjectKey, PeerId, PeerInfo, Priority, WriteTicket,
+    token_bucket::TokenBucket,
 };
 
 /// Period of timeouts, evictions and batched writes.
@@ -344,11 +345,11 @@ impl Diffusion {
         self.cache
             .origins
             .set_stake(&view.tip().praos.context().stake);
-        let new_blocks = view.unconfirmed.iter().rev().take_while(|block| {
-            previous
-                .get_block(block.height)
-                .is_none_or(|known| known.hash != block.hash)
-        });
+        let new_blocks = view
+            .unconfirmed
+            .iter()
+            .rev()
+            .take_while(|block| !previous.contains_block(block));
         for applied in new_blocks.flat_map(|block| &block.endorser_blocks) {
             for entry in applied.eb.manifest.entries() {
                 self.mark_known(effects.now, entry.bundle.into());
@@ -379,55 +380,5 @@ impl Diffusion {
         self.events
             .pop_front()
             .or_else(|| self.mesh.poll_slow_peer().map(DiffusionEvent::SlowPeer))
-    }
-
-    pub fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
-        metrics.extend([
-            Metric::new(
-                "bundles_received_total",
-                "Bundles received from peers and verified",
-                self.received_bundle_count,
-            ),
-            Metric::new(
-                "write_sets_total",
-                "Certified EBs fetched as write sets, ahead of their bundles",
-                self.write_set_count,
-            ),
-            Metric::new(
-                "backfill_bytes_total",
-                "Bundles received for blocks that were already applied",
-                self.history_bytes,
-            ),
-            Metric::new(
-                "cached_bundles",
-                "Bundles in memory",
-                self.cache.count_bundles() as u64,
-            ),
-            Metric::new(
-                "loose_bundle_bytes",
-                "Charge for bundles that no EB references",
-                self.cache.origins.count_loose_bytes(),
-            ),
-            Metric::new(
-                "offered_bundles",
-                "Offered bundles that have not arrived",
-                self.offers.count_offers() as u64,
-            ),
-            Metric::new(
-                "request_timeouts_total",
-                "Requests that a peer did not answer in time",
-                self.mesh.timeout_count,
-            ),
-            Metric::new(
-                "requests_refused_total",
-                "Requests refused because the uplink was busy",
-                self.mesh.refusal_count,
-            ),
-            Metric::new(
-                "wasted_bytes_total",
-                "Received data that was a duplicate or unusable",
-                self.mesh.wasted_bytes,
-            ),
-        ]);
     }
 }

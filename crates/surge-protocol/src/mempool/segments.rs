@@ -123,17 +123,12 @@ impl Views {
 
     pub fn compute_change(&self, previous: &Self) -> Change {
         let (old, new) = (&previous.chain, &self.chain);
-        let contains_block = |chain: &ChainView, block: &AppliedBlock| {
-            chain
-                .get_block(block.height)
-                .is_some_and(|other| other.hash == block.hash)
-        };
         // Every block is in `unconfirmed` of some view before it is confirmed.
         let confirmed_count = old
             .unconfirmed
             .partition_point(|block| block.height <= new.confirmed.height);
         let (confirmed, unconfirmed) = old.unconfirmed.split_at(confirmed_count);
-        let common_count = unconfirmed.partition_point(|block| contains_block(new, block));
+        let common_count = unconfirmed.partition_point(|block| new.contains_block(block));
         Change {
             confirmed: confirmed.to_vec(),
             old: Suffix {

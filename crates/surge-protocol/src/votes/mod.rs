@@ -14,6 +14,7 @@ mod cache;
 mod collector;
 mod jobs;
 mod message;
+mod metrics;
 mod peer_set;
 mod tally;
 
@@ -31,7 +32,7 @@ pub use cache::VoteCache;
 pub use jobs::VoteJobResult;
 pub use message::{MAX_VOTES_PER_MESSAGE, VoteMessage};
 
-use crate::{Effects, Metric, PeerId, PeerInfo, Priority, Record, SignedKind, WriteTicket};
+use crate::{Effects, PeerId, PeerInfo, Priority, Record, SignedKind, WriteTicket};
 use collector::Collector;
 use jobs::{Outcome, SubjectContext};
 use peer_set::PeerSet;
@@ -268,43 +269,6 @@ impl VotePool {
         for collector in self.collectors.values_mut() {
             collector.handle_tick(effects, &mut self.peers);
         }
-    }
-
-    /// Appends this component's counters and gauges.
-    pub fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
-        let Counters {
-            cast_votes,
-            received_votes,
-            verified_votes,
-            certificates,
-        } = self.counters;
-        metrics.extend([
-            Metric::new(
-                "votes_cast_total",
-                "Votes that this pool signed",
-                cast_votes,
-            ),
-            Metric::new(
-                "votes_received_total",
-                "Votes received from peers",
-                received_votes,
-            ),
-            Metric::new(
-                "votes_verified_total",
-                "Received votes that passed verification",
-                verified_votes,
-            ),
-            Metric::new(
-                "vote_certificates_total",
-                "Subjects that were certified",
-                certificates,
-            ),
-            Metric::new(
-                "vote_uncertified_subjects",
-                "Open subjects without a certificate",
-                self.collectors.len() as u64,
-            ),
-        ]);
     }
 
     fn handle_votes(

@@ -1,0 +1,36 @@
+//! The counters and gauges of [`Chain`].
+
+use super::Chain;
+use crate::Metric;
+
+impl Chain {
+    pub fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
+        metrics.extend([
+            Metric::new(
+                "synced",
+                "Whether the node has caught up",
+                self.is_serving().into(),
+            ),
+            Metric::new(
+                "tip_height",
+                "Height of the selected tip",
+                self.view.tip().height,
+            ),
+            Metric::new(
+                "confirmed_height",
+                "Height of the newest confirmed block",
+                self.view.confirmed.height,
+            ),
+            Metric::new(
+                "rolled_back_blocks_total",
+                "Blocks undone by a fork switch",
+                self.rolled_back_count,
+            ),
+            Metric::new(
+                "invalid_blocks_total",
+                "Blocks with a valid header that failed validation",
+                self.invalid_count,
+            ),
+        ]);
+    }
+}

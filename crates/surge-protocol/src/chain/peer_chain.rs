@@ -1,0 +1,100 @@
+//! What the node knows about one peer's chain, and which of its headers to request next.
+
+use surge_consensus::{Header, Height, Timestamp};
+use surge_ledger::Slot;
+
+use super::{
+    ChainMessage, ChainPoint, header_sync::MAX_FLOODED_HEADERS_PER_ELECTION, tree::BlockTree,
+};
+use crate::ChainView;
+
+/// How far headers are fetched beyond the selected tip.
+const MAX_LOOKAHEAD_HEIGHT: Height = 128;
+/// Most forks are shallow, so a first request starts only this far below the tip.
+const SHALLOW_FORK_DEPTH: Height = 2;
+
+#[derive(Debug, Default)]
+pub(super) struct PeerChain {
+    /// The tip that the peer claims to have applied.
+    pub tip: Option<ChainPoint>,
+    /// Whether the peer has sent [`ChainMessage::Live`].
+    pub is_live: bool,
+    /// The newest block that the peer named, in a tip or a header.
+    pub target: Option<ChainPoint>,
+    /// The last verified header of the peer's previous response, from which the next continues.
+    pub cursor: Option<ChainPoint>,
+    /// The previous response did not connect, so the next request starts at the confirmed block.
+    pub is_deep_fork: bool,
+    /// The header after `cursor` needs a stake snapshot that only applying `cursor` gives.
+    pub is_beyond_horizon: bool,
+    pub is_awaiting_response: bool,
+    /// Slot of the newest election for which the peer added a childless header beyond the first two.
+    surplus_header_slot: Slot,
+    pub next_request_time: Timestamp,
+    pub early_headers: Vec<Header>,
+}
+
+impl PeerChain {
+    /// Drops the final headers of a response whose elections already have two others in the tree.
+    ///
+    /// An honest peer may have adopted a third one, so each peer adds one per election, until two
+    /// are applied. That also bounds replacements by a rising operational certificate counter.
+    pub fn trim_equivocations<'a>(
+        &mut self,
+        tree: &BlockTree,
+        mut headers: &'a [Header],
+    ) -> &'a [Header] {
+        while let [ancestors @ .., last] = headers
+            && !tree.contains(&last.hash())
+        {
+            let iter_rivals = || {
+                tree.iter_from_height(last.height)
+                    .filter(|other| other.slot == last.slot && other.issuer() == last.issuer())
+            };
+            if iter_rivals().count() < MAX_FLOODED_HEADERS_PER_ELECTION {
+                break;
+            }
+            let applied = iter_rivals().filter_map(|other| tree.get_applied(&other.hash()));
+            if last.slot > self.surplus_header_slot
+                && applied.count() < MAX_FLOODED_HEADERS_PER_ELECTION
+            {
+                self.surplus_header_slot = last.slot;
+                break;
+            }
+            headers = ancestors;
+        }
+        headers
+    }
+
+    pub fn plan_request(
+        &mut self,
+        tree: &BlockTree,
+        view: &ChainView,
+        min_height: Height,
+    ) -> Option<ChainMessage> {
+        let target = self.target?;
+        if target.height < min_height
+            || target.hash == view.tip().hash
+            || tree.contains(&target.hash)
+        {
+            (self.cursor, self.is_deep_fork, self.is_beyond_horizon) = (None, false, false);
+            return None;
+        }
+        let known_height = match self.cursor.filter(|cursor| tree.contains(&cursor.hash)) {
+            Some(cursor) if self.is_beyond_horizon => tree.get_applied(&cursor.hash)?.height,
+            Some(cursor) => cursor.height,
+            None if self.is_deep_fork => 0,
+            None => target
+                .height
+                .min(view.tip().height)
+                .saturating_sub(SHALLOW_FORK_DEPTH),
+        };
+        let from_height = known_height.max(view.confirmed.height) + 1;
+        (from_height <= view.tip().height + MAX_LOOKAHEAD_HEIGHT).then_some(
+            ChainMessage::GetHeaders {
+                from_height,
+                target: target.hash,
+            },
+        )
+    }
+}

@@ -1,0 +1,224 @@
+//! Delivers the events of each component to the others.
+
+use surge_consensus::{CheckpointCertificate, VoteSubject};
+
+use super::{Node, get_checkpoints};
+use crate::{
+    Notification,
+    chain::ChainEvent,
+    diffusion::{Demand, DiffusionEvent},
+    lane::LaneEvent,
+    peers::PeerEvent,
+    production::Product,
+    votes::VoteEvent,
+};
+
+impl Node {
+    /// Delivers the components' events to each other until none is left.
+    pub(super) fn route_internal_events(&mut self) {
+        loop {
+            self.chain
+                .set_checkpoints(&mut self.effects, get_checkpoints(&self.finality));
+            if let Some((peer, reason)) = self.effects.poll_violation() {
+                self.peers.ban_peer(&mut self.effects, peer, reason);
+            } else if let Some(event) = self.peers.poll_event() {
+                self.route_peer_event(event);
+            } else if let Some(event) = self.lane.poll_event() {
+                self.route_lane_event(event);
+            } else if let Some(event) = self.chain.poll_event() {
+                self.route_chain_event(event);
+            } else if let Some(event) = self.votes.poll_event() {
+                self.route_vote_event(event);
+            } else if let Some(event) = self.diffusion.poll_event() {
+                self.route_diffusion_event(event);
+            } else if let Some(bundle) = self.mempool.poll_bundle() {
+                self.diffusion.publish_bundle(&mut self.effects, bundle);
+            } else if !self.advance_validation() {
+                return;
+            }
+        }
+    }
+
+    pub(super) fn publish_product(&mut self, product: Product) {
+        let effects = &mut self.effects;
+        match product {
+            Product::Block { header, body, data } => {
+                tracing::info!(height = header.height, slot = header.slot, hash = %header.hash(), "forged a block");
+                self.chain.publish_header(effects, header.clone());
+                self.diffusion.publish_body(effects, &header, body);
+                if let Some(data) = data {
+                    self.diffusion
+                        .publish_endorser_block(effects, header.slot, data);
+                }
+                effects.notify(Notification::BlockForged(header));
+            }
+            Product::FollowUp {
+                follow_up,
+                slot,
+                data,
+            } => {
+                self.lane
+                    .handle_follow_up(effects, &self.chain, None, follow_up);
+                self.diffusion.publish_endorser_block(effects, slot, data);
+            }
+        }
+    }
+
+    /// Lets the components act on new data. Returns false if none had anything new.
+    fn advance_validation(&mut self) -> bool {
+        let (effects, diffusion) = (&mut self.effects, &self.diffusion);
+        let updates = [
+            self.chain.advance(effects, diffusion, &self.lane),
+            self.lane
+                .advance(effects, diffusion)
+                .map(|endorser_blocks| Demand {
+                    bodies: Vec::new(),
+                    endorser_blocks,
+                }),
+            self.repair.advance(effects, diffusion),
+            self.backfill.advance(effects, diffusion),
+        ];
+        if updates.iter().all(Option::is_none) {
+            return false;
+        }
+        let mut demand = Demand::default();
+        for (current, update) in self.demands.iter_mut().zip(updates) {
+            if let Some(update) = update {
+                *current = update;
+            }
+            demand.bodies.extend_from_slice(&current.bodies);
+            demand.endorser_blocks.extend(&current.endorser_blocks);
+        }
+        self.diffusion.set_demand(&mut self.effects, demand);
+        true
+    }
+
+    fn route_peer_event(&mut self, event: PeerEvent) {
+        let effects = &mut self.effects;
+        match event {
+            PeerEvent::Added(peer, info) => {
+                self.finality.add_peer(effects, peer);
+                self.chain.add_peer(effects, peer);
+                self.lane.add_peer(effects, peer);
+                self.diffusion.add_peer(effects, peer, &info);
+                self.votes.add_peer(effects, peer, &info);
+                self.mempool.add_peer(effects, peer, &info);
+            }
+            PeerEvent::Removed(peer) => {
+                self.finality.remove_peer(effects, peer);
+                self.chain.remove_peer(peer);
+                self.lane.remove_peer(peer);
+                self.diffusion.remove_peer(effects, peer);
+                self.votes.remove_peer(effects, peer);
+                self.mempool.remove_peer(effects, peer);
+            }
+        }
+    }
+
+    fn route_chain_event(&mut self, event: ChainEvent) {
+        let effects = &mut self.effects;
+        match event {
+            ChainEvent::HeaderVerified(anchor) => self.lane.handle_header(effects, anchor),
+            ChainEvent::ViewChanged(view) => {
+                effects.notify(Notification::ChainChanged(view.clone()));
+                self.diffusion.set_chain(effects, view.clone());
+                self.backfill.set_chain(effects, view.clone());
+                self.lane.set_chain(effects, view);
+            }
+            ChainEvent::BundlesPostponed(height) => self.backfill.add_height(effects, height),
+            ChainEvent::SegmentMismatch(segment) => {
+                self.diffusion.reject_segment(effects, &segment)
+            }
+            ChainEvent::SyncChanged => {
+                let (is_synced, is_serving) = (self.chain.is_synced(), self.chain.is_serving());
+                tracing::info!(
+                    is_synced,
+                    is_serving,
+                    height = self.chain.view().tip().height,
+                    "the sync status changed"
+                );
+                self.lane.set_synced(is_synced);
+                self.mempool.set_synced(effects, is_synced);
+                effects.notify(Notification::SyncChanged {
+                    is_synced: is_serving,
+                });
+            }
+        }
+    }
+
+    fn route_lane_event(&mut self, event: LaneEvent) {
+        let effects = &mut self.effects;
+        match event {
+            LaneEvent::Announced {
+                id,
+                committee,
+                voting_ends,
+                expires,
+            } => {
+                self.votes.open_subject(
+                    effects,
+                    VoteSubject::EndorserBlock(id),
+                    committee,
+                    voting_ends,
+                    expires,
+                );
+            }
+            LaneEvent::Validated => self.chain.handle_data_progress(),
+            LaneEvent::SegmentMismatch(segment) => self.diffusion.reject_segment(effects, &segment),
+            LaneEvent::Vote(id) => {
+                if let Some(keys) = &self.pool_keys
+                    && self
+                        .votes
+                        .cast_vote(effects, VoteSubject::EndorserBlock(id), keys)
+                {
+                    effects.notify(Notification::EbVoted { id });
+                }
+            }
+            LaneEvent::BranchChanged(view, branch) => {
+                self.mempool.set_chain(effects, view, branch.clone());
+                effects.notify(Notification::BranchChanged(branch));
+            }
+        }
+    }
+
+    fn route_vote_event(&mut self, event: VoteEvent) {
+        let effects = &mut self.effects;
+        let VoteEvent::Certified {
+            subject,
+            certificate,
+            signer_stake,
+        } = event;
+        match subject {
+            VoteSubject::EndorserBlock(id) => {
+                self.mempool.record_certificate();
+                self.lane
+                    .handle_certificate(effects, id, certificate, signer_stake)
+            }
+            VoteSubject::Checkpoint(link) => {
+                self.finality
+                    .handle_certificate(effects, CheckpointCertificate { link, certificate });
+            }
+        }
+    }
+
+    fn route_diffusion_event(&mut self, event: DiffusionEvent) {
+        match event {
+            DiffusionEvent::Bundle(bundle) => {
+                self.lane.record_bundle(self.effects.now, &bundle.bundle);
+                self.mempool.add_bundle(&mut self.effects, bundle);
+            }
+            DiffusionEvent::Progress => {
+                self.chain.handle_data_progress();
+                self.lane.handle_data_progress();
+                self.backfill.handle_data_progress();
+            }
+            DiffusionEvent::InvalidBody(hash) => self
+                .chain
+                .invalidate_block(hash, "the body does not decode"),
+            DiffusionEvent::SlowPeer(peer) => {
+                self.peers
+                    .replace_peer(&mut self.effects, peer, "requests timed out".to_owned());
+            }
+        }
+    }
+}
