@@ -86,4 +86,4 @@ Measured, not simulated: `cargo run --release --example selection_benchmark`, me
 | 14 MB, about what the windows allow | 40-43 ms | 89-108 ms |
 | 96 MB, the bound | 73-91 ms | 117-160 ms |
 
-The target of 50 ms holds only for the usual case. Time follows the EB's size, at about 5 µs per transaction. It also grows with the mempool, because a full body ranks every transaction by fee.
+The target of 50 ms holds only for the usual case. Time follows the EB's size, at about 5 µs per transaction. It also grows with the mempool, because a full body ranks every transaction by fee. [announcement-and-budget.md](announcement-and-budget.md) has the fix and the current figures.
