@@ -36,6 +36,12 @@ The p99 of inclusion was 31.0 s at the end of the phase without queries, and 37.
 covers only 25 s of transactions, and the dashboard showed 38.6 s earlier in the first phase. Gaps
 between blocks dominate, so this run cannot resolve a small effect on consensus.
 
+The benchmark therefore also prints block adoption for each phase. One run with `--phase-s 70`, at
+normal priority and a load average of 27 to 41, had an adoption p95 of 0.10 s without queries. Its
+query phase had not ended when it was stopped, 330 s after the start, although the node kept forging
+on time. The cause was not traced. The client had neither a timeout nor a bound on its connections;
+it now has both, but has not run since.
+
 ## A stale answer after a pause
 
 The audit found a 404 for a confirmed transaction, right after a 70 s pause. Because queries do not

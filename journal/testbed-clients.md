@@ -35,3 +35,22 @@ A host saves its whole state by atomic replacement rather than appending to a lo
 
 - A host stopped once its own rows were confirmed. Rows that had failed over to its node then had no confirmation time, and the merge reported the p99 of confirmation as missed. A host now waits for every block that has any transaction.
 - Building the whole load during the run was expected to be cheap. With the rest of the load process it took 15% of a slow one-core machine, so a host now prepares its shard first.
+
+## Exchange and outage scenarios
+
+Simulated at `d27229d` with `surge simulate scenarios/traffic/NAME.toml --node-count N`, one run each.
+Times are in seconds.
+
+| Scenario | Nodes | p99 | Order to settlement, p50 and p99 | More unspent outputs | Recovery |
+|---|---:|---:|---|---:|---|
+| `market-crash` | 20 | 42.5 | 41, 100 | 148,082 | |
+| `bots` | 30 | 39.7 | 77, 136 | 155,095 | |
+| `pause-tenth-20-seconds` | 20 | 47.0 | 67, 113 | 151,803 | Converged in 0.6 |
+| `partition-node-10-minutes` | 20 | 39.8 | 155, 295 | 288,107 | **Converged in 114**; backfilled in 610, with 96% of the spare link |
+| `restart-after-surge` | 5 | 38.0 | 93, 279 | 205,607 | Converged in 3.2 |
+
+These mixes place more orders than they cancel and settle, so the time to settlement is mostly the
+wait in a growing order book. `hot-market` has equal rates, and is the scenario for that figure.
+
+Convergence is the first return to the common tip. After a short pause a node may reach it with data
+that it already had, and trail again later. The checker limits every such lag to 60 s.

@@ -24,6 +24,7 @@ use surge_node::api::types::{ActivityReport, ChainEvent, NodeStatus, UnspentOutp
 use surge_testbed::devnet::DevnetManifest;
 use surge_testbed::key_file::{KeyRole, read_signing_key};
 use surge_testbed::{driver::NodeApi, report::Percentiles};
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -32,6 +33,10 @@ const OUTPUTS_PER_SPLIT: usize = 400;
 const TRANSACTIONS_PER_S: u32 = 2_000;
 /// 40,000 clients that each poll every 5 s.
 const QUERIES_PER_S: u32 = 8_000;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Keeps the connection pool below the node's limit of 8,192. The wait counts as latency.
+static CONNECTION_PERMITS: Semaphore = Semaphore::const_new(4_096);
 
 #[derive(Parser)]
 struct Arguments {
@@ -100,7 +105,10 @@ impl Benchmark {
             KeyRole::Payment,
         )?;
         Ok(Self {
-            client: Client::builder().no_proxy().build()?,
+            client: Client::builder()
+                .no_proxy()
+                .timeout(REQUEST_TIMEOUT)
+                .build()?,
             url: manifest.nodes[0].api_url.clone(),
             wallet: Wallet {
                 key,
@@ -200,6 +208,7 @@ impl Benchmark {
                 (0..queries_per_s / TRANSACTIONS_PER_S).map(|_| self.choose_query(max_height));
             for (kind, request) in queries.chain([submission]) {
                 requests.spawn(async move {
+                    let _permit = CONNECTION_PERMITS.acquire().await;
                     let is_ok = async { request.send().await?.error_for_status()?.bytes().await }
                         .await
                         .is_ok();
