@@ -20,6 +20,10 @@ use crate::{AdmissionStatus, Effects, Job, JobClass, Output, SubmissionId, Submi
 const MAX_ORDINARY_BYTES: u64 = 56_000_000;
 /// Size of all tracked transactions above which urgent ones are refused too.
 const MAX_TOTAL_BYTES: u64 = 64_000_000;
+/// Size of the expired transactions, which pay no fee, above which the node refuses those that would
+/// add more: replacements, and transactions whose TTL is within [`SHORT_TTL`].
+const MAX_EXPIRED_BYTES: u64 = MAX_ORDINARY_BYTES / 2;
+const SHORT_TTL: Duration = Duration::from_secs(30);
 /// Most submissions that wait for the disk.
 const MAX_UNANSWERED_SUBMISSIONS: usize = 65_536;
 const OVERLOADED: SubmitError = SubmitError::Overloaded {
@@ -192,6 +196,13 @@ impl Mempool {
     ) -> Result<(), SubmitError> {
         let transaction = &admitted.transaction;
         let replaced_ids = self.collect_replaced(transaction)?;
+        let has_short_ttl = self.get_queue_deadline(transaction) < effects.now + SHORT_TTL;
+        if self.local.expired_bytes() >= MAX_EXPIRED_BYTES
+            && (has_short_ttl || !replaced_ids.is_empty())
+        {
+            self.counters.refused += 1;
+            return Err(OVERLOADED);
+        }
         let rank = self.rank_transaction(transaction);
         let memory_limit = if rank.is_urgent {
             MAX_TOTAL_BYTES

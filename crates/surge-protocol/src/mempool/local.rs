@@ -121,6 +121,7 @@ pub(super) struct LocalTransactions {
     in_flight: ByUrgency<u64>,
     total_bytes: u64,
     expired_count: usize,
+    expired_bytes: u64,
     next_sequence: u64,
 }
 
@@ -235,6 +236,11 @@ impl LocalTransactions {
         self.total_bytes
     }
 
+    /// The part of [`Self::total_bytes`] whose expiry is not final yet.
+    pub fn expired_bytes(&self) -> u64 {
+        self.expired_bytes
+    }
+
     pub fn pending_count(&self) -> usize {
         self.entries.len() - self.expired_count
     }
@@ -316,7 +322,10 @@ impl LocalTransactions {
                     .insert((Reverse(rank.level), sequence), id);
                 *self.queued_bytes_by_level.entry(rank.level).or_default() += size;
             }
-            Stage::Expired(_) => self.expired_count += 1,
+            Stage::Expired(_) => {
+                self.expired_count += 1;
+                self.expired_bytes += size;
+            }
             Stage::Orphaned(_) => {}
             _ => *self.in_flight.get_mut(rank.is_urgent) += size,
         }
@@ -341,7 +350,10 @@ impl LocalTransactions {
                     .remove(&(Reverse(rank.level), sequence));
                 *self.queued_bytes_by_level.entry(rank.level).or_default() -= size;
             }
-            Stage::Expired(_) => self.expired_count -= 1,
+            Stage::Expired(_) => {
+                self.expired_count -= 1;
+                self.expired_bytes -= size;
+            }
             Stage::Orphaned(_) => {}
             _ => *self.in_flight.get_mut(rank.is_urgent) -= size,
         }

@@ -274,3 +274,21 @@ fn a_changed_fee_applies_before_the_first_block_of_its_epoch() {
         }
     }
 }
+
+#[test]
+fn transactions_that_expire_without_a_fee_do_not_block_admission() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    for index in 1..3_600 {
+        let builder = network.begin_payment(index).set_ttl(node.get_slot() + 1);
+        let transaction = network.sign_transaction(builder.pad_to(16_000));
+        let result = node.submit_transaction(&transaction);
+        assert!(result.is_ok() || index > 1_000, "{result:?}");
+        if index % 100 == 0 {
+            node.effects.now += 5 * STEP;
+            node.advance_step();
+        }
+    }
+    node.advance_seconds(30);
+    node.submit_transaction(&network.create_payment(0)).unwrap();
+}
