@@ -1,8 +1,8 @@
 # Design and safety review
 
 A reader who wrote none of the code read the chain, lane, production and finality components, the
-chain rules, the ledger's state layers, chunk transfer and the submission path. The mempool, vote
-gossip, peer management, storage and the transport were only searched for dead and duplicated code.
+chain rules, the ledger's state layers, chunk transfer and the submission path. The third pass added
+catch-up, the mempool, vote gossip, peer management, storage and the transport.
 
 ## Faults that were fixed
 
@@ -53,8 +53,7 @@ store. Changes made:
 
 Kept on purpose:
 
-- The transport's `RateLimiter` yields a wake-up time on the monotonic clock, and `TrafficBucket`
-  takes its rate from each epoch's parameters. `TokenBucket` does neither.
+- The transport's `RateLimiter` yields a wake-up time on the monotonic clock. `TokenBucket` does not.
 - The simulator's disk stores one bit per object, so that a thousand nodes share one archive.
 - Three short functions replace a file atomically. They differ in file mode and durability.
 
@@ -78,3 +77,54 @@ Two alternatives were rejected:
   cannot know.
 - Refusing every third header would keep a node off a block that its honest peers have adopted,
   if the producer withholds the bodies of the first two.
+
+## Third pass
+
+Another reader who wrote none of the code read write sets, backfill, the burst limit, stored EB
+effects, bundle compression and the packed UTxO pages, then the mempool, votes, peers, storage and the
+transport. It did not read the congestion controller, the link emulation or the selection of bodies.
+Each fault has a test that failed before its fix.
+
+| Fault | Fix | Test |
+|---|---|---|
+| An empty write set segment with a bundle's short id counted as that bundle's delivery. The fastest peer was asked again and again, and the EB never arrived | An unexpected segment fails the request | `eb_arrives_although_the_fastest_peer_answers_with_segments` |
+| A false segment whose ids shared a prefix caused quadratic work before its hash check: 2,001,000 lookups for 1,000 inputs | Eight ids per prefix. A segment's ids count only from its own turn | `ids_with_one_prefix_cause_few_lookups_per_input` |
+| A tiny false segment decoded to megabytes, and all segments of an EB were decoded together | 4,000 inputs and outputs per segment, and 64 segments at a time | `segment_has_no_more_items_than_its_transactions_can` |
+| Each new connection could send the same false compact segment, without a ban | A rejected segment is requested in full from any peer | `rejected_segment_is_requested_in_full_from_a_new_peer` |
+| A producer's uncertified EB could reference bundles of a distant slot. Every node stored them for good, and pruning assumed that no such bundle exists | Diffusion drops a bundle that is over 10 s ahead. Pruning allows for that lead | `bundle_of_a_future_slot_is_not_stored_for_an_eb` |
+| Only the last manifest entry of a bundle had its size checked before the download, but segment requests reserve the downlink by all of them | The sizes must agree | `false_sizes_invalidate_only_the_reference_that_declares_them` |
+| Junk that decompresses to 16 kB on the state machine's thread was charged its compressed size | At least a quarter of its content is charged | `peer_that_sends_highly_compressed_junk_is_reported` |
+| After a restart, another fork could commit a stored EB above the heights that lacked bundles, which were then never fetched | During a backfill, each block with a stored EB joins it | `stored_eb_is_backfilled_if_another_fork_commits_it_after_a_restart` |
+| A bundle that replayed a confirmed transaction let its confirmed child become pending again. A spend of that child's reference input gave a valid grandchild a final expiry | A transaction with an output in the ledger is not admitted as new | `replayed_confirmed_parent_does_not_expire_its_valid_child` |
+| 56 MB of transactions that expire in the next slot cost nothing, and made a node refuse all others until those expiries were final | From 28 MB on, short TTLs and replacements are refused | `transactions_that_expire_without_a_fee_do_not_block_admission` |
+| An inbound peer that dropped its connection was redialed, and displaced a random outbound peer. Repeating that took every random slot | Only outbound peers are redialed | `inbound_peer_does_not_take_an_outbound_slot_by_disconnecting` |
+| A joining peer could attach its key to any address that the node had not dialed yet, which was then skipped | The claim counts only for the peer's own IP address | `address_that_another_host_claims_is_still_dialed` |
+
+No way was found for a peer or one producer to make a node apply an uncertified EB, vote without the
+bundles, mark a valid block invalid or ban an honest peer. No fault was found in the votes, the
+transport or the UTxO pages. [security.md](../docs/security.md) lists the weak points that remain.
+
+Evicting expired transactions from memory was rejected: their bytes would accumulate on disk without
+a bound, and a restart loads them all.
+
+### Changed tests
+
+| Change | Verdict |
+|---|---|
+| The 10 MB EB test times the backfill instead of convergence | Same limits, but it trusted the node's own report. It now also counts the bytes on the link |
+| The bound on one peer's queued bundles counted compressed bytes | Right for the uplink's queue. The peer's allowance counts uncompressed bytes, so that half is restored |
+| The genesis refuses short epochs, and the generator clamps to that minimum | As strict: the draws keep their order, no check is looser, and the minimum itself is generated. The test now has both sides of the limit |
+| The finality tests fell to k = 1 to fit that minimum | Weaker. They have k = 2 again, and run longer to cross as many epochs |
+| The live checker left out nodes that backfill | Weaker. A recorded run now fails if such a node completes no block in 30 s |
+| A stalled lane may seal 380 transactions instead of 200 | Follows the 35 s timeout, and now also asserts that release stops |
+| Follow-up indexes and the bucket's depth | Same instants and rules under the new parameters |
+
+### Structure
+
+- The CBOR byte string impls are one macro.
+- Five comparisons of two chain views use `ChainView::contains_block`.
+- Event routing, fork choice, a peer's chain, branch tracking, joining the mesh and five components'
+  metrics have files of their own.
+
+The stored form of a `LedgerDiff` and a write set stay separate. The first is trusted, carries its
+hashes and loads without the ledger. The second is untrusted, and needs the ledger to expand.

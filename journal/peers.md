@@ -8,7 +8,7 @@ Figures come from the unit tests in `peers/tests.rs`, which model delay but no b
 - **Bootstrap.** A full node still answers a join request with 16 addresses, including those of
   earlier newcomers. The 1,000 nodes are connected within 5 s. After 20 s each has 9-19 peers.
 - **Rejoining.** Random rotation alone would need a period of seconds, and each new connection costs
-  a handshake and an inventory, so it was not built. A node instead remembers four addresses whose
+  a handshake and an inventory, so it was not built. A node instead remembers four outbound peers whose
   connection ended without a `Leave` message, and redials one every 3 s. That costs nothing while no
   peer has been lost. Ten seconds after a 10-minute 60/40 partition of 100 nodes ends, over 100
   connections cross it.
