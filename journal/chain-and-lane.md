@@ -52,16 +52,5 @@ node stalled for 24 to 27 s while its link carried newer bundles, and six nodes 
 sync. With blocks up to 180 s old ranked as certified data, six paused nodes followed the same
 schedule within 3 s of each other, limited by their links.
 
-## Not built: catch-up by state difference
-
-A node replays every block that it missed. At 2,000 tx/s the link has an eighth spare, so the 60 s
-bound on convergence fails for outages over about 28 s. After a 30 s pause a node touches the tip
-early, in a gap between blocks, and then falls behind again by up to 9 s for minutes.
-
-The planned remedy is to fetch the net change of the state up to a certified anchor, check it against
-that anchor's `parent_state_hash`, and fetch history later. `AppliedBlock::restore` already checks a
-summary against the state hash. What is missing is the transfer, a block tree with a second root, and
-an API that answers 503 for the gap. The least invasive plan found keeps the store strictly
-sequential and holds the jumped state only in memory. With the load generator's UTxO set of roughly
-half a million outputs, the difference of a ten-minute outage is about 60 MB, so it would also have to
-be compressed to fit in a minute.
+Since [write sets](catch-up.md), every block that the node has not applied ranks as certified data,
+whatever its age. Only backfill is history.

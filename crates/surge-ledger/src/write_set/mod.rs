@@ -1,6 +1,6 @@
 //! Write sets: what transactions change in the UTxO set, without witnesses or metadata.
 //!
-//! A write set has about a seventh of the size of its transactions. It proves nothing by itself,
+//! A write set has about a sixth of the size of its transactions. It proves nothing by itself,
 //! so it is applied only if it matches a hash that a quorum has certified.
 
 mod decoding;

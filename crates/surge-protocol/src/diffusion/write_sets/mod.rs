@@ -1,7 +1,7 @@
 //! Lets a node that is far behind fetch certified EBs as write sets instead of bundles.
 //!
 //! In a surge the link has a tenth spare, so replaying a minute of bundles would take ten. Write
-//! sets arrive about seven times faster than the chain grows. The bundles follow as history.
+//! sets arrive about six times faster than the chain grows. The bundles follow as history.
 
 mod serving;
 

@@ -1,0 +1,68 @@
+# Catch-up during a surge, and compression
+
+## Problem
+
+A node replayed every bundle that it had missed, with the eighth of its link that the surge left. A
+60 s partition took 217 s to converge (simulated). On 600 machines, a 10 s power loss took up to 125 s.
+
+## Options
+
+| Option | Bytes per missed transaction | Verdict |
+|---|---|---|
+| Replay the bundles | 540 | The old behaviour. It meets 60 s only for outages under 28 s |
+| Follow the live data first, then fetch a net state difference with the spare link | About 50 after a short outage, calculated | Not built. 35 s of spare link hold about 4.5 MB, which a 20 s outage already needs |
+| A net state difference over the whole link | About 12 after ten minutes, calculated, because most outputs are spent again | Not built, see below |
+| **The write set of each EB** | About 75 to 95, from the rate of catch-up | Chosen |
+
+The net difference is the only option that fits a ten-minute outage into a minute. It was rejected for
+four reasons:
+
+- The lattice hash checks only the whole difference, so a node cannot tell which peer lied.
+- Peers keep no state older than their confirmed block. Each would have to merge a million transactions
+  from disk, at peak load, for every returning neighbour.
+- The node would lack the order and the ids of the skipped transactions. Every status query, the
+  mempool's expiry and the strictly sequential store would need a notion of a gap.
+- The node could not admit anything until the backfill ends, which may be after the surge.
+
+A write set yields the same `LedgerDiff` as validation does, so nothing above the chain knows the
+difference. Its hashes are in the manifest, so each segment is checked alone and a liar is identified.
+The price is 34 B per 128 kB of bundles, and one more hash per transaction for producers and voters.
+
+## Results
+
+At 2,000 tx/s. The first row has only this change; the others also have compression.
+
+| Outage | Network | Before | After |
+|---|---|---:|---:|
+| Pause of 30 s; of 120 s, transfers only | 20 simulated nodes | | 4.1 s; 17.4 s |
+| Pause of 30 s, a tenth of the stake | 60 machines | 25 to over 85 s | 6.2 s |
+| Power loss for 10 s, a tenth of the stake, with the faster restart | 60 machines | 74-197 s | 8.3 s |
+| Partition of 600 s, mixed traffic | 20 simulated nodes | | **114 s** |
+
+**The ten-minute outage misses.** It needs at most 48 B per transaction, and the id alone has 32. A
+dictionary of the addresses that the requester knows would save about 20 B, for an estimated 70 to
+85 s, so it was not built.
+
+## What went wrong
+
+- A full fallback to bundles on an ambiguous 5-byte prefix was the first plan. A client can grind such
+  a collision in a million hashes, and so would have switched catch-up off. The fallback is the full
+  form of the write set instead.
+- The store deleted any object that arrived after its block's confirmation, once its lease ended. That
+  also affected the repair of a missing record.
+- Review found that an empty segment could stall an EB, and that false segments could cost quadratic
+  work ([design-review.md](design-review.md)).
+
+## Compressing bundles
+
+The records of the first 600-machine run showed the median uplink at its cap throughout. The network
+had about 3% of slack, not the 12% that the downlinks suggested.
+
+**Wrong guess.** Transactions are hashes, signatures and random padding, so compression had been
+dismissed; the later estimate was 10%. Zstandard on each bundle gave 19%: IP bytes per payload byte fell
+from 1.075 to 0.871 (simulated, 40 and 30 nodes), and from 1.082 to 0.876 on 40 processes. The
+transactions of one bundle share their framing and asset names, and a busy trader repeats its key and
+address. On 600 machines, whose bundles are smaller, it is about 0.91 against 1.12.
+
+The gain depends on the traffic, so R and all limits still count uncompressed bytes. Signing the
+compressed form would have raised capacity too, but then 12 MB of budget could expand without bound.
