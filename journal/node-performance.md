@@ -128,3 +128,16 @@ CPU time of 30 virtual seconds of a 600-node surge, with three threads, side by 
 | Huge pages, each host kept on one thread, and a later commit that also hashes write sets | 169 | 2.4 GiB |
 
 So only `surge node` turns huge pages off. The last row is within the noise. No function is above 6%.
+
+## Ten surges of history
+
+`cargo bench -p surge-storage --bench history -- --surge-count 10 --retained-block-count 100` at `33e6bdd`, on a host whose load varied. It drives the store and a ledger, not a whole node. RSS includes the generator.
+
+| Surge | Store CPU per transaction | Lookup: present, absent | RSS | Disk | Opening the store |
+|---:|---:|---:|---:|---:|---:|
+| 1 | 11.9 µs | 14 µs, 3 µs | 374 MiB | 1,126 MB | 0.9 s |
+| 2 | 15.2 µs | 23 µs, 6 µs | 391 MiB | 1,558 MB | 0.9 s |
+| 5 | 18.2 µs | 34 µs, 14 µs | 411 MiB | 2,993 MB | 1.2 s |
+| 10 | 20.3 µs | 66 µs, 21 µs | 409 MiB | 5,420 MB | 1.9 s |
+
+Memory is flat from the third surge on. Time is not: the store's CPU rises by 8 µs per transaction, which is 0.017 core at 2,000 tx/s, and a lookup of a random old transaction slows fivefold.
