@@ -35,6 +35,45 @@ Most refusals and late rows were at the home nodes of the busiest markets: a fai
 
 Doubling did not help bursts. It is for gaps between EBs, after which the window had held the network at about 0.9 MB/s. With a tenth of the stake paused for 20 s, refusals fell from 7,076 to 247 of 280,150, together with the new queue limits.
 
+## A busy entry node with little stake
+
+On 600 real machines, the hot market's entry node fell behind and refused transactions ([real-machines.md](real-machines.md)). Its record shows 0.3-0.5 core and prompt block adoption, so its process was not short of CPU. In the records of 300 hosts, the median uplink was at its cap throughout, and the median node received at most about 1.06 MB/s of bundles against a load of 1.02. The network had about 3% of slack, less than in the simulator.
+
+Two mechanisms put that shortage on one node:
+
+1. Bundles were fetched in order of their origin's loose bytes relative to its stake. A busy origin with little stake came last at every hop.
+2. A wait of 12 s for a producer enforced a window of about 10 s at the selection rate. For a node whose bundles take longer than that, the window shrinks in every round.
+
+At 9.0 Mb/s on 80 nodes, the hot node's p50 was only 2.6 s above the others'. The failure appears on 100 nodes at 8.9 Mb/s, where the load barely fits. These runs last 200 s and precede compression:
+
+| Version | Hot node: p50, refused | Others: p50, refused |
+|---|---|---|
+| That of the real run (8f7fcc8) | 38.6, 4,101 | 28.2, 3,313 |
+| With the queue's term in the window (e6d38b8) | 34.8, 1,739 | 27.7, 9,825 |
+| **Credit for certified bundles, a 35 s stall timeout, repeated doubling, and children refused last** (the change of 16a4208) | 29.1, 0 | 29.7, 3,139 |
+
+The four changes were not measured separately. Fetching strictly by age was rejected, because junk would then get an equal share of the link. Credit for any EB's reference was rejected, because a producer could grant it to its own junk.
+
+A wrong guess (edc6194): a node with a slow downlink would throttle itself needlessly, so its backlog should count only if new bundles exceed R. With the hot node's link at 6.6 Mb/s on 29 nodes, through a temporary change to the simulator, its p99 was 40.1 with and without that rule.
+
+## Loads slightly above R
+
+With compression, the links carry more than the lane may endorse, so no download backlog signals such a load. `surge/saturated`, 2,600 tx/s on 20 nodes, seed 42:
+
+| Step, each added to the previous | First refusal | Median wait near 356 s |
+|---|---:|---:|
+| Queue limit of three times the bytes in flight | after 356 s | 64 |
+| A standing backlog of overdue bundles signals like a stall | after 356 s | 65 |
+| Queue limit of what was admitted in the last 22 s | before 280 s | about 40, for rows sent then |
+
+The second step only moves the backlog into the fee queues. The third refuses 11% over 360 s. Before refusals begin, the wait still exceeds 60 s for about 100 s, and the admitted rows have a p99 of 79. It also admits too much at the start of `overload`, where liquidations went from 50.5 to 75.1 (seed 43), so it was rejected.
+
+This weakness is open: such a load is admitted for minutes, and lands late.
+
+## Urgent transactions without a quorum
+
+Once follow-ups could cut a failed EB, each selected the urgent transactions again, and no body could take them. Liquidations had a p99 of 100 on 30 nodes. EBs now leave two bodies' worth to ranking blocks while the lane is stalled: 49.4 on the same seed, in a run shortened to 170 s that also had other changes to the lane. Leaving all of them would keep the lane off whenever every transaction is urgent.
+
 ## Gateways
 
 | Case | Before | Change | After |
@@ -42,6 +81,8 @@ Doubling did not help bursts. It is for gaps between EBs, after which the window
 | One pool takes the surge | 130,568 of 300,300 refused, p50 235 | Push one copy, and offer no other node's bundles | None refused, p99 34.3 |
 | A node without stake takes it | 13,540 of 300,300 refused; 145 peer replacements | The same rule on offers, and the new queue limits | None refused, p99 43.8 (another seed) |
 | A gateway restarts after 20 s | 23,846 refused once its clients returned | For 40 s after trailing, size the window by the admission rate | None refused, p99 51.4 |
+
+Settlements across a gateway crash were late because of the load generator. It resubmitted 1,000 rows a second, oldest first, so a parent that was lost with the gateway arrived 30 s later. Sending the batches consecutively, alone, took the settlements' p99 from 72.2 to 53.0 (30 nodes, 110 s, seed 32, with a 33 s gap between blocks).
 
 ## Duplicates
 
@@ -52,7 +93,25 @@ Doubling did not help bursts. It is for gaps between EBs, after which the window
 | Home pool by input hash | Needs a route between any two nodes, which a mesh of degree 12 lacks. Not built |
 | **4-byte claims on a spanning tree** | Bundles hold 1.5% more than the load on 40 nodes. On 600 nodes, for 40 s, they hold no duplicate |
 
-## Results
+## Results with compression
+
+30 nodes, seed 41, confirmation depth 3. Nothing was refused, except in `overload` and `no-quorum`.
+
+| Scenario | p50 | p99 | Notes |
+|---|---:|---:|---|
+| `bursts` | 25.6 | 40.8 | Worst kind 43.3. One burst on 200 nodes, seed 31: 41.0. Not run on 600 |
+| `gateway-crash` | 24.4 | 36.9 | Settlements 38.5 |
+| `one-gateway` | 25.3 | 40.0 | |
+| `relay-gateway` | 24.8 | 43.2 | |
+| `duplicates` | 25.8 | 44.1 | Bundles hold 1.6% more than the load |
+| `conflicts` | 24.0 | 49.0 | |
+| `no-quorum`, 170 s | | | Liquidations 55.1, racing rivals 51.0 |
+| `overload`, 150 s, seed 43 | | | Liquidations 50.5. Admitted rows: p99 100.7; at most 38 from 50 s after the end |
+| `surge/equivocate`, 300 s | 25.1 | 44.3 | Seeds 1 and 2: 38.8 and 42.6 |
+| `surge/spam`, 300 s, seed 1 | 24.3 | 37.6 | |
+| `surge/withhold-data`, 300 s, seed 1 | 24.9 | 38.2 | |
+
+## Results before compression
 
 Surges last 240 s. The seed is 2 unless stated. Only `launch` and `bursts` ran on 67d81be; the others ran on it less one to three of the window changes above.
 

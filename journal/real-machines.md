@@ -68,9 +68,8 @@ Each interval has about 198,500 recorded rows. The checker replayed 354 blocks, 
 
 1. **One entry node fell behind before any fault.** It had 10,483 of the late rows of the first 455 s,
    about nine in ten, and gave the first 425 answers. After the power loss five others joined it.
-   Their metrics were not saved, so the cause is open: either the core, or a release window that gives
-   a busy node with little stake too small a share. The window has since gained a term for the queue,
-   which has not run on these machines.
+   The records rule out its process's CPU. A simulation reproduces the failure through the fetch order and
+   the release window ([mempool.md](mempool.md#a-busy-entry-node-with-little-stake)).
 2. **The load destroyed itself.** Three machines were lost, with their records and their unsent rows.
    A transfer merges payments that other traders sent at least 75 s earlier, so each missing row
    invalidated later ones, and the share grew until 94% of the rows were invalid. The pause and the
