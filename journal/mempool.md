@@ -146,3 +146,11 @@ Measured, not simulated: `cargo run --release --example selection_benchmark`, me
 | 96 MB, the bound | 73-91 ms | 117-160 ms |
 
 The target of 50 ms holds only for the usual case. Time follows the EB's size, at about 5 µs per transaction. It also grows with the mempool, because a full body ranks every transaction by fee. [announcement-and-budget.md](announcement-and-budget.md) has the fix and the current figures.
+
+## Refusing a slight overload sooner: built and removed
+
+The commit "Refuse a load slightly above the budget rate sooner" treats a standing backlog as
+congestion and shortens the queue. At 2,600 tx/s (simulated) it refuses 10%, and the admitted rows have
+a p50 of 43.5 s and a p99 of 67.3 s; without it the median wait passes 70 s. It was removed because it
+also makes refusals likelier after a stall in an ordinary surge, which is the main job, and only the
+longer queue has run on 600 machines.

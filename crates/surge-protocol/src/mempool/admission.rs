@@ -210,7 +210,9 @@ impl Mempool {
             MAX_ORDINARY_BYTES
         };
         let has_pending_parent = self.local.iter_parents(transaction).any(Entry::is_pending);
-        let queue_limit = self.flow.get_queue_limit(has_pending_parent);
+        let queue_limit = self
+            .flow
+            .get_queue_limit(self.local.in_flight(), has_pending_parent);
         if self.local.total_bytes() >= memory_limit
             || self.local.count_bytes_ahead(rank.level) >= queue_limit
         {

@@ -9,13 +9,16 @@ use surge_ledger::{OutputReference, TransactionError, TransactionId, VerifiedTra
 
 use super::{
     JobOutput, Mempool, MempoolJobResult,
-    local::{Admitted, Stage},
+    local::{Admitted, SELECTION_TIMEOUT, Stage},
     settlement::write_records,
 };
 use crate::{Admission, AdmissionStatus, Effects, Expiry, Job, JobClass, Record, Store, cost};
 
 /// Period at which an overdue, orphaned or expired transaction is examined again.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// Wait for a producer that signals congestion. Until then, release continues: the links have little
+/// spare capacity, so a surge would need minutes to make up for an idle period.
+const STALL_TIMEOUT: Duration = Duration::from_secs(35);
 /// A bundle counts as lost once producers select bundles that arrived this much later.
 const REBUNDLE_LAG: Duration = Duration::from_secs(20);
 /// Wait for a missing parent to land again, before its child is reported as expired.
@@ -111,7 +114,12 @@ impl Mempool {
     pub(super) fn handle_deadlines(&mut self, effects: &mut Effects) {
         let now = effects.now;
         let mut expired = Vec::new();
-        let mut overdue_bundle_time: Option<Timestamp> = None;
+        let mut is_stalled = false;
+        // In an overload, a longer wait would only move the queue to where fees no longer order it.
+        let stall_timeout = match self.config.chain_rule {
+            ChainRule::Pipelined if !self.flow.is_overloaded() => STALL_TIMEOUT,
+            _ => SELECTION_TIMEOUT,
+        };
         for _ in 0..MAX_DEADLINES_PER_SERVICE {
             let Some(entry) = self.local.peek_due(now) else {
                 break;
@@ -127,7 +135,7 @@ impl Mempool {
                 Stage::Expired(_) => expired.push(transaction),
                 Stage::Bundled(time) => {
                     let bundle_time = bundle_time.unwrap_or(time);
-                    overdue_bundle_time = Some(overdue_bundle_time.unwrap_or(now).min(bundle_time));
+                    is_stalled |= bundle_time + stall_timeout <= now;
                     self.handle_overdue(effects, &transaction, time, bundle_time)
                 }
                 Stage::Forwarded(peer) => {
@@ -140,14 +148,13 @@ impl Mempool {
                 }
             }
         }
-        if let Some(bundle_time) = overdue_bundle_time {
-            // Under CIP-164, only a ranking block selects, so a long wait is normal. Throttling
-            // before the backlog can fill the next EBs would leave them short.
-            if self.config.chain_rule == ChainRule::Pipelined {
-                self.flow.record_overdue(bundle_time);
-            } else if self.pool.count_loose_bytes() > 2 * self.get_parameters().max_eb_bytes {
-                self.flow.record_congestion();
-            }
+        // Under CIP-164, only a ranking block selects, so a long wait is normal. Throttling
+        // before the backlog can fill the next EBs would leave them short.
+        if is_stalled
+            && (self.config.chain_rule == ChainRule::Pipelined
+                || self.pool.count_loose_bytes() > 2 * self.get_parameters().max_eb_bytes)
+        {
+            self.flow.record_congestion();
         }
         self.check_finality(effects, expired);
     }

@@ -5,7 +5,7 @@
 //! FAST TCP, the shares then converge to a split of the capacity among the nodes that want it.
 //! Without congestion there is no window, so a surge needs no slow start.
 
-use std::{collections::VecDeque, ops::Range, time::Duration};
+use std::{collections::VecDeque, time::Duration};
 
 use surge_consensus::{EpochContext, Timestamp};
 use surge_ledger::Coin;
@@ -22,9 +22,6 @@ const SELECTION_PERIOD: Duration = Duration::from_secs(20);
 const ARRIVAL_PERIOD: Duration = Duration::from_secs(5);
 /// Offered but undownloaded bundles that indicate congestion, as time at the pacing rate.
 const MAX_DOWNLOAD_BACKLOG: Duration = Duration::from_millis(2_500);
-/// Duration of a stall, or of a standing backlog of overdue bundles, that signals congestion. Until
-/// then, release continues, because a surge would need minutes to make up for an idle link.
-const STALL_TIMEOUT: Duration = Duration::from_secs(35);
 /// The window doubles after each such period without a signal. A gap between EBs lowers the measured
 /// selection rate, which would otherwise keep the links underused.
 const PROBE_DELAY: Duration = Duration::from_secs(6);
@@ -33,9 +30,12 @@ const MAX_DOUBLING_COUNT: u64 = 10;
 const CATCH_UP_DURATION: Duration = Duration::from_secs(40);
 /// Minimum time for which one signal keeps the window enforced.
 const CONGESTION_HOLD: Duration = Duration::from_secs(10);
+/// Queue that is admitted during a burst, as time at the node's recent selection rate. It drains
+/// sooner, because a burst raises that rate.
+const BURST_QUEUE_DELAY: Duration = Duration::from_secs(30);
 /// A burst of this duration is admitted whole, whatever the selection rate was before it.
 const MAX_BURST_DURATION: Duration = Duration::from_secs(10);
-/// Longest wait in the queue after which a transaction can still land within a minute.
+/// Upper bound of any queue, as time at the pacing rate.
 const MAX_QUEUE_DELAY: Duration = Duration::from_secs(22);
 /// Queue that is admitted once a burst has overflowed, and so turned out to be overload.
 const OVERLOAD_QUEUE_DELAY: Duration = Duration::from_secs(8);
@@ -114,8 +114,6 @@ pub(super) struct FlowControl {
     catch_up_end_time: Timestamp,
     /// The newest congestion signal, while the window is enforced.
     congestion_time: Option<Timestamp>,
-    /// From the sealing of the first bundle of a series of overdue ones to the newest report.
-    overdue_period: Option<Range<Timestamp>>,
     queued_bytes: u64,
     overload_start_time: Timestamp,
     overload_end_time: Timestamp,
@@ -142,7 +140,6 @@ impl FlowControl {
             has_download_backlog: false,
             catch_up_end_time: Timestamp::default(),
             congestion_time: None,
-            overdue_period: None,
             queued_bytes: 0,
             overload_start_time: Timestamp::default(),
             overload_end_time: Timestamp::default(),
@@ -175,8 +172,6 @@ impl FlowControl {
             self.peak_admission_rate = self.admissions.get_rate();
             self.congestion_time
                 .take_if(|time| *time + CONGESTION_HOLD <= now);
-            self.overdue_period
-                .take_if(|period| period.end + PROBE_DELAY <= now);
         }
     }
 
@@ -199,17 +194,7 @@ impl FlowControl {
         }
     }
 
-    /// Records that no producer has selected a transaction that was bundled at `bundle_time`.
-    pub fn record_overdue(&mut self, bundle_time: Timestamp) {
-        let period = self.overdue_period.get_or_insert(bundle_time..self.now);
-        *period = period.start.min(bundle_time)..self.now;
-        // In an overload, a longer wait would only move the queue to where fees no longer order it.
-        if period.start + STALL_TIMEOUT <= self.now || self.is_overloaded() {
-            self.record_congestion();
-        }
-    }
-
-    /// Records a congestion signal. On an idle link, that only means a long gap between blocks.
+    /// Records that data is overdue. On an idle link, that only means a long gap between blocks.
     pub fn record_congestion(&mut self) {
         if self.is_link_busy() || self.queued_bytes > 0 {
             self.congestion_time = Some(self.now);
@@ -252,7 +237,7 @@ impl FlowControl {
     }
 
     /// Returns how many queued bytes may precede a newly admitted transaction.
-    pub fn get_queue_limit(&self, has_pending_parent: bool) -> u64 {
+    pub fn get_queue_limit(&self, in_flight: ByUrgency<u64>, has_pending_parent: bool) -> u64 {
         let selection_rate =
             self.selections.ordinary.get_rate() + self.selections.urgent.get_rate();
         let drain_rate = selection_rate.max(self.share_bytes_per_s);
@@ -262,19 +247,23 @@ impl FlowControl {
         if self.is_overloaded() && !has_grace {
             return count_bytes(drain_rate, OVERLOAD_QUEUE_DELAY).max(1);
         }
-        let limit = self.get_burst_limit(drain_rate);
+        let limit = self.get_burst_limit(drain_rate, in_flight);
         if has_grace { limit + limit / 4 } else { limit }
     }
 
-    fn get_burst_limit(&self, drain_rate: u64) -> u64 {
+    fn get_burst_limit(&self, drain_rate: u64, in_flight: ByUrgency<u64>) -> u64 {
         let maximum = count_bytes(self.get_pacing_rate(), MAX_QUEUE_DELAY);
         if !self.is_congested() {
             return maximum;
         }
         // At the start of a surge, only its admissions indicate the node's part of the load.
         let burst_bytes = count_bytes(self.peak_admission_rate, MAX_BURST_DURATION);
+        // While the lane stalls, only the bytes in flight do.
+        let stalled_bytes = (3 * in_flight.get_total())
+            .min(count_bytes(self.peak_admission_rate, BURST_QUEUE_DELAY));
         burst_bytes
-            .max(count_bytes(drain_rate, MAX_QUEUE_DELAY))
+            .max(count_bytes(drain_rate, BURST_QUEUE_DELAY))
+            .max(stalled_bytes)
             .min(maximum)
     }
 
@@ -296,7 +285,8 @@ impl FlowControl {
         self.congestion_time.is_some()
     }
 
-    fn is_overloaded(&self) -> bool {
+    /// Returns whether the node has recently refused a transaction.
+    pub fn is_overloaded(&self) -> bool {
         self.now < self.overload_end_time
     }
 

@@ -9,7 +9,7 @@ impl Mempool {
             local, counters, ..
         } = self;
         let pending_count = local.pending_count() + self.settlements.count_uncommitted(&self.views);
-        let queue_limit = self.flow.get_queue_limit(false);
+        let queue_limit = self.flow.get_queue_limit(local.in_flight(), false);
         let refused_level = local.find_full_level(queue_limit);
         let fee_per_byte = self.get_parameters().ledger.fee_per_byte
             + refused_level.map_or(0, |level| level.get_outbidding_surplus());
