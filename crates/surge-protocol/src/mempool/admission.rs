@@ -49,6 +49,13 @@ impl Mempool {
                 self.unanswered.push_back((self.admission_ticket, id));
                 self.handle_written(effects);
             }
+            // The parent may be a pending transaction that is only on disk.
+            Err(SubmitError::Invalid(TransactionError::MissingInput(_)))
+                if self.load_job_count > 0 =>
+            {
+                let result = Err(SubmitError::NotSynced);
+                effects.emit(Output::SubmitResult { id, result });
+            }
             // The transaction itself may have spent the input, in a confirmed block.
             Err(
                 error @ SubmitError::Invalid(

@@ -127,6 +127,8 @@ pub struct Mempool {
     settlements: Settlements,
     /// Admissions from before the start, until the node has caught up.
     recovered_ids: Option<RecoveredIds>,
+    /// Running jobs that read admissions back, whose outputs `local` still lacks.
+    load_job_count: usize,
     /// Submissions that are answered once their write is durable, in ticket order.
     unanswered: VecDeque<(WriteTicket, SubmissionId)>,
     /// The newest write of a pending admission.
@@ -161,6 +163,7 @@ impl Mempool {
             local: LocalTransactions::default(),
             settlements: Settlements::default(),
             recovered_ids: Some(admissions.iter().map(|admission| admission.id).collect()),
+            load_job_count: 0,
             unanswered: VecDeque::new(),
             admission_ticket: WriteTicket::default(),
             transitioned_ledger: None,

@@ -138,6 +138,7 @@ impl Mempool {
         effects: &mut Effects,
         admissions: Vec<(Admission, Arc<VerifiedTransaction>, Option<FinalOutcome>)>,
     ) {
+        self.load_job_count -= 1;
         let mut ids = Vec::new();
         let mut outcomes = Vec::new();
         for (
@@ -291,10 +292,11 @@ impl Mempool {
         }
     }
 
-    fn load_admissions(&self, effects: &mut Effects, ids: Vec<TransactionId>) {
+    fn load_admissions(&mut self, effects: &mut Effects, ids: Vec<TransactionId>) {
         if ids.is_empty() {
             return;
         }
+        self.load_job_count += 1;
         let check = self.create_finality_check();
         let cost = (cost::READ_RECORD + cost::VERIFY_TRANSACTION) * ids.len() as u32;
         effects.spawn(Job::new(

@@ -1,5 +1,7 @@
 //! Statuses across conflicts, rollbacks, expiry and restarts.
 
+use surge_protocol::SubmitError;
+
 use crate::node::*;
 
 #[test]
@@ -115,6 +117,27 @@ fn a_restart_resolves_every_admission() {
     node.roll_back_chain();
     node.advance_seconds(15);
     assert_eq!(node.get_sealed_ids(), [pending.id(), included.id()]);
+}
+
+#[test]
+fn child_of_an_admission_that_is_still_loading_is_not_invalid() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let parent = network.create_payment(0);
+    let child = network.create_child(&parent);
+    node.submit_transaction(&parent).unwrap();
+    node.restart_mempool();
+    node.mempool.set_synced(&mut node.effects, true);
+    let early_result = node.submit_transaction(&child);
+    assert!(
+        matches!(early_result, Err(SubmitError::NotSynced)),
+        "{early_result:?}"
+    );
+
+    node.submit_transaction(&child).unwrap();
+    let orphan = network.create_child(&network.create_payment(1));
+    let orphan_result = node.submit_transaction(&orphan);
+    assert!(matches!(orphan_result, Err(SubmitError::Invalid(_))));
 }
 
 #[test]
