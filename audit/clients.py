@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Any
 from urllib.request import ProxyHandler, Request, build_opener
 
-from devnet import NO_RESPONSE, Faucet, Node, Output, Payment, parse_outputs
+from devnet import NO_RESPONSE, Body, Faucet, Node, Output, Payment, parse_outputs
 
 UNAVAILABLE_CODES = (NO_RESPONSE, 425, 503)
 get_hashes = itemgetter("hash", "state_hash")
@@ -30,16 +30,24 @@ class History:
         # The first report of each confirmed block and position, by any node.
         self.final_facts: dict[int | str, object] = {}
 
-    def send_request(self, node: Node, path: str, body: bytes | None = None) -> tuple[int, Any]:
+    def send_request(self, node: Node, path: str, body: Body = None) -> tuple[int, Any]:
         sent_s = time.time()
         code, answer = node.send_request(path, body)
         line = json.dumps(
-            [sent_s, time.time(), node.index, path, body and body.hex(), code, answer]
+            [sent_s, time.time(), node.index, path, body, code, answer], default=bytes.hex
         )
         with self.lock:
             self.answer_counts[code] += 1
             print(line, file=self.file)
         return code, answer
+
+    def submit_payment(self, node: Node, payment: Payment) -> int:
+        return self.send_request(node, "/api/v0/tx/submit", payment.cbor)[0]
+
+    def get_status(self, node: Node, payment: Payment) -> str:
+        """Return the status, `final` for a final expiry, or else the HTTP status code."""
+        code, answer = self.send_request(node, f"/v1/transactions/{payment.id}")
+        return str(code if code != 200 else "final" if answer.get("final") else answer["status"])
 
     def check_final_fact(self, key: int | str, value: object) -> None:
         first = self.final_facts.setdefault(key, value)
@@ -76,7 +84,7 @@ class Client:
         with self.lock:
             self.stored_count = self.confirmed_count
 
-    def expect_success(self, claim: str, path: str, body: bytes | None = None) -> Any:
+    def expect_success(self, claim: str, path: str, body: Body = None) -> Any:
         """Return the body of a 200. Every other definite answer breaks `claim`."""
         code, answer = self.history.send_request(self.node, path, body)
         evidence = (self.node.index, path, code, answer)

@@ -4,6 +4,7 @@ import hashlib
 import http.client
 import json
 import os
+import random
 import select
 import signal
 import subprocess
@@ -18,7 +19,14 @@ import cbor2
 from nacl.signing import SigningKey
 
 NO_RESPONSE = 0
-FEE = 200_000
+FEE = 250_000
+MAX_METADATA_STRING_BYTES = 64
+
+Body = bytes | dict[str, list[str]] | None
+
+
+def hash_cbor(value: object) -> bytes:
+    return hashlib.blake2b(cbor2.dumps(value), digest_size=32).digest()
 
 
 def wait_until(condition: Callable[[], bool], timeout_s: float) -> bool:
@@ -44,14 +52,17 @@ class Node:
         # A pidfd cannot signal another process after the pid is reused.
         self.pidfd = os.pidfd_open(self.pid)
 
-    def send_request(self, path: str, body: bytes | None = None) -> tuple[int, Any]:
-        """Return the status code and the JSON body, or `NO_RESPONSE`."""
+    def send_request(self, path: str, body: Body = None) -> tuple[int, Any]:
+        """Return the status code and the body, decoded if it is JSON, or `NO_RESPONSE`."""
         headers = {"Content-Type": "application/cbor"}
+        if isinstance(body, dict):
+            body, headers = json.dumps(body).encode(), {"Content-Type": "application/json"}
         try:
             with closing(http.client.HTTPConnection(self.address, timeout=5)) as connection:
                 connection.request("POST" if body else "GET", path, body, headers)
                 response = connection.getresponse()
-                return response.status, json.load(response)
+                is_json = response.headers.get_content_type() == "application/json"
+                return response.status, json.load(response) if is_json else response.read()
         except (OSError, http.client.HTTPException):
             return NO_RESPONSE, None
 
@@ -94,7 +105,8 @@ class Payment:
 class Faucet:
     """Pays single outputs back to the faucet's own address."""
 
-    def __init__(self, directory: Path, entry: dict[str, str]) -> None:
+    def __init__(self, directory: Path, entry: dict[str, str], padding_bytes: int) -> None:
+        self.padding_bytes = padding_bytes
         envelope = json.loads((directory / entry["signing_key_file"]).read_text())
         self.key = SigningKey(cbor2.loads(bytes.fromhex(envelope["cborHex"])))
         self.outputs_path = f"/api/v0/addresses/{entry['address']}/utxos"
@@ -104,10 +116,18 @@ class Faucet:
         address = b"\x60" + hashlib.blake2b(public_key, digest_size=28).digest()
         inputs = [[bytes.fromhex(spent.transaction_id), spent.index]]
         body = {0: inputs, 1: [[address, spent.lovelace - fee]], 2: fee, 3: ttl}
-        digest = hashlib.blake2b(cbor2.dumps(body), digest_size=32).digest()
+        metadata = None
+        if string_count := self.padding_bytes // MAX_METADATA_STRING_BYTES:
+            # The seed makes a payment that is signed again identical.
+            generator = random.Random(str(spent))
+            metadata = {
+                0: [generator.randbytes(MAX_METADATA_STRING_BYTES) for _ in range(string_count)]
+            }
+            body[7] = hash_cbor(metadata)
+        digest = hash_cbor(body)
         witnesses = {0: [[public_key, self.key.sign(digest).signature]]}
         created = Output(digest.hex(), 0, spent.lovelace - fee)
-        return Payment(digest.hex(), cbor2.dumps([body, witnesses, True, None]), spent, created)
+        return Payment(digest.hex(), cbor2.dumps([body, witnesses, True, metadata]), spent, created)
 
 
 def parse_outputs(utxos: list[dict[str, Any]]) -> list[Output]:
