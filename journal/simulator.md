@@ -37,3 +37,17 @@ compared within 10%. Giving the simulator the real run's start time removes that
 constant fitted to the run, p50 differed by 0.7% and wire bytes by 0.3% on 40 nodes; the table is in
 `docs/simulator.md`. The simulator is optimistic in the tail of block adoption (0.79 s against 1.27 s).
 It has neither QUIC's congestion window nor a saturated CPU, and the run does not tell which matters.
+
+## Agreement with real processes
+
+`scenarios/surge/5-minutes.toml` ran on 40 nodes with one leader schedule, the processes on a busy
+32-core machine. This was before bundles were compressed, and with a follow-up every 4 s.
+
+| | `surge bench` | `surge simulate` |
+|---|---:|---:|
+| Latency, p50 | 24.9 s | 24.8 s |
+| Latency, p99 | 44.3 s | 44.2 s |
+| IP bytes per payload byte | 1.082 | 1.078 |
+| Block adoption, p95 | 0.59 s | 0.61 s |
+| Block adoption, maximum | 1.27 s | 0.79 s |
+| EBs certified | 89 of 118 | 93 of 116 |
