@@ -28,7 +28,7 @@ impl From<BundleHash> for ShortId {
 }
 
 /// Names one segment of an EB's write set.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode, CborLen)]
 pub struct SegmentKey {
     #[n(0)]
     pub eb: EbHash,

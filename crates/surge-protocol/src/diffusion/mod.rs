@@ -146,6 +146,7 @@ pub struct Diffusion {
     maintain_at: Timestamp,
     /// Until this time, certified EBs are fetched as write sets.
     catch_up_deadline: Timestamp,
+    segment_cache: write_sets::SegmentCache,
     received_bundle_count: u64,
     write_set_count: u64,
     history_bytes: u64,
@@ -180,6 +181,7 @@ impl Diffusion {
             events: VecDeque::new(),
             maintain_at: Timestamp::default(),
             catch_up_deadline: Timestamp::default(),
+            segment_cache: Default::default(),
             received_bundle_count: 0,
             write_set_count: 0,
             history_bytes: 0,
@@ -309,6 +311,7 @@ impl Diffusion {
             self.mesh.expire_queue_reports(now);
             self.cache.remove_expired(now);
             self.chunks.remove_expired(now);
+            self.segment_cache.remove_expired(now);
             self.offers
                 .remove_expired(now, |offer| self.cache.origins.get_rank(offer).is_none());
             self.writer.flush(effects);

@@ -11,6 +11,7 @@ use super::{
     assembly::AssemblyState,
     mesh::Mesh,
     peer::{PeerIndex, PeerSet},
+    write_sets::MAX_ACTIVE_DOWNLOAD_COUNT,
 };
 use crate::{Effects, ObjectKey, Priority};
 
@@ -95,6 +96,7 @@ impl Diffusion {
         effects: &mut Effects,
         is_selected: fn(Priority) -> bool,
     ) {
+        let mut download_count = 0;
         for index in 0..self.assemblies.len() {
             if !self.mesh.downlink.has_tokens(effects.now) {
                 return;
@@ -113,8 +115,13 @@ impl Diffusion {
                         ObjectKey::Manifest(eb.hash),
                     );
                 }
-                AssemblyState::Collecting(collection) if collection.write_set.is_some() => {
-                    self.request_segments(effects, index)
+                AssemblyState::Collecting(collection)
+                    if let Some(download) = &collection.write_set =>
+                {
+                    if !download.is_complete() && download_count < MAX_ACTIVE_DOWNLOAD_COUNT {
+                        download_count += 1;
+                        self.request_segments(effects, index);
+                    }
                 }
                 AssemblyState::Collecting(_) => self.request_referenced_bundles(effects, index),
                 AssemblyState::Finished(_) => {}

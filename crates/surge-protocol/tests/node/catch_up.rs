@@ -157,3 +157,32 @@ fn false_full_segment_bans_its_sender_and_leaves_the_block_valid() {
     assert_eq!(harness.get_metric("peer_bans_total", None), 1);
     assert_eq!(harness.get_metric("invalid_blocks_total", None), 0);
 }
+
+#[test]
+fn node_without_bundles_relays_only_compact_segments_and_not_for_long() {
+    let mut harness = Harness::new(ChainRule::Pipelined);
+    harness.edit_reply = refuse_bundles;
+    let data = create_large_eb(&harness.network);
+    announce_missed_block(&mut harness, &data);
+    let key = surge_protocol::diffusion::SegmentKey {
+        eb: data.manifest.hash(),
+        index: 1,
+    };
+    let priority = surge_protocol::Priority::Certified;
+    for (delay_ms, form, expected_count) in [
+        (0, WriteSetForm::Full, 0),
+        (0, WriteSetForm::Compact, 1),
+        (60_000, WriteSetForm::Compact, 0),
+    ] {
+        harness.run_for_ms(delay_ms);
+        harness.send_message(DiffusionMessage::GetSegment {
+            key,
+            form,
+            priority,
+        });
+        assert_eq!(
+            std::mem::take(&mut harness.sent_segment_count),
+            expected_count
+        );
+    }
+}

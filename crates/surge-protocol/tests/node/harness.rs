@@ -35,6 +35,7 @@ pub struct Harness {
     pub header_response: Option<Vec<Header>>,
     /// Changes or drops each message of the scripted peer's data server.
     pub edit_reply: fn(Message) -> Option<Message>,
+    pub sent_segment_count: usize,
     peer: PeerId,
     /// Serves the scripted peer's data.
     server: Diffusion,
@@ -89,6 +90,7 @@ impl Harness {
             served_headers: BTreeMap::new(),
             disk: MemoryStore::default(),
             header_response: None,
+            sent_segment_count: 0,
             edit_reply: Some,
             peer: PeerId(0),
             votes: Vec::new(),
@@ -345,6 +347,10 @@ impl Harness {
                 peer,
                 ..
             } => {
+                self.sent_segment_count += usize::from(matches!(
+                    message,
+                    diffusion::DiffusionMessage::Segment { .. }
+                ));
                 self.server
                     .handle_message(&mut self.server_effects, peer, message);
             }

@@ -3,14 +3,17 @@
 //! In a surge the link has a tenth spare, so replaying a minute of bundles would take ten. Write
 //! sets arrive about six times faster than the chain grows. The bundles follow as history.
 
+mod relay;
 mod serving;
 
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use rand::seq::SliceRandom;
 use surge_consensus::{EbReference, EbWriteSet, Manifest, Timestamp};
 use surge_ledger::{WriteSetForm, WriteSetSegment};
 
+pub(super) use self::relay::SegmentCache;
 pub use self::serving::SegmentReply;
 use super::{
     Diffusion, DiffusionEvent, DiffusionMessage, PACKET_OVERHEAD_BYTES, SegmentKey,
@@ -26,6 +29,8 @@ const MIN_BACKLOG: Duration = Duration::from_secs(2);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
 /// The usual ratio of the size of transactions to that of their write set.
 const SIZE_RATIO: u64 = 6;
+/// EBs whose segments are requested at once. It bounds the probes of peers that lack them.
+pub(super) const MAX_ACTIVE_DOWNLOAD_COUNT: usize = 4;
 
 /// A segment that has not been checked against its hash, because that needs the ledger.
 #[derive(Clone, Debug)]
@@ -79,6 +84,10 @@ impl WriteSetDownload {
         Self(segments.collect())
     }
 
+    pub fn is_complete(&self) -> bool {
+        self.0.iter().all(|segment| segment.received.is_some())
+    }
+
     /// Returns the write set once every segment has arrived.
     pub fn build_write_set(&self, manifest: &Manifest) -> Option<Arc<EbWriteSet>> {
         let segments = self
@@ -96,6 +105,10 @@ impl Assembly {
     /// Returns whether the EB is certified, and needed for its effect rather than as history.
     pub fn accepts_write_set(&self) -> bool {
         matches!(self.priority, Priority::Committed | Priority::Certified)
+    }
+
+    fn uses_write_set(&self) -> bool {
+        matches!(&self.state, AssemblyState::Collecting(collection) if collection.write_set.is_some())
     }
 
     /// Returns the size of the missing bundles whose download a write set would postpone.
@@ -116,11 +129,14 @@ impl Assembly {
 impl Diffusion {
     /// Returns how many bytes the node downloads and holds for a demanded EB.
     pub fn estimate_download_bytes(&self, eb: &EbReference) -> u64 {
-        match self.assemblies.get(eb).map(|assembly| &assembly.state) {
-            Some(AssemblyState::Collecting(collection)) if collection.write_set.is_some() => {
-                eb.referenced_bytes() / SIZE_RATIO
-            }
-            _ => eb.referenced_bytes(),
+        if self
+            .assemblies
+            .get(eb)
+            .is_some_and(Assembly::uses_write_set)
+        {
+            eb.referenced_bytes() / SIZE_RATIO
+        } else {
+            eb.referenced_bytes()
         }
     }
 
@@ -168,11 +184,16 @@ impl Diffusion {
         };
         let priority = *priority;
         collection.sources.retry_failed_peers(now, priority);
-        for segment in collection.write_set.iter().flat_map(|download| &download.0) {
+        let segments = collection.write_set.iter().flat_map(|download| &download.0);
+        let mut missing: Vec<_> = segments
+            .filter(|segment| {
+                segment.received.is_none() && !self.requests.contains(segment.key.into())
+            })
+            .collect();
+        // Nodes that catch up together fetch in different orders, so that they can serve each other.
+        missing.shuffle(&mut effects.rng);
+        for segment in missing {
             let key = segment.key;
-            if segment.received.is_some() || self.requests.contains(key.into()) {
-                continue;
-            }
             let peers =
                 collection.sources.get_candidates(true) & self.mesh.find_available_peers(now);
             let peer = self.mesh.select_fastest_peer(now, peers);
@@ -234,12 +255,15 @@ impl Diffusion {
         segment.received = Some(ReceivedSegment {
             sender,
             form,
-            bytes,
+            bytes: bytes.clone(),
         });
         if segments.iter().all(|segment| segment.received.is_some()) {
             self.events.push_back(DiffusionEvent::Progress);
         }
         self.finish_request(now, key.into(), peer, size);
+        if form == WriteSetForm::Compact {
+            self.segment_cache.insert_segment(now, key, sender, bytes);
+        }
     }
 
     /// Discards a segment that did not match its hash, with all others from its sender.
@@ -276,6 +300,7 @@ impl Diffusion {
                 .received
                 .take_if(|received| received.sender == sender);
         }
+        self.segment_cache.remove_sender(sender);
         if form == WriteSetForm::Full {
             effects.report_violation(
                 sender,

@@ -29,15 +29,25 @@ impl Diffusion {
         form: WriteSetForm,
         priority: Priority,
     ) {
+        let lacks_bundles = self
+            .assemblies
+            .iter()
+            .any(|(eb, assembly)| eb.hash == key.eb && assembly.uses_write_set());
         let peer = &mut self.mesh[peer];
         let reply = SegmentReply {
             peer: peer.id,
             key,
             form,
             priority: priority.max(Priority::Committed),
-            bytes: None,
+            bytes: self
+                .segment_cache
+                .get_segment(&key)
+                .filter(|_| form == WriteSetForm::Compact),
         };
-        if !peer.segment_allowance.try_take(effects.now, 1) {
+        if reply.bytes.is_some()
+            || lacks_bundles
+            || !peer.segment_allowance.try_take(effects.now, 1)
+        {
             return self.send_segment(effects, reply);
         }
         effects.spawn(Job::new(

@@ -1,0 +1,60 @@
+//! Keeps received segments for peers that catch up at the same time.
+//!
+//! After a partition, nearly all peers of a node lack the same bundles, so none of them can compute
+//! a segment. Only the compact form is relayed: it is unverified, and a false full one gets a ban.
+
+use std::{collections::VecDeque, time::Duration};
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use surge_consensus::Timestamp;
+
+use crate::{PeerId, diffusion::SegmentKey};
+
+const RETENTION: Duration = Duration::from_secs(60);
+/// About three minutes of a surge.
+const MAX_CACHED_BYTES: usize = 32_000_000;
+/// Charged per segment besides its size, which bounds their number.
+const ENTRY_BYTES: usize = 256;
+
+#[derive(Debug, Default)]
+pub(in crate::diffusion) struct SegmentCache {
+    segments: HashMap<SegmentKey, (PeerId, Bytes)>,
+    /// Each insertion with its time and charge, oldest first.
+    insertions: VecDeque<(Timestamp, SegmentKey, usize)>,
+    charged_bytes: usize,
+}
+
+impl SegmentCache {
+    pub fn get_segment(&self, key: &SegmentKey) -> Option<Bytes> {
+        self.segments.get(key).map(|(_, bytes)| bytes.clone())
+    }
+
+    pub fn insert_segment(
+        &mut self,
+        now: Timestamp,
+        key: SegmentKey,
+        sender: PeerId,
+        bytes: Bytes,
+    ) {
+        let charge = bytes.len() + ENTRY_BYTES;
+        self.charged_bytes += charge;
+        self.insertions.push_back((now, key, charge));
+        self.segments.insert(key, (sender, bytes));
+        self.remove_expired(now);
+    }
+
+    /// Removes the segments of a peer that has sent a false one.
+    pub fn remove_sender(&mut self, peer: PeerId) {
+        self.segments.retain(|_, (sender, _)| *sender != peer);
+    }
+
+    pub fn remove_expired(&mut self, now: Timestamp) {
+        while let Some((_, key, charge)) = self.insertions.pop_front_if(|(time, ..)| {
+            *time + RETENTION <= now || self.charged_bytes > MAX_CACHED_BYTES
+        }) {
+            self.charged_bytes -= charge;
+            self.segments.remove(&key);
+        }
+    }
+}
