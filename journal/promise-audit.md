@@ -17,8 +17,13 @@ the state machine. [docs/checker.md](../docs/checker.md) describes both.
 | `integrating.md` | A known transaction answers 200; events resume on any node | Audit |
 | `mempool.md` | A refusal leaves no record; a final expiry is final | History, audit |
 | `storage.md` | `kill -9` and a damaged store lose no admission; failed writes are retried | Audit |
+| `protocol.md` | After catch-up from write sets, statuses, outputs, id lists and state hashes are complete at once | Audit |
+| `protocol.md` | Missing bytes give 503. The backfill survives `kill -9`, and every object then stays served | Audit |
+| `storage.md` | A restart from intact, damaged or missing stored effects yields the same chain | Audit |
+| `mempool.md` | A replacement pays 10% more than an unbundled rival and its descendants, which expire | Audit |
+| `integrating.md` | A transaction may spend the outputs of one that is pending at the same node | Audit |
 
-Not audited: fee order and replacement, rate limits, pruning, backups, rewards, and power loss or a
+Not audited: latency and throughput at 2,000 tx/s (see the benchmarks), fee order, rate limits, pruning, backups, rewards, and power loss or a
 really full disk on real processes. The audit fails writes with a file size limit instead.
 
 ## First pass
@@ -53,8 +58,9 @@ or unsynced, and sample few statuses. The audit's clients keep asking, which is 
 | `audit/run.py`, all ten phases, in three runs | Held: 16,560 confirmed payments, 194,260 answers of 200, slowest convergence 6.4 s |
 | `long-outages.toml`, simulated | **Promise 4 is broken**: 217 s after the 60 s partition and 216 s after the 120 s pause. The 30 s pause now takes 16 s |
 
-Findings 1 (7292215), 2 (7c241a3), 3 (ae403c3) and 5 (3fc7834) no longer reproduce. **Finding 4 is
-open**: a node replays every missed block, and a surge leaves too little of its link for that.
+Findings 1 (7292215), 2 (7c241a3), 3 (ae403c3) and 5 (3fc7834) no longer reproduce. Finding 4 stayed
+open: a node replayed every missed block. [Write sets](catch-up.md) later fixed it for outages of up
+to about five minutes.
 
 The fix of finding 1 has two limits, which `protocol.md` states. Such nodes give clients no answer,
 but they do forge and vote. And a node trusts a stored checkpoint that is under two rounds old, so
@@ -62,6 +68,38 @@ isolated nodes on disks that recent may still answer from an old chain; that cas
 
 `surge check` replayed 42,016 transactions of a live node in 0.82 s of CPU, with its start. That
 extrapolates to about 70 s of CPU for 3.6 million on this host; that size was not run.
+
+## Third pass, from b7e8eb5
+
+Write sets need a busy link, so `--slow-links` pads payments to 1.3 kB on 2 Mb/s links. All runs had
+8 processes, on a 32-core host with a load average of up to 130.
+
+| Code | Run | Confirmed payments | Answers of 200 | Result |
+|---|---|---:|---:|---|
+| b7e8eb5 | Six fault phases on slow links | 12,327 | 135,035 | Finding 6 |
+| 8954d84 | All ten fault phases | 17,157 | 188,702 | Held; slowest convergence 13.6 s |
+| 8954d84 | `write_sets`, `stored_effects`, `fee_replacement` | 16,906 | 181,857 | Held; 5.2 s after an 80 s outage |
+| 8954d84 | Seven fault phases on slow links, `crash_loop` three times | 22,764 | 251,372 | Held; 35.3 s from two empty disks |
+| 8954d84 | `isolated_empty_disk` four times | 4,658 | 57,291 | Held; 37.6 s |
+
+**Finding 6.** Just after a restart, a node answered 400 to the child of a transaction that it had
+admitted, in 2 of 2 crash loops. It served clients while a job still read its admissions from disk. A
+deep rollback uses the same job, which may explain the untraced refusal of the second pass. A missing
+input now gets 503 until that job ends (8954d84).
+
+The 37.6 s were a tie between two forks of one height, whose blocks were over Δ apart. Praos leaves
+such a tie to the next block, and no pool forged for 36 s. The leader schedule was not recomputed.
+
+Two traps in `write_sets`:
+
+- A 503 starts the repair of its block, which would hide a gap in the backfill. So the phase queries one
+  block during the backfill, and afterwards requires every object at the first attempt.
+- It first took the newest confirmed block for that query. That block can hold only data from before
+  the outage, and the phase's coverage check failed twice. It now takes the newest block below the tip.
+
+Respelled copies of a scenario, a trace, a host list and a node configuration (155 files) caused no
+crash and no silent misread; for the configuration, only acceptance was compared. CSV with semicolons,
+tabs or an extra column is refused, with the expected header in the message.
 
 ## Decisions in the checker
 
