@@ -81,6 +81,8 @@ Write sets need a busy link, so `--slow-links` pads payments to 1.3 kB on 2 Mb/s
 | 8954d84 | `write_sets`, `stored_effects`, `fee_replacement` | 16,906 | 181,857 | Held; 5.2 s after an 80 s outage |
 | 8954d84 | Seven fault phases on slow links, `crash_loop` three times | 22,764 | 251,372 | Held; 35.3 s from two empty disks |
 | 8954d84 | `isolated_empty_disk` four times | 4,658 | 57,291 | Held; 37.6 s |
+| 055d400 | All ten fault phases, in three runs | 10,237 | 109,474 | Held; 6.6 s |
+| 055d400 | `stored_effects`, `fee_replacement` and four fault phases on slow links | 10,770 | 122,963 | Held; 16.5 s |
 
 **Finding 6.** Just after a restart, a node answered 400 to the child of a transaction that it had
 admitted, in 2 of 2 crash loops. It served clients while a job still read its admissions from disk. A
@@ -90,12 +92,15 @@ input now gets 503 until that job ends (8954d84).
 The 37.6 s were a tie between two forks of one height, whose blocks were over Δ apart. Praos leaves
 such a tie to the next block, and no pool forged for 36 s. The leader schedule was not recomputed.
 
-Two traps in `write_sets`:
+Three traps in `write_sets`:
 
 - A 503 starts the repair of its block, which would hide a gap in the backfill. So the phase queries one
   block during the backfill, and afterwards requires every object at the first attempt.
 - It first took the newest confirmed block for that query. That block can hold only data from before
   the outage, and the phase's coverage check failed twice. It now takes the newest block below the tip.
+- Its clients are closed loop. On 055d400 the busy host slowed them to about 12 tx/s, so the backfill
+  ended before the kill, and that coverage check failed. The phase was repeated with 1 Mb/s links and
+  1,536 B of padding.
 
 Respelled copies of a scenario, a trace, a host list and a node configuration (155 files) caused no
 crash and no silent misread; for the configuration, only acceptance was compared. CSV with semicolons,
