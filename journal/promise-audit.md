@@ -100,7 +100,7 @@ Three traps in `write_sets`:
   the outage, and the phase's coverage check failed twice. It now takes the newest block below the tip.
 - Its clients are closed loop. On 055d400 the busy host slowed them to about 12 tx/s, so the backfill
   ended before the kill, and that coverage check failed. The phase was repeated with 1 Mb/s links and
-  1,536 B of padding.
+  1,536 B of padding, and held, with convergence in 5.8 s.
 
 Respelled copies of a scenario, a trace, a host list and a node configuration (155 files) caused no
 crash and no silent misread; for the configuration, only acceptance was compared. CSV with semicolons,
