@@ -221,3 +221,27 @@ fn ebs_leave_urgent_transactions_to_bodies_while_the_lane_is_stalled() {
     assert_eq!(node.select_all(), [payment.id()]);
     assert_eq!(node.select_body(10_000)[0], liquidation.id());
 }
+
+#[test]
+fn urgent_transactions_that_have_landed_do_not_use_up_the_reserve_for_bodies() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let create_liquidation = |index| {
+        network.sign_transaction(
+            network
+                .begin_payment(index)
+                .set_fee_percent(1_000)
+                .pad_to(15_000),
+        )
+    };
+    let payment = network.create_payment(0);
+    node.receive_transactions(std::slice::from_ref(&payment));
+    node.announce_endorser_block(&node.select_endorser_block(u64::MAX).unwrap());
+    node.roll_back_chain();
+    for landed in (1..20).map(create_liquidation) {
+        node.receive_transactions(std::slice::from_ref(&landed));
+        node.add_body(&[&landed]);
+    }
+    node.receive_transactions(&[create_liquidation(20)]);
+    assert_eq!(node.select_all(), [payment.id()]);
+}

@@ -43,8 +43,9 @@ impl MempoolSnapshot {
     ) -> Option<EbData> {
         let mut candidates = self.collect_unselected(context, pending);
         candidates.retain(|candidate| !candidate.bundle.bundle.is_expired(config, slot));
+        let batch = begin_batch(&pending.ledger, context, slot, Lane::Endorser);
         if self.is_lane_stalled && config.chain_rule == ChainRule::Pipelined {
-            self.reserve_for_bodies(&context.parameters, &mut candidates);
+            self.reserve_for_bodies(&context.parameters, &batch, &mut candidates);
         }
         candidates.sort_by_cached_key(|candidate| Reverse(compute_priority(candidate)));
         let mut builder = ManifestBuilder {
@@ -54,7 +55,7 @@ impl MempoolSnapshot {
             available_bytes,
             max_transaction_count: get_max_transaction_count(config),
             snapshot: self,
-            batch: begin_batch(&pending.ledger, context, slot, Lane::Endorser),
+            batch,
             is_referenced: vec![false; candidates.len()],
             sizes: Sizes::default(),
             selected: Vec::new(),
@@ -73,7 +74,12 @@ impl MempoolSnapshot {
 
     /// Removes the best urgent transactions from `candidates`. A body cannot take what a pending EB
     /// selects, and without a quorum each failed EB is replaced at once.
-    fn reserve_for_bodies(&self, parameters: &Parameters, candidates: &mut [Candidate]) {
+    fn reserve_for_bodies(
+        &self,
+        parameters: &Parameters,
+        batch: &LedgerBatch,
+        candidates: &mut [Candidate],
+    ) {
         let mut urgent: Vec<_> = candidates
             .iter_mut()
             .filter(|candidate| candidate.fees.has_urgent)
@@ -82,7 +88,11 @@ impl MempoolSnapshot {
         let mut reserved_bytes = 0;
         for candidate in urgent {
             for (index, transaction) in self.read_transactions(&candidate.clone()) {
-                if fees::is_urgent(&parameters.ledger, transaction) {
+                // Those that a body has already carried stay in their bundles.
+                let mut inputs = transaction.inputs().iter();
+                if fees::is_urgent(&parameters.ledger, transaction)
+                    && inputs.all(|input| batch.get_output(input).is_some())
+                {
                     reserved_bytes += transaction.size() as u64;
                     if reserved_bytes > RESERVED_BODY_COUNT * parameters.max_body_bytes {
                         return;
