@@ -30,6 +30,8 @@ A full packet carries 1,442 of 1,500 B, and the uplink is paced at 99%, so no de
 Offered 2,600 tx/s for 240 s, the median of 40 nodes receives 1,100 kB/s of bundles in 1,185 kB/s of
 IP bytes, 95% of the link, and about 2,150 tx/s land. The link is the limit.
 
+Those figures precede [compression](catch-up.md). With it, R is the limit, not the link.
+
 ## What each mechanism gains
 
 Isolated, 200 nodes, 1,050 kB/s, 12 bodies. Each row changes one thing. The second seed shows the

@@ -154,3 +154,10 @@ congestion and shortens the queue. At 2,600 tx/s (simulated) it refuses 10%, and
 a p50 of 43.5 s and a p99 of 67.3 s; without it the median wait passes 70 s. It was removed because it
 also makes refusals likelier after a stall in an ordinary surge, which is the main job, and only the
 longer queue has run on 600 machines.
+
+## Landed transactions in the reserve for bodies
+
+A fresh seed of `no-quorum` gave liquidations a p99 of 95.8 s, with the delay starting 40 s after the
+quorum was lost. A producer then held 178 unspent urgent transactions, and failing EBs had selected 160
+of them. The reserve had counted transactions that bodies had already carried, because those stay in
+their bundles. It now counts only unspent ones.

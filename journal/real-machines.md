@@ -97,3 +97,50 @@ reason for the full bodies was not traced.
 
 After run 7 one machine was replaced by an empty one, which had no cap of its own. It answered 503,
 fetched 84 MB in 74 s, and then had the tip and state hash of another node.
+
+## Runs 8 to 10: the surge lands
+
+Changes since run 5: [write sets and compression](catch-up.md), a larger share for a
+[busy entry node](mempool.md), a [deeper byte budget](announcement-and-budget.md), a
+[faster restart](node-performance.md) and [backup hosts](sharded-load.md) for the load. Each run had a
+power loss, a pause and an equivocation, and refused nothing.
+
+| Run, commit | Machines, surge | p50 | p99 | Adoption p95 | Wire | Convergence after power loss; after the pause |
+|---|---|---:|---:|---:|---:|---|
+| 8, d27229d | 12, 170 s | 25.7 s | 59.3 s | 0.98 s | 0.834 | Not measured; 4.2 s |
+| 9, 163758d | 60, 210 s | 27.3 s | 47.7 s | 0.60 s | 0.891 | 8.3 s; 6.2 s |
+| 10, 7e2db73 | 600, 1,800 s | 27.3 s | 45.5 s | 0.69 s | 0.892 | 33.8 s; 1.2 s |
+
+Runs 8 and 9 were ended once every row had landed, before the last confirmations. Run 8 had a gap of
+30 s between two blocks, which also covered its power loss.
+
+In run 10 no interval of 100 s had a p99 above 55 s, and no node answered 425. The simulator predicted
+p50 26.9 s, p99 45.3 s and a wire ratio of 0.889 without faults. Its adoption p95 ranges from 0.28 to
+0.60 s, below the real one; it gives each node several cores.
+
+- The 1.2 s after the pause is the first time at the tip. Only two blocks were forged in the first 19 s
+  of the pause. The nodes then fetched nine pending EBs as write sets.
+- One machine was lost after its tenth minute. Its backups sent its later rows, and saw 2,000 rows land
+  whose own records were lost.
+
+## Runs 11 and 12: 1,008 nodes, and a region that could not catch up
+
+Run 11, at b7e8eb5, had 18 nodes on each of 56 machines with 8 cores, which were 75-99% busy. The first
+five minutes had a p99 of 46.9 s. Then 216 nodes were cut off for 60 s, and **promise 4 broke**: the
+slowest converged 64.8 s after the partition healed. Nothing confirmed was undone.
+
+During the partition the region had refilled its peer slots from itself. Afterwards, three quarters of
+its nodes had made no progress in 25 s, because a node without the bundles could not serve their write
+set, and each depended on its own few links to the outside. No earlier test had a region much larger
+than a node's peer count.
+
+Nodes now relay the segments that they have received, fetch them in random order, and work on four EBs
+at a time (055d400). The three were measured together.
+
+| Network | Before | After |
+|---|---:|---:|
+| `region-partition.toml`, 200 simulated nodes | 124.6 s | 12.0 s |
+| The same on 200 processes, on five machines (run 12) | | 21.8 s |
+| 1,008 simulated nodes at 2,000 tx/s | | 12.9 s |
+
+Run 11 was not repeated, because no machine time was left.
