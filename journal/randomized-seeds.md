@@ -67,3 +67,7 @@ commit its parent's EB and carried less than half of `max_eb_bytes`.
 
 Two alarms were the checker's own: it expected a node to be synced while every other node was down,
 and it compared a status with an admission that came after it.
+
+## Ten thousand seeds
+
+Seeds 0 to 9,999 all pass at 055d400, in 233 core-minutes.
