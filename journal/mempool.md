@@ -160,4 +160,4 @@ longer queue has run on 600 machines.
 A fresh seed of `no-quorum` gave liquidations a p99 of 95.8 s, with the delay starting 40 s after the
 quorum was lost. A producer then held 178 unspent urgent transactions, and failing EBs had selected 160
 of them. The reserve had counted transactions that bodies had already carried, because those stay in
-their bundles. It now counts only unspent ones.
+their bundles. It now counts only unspent ones: 32.2 s on that seed and 33.3 s on another.

@@ -70,4 +70,4 @@ and it compared a status with an admission that came after it.
 
 ## Ten thousand seeds
 
-Seeds 0 to 9,999 all pass at 055d400, in 233 core-minutes.
+Seeds 0 to 9,999 all pass at 055d400 and at 379e4f6, in about 240 core-minutes each.
