@@ -4,6 +4,7 @@ use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::Result;
 use surge_testbed::{
+    bench::run_remote_bench,
     hosts::{self, Deployment, FaultTimes, LoadOptions},
     report::write_report,
 };
@@ -20,19 +21,31 @@ pub enum HostsCommand {
     Genesis {
         #[command(flatten)]
         run: RunOptions,
+        #[command(flatten)]
+        host: HostDirectory,
         /// Writes only the nodes of this host [default: all hosts].
         #[arg(long, value_name = "INDEX")]
         host_index: Option<usize>,
-        /// Makes the nodes emulate the scenario's link capacity, delay and loss.
+        /// Makes the nodes emulate the scenario's link capacity, delay and loss, and `start` inject its outages.
         #[arg(long)]
         emulate_links: bool,
     },
     /// Runs the nodes that `genesis` wrote, until SIGINT or SIGTERM.
     Start(HostDirectory),
+    /// Sends the whole load from this machine, checks the promises and writes the report.
+    /// It replaces `load` and `merge`.
+    Bench {
+        #[command(flatten)]
+        run: RunOptions,
+        #[command(flatten)]
+        output: Output,
+    },
     /// Sends this host's share of the load and records it. Resumes when it is started again.
     Load {
         #[command(flatten)]
         run: RunOptions,
+        #[command(flatten)]
+        host: HostDirectory,
         /// This host's line in the host list, from 0.
         #[arg(long, value_name = "INDEX")]
         host_index: usize,
@@ -67,7 +80,7 @@ pub enum HostsCommand {
 pub struct DeploymentOptions {
     /// A TOML scenario.
     scenario: PathBuf,
-    /// CSV with the columns address and region, and optionally node_count, first_port and heartbeat_port.
+    /// CSV with the column address, and optionally region, node_count, first_port and heartbeat_port.
     #[arg(long, value_name = "FILE")]
     hosts: PathBuf,
     #[command(flatten)]
@@ -96,8 +109,6 @@ pub struct RunOptions {
     /// Unix time of slot 0, the same on every host. The load starts 15 s later.
     #[arg(long, value_name = "SECONDS")]
     start_time: u64,
-    #[command(flatten)]
-    host: HostDirectory,
 }
 
 impl HostsCommand {
@@ -105,30 +116,38 @@ impl HostsCommand {
         match self {
             Self::Genesis {
                 run,
+                host,
                 host_index,
                 emulate_links,
             } => {
                 let deployment = run.deployment.load()?;
                 println!(
                     "{}",
-                    deployment.write_files(
-                        &run.host.dir,
-                        run.start_time,
-                        host_index,
-                        emulate_links
-                    )?
+                    deployment.write_files(&host.dir, run.start_time, host_index, emulate_links)?
                 );
             }
             Self::Start(host) => block_on(hosts::run_nodes(&host.dir))?,
+            Self::Bench { run, output } => {
+                let deployment = run.deployment.load()?;
+                let report = block_on(run_remote_bench(
+                    &deployment.plan,
+                    run.start_time,
+                    &deployment.resolve_endpoints()?,
+                    &output.directory,
+                    create_progress_printer(),
+                ))?;
+                return Ok(output.print_report(&report));
+            }
             Self::Load {
                 run,
+                host,
                 host_index,
                 record_file,
             } => {
                 let options = LoadOptions {
                     host_index,
                     start_time_s: run.start_time,
-                    directory: run.host.dir,
+                    directory: host.dir,
                     record_file,
                 };
                 block_on(hosts::run_load(

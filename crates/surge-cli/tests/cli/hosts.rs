@@ -94,6 +94,47 @@ fn records_merge_after_a_host_restarts() {
 }
 
 #[test]
+fn emulating_hosts_inject_outages_into_their_own_nodes() {
+    let workspace = Workspace::new();
+    let fault = "[[faults]]\nkind = 'kill'\nat_s = 3\nduration_s = 4\nnodes = [1]";
+    workspace.write_file(
+        "scenario.toml",
+        &format!("{FAST_CHAIN}phases = [{{ duration_s = 10, tx_per_s = 20, entry_nodes = [1] }}]\n{fault}"),
+    );
+    let endpoints = allocate_loopback_endpoints(0..3).unwrap();
+    let lines = endpoints
+        .iter()
+        .map(|node| format!("127.0.0.1,{}\n", node.address.port()));
+    workspace.write_file(
+        "hosts.csv",
+        &format!("address,first_port\n{}", lines.collect::<String>()),
+    );
+    let start_time_s = get_unix_time_s() + 1;
+    let options = format!("scenario.toml --hosts hosts.csv --start-time {start_time_s}");
+    let _hosts = [0, 1, 2].map(|host| {
+        let genesis = format!("hosts genesis {options} --host-index {host} --dir {host}");
+        workspace.run(&format!("{genesis} --emulate-links"), 0);
+        workspace.spawn(&format!("hosts start --dir {host}"))
+    });
+
+    let bench = format!("hosts bench {options} --output-dir out");
+    workspace.run(&bench, 0);
+    let report = workspace.read_json("out/report.json");
+    assert_eq!(report["landed_count"], 200);
+    // About 80 rows were due while their entry node was down.
+    assert!(report["failover_count"].as_u64().unwrap() > 40);
+    assert!(report["max_convergence_s"].as_f64().unwrap() > 0.0);
+    let blocks = report["blocks"].as_array().unwrap();
+    assert!(
+        blocks
+            .iter()
+            .any(|block| block["body_bytes"].as_u64() > Some(0))
+    );
+
+    assert!(workspace.run(&bench, 2).contains("ms ago"));
+}
+
+#[test]
 fn networks_that_have_not_started_share_no_port() {
     let endpoints = (0..100).flat_map(|_| allocate_loopback_endpoints(0..30).unwrap());
     let addresses = BTreeSet::from_iter(endpoints.map(|endpoint| endpoint.address));

@@ -1,6 +1,5 @@
-//! Runs a scenario on real node processes on this machine.
+//! Runs a scenario on real node processes on this machine, or against nodes on other hosts.
 
-mod faults;
 mod sizing;
 
 use std::{fs, path::Path};
@@ -11,12 +10,11 @@ use crate::{
     checker::{check_history, check_live_chain},
     client::{Client, Progress, is_honest},
     driver::{HttpDriver, LoadSource, NodeApi, RunClock, get_unix_time_s},
-    network::NetworkPlan,
-    process::{self, Endpoint, NetworkLayout, NodeFiles, NodeProcess},
+    network::{LOAD_START_MS, NetworkPlan},
+    process::{self, Endpoint, FaultInjector, NetworkLayout, NodeFiles, NodeProcess},
     record::{Mode, RunRecord, Violation},
     report::{Report, write_report},
 };
-use faults::FaultInjector;
 pub use sizing::create_builtin_scenario;
 
 /// The subdirectory of the output directory that holds the nodes' files.
@@ -48,33 +46,15 @@ pub async fn run_bench(
         endpoints: &endpoints,
         is_emulated: true,
     };
-    let config = layout.write_plan(plan, clock.start_time_s, 0..endpoints.len())?;
+    layout.write_plan(plan, clock.start_time_s, 0..endpoints.len())?;
     let start_node = |index| NodeProcess::start(NodeFiles::new(&directory, index));
     let mut nodes = (0..endpoints.len())
         .map(start_node)
         .collect::<Result<Vec<_>>>()?;
 
-    let apis = NodeApi::connect_all(endpoints.iter().map(Endpoint::api_url))?;
-    let load = LoadSource::Generated {
-        workload: plan.workload.clone(),
-        config,
-    };
-    let driver = HttpDriver::start(
-        Client::new(plan),
-        clock,
-        load,
-        apis.clone(),
-        0..endpoints.len(),
-    )?;
-    let mut injector = FaultInjector::new(&plan.faults, &endpoints, &mut nodes);
-    let run_and_check = async {
-        let (record, mut violations) = run_load(driver, &mut injector, on_progress).await?;
-        violations.extend(check_history(plan, &record));
-        violations.extend(replay_chain(plan, &record, apis).await?);
-        anyhow::Ok((record, violations))
-    };
+    let injector = FaultInjector::new(&plan.faults, &endpoints, &mut nodes);
     let result = tokio::select! {
-        result = run_and_check => result,
+        result = run_and_check(plan, clock, &endpoints, injector, on_progress) => result,
         () = shutdown => Err(process::Interrupted.into()),
     };
     process::stop_nodes(&mut nodes).await?;
@@ -87,6 +67,45 @@ pub async fn run_bench(
         }
     }
     Ok(report)
+}
+
+/// Like [`run_bench`], but `surge hosts start` runs the nodes at `endpoints` and injects their faults.
+pub async fn run_remote_bench(
+    plan: &NetworkPlan,
+    start_time_s: u64,
+    endpoints: &[Endpoint],
+    output_directory: &Path,
+    on_progress: impl FnMut(Progress),
+) -> Result<Report> {
+    let clock = RunClock { start_time_s };
+    ensure!(
+        clock.now() < LOAD_START_MS,
+        "--start-time {start_time_s} was {} ms ago, but the load starts {LOAD_START_MS} ms after it",
+        clock.now()
+    );
+    let _lock = process::lock_directory(output_directory)?;
+    let injector = FaultInjector::new(&plan.faults, endpoints, &mut []);
+    let (record, violations) = run_and_check(plan, clock, endpoints, injector, on_progress).await?;
+    write_report(plan, &record, violations, output_directory)
+}
+
+async fn run_and_check(
+    plan: &NetworkPlan,
+    clock: RunClock,
+    endpoints: &[Endpoint],
+    mut injector: FaultInjector<'_>,
+    on_progress: impl FnMut(Progress),
+) -> Result<(RunRecord, Vec<Violation>)> {
+    let apis = NodeApi::connect_all(endpoints.iter().map(Endpoint::api_url))?;
+    let load = LoadSource::Generated {
+        workload: plan.workload.clone(),
+        config: plan.create_genesis(clock.start_time_s).build_config()?,
+    };
+    let driver = HttpDriver::start(Client::new(plan), clock, load, apis.clone(), 0..apis.len())?;
+    let (record, mut violations) = run_load(driver, &mut injector, on_progress).await?;
+    violations.extend(check_history(plan, &record));
+    violations.extend(replay_chain(plan, &record, apis).await?);
+    Ok((record, violations))
 }
 
 /// Runs until the load has drained, or until a node crashes.

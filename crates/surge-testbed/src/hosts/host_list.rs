@@ -1,4 +1,4 @@
-//! The host list: CSV with the columns `address` and `region`, and optionally `node_count`,
+//! The host list: CSV with the column `address`, and optionally `region`, `node_count`,
 //! `first_port` and `heartbeat_port`. Hosts and their nodes are numbered in the order of the lines.
 
 use std::{
@@ -12,7 +12,7 @@ use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
 use serde::Deserialize;
 
-use crate::{csv_input::read_rows, process::Endpoint};
+use crate::csv_input::read_rows;
 
 const DEFAULT_FIRST_PORT: u16 = 3001;
 const DEFAULT_HEARTBEAT_PORT: u16 = 3000;
@@ -21,7 +21,8 @@ const DEFAULT_HEARTBEAT_PORT: u16 = 3000;
 struct Host {
     /// A host name or an IPv4 address.
     address: String,
-    region: usize,
+    /// If no host has one, the scenario assigns the regions, as it does on one machine.
+    region: Option<usize>,
     node_count: Option<NonZeroU8>,
     /// Each node uses one port: UDP for its peers and TCP for its API.
     first_port: Option<u16>,
@@ -42,7 +43,7 @@ impl Host {
             .context("it has no IPv4 address")
     }
 
-    fn resolve_endpoints(&self) -> Result<Vec<Endpoint>> {
+    fn resolve_node_addresses(&self) -> Result<Vec<SocketAddr>> {
         let ip = self.resolve_ip()?;
         let first_port = self.first_port.unwrap_or(DEFAULT_FIRST_PORT);
         let ports = first_port..=u16::MAX;
@@ -51,11 +52,10 @@ impl Host {
             "first_port {first_port} leaves no valid port for {} nodes",
             self.node_count()
         );
-        let create_endpoint = |port| Endpoint {
-            address: (ip, port).into(),
-            region: self.region,
-        };
-        Ok(ports.take(self.node_count()).map(create_endpoint).collect())
+        Ok(ports
+            .take(self.node_count())
+            .map(|port| (ip, port).into())
+            .collect())
     }
 }
 
@@ -66,11 +66,11 @@ pub struct HostList(Vec<Host>);
 impl HostList {
     /// Reads the file at `path`.
     pub fn load(path: &Path) -> Result<Self> {
-        let mut hosts = Vec::new();
+        let mut hosts: Vec<Host> = Vec::new();
         read_rows(
             path,
-            &["address", "region"],
-            &["node_count", "first_port", "heartbeat_port"],
+            &["address"],
+            &["region", "node_count", "first_port", "heartbeat_port"],
             |host| {
                 hosts.push(host);
                 Ok(())
@@ -80,6 +80,11 @@ impl HostList {
         ensure!(
             !hosts.is_empty(),
             "the host list {} has no host",
+            path.display()
+        );
+        ensure!(
+            hosts.iter().map(|host| host.region.is_some()).all_equal(),
+            "the host list {} must give a region for every host or for none",
             path.display()
         );
         Ok(Self(hosts))
@@ -112,7 +117,7 @@ impl HostList {
     pub(super) fn list_node_regions(&self) -> Vec<usize> {
         self.list_node_hosts()
             .into_iter()
-            .map(|index| self.0[index].region)
+            .filter_map(|index| self.0[index].region)
             .collect()
     }
 
@@ -126,27 +131,22 @@ impl HostList {
         self.0.iter().map(resolve_host).collect()
     }
 
-    pub(super) fn resolve_endpoints(&self) -> Result<Vec<Endpoint>> {
+    pub(super) fn resolve_node_addresses(&self) -> Result<Vec<SocketAddr>> {
         let resolve_host = |host: &Host| {
-            host.resolve_endpoints()
+            host.resolve_node_addresses()
                 .with_context(|| format!("cannot use the host {}", host.address))
         };
-        let endpoints = self
+        let addresses = self
             .0
             .iter()
             .map(resolve_host)
             .collect::<Result<Vec<_>>>()?
             .concat();
-        if let Some(address) = endpoints
-            .iter()
-            .map(|endpoint| endpoint.address)
-            .duplicates()
-            .next()
-        {
+        if let Some(address) = addresses.iter().duplicates().next() {
             bail!(
                 "two nodes of the host list have the address {address}; change one host's first_port"
             );
         }
-        Ok(endpoints)
+        Ok(addresses)
     }
 }

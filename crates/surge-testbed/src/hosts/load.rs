@@ -6,13 +6,11 @@ use std::{
 };
 
 use anyhow::Result;
-use futures_util::TryFutureExt;
 use surge_crypto::Hash32;
 use tokio::task::spawn_blocking;
 
 use super::{
-    Deployment, failover::Failover, partitions::apply_partitions, record_file::HostRecord,
-    shard::ShardMap, status::HostStatus,
+    Deployment, failover::Failover, record_file::HostRecord, shard::ShardMap, status::HostStatus,
 };
 use crate::{
     client::{Client, Progress},
@@ -61,7 +59,7 @@ pub async fn run_load(
     let state_directory = options.directory.join(STATE_DIRECTORY);
     let _lock = process::lock_directory(&state_directory)?;
     let state_file = state_directory.join(STATE_FILE);
-    let Deployment { plan, hosts } = deployment;
+    let hosts = &deployment.hosts;
     let nodes = hosts.get_nodes(options.host_index)?;
     let shard_map = ShardMap::new(&hosts.list_node_hosts());
     let mut failover = Failover::bind(
@@ -72,16 +70,6 @@ pub async fn run_load(
     )?;
     HostStatus::Preparing.write(&options.directory)?;
     let (mut driver, genesis_hash) = start_driver(deployment, options, &shard_map, &state_file)?;
-    let partitions = apply_partitions(
-        plan.faults.clone(),
-        hosts.resolve_endpoints()?,
-        nodes.clone(),
-        options.directory.clone(),
-        driver.clock,
-    );
-    tokio::spawn(
-        partitions.inspect_err(|error| tracing::error!("cannot apply a partition: {error:#}")),
-    );
     let create_record = |driver: &HttpDriver, is_complete| HostRecord {
         genesis_hash,
         start_time_s: options.start_time_s,
@@ -159,7 +147,12 @@ fn start_driver(
         &config,
         &state_file.with_file_name(format!("rows-{genesis_hash}")),
     )?);
-    let apis = NodeApi::connect_all(hosts.resolve_endpoints()?.iter().map(Endpoint::api_url))?;
+    let apis = NodeApi::connect_all(
+        deployment
+            .resolve_endpoints()?
+            .iter()
+            .map(Endpoint::api_url),
+    )?;
     let mut driver = HttpDriver::start(client, options.clock(), load, apis, nodes)?;
     driver.stored_rows = stored_rows.into();
     Ok((driver, genesis_hash))

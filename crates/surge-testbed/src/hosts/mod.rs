@@ -9,7 +9,7 @@ mod failover;
 mod host_list;
 mod load;
 mod merge;
-mod partitions;
+mod nodes;
 mod record_file;
 mod shard;
 mod status;
@@ -21,12 +21,14 @@ use surge_crypto::Hash32;
 
 use crate::{
     network::NetworkPlan,
-    process::{self, NetworkLayout, NodeFiles, NodeProcess},
-    scenario::{MAX_NODE_COUNT, Scenario},
+    process::{self, Endpoint, NetworkLayout},
+    scenario::Scenario,
 };
 pub use host_list::HostList;
 pub use load::{LoadOptions, run_load};
 pub use merge::{FaultTimes, merge_records};
+use nodes::FaultSchedule;
+pub use nodes::run_nodes;
 pub use status::read_status;
 
 /// A scenario placed on hosts.
@@ -36,7 +38,7 @@ pub struct Deployment {
 }
 
 impl Deployment {
-    /// Reads both files. The host list overrides the scenario's node count and regions.
+    /// Reads both files. The host list overrides the scenario's node count, and its regions if it has any.
     pub fn load(
         scenario_file: &Path,
         hosts_file: &Path,
@@ -46,13 +48,30 @@ impl Deployment {
         let plan = NetworkPlan::load(scenario_file, |scenario| {
             override_settings(scenario);
             scenario.network.node_regions = hosts.list_node_regions();
-            scenario.network.node_count = scenario.network.node_regions.len();
+            scenario.network.node_count = hosts.list_node_hosts().len();
         })?;
         Ok(Self { plan, hosts })
     }
 
+    /// Returns the endpoint of each node.
+    pub fn resolve_endpoints(&self) -> Result<Vec<Endpoint>> {
+        let nodes = self
+            .plan
+            .nodes
+            .iter()
+            .zip(self.hosts.resolve_node_addresses()?);
+        Ok(nodes
+            .map(|(node, address)| Endpoint {
+                address,
+                region: node.region,
+            })
+            .collect())
+    }
+
     /// Writes the genesis, and the keys and configurations of the nodes of `host_index` or of all
     /// hosts. Returns the genesis hash, which is the same on every host.
+    ///
+    /// If `is_emulated`, the nodes emulate their links, and [`run_nodes`] injects their outages.
     pub fn write_files(
         &self,
         directory: &Path,
@@ -69,7 +88,7 @@ impl Deployment {
             "--dir {} is not empty; each run needs a new directory",
             directory.display()
         );
-        let endpoints = &self.hosts.resolve_endpoints()?;
+        let endpoints = &self.resolve_endpoints()?;
         let _lock = process::lock_directory(directory)?;
         let layout = NetworkLayout {
             directory,
@@ -78,29 +97,18 @@ impl Deployment {
             is_emulated,
         };
         let config = layout.write_plan(&self.plan, start_time_s, nodes)?;
+        let schedule = FaultSchedule {
+            start_time_s,
+            faults: if is_emulated {
+                self.plan.faults.clone()
+            } else {
+                Vec::new()
+            },
+            endpoints: endpoints.clone(),
+        };
+        schedule.write(directory)?;
         // The files must survive a power loss.
         rustix::fs::sync();
         Ok(config.genesis_hash)
     }
-}
-
-/// Runs every node that has files in `directory`, until SIGINT or SIGTERM.
-pub async fn run_nodes(directory: &Path) -> Result<()> {
-    let shutdown = process::listen_for_shutdown()?;
-    let _lock = process::lock_directory(directory)?;
-    let files = (0..MAX_NODE_COUNT).map(|index| NodeFiles::new(directory, index));
-    let mut nodes = files
-        .filter(|files| files.config_file.exists())
-        .map(NodeProcess::start)
-        .collect::<Result<Vec<_>>>()?;
-    ensure!(
-        !nodes.is_empty(),
-        "{} holds no node; run `surge hosts genesis` first",
-        directory.display()
-    );
-    tokio::select! {
-        _ = process::log_exits(&mut nodes) => {}
-        () = shutdown => {}
-    }
-    process::stop_nodes(&mut nodes).await
 }

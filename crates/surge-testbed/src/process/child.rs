@@ -21,20 +21,25 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct NodeProcess {
     pub files: NodeFiles,
     child: Option<Child>,
+    has_crashed: bool,
 }
 
 impl NodeProcess {
     /// Starts the node. Call it on the main thread: Linux kills the child when the thread that
     /// started it ends.
     pub fn start(files: NodeFiles) -> Result<Self> {
-        let mut process = Self { files, child: None };
+        let mut process = Self {
+            files,
+            child: None,
+            has_crashed: false,
+        };
         process.ensure_started()?;
         Ok(process)
     }
 
-    /// Starts the node again if it was killed.
+    /// Starts the node again if it was killed. A node that ended by itself stays down.
     pub fn ensure_started(&mut self) -> Result<()> {
-        if self.child.is_none() {
+        if self.child.is_none() && !self.has_crashed {
             let child = self.spawn_child().with_context(|| {
                 format!(
                     "cannot start the node in {}",
@@ -89,6 +94,7 @@ impl NodeProcess {
     /// Describes the exit of a node that ended without this process asking it to, once.
     pub fn poll_exit(&mut self) -> Option<String> {
         let status = self.child.as_mut()?.try_wait().ok()??;
+        self.has_crashed = true;
         self.child = None;
         let log = read_log_tail(&self.files.log_file).unwrap_or_default();
         let last_line = log

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use surge_consensus::{ChainConfig, Genesis, NodeKeys};
 use surge_node::{DelayGroup, LinkEmulation, NodeConfig, PeerConfig, api::ApiConfig};
 
@@ -25,7 +25,7 @@ const PARTITION_FILE: &str = "partition.json";
 const DATA_DIRECTORY: &str = "data";
 
 /// Where one node can be reached.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Endpoint {
     /// UDP for the node's peers, and TCP for its API.
     pub address: SocketAddr,
@@ -42,6 +42,8 @@ impl Endpoint {
 /// The paths of one node.
 #[derive(Clone, Debug)]
 pub struct NodeFiles {
+    /// The node's index in its network.
+    pub index: usize,
     pub directory: PathBuf,
     pub config_file: PathBuf,
     pub data_directory: PathBuf,
@@ -63,13 +65,13 @@ impl NodeFiles {
             partition_file: directory.join(PARTITION_FILE),
             faults_file: directory.join("faults.json"),
             directory,
+            index,
         }
     }
 
-    /// Cuts `node` off from the peers on the other side of any partition in `active_faults`.
+    /// Cuts the node off from the peers on the other side of any partition in `active_faults`.
     pub fn write_partition<'a>(
         &self,
-        node: usize,
         endpoints: &[Endpoint],
         active_faults: impl Iterator<Item = &'a FaultRecord>,
     ) -> Result<()> {
@@ -79,7 +81,7 @@ impl NodeFiles {
         let is_cut_off = |peer: &usize| {
             partitions
                 .iter()
-                .any(|fault| fault.nodes.contains(&node) != fault.nodes.contains(peer))
+                .any(|fault| fault.nodes.contains(&self.index) != fault.nodes.contains(peer))
         };
         let peers = (0..endpoints.len()).filter(is_cut_off);
         let addresses = peers.map(|peer| endpoints[peer].address).collect_vec();

@@ -1,6 +1,7 @@
 //! Node processes on this machine: their files, ports and lifetimes.
 
 mod child;
+mod faults;
 mod files;
 mod ports;
 
@@ -8,6 +9,7 @@ use anyhow::Result;
 use tokio::signal::unix::{SignalKind, signal};
 
 pub use child::{NodeProcess, exit_with_parent, log_exits, stop_nodes};
+pub use faults::FaultInjector;
 pub use files::{
     Endpoint, NetworkLayout, NodeFiles, get_listen_address, lock_directory, write_json,
 };

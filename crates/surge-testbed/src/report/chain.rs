@@ -10,7 +10,7 @@ use super::{
 use crate::{
     client::{NodeView, Timeline, is_honest},
     network::{LOAD_START_MS, NetworkPlan},
-    record::{BlockPoint, FaultRecord, NodeEventKind, RunRecord, RunTime},
+    record::{BlockPoint, ChainBlock, FaultRecord, NodeEventKind, RunRecord, RunTime},
     scenario::FaultKind,
 };
 
@@ -37,6 +37,18 @@ pub struct ChainFigures {
     /// The share of the otherwise unused downlink that backfill took, after convergence.
     pub backfill_spare_link_fraction: Option<f64>,
     pub faults: Vec<FaultFigures>,
+    pub blocks: Vec<BlockFigures>,
+}
+
+/// One block of the winning chain.
+#[derive(Clone, Debug, Serialize)]
+pub struct BlockFigures {
+    /// The start of its slot, from the start of the load.
+    pub forged_s: f64,
+    /// Size of the load's transactions in its body.
+    pub body_bytes: u32,
+    /// Its sample of `block_adoption_s`.
+    pub adoption_ms: Option<RunTime>,
 }
 
 /// One fault and the recovery from it.
@@ -109,6 +121,7 @@ impl ChainFigures {
             max_backfill_s: analysis
                 .compute_max_delay_s(|_| true, |recovery| recovery.backfilled_ms),
             backfill_spare_link_fraction: analysis.compute_backfill_fraction(),
+            blocks: analysis.describe_blocks(),
             faults: record
                 .faults
                 .iter()
@@ -119,6 +132,22 @@ impl ChainFigures {
 }
 
 impl Analysis<'_> {
+    fn describe_blocks(&self) -> Vec<BlockFigures> {
+        let body_transactions = self.record.rows.iter().filter_map(|row| {
+            row.submissions.iter().find_map(|submission| {
+                let landing = submission.landing.filter(|landing| landing.is_in_body)?;
+                Some((u64::from(landing.position.height), submission.size_bytes))
+            })
+        });
+        let body_sizes = body_transactions.into_grouping_map().sum();
+        let describe_block = |ChainBlock { point, .. }: &ChainBlock| BlockFigures {
+            forged_s: convert_to_load_time_s(self.plan.get_slot_start_ms(point.slot)),
+            body_bytes: body_sizes.get(&point.height).copied().unwrap_or(0),
+            adoption_ms: self.compute_adoption_delay_ms(point),
+        };
+        self.record.chain.iter().map(describe_block).collect()
+    }
+
     fn describe_fault(&self, fault: &FaultRecord) -> FaultFigures {
         let total_stake: u64 = self.plan.nodes.iter().map(|node| node.stake).sum();
         let stake: u64 = fault

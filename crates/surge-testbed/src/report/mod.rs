@@ -25,7 +25,7 @@ use crate::{
     record::{Mode, RunRecord, Violation},
     scenario::Expectations,
 };
-pub use chain::{ChainFigures, FaultFigures};
+pub use chain::{BlockFigures, ChainFigures, FaultFigures};
 pub use load::{LoadFigures, LoadInterval};
 pub use resources::{LinkInterval, ResourceFigures};
 pub use statistics::Percentiles;

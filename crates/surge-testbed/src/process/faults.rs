@@ -1,15 +1,15 @@
 //! Injects outages into node processes. A node runs all other faults itself, on schedule.
 
-use std::{fs, os::unix::fs::FileExt, path::Path, time::Duration};
+use std::{collections::VecDeque, fs, os::unix::fs::FileExt, path::Path, time::Duration};
 
 use anyhow::{Context, Result};
 use itertools::Itertools;
 use tokio::task::spawn_blocking;
 
+use super::{Endpoint, NodeProcess};
 use crate::{
     driver::RunClock,
-    process::{Endpoint, NodeProcess},
-    record::FaultRecord,
+    record::{FaultRecord, RunTime},
     scenario::FaultKind,
 };
 
@@ -24,32 +24,25 @@ enum Step {
     End,
 }
 
-pub(super) struct FaultInjector<'a> {
+/// Starts and ends the outages of the nodes on this machine.
+pub struct FaultInjector<'a> {
     /// Each scheduled time is replaced by the real one when it has passed.
     pub faults: Vec<FaultRecord>,
     is_active: Vec<bool>,
+    /// The remaining steps in order, each with its time and the index of its fault.
+    steps: VecDeque<(RunTime, usize, Step)>,
     endpoints: &'a [Endpoint],
     nodes: &'a mut [NodeProcess],
 }
 
 impl<'a> FaultInjector<'a> {
+    /// `endpoints` covers the whole network, of which `nodes` may be a part.
     pub fn new(
         faults: &[FaultRecord],
         endpoints: &'a [Endpoint],
         nodes: &'a mut [NodeProcess],
     ) -> Self {
-        Self {
-            faults: faults.to_vec(),
-            is_active: vec![false; faults.len()],
-            endpoints,
-            nodes,
-        }
-    }
-
-    /// Starts and ends each outage on time. Returns only to describe a node that ended by itself.
-    pub async fn run_until_crash(&mut self, clock: RunClock) -> Result<String> {
-        let outages = self
-            .faults
+        let outages = faults
             .iter()
             .enumerate()
             .filter(|(_, fault)| fault.kind.is_outage());
@@ -60,17 +53,29 @@ impl<'a> FaultInjector<'a> {
                 (fault.end_ms, index, Step::End),
             ]
         });
-        let mut steps = steps.sorted_by_key(|step| step.0).peekable();
+        Self {
+            steps: steps.sorted_by_key(|step| step.0).collect(),
+            faults: faults.to_vec(),
+            is_active: vec![false; faults.len()],
+            endpoints,
+            nodes,
+        }
+    }
+
+    /// Starts and ends each outage on time. Returns only to describe a node that ended by itself.
+    pub async fn run_until_crash(&mut self, clock: RunClock) -> Result<String> {
         loop {
             if let Some(crash) = self.nodes.iter_mut().find_map(NodeProcess::poll_exit) {
                 return Ok(crash);
             }
-            while let Some((_, index, step)) = steps.next_if(|step| step.0 <= clock.now()) {
+            while let Some((_, index, step)) = self.steps.pop_front_if(|step| step.0 <= clock.now())
+            {
                 let result = self.run_step(index, step, clock).await;
                 result.with_context(|| format!("cannot inject faults[{index}]"))?;
             }
-            let remaining = steps
-                .peek()
+            let remaining = self
+                .steps
+                .front()
                 .map_or(POLL_INTERVAL, |step| clock.get_remaining(step.0));
             tokio::time::sleep(remaining.min(POLL_INTERVAL)).await;
         }
@@ -88,14 +93,16 @@ impl<'a> FaultInjector<'a> {
             || (step, kind) == (Step::Prepare, FaultKind::OldDisk)
         {
             // Suspending all targets first makes them fail, or be copied, at the same instant.
-            nodes
-                .iter()
-                .try_for_each(|&node| self.nodes[node].set_paused(true))?;
-            for node in nodes {
+            let processes = self.nodes.iter_mut();
+            let targets = processes
+                .filter(|node| nodes.contains(&node.files.index))
+                .collect_vec();
+            targets.iter().try_for_each(|node| node.set_paused(true))?;
+            for node in targets {
                 if step == Step::Start {
-                    self.nodes[node].kill().await?;
+                    node.kill().await?;
                 }
-                let data_directory = self.nodes[node].files.data_directory.clone();
+                let data_directory = node.files.data_directory.clone();
                 spawn_blocking(move || modify_disk(&data_directory, index, kind, step)).await??;
             }
         }
@@ -108,7 +115,7 @@ impl<'a> FaultInjector<'a> {
         for node in 0..self.nodes.len() {
             let faults = self
                 .iter_active()
-                .filter(|fault| fault.nodes.contains(&node));
+                .filter(|fault| fault.nodes.contains(&self.nodes[node].files.index));
             let kinds: Vec<_> = faults.map(|fault| fault.kind).collect();
             if !kinds.iter().any(|kind| kind.is_crash()) {
                 self.nodes[node].ensure_started()?;
@@ -119,10 +126,10 @@ impl<'a> FaultInjector<'a> {
     }
 
     fn write_partitions(&self) -> Result<()> {
-        for (node, process) in self.nodes.iter().enumerate() {
+        for process in self.nodes.iter() {
             process
                 .files
-                .write_partition(node, self.endpoints, self.iter_active())?;
+                .write_partition(self.endpoints, self.iter_active())?;
         }
         Ok(())
     }
