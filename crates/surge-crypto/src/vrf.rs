@@ -1,10 +1,17 @@
 //! The verifiable random function of Cardano: ECVRF-ED25519-SHA512-Elligator2, draft 03.
 
+use curve25519_dalek::edwards::EdwardsPoint;
+use sha2::{Digest, Sha512};
 use vrf_dalek::vrf03::{PublicKey03, SecretKey03, VrfProof03};
 use zeroize::Zeroizing;
 
 use crate::macros::{define_byte_array, impl_secret_formats};
 use crate::{CryptoError, Hash32};
+
+/// The draft's suite identifier and domain separator for hashing an input to the curve.
+const HASH_TO_CURVE_PREFIX: &[u8] = &[4, 1];
+/// The same for hashing a proof to its output.
+const OUTPUT_PREFIX: &[u8] = &[4, 3];
 
 define_byte_array!(
     /// A VRF verification key.
@@ -48,6 +55,15 @@ impl SecretKey {
     /// The key that verifies this key's proofs.
     pub fn public_key(&self) -> PublicKey {
         PublicKey(self.public_key.to_bytes())
+    }
+
+    /// Computes the output of [`Self::prove`] alone, with one of its three scalar multiplications.
+    pub fn compute_output(&self, input: &[u8]) -> Output {
+        let message = [HASH_TO_CURVE_PREFIX, self.public_key.as_bytes(), input].concat();
+        let (scalar, _) = SecretKey03::from_bytes(&self.seed).extend();
+        let gamma = scalar * EdwardsPoint::hash_from_bytes::<Sha512>(&message);
+        let point = gamma.mul_by_cofactor().compress();
+        Output(Sha512::digest(&[OUTPUT_PREFIX, point.as_bytes()].concat()).into())
     }
 
     /// Computes the output for `input` and its proof.

@@ -60,6 +60,15 @@ fn vrf_proof_is_bound_to_key_and_input() {
 }
 
 #[test]
+fn vrf_output_without_proof_equals_the_proved_output() {
+    for seed in 0..64 {
+        let key = vrf::SecretKey::from_seed(&[seed; 32]);
+        let input = vec![seed; seed.into()];
+        assert_eq!(key.compute_output(&input), key.prove(&input).1);
+    }
+}
+
+#[test]
 fn kes_signature_is_valid_only_in_its_period() {
     let mut key = kes::SecretKey::from_seed(&[1; 32]);
     let public_key = key.public_key();

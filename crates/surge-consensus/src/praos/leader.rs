@@ -67,13 +67,14 @@ pub fn evaluate_leadership(
     slot: Slot,
 ) -> Option<LeaderProof> {
     let pool = context.stake.get_pool(pool_id)?;
-    let (proof, output) = key.prove(compute_vrf_input(context, slot).as_ref());
+    let input = compute_vrf_input(context, slot);
+    let output = key.compute_output(input.as_ref());
     let vrf_key = key.public_key();
     let is_leader =
         is_below_threshold(config, context, pool, &output) && vrf_key.hash() == pool.vrf_key_hash;
     is_leader.then(|| LeaderProof {
         vrf_key,
-        proof,
+        proof: key.prove(input.as_ref()).0,
         randomness: compute_randomness(&output),
     })
 }

@@ -1,7 +1,8 @@
 //! The token bucket of a branch as voters and producers apply it, with reuse credit.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::BTreeSet;
 
+use foldhash::HashSet;
 use surge_consensus::{AnnouncementId, BundleHash, ChainConfig, EbData, Manifest, budget};
 use surge_ledger::Slot;
 
@@ -30,13 +31,27 @@ impl AnnouncementGraph {
         manifests
     }
 
-    /// Returns the bundles that `entry` need not pay for.
-    pub fn collect_paid_bundles(&self, entry: &PendingEb) -> HashSet<BundleHash> {
+    /// Returns the bundles of its `manifest` that `entry` need not pay for.
+    pub fn collect_paid_bundles(
+        &self,
+        entry: &PendingEb,
+        manifest: &Manifest,
+    ) -> HashSet<BundleHash> {
         let roots = [
             entry.announcement.parent,
             self.get_certified_replacement(entry),
         ];
-        collect_bundles(&self.collect_paid_manifests(roots, 0))
+        let own_bundles: HashSet<_> = manifest
+            .entries()
+            .iter()
+            .map(|entry| &entry.bundle)
+            .collect();
+        let manifests = self.collect_paid_manifests(roots, 0);
+        let bundles = manifests
+            .iter()
+            .flat_map(Manifest::entries)
+            .map(|entry| entry.bundle);
+        bundles.filter(|hash| own_bundles.contains(hash)).collect()
     }
 
     fn get_certified_replacement(&self, entry: &PendingEb) -> Option<AnnouncementId> {

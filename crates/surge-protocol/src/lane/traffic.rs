@@ -4,12 +4,9 @@
 //! or at the announcement if that is earlier. Data that has diffused during a gap between EBs then
 //! costs nothing, while data that was withheld until its announcement counts in full.
 
-use std::{
-    collections::{BTreeMap, HashSet},
-    mem,
-};
+use std::{collections::BTreeMap, mem};
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet, HashSetExt};
 use surge_consensus::{BundleHash, ChainConfig, Manifest, Parameters};
 use surge_ledger::Slot;
 
@@ -107,7 +104,7 @@ impl TrafficModel {
         manifest: &Manifest,
         is_paid: impl Fn(&BundleHash) -> bool,
     ) -> LinkQueue {
-        let mut added = HashSet::new();
+        let mut added = HashSet::with_capacity(manifest.entries().len());
         for entry in manifest.entries() {
             if !is_paid(&entry.bundle) && added.insert(entry.bundle) {
                 let record = self.bundles.get(&entry.bundle);

@@ -241,7 +241,8 @@ impl Lane {
         let (config, entry) = (&self.config, self.graph.entries.get(&id)?);
         let parent_id = entry.announcement.parent;
         let parent_state = self.get_budget_state(parent_id);
-        let paid = self.graph.collect_paid_bundles(entry);
+        let manifest = &entry.validated()?.manifest;
+        let paid = self.graph.collect_paid_bundles(entry, manifest);
         if parent_state.is_none() && parent_id.is_some()
             || data.is_some_and(|data| !entry.is_within_budget(config, data, parent_state, &paid))
         {
@@ -255,7 +256,6 @@ impl Lane {
         let queue = parent
             .map(|parent| parent.link_queue.clone())
             .unwrap_or_default();
-        let manifest = &entry.validated()?.manifest;
         let is_paid = |hash: &_| paid.contains(hash);
         let queue = self
             .traffic

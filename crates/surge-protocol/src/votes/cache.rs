@@ -1,8 +1,8 @@
 //! Remembers valid votes, so that the nodes of one process verify each vote once.
 
-use std::collections::HashSet;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
+use foldhash::HashSet;
 use indexmap::IndexMap;
 use surge_consensus::Vote;
 use surge_crypto::Hash32;

@@ -1,7 +1,6 @@
 //! The one copy of the immutable data to which every simulated disk refers.
 
-use std::collections::HashMap;
-
+use foldhash::{HashMap, fast::RandomState};
 use indexmap::IndexMap;
 use parking_lot::RwLock;
 use surge_consensus::{AppliedBlock, Height};
@@ -22,7 +21,7 @@ struct ConfirmedChain {
 /// Every object that any node has written, and the chain that any node has confirmed.
 #[derive(Default)]
 pub struct Archive {
-    objects: RwLock<IndexMap<ObjectKey, Object>>,
+    objects: RwLock<IndexMap<ObjectKey, Object, RandomState>>,
     chain: RwLock<ConfirmedChain>,
 }
 

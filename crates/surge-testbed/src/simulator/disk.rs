@@ -1,13 +1,9 @@
 //! The durable contents of one node's store.
 
-use std::{
-    collections::{BTreeMap, HashMap},
-    net::SocketAddr,
-    ops::Range,
-    sync::Arc,
-};
+use std::{collections::BTreeMap, net::SocketAddr, ops::Range, sync::Arc};
 
 use fixedbitset::FixedBitSet;
+use foldhash::HashMap;
 use surge_consensus::{
     AnnouncementId, AppliedBlock, BlockBody, BlockHash, CheckpointCertificate, Header, Height,
     ValidatedEb,
@@ -49,12 +45,12 @@ impl Disk {
         Self {
             archive,
             objects: FixedBitSet::new(),
-            leases: HashMap::new(),
+            leases: HashMap::default(),
             confirmed: genesis_block,
             headers: BTreeMap::new(),
             committed_ebs: BTreeMap::new(),
             open_admissions: BTreeMap::new(),
-            expired_admissions: HashMap::new(),
+            expired_admissions: HashMap::default(),
             justified: None,
             finality_proofs: BTreeMap::new(),
             last_signed_slot: None,
@@ -169,9 +165,8 @@ impl Disk {
         self.committed_ebs
             .retain(|&(height, _), _| height > block.height);
         self.open_admissions.retain(|id, _| {
-            !block
-                .diffs()
-                .any(|diff| diff.transaction_ids().contains(id))
+            let location = self.archive.get_transaction_location(id);
+            location.is_none_or(|location| location.height > block.height)
         });
         self.confirmed = block;
     }

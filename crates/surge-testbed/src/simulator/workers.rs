@@ -1,11 +1,12 @@
 //! Worker threads in virtual time, and the results that all nodes share.
 
 use std::{
-    collections::{HashMap, VecDeque},
+    collections::VecDeque,
     sync::{Arc, OnceLock},
     time::Duration,
 };
 
+use foldhash::HashMap;
 use parking_lot::Mutex;
 use surge_consensus::Timestamp;
 use surge_crypto::Hash32;

@@ -1,11 +1,9 @@
 //! Builds an EB's manifest: urgent bundles by fee, then the others in order of arrival.
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeSet, HashSet},
-};
+use std::{cmp::Reverse, collections::BTreeSet};
 
 use foldhash::HashMap;
+use foldhash::HashSet;
 use surge_consensus::{
     BundleHash, ChainConfig, ChainRule, EbData, EpochContext, MAX_MANIFEST_BYTES, ManifestEntry,
     Parameters, budget,

@@ -7,7 +7,7 @@ use surge_consensus::Timestamp;
 use surge_protocol::{Event, PeerId, Priority};
 
 use super::{
-    IDLE_TIMEOUT, Transport,
+    IDLE_TIMEOUT, QueuedEvent, Transport,
     connection::Phase,
     packet::{Frames, HANDSHAKE_PACKET_BYTES, Packet, Payload, SizedMessage},
 };
@@ -57,7 +57,7 @@ impl Transport<'_> {
                     self.connections[&peer].streams[Priority::Control as usize].readable_time;
                 self.events.push(
                     close_time.max(self.downlink_free_time),
-                    Box::new(Event::PeerDisconnected { peer }),
+                    Event::PeerDisconnected { peer }.into(),
                 );
             }
         }
@@ -90,7 +90,7 @@ impl Transport<'_> {
             readable_time += connection.get_retransmission_delay();
             if readable_time > timeout {
                 self.events
-                    .push(timeout, Box::new(Event::PeerDisconnected { peer }));
+                    .push(timeout, Event::PeerDisconnected { peer }.into());
                 break;
             }
         }
@@ -105,17 +105,18 @@ impl Transport<'_> {
         for SizedMessage {
             priority,
             size_bytes,
+            kind,
             message,
         } in frames.messages
         {
             *self
                 .counters
                 .received_bytes_by_kind
-                .entry(message.kind())
+                .entry(kind)
                 .or_default() += size_bytes as u64;
             self.events.push(
                 connection.streams[priority as usize].readable_time,
-                Box::new(Event::Message { peer, message }),
+                QueuedEvent::Message(peer, message),
             );
         }
     }

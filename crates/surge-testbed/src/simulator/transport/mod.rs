@@ -16,9 +16,10 @@ use std::{
     time::Duration,
 };
 
+use foldhash::HashMap;
 use rand_chacha::ChaCha8Rng;
 use surge_consensus::Timestamp;
-use surge_protocol::{Event, PeerId, PeerInfo, Priority};
+use surge_protocol::{Event, Message, PeerId, PeerInfo, Priority};
 
 pub use self::packet::{Packet, get_address};
 use self::{
@@ -34,12 +35,24 @@ use super::{
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(1);
 
+/// An [`Event`] in few bytes. A message stays in the allocation of its sender.
+enum QueuedEvent {
+    Message(PeerId, Box<Message>),
+    Other(Box<Event>),
+}
+
+impl From<Event> for QueuedEvent {
+    fn from(event: Event) -> Self {
+        Self::Other(Box::new(event))
+    }
+}
+
 /// The traffic of one process.
 #[derive(Default)]
 pub struct TrafficCounters {
     pub sent_ip_bytes: u64,
     pub received_ip_bytes: u64,
-    pub received_bytes_by_kind: BTreeMap<&'static str, u64>,
+    pub received_bytes_by_kind: HashMap<&'static str, u64>,
 }
 
 /// The connections and the link of one host.
@@ -50,7 +63,7 @@ pub struct Transport<'a> {
     rng: ChaCha8Rng,
     connections: BTreeMap<PeerId, Box<Connection>>,
     last_peer: PeerId,
-    events: EventQueue<Box<Event>>,
+    events: EventQueue<QueuedEvent>,
     /// For each priority, the connections with queued messages, in order of service.
     rotations: [VecDeque<PeerId>; Priority::ALL.len()],
     uplink_free_time: Timestamp,
@@ -89,7 +102,14 @@ impl<'a> Transport<'a> {
     /// Returns the next event for the state machine that is due at `now`.
     pub fn poll_event(&mut self, now: Timestamp) -> Option<Event> {
         loop {
-            match *self.events.pop_due(now)? {
+            let event = match self.events.pop_due(now)? {
+                QueuedEvent::Message(peer, message) => Event::Message {
+                    peer,
+                    message: *message,
+                },
+                QueuedEvent::Other(event) => *event,
+            };
+            match event {
                 Event::Message { peer, .. } if !self.connections.contains_key(&peer) => {}
                 Event::PeerDisconnected { peer } if self.connections.remove(&peer).is_none() => {}
                 event => return Some(event),
@@ -99,10 +119,9 @@ impl<'a> Transport<'a> {
 
     pub fn connect(&mut self, now: Timestamp, address: SocketAddr) {
         let Some(remote_node) = find_node(address, self.world.plan.nodes.len()) else {
-            return self.events.push(
-                now + IDLE_TIMEOUT,
-                Box::new(Event::ConnectFailed { address }),
-            );
+            return self
+                .events
+                .push(now + IDLE_TIMEOUT, Event::ConnectFailed { address }.into());
         };
         let remote_peer = self.add_connection(now, remote_node, PeerId(0), Phase::Dialing);
         self.emit_packet(
@@ -120,7 +139,7 @@ impl<'a> Transport<'a> {
         }
         self.emit_control(now, peer, |peer| Payload::Close { peer });
         self.events
-            .push(now, Box::new(Event::PeerDisconnected { peer }));
+            .push(now, Event::PeerDisconnected { peer }.into());
     }
 
     /// Closes idle connections and sends the acknowledgements and keep-alives that are due.
@@ -179,7 +198,7 @@ impl<'a> Transport<'a> {
         };
         connection.phase = Phase::Open;
         self.events
-            .push(now, Box::new(Event::PeerConnected { peer, info }));
+            .push(now, Event::PeerConnected { peer, info }.into());
     }
 
     fn close_idle_connection(&mut self, now: Timestamp, peer: PeerId) {
@@ -191,11 +210,11 @@ impl<'a> Transport<'a> {
             Phase::Open => {
                 return self
                     .events
-                    .push(now, Box::new(Event::PeerDisconnected { peer }));
+                    .push(now, Event::PeerDisconnected { peer }.into());
             }
             Phase::Dialing => self
                 .events
-                .push(now, Box::new(Event::ConnectFailed { address })),
+                .push(now, Event::ConnectFailed { address }.into()),
             Phase::Accepting => {}
         }
         self.connections.remove(&peer);

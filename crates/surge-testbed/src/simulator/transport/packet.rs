@@ -2,6 +2,7 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 
+use smallvec::SmallVec;
 use surge_consensus::Timestamp;
 use surge_protocol::{Message, PeerId, Priority};
 
@@ -60,14 +61,16 @@ pub struct Frames {
     /// Whether the packet has bytes of each priority's stream.
     pub has_stream: [bool; Priority::ALL.len()],
     /// The messages whose last byte is in the packet.
-    pub messages: Vec<SizedMessage>,
+    pub messages: SmallVec<[SizedMessage; 1]>,
 }
 
 /// A message that travels by reference, with the size of its framed encoding.
 pub struct SizedMessage {
     pub priority: Priority,
     pub size_bytes: usize,
-    pub message: Message,
+    /// [`Message::kind`], which is cheapest to read while the sender has the message in its cache.
+    pub kind: &'static str,
+    pub message: Box<Message>,
 }
 
 impl SizedMessage {
@@ -86,7 +89,8 @@ impl SizedMessage {
         Self {
             priority,
             size_bytes: prefix_bytes + encoded_bytes,
-            message,
+            kind: message.kind(),
+            message: Box::new(message),
         }
     }
 }
