@@ -54,6 +54,9 @@ pub struct RunRecord {
     pub status_samples: Vec<StatusSample>,
     /// Mean share of the host's CPU in use in the busiest half minute. `None` in a simulation.
     pub host_cpu_fraction: Option<f64>,
+    /// Share of the transaction bytes in all bundles that are second or later copies. Only a
+    /// simulation knows it.
+    pub duplicate_bundle_byte_fraction: Option<f64>,
 }
 
 /// One row of the load.

@@ -168,6 +168,7 @@ impl Client {
             faults: self.faults,
             status_samples: self.status_samples,
             host_cpu_fraction: None,
+            duplicate_bundle_byte_fraction: None,
         }
     }
 }

@@ -21,6 +21,7 @@ pub(super) const MBIT_S_PER_BYTE_MS: f64 = 0.008;
 #[derive(Clone, Debug, Serialize)]
 pub struct ResourceFigures {
     pub wire_bytes_per_payload_byte: Option<f64>,
+    pub duplicate_bundle_byte_fraction: Option<f64>,
     /// IP bytes received by the median node. `transport` is what QUIC, UDP and IP add.
     pub received_bytes_by_kind: ByKind<u64>,
     /// The mean while the load ran, of the busiest node.
@@ -69,6 +70,7 @@ impl ResourceFigures {
             wire_bytes_per_payload_byte: median_samples.last().and_then(|sample| {
                 compute_ratio(sample.received_ip_bytes as f64, landed_bytes as f64)
             }),
+            duplicate_bundle_byte_fraction: record.duplicate_bundle_byte_fraction,
             received_bytes_by_kind: median_samples
                 .last()
                 .map(split_received_bytes)

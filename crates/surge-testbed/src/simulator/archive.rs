@@ -1,6 +1,7 @@
 //! The one copy of the immutable data to which every simulated disk refers.
 
-use foldhash::{HashMap, fast::RandomState};
+use bytes::Bytes;
+use foldhash::{HashMap, HashSet, fast::RandomState};
 use indexmap::IndexMap;
 use parking_lot::RwLock;
 use surge_consensus::{AppliedBlock, Height};
@@ -63,6 +64,21 @@ impl Archive {
             ));
         }
         chain.blocks[height as usize].1.clone()
+    }
+
+    /// Returns the share of the transaction bytes in all bundles that are second or later copies.
+    pub fn compute_duplicate_fraction(&self) -> Option<f64> {
+        let objects = self.objects.read();
+        let transactions = objects.values().flat_map(|object| match object {
+            Object::Bundle(bundle) => bundle.transactions(),
+            _ => &[],
+        });
+        let total_bytes: usize = transactions.clone().map(Bytes::len).sum();
+        let distinct_bytes: usize = HashSet::from_iter(transactions)
+            .into_iter()
+            .map(Bytes::len)
+            .sum();
+        (total_bytes > 0).then(|| (total_bytes - distinct_bytes) as f64 / total_bytes as f64)
     }
 
     pub fn get_confirmed_block(&self, height: Height) -> Option<ConfirmedBlock> {

@@ -223,11 +223,12 @@ impl<'a> Simulator<'a> {
         self.sample_counters();
         self.api.client.start_final_queries();
         self.api.answer_queries(self.now, &self.hosts);
-        let record = self.api.client.finish(
+        let mut record = self.api.client.finish(
             Mode::Simulation,
             self.world.settings.start_time_s,
             self.world.get_run_time(self.now),
         );
+        record.duplicate_bundle_byte_fraction = self.world.archive.compute_duplicate_fraction();
         let blocks = record
             .chain
             .iter()

@@ -108,6 +108,7 @@ fn create_record() -> RunRecord {
         faults: Vec::new(),
         status_samples: Vec::new(),
         host_cpu_fraction: None,
+        duplicate_bundle_byte_fraction: None,
     }
 }
 
