@@ -41,7 +41,7 @@ impl Committee {
             });
         Self {
             seats: seats.collect(),
-            total_stake: pools.iter().map(|pool| pool.stake).sum(),
+            total_stake: (pools.iter().map(|pool| pool.stake)).fold(0, Coin::saturating_add),
         }
     }
 

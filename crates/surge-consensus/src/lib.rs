@@ -57,8 +57,8 @@ pub use bundle::{
 };
 pub use chain::{
     Anchor, AppliedBlock, AppliedEb, BlockError, BlockSummary, ChainSummary, CommitError,
-    CommittedEb, EbInput, RestoreError, VerifiedCommit, apply_block, count_committable,
-    verify_commits,
+    CommittedEb, EbInput, RestoreError, SkippedBlock, VerifiedCommit, apply_block,
+    count_committable, verify_commits, verify_skipped_blocks,
 };
 pub use checkpoint::{
     Checkpoint, CheckpointCertificate, CheckpointLink, CheckpointVoter, FinalityState, select_link,

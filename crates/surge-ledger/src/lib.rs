@@ -38,7 +38,7 @@ pub use stake::{
 };
 pub use state::{
     BatchContext, IndexedSet, Lane, LedgerBatch, LedgerDiff, LedgerState, LedgerSummary,
-    TransactionIdSet,
+    OutputChunk, TransactionIdSet,
 };
 pub use transaction::{
     MAX_TRANSACTION_BYTES, VerifiedTransaction, compute_transaction_id, restore_transaction,

@@ -30,6 +30,7 @@ define_hash!(
     Clone,
     Copy,
     Debug,
+    Default,
     PartialEq,
     Eq,
     PartialOrd,

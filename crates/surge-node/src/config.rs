@@ -67,6 +67,8 @@ pub struct PeerConfig {
     /// Capacity for peer traffic in each direction, counted in IP bytes.
     pub link_mbit_s: f64,
     pub target_peer_count: usize,
+    /// The download time of missed blocks from which the node skips to a snapshot instead.
+    pub snapshot_threshold_s: u64,
 }
 
 impl Default for PeerConfig {
@@ -77,6 +79,7 @@ impl Default for PeerConfig {
             bootstrap_addresses: Vec::new(),
             link_mbit_s: 10.0,
             target_peer_count: 12,
+            snapshot_threshold_s: surge_protocol::DEFAULT_SNAPSHOT_THRESHOLD.as_secs(),
         }
     }
 }

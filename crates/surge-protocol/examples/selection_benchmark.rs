@@ -39,6 +39,7 @@ fn create_layered_ledger(network: &TestNetwork) -> LedgerState {
 
 fn create_mempool(effects: &mut Effects, network: &TestNetwork) -> Mempool {
     let settings = NodeSettings {
+        snapshot_threshold: surge_protocol::DEFAULT_SNAPSHOT_THRESHOLD,
         link_bytes_per_s: 1_250_000,
         target_peer_count: 12,
         public_address: None,

@@ -1,19 +1,16 @@
-//! Fetches the bundles of the blocks that the node applied from write sets, with spare capacity.
+//! Fetches the bundles of the blocks that the node skipped or applied from write sets, with spare
+//! capacity.
 
 use std::{collections::VecDeque, mem, ops::Range, sync::Arc};
 
 use surge_consensus::{Header, Height};
 
 use crate::diffusion::{Demand, Diffusion};
-use crate::repair::{complete_block, create_demand};
-use crate::{ChainView, Effects, Job, JobClass, Metric, Notification, Record, cost};
+use crate::repair::{complete_block, create_demand, create_header_job};
+use crate::{ChainView, Effects, HistoryGap, JobResult, Metric, Notification, Record, Skip};
 
 /// Blocks that are demanded at once, so that the link stays busy between two of them.
 const WINDOW_BLOCK_COUNT: usize = 4;
-
-/// The header of a confirmed block, if the store has it.
-#[derive(Clone, Debug)]
-pub struct BackfillJobResult(Option<Header>);
 
 #[derive(Debug)]
 pub struct Backfill {
@@ -21,6 +18,8 @@ pub struct Backfill {
     /// The stored range of heights that may lack bundles. A height leaves it only when it is
     /// confirmed, because another fork may commit other EBs there.
     heights: Range<Height>,
+    /// The heights among them whose transactions the store must also index.
+    gap: HistoryGap,
     /// The selected chain is complete below this height.
     next_height: Height,
     /// The headers from `next_height` on.
@@ -31,8 +30,9 @@ pub struct Backfill {
 }
 
 impl Backfill {
-    pub fn new(view: Arc<ChainView>, heights: Range<Height>) -> Self {
+    pub fn new(view: Arc<ChainView>, heights: Range<Height>, gap: HistoryGap) -> Self {
         Self {
+            gap,
             view,
             next_height: heights.start,
             heights,
@@ -53,6 +53,13 @@ impl Backfill {
         self.store_heights(effects, start.min(height)..end.max(height + 1));
     }
 
+    /// Records that the blocks of `skip` lack their transactions. This write precedes that of `skip`.
+    pub fn add_skip(&mut self, effects: &mut Effects, skip: &Skip) {
+        self.add_height(effects, skip.heights().start);
+        self.add_height(effects, skip.target.height);
+        self.gap.add_skip(skip);
+    }
+
     pub fn set_chain(&mut self, effects: &mut Effects, view: Arc<ChainView>) {
         let previous = mem::replace(&mut self.view, view.clone());
         if self.heights.is_empty() {
@@ -71,7 +78,8 @@ impl Backfill {
         self.needs_advance |= !self.window.is_empty();
     }
 
-    pub fn handle_job_result(&mut self, BackfillJobResult(header): BackfillJobResult) {
+    /// A header that could not be read is read again at the next change of the chain.
+    pub fn handle_header(&mut self, header: Option<Header>) {
         self.is_reading_header = false;
         self.needs_advance |= header.is_some();
         let height = self.get_window_end();
@@ -84,11 +92,13 @@ impl Backfill {
         if !mem::take(&mut self.needs_advance) {
             return None;
         }
-        if self
-            .window
-            .pop_front_if(|header| complete_block(effects, header, diffusion))
-            .is_some()
+        if let Some(header) = self.window.front()
+            && let Some(data) = complete_block(effects, header, diffusion)
         {
+            if self.gap.remove_first(data.height) {
+                effects.write(vec![Record::IndexSkipped(data)]);
+            }
+            self.window.pop_front();
             self.next_height += 1;
             self.needs_advance = true;
         }
@@ -148,15 +158,7 @@ impl Backfill {
         } else if height < self.view.confirmed.height
             && !mem::replace(&mut self.is_reading_header, true)
         {
-            effects.spawn(Job::new(
-                "read_backfill_header",
-                JobClass::Background,
-                cost::READ_RECORD,
-                move |context| {
-                    let block = context.store.get_confirmed_block(height);
-                    BackfillJobResult(block.and_then(|block| block.header))
-                },
-            ));
+            effects.spawn(create_header_job(height, JobResult::BackfillHeader));
         }
     }
 }

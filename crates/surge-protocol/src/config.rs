@@ -1,6 +1,9 @@
 //! Local settings of one node. Nothing here affects which blocks are valid.
 
-use std::net::SocketAddr;
+use std::{net::SocketAddr, time::Duration};
+
+/// Reached by an outage of about four minutes in a surge, which replay repays in 50 s.
+pub const DEFAULT_SNAPSHOT_THRESHOLD: Duration = Duration::from_secs(15);
 
 /// Local settings of one node.
 #[derive(Clone, Debug)]
@@ -13,6 +16,9 @@ pub struct NodeSettings {
     pub public_address: Option<SocketAddr>,
     /// Addresses from which peer discovery starts.
     pub bootstrap_addresses: Vec<SocketAddr>,
+    /// The node skips to a snapshot if the write sets of the justified blocks that it lacks would
+    /// occupy its link for at least this long.
+    pub snapshot_threshold: Duration,
     /// Seed of every random choice. Production drivers draw it from the operating system.
     pub random_seed: [u8; 32],
 }

@@ -54,6 +54,8 @@ pub enum SubmitError {
     Overloaded { retry_after: Duration },
     #[error("the node is catching up")]
     NotSynced,
+    #[error("{0}, unless the transaction is in a block that this node has not fetched yet")]
+    HistoryIncomplete(TransactionError),
     #[error("the node's disk is full, so it admits no transactions")]
     DiskFull,
 }

@@ -2,11 +2,10 @@
 
 use std::{fmt, time::Duration};
 
+use surge_consensus::Header;
 use surge_crypto::Hash32;
 
-use crate::{
-    Store, backfill, chain, diffusion, finality, lane, mempool, production, repair, votes,
-};
+use crate::{Store, chain, diffusion, finality, lane, mempool, production, votes};
 
 /// CPU time of unit operations on one core. The simulator charges these for each job.
 /// `journal/node-performance.md` has the measured job times.
@@ -27,6 +26,10 @@ pub mod cost {
     pub const APPLY_WRITES: Duration = Duration::from_micros(15);
     /// Computing a write set segment from stored bundles.
     pub const ENCODE_SEGMENT: Duration = Duration::from_millis(3);
+    /// Flattening a UTxO set of half a million outputs, and hashing its chunks.
+    pub const CREATE_SNAPSHOT: Duration = Duration::from_millis(400);
+    /// Encoding or decoding one chunk of a snapshot, or adding it to the state hash.
+    pub const PROCESS_CHUNK: Duration = Duration::from_millis(1);
     pub const VERIFY_HEADER: Duration = Duration::from_micros(400);
     pub const VERIFY_CERTIFICATE: Duration = Duration::from_millis(4);
     /// One vote in a batch. A batch also costs [`VERIFY_CERTIFICATE`].
@@ -62,8 +65,10 @@ pub enum JobResult {
     Mempool(mempool::MempoolJobResult),
     Votes(votes::VoteJobResult),
     Finality(finality::FinalityJobResult),
-    Repair(repair::RepairJobResult),
-    Backfill(backfill::BackfillJobResult),
+    #[from(skip)]
+    RepairHeader(Option<Header>),
+    #[from(skip)]
+    BackfillHeader(Option<Header>),
     /// The job has no result.
     Done(()),
 }

@@ -29,6 +29,7 @@ pub mod votes;
 mod config;
 mod effects;
 mod event;
+mod history_gap;
 mod job;
 mod message;
 mod node;
@@ -37,11 +38,12 @@ mod store;
 mod token_bucket;
 mod view;
 
-pub use config::NodeSettings;
+pub use config::{DEFAULT_SNAPSHOT_THRESHOLD, NodeSettings};
 pub use effects::Effects;
 pub use event::{
     Event, Output, PeerId, PeerInfo, StateMachine, SubmissionId, SubmitError, TICK_INTERVAL,
 };
+pub use history_gap::{BlockData, HistoryGap, Skip};
 pub use job::{Job, JobClass, JobContext, JobResult, cost};
 pub use message::{MAX_MESSAGE_BYTES, Message, Priority, WIRE_VERSION};
 pub use node::{Node, SUSPENSION_THRESHOLD};

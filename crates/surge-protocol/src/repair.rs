@@ -8,14 +8,12 @@ use std::time::Duration;
 use surge_consensus::{Header, Height, Timestamp};
 
 use crate::diffusion::{Demand, Diffusion, EbDemand, EbStatus};
-use crate::{Effects, Job, JobClass, NO_EXPIRY_SLOT, Object, Priority, Record, cost};
+use crate::{
+    BlockData, Effects, Job, JobClass, JobResult, NO_EXPIRY_SLOT, Object, Priority, Record, cost,
+};
 
 /// Ends a repair for which no peer has the data, so that another can start.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(60);
-
-/// The header of the block to repair, if the store has it.
-#[derive(Clone, Debug)]
-pub struct RepairJobResult(Option<Header>);
 
 #[derive(Debug, Default)]
 pub struct Repair {
@@ -28,27 +26,11 @@ impl Repair {
     /// Starts to repair the block at `height`, unless another repair is running.
     pub fn start_repair(&mut self, effects: &mut Effects, height: Height) {
         if self.target.is_none() {
-            effects.spawn(Job::new(
-                "read_damaged_block",
-                JobClass::Background,
-                cost::READ_RECORD,
-                move |context| {
-                    RepairJobResult(
-                        context
-                            .store
-                            .get_confirmed_block(height)
-                            .and_then(|block| block.header),
-                    )
-                },
-            ));
+            effects.spawn(create_header_job(height, JobResult::RepairHeader));
         }
     }
 
-    pub fn handle_job_result(
-        &mut self,
-        effects: &Effects,
-        RepairJobResult(header): RepairJobResult,
-    ) {
+    pub fn handle_header(&mut self, effects: &Effects, header: Option<Header>) {
         if self.target.is_none() {
             self.target = header.map(|header| (header, effects.now + REPAIR_TIMEOUT));
         }
@@ -66,12 +48,28 @@ impl Repair {
             return None;
         }
         self.target
-            .take_if(|(header, _)| complete_block(effects, header, diffusion));
+            .take_if(|(header, _)| complete_block(effects, header, diffusion).is_some());
         Some(create_demand(
             self.target.iter().map(|(header, _)| header),
             diffusion,
         ))
     }
+}
+
+/// Creates the job that reads the header of the confirmed block at `height`.
+pub(crate) fn create_header_job(
+    height: Height,
+    wrap_result: fn(Option<Header>) -> JobResult,
+) -> Job {
+    Job::new(
+        "read_confirmed_header",
+        JobClass::Background,
+        cost::READ_RECORD,
+        move |context| {
+            let block = context.store.get_confirmed_block(height);
+            wrap_result(block.and_then(|block| block.header))
+        },
+    )
 }
 
 /// Demands the bodies of `headers`, and the EBs of those that have arrived, as history.
@@ -94,22 +92,21 @@ pub(crate) fn create_demand<'a>(
     demand
 }
 
-/// Stores the objects of a block for good once all have arrived, and returns whether they have.
+/// Stores the objects of a block for good once all have arrived, and then returns them.
 /// The store would otherwise delete those that arrived after the block's confirmation.
 pub(crate) fn complete_block(
     effects: &mut Effects,
     header: &Header,
     diffusion: &Diffusion,
-) -> bool {
-    let Some(body) = diffusion.get_body(&header.hash()) else {
-        return false;
-    };
+) -> Option<BlockData> {
+    let body = diffusion.get_body(&header.hash())?;
+    let mut endorser_blocks = Vec::new();
     let mut objects = vec![Object::Body(header.hash(), body.clone())];
     for commit in body.commits() {
         let EbStatus::Complete { data, .. } =
             diffusion.get_endorser_block(&commit.announcement.proposal.eb)
         else {
-            return false;
+            return None;
         };
         objects.push(Object::Manifest(data.manifest.clone()));
         objects.extend(
@@ -117,11 +114,16 @@ pub(crate) fn complete_block(
                 .iter()
                 .map(|verified| Object::Bundle(verified.bundle.clone())),
         );
+        endorser_blocks.push(data);
     }
     let records = objects.into_iter().map(|object| Record::Object {
         object,
         expiry_slot: NO_EXPIRY_SLOT,
     });
     effects.write(records.collect());
-    true
+    Some(BlockData {
+        height: header.height,
+        body,
+        endorser_blocks,
+    })
 }

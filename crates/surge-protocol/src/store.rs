@@ -11,6 +11,8 @@ use surge_consensus::{
 use surge_crypto::Hash32;
 use surge_ledger::{Coin, Slot, TransactionId, restore_transaction};
 
+use crate::{BlockData, HistoryGap, Skip};
+
 /// Most transactions that one write indexes, which takes about 20 ms.
 const CONFIRM_STEP_TRANSACTION_COUNT: usize = 4_096;
 
@@ -125,6 +127,12 @@ pub enum Record {
     /// the stored ledger state, and deletes the admissions of its transactions. Its body,
     /// manifests and bundles were written earlier.
     Confirm(Arc<AppliedBlock>),
+    /// The next confirmed blocks. The store indexes them without their transactions, adds them to
+    /// its [`HistoryGap`] and replaces its ledger state. Their bodies were written earlier.
+    Skip(Arc<Skip>),
+    /// Indexes the transactions of the first block of the [`HistoryGap`], deletes their admissions
+    /// and removes the block from the gap. Ignored for any other block.
+    IndexSkipped(BlockData),
     /// Inserts or replaces an admission. Ignored if the transaction is confirmed.
     Admission(Admission),
     /// The certificate of the newest justified checkpoint. Replaces the previous one.
@@ -199,7 +207,7 @@ pub struct ConfirmedBlock {
     pub state_hash: Hash32,
     #[n(3)]
     pub endorser_blocks: Vec<ConfirmedEb>,
-    /// Includes the transactions of `endorser_blocks`.
+    /// Includes the transactions of `endorser_blocks`. All counts are 0 in a [`HistoryGap`].
     #[n(4)]
     pub transaction_count: u64,
 }
@@ -245,6 +253,14 @@ pub trait Store: Send + Sync {
     /// Returns the position of a confirmed transaction.
     fn get_transaction_location(&self, id: &TransactionId) -> Option<TransactionLocation>;
 
+    /// Returns `None` if the gap cannot be read.
+    fn get_history_gap(&self) -> Option<HistoryGap>;
+
+    /// Returns whether the index has every confirmed transaction.
+    fn has_complete_index(&self) -> bool {
+        self.get_history_gap().is_some_and(|gap| gap.is_empty())
+    }
+
     fn get_admission(&self, id: &TransactionId) -> Option<Admission>;
 
     /// Returns the [`Record::Finalized`] with the greatest source height up to `max_height`.
@@ -284,6 +300,7 @@ pub struct RecoveredState {
     pub last_signed_slot: Option<Slot>,
     pub peer_addresses: Vec<SocketAddr>,
     pub backfill_heights: Range<Height>,
+    pub history_gap: HistoryGap,
 }
 
 impl RecoveredState {
@@ -299,6 +316,7 @@ impl RecoveredState {
             last_signed_slot: None,
             peer_addresses: Vec::new(),
             backfill_heights: Range::default(),
+            history_gap: HistoryGap::default(),
         }
     }
 }

@@ -1,13 +1,16 @@
-//! An in-memory store for the tests of this crate.
+//! An in-memory store, and records, for the tests of this crate and of those above it.
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
-use surge_consensus::{AnnouncementId, CheckpointCertificate, Header, Height, ValidatedEb};
+use surge_consensus::{
+    AnnouncementId, AppliedBlock, ChainConfig, CheckpointCertificate, Header, Height, ValidatedEb,
+    verify_skipped_blocks,
+};
 use surge_ledger::TransactionId;
 
 use crate::{
-    Admission, ConfirmedBlock, Job, JobContext, JobResult, Object, ObjectKey, Record, Store,
-    TransactionLocation,
+    Admission, ConfirmedBlock, HistoryGap, Job, JobContext, JobResult, Object, ObjectKey, Record,
+    Skip, Store, TransactionLocation,
 };
 
 /// A [`Store`] whose contents a test can read and change. It never deletes anything.
@@ -17,6 +20,7 @@ pub struct MemoryStore {
     pub headers: Vec<Header>,
     pub committed_ebs: BTreeMap<AnnouncementId, Arc<ValidatedEb>>,
     pub backfill_heights: Range<Height>,
+    pub history_gap: HistoryGap,
     pub confirmed_blocks: BTreeMap<Height, ConfirmedBlock>,
     pub locations: BTreeMap<TransactionId, TransactionLocation>,
     pub admissions: BTreeMap<TransactionId, Admission>,
@@ -25,7 +29,8 @@ pub struct MemoryStore {
 }
 
 impl MemoryStore {
-    /// Stores `records`. A test fills `confirmed_blocks` and `locations` itself.
+    /// Stores `records`. A test adds blocks that were not skipped to `confirmed_blocks` and
+    /// `locations` itself.
     pub fn write_records(&mut self, records: Vec<Record>) {
         for record in records {
             match record {
@@ -34,6 +39,20 @@ impl MemoryStore {
                 Record::CommittedEb { id, eb, .. } => _ = self.committed_ebs.insert(id, eb),
                 Record::Admission(admission) => _ = self.admissions.insert(admission.id, admission),
                 Record::BackfillHeights(heights) => self.backfill_heights = heights,
+                Record::Skip(skip) => {
+                    self.history_gap.add_skip(&skip);
+                    let entries = skip.iter_entries();
+                    self.confirmed_blocks
+                        .extend(entries.map(|(block, entry)| (block.header.height, entry)));
+                }
+                Record::IndexSkipped(data) => {
+                    assert!(self.history_gap.remove_first(data.height));
+                    for (transaction, index) in data.list_transactions().iter().zip(0..) {
+                        let height = data.height;
+                        self.locations
+                            .insert(transaction.id(), TransactionLocation { height, index });
+                    }
+                }
                 Record::Justified(proof) => self.justified = Some(proof),
                 Record::Finalized(proof) => {
                     _ = self.finalized.insert(proof.link.source.height, proof)
@@ -65,6 +84,10 @@ impl Store for MemoryStore {
         self.locations.get(id).copied()
     }
 
+    fn get_history_gap(&self) -> Option<HistoryGap> {
+        Some(self.history_gap.clone())
+    }
+
     fn get_admission(&self, id: &TransactionId) -> Option<Admission> {
         let admission = self.admissions.get(id).cloned();
         admission.filter(|_| !self.locations.contains_key(id))
@@ -74,4 +97,22 @@ impl Store for MemoryStore {
         let (_, proof) = self.finalized.range(..=max_height).next_back()?;
         Some(proof.clone())
     }
+}
+
+/// Creates the skip in slot 5 over `blocks`, which extend `base`.
+pub fn create_skip(
+    config: &ChainConfig,
+    base: &AppliedBlock,
+    blocks: &[Arc<AppliedBlock>],
+) -> Arc<Skip> {
+    let last = blocks.last().expect("a skip has a block");
+    let target = AppliedBlock::restore(config, last.get_summary(), last.ledger.iter_outputs());
+    let pairs = blocks
+        .iter()
+        .filter_map(|block| Some((block.anchors().last()?.clone(), block.body.clone())));
+    Arc::new(Skip {
+        blocks: verify_skipped_blocks(config, base, pairs.collect()).expect("the blocks are valid"),
+        target: target.expect("the summary is that of the outputs"),
+        slot: 5,
+    })
 }

@@ -7,7 +7,10 @@ use surge_consensus::testing::{BlockContent, TestNetwork, create_proposal, selec
 use surge_consensus::*;
 use surge_crypto::{Hash32, codec};
 use surge_protocol::chain::ChainMessage;
-use surge_protocol::diffusion::{BundleOffer, ChunkMessage, DiffusionMessage, SegmentKey};
+use surge_protocol::diffusion::{
+    BundleOffer, ChunkMessage, DiffusionMessage, PartKey, SegmentKey, SnapshotDescriptor,
+    SnapshotMessage,
+};
 use surge_protocol::finality::FinalityMessage;
 use surge_protocol::lane::LaneMessage;
 use surge_protocol::mempool::{EncodedTransaction, MempoolMessage};
@@ -50,6 +53,27 @@ where
             std::fs::write(format!("{directory}/{}", Hash32::digest(&bytes)), bytes).unwrap();
         }
     }
+}
+
+fn create_snapshot_messages() -> Vec<SnapshotMessage> {
+    let block = surge_protocol::chain::ChainPoint {
+        height: 7,
+        hash: BlockHash::default(),
+    };
+    let descriptor = SnapshotDescriptor {
+        block,
+        page_hashes: vec![Hash32::default()],
+    };
+    let key = PartKey {
+        snapshot_id: descriptor.compute_id(),
+        index: 1,
+    };
+    vec![
+        SnapshotMessage::Query(block),
+        SnapshotMessage::Offer(descriptor, Bitmap::from_ones(2, [1])),
+        SnapshotMessage::Request(key, vec![1; 4].into()),
+        SnapshotMessage::Part(key, vec![1].into()),
+    ]
 }
 
 struct Objects {
@@ -225,9 +249,13 @@ fn diffusion_messages_and_their_objects_match_the_schema() {
                 form: surge_ledger::WriteSetForm::Full,
                 bytes: vec![1].into(),
             },
+            DiffusionMessage::Snapshot(create_snapshot_messages().remove(0)),
         ],
         Message::from,
     );
+    check_variants(create_snapshot_messages(), |message| {
+        DiffusionMessage::Snapshot(message).into()
+    });
     check_variants(
         vec![
             ChunkMessage::Query,

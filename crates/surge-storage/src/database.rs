@@ -9,8 +9,8 @@ use parking_lot::{Mutex, RwLock};
 use surge_consensus::{ChainConfig, CheckpointCertificate, Genesis, Height};
 use surge_ledger::TransactionId;
 use surge_protocol::{
-    Admission, AdmissionStatus, ConfirmedBlock, Expiry, Object, ObjectKey, Record, RecoveredState,
-    Store, TransactionLocation,
+    Admission, AdmissionStatus, ConfirmedBlock, Expiry, HistoryGap, Object, ObjectKey, Record,
+    RecoveredState, Store, TransactionLocation,
 };
 
 use crate::committed_ebs::FileChange;
@@ -213,6 +213,10 @@ impl Store for Database {
 
     fn get_transaction_location(&self, id: &TransactionId) -> Option<TransactionLocation> {
         self.read_or_log(|reader| reader.get_transaction_location(id))
+    }
+
+    fn get_history_gap(&self) -> Option<HistoryGap> {
+        self.read_or_log(|reader| reader.get_history_gap().map(Some))
     }
 
     fn get_admission(&self, id: &TransactionId) -> Option<Admission> {

@@ -20,6 +20,7 @@ mod database;
 mod directory;
 mod error;
 mod frame;
+mod indexing;
 mod prune;
 mod reader;
 mod recovery;

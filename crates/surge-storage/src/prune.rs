@@ -21,6 +21,11 @@ impl Writer {
         let pruned_height = self
             .confirmed_height
             .saturating_sub(retained_block_count)
+            .min(
+                self.history_gap
+                    .first_height()
+                    .map_or(u64::MAX, |height| height - 1),
+            )
             .max(reader.get_pruned_height()?);
         // Blocks that are at most this far apart can reference the same bundle.
         let lane = &config.lane;

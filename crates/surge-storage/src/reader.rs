@@ -14,7 +14,7 @@ use surge_consensus::{
 };
 use surge_crypto::codec;
 use surge_ledger::TransactionId;
-use surge_protocol::{Admission, Object, ObjectKey, TransactionLocation};
+use surge_protocol::{Admission, HistoryGap, Object, ObjectKey, TransactionLocation};
 
 use crate::error::{Result, StorageError};
 use crate::schema::{BlockRecord, Prefix, Tables};
@@ -143,6 +143,12 @@ impl Reader {
             &self.tables.objects,
             Prefix::Stake.join_number(snapshot_index),
         )
+    }
+
+    /// Returns the confirmed blocks that the indexes of transactions and spends lack.
+    pub fn get_history_gap(&self) -> Result<HistoryGap> {
+        let gap = self.get_value(&self.tables.chain, Prefix::HistoryGap.to_key())?;
+        Ok(gap.unwrap_or_default())
     }
 
     /// Returns the greatest height whose objects were pruned, or 0.

@@ -13,11 +13,12 @@ use surge_protocol::RecoveredState;
 use crate::committed_ebs::CommittedEbFiles;
 use crate::directory::Directory;
 use crate::error::{Result, StorageError};
+use crate::indexing::index_block;
 use crate::reader::{CorruptionFlag, Reader, require};
 use crate::replica::Replica;
 use crate::schema::{MARKER_PREFIX, Prefix, Tables, get_header_key, get_marker_key};
 use crate::utxo::{Snapshotter, get_snapshot_path, write_snapshot};
-use crate::writer::{Writer, index_block, store_summary};
+use crate::writer::{Writer, store_summary};
 
 /// What is needed to open, or reopen, a data directory.
 pub struct Opener {
@@ -147,6 +148,7 @@ impl Opener {
             .map(|header| (header.height, get_header_key(header.height, &header.hash())));
         let writer = Writer {
             confirmed_height,
+            history_gap: state.history_gap.clone(),
             prepared_transaction_count: 0,
             first_delta_height: find_first_delta(&reader)?.unwrap_or(confirmed_height + 1),
             next_snapshot_index,
@@ -206,6 +208,7 @@ fn read_node_state(reader: &Reader, confirmed: Arc<AppliedBlock>) -> Result<Reco
         backfill_heights: reader
             .get_value(live, Prefix::BackfillHeights.to_key())?
             .unwrap_or_default(),
+        history_gap: reader.get_history_gap()?,
         last_signed_slot: signed.iter().map(|(slot, _)| *slot).max(),
     })
 }

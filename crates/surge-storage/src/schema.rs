@@ -109,6 +109,8 @@ pub enum Prefix {
     PeerAddresses = 16,
     /// `live`: the heights whose blocks may lack bundles.
     BackfillHeights = 17,
+    /// `chain`: the skipped blocks whose transactions are not indexed.
+    HistoryGap = 18,
 }
 
 impl Prefix {

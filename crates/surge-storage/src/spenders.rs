@@ -7,9 +7,9 @@
 use fjall::OwnedWriteBatch;
 use minicbor::bytes::ByteArray;
 use minicbor::{Decode, Encode};
-use surge_consensus::{AppliedBlock, Height};
+use surge_consensus::Height;
 use surge_crypto::codec;
-use surge_ledger::TransactionId;
+use surge_ledger::{OutputReference, TransactionId};
 use surge_protocol::TransactionLocation;
 
 use crate::Reader;
@@ -40,19 +40,21 @@ fn get_key(shard: u8, height: Height) -> Vec<u8> {
     [&[shard][..], &height.to_be_bytes()].concat()
 }
 
-/// Adds every input of `block` to the index.
-pub fn index_spends(batch: &mut OwnedWriteBatch, tables: &Tables, block: &AppliedBlock) {
-    let (mut shards, mut offset) = ([const { Vec::new() }; 256], 0);
-    for diff in block.diffs() {
-        for (reference, index) in diff.iter_spenders() {
-            let (shard, id_suffix) = split_id(&reference.transaction_id);
-            shards[usize::from(shard)].push(Spend {
-                id_suffix,
-                output_index: reference.index,
-                transaction_index: (offset + index) as u32,
-            });
-        }
-        offset += diff.transaction_ids().len();
+/// Adds every input of the block at `height`, each with the index of its spender in that block.
+pub fn index_spends<'a>(
+    batch: &mut OwnedWriteBatch,
+    tables: &Tables,
+    height: Height,
+    spends: impl Iterator<Item = (&'a OutputReference, usize)>,
+) {
+    let mut shards = [const { Vec::new() }; 256];
+    for (reference, index) in spends {
+        let (shard, id_suffix) = split_id(&reference.transaction_id);
+        shards[usize::from(shard)].push(Spend {
+            id_suffix,
+            output_index: reference.index,
+            transaction_index: index as u32,
+        });
     }
     for (shard, spends) in (0..=u8::MAX)
         .zip(shards)
@@ -60,7 +62,7 @@ pub fn index_spends(batch: &mut OwnedWriteBatch, tables: &Tables, block: &Applie
     {
         batch.insert(
             &tables.spenders,
-            get_key(shard, block.height),
+            get_key(shard, height),
             codec::encode(&spends),
         );
     }

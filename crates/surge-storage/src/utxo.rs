@@ -14,11 +14,11 @@ use surge_consensus::{AppliedBlock, Height};
 use surge_crypto::codec;
 use surge_ledger::{Output, OutputReference};
 
-use crate::directory::replace_file;
+use crate::directory::{replace_file, sync_parent};
 use crate::error::Result;
 use crate::frame::{read_frame, write_frame};
 use crate::reader::{Reader, require};
-use crate::schema::Prefix;
+use crate::schema::{Prefix, Tables};
 
 /// A snapshot is due when the deltas exceed both its size and this total.
 const MIN_DELTA_BYTES: u64 = 16 << 20;
@@ -28,6 +28,17 @@ type Entries = Vec<(OutputReference, Output)>;
 
 pub fn get_snapshot_path(store_path: &Path) -> PathBuf {
     store_path.join("utxo")
+}
+
+/// Returns where the set after a skip waits until the batch that confirms it is durable.
+fn get_replacement_path(snapshot_path: &Path) -> PathBuf {
+    snapshot_path.with_file_name("next-utxo")
+}
+
+fn install_replacement(tables: &Tables, snapshot_path: &Path) -> Result<()> {
+    tables.engine.persist(fjall::PersistMode::SyncData)?;
+    std::fs::rename(get_replacement_path(snapshot_path), snapshot_path)?;
+    Ok(sync_parent(snapshot_path)?)
 }
 
 /// Encodes the references that `block` spends and the outputs that it creates.
@@ -44,6 +55,7 @@ pub struct Snapshotter {
     height: Height,
     snapshot_bytes: u64,
     delta_bytes: u64,
+    has_replacement: bool,
     task: Option<JoinHandle<Result<(Height, u64)>>>,
 }
 
@@ -55,6 +67,13 @@ impl Snapshotter {
         confirmed_height: Height,
     ) -> Result<(Self, Entries)> {
         let path = get_snapshot_path(store_path);
+        let replacement_path = get_replacement_path(&path);
+        if replacement_path.try_exists()? {
+            match read_frame::<Height>(&mut File::open(&replacement_path)?)? == confirmed_height {
+                true => install_replacement(&reader.tables, &path)?,
+                false => std::fs::remove_file(replacement_path)?,
+            }
+        }
         let metadata = require(
             path.try_exists()?.then(|| path.metadata()),
             "the UTxO snapshot",
@@ -66,6 +85,7 @@ impl Snapshotter {
             height,
             snapshot_bytes: metadata.len(),
             delta_bytes: 0,
+            has_replacement: false,
             task: None,
         };
         require(
@@ -94,6 +114,7 @@ impl Snapshotter {
         while let Some(entries) = read_frame(&mut file)? {
             add_unspent(&mut spent, entries);
         }
+        outputs.sort_unstable_by_key(|(reference, _)| *reference);
         Ok((this, outputs))
     }
 
@@ -127,6 +148,24 @@ impl Snapshotter {
             write_snapshot(&path, block)?;
             Ok((height, path.metadata()?.len()))
         }));
+    }
+
+    /// Writes the set after `block`, to which no deltas lead.
+    pub fn prepare_replacement(&mut self, block: Arc<AppliedBlock>) -> Result<()> {
+        self.join_task();
+        let path = get_replacement_path(&self.path);
+        (self.height, self.delta_bytes, self.has_replacement) = (block.height, 0, true);
+        write_snapshot(&path, block)?;
+        self.snapshot_bytes = path.metadata()?.len();
+        Ok(())
+    }
+
+    /// Makes a prepared replacement the snapshot. Call it once the batch is committed.
+    pub fn commit_replacement(&mut self, tables: &Tables) -> Result<()> {
+        match std::mem::take(&mut self.has_replacement) {
+            true => install_replacement(tables, &self.path),
+            false => Ok(()),
+        }
     }
 
     /// Waits for the running snapshot, if there is one.

@@ -1,8 +1,10 @@
 //! Turns records into atomic batches.
 
+mod skipping;
+
 use std::collections::{HashMap, HashSet};
+use std::mem;
 use std::sync::Arc;
-use std::{mem, ops::Range};
 
 use fjall::{OwnedWriteBatch, PersistMode};
 use minicbor::bytes::ByteSlice;
@@ -10,17 +12,15 @@ use surge_consensus::{AppliedBlock, Height};
 use surge_crypto::codec;
 use surge_ledger::{Slot, TransactionId};
 use surge_protocol::{
-    Admission, AdmissionStatus, NO_EXPIRY_SLOT, Object, ObjectKey, Record, TransactionLocation,
+    Admission, AdmissionStatus, HistoryGap, NO_EXPIRY_SLOT, Object, ObjectKey, Record,
 };
 
 use crate::committed_ebs::CommittedEbFiles;
 use crate::error::{Result, StorageError};
+use crate::indexing::{index_block, index_transactions, iter_ids};
 use crate::reader::{CorruptionFlag, Reader};
 use crate::replica::{LocalChange, Replica};
-use crate::schema::{
-    BlockRecord, Prefix, Tables, flush_if_full, get_header_key, get_marker_key, get_signed_key,
-};
-use crate::spenders::index_spends;
+use crate::schema::{Prefix, Tables, flush_if_full, get_header_key, get_signed_key};
 use crate::utxo::{Snapshotter, encode_delta};
 
 /// The only mutator of the store. After any error, drop it and recover another from the disk.
@@ -30,6 +30,7 @@ pub struct Writer {
     pub snapshotter: Snapshotter,
     pub committed_ebs: CommittedEbFiles,
     pub confirmed_height: Height,
+    pub history_gap: HistoryGap,
     /// The transactions of the next block that [`Record::PrepareConfirm`] has indexed.
     pub prepared_transaction_count: usize,
     /// The smallest height whose UTxO delta may be stored.
@@ -72,6 +73,7 @@ impl Writer {
             builder.insert_live(Prefix::LocalSequence.to_key().into(), sequence);
         }
         builder.batch.commit()?;
+        self.snapshotter.commit_replacement(&self.tables)?;
         self.tables.all().into_iter().try_for_each(flush_if_full)
     }
 
@@ -84,57 +86,6 @@ impl Writer {
         })?;
         self.local_changes.clear();
         Ok(())
-    }
-}
-
-/// Stores the locations of the transactions of `block` that have these `indexes`.
-fn index_transactions(
-    batch: &mut OwnedWriteBatch,
-    tables: &Tables,
-    block: &AppliedBlock,
-    indexes: Range<usize>,
-) {
-    let ids = block.diffs().flat_map(|diff| diff.transaction_ids());
-    let mut locations: Vec<_> = ids.zip(0..).take(indexes.end).skip(indexes.start).collect();
-    // Sorted keys share their search paths in the write buffer, which avoids most cache misses.
-    locations.sort_unstable();
-    for (id, index) in locations {
-        let location = TransactionLocation {
-            height: block.height,
-            index,
-        };
-        batch.insert(&tables.transactions, id.as_ref(), codec::encode(&location));
-    }
-}
-
-/// Adds `block` and its spends to the indexes, and advances the markers.
-pub fn index_block(batch: &mut OwnedWriteBatch, tables: &Tables, block: &AppliedBlock) {
-    let height = block.height;
-    let ids: Vec<_> = block
-        .diffs()
-        .flat_map(|diff| diff.transaction_ids())
-        .collect();
-    batch.insert(
-        &tables.chain,
-        Prefix::Block.join_number(height),
-        codec::encode(&BlockRecord::from(block)),
-    );
-    batch.insert(
-        &tables.chain,
-        Prefix::BlockHeight.join(block.hash),
-        codec::encode(&height),
-    );
-    batch.insert(
-        &tables.objects,
-        Prefix::TransactionIds.join_number(height),
-        codec::encode(&ids),
-    );
-    index_spends(batch, tables, block);
-    for keyspace in tables.all() {
-        batch.insert(keyspace, get_marker_key(height), []);
-        if let Some(parent_height) = height.checked_sub(1) {
-            batch.remove(keyspace, get_marker_key(parent_height));
-        }
     }
 }
 
@@ -187,10 +138,18 @@ impl<'a> BatchBuilder<'a> {
                         &mut self.writer.prepared_transaction_count,
                         *transaction_count,
                     );
-                    index_transactions(&mut self.batch, tables, block, start..*transaction_count);
+                    index_transactions(
+                        &mut self.batch,
+                        tables,
+                        block.height,
+                        iter_ids(block),
+                        start..*transaction_count,
+                    );
                 }
             }
             Record::Confirm(block) => self.confirm_block(block)?,
+            Record::Skip(skip) => self.skip_blocks(skip)?,
+            Record::IndexSkipped(data) => self.index_skipped_block(data)?,
             Record::Admission(admission) => self.add_admission(admission)?,
             Record::Header(header) if header.height <= self.writer.confirmed_height => {}
             Record::Header(header) => {
@@ -288,14 +247,17 @@ impl<'a> BatchBuilder<'a> {
         }
     }
 
+    /// Returns false for a height that is confirmed already, because a write may be repeated.
+    fn is_next_height(&self, actual: Height) -> Result<bool> {
+        match self.writer.confirmed_height + 1 {
+            expected if actual > expected => Err(StorageError::HeightGap { actual, expected }),
+            expected => Ok(actual == expected),
+        }
+    }
+
     fn confirm_block(&mut self, block: &'a AppliedBlock) -> Result<()> {
-        let (actual, expected) = (block.height, self.writer.confirmed_height + 1);
-        if actual != expected {
-            return if actual < expected {
-                Ok(())
-            } else {
-                Err(StorageError::HeightGap { actual, expected })
-            };
+        if !self.is_next_height(block.height)? {
+            return Ok(());
         }
         self.writer.confirmed_height = block.height;
         self.confirmed_blocks.push(block);
@@ -303,24 +265,23 @@ impl<'a> BatchBuilder<'a> {
         index_transactions(
             &mut self.batch,
             &self.reader.tables,
-            block,
+            block.height,
+            iter_ids(block),
             start..usize::MAX,
         );
         index_block(&mut self.batch, &self.reader.tables, block);
         self.store_state(block);
         self.end_leases(block);
-        for (_, key) in self
-            .writer
-            .headers
-            .extract_if(.., |(height, _)| *height <= block.height)
-        {
+        self.remove_headers(block.height);
+        iter_ids(block).for_each(|id| self.close_admission(id));
+        Ok(())
+    }
+
+    fn remove_headers(&mut self, confirmed_height: Height) {
+        let headers = &mut self.writer.headers;
+        for (_, key) in headers.extract_if(.., |(height, _)| *height <= confirmed_height) {
             self.batch.remove(&self.reader.tables.unconfirmed, key);
         }
-        block
-            .diffs()
-            .flat_map(|diff| diff.transaction_ids())
-            .for_each(|id| self.close_admission(id));
-        Ok(())
     }
 
     fn store_state(&mut self, block: &AppliedBlock) {

@@ -145,8 +145,12 @@ pub enum ReportedStatus {
     Pending,
     Included(Position),
     Confirmed(Position),
-    Expired { is_final: bool },
+    Expired {
+        is_final: bool,
+    },
     Unknown,
+    /// Counts as no answer, like a 503, and is never recorded.
+    Unavailable,
 }
 
 impl From<&TransactionStatus> for ReportedStatus {
@@ -161,6 +165,7 @@ impl From<&TransactionStatus> for ReportedStatus {
             TransactionStatus::Confirmed(inclusion) => Self::Confirmed(get_position(inclusion)),
             &TransactionStatus::Expired { is_final, .. } => Self::Expired { is_final },
             TransactionStatus::Unknown => Self::Unknown,
+            TransactionStatus::Unavailable => Self::Unavailable,
         }
     }
 }

@@ -202,7 +202,11 @@ fn apply_transactions(
 }
 
 /// Appends `newest` and drops each anchor whose successor is older than the commit window.
-fn extend_anchors(config: &ChainConfig, anchors: &[Anchor], newest: Anchor) -> Vec<Anchor> {
+pub(super) fn extend_anchors(
+    config: &ChainConfig,
+    anchors: &[Anchor],
+    newest: Anchor,
+) -> Vec<Anchor> {
     let max_age_slots = config.count_slots(config.lane.max_commit_age_ms);
     let window_start = newest.header.slot.saturating_sub(max_age_slots);
     let old_count = anchors.partition_point(|anchor| anchor.header.slot < window_start);

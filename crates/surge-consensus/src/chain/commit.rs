@@ -30,13 +30,7 @@ pub fn verify_commits(
     slot: Slot,
     commits: &[EbCommit],
 ) -> Result<Vec<VerifiedCommit>, BlockError> {
-    let mut sequence = CommitSequence::new(config, parent, slot);
-    let results = commits.iter().enumerate().map(|(index, commit)| {
-        sequence
-            .verify_commit(commit)
-            .map_err(|error| BlockError::Commit { index, error })
-    });
-    results.collect()
+    CommitSequence::new(config, parent, slot).verify_commits(commits)
 }
 
 /// Returns how many leading `announcements` a child of `parent` at `slot` may commit, given that
@@ -55,24 +49,35 @@ pub fn count_committable<'a>(
 }
 
 /// The commits of one block that have been checked so far.
-struct CommitSequence<'a> {
-    config: &'a ChainConfig,
-    parent: &'a AppliedBlock,
-    slot: Slot,
-    last_id: Option<AnnouncementId>,
-    referenced_bytes: u64,
+pub(super) struct CommitSequence<'a> {
+    pub config: &'a ChainConfig,
+    /// Ends with the block's parent.
+    pub anchors: &'a [Anchor],
+    pub slot: Slot,
+    pub last_id: Option<AnnouncementId>,
+    pub referenced_bytes: u64,
 }
 
 impl<'a> CommitSequence<'a> {
     fn new(config: &'a ChainConfig, parent: &'a AppliedBlock, slot: Slot) -> Self {
-        let last_id = parent.last_committed_eb.map(|eb| eb.id);
         Self {
             config,
-            parent,
+            anchors: parent.anchors(),
             slot,
-            last_id,
+            last_id: parent.last_committed_eb.map(|eb| eb.id),
             referenced_bytes: 0,
         }
+    }
+
+    pub fn verify_commits(
+        &mut self,
+        commits: &[EbCommit],
+    ) -> Result<Vec<VerifiedCommit>, BlockError> {
+        let results = commits.iter().enumerate().map(|(index, commit)| {
+            self.verify_commit(commit)
+                .map_err(|error| BlockError::Commit { index, error })
+        });
+        results.collect()
     }
 
     fn verify_commit(&mut self, commit: &EbCommit) -> Result<VerifiedCommit, CommitError> {
@@ -100,10 +105,8 @@ impl<'a> CommitSequence<'a> {
         let (actual, expected) = (announcement.parent, self.last_id);
         ensure!(actual == expected, CommitError::Parent { actual, expected });
         let hash = announcement.anchor;
-        let anchor = self
-            .parent
-            .get_anchor(&hash)
-            .ok_or(CommitError::UnknownAnchor(hash))?;
+        let anchor =
+            super::find_anchor(self.anchors, &hash).ok_or(CommitError::UnknownAnchor(hash))?;
         // A certificate for index 0 signs the header's hash, not this copy of the announcement.
         ensure!(
             announcement.index > 0 || anchor.header.announcement().as_ref() == Some(announcement),
@@ -132,7 +135,10 @@ impl<'a> CommitSequence<'a> {
         anchor: &Anchor,
     ) -> Result<(), CommitError> {
         ensure!(
-            announcement.anchor == self.parent.hash && announcement.index == 0,
+            self.anchors
+                .last()
+                .is_some_and(|parent| parent.header.hash() == announcement.anchor)
+                && announcement.index == 0,
             CommitError::NotDirectSuccessor
         );
         let (epoch, anchor_epoch) = (self.config.get_epoch(self.slot), anchor.context.epoch);

@@ -1,11 +1,12 @@
 //! The state of a chain after each ranking block, and the transition from one to the next.
 //!
-//! [`apply_block`] is the only way to extend a chain, so every path that adopts a block verifies
-//! its certificates.
+//! [`apply_block`] extends a chain, and [`verify_skipped_blocks`] checks the blocks that lead to a
+//! snapshot. Both verify every certificate.
 
 mod apply;
 mod commit;
 mod error;
+mod skipped;
 mod summary;
 
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use surge_ledger::{Coin, LedgerDiff, LedgerState, Slot};
 pub use self::apply::{EbInput, apply_block};
 pub use self::commit::{VerifiedCommit, count_committable, verify_commits};
 pub use self::error::{BlockError, CommitError};
+pub use self::skipped::{SkippedBlock, verify_skipped_blocks};
 pub use self::summary::{BlockSummary, ChainSummary, RestoreError};
 use crate::{
     Announcement, AnnouncementId, BlockBody, BlockHash, ChainConfig, Committee, EpochContext,
@@ -148,8 +150,10 @@ impl AppliedBlock {
 
     /// Looks up one of [`AppliedBlock::anchors`].
     pub fn get_anchor(&self, hash: &BlockHash) -> Option<&Anchor> {
-        self.anchors
-            .iter()
-            .rfind(|anchor| anchor.header.hash() == *hash)
+        find_anchor(&self.anchors, hash)
     }
+}
+
+fn find_anchor<'a>(anchors: &'a [Anchor], hash: &BlockHash) -> Option<&'a Anchor> {
+    anchors.iter().rfind(|anchor| anchor.header.hash() == *hash)
 }

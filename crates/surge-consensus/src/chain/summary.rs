@@ -102,17 +102,15 @@ struct ValidatorSets(BTreeMap<u64, ValidatorSet>);
 
 impl ValidatorSets {
     fn new(config: &ChainConfig, ChainSummary { block, snapshots }: &ChainSummary) -> Self {
-        let sets = block
-            .snapshot_indexes
-            .iter()
-            .zip(&block.parameters)
-            .filter_map(|(index, parameters)| {
-                let pools = snapshots.get(index)?.to_vec();
-                Some((
-                    *index,
-                    ValidatorSet::new(config, pools, Arc::new(parameters.clone())),
-                ))
-            });
+        // A repeated index must not multiply the work for an untrusted summary.
+        let parameters = BTreeMap::from_iter(block.snapshot_indexes.iter().zip(&block.parameters));
+        let sets = parameters.into_iter().filter_map(|(index, parameters)| {
+            let pools = snapshots.get(index)?.to_vec();
+            Some((
+                *index,
+                ValidatorSet::new(config, pools, Arc::new(parameters.clone())),
+            ))
+        });
         Self(sets.collect())
     }
 

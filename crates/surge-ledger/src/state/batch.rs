@@ -85,12 +85,8 @@ impl LedgerBatch {
     }
 
     /// Hashes the net change and returns the new state with its diff.
-    pub fn finish(mut self) -> (LedgerState, Arc<LedgerDiff>) {
-        self.diff.seal();
-        self.diff.base_hash =
-            (self.context.lane == Lane::Endorser).then(|| (*self.state.utxo_hash).clone());
-        let diff = Arc::new(self.diff);
-        (self.state.commit_diff(&diff), diff)
+    pub fn finish(self) -> (LedgerState, Arc<LedgerDiff>) {
+        self.state.finish_diff(self.diff, self.context.lane)
     }
 
     /// Checks every rule. Returns the spent outputs, and the new stake state if it changes.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::utxo::UtxoView;
-use super::{LedgerDiff, LedgerState};
+use super::{Lane, LedgerDiff, LedgerState};
 use crate::write_set::{IdIndex, TransactionWrites, decode_segment};
 use crate::{OutputReference, WriteSetError, WriteSetSegment};
 
@@ -23,10 +23,7 @@ impl LedgerState {
         for segments in segments.chunks(SEGMENTS_PER_PASS) {
             push_segments(&view, &mut diff, segments)?;
         }
-        diff.seal();
-        diff.base_hash = Some((*self.utxo_hash).clone());
-        let diff = Arc::new(diff);
-        Ok((self.commit_diff(&diff), diff))
+        Ok(self.finish_diff(diff, Lane::Endorser))
     }
 }
 

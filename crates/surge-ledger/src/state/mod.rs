@@ -2,6 +2,7 @@
 
 mod batch;
 mod certified;
+mod chunk;
 mod diff;
 mod filter;
 mod indexed_set;
@@ -14,6 +15,7 @@ use std::fmt;
 use std::sync::Arc;
 
 pub use batch::{BatchContext, Lane, LedgerBatch};
+pub use chunk::OutputChunk;
 use diff::OutputTotals;
 pub use diff::{LedgerDiff, TransactionIdSet};
 pub use indexed_set::IndexedSet;
@@ -64,16 +66,25 @@ impl LedgerState {
     }
 
     fn from_outputs(outputs: impl IntoIterator<Item = (OutputReference, Output)>) -> Self {
+        let mut outputs = Vec::from_iter(outputs);
+        outputs.sort_by_key(|(reference, _)| *reference);
+        Self::from_sorted_outputs(outputs)
+    }
+
+    /// Any other order has the same result, but copies the whole map in each step.
+    fn from_sorted_outputs(outputs: impl IntoIterator<Item = (OutputReference, Output)>) -> Self {
         let mut flat = FlatUtxo::default();
         let mut totals = OutputTotals::default();
-        let mut outputs = Vec::from_iter(outputs);
-        for (reference, output) in &outputs {
-            totals.insert(reference, output);
-        }
-        outputs.sort_by_key(|(reference, _)| *reference);
-        for step in outputs.chunks(UPDATES_PER_STEP) {
-            let updates = step.iter().map(|(key, output)| (*key, Some(output.into())));
-            flat.outputs.apply_updates(&Vec::from_iter(updates));
+        let mut outputs = outputs.into_iter().peekable();
+        while outputs.peek().is_some() {
+            let step = Vec::from_iter(outputs.by_ref().take(UPDATES_PER_STEP));
+            let mut updates = Vec::new();
+            for (reference, output) in &step {
+                totals.insert(reference, output);
+                updates.push((*reference, Some(output.into())));
+            }
+            output_map::sort_updates(&mut updates);
+            flat.outputs.apply_updates(&updates);
         }
         flat.add_stake(&totals);
         Self {
@@ -158,6 +169,14 @@ impl LedgerState {
         };
         Arc::make_mut(&mut state.utxo_hash).add(&diff.totals.hash);
         state
+    }
+
+    /// Seals a `diff` that was built on this state, and returns the state after it.
+    fn finish_diff(&self, mut diff: LedgerDiff, lane: Lane) -> (Self, Arc<LedgerDiff>) {
+        diff.seal();
+        diff.base_hash = (lane == Lane::Endorser).then(|| (*self.utxo_hash).clone());
+        let diff = Arc::new(diff);
+        (self.commit_diff(&diff), diff)
     }
 
     fn commit_diff(&self, diff: &Arc<LedgerDiff>) -> Self {

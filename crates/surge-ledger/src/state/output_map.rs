@@ -45,6 +45,18 @@ impl OutputMap {
         Some(page.outputs.get(index))
     }
 
+    /// Iterates in ascending order over the entries that are not below `start`.
+    pub fn iter_from(
+        &self,
+        start: OutputReference,
+    ) -> impl Iterator<Item = (OutputReference, EncodedOutput<'_>)> {
+        self.pages.range(start..).flat_map(move |(_, page)| {
+            let first_index = page.references.partition_point(|other| *other < start);
+            (first_index..page.references.len())
+                .map(|index| (page.references[index], page.outputs.get(index)))
+        })
+    }
+
     /// Returns the least reference that is not below `start`.
     pub fn find_next(&self, start: &OutputReference) -> Option<OutputReference> {
         let (_, page) = self.pages.get_next(start)?;

@@ -35,7 +35,8 @@ impl LedgerState {
         }
     }
 
-    /// Rebuilds a state from its summary and its unspent outputs, and checks its hash.
+    /// Rebuilds a state from its summary and its unspent outputs, and checks its hash. It is slow
+    /// unless `outputs` is in ascending order of reference.
     pub fn restore(
         summary: LedgerSummary,
         outputs: impl Iterator<Item = (OutputReference, Output)>,
@@ -49,7 +50,7 @@ impl LedgerState {
         let state = Self {
             fees: summary.fees,
             stake: Arc::new(summary.stake),
-            ..Self::from_outputs(outputs)
+            ..Self::from_sorted_outputs(outputs)
         };
         match state.state_hash() {
             actual if actual == summary.state_hash => Ok(state),

@@ -46,6 +46,8 @@ struct AddressEntries {
 
 #[derive(Default)]
 pub struct AddressIndex {
+    /// Whether outputs of skipped blocks may have the position of genesis, for lack of their own.
+    pub has_provisional_positions: bool,
     view: Option<Arc<ChainView>>,
     by_credential: HashMap<Credential, Vec<AddressEntries>>,
 }

@@ -8,7 +8,9 @@ use surge_consensus::{
     AppliedBlock, BlockBody, BlockHash, Bundle, BundleHash, EbHash, Height, Manifest, ManifestEntry,
 };
 use surge_ledger::{Output, TransactionId, VerifiedTransaction, verify_transaction};
-use surge_protocol::{AdmissionStatus, ChainView, Expiry, Object, ObjectKey, TransactionLocation};
+use surge_protocol::{
+    AdmissionStatus, ChainView, Expiry, HistoryGap, Object, ObjectKey, TransactionLocation,
+};
 use surge_storage::{BlockRecord, Reader};
 
 use super::ApiState;
@@ -91,16 +93,19 @@ pub struct Chain<'a> {
     /// Taken after `view`, so it has every block up to `view.confirmed`. Any later block that it
     /// has counts as absent, because its confirmation may not be durable.
     pub store: Reader,
+    pub gap: HistoryGap,
     /// The hashes of the confirmed blocks read so far. A batch of statuses names few blocks.
     block_hashes: RefCell<BTreeMap<Height, BlockHash>>,
 }
 
 impl<'a> Chain<'a> {
     pub fn new(state: &'a ApiState, view: Arc<ChainView>) -> ApiResult<Self> {
+        let store = state.database.read()?;
         Ok(Self {
             state,
             view,
-            store: state.database.read()?,
+            gap: store.get_history_gap()?,
+            store,
             block_hashes: RefCell::default(),
         })
     }
@@ -150,11 +155,18 @@ impl<'a> Chain<'a> {
                     .filter(|height| *height <= self.view.confirmed.height),
             },
         };
-        self.get_block(
-            height.ok_or_else(|| {
-                ApiError::not_found(format!("block {selector} is not on the chain"))
-            })?,
-        )
+        let height = height
+            .ok_or_else(|| ApiError::not_found(format!("block {selector} is not on the chain")))?;
+        match self.gap.contains(height) {
+            true => Err(report_missing_data(height)),
+            false => self.get_block(height),
+        }
+    }
+
+    /// Fails with 503 while the absence of a transaction or a spend from the index proves nothing.
+    pub fn require_complete_index(&self) -> ApiResult<()> {
+        let height = self.gap.first_height();
+        height.map_or(Ok(()), |height| Err(report_missing_data(height)))
     }
 
     /// Returns the ids of the transactions that the existing block at `height` applies, in ledger order.
@@ -196,20 +208,18 @@ impl<'a> Chain<'a> {
 
     pub fn get_transaction_status(&self, id: &TransactionId) -> ApiResult<TransactionStatus> {
         let Some(TransactionLocation { height, index }) = self.locate_transaction(id)? else {
-            return Ok(
-                match self
-                    .store
-                    .get_admission(id)?
-                    .map(|admission| admission.status)
-                {
-                    Some(AdmissionStatus::Pending) => TransactionStatus::Pending,
-                    Some(AdmissionStatus::Expired(Expiry { reason, is_final })) => {
-                        let is_final = is_final && self.state.database.is_expiry_durable(id);
-                        TransactionStatus::Expired { reason, is_final }
-                    }
-                    None => TransactionStatus::Unknown,
-                },
-            );
+            let admission = self.store.get_admission(id)?;
+            if self.gap.may_include(admission.as_ref()) {
+                return Ok(TransactionStatus::Unavailable);
+            }
+            return Ok(match admission.map(|admission| admission.status) {
+                Some(AdmissionStatus::Pending) => TransactionStatus::Pending,
+                Some(AdmissionStatus::Expired(Expiry { reason, is_final })) => {
+                    let is_final = is_final && self.state.database.is_expiry_durable(id);
+                    TransactionStatus::Expired { reason, is_final }
+                }
+                None => TransactionStatus::Unknown,
+            });
         };
         let depth = self.view.tip().height - height;
         let create_inclusion = |block_hash| Inclusion {
@@ -229,9 +239,12 @@ impl<'a> Chain<'a> {
         &self,
         id: &TransactionId,
     ) -> ApiResult<(Arc<VerifiedTransaction>, BlockRecord, u32)> {
-        let location = self.locate_transaction(id)?;
-        let location = location
-            .ok_or_else(|| ApiError::not_found(format!("transaction {id} is not on the chain")))?;
+        let Some(location) = self.locate_transaction(id)? else {
+            self.require_complete_index()?;
+            return Err(ApiError::not_found(format!(
+                "transaction {id} is not on the chain"
+            )));
+        };
         let record = self.get_block(location.height)?;
         let bytes = self.get_transaction_bytes(&record, location.index as usize)?;
         let transaction = bytes.and_then(|bytes| verify_transaction(&bytes).ok());
@@ -273,6 +286,9 @@ impl<'a> Chain<'a> {
             .locate_transaction(&id)?
             .map_or(0, |location| location.height);
         let confirmed = self.store.find_spenders(&id, height, confirmed_count)?;
+        if confirmed.len() < confirmed_count {
+            self.require_complete_index()?;
+        }
         for block_spends in confirmed.chunk_by(|left, right| left.1.height == right.1.height) {
             let ids = self.get_transaction_ids(block_spends[0].1.height)?;
             for (output_index, location) in block_spends {

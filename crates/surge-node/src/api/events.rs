@@ -97,7 +97,8 @@ impl Cursor {
         let event = BlockEvent {
             point: BlockPoint::from(&record),
             parent_hash: self.hash,
-            transaction_count: record.block.transaction_count,
+            transaction_count: (!chain.gap.contains(record.height()))
+                .then_some(record.block.transaction_count),
             adopted_at_ms: adoption.map(|adoption| adoption.adopted_at_ms),
         };
         (self.height, self.hash) = (event.point.height, event.point.hash);

@@ -178,8 +178,11 @@ fn read_index<'a>(
     loop {
         let mut index = state.address_index.lock();
         let view = state.get_synced_view()?;
-        index.follow_chain(&view.chain);
         let chain = Chain::new(state, view.chain)?;
+        if index.has_provisional_positions && chain.gap.is_empty() {
+            *index = AddressIndex::default();
+        }
+        index.follow_chain(&chain.view);
         let unknown_ids = match index.get_entries(owner) {
             Ok(entries) => return Ok((chain, view.branch, select(&entries))),
             Err(ids) => ids,
@@ -197,7 +200,9 @@ fn read_index<'a>(
             .into_iter()
             .map(find_position)
             .collect::<ApiResult<_>>()?;
-        state.address_index.lock().set_positions(owner, &positions);
+        let mut index = state.address_index.lock();
+        index.has_provisional_positions |= !chain.gap.is_empty();
+        index.set_positions(owner, &positions);
     }
 }
 

@@ -154,7 +154,9 @@ impl PendingTransactions {
 
 /// Returns whether the status of `id` is `pending`. A confirmed transaction has no admission.
 pub fn is_pending(chain: &Chain, id: &TransactionId) -> ApiResult<bool> {
-    let is_open = |admission: Admission| admission.status == AdmissionStatus::Pending;
+    let is_open = |admission: Admission| {
+        admission.status == AdmissionStatus::Pending && !chain.gap.may_include(Some(&admission))
+    };
     Ok(chain.view.find_transaction(id).is_none()
         && chain.store.get_admission(id)?.is_some_and(is_open))
 }

@@ -137,6 +137,9 @@ pub enum TransactionStatus {
     },
     /// Neither on the chain nor admitted by this node. The single lookup answers 404 instead.
     Unknown,
+    /// The transaction may be in a block that this node has not fetched yet. The single lookup
+    /// answers 503 instead.
+    Unavailable,
 }
 
 /// The status of the transaction `id`.
@@ -205,9 +208,10 @@ pub struct BlockEvent {
     pub point: BlockPoint,
     #[schema(value_type = String)]
     pub parent_hash: BlockHash,
-    pub transaction_count: u64,
-    /// Unix time of adoption. Null for a block that was confirmed before the node started, or
-    /// that is more than 4,096 blocks old.
+    /// Null for a block that the node skipped and has not fetched yet.
+    pub transaction_count: Option<u64>,
+    /// Unix time of adoption. Null for a block that the node skipped or had confirmed before it
+    /// started, or that is more than 4,096 blocks old.
     pub adopted_at_ms: Option<u64>,
 }
 

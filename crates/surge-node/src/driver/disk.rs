@@ -94,10 +94,12 @@ impl<'a> DiskWriter<'a> {
     }
 
     fn write_records(&mut self, request: WriteRequest) -> Result<(), StorageError> {
-        let is_confirmation = request
-            .records
-            .iter()
-            .any(|record| matches!(record, Record::Confirm(_)));
+        let is_confirmation = request.records.iter().any(|record| {
+            matches!(
+                record,
+                Record::Confirm(_) | Record::Skip(_) | Record::IndexSkipped(_)
+            )
+        });
         if is_confirmation {
             // Indexing a block is slow, and an earlier urgent write must not wait for it.
             self.sync_if_due()?;

@@ -38,6 +38,7 @@ pub fn build_settings(
         target_peer_count: config.target_peer_count,
         public_address,
         bootstrap_addresses,
+        snapshot_threshold: std::time::Duration::from_secs(config.snapshot_threshold_s),
         random_seed: rand::random(),
     })
 }

@@ -4,6 +4,7 @@ mod access;
 mod events;
 mod outputs;
 mod queries;
+mod skipping;
 mod submission;
 
 use std::sync::Arc;

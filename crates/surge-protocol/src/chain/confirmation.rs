@@ -2,9 +2,9 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use surge_consensus::{AppliedBlock, Checkpoint};
+use surge_consensus::{AppliedBlock, Checkpoint, Height};
 
-use crate::{ChainView, Effects, Job, JobClass, Record, WriteTicket, cost};
+use crate::{ChainView, Effects, Job, JobClass, Record, Skip, WriteTicket, cost};
 
 /// The confirmation of consecutive blocks, while its writes are in progress.
 #[derive(Debug)]
@@ -19,18 +19,25 @@ pub(super) struct Confirmation {
 }
 
 impl Confirmation {
-    /// Issues the first write. Returns `None` if `view` has no block to confirm.
-    pub fn start(
-        effects: &mut Effects,
-        view: &ChainView,
-        finalized: Checkpoint,
-        confirmation_depth: u64,
-    ) -> Option<Self> {
-        if view.get_block(finalized.height)?.hash != finalized.block {
-            return None;
+    /// Returns the height up to which `finalized` confirms the blocks of `view`.
+    pub fn find_height(view: &ChainView, finalized: Checkpoint, depth: u64) -> Option<Height> {
+        let deep_height = view.tip().height.saturating_sub(depth);
+        (view.get_block(finalized.height)?.hash == finalized.block)
+            .then_some(finalized.height.min(deep_height))
+    }
+
+    /// Issues the only write of `skip`.
+    pub fn start_skip(effects: &mut Effects, skip: Arc<Skip>) -> Self {
+        Self {
+            newest_block: skip.target.clone(),
+            transaction_count: 0,
+            ticket: effects.write_urgently(vec![Record::Skip(skip)]),
+            remaining_steps: VecDeque::new(),
         }
-        let deep_height = view.tip().height.saturating_sub(confirmation_depth);
-        let height = finalized.height.min(deep_height);
+    }
+
+    /// Issues the first write. Returns `None` if `view` has no unconfirmed block up to `height`.
+    pub fn start(effects: &mut Effects, view: &ChainView, height: Height) -> Option<Self> {
         let blocks = view
             .unconfirmed
             .iter()

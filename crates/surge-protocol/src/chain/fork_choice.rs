@@ -32,7 +32,13 @@ impl Chain {
             .unwrap_or(self.tree.root().hash);
 
         let old_tip = self.view.tip().hash;
-        let view = self.tree.select_chain(&self.config, self.base, old_tip);
+        // A snapshot must extend the confirmed block, so a node that skips first leaves every fork
+        // that finality has ruled out. What remains is final, and deep on the voters' chain.
+        let final_prefix = (self.skipping.has_attempt() && self.tree.contains(&finalized.block))
+            .then(|| self.tree.create_view(finalized.block));
+        let final_height = final_prefix.as_ref().map(|view| view.tip().height);
+        let view = final_prefix
+            .unwrap_or_else(|| self.tree.select_chain(&self.config, self.base, old_tip));
         let has_new_tip = view.tip().hash != old_tip;
         if has_new_tip || view.confirmed.hash != self.view.confirmed.hash {
             let undone_count = view.get_undone_blocks(&self.view).len();
@@ -48,9 +54,11 @@ impl Chain {
         }
         if self.confirmation.is_none() {
             let depth = self.config.consensus.confirmation_depth;
-            self.confirmation = [finalized, older_finalized]
-                .into_iter()
-                .find_map(|checkpoint| Confirmation::start(effects, &self.view, checkpoint, depth));
+            let heights = [finalized, older_finalized]
+                .map(|checkpoint| Confirmation::find_height(&self.view, checkpoint, depth));
+            let height = heights.into_iter().fold(final_height, Option::max);
+            self.confirmation =
+                height.and_then(|height| Confirmation::start(effects, &self.view, height));
         }
     }
 }

@@ -31,6 +31,16 @@ impl Chain {
                 "Blocks with a valid header that failed validation",
                 self.invalid_count,
             ),
+            Metric::new(
+                "skipped_blocks_total",
+                "Blocks confirmed through a snapshot",
+                self.skipping.skipped_block_count,
+            ),
+            Metric::new(
+                "snapshot_failures_total",
+                "Snapshots that were false or did not arrive",
+                self.skipping.failure_count,
+            ),
         ]);
     }
 }

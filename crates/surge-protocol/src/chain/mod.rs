@@ -12,6 +12,7 @@ mod header_sync;
 mod message;
 mod metrics;
 mod peer_chain;
+mod skipping;
 mod sync_status;
 mod tree;
 
@@ -19,7 +20,7 @@ use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
 use surge_consensus::{
     Anchor, AppliedBlock, BlockError, BlockHash, ChainConfig, Checkpoint, Header, Height, Round,
-    Timestamp, is_preferred,
+    SkippedBlock, Timestamp, is_preferred,
 };
 use surge_ledger::{PoolId, WriteSetSegment};
 use tracing::{error, warn};
@@ -30,11 +31,12 @@ use self::{
     confirmation::Confirmation,
     header_server::HeaderServer,
     header_sync::HeaderSync,
+    skipping::Skipping,
     sync_status::SyncStatus,
     tree::BlockTree,
 };
 use crate::{
-    ChainView, Effects, PeerId, Priority, Record, RecoveredState,
+    ChainView, Effects, NodeSettings, PeerId, Priority, Record, RecoveredState, Skip,
     diffusion::{Demand, Diffusion},
     lane::Lane,
 };
@@ -61,6 +63,10 @@ pub enum ChainJobResult {
         hash: BlockHash,
         result: Result<Arc<AppliedBlock>, Box<BlockError>>,
     },
+    SkippedBlocksVerified {
+        target: ChainPoint,
+        result: Result<Vec<SkippedBlock>, Box<BlockError>>,
+    },
 }
 
 /// What the chain reports to the other components.
@@ -73,6 +79,8 @@ pub(crate) enum ChainEvent {
     SyncChanged,
     /// The block at this height is being applied without all its bundles.
     BundlesPostponed(Height),
+    /// The blocks are ready for [`Chain::write_skip`].
+    SkipVerified(Arc<Skip>),
     SegmentMismatch(WriteSetSegment),
 }
 
@@ -97,6 +105,7 @@ pub(crate) struct Chain {
     header_sync: HeaderSync,
     header_server: HeaderServer,
     adoption: Adoption,
+    skipping: Skipping,
     sync_status: SyncStatus,
     /// The round in which the node started, until it has evidence that it follows the live network:
     /// a checkpoint justified in a later round, or the same tip as a peer that has such evidence.
@@ -112,6 +121,7 @@ pub(crate) struct Chain {
 impl Chain {
     pub fn new(
         config: Arc<ChainConfig>,
+        settings: &NodeSettings,
         pool_id: Option<PoolId>,
         recovered: &RecoveredState,
         checkpoints: Checkpoints,
@@ -134,6 +144,7 @@ impl Chain {
             header_sync,
             header_server: HeaderServer::default(),
             adoption: Adoption::new(config.clone(), recovered),
+            skipping: Skipping::new(settings.snapshot_threshold),
             sync_status: SyncStatus::new(now),
             unproven_start_round: Some(config.get_round(now))
                 .filter(|&round| round >= active_round + FINALIZATION_ROUND_COUNT),
@@ -251,6 +262,12 @@ impl Chain {
             ChainJobResult::HeadersRead { peer, headers } => {
                 return effects.send(peer, Priority::Vote, ChainMessage::Headers(headers));
             }
+            ChainJobResult::SkippedBlocksVerified { target, result } => {
+                self.is_dirty = true;
+                return self
+                    .skipping
+                    .handle_verification(effects.now, target, result);
+            }
             ChainJobResult::CommitsVerified { hash, result } => {
                 (hash, result.map(|()| self.adoption.mark_certified(hash)))
             }
@@ -306,6 +323,9 @@ impl Chain {
             );
             self.is_dirty = true;
         }
+        self.is_dirty |= self
+            .skipping
+            .is_awaiting_offers(effects.now - 2 * crate::TICK_INTERVAL);
         self.update_sync_status(effects, has_peer_checkpoints);
     }
 
@@ -337,6 +357,10 @@ impl Chain {
         if !mem::take(&mut self.is_dirty) {
             return None;
         }
+        let skip_demand = self.advance_skipping(effects, diffusion);
+        if self.skipping.has_attempt() || self.skipping.is_awaiting_offers(effects.now) {
+            return Some(skip_demand);
+        }
         let justified = self.checkpoints.justified.block;
         let (base, tip) = match self.tree.get_header(&justified) {
             Some(_) if justified != self.base => (justified, None),
@@ -349,13 +373,15 @@ impl Chain {
             .chain([base])
             .chain(self.header_sync.iter_horizon_blocks());
         self.adoption.set_targets(&self.tree, targets);
-        let step = self.adoption.advance(effects, &self.tree, diffusion, lane);
+        let mut step = self.adoption.advance(effects, &self.tree, diffusion, lane);
         for (hash, reason) in step.invalid_blocks {
             self.invalidate_block(hash, &reason);
         }
         let heights = step.incomplete_heights.into_iter();
         self.events
             .extend(heights.map(ChainEvent::BundlesPostponed));
+        step.demand.bodies.extend(skip_demand.bodies);
+        step.demand.snapshot = skip_demand.snapshot;
         Some(step.demand)
     }
 

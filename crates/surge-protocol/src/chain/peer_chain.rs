@@ -4,12 +4,13 @@ use surge_consensus::{Header, Height, Timestamp};
 use surge_ledger::Slot;
 
 use super::{
-    ChainMessage, ChainPoint, header_sync::MAX_FLOODED_HEADERS_PER_ELECTION, tree::BlockTree,
+    ChainMessage, ChainPoint, MAX_HEADER_BATCH_COUNT,
+    header_sync::MAX_FLOODED_HEADERS_PER_ELECTION, tree::BlockTree,
 };
 use crate::ChainView;
 
-/// How far headers are fetched beyond the selected tip.
-const MAX_LOOKAHEAD_HEIGHT: Height = 128;
+/// How far headers are fetched beyond the selected tip. It is also the longest skip to a snapshot.
+const MAX_LOOKAHEAD_HEIGHT: Height = 1_024;
 /// Most forks are shallow, so a first request starts only this far below the tip.
 const SHALLOW_FORK_DEPTH: Height = 2;
 
@@ -84,6 +85,12 @@ impl PeerChain {
             Some(cursor) if self.is_beyond_horizon => tree.get_applied(&cursor.hash)?.height,
             Some(cursor) => cursor.height,
             None if self.is_deep_fork => 0,
+            // Far behind, each peer continues where another ended, instead of repeating its headers.
+            None if target.height > view.tip().height + MAX_HEADER_BATCH_COUNT as Height => {
+                let best = tree.iter_from_height(view.tip().height).next_back();
+                let height = best.map_or(0, |header| header.height).min(target.height);
+                height.saturating_sub(SHALLOW_FORK_DEPTH)
+            }
             None => target
                 .height
                 .min(view.tip().height)

@@ -206,7 +206,12 @@ impl BlockTree {
                 best
             }
         });
-        let ancestry = self.iter_ancestry(&best.map_or(base, Header::hash));
+        self.create_view(best.map_or(base, Header::hash))
+    }
+
+    /// Returns the chain of the applied blocks in the ancestry of `hash`.
+    pub fn create_view(&self, hash: BlockHash) -> ChainView {
+        let ancestry = self.iter_ancestry(&hash);
         let mut unconfirmed: Vec<_> = ancestry
             .filter_map(|header| self.get_applied(&header.hash()).cloned())
             .collect();

@@ -6,7 +6,7 @@ use surge_consensus::{BlockBody, EbData, EbReference, Header};
 use surge_ledger::Slot;
 
 use super::{
-    Diffusion, DiffusionEvent,
+    Diffusion, DiffusionEvent, SnapshotDemand,
     assembly::{Assembly, AssemblyState},
     chunks::ObjectDemand,
 };
@@ -18,6 +18,7 @@ use crate::{Effects, Object, ObjectKey, Priority};
 pub struct Demand {
     pub bodies: Vec<(Header, Priority)>,
     pub endorser_blocks: Vec<EbDemand>,
+    pub snapshot: Option<SnapshotDemand>,
 }
 
 /// An EB that the node needs.
@@ -32,6 +33,8 @@ pub struct EbDemand {
 impl Diffusion {
     /// Replaces the demand. Demanded objects stay in memory, and missing ones are retried forever.
     pub fn set_demand(&mut self, effects: &mut Effects, demand: Demand) {
+        self.snapshots
+            .set_demand(demand.snapshot, &self.view.confirmed);
         let mut objects = BTreeMap::new();
         let previous_bodies = mem::take(&mut self.bodies);
         for (header, priority) in demand.bodies {

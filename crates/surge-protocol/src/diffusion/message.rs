@@ -6,6 +6,7 @@ use surge_consensus::{Bundle, BundleHash, EbHash, MAX_BUNDLE_BYTES};
 use surge_crypto::{Hash32, ed25519};
 use surge_ledger::WriteSetForm;
 
+use super::SnapshotMessage;
 use crate::{ObjectKey, Priority};
 
 /// Granularity of the size in a [`BundleOffer`], chosen so that the largest bundle fits 7 bits.
@@ -149,6 +150,8 @@ pub enum DiffusionMessage {
         #[cbor(n(2), with = "surge_crypto::codec::bytes")]
         bytes: Bytes,
     },
+    #[n(8)]
+    Snapshot(#[n(0)] SnapshotMessage),
 }
 
 /// A message about the chunks of one object.
@@ -195,6 +198,7 @@ impl DiffusionMessage {
             Self::Chunks(ObjectKey::Body(_), ChunkMessage::Data { .. }) => "body",
             Self::Chunks(_, ChunkMessage::Data { .. }) => "manifest",
             Self::GetSegment { .. } | Self::Segment { .. } => "write_set",
+            Self::Snapshot(_) => "snapshot",
             Self::Chunks(..) => "chunk_inventory",
         }
     }

@@ -5,7 +5,8 @@
 //! the rate of its own downlink (`offers`, `requests`). Bodies and manifests travel in verified
 //! chunks (`chunks`). The node states which bodies and EBs it needs with [`Diffusion::set_demand`];
 //! whatever is missing is read from disk or fetched by hash, with no offer needed (`assembly`). A
-//! node that is far behind fetches only what certified EBs change in the ledger (`write_sets`).
+//! node that is far behind fetches only what certified EBs change in the ledger (`write_sets`), or
+//! the state itself (`snapshots`).
 //!
 //! This component holds the only cache of these objects, and writes all that it accepts to disk.
 
@@ -23,6 +24,7 @@ mod publishing;
 mod relay;
 mod requests;
 mod serving;
+mod snapshots;
 mod sources;
 #[cfg(test)]
 mod tests;
@@ -47,6 +49,9 @@ pub use self::message::{
     BundleOffer, ChunkMessage, DiffusionMessage, OriginHint, SegmentKey, ShortId,
 };
 pub use self::relay::MAX_CLOCK_SKEW;
+pub use self::snapshots::{
+    PartKey, SnapshotDemand, SnapshotDescriptor, SnapshotMessage, SnapshotStatus,
+};
 use self::{
     assembly::{Assembly, AssemblyState},
     cache::BundleCache,
@@ -121,6 +126,7 @@ pub enum DiffusionJobResult {
     },
     ObjectDecoded(ObjectKey, Result<Object, String>),
     SegmentComputed(write_sets::SegmentReply),
+    Snapshot(Box<snapshots::SnapshotJobResult>),
 }
 
 /// The data path of one node.
@@ -147,6 +153,7 @@ pub struct Diffusion {
     /// Until this time, certified EBs are fetched as write sets.
     catch_up_deadline: Timestamp,
     segment_cache: write_sets::SegmentCache,
+    snapshots: snapshots::SnapshotExchange,
     received_bundle_count: u64,
     write_set_count: u64,
     history_bytes: u64,
@@ -182,6 +189,7 @@ impl Diffusion {
             maintain_at: Timestamp::default(),
             catch_up_deadline: Timestamp::default(),
             segment_cache: Default::default(),
+            snapshots: Default::default(),
             received_bundle_count: 0,
             write_set_count: 0,
             history_bytes: 0,
@@ -213,6 +221,7 @@ impl Diffusion {
         self.offers.remove_peer(peer);
         self.publisher.remove_peer(peer);
         self.chunks.remove_peer(peer);
+        self.snapshots.remove_peer(peer);
         self.mesh.remove_peer(peer);
     }
 
@@ -229,6 +238,7 @@ impl Diffusion {
             message,
             DiffusionMessage::Bundle(_)
                 | DiffusionMessage::Segment { .. }
+                | DiffusionMessage::Snapshot(SnapshotMessage::Part(..))
                 | DiffusionMessage::Chunks(_, ChunkMessage::Data { .. })
         ) {
             let bytes = minicbor::len(&message) as u64 + PACKET_OVERHEAD_BYTES;
@@ -264,6 +274,9 @@ impl Diffusion {
             DiffusionMessage::Segment { key, form, bytes } => {
                 self.handle_segment(effects.now, peer, key, form, bytes)
             }
+            DiffusionMessage::Snapshot(message) => {
+                self.handle_snapshot_message(effects, peer, message)
+            }
             DiffusionMessage::Chunks(key, message) => {
                 self.chunks
                     .handle_message(effects, &mut self.mesh, peer, key, message)
@@ -294,6 +307,7 @@ impl Diffusion {
                 self.report_object(effects, key);
             }
             DiffusionJobResult::SegmentComputed(reply) => self.send_segment(effects, reply),
+            DiffusionJobResult::Snapshot(result) => self.handle_snapshot_job(effects, *result),
             DiffusionJobResult::ObjectDecoded(key, result) => {
                 self.chunks.finish_decoding(effects.now, key, result);
                 self.report_object(effects, key);
@@ -308,6 +322,7 @@ impl Diffusion {
             self.maintain_at = now + MAINTENANCE_INTERVAL;
             self.expire_requests(now);
             self.select_write_sets(now);
+            self.maintain_snapshot(effects);
             self.mesh.expire_queue_reports(now);
             self.cache.remove_expired(now);
             self.chunks.remove_expired(now);

@@ -23,8 +23,11 @@ const SERVICE_BURST_BYTES: u64 = 400_000;
 /// Bytes of offers, requests and useless data that a peer may send at once.
 const OVERHEAD_BURST_BYTES: u64 = 2_000_000;
 
-/// Write set segments computed for a peer per second: over half a link, and a tenth of a core.
+/// Write set segments and snapshot parts computed for a peer per second: over half a link, and a
+/// tenth of a core.
 const SEGMENTS_PER_S: u64 = 40;
+/// Snapshot offers sent to a peer per second.
+const OFFERS_PER_S: u64 = 3;
 
 /// Index of a peer in the [`Mesh`](super::mesh::Mesh). It is reused after the peer leaves.
 pub(super) type PeerIndex = usize;
@@ -96,6 +99,7 @@ pub(super) struct Peer {
     pub inventory_sent_at: Timestamp,
     pub overhead_allowance: TokenBucket,
     pub segment_allowance: TokenBucket,
+    pub query_allowance: TokenBucket,
     /// The form in which the peer is asked for write sets.
     pub write_set_form: WriteSetForm,
     /// Whether the peer has been reported for replacement.
@@ -123,6 +127,7 @@ impl Peer {
             inventory_sent_at: Timestamp::default(),
             overhead_allowance: TokenBucket::new(link_bytes_per_s / 25, OVERHEAD_BURST_BYTES),
             segment_allowance: TokenBucket::new(SEGMENTS_PER_S, SEGMENTS_PER_S),
+            query_allowance: TokenBucket::new(OFFERS_PER_S, OFFERS_PER_S),
             write_set_form: WriteSetForm::Compact,
             is_reported: false,
             suspected_until: Timestamp::default(),

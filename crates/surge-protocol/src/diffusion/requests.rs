@@ -86,6 +86,7 @@ impl Diffusion {
             self.chunks
                 .request_paced(effects, &mut self.mesh, ObjectKey::Body(hash));
         }
+        self.request_parts(effects);
         self.request_endorser_blocks(effects, |priority| priority < Priority::History);
         self.request_loose_bundles(effects.now);
         self.request_endorser_blocks(effects, |priority| priority == Priority::History);
@@ -147,6 +148,21 @@ impl Diffusion {
             self.history_bytes += size;
         }
         Some(request)
+    }
+
+    /// Accounts for a reply that the node cannot use. Its `id` may be that of a bundle, whose
+    /// request it must not fulfil.
+    pub(super) fn discard_reply(
+        &mut self,
+        now: Timestamp,
+        id: ShortId,
+        peer: PeerIndex,
+        size: u64,
+    ) {
+        self.fail_request(now, id, peer);
+        self.mesh.downlink.take(now, size);
+        self.mesh
+            .record_waste(now, peer, size + super::PACKET_OVERHEAD_BYTES);
     }
 
     /// Ends a request that the peer did not fulfil, so that another peer is asked.

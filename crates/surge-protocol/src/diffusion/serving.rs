@@ -112,15 +112,35 @@ impl Diffusion {
         priority: Priority,
         replies: Vec<(ShortId, Option<Bundle>)>,
     ) {
+        let replies = replies
+            .into_iter()
+            .map(|(id, bundle)| (id, bundle.map(DiffusionMessage::Bundle)));
+        self.send_replies(effects, self.mesh[peer].id, priority, replies);
+    }
+
+    /// Sends each reply that fits the peer's share of the uplink, and refuses the other requests.
+    pub(super) fn send_replies(
+        &mut self,
+        effects: &mut Effects,
+        peer: PeerId,
+        priority: Priority,
+        replies: impl IntoIterator<Item = (ShortId, Option<DiffusionMessage>)>,
+    ) {
+        let Some(peer) = self.mesh.find_peer(peer) else {
+            return;
+        };
+        let get_size = |reply: &DiffusionMessage| match reply {
+            DiffusionMessage::Bundle(bundle) => bundle.size().into(),
+            other => minicbor::len(other) as u64,
+        };
         let mut unavailable = Vec::new();
-        for (id, bundle) in replies {
-            if let Some(bundle) = bundle
+        for (id, reply) in replies {
+            if let Some(reply) = reply
                 && let Some(priority) =
                     self.mesh
-                        .admit_request(effects.now, peer, priority, bundle.size().into())
+                        .admit_request(effects.now, peer, priority, get_size(&reply))
             {
-                self.mesh
-                    .send_data(effects, peer, priority, DiffusionMessage::Bundle(bundle));
+                self.mesh.send_data(effects, peer, priority, reply);
             } else {
                 unavailable.push(id);
             }

@@ -57,16 +57,18 @@ impl Mempool {
                 effects.emit(Output::SubmitResult { id, result });
             }
             // The transaction itself may have spent the input, in a confirmed block.
-            Err(
-                error @ SubmitError::Invalid(
-                    TransactionError::MissingInput(_) | TransactionError::Expired { .. },
-                ),
-            ) => {
+            Err(SubmitError::Invalid(
+                error @ (TransactionError::MissingInput(_) | TransactionError::Expired { .. }),
+            )) => {
                 effects.spawn(Job::new(
                     "find_submission",
                     JobClass::Lane,
                     cost::READ_RECORD,
                     move |context| {
+                        let error = match context.store.has_complete_index() {
+                            true => SubmitError::Invalid(error),
+                            false => SubmitError::HistoryIncomplete(error),
+                        };
                         let location = context.store.get_transaction_location(&transaction_id);
                         MempoolJobResult(JobOutput::Submission(id, location.map(drop).ok_or(error)))
                     },

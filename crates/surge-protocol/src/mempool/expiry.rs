@@ -71,8 +71,13 @@ impl FinalityCheck {
         store: &dyn Store,
         transaction: &VerifiedTransaction,
     ) -> Option<FinalOutcome> {
+        // Read first, because the index may be completed between the two reads.
+        let has_complete_index = store.has_complete_index();
         if store.get_transaction_location(&transaction.id()).is_some() {
             return Some(FinalOutcome::Confirmed);
+        }
+        if !has_complete_index {
+            return None;
         }
         let commit_window_slots = self.config.count_slots(self.config.lane.max_commit_age_ms);
         let reason = match transaction.ttl() {

@@ -13,6 +13,7 @@
 
 mod admission;
 mod claims;
+mod deferral;
 mod expiry;
 mod fees;
 mod flow;
@@ -97,8 +98,14 @@ enum JobOutput {
     ),
     /// The bundles of a lost EB were read back.
     Bundles(Vec<Arc<VerifiedBundle>>),
-    /// Admissions were read back after a restart or a deep rollback.
-    Admissions(Vec<(Admission, Arc<VerifiedTransaction>, Option<FinalOutcome>)>),
+    /// Admissions were read back after a restart or a deep rollback. The ids are those to defer.
+    Admissions(
+        Vec<(Admission, Arc<VerifiedTransaction>, Option<FinalOutcome>)>,
+        Vec<surge_ledger::TransactionId>,
+    ),
+    IndexChecked {
+        is_complete: bool,
+    },
     Outcomes(Vec<(TransactionId, FinalOutcome)>),
 }
 
@@ -129,6 +136,7 @@ pub struct Mempool {
     recovered_ids: Option<RecoveredIds>,
     /// Running jobs that read admissions back, whose outputs `local` still lacks.
     load_job_count: usize,
+    deferred: deferral::DeferredAdmissions,
     /// Submissions that are answered once their write is durable, in ticket order.
     unanswered: VecDeque<(WriteTicket, SubmissionId)>,
     /// The newest write of a pending admission.
@@ -164,6 +172,7 @@ impl Mempool {
             settlements: Settlements::default(),
             recovered_ids: Some(admissions.iter().map(|admission| admission.id).collect()),
             load_job_count: 0,
+            deferred: Default::default(),
             unanswered: VecDeque::new(),
             admission_ticket: WriteTicket::default(),
             transitioned_ledger: None,
@@ -220,7 +229,12 @@ impl Mempool {
             JobOutput::Bundles(bundles) => {
                 self.pool.restore_bundles(effects.now, bundles, &self.views)
             }
-            JobOutput::Admissions(admissions) => self.resume_admissions(effects, admissions),
+            JobOutput::Admissions(admissions, deferred_ids) => {
+                self.deferred.ids.extend(deferred_ids);
+                self.resume_admissions(effects, admissions)
+            }
+            JobOutput::IndexChecked { is_complete: true } => self.resume_deferred(effects),
+            JobOutput::IndexChecked { is_complete: false } => {}
             JobOutput::Outcomes(outcomes) => self.apply_outcomes(effects, outcomes),
         }
     }
@@ -239,6 +253,7 @@ impl Mempool {
             self.flow.record_congestion();
         }
         if self.is_synced {
+            self.check_index(effects);
             self.handle_deadlines(effects);
             self.release_transactions(effects);
             self.seal_bundles(effects);
@@ -278,6 +293,9 @@ impl Mempool {
         let change = self.views.compute_change(&previous);
         self.pool.apply_change(effects, &change, &self.views);
         self.settle_transactions(effects, &change);
+        if self.views.chain.confirmed.height > previous.chain.tip().height {
+            self.unload_admissions();
+        }
         self.update_role(effects);
     }
 

@@ -11,6 +11,7 @@ use surge_ledger::{TransactionId, VerifiedTransaction, verify_transactions};
 
 use super::{
     JobOutput, Mempool, MempoolJobResult,
+    deferral::extract_undecided,
     expiry::FinalOutcome,
     local::{Admitted, SELECTION_TIMEOUT, Stage},
     release::HOLD_TIMEOUT,
@@ -297,13 +298,14 @@ impl Mempool {
             return;
         }
         self.load_job_count += 1;
-        let check = self.create_finality_check();
+        let (check, view) = (self.create_finality_check(), self.views.chain.clone());
         let cost = (cost::READ_RECORD + cost::VERIFY_TRANSACTION) * ids.len() as u32;
         effects.spawn(Job::new(
             "load_admissions",
             JobClass::Background,
             cost,
             move |context| {
+                let has_complete_index = context.store.has_complete_index();
                 // The store deletes the admission of a confirmed transaction.
                 let mut admissions: Vec<_> = ids
                     .iter()
@@ -314,15 +316,19 @@ impl Mempool {
                     .iter()
                     .map(|admission| admission.bytes.clone())
                     .collect();
-                let loaded = admissions
-                    .into_iter()
-                    .zip(verify_transactions(&encodings))
-                    .filter_map(|(admission, result)| {
-                        let transaction = result.ok()?;
-                        let outcome = check.find_outcome(context.store, &transaction);
-                        Some((admission, transaction, outcome))
-                    });
-                MempoolJobResult(JobOutput::Admissions(loaded.collect()))
+                let results = admissions.into_iter().zip(verify_transactions(&encodings));
+                let mut loaded: Vec<_> = results
+                    .filter_map(|(admission, result)| Some((admission, result.ok()?)))
+                    .collect();
+                let deferred_ids = match has_complete_index {
+                    true => Vec::new(),
+                    false => extract_undecided(&mut loaded, &view),
+                };
+                let loaded = loaded.into_iter().map(|(admission, transaction)| {
+                    let outcome = check.find_outcome(context.store, &transaction);
+                    (admission, transaction, outcome)
+                });
+                MempoolJobResult(JobOutput::Admissions(loaded.collect(), deferred_ids))
             },
         ));
     }

@@ -63,6 +63,7 @@ impl Node {
         let pool_id = keys.pool.as_ref().map(|pool| pool.pool_id);
         let chain = Chain::new(
             config.clone(),
+            &settings,
             pool_id,
             &recovered,
             get_checkpoints(&finality),
@@ -77,7 +78,11 @@ impl Node {
                 &recovered.peer_addresses,
             ),
             diffusion: Diffusion::new(config.clone(), &settings, view.clone()),
-            backfill: Backfill::new(view.clone(), recovered.backfill_heights),
+            backfill: Backfill::new(
+                view.clone(),
+                recovered.backfill_heights,
+                recovered.history_gap,
+            ),
             lane: Lane::new(config.clone(), view.clone(), signing_floor),
             mempool: Mempool::new(
                 &mut effects,
@@ -192,8 +197,8 @@ impl Node {
             JobResult::Mempool(result) => self.mempool.handle_job_result(effects, result),
             JobResult::Votes(result) => self.votes.handle_job_result(effects, result),
             JobResult::Finality(result) => self.finality.handle_job_result(effects, result),
-            JobResult::Repair(result) => self.repair.handle_job_result(effects, result),
-            JobResult::Backfill(result) => self.backfill.handle_job_result(result),
+            JobResult::RepairHeader(header) => self.repair.handle_header(effects, header),
+            JobResult::BackfillHeader(header) => self.backfill.handle_header(header),
             JobResult::Done(()) => {}
         }
     }

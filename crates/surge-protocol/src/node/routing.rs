@@ -72,8 +72,8 @@ impl Node {
             self.lane
                 .advance(effects, diffusion)
                 .map(|endorser_blocks| Demand {
-                    bodies: Vec::new(),
                     endorser_blocks,
+                    ..Demand::default()
                 }),
             self.repair.advance(effects, diffusion),
             self.backfill.advance(effects, diffusion),
@@ -88,6 +88,7 @@ impl Node {
             }
             demand.bodies.extend_from_slice(&current.bodies);
             demand.endorser_blocks.extend(&current.endorser_blocks);
+            demand.snapshot = demand.snapshot.or_else(|| current.snapshot.clone());
         }
         self.diffusion.set_demand(&mut self.effects, demand);
         true
@@ -126,6 +127,10 @@ impl Node {
                 self.lane.set_chain(effects, view);
             }
             ChainEvent::BundlesPostponed(height) => self.backfill.add_height(effects, height),
+            ChainEvent::SkipVerified(skip) => {
+                self.backfill.add_skip(effects, &skip);
+                self.chain.write_skip(effects, skip);
+            }
             ChainEvent::SegmentMismatch(segment) => {
                 self.diffusion.reject_segment(effects, &segment)
             }

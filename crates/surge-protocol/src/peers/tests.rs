@@ -38,6 +38,7 @@ impl Network {
         let now = Timestamp::from_secs(1_000);
         let create_node = |node| {
             let settings = NodeSettings {
+                snapshot_threshold: crate::DEFAULT_SNAPSHOT_THRESHOLD,
                 link_bytes_per_s: 1_250_000,
                 target_peer_count: 12,
                 public_address: Some(get_address(node)),

@@ -55,6 +55,7 @@ fn start_mempool(
     chain: &ChainView,
 ) -> Mempool {
     let settings = NodeSettings {
+        snapshot_threshold: surge_protocol::DEFAULT_SNAPSHOT_THRESHOLD,
         link_bytes_per_s: 1_250_000,
         target_peer_count: 12,
         public_address: None,

@@ -12,23 +12,13 @@ use surge_protocol::{
 
 use crate::harness::Harness;
 
-fn serve_blocks(harness: &mut Harness, blocks: &[Arc<AppliedBlock>]) {
-    for block in blocks {
-        harness.serve_block(&ForgedBlock {
-            header: block.header.clone().unwrap(),
-            body: block.body.clone(),
-            inputs: Vec::new(),
-        });
-    }
-}
-
 /// Lets the peer serve an old block that commits `data`, and returns that block.
 fn announce_missed_block(harness: &mut Harness, data: &Arc<EbData>) -> Arc<AppliedBlock> {
     let blocks = harness
         .network
         .commit_endorser_block(&harness.get_tip(), data, &[]);
     harness.serve_endorser_block(data);
-    serve_blocks(harness, &blocks);
+    harness.serve_blocks(&blocks);
     harness.run_for_ms(100_000);
     harness.send_message(ChainMessage::Tip(ChainPoint::from(&*blocks[1])));
     harness.run_for_ms(5_000);
@@ -45,7 +35,7 @@ fn create_large_eb(network: &TestNetwork) -> Arc<EbData> {
     select_bundles(bundles.collect())
 }
 
-fn refuse_bundles(message: Message) -> Option<Message> {
+pub fn refuse_bundles(message: Message) -> Option<Message> {
     Some(match message {
         Message::Diffusion(DiffusionMessage::Bundle(bundle)) => {
             DiffusionMessage::BundlesUnavailable(vec![bundle.hash().into()]).into()
@@ -113,7 +103,7 @@ fn stored_eb_is_backfilled_if_another_fork_commits_it_after_a_restart() {
         ..BlockContent::default()
     };
     let tip = harness.network.extend_chain(&parent, content);
-    serve_blocks(&mut harness, &[parent, tip.clone()]);
+    harness.serve_blocks(&[parent, tip.clone()]);
 
     // A justified checkpoint on the other fork also keeps the node from applying this block again.
     harness

@@ -5,13 +5,14 @@ use surge_protocol::finality::FinalityMessage;
 
 use crate::harness::Harness;
 
-fn create_proof(
+pub fn create_proof(
     network: &TestNetwork,
     block: &AppliedBlock,
+    round: Round,
     signer_count: usize,
 ) -> CheckpointCertificate {
     let source = Checkpoint {
-        round: block.height,
+        round,
         block: block.hash,
         height: block.height,
         snapshot_index: 0,
@@ -37,10 +38,15 @@ fn node_confirms_with_an_older_proof_before_it_reaches_the_newest_finalized_bloc
             chain.push(harness.network.apply_block(&chain[height], &block).unwrap());
             forged.push(block);
         }
-        let older = create_proof(&harness.network, &chain[40], signer_count);
+        let older = create_proof(&harness.network, &chain[40], 40, signer_count);
         harness.server_disk.finalized.insert(40, older);
         harness.send_message(FinalityMessage::Status {
-            justified: Some(Box::new(create_proof(&harness.network, &chain[100], 2))),
+            justified: Some(Box::new(create_proof(
+                &harness.network,
+                &chain[100],
+                100,
+                2,
+            ))),
             finalized: None,
         });
         forged[..64]

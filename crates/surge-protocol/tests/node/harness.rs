@@ -29,6 +29,8 @@ pub struct Harness {
     pub is_synced: bool,
     pub is_peer_live: bool,
     pub now: Timestamp,
+    /// Takes effect at the next restart.
+    pub settings: NodeSettings,
     node: Node,
     pub disk: MemoryStore,
     /// Replaces the scripted peer's next response to a header request.
@@ -46,6 +48,7 @@ pub struct Harness {
 
 fn create_settings() -> NodeSettings {
     NodeSettings {
+        snapshot_threshold: surge_protocol::DEFAULT_SNAPSHOT_THRESHOLD,
         link_bytes_per_s: 1_250_000,
         target_peer_count: 4,
         public_address: None,
@@ -54,16 +57,22 @@ fn create_settings() -> NodeSettings {
     }
 }
 
-fn create_node(network: &TestNetwork, disk: &MemoryStore, now: Timestamp) -> Node {
+fn create_node(
+    network: &TestNetwork,
+    settings: NodeSettings,
+    disk: &MemoryStore,
+    now: Timestamp,
+) -> Node {
     let recovered = RecoveredState {
         headers: disk.headers.clone(),
         committed_ebs: disk.committed_ebs.clone(),
         backfill_heights: disk.backfill_heights.clone(),
+        admissions: disk.admissions.values().cloned().collect(),
         ..RecoveredState::from_genesis(network.genesis_block.clone())
     };
     Node::new(
         network.config.clone(),
-        create_settings(),
+        settings,
         network.pools[VOTER_INDEX].keys.clone(),
         recovered,
         now,
@@ -83,8 +92,9 @@ impl Harness {
             unconfirmed: Vec::new(),
         });
         let mut harness = Self {
-            node: create_node(&network, &MemoryStore::default(), now),
+            node: create_node(&network, create_settings(), &MemoryStore::default(), now),
             server: Diffusion::new(network.config.clone(), &create_settings(), view.clone()),
+            settings: create_settings(),
             server_effects: Effects::new(now, [8; 32]),
             server_disk: MemoryStore::default(),
             served_headers: BTreeMap::new(),
@@ -117,7 +127,7 @@ impl Harness {
         if !keeps_disk {
             self.disk = MemoryStore::default();
         }
-        self.node = create_node(&self.network, &self.disk, self.now);
+        self.node = create_node(&self.network, self.settings.clone(), &self.disk, self.now);
         self.is_synced = false;
         self.connect_peer(tip);
     }
@@ -170,6 +180,26 @@ impl Harness {
             .insert(block.header.hash(), block.header.clone());
         self.server
             .publish_body(&mut self.server_effects, &block.header, block.body.clone());
+    }
+
+    /// Lets the peer serve the headers, bodies and snapshots of `blocks`, which start at height 1.
+    pub fn serve_chain(&mut self, blocks: &[Arc<AppliedBlock>]) {
+        self.serve_blocks(blocks);
+        let view = ChainView {
+            confirmed: self.network.genesis_block.clone(),
+            unconfirmed: blocks.to_vec(),
+        };
+        self.server.set_chain(&mut self.server_effects, view.into());
+    }
+
+    pub fn serve_blocks(&mut self, blocks: &[Arc<AppliedBlock>]) {
+        for block in blocks {
+            self.serve_block(&ForgedBlock {
+                header: block.header.clone().unwrap(),
+                body: block.body.clone(),
+                inputs: Vec::new(),
+            });
+        }
     }
 
     pub fn serve_endorser_block(&mut self, data: &Arc<EbData>) {

@@ -7,4 +7,5 @@ mod equivocation;
 mod harness;
 mod malformed;
 mod repair;
+mod skipping;
 mod voting;

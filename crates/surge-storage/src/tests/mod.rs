@@ -3,6 +3,7 @@
 mod damage;
 mod maintenance;
 mod records;
+mod skipping;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;

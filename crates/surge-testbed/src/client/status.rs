@@ -68,8 +68,10 @@ impl Client {
         statuses: &[ReportedStatus],
     ) {
         let node = query.node as u16;
+        let is_answer = |status: &ReportedStatus| *status != ReportedStatus::Unavailable;
         if query.keys.is_empty() {
-            let samples = query.ids.into_iter().zip(statuses);
+            let samples =
+                (query.ids.into_iter().zip(statuses)).filter(|(_, status)| is_answer(status));
             self.status_samples
                 .extend(samples.map(|(transaction_id, &status)| StatusSample {
                     node,
@@ -78,7 +80,9 @@ impl Client {
                     status,
                 }));
         }
-        for (key, &status) in query.keys.iter().zip(statuses) {
+        for (key, &status) in
+            (query.keys.iter().zip(statuses)).filter(|(_, status)| is_answer(status))
+        {
             let attempts = key.get_mut(&mut self.rows).attempts.iter_mut();
             for attempt in attempts
                 .filter(|attempt| attempt.node == node && attempt.answer == Answer::Admitted)

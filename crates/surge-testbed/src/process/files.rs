@@ -168,6 +168,7 @@ impl NetworkLayout<'_> {
                     .collect(),
                 link_mbit_s: self.settings.link_mbit_s,
                 target_peer_count: self.settings.target_peer_count,
+                snapshot_threshold_s: self.settings.snapshot_threshold_s,
             },
             api: ApiConfig::new(get_listen_address(endpoint.address)),
             link_emulation: self

@@ -1,5 +1,7 @@
 //! Figures about the rows of the load: counts, rates and latencies.
 
+use std::collections::HashSet;
+
 use itertools::Itertools;
 use serde::Serialize;
 
@@ -41,6 +43,8 @@ pub struct LoadFigures {
     pub latency_s: Percentiles,
     /// Like `latency_s`, but without the misses.
     pub landed_latency_s: Percentiles,
+    /// Like `latency_s`, for the rows none of whose entry nodes is the target of a fault.
+    pub healthy_node_latency_s: Percentiles,
     pub latency_by_kind_s: ByKind<Percentiles>,
     /// From an order's scheduled time until its settlement has landed, for the orders that one spends.
     pub order_to_settlement_s: Percentiles,
@@ -110,6 +114,13 @@ impl LoadFigures {
             .flat_map(|submission| &submission.attempts);
         let answered = attempts
             .filter(|attempt| matches!(attempt.answer, Answer::Admitted | Answer::Overloaded));
+        let targets: HashSet<_> = record
+            .faults
+            .iter()
+            .flat_map(|fault| &fault.nodes)
+            .collect();
+        let is_healthy =
+            |submission: &Submission| !targets.contains(&usize::from(submission.entry_node));
         Self {
             submitted_count: rows.len(),
             landed_count: count_rows(Outcome::Landed),
@@ -135,6 +146,11 @@ impl LoadFigures {
             ),
             latency_s: latencies.iter().copied().collect(),
             landed_latency_s: latencies.iter().copied().filter(Option::is_some).collect(),
+            healthy_node_latency_s: (rows.iter().zip(&latencies))
+                .filter_map(|(row, &latency)| {
+                    row.submissions.iter().all(is_healthy).then_some(latency)
+                })
+                .collect(),
             latency_by_kind_s: latencies_by_kind
                 .into_iter()
                 .map(|(kind, samples)| (kind.to_string(), samples.into_iter().collect()))

@@ -69,5 +69,6 @@ fn get_status_name(status: ReportedStatus) -> &'static str {
         ReportedStatus::Confirmed(_) => "confirmed",
         ReportedStatus::Expired { .. } => "expired",
         ReportedStatus::Unknown => "unknown",
+        ReportedStatus::Unavailable => "unavailable",
     }
 }

@@ -55,6 +55,7 @@ pub struct NetworkSettings {
     pub stake_distribution: StakeDistribution,
     pub stake_zipf_exponent: f64,
     pub target_peer_count: usize,
+    pub snapshot_threshold_s: u64,
     /// The region of each node, from a host list. If it is not empty, it replaces `region_weights`.
     #[serde(skip)]
     pub node_regions: Vec<usize>,
@@ -76,6 +77,7 @@ impl Default for NetworkSettings {
             stake_distribution: StakeDistribution::Uniform,
             stake_zipf_exponent: 0.4,
             target_peer_count: 12,
+            snapshot_threshold_s: surge_protocol::DEFAULT_SNAPSHOT_THRESHOLD.as_secs(),
             node_regions: Vec::new(),
         }
     }

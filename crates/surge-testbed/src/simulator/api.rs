@@ -185,11 +185,15 @@ impl<'a> Api<'a> {
     }
 
     fn handle_chain_change(&mut self, node: usize, time: Timestamp, view: Arc<ChainView>) {
-        let previous = self.streams[node]
-            .view
-            .replace(view.clone())
+        let previous = self.streams[node].view.replace(view.clone());
+        let known_height = previous
+            .as_ref()
+            .map_or(0, |previous| previous.tip().height);
+        // After a start or a skip, the stream first catches up with the store.
+        let previous = previous
+            .filter(|_| known_height >= view.confirmed.height)
             .unwrap_or_else(|| {
-                self.replay_confirmed_chain(node, time, &view.confirmed);
+                self.replay_confirmed_chain(node, time, known_height, &view.confirmed);
                 Arc::new(ChainView {
                     confirmed: view.confirmed.clone(),
                     unconfirmed: Vec::new(),
@@ -228,9 +232,16 @@ impl<'a> Api<'a> {
         }
     }
 
-    fn replay_confirmed_chain(&mut self, node: usize, time: Timestamp, confirmed: &AppliedBlock) {
+    fn replay_confirmed_chain(
+        &mut self,
+        node: usize,
+        time: Timestamp,
+        known_height: u64,
+        confirmed: &AppliedBlock,
+    ) {
         let archive = &self.world.archive;
-        for block in (1..=confirmed.height).filter_map(|height| archive.get_confirmed_block(height))
+        for block in (known_height + 1..=confirmed.height)
+            .filter_map(|height| archive.get_confirmed_block(height))
         {
             let Some(header) = block.header else { continue };
             let point = BlockPoint {
@@ -253,7 +264,7 @@ impl<'a> Api<'a> {
         }
     }
 
-    fn emit_block(&mut self, node: usize, time: Timestamp, block: &AppliedBlock) {
+    fn emit_block(&mut self, node: usize, time: Timestamp, block: &Arc<AppliedBlock>) {
         let Some(header) = &block.header else { return };
         if !self.client.has_block_contents(&block.hash) {
             let transaction_ids: Vec<_> = block
@@ -268,6 +279,7 @@ impl<'a> Api<'a> {
                     - block.body_diff.transaction_ids().len(),
                 transaction_ids,
             };
+            self.world.archive.insert_adopted_block(block.clone());
             self.client.add_block_contents(block.hash, contents);
             self.blocks
                 .insert(block.hash, SimulatedBlock::new(header.clone(), block));
@@ -276,7 +288,7 @@ impl<'a> Api<'a> {
             node,
             time,
             NodeEventKind::Block {
-                point: block.into(),
+                point: block.as_ref().into(),
                 parent_hash: header.parent_hash,
             },
         );
@@ -310,7 +322,14 @@ fn get_status(view: &ChainView, store: &dyn Store, id: &TransactionId) -> Report
             index: find_index(block, id) as u32,
         });
     }
-    match store.get_admission(id).map(|admission| admission.status) {
+    let admission = store.get_admission(id);
+    if store
+        .get_history_gap()
+        .is_none_or(|gap| gap.may_include(admission.as_ref()))
+    {
+        return ReportedStatus::Unavailable;
+    }
+    match admission.map(|admission| admission.status) {
         Some(AdmissionStatus::Pending) => ReportedStatus::Pending,
         Some(AdmissionStatus::Expired(expiry)) => ReportedStatus::Expired {
             is_final: expiry.is_final,

@@ -1,10 +1,12 @@
 //! The one copy of the immutable data to which every simulated disk refers.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet, fast::RandomState};
 use indexmap::IndexMap;
 use parking_lot::RwLock;
-use surge_consensus::{AppliedBlock, Height};
+use surge_consensus::{AppliedBlock, BlockHash, Height};
 use surge_ledger::TransactionId;
 use surge_protocol::{ConfirmedBlock, Object, ObjectKey, TransactionLocation};
 
@@ -17,6 +19,8 @@ struct ConfirmedChain {
     /// By height: each block, and the objects that it references.
     blocks: Vec<(ConfirmedBlock, Vec<ObjectIndex>)>,
     locations: HashMap<TransactionId, TransactionLocation>,
+    /// The adopted blocks above `blocks`. The first node to confirm one may have skipped it.
+    unconfirmed: HashMap<BlockHash, Arc<AppliedBlock>>,
 }
 
 /// Every object that any node has written, and the chain that any node has confirmed.
@@ -41,11 +45,23 @@ impl Archive {
         self.objects.read()[index].clone()
     }
 
+    pub fn insert_adopted_block(&self, block: Arc<AppliedBlock>) {
+        self.chain.write().unconfirmed.insert(block.hash, block);
+    }
+
+    pub fn confirm_skipped_block(&self, hash: &BlockHash) {
+        let block = self.chain.read().unconfirmed.get(hash).cloned();
+        if let Some(block) = block {
+            self.confirm_block(&block);
+        }
+    }
+
     /// Indexes `block` unless another node has confirmed its height, and returns its objects.
     pub fn confirm_block(&self, block: &AppliedBlock) -> Vec<ObjectIndex> {
         let mut chain = self.chain.write();
         let height = block.height;
         if chain.blocks.len() as Height == height {
+            chain.unconfirmed.retain(|_, other| other.height > height);
             let ids = block.diffs().flat_map(|diff| diff.transaction_ids());
             chain.locations.extend(
                 ids.zip(0..)

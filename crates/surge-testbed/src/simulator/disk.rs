@@ -5,14 +5,13 @@ use std::{collections::BTreeMap, net::SocketAddr, ops::Range, sync::Arc};
 use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
 use surge_consensus::{
-    AnnouncementId, AppliedBlock, BlockBody, BlockHash, CheckpointCertificate, Header, Height,
-    ValidatedEb,
+    AnnouncementId, AppliedBlock, BlockHash, CheckpointCertificate, Header, Height, ValidatedEb,
 };
 use surge_crypto::{Hash32, codec};
 use surge_ledger::{Slot, TransactionId};
 use surge_protocol::{
-    Admission, AdmissionStatus, ConfirmedBlock, NO_EXPIRY_SLOT, Object, ObjectKey, Record,
-    RecoveredState, Store, TransactionLocation,
+    Admission, AdmissionStatus, BlockData, ConfirmedBlock, HistoryGap, NO_EXPIRY_SLOT, Object,
+    ObjectKey, Record, RecoveredState, Skip, Store, TransactionLocation,
 };
 
 use super::archive::{Archive, ObjectIndex};
@@ -37,6 +36,7 @@ pub struct Disk {
     last_signed_slot: Option<Slot>,
     peer_addresses: Vec<SocketAddr>,
     backfill_heights: Range<Height>,
+    history_gap: HistoryGap,
 }
 
 impl Disk {
@@ -56,6 +56,7 @@ impl Disk {
             last_signed_slot: None,
             peer_addresses: Vec::new(),
             backfill_heights: Range::default(),
+            history_gap: HistoryGap::default(),
         }
     }
 
@@ -74,6 +75,8 @@ impl Disk {
             }
             Record::PrepareConfirm { .. } => {}
             Record::Confirm(block) => self.confirm_block(block),
+            Record::Skip(skip) => self.skip_blocks(&skip),
+            Record::IndexSkipped(data) => self.index_skipped_block(&data),
             Record::Admission(admission) => self.insert_admission(admission),
             Record::PeerAddresses(addresses) => self.peer_addresses = addresses,
             Record::BackfillHeights(heights) => self.backfill_heights = heights,
@@ -92,7 +95,6 @@ impl Disk {
     pub fn recover_state(&self) -> RecoveredState {
         // Equal to the result of `AppliedBlock::restore`, without a copy of the UTxO set.
         let mut confirmed = AppliedBlock::clone(&self.confirmed);
-        confirmed.body = BlockBody::default();
         confirmed.body_diff = Arc::default();
         confirmed.endorser_blocks.clear();
         RecoveredState {
@@ -109,6 +111,7 @@ impl Disk {
             last_signed_slot: self.last_signed_slot,
             peer_addresses: self.peer_addresses.clone(),
             backfill_heights: self.backfill_heights.clone(),
+            history_gap: self.history_gap.clone(),
         }
     }
 
@@ -151,6 +154,44 @@ impl Disk {
             Some(self.confirmed.hash),
             "a confirmed block must extend the previous one"
         );
+        self.replace_confirmed(block);
+    }
+
+    fn skip_blocks(&mut self, skip: &Skip) {
+        assert_eq!(
+            skip.blocks[0].header.parent_hash, self.confirmed.hash,
+            "a skip must extend the confirmed block"
+        );
+        self.history_gap.add_skip(skip);
+        for block in &skip.blocks {
+            self.archive.confirm_skipped_block(&block.header.hash());
+            let key = ObjectKey::Body(block.header.hash());
+            self.archive
+                .find_object(&key)
+                .map(|index| self.leases.remove(&index));
+        }
+        self.replace_confirmed(skip.target.clone());
+    }
+
+    fn index_skipped_block(&mut self, data: &BlockData) {
+        assert!(
+            self.history_gap.remove_first(data.height),
+            "skipped blocks must be indexed in order"
+        );
+        for (transaction, index) in data.list_transactions().iter().zip(0..) {
+            let expected = TransactionLocation {
+                height: data.height,
+                index,
+            };
+            assert_eq!(
+                self.get_transaction_location(&transaction.id()),
+                Some(expected)
+            );
+            self.open_admissions.remove(&transaction.id());
+        }
+    }
+
+    fn replace_confirmed(&mut self, block: Arc<AppliedBlock>) {
         for index in self.archive.confirm_block(&block) {
             self.leases.remove(&index);
         }
@@ -202,7 +243,14 @@ impl Store for Disk {
     fn get_transaction_location(&self, id: &TransactionId) -> Option<TransactionLocation> {
         self.archive
             .get_transaction_location(id)
-            .filter(|location| location.height <= self.confirmed.height)
+            .filter(|location| {
+                location.height <= self.confirmed.height
+                    && !self.history_gap.contains(location.height)
+            })
+    }
+
+    fn get_history_gap(&self) -> Option<HistoryGap> {
+        Some(self.history_gap.clone())
     }
 
     fn get_admission(&self, id: &TransactionId) -> Option<Admission> {

@@ -63,6 +63,9 @@ impl Host<'_> {
             bootstrap_addresses: list_bootstrap_nodes(self.index, plan.nodes.len())
                 .map(get_address)
                 .collect(),
+            snapshot_threshold: std::time::Duration::from_secs(
+                plan.scenario.network.snapshot_threshold_s,
+            ),
             random_seed: self.rng.random(),
         };
         let keys = &plan.nodes[self.index].keys;
@@ -287,13 +290,16 @@ impl Host<'_> {
     }
 
     fn answer_submission(&mut self, id: SubmissionId, result: Result<(), SubmitError>) {
-        let answer =
-            match result.inspect_err(|error| tracing::trace!(%error, "refused a transaction")) {
-                Ok(()) => Answer::Admitted,
-                Err(SubmitError::Invalid(_) | SubmitError::Conflict(_)) => Answer::Invalid,
-                Err(SubmitError::Overloaded { .. }) => Answer::Overloaded,
-                Err(SubmitError::NotSynced | SubmitError::DiskFull) => Answer::Unavailable,
-            };
+        let answer = match result
+            .inspect_err(|error| tracing::trace!(%error, "refused a transaction"))
+        {
+            Ok(()) => Answer::Admitted,
+            Err(SubmitError::Invalid(_) | SubmitError::Conflict(_)) => Answer::Invalid,
+            Err(SubmitError::Overloaded { .. }) => Answer::Overloaded,
+            Err(
+                SubmitError::NotSynced | SubmitError::HistoryIncomplete(_) | SubmitError::DiskFull,
+            ) => Answer::Unavailable,
+        };
         self.observations
             .push((self.now, Observation::Answered(id, answer)));
     }

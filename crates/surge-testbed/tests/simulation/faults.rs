@@ -164,3 +164,25 @@ fn outages_that_the_spare_link_cannot_replay_converge_from_write_sets() {
     run.assert_counted("backfill_bytes_total", None);
     assert!(run.report.chain.max_convergence_s.unwrap() <= 60.0);
 }
+
+#[test]
+fn nodes_skip_to_a_snapshot_after_a_long_outage() {
+    for (rule, kind) in [
+        ("pipelined", "partition"),
+        ("pipelined", "wipe_disk"),
+        ("cip164", "kill"),
+    ] {
+        let network = describe_surge(10, 200).replace(
+            "[load]",
+            "snapshot_threshold_s = 0\nlink_mbit_s = 1\n[load]",
+        );
+        let fault = describe_fault(kind, 8..10, 40..160);
+        let run = Run::new(&format!("rule = {rule:?}\n{network}{fault}"));
+        assert!(
+            run.simulation.metrics.get_sum("skipped_blocks_total") >= 2 * 10,
+            "{kind}"
+        );
+        assert_eq!(run.simulation.metrics.get_sum("snapshot_failures_total"), 0);
+        assert!(run.report.chain.max_convergence_s.unwrap() <= 60.0);
+    }
+}

@@ -89,6 +89,8 @@ fn get_progress(report: &TransactionReport) -> Result<Option<TargetStatus>> {
             reason,
             is_final: true,
         } => bail!("transaction {} expired: {reason}", report.id),
-        TransactionStatus::Expired { .. } | TransactionStatus::Unknown => None,
+        TransactionStatus::Expired { .. }
+        | TransactionStatus::Unknown
+        | TransactionStatus::Unavailable => None,
     })
 }

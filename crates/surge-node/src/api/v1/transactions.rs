@@ -71,6 +71,9 @@ pub async fn get_transaction_status(
         TransactionStatus::Unknown => Err(ApiError::not_found(format!(
             "transaction {id} is not on the chain, and this node has not admitted it"
         ))),
+        TransactionStatus::Unavailable => Err(ApiError::unavailable(format!(
+            "transaction {id} may be in a block that this node has not fetched yet"
+        ))),
         status => Ok(Json(TransactionReport { id, status })),
     }
 }

@@ -102,6 +102,7 @@ impl Network {
 
     pub fn create_node(&self, index: usize) -> TestNode {
         let settings = NodeSettings {
+            snapshot_threshold: crate::DEFAULT_SNAPSHOT_THRESHOLD,
             link_bytes_per_s: LINK_BYTES_PER_S,
             target_peer_count: 12,
             public_address: None,

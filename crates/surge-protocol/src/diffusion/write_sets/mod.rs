@@ -16,7 +16,7 @@ use surge_ledger::{WriteSetForm, WriteSetSegment};
 pub(super) use self::relay::SegmentCache;
 pub use self::serving::SegmentReply;
 use super::{
-    Diffusion, DiffusionEvent, DiffusionMessage, PACKET_OVERHEAD_BYTES, SegmentKey,
+    Diffusion, DiffusionEvent, DiffusionMessage, SegmentKey,
     assembly::{Assembly, AssemblyState},
     peer::PeerIndex,
     requests::Request,
@@ -140,6 +140,11 @@ impl Diffusion {
         }
     }
 
+    /// Returns the link time of the write sets of EBs that reference `referenced_bytes`.
+    pub fn estimate_write_set_time(&self, referenced_bytes: u64) -> Duration {
+        self.mesh.get_transfer_time(referenced_bytes / SIZE_RATIO)
+    }
+
     /// Switches certified EBs to their write sets while the node is far behind.
     pub(super) fn select_write_sets(&mut self, now: Timestamp) {
         let vote_period = Duration::from_millis(self.config.lane.vote_deadline_ms);
@@ -245,12 +250,7 @@ impl Diffusion {
                 && size <= 2 * segment.bundle_bytes
         };
         let Some(segment) = segments.iter_mut().find(is_expected) else {
-            // The short id may be that of a bundle, whose request this must not fulfil.
-            self.fail_request(now, key.into(), peer);
-            self.mesh.downlink.take(now, size);
-            return self
-                .mesh
-                .record_waste(now, peer, size + PACKET_OVERHEAD_BYTES);
+            return self.discard_reply(now, key.into(), peer, size);
         };
         segment.received = Some(ReceivedSegment {
             sender,

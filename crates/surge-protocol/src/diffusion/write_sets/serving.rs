@@ -73,27 +73,8 @@ impl Diffusion {
             priority,
             bytes,
         } = reply;
-        let Some(peer) = self.mesh.find_peer(peer) else {
-            return;
-        };
-        if let Some(bytes) = bytes
-            && let Some(priority) =
-                self.mesh
-                    .admit_request(effects.now, peer, priority, bytes.len() as u64)
-        {
-            self.mesh.send_data(
-                effects,
-                peer,
-                priority,
-                DiffusionMessage::Segment { key, form, bytes },
-            );
-        } else {
-            self.mesh.send_control(
-                effects,
-                peer,
-                DiffusionMessage::BundlesUnavailable(vec![key.into()]),
-            );
-        }
+        let message = bytes.map(|bytes| DiffusionMessage::Segment { key, form, bytes });
+        self.send_replies(effects, peer, priority, [(key.into(), message)]);
     }
 }
 

@@ -301,7 +301,7 @@ impl StatusAnswer<'_> {
             ReportedStatus::Included(position) => (u64::from(position.height)
                 <= self.bounds.min_common_height)
                 .then_some(Promise::StatusIsCorrect),
-            ReportedStatus::Unknown => {
+            ReportedStatus::Unknown | ReportedStatus::Unavailable => {
                 let has_lost_disk =
                     history.has_fault(self.node, self.get_admission_time(), self.at_ms, |kind| {
                         kind.is_disk_loss()

@@ -62,7 +62,11 @@ impl Case {
     /// Generates the case of `seed`.
     pub fn from_seed(seed: u32) -> Result<Self> {
         let mut generator = Generator(ChaCha8Rng::seed_from_u64(seed.into()));
-        let (chain, network) = (generator.generate_chain(), generator.generate_network());
+        let (chain, mut network) = (generator.generate_chain(), generator.generate_network());
+        // These loads never reach the default threshold.
+        if seed % 3 == 2 {
+            network.insert("snapshot_threshold_s".into(), 0.into());
+        }
         let load_duration_s = generator.draw(20..=70);
         let stakes = distribute_stake(&network.clone().try_into()?);
         let faults = generator.generate_faults(&stakes, load_duration_s);

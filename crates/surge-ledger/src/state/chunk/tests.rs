@@ -1,0 +1,70 @@
+use super::*;
+use crate::Value;
+
+fn create_reference(number: u32) -> OutputReference {
+    TransactionId(Hash32::digest(&(number / 2).to_be_bytes()))
+        .get_output_reference(number as u16 % 2)
+}
+
+fn create_set(references: impl IntoIterator<Item = OutputReference>) -> OutputChunk {
+    let address = crate::Address::from_bytes(&[0x60; 29]).unwrap();
+    let output = Output::new(&address, &Value::from_coin(2_000_000));
+    let outputs = references.into_iter().map(|key| (key, output.clone()));
+    LedgerState::from_outputs(outputs).to_output_chunk()
+}
+
+#[test]
+fn differences_rebuild_the_set_and_cost_only_the_new_outputs() {
+    let new = create_set((2_000..12_000).map(create_reference));
+    for (old_numbers, new_count) in [(0..0, 10_000), (0..11_000, 1_000), (2_000..12_000, 0)] {
+        let old = create_set(old_numbers.map(create_reference));
+        let (mut outputs, mut size) = (Vec::new(), 0);
+        for chunk in new.split_by_size() {
+            let base = old.select_range(chunk.start, chunk.end);
+            let bytes = chunk.encode_difference(&base.encode_fingerprints());
+            let (received, _) = base.apply_difference(&bytes, chunk.compute_hash()).unwrap();
+            outputs.extend(received.iter_outputs());
+            size += bytes.len();
+        }
+        assert_eq!(outputs, Vec::from_iter(new.iter_outputs()));
+        assert!(
+            size < 4_000 + 24 * new_count,
+            "{size} B for {new_count} outputs"
+        );
+    }
+}
+
+#[test]
+fn range_with_more_outputs_than_fingerprints_is_rebuilt() {
+    let old = create_set((0..5_000).map(create_reference));
+    let new = create_set((0..100).map(create_reference));
+    let bytes = new.encode_difference(&old.encode_fingerprints());
+    assert!(old.apply_difference(&bytes, new.compute_hash()).is_some());
+}
+
+#[test]
+fn fingerprint_collision_is_detected_and_resolved_without_fingerprints() {
+    let (spent, mut created) = (create_reference(0), create_reference(0));
+    created.transaction_id.0.0[0] ^= 1;
+    let (old, new) = (create_set([spent]), create_set([created]));
+    let apply = |fingerprints: &[u8]| {
+        old.apply_difference(&new.encode_difference(fingerprints), new.compute_hash())
+    };
+    assert!(apply(&old.encode_fingerprints()).is_none());
+    assert!(apply(&[]).is_some());
+}
+
+#[test]
+fn corrupt_difference_never_yields_other_outputs() {
+    let old = create_set((0..8).map(create_reference));
+    let new = create_set((4..12).map(create_reference));
+    let bytes = new.encode_difference(&old.encode_fingerprints());
+    for index in 0..bytes.len() * 8 {
+        let mut corrupt = bytes.clone();
+        corrupt[index / 8] ^= 1 << (index % 8);
+        if let Some((chunk, _)) = old.apply_difference(&corrupt, new.compute_hash()) {
+            assert!(chunk.iter_outputs().eq(new.iter_outputs()));
+        }
+    }
+    assert!(old.apply_difference(&bytes, old.compute_hash()).is_none());
+}

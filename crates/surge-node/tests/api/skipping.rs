@@ -1,0 +1,77 @@
+//! Answers while the node lacks the transactions of the blocks that it skipped.
+
+use surge_protocol::{BlockData, testing::create_skip};
+
+use super::*;
+
+#[tokio::test]
+async fn node_answers_503_for_what_a_skipped_block_may_hold() {
+    let mut fixture = Fixture::start().await;
+    let [old, unknown, later, pending] =
+        [0, 1, 2, 3].map(|index| fixture.network.create_payment(index));
+    let skipped = fixture.network.create_child(&old);
+    fixture.include_transactions(&[&old]);
+    fixture.confirm_blocks(1);
+    fixture.admit_transaction(&skipped).await;
+    fixture.include_transactions(&[&skipped]);
+    let blocks = std::mem::take(&mut fixture.view.unconfirmed);
+    let skip = create_skip(&fixture.network.config, &fixture.view.confirmed, &blocks);
+    fixture.view.confirmed = skip.target.clone();
+    let admission = Admission {
+        id: pending.id(),
+        admitted_slot: skip.slot + 1,
+        status: AdmissionStatus::Pending,
+        bytes: pending.bytes().clone(),
+    };
+    fixture
+        .database
+        .write(&[Record::Skip(skip), Record::Admission(admission)])
+        .unwrap();
+    fixture.include_transactions(&[&later]);
+
+    let ids = [&old, &skipped, &unknown, &later, &pending].map(|transaction| transaction.id());
+    let paths = [
+        format!("/v1/transactions/{}", skipped.id()),
+        format!("/api/v0/txs/{}", skipped.id()),
+        format!("/api/v0/txs/{}/utxos", old.id()),
+        "/v1/blocks/2".into(),
+        "/v1/blocks/2/transactions".into(),
+        format!("/v1/transactions/{}", unknown.id()),
+        format!("/api/v0/txs/{}", unknown.id()),
+    ];
+    for (codes, statuses) in [
+        (
+            [503; 7],
+            [
+                "confirmed",
+                "unavailable",
+                "unavailable",
+                "included",
+                "pending",
+            ],
+        ),
+        (
+            [200, 200, 200, 200, 200, 404, 404],
+            ["confirmed", "confirmed", "unknown", "included", "pending"],
+        ),
+    ] {
+        for (path, code) in paths.iter().zip(codes) {
+            assert_eq!(fixture.get_status_code(path).await, code, "{path}");
+        }
+        let request = fixture.begin_request(Method::POST, "/v1/transactions/status");
+        let (_, reports) = send_request(request.json(&json!({"ids": ids}))).await;
+        assert_eq!(
+            [0, 1, 2, 3, 4].map(|index| &reports[index]["status"]),
+            statuses.map(|status| json!(status)).each_ref()
+        );
+        let data = BlockData {
+            height: 2,
+            body: blocks[0].body.clone(),
+            endorser_blocks: Vec::new(),
+        };
+        fixture
+            .database
+            .write(&[Record::IndexSkipped(data)])
+            .unwrap();
+    }
+}

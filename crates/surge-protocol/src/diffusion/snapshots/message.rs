@@ -1,0 +1,63 @@
+//! The wire messages about snapshots.
+
+use bytes::Bytes;
+use minicbor::{CborLen, Decode, Encode};
+use surge_consensus::Bitmap;
+use surge_crypto::{Hash32, codec};
+
+use crate::chain::ChainPoint;
+use crate::diffusion::{ShortId, message::read_prefix};
+
+/// Determines all parts of a snapshot. Nothing but the restored state's hash proves it true.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct SnapshotDescriptor {
+    #[n(0)]
+    pub block: ChainPoint,
+    /// The hash of each page of the index.
+    #[n(1)]
+    pub page_hashes: Vec<Hash32>,
+}
+
+impl SnapshotDescriptor {
+    pub fn compute_id(&self) -> Hash32 {
+        Hash32::digest_parts("surge/snapshot", &[&codec::encode(self)])
+    }
+}
+
+/// Names one part of a snapshot. The pages of the index come first, then the chunks of outputs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct PartKey {
+    #[n(0)]
+    pub snapshot_id: Hash32,
+    #[n(1)]
+    pub index: u32,
+}
+
+/// Parts share the request table, and the refusal message, with bundles.
+impl From<PartKey> for ShortId {
+    fn from(key: PartKey) -> Self {
+        Self(read_prefix(&key.snapshot_id.0) >> 24 ^ u64::from(key.index))
+    }
+}
+
+/// A message about the state after a justified block.
+#[derive(Clone, Debug, Encode, Decode, CborLen)]
+pub enum SnapshotMessage {
+    /// Asks for an offer, preferably of this block. A node that has no snapshot does not answer.
+    #[n(0)]
+    Query(#[n(0)] ChainPoint),
+    /// The sender's snapshot, and the parts of it that the sender holds.
+    #[n(1)]
+    Offer(#[n(0)] SnapshotDescriptor, #[n(1)] Bitmap),
+    /// Requests a part. For a chunk, the bytes are the fingerprints of the sender's own outputs.
+    #[n(2)]
+    Request(
+        #[n(0)] PartKey,
+        #[cbor(n(1), with = "surge_crypto::codec::bytes")] Bytes,
+    ),
+    #[n(3)]
+    Part(
+        #[n(0)] PartKey,
+        #[cbor(n(1), with = "surge_crypto::codec::bytes")] Bytes,
+    ),
+}

@@ -1,0 +1,95 @@
+//! Creates a snapshot when a peer asks for one, and sends its parts.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::{PartKey, Snapshot, SnapshotJobResult, SnapshotMessage, contents::Part};
+use crate::chain::ChainPoint;
+use crate::diffusion::{Diffusion, DiffusionMessage, peer::PeerIndex};
+use crate::{Effects, Job, JobClass, PeerId, Priority, cost};
+
+/// A query for another block replaces a snapshot of this age, so that no peer can pin an old one.
+const MAX_SNAPSHOT_AGE: Duration = Duration::from_secs(90);
+
+impl Diffusion {
+    pub(super) fn offer_snapshot(
+        &mut self,
+        effects: &mut Effects,
+        peer: PeerIndex,
+        point: ChainPoint,
+    ) {
+        let (now, exchange) = (effects.now, &mut self.snapshots);
+        if !self.mesh[peer].query_allowance.try_take(now, 1) {
+            return;
+        }
+        exchange.use_time = now;
+        let is_replaceable =
+            exchange.download.is_none() && exchange.start_time + MAX_SNAPSHOT_AGE <= now;
+        exchange
+            .snapshot
+            .take_if(|snapshot| is_replaceable && snapshot.descriptor.block != point);
+        if let Some(snapshot) = &exchange.snapshot {
+            let offer = DiffusionMessage::Snapshot(snapshot.create_offer());
+            return self
+                .mesh
+                .send_data(effects, peer, Priority::Committed, offer);
+        }
+        let block = self.view.get_block(point.height);
+        if let Some(block) = block.filter(|block| block.hash == point.hash && !exchange.is_creating)
+        {
+            (exchange.is_creating, exchange.start_time) = (true, now);
+            let block = block.clone();
+            let job = Job::new(
+                "create_snapshot",
+                JobClass::Background,
+                cost::CREATE_SNAPSHOT,
+                move |_| SnapshotJobResult::Created(Snapshot::from_block(&block)),
+            );
+            effects.spawn(job.with_key(&[point.hash.as_ref()]));
+        }
+    }
+
+    pub(super) fn serve_part(
+        &mut self,
+        effects: &mut Effects,
+        peer: PeerIndex,
+        key: PartKey,
+        fingerprints: Bytes,
+    ) {
+        let is_allowed = self.mesh[peer].segment_allowance.try_take(effects.now, 1);
+        let snapshot = self.snapshots.snapshot.as_ref().filter(|_| is_allowed);
+        let peer = self.mesh[peer].id;
+        match snapshot
+            .and_then(|snapshot| snapshot.get_part(key))
+            .cloned()
+        {
+            None => self.send_part(effects, peer, key, None),
+            Some(Part::Page(bytes)) => self.send_part(effects, peer, key, Some(bytes)),
+            Some(Part::Chunk(chunk)) => effects.spawn(Job::new(
+                "encode_chunk",
+                JobClass::Lane,
+                cost::PROCESS_CHUNK,
+                move |_| {
+                    SnapshotJobResult::PartEncoded(
+                        peer,
+                        key,
+                        chunk.encode_difference(&fingerprints).into(),
+                    )
+                },
+            )),
+        }
+    }
+
+    pub(super) fn send_part(
+        &mut self,
+        effects: &mut Effects,
+        peer: PeerId,
+        key: PartKey,
+        bytes: Option<Bytes>,
+    ) {
+        let reply =
+            bytes.map(|bytes| DiffusionMessage::Snapshot(SnapshotMessage::Part(key, bytes)));
+        self.send_replies(effects, peer, Priority::Certified, [(key.into(), reply)]);
+    }
+}

@@ -1,0 +1,129 @@
+//! The confirmed blocks whose transactions a node does not know, because it skipped to a snapshot.
+
+use std::{ops::Range, sync::Arc};
+
+use minicbor::{Decode, Encode};
+use surge_consensus::{AppliedBlock, BlockBody, EbData, Height, SkippedBlock};
+use surge_ledger::{Slot, VerifiedTransaction, restore_transaction};
+
+use crate::{Admission, AdmissionStatus, ConfirmedBlock, ConfirmedEb};
+
+/// The skipped blocks whose transactions the store has not indexed yet.
+///
+/// While it is not empty, the absence of a transaction from the index proves nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct HistoryGap {
+    /// Ascending and not empty. There is one range per skip.
+    #[n(0)]
+    ranges: Vec<Range<Height>>,
+    /// The slot in which the latest skip happened.
+    #[n(1)]
+    skip_slot: Slot,
+}
+
+impl HistoryGap {
+    pub fn is_empty(&self) -> bool {
+        self.ranges.is_empty()
+    }
+
+    pub fn contains(&self, height: Height) -> bool {
+        self.ranges.iter().any(|range| range.contains(&height))
+    }
+
+    pub fn first_height(&self) -> Option<Height> {
+        Some(self.ranges.first()?.start)
+    }
+
+    /// Returns whether a skipped block may include a transaction that is not in the index and has
+    /// this `admission`. One that was valid after the skip, and is still pending, is in none.
+    pub fn may_include(&self, admission: Option<&Admission>) -> bool {
+        let is_newer = |admission: &Admission| {
+            admission.status == AdmissionStatus::Pending && admission.admitted_slot > self.skip_slot
+        };
+        !self.is_empty() && !admission.is_some_and(is_newer)
+    }
+
+    pub fn add_skip(&mut self, skip: &Skip) {
+        self.ranges.push(skip.heights());
+        self.skip_slot = self.skip_slot.max(skip.slot);
+    }
+
+    /// Removes `height` if it is the first, and returns whether it was.
+    pub fn remove_first(&mut self, height: Height) -> bool {
+        let is_first = self.first_height() == Some(height);
+        if is_first {
+            self.ranges[0].start += 1;
+            self.ranges.retain(|range| !range.is_empty());
+        }
+        is_first
+    }
+}
+
+/// Consecutive finalized blocks after the confirmed one, and the state after the last.
+#[derive(Debug)]
+pub struct Skip {
+    /// Ends with `target`.
+    pub blocks: Vec<SkippedBlock>,
+    /// Restored from a snapshot, so it has no diffs.
+    pub target: Arc<AppliedBlock>,
+    /// The current slot.
+    pub slot: Slot,
+}
+
+impl Skip {
+    pub fn heights(&self) -> Range<Height> {
+        let end = self.target.height + 1;
+        end - self.blocks.len() as Height..end
+    }
+
+    /// Iterates over the blocks with their index entries, whose transaction counts are 0.
+    pub fn iter_entries(&self) -> impl Iterator<Item = (&SkippedBlock, ConfirmedBlock)> {
+        let children = self.blocks.iter().skip(1);
+        let state_hashes = children.map(|child| child.header.parent_state_hash);
+        let pairs = self
+            .blocks
+            .iter()
+            .zip(state_hashes.chain([self.target.state_hash]));
+        pairs.map(|(block, state_hash)| {
+            let commits = block.commits.iter().zip(block.body.commits());
+            let endorser_blocks = commits.map(|(verified, commit)| ConfirmedEb {
+                announcement_id: verified.id,
+                hash: commit.announcement.proposal.eb.hash,
+                transaction_count: 0,
+                signer_stake: verified.signer_stake,
+                total_stake: verified.context.committee.total_stake(),
+            });
+            let entry = ConfirmedBlock {
+                hash: block.header.hash(),
+                header: Some(block.header.clone()),
+                state_hash,
+                endorser_blocks: endorser_blocks.collect(),
+                transaction_count: 0,
+            };
+            (block, entry)
+        })
+    }
+}
+
+/// All transaction data of one block.
+#[derive(Clone, Debug)]
+pub struct BlockData {
+    pub height: Height,
+    pub body: BlockBody,
+    /// One element per commit of the body.
+    pub endorser_blocks: Vec<Arc<EbData>>,
+}
+
+impl BlockData {
+    /// Returns the transactions of a valid block in ledger order.
+    pub fn list_transactions(&self) -> Vec<Arc<VerifiedTransaction>> {
+        let endorsed = self
+            .endorser_blocks
+            .iter()
+            .flat_map(|eb| eb.iter_transactions());
+        let own = self.body.transactions().iter().map(|bytes| {
+            restore_transaction(bytes).expect("the transactions of a valid block decode")
+        });
+        endorsed.cloned().chain(own).collect()
+    }
+}

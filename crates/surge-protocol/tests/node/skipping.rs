@@ -1,0 +1,275 @@
+//! Catch-up from a snapshot.
+
+use std::{sync::Arc, time::Duration};
+
+use surge_consensus::{testing::*, *};
+use surge_ledger::VerifiedTransaction;
+use surge_protocol::{
+    Admission, AdmissionStatus, Message, Store,
+    chain::ChainPoint,
+    diffusion::{DiffusionMessage, SnapshotMessage},
+    finality::FinalityMessage,
+};
+
+use crate::{catch_up::refuse_bundles, confirmation::create_proof, harness::Harness};
+
+const SNAPSHOT_HEIGHT: usize = 3;
+
+struct Fixture {
+    harness: Harness,
+    /// From height 1. The second commits `payments`.
+    blocks: Vec<Arc<AppliedBlock>>,
+    payments: Vec<Arc<VerifiedTransaction>>,
+    /// The round of the next finalized checkpoint.
+    round: Round,
+}
+
+impl Fixture {
+    /// Creates a chain that the node cannot replay, because its peer sends no bundle.
+    fn new() -> Self {
+        let mut harness = Harness::new(ChainRule::Pipelined);
+        let data = harness.create_endorser_block(0..20);
+        let mut blocks = harness
+            .network
+            .commit_endorser_block(&harness.get_tip(), &data, &[])
+            .to_vec();
+        for index in 1..3 {
+            blocks.push(
+                harness
+                    .network
+                    .extend_chain(&blocks[index], BlockContent::default()),
+            );
+        }
+        harness.edit_reply = refuse_bundles;
+        harness.serve_endorser_block(&data);
+        harness.settings.snapshot_threshold = Duration::ZERO;
+        harness.run_for_ms(110_000);
+        let payments = data.iter_transactions().cloned().collect();
+        Self {
+            round: harness.network.config.get_round(harness.now),
+            harness,
+            blocks,
+            payments,
+        }
+    }
+
+    fn offer_snapshot(&mut self) {
+        self.harness.serve_chain(&self.blocks);
+        self.harness
+            .restart_node(true, ChainPoint::from(&*self.blocks[SNAPSHOT_HEIGHT]));
+        self.finalize_height(SNAPSHOT_HEIGHT);
+    }
+
+    fn finalize_height(&mut self, height: usize) {
+        let proof = create_proof(
+            &self.harness.network,
+            &self.blocks[height - 1],
+            self.round,
+            2,
+        );
+        self.round += 1;
+        let justified = Some(Box::new(proof));
+        self.harness.send_message(FinalityMessage::Status {
+            justified,
+            finalized: None,
+        });
+        self.harness.run_for_ms(5_000);
+    }
+
+    fn assert_replay_succeeds(&mut self) {
+        self.harness.run_for_ms(30_000);
+        assert_eq!(
+            self.harness.get_tip().state_hash,
+            self.blocks[SNAPSHOT_HEIGHT].state_hash
+        );
+        assert_eq!(self.harness.get_metric("skipped_blocks_total", None), 0);
+        assert!(self.harness.get_metric("snapshot_failures_total", None) > 0);
+    }
+}
+
+#[test]
+fn snapshot_is_adopted_once_a_checkpoint_covers_its_state_hash() {
+    let mut fixture = Fixture::new();
+    fixture.offer_snapshot();
+    assert!(fixture.harness.job_names.contains(&"restore_snapshot"));
+    assert_eq!(fixture.harness.get_tip().height, 0);
+
+    fixture.finalize_height(SNAPSHOT_HEIGHT + 1);
+    let Fixture {
+        harness,
+        blocks,
+        payments,
+        ..
+    } = &mut fixture;
+    assert_eq!(
+        harness.view.confirmed.hash,
+        blocks[SNAPSHOT_HEIGHT - 1].hash
+    );
+    assert_eq!(
+        harness.get_tip().state_hash,
+        blocks[SNAPSHOT_HEIGHT].state_hash
+    );
+    assert!(harness.is_synced);
+    assert_eq!(harness.disk.history_gap.first_height(), Some(2));
+    assert_eq!(
+        harness.disk.confirmed_blocks[&2].state_hash,
+        blocks[1].state_hash
+    );
+
+    harness.edit_reply = Some;
+    harness.run_for_ms(20_000);
+    assert!(harness.disk.has_complete_index());
+    assert_eq!(harness.disk.locations.len(), payments.len());
+    assert_eq!(harness.get_metric("backfill_blocks", None), 0);
+}
+
+#[test]
+fn node_skips_to_an_older_block_while_no_quorum_votes() {
+    let mut fixture = Fixture::new();
+    fixture.round = 1;
+    fixture.offer_snapshot();
+    assert_eq!(fixture.harness.view.confirmed.height, 2);
+    assert!(fixture.harness.is_synced);
+}
+
+#[test]
+fn admission_that_a_skipped_block_may_include_expires_only_after_the_backfill() {
+    let mut fixture = Fixture::new();
+    let network = &fixture.harness.network;
+    let (landed, loser) = (
+        fixture.payments[0].clone(),
+        network.sign_transaction(network.begin_payment(1)),
+    );
+    for transaction in [&landed, &loser] {
+        let admission = Admission {
+            id: transaction.id(),
+            admitted_slot: 0,
+            status: AdmissionStatus::Pending,
+            bytes: transaction.bytes().clone(),
+        };
+        fixture
+            .harness
+            .disk
+            .admissions
+            .insert(admission.id, admission);
+    }
+    fixture.offer_snapshot();
+    fixture.finalize_height(SNAPSHOT_HEIGHT + 1);
+    let harness = &mut fixture.harness;
+    let list_statuses = |harness: &Harness| {
+        [&landed, &loser]
+            .map(|transaction| harness.disk.admissions[&transaction.id()].status.clone())
+    };
+    harness.run_for_ms(120_000);
+    assert!(!harness.disk.has_complete_index());
+    assert_eq!(
+        list_statuses(harness),
+        [AdmissionStatus::Pending, AdmissionStatus::Pending]
+    );
+
+    harness.edit_reply = Some;
+    harness.run_for_ms(30_000);
+    assert!(harness.disk.locations.contains_key(&landed.id()));
+    let statuses = list_statuses(harness);
+    assert!(
+        matches!(&statuses, [AdmissionStatus::Pending, AdmissionStatus::Expired(expiry)] if expiry.is_final),
+        "{statuses:?}"
+    );
+}
+
+#[test]
+fn consistent_snapshot_of_a_false_state_is_rejected() {
+    let mut fixture = Fixture::new();
+    let block = Arc::make_mut(&mut fixture.blocks[SNAPSHOT_HEIGHT - 1]);
+    let network = &fixture.harness.network;
+    block.ledger = network.genesis_block.ledger.clone();
+    let result = AppliedBlock::restore(
+        &network.config,
+        block.get_summary(),
+        block.ledger.iter_outputs(),
+    );
+    let Err(RestoreError::StateHash { actual, .. }) = result else {
+        panic!("the ledger is unchanged");
+    };
+    block.state_hash = actual;
+    fixture.offer_snapshot();
+    fixture.finalize_height(SNAPSHOT_HEIGHT + 1);
+    fixture.harness.edit_reply = Some;
+    fixture.assert_replay_succeeds();
+}
+
+#[test]
+fn withheld_snapshot_only_delays_the_replay() {
+    let mut fixture = Fixture::new();
+    fn refuse_parts(message: Message) -> Option<Message> {
+        Some(match message {
+            Message::Diffusion(DiffusionMessage::Snapshot(SnapshotMessage::Part(key, _))) => {
+                DiffusionMessage::BundlesUnavailable(vec![key.into()]).into()
+            }
+            other => other,
+        })
+    }
+    fixture.harness.edit_reply = |message| refuse_parts(message).and_then(refuse_bundles);
+    fixture.offer_snapshot();
+    fixture.finalize_height(SNAPSHOT_HEIGHT + 1);
+    fixture.harness.edit_reply = refuse_parts;
+    fixture.assert_replay_succeeds();
+}
+
+#[test]
+fn false_page_or_chunk_bans_its_sender() {
+    fn corrupt_parts<const MIN_INDEX: u32>(mut message: Message) -> Option<Message> {
+        if let Message::Diffusion(DiffusionMessage::Snapshot(SnapshotMessage::Part(key, bytes))) =
+            &mut message
+            && key.index >= MIN_INDEX
+        {
+            bytes.truncate(bytes.len() - 1);
+        }
+        refuse_bundles(message)
+    }
+    for (edit_reply, has_index) in [
+        (corrupt_parts::<0> as fn(_) -> _, false),
+        (corrupt_parts::<1>, true),
+    ] {
+        let mut fixture = Fixture::new();
+        fixture.harness.edit_reply = edit_reply;
+        fixture.offer_snapshot();
+        assert_eq!(
+            fixture.harness.job_names.contains(&"decode_chunk"),
+            has_index
+        );
+        assert_eq!(fixture.harness.get_metric("peer_bans_total", None), 1);
+    }
+}
+
+#[test]
+fn skipped_block_needs_a_valid_certificate() {
+    let Fixture {
+        harness, blocks, ..
+    } = Fixture::new();
+    let (network, context) = (&harness.network, blocks[0].praos.context());
+    for (signer_count, is_valid) in [(1, false), (2, true)] {
+        let mut commit = blocks[1].body.commits()[0].clone();
+        let subject = VoteSubject::EndorserBlock(commit.announcement.id());
+        commit.certificate =
+            network.create_certificate(&context.committee, subject, 0..signer_count);
+        let commits = vec![(
+            commit,
+            EbInput::Validated(blocks[1].endorser_blocks[0].eb.clone()),
+        )];
+        let ForgedBlock { header, body, .. } = network.forge_block(
+            &blocks[0],
+            BlockContent {
+                commits,
+                min_slot: blocks[1].slot,
+                ..BlockContent::default()
+            },
+        );
+        let anchor = Anchor {
+            header,
+            context: context.clone(),
+        };
+        let result = verify_skipped_blocks(&network.config, &blocks[0], vec![(anchor, body)]);
+        assert_eq!(result.is_ok(), is_valid);
+    }
+}
