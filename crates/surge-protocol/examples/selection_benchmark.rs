@@ -2,7 +2,7 @@
 //!
 //! Run with `cargo run --release --example selection_benchmark`.
 
-use std::{collections::HashSet, sync::Arc, time::Instant};
+use std::{sync::Arc, time::Instant};
 
 use surge_consensus::{ChainRule, testing::TestNetwork};
 use surge_ledger::{BatchContext, Lane, LedgerState};
@@ -81,7 +81,7 @@ fn time_selection(network: &TestNetwork, mempool: &Mempool, pending: &BranchView
             1,
             pending,
             context.parameters.budget_depth_bytes,
-            &HashSet::new(),
+            &Default::default(),
         );
         selected_count = data.map_or(0, |data| data.manifest.count_transactions());
         read_count = snapshot.read_count();

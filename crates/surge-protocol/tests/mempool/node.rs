@@ -1,6 +1,6 @@
 //! One mempool with an in-memory store, and a chain that the test controls.
 
-use std::{collections::HashSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use surge_consensus::{
     AppliedBlock, ChainRule, EbData, EbInput, VerifiedBundle, budget,
@@ -346,7 +346,7 @@ impl TestNode {
             slot,
             &self.branch,
             available_bytes,
-            &HashSet::new(),
+            &Default::default(),
         )?;
         validate_endorser_block(
             config,

@@ -1,7 +1,5 @@
 //! What a producer selects for ranking blocks and EBs.
 
-use std::collections::HashSet;
-
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use surge_consensus::{ChainRule, testing::TestNetwork};
@@ -184,8 +182,14 @@ fn forging_reads_no_more_transactions_from_a_larger_mempool() {
         let body = snapshot.select_body(config, context, 1, &pending.ledger, pending, 90_000);
         assert_eq!(body.len(), 178);
         assert!(snapshot.should_announce(config, context, pending));
-        let data =
-            snapshot.select_endorser_block(config, context, 1, pending, u64::MAX, &HashSet::new());
+        let data = snapshot.select_endorser_block(
+            config,
+            context,
+            1,
+            pending,
+            u64::MAX,
+            &Default::default(),
+        );
         assert_eq!(
             data.unwrap().manifest.count_transactions(),
             MAX_EB_TRANSACTIONS
