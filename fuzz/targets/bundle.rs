@@ -9,14 +9,14 @@ fn check_bundle(input: &[u8]) {
     let Ok(bundle) = Bundle::from_bytes(Bytes::copy_from_slice(input)) else {
         return;
     };
-    assert_eq!(bundle.bytes(), input);
+    assert_eq!(bundle.to_bytes(), input);
     let config = &FIXTURE.network.config;
     bundle.is_expired(config, 1);
-    let is_original = FIXTURE.data.bundles[0].bundle.bytes() == input;
+    let is_original = FIXTURE.data.bundles[0].bundle.to_bytes() == input;
     assert_eq!(verify_bundles(config, &[bundle])[0].is_ok(), is_original);
 }
 
 libfuzzer_sys::fuzz_target!(
-    init: write_corpus("bundle", [FIXTURE.data.bundles[0].bundle.bytes()]),
+    init: write_corpus("bundle", [FIXTURE.data.bundles[0].bundle.to_bytes()]),
     |input: &[u8]| check_bundle(input)
 );

@@ -11,7 +11,7 @@ fn check_transaction(input: &[u8]) {
     };
     assert_eq!(transaction.bytes(), input);
     assert_eq!(compute_transaction_id(input).unwrap(), transaction.id());
-    transaction.outputs().iter().for_each(read_output);
+    transaction.decode_outputs().iter().for_each(read_output);
     let network = &FIXTURE.network;
     let context = BatchContext {
         slot: 1,

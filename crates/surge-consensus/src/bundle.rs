@@ -60,16 +60,17 @@ impl BundleFields<'_> {
     }
 }
 
+/// It omits the encoding, so that an origin's bundle shares the bytes of its admitted transactions.
 #[derive(Debug)]
 struct BundleContent {
-    bytes: Bytes,
-    /// The form in which peers exchange `bytes`.
+    size: u32,
+    /// The form in which peers exchange the bundle.
     compressed_bytes: Mutex<Option<Box<[u8]>>>,
     hash: BundleHash,
     origin: ed25519::PublicKey,
     slot: Slot,
     is_urgent: bool,
-    /// Slices of `bytes`.
+
     transactions: Vec<Bytes>,
     signature: ed25519::Signature,
 }
@@ -87,43 +88,59 @@ impl Bundle {
         is_urgent: bool,
         transactions: Vec<Bytes>,
     ) -> Self {
-        let transactions = borrow_transactions(&transactions);
         let fields = BundleFields {
             origin: key.public_key(),
             slot,
             is_urgent,
-            transactions,
+            transactions: borrow_transactions(&transactions),
         };
         let signature = key.sign(fields.compute_signing_digest(config).as_ref());
-        let bytes = codec::encode(&(fields, signature)).into_boxed_slice();
-        Self::parse_bytes(bytes.into()).expect("the encoder's output is a canonical bundle")
+        let bytes = codec::encode(&(&fields, signature));
+        Self::new(&bytes, &fields, transactions.clone(), signature)
     }
 
-    /// Decodes the result of [`Bundle::bytes`].
+    /// Decodes the result of [`Bundle::to_bytes`].
     pub fn from_bytes(bytes: Bytes) -> Result<Self, FormatError> {
         check_size(&bytes, MAX_BUNDLE_BYTES)?;
-        Self::parse_bytes(bytes)
-    }
 
-    fn parse_bytes(bytes: Bytes) -> Result<Self, FormatError> {
         let decoded: (BundleFields, ed25519::Signature) = codec::decode(&bytes)?;
         check_canonical(&decoded, &bytes)?;
         let (fields, signature) = decoded;
-        Ok(Self(Arc::new(BundleContent {
-            hash: BundleHash(Hash32::digest(&bytes)),
+        let transactions = slice_transactions(&bytes, &fields.transactions);
+        Ok(Self::new(&bytes, &fields, transactions, signature))
+    }
+
+    /// `bytes` is the encoding of `fields` and `signature`, and `transactions` equals those of `fields`.
+    fn new(
+        bytes: &[u8],
+        fields: &BundleFields,
+        transactions: Vec<Bytes>,
+        signature: ed25519::Signature,
+    ) -> Self {
+        Self(Arc::new(BundleContent {
+            size: saturate_size(bytes.len()),
+            compressed_bytes: Mutex::default(),
+            hash: BundleHash(Hash32::digest(bytes)),
             origin: fields.origin,
             slot: fields.slot,
             is_urgent: fields.is_urgent,
-            transactions: slice_transactions(&bytes, &fields.transactions),
+            transactions,
             signature,
-            bytes: bytes.clone(),
-            compressed_bytes: Mutex::default(),
-        })))
+        }))
+    }
+
+    fn get_fields(&self) -> BundleFields<'_> {
+        BundleFields {
+            origin: self.0.origin,
+            slot: self.0.slot,
+            is_urgent: self.0.is_urgent,
+            transactions: borrow_transactions(self.transactions()),
+        }
     }
 
     /// Returns the encoding that the hash covers.
-    pub fn bytes(&self) -> &Bytes {
-        &self.0.bytes
+    pub fn to_bytes(&self) -> Bytes {
+        codec::encode(&(self.get_fields(), self.0.signature)).into()
     }
 
     /// Returns the bundle's identifier.
@@ -133,7 +150,7 @@ impl Bundle {
 
     /// Returns the uncompressed size, which all limits and budgets count.
     pub fn size(&self) -> u32 {
-        saturate_size(self.0.bytes.len())
+        self.0.size
     }
 
     /// Returns the node key of the pool that claims to have signed the bundle.
@@ -163,27 +180,14 @@ impl Bundle {
 
     /// Verifies everything but the transactions.
     pub fn verify_signature(&self, config: &ChainConfig) -> Result<(), BundleError> {
-        let BundleContent {
-            origin,
-            slot,
-            is_urgent,
-            ..
-        } = *self.0;
-        let transactions = borrow_transactions(self.transactions());
-        let count = transactions.len();
+        let count = self.transactions().len();
         ensure!(
             (1..=MAX_BUNDLE_TRANSACTIONS).contains(&count),
             BundleError::TransactionCount(count)
         );
-        let fields = BundleFields {
-            origin,
-            slot,
-            is_urgent,
-            transactions,
-        };
-        origin
+        self.origin()
             .verify(
-                fields.compute_signing_digest(config).as_ref(),
+                self.get_fields().compute_signing_digest(config).as_ref(),
                 &self.0.signature,
             )
             .map_err(|_| BundleError::InvalidSignature)
@@ -198,7 +202,9 @@ impl PartialEq for Bundle {
 
 impl Eq for Bundle {}
 
-impl_byte_string_codec!(Bundle);
+impl_byte_string_codec!(Bundle, |bundle| &bundle.to_bytes(), |bytes| {
+    Self::from_bytes(Bytes::copy_from_slice(bytes))
+});
 
 /// A bundle whose origin signature and transactions have passed every stateless check.
 #[derive(Clone, Debug)]

@@ -137,7 +137,7 @@ impl TestNetwork {
     /// Creates a payment that spends the change of `parent`.
     pub fn create_child(&self, parent: &VerifiedTransaction) -> Arc<VerifiedTransaction> {
         let (reference, output) = parent.iter_outputs().last().expect("the parent has change");
-        self.sign_transaction(TransactionBuilder::new().add_input(reference, output))
+        self.sign_transaction(TransactionBuilder::new().add_input(reference, &output.to_output()))
     }
 
     /// Creates the first pool's endorsement of `fee_per_byte` from epoch 2, paid by genesis output 0.

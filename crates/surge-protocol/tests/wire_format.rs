@@ -353,7 +353,7 @@ fn bundle_frame_may_not_be_padded_or_expand_beyond_the_limit() {
             [minicbor::bytes::ByteVec::from(frame)],
         )))
     };
-    let frame = zstd::bulk::compress(bundle.bytes(), 1).unwrap();
+    let frame = zstd::bulk::compress(&bundle.to_bytes(), 1).unwrap();
     assert!(
         matches!(decode_frame(frame.clone()), Ok(DiffusionMessage::Bundle(decoded)) if decoded.hash() == bundle.hash())
     );

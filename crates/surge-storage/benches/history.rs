@@ -55,13 +55,20 @@ fn get_cpu_time(clock: ClockId) -> Duration {
     clock_gettime(clock).try_into().unwrap()
 }
 
+/// Returns the number after `field` in the file at `path`.
+fn read_counter(path: &str, field: &str) -> u64 {
+    let text = std::fs::read_to_string(path).unwrap();
+    let mut words = text.split_whitespace().skip_while(|word| *word != field);
+    words.nth(1).unwrap().parse().unwrap()
+}
+
 fn read_memory_mib(field: &str) -> u64 {
-    let status = std::fs::read_to_string("/proc/self/status").unwrap();
-    let kib = status
-        .split_whitespace()
-        .skip_while(|word| *word != field)
-        .nth(1);
-    kib.unwrap().parse::<u64>().unwrap() / 1_024
+    read_counter("/proc/self/status", field) / 1_024
+}
+
+/// Unlike CPU time, this does not depend on the host's other work.
+fn read_written_bytes() -> u64 {
+    read_counter("/proc/self/io", "wchar:")
 }
 
 fn generate_steps(
@@ -164,9 +171,12 @@ fn write_surge(
     arguments: &Arguments,
     sample_ids: &mut Vec<TransactionId>,
 ) {
-    let (mut excluded_time, mut durations) = (get_cpu_time(ClockId::ProcessCPUTime), Vec::new());
+    let start_time = get_cpu_time(ClockId::ProcessCPUTime);
+    let (mut generator_time, mut durations) = (Duration::ZERO, Vec::new());
+    let (start_bytes, writer_start_time) =
+        (read_written_bytes(), get_cpu_time(ClockId::ThreadCPUTime));
     for step in steps.iter().take(BLOCKS_PER_SURGE) {
-        excluded_time += step.generator_time;
+        generator_time += step.generator_time;
         durations.push(write_step(database, &step));
         sample_ids.extend(
             step.data
@@ -178,8 +188,17 @@ fn write_surge(
             database.prune_history(count).unwrap();
         }
     }
-    let cpu_time = (get_cpu_time(ClockId::ProcessCPUTime) - excluded_time)
-        / (BLOCKS_PER_SURGE * TRANSACTIONS_PER_BLOCK) as u32;
+    let transaction_count = (BLOCKS_PER_SURGE * TRANSACTIONS_PER_BLOCK) as u32;
+    let cpu_time =
+        (get_cpu_time(ClockId::ProcessCPUTime) - start_time - generator_time) / transaction_count;
+    let writer_time =
+        (get_cpu_time(ClockId::ThreadCPUTime) - writer_start_time) / transaction_count;
+    println!(
+        "  per transaction: {cpu_time:.1?} of CPU, {writer_time:.1?} of it in the writer; {} B written",
+        (read_written_bytes() - start_bytes) / u64::from(transaction_count)
+    );
+    // The generator's work is constant, so its time shows how the speed of the host varies.
+    println!("  generator: {:.1?}", generator_time / transaction_count);
     durations.sort();
     let [p50, p99] = [50, 99].map(|percent| durations[BLOCKS_PER_SURGE * percent / 100]);
     let absent_ids: Vec<_> = sample_ids
@@ -190,7 +209,7 @@ fn write_surge(
         time_lookups(database, sample_ids, true),
         time_lookups(database, &absent_ids, false),
     );
-    println!("  CPU per transaction {cpu_time:.1?}; confirmation p50 {p50:.0?}, p99 {p99:.0?}");
+    println!("  confirmation p50 {p50:.0?}, p99 {p99:.0?}");
     println!(
         "  lookup: present {hit:.1?}, absent {miss:.1?}; RSS with the generator {} MiB",
         read_memory_mib("VmRSS:")

@@ -194,7 +194,7 @@ impl<'a> BatchBuilder<'a> {
         let bytes = match object {
             Object::Body(_, body) => body.bytes(),
             Object::Manifest(manifest) => manifest.bytes(),
-            Object::Bundle(bundle) => bundle.bytes(),
+            Object::Bundle(bundle) => &bundle.to_bytes(),
         };
         let stored = self.reader.get_bytes(&tables.objects, codec::encode(&key));
         if !matches!(&stored, Ok(Some(stored_bytes)) if stored_bytes[..] == bytes[..]) {

@@ -30,7 +30,7 @@ impl Bundle {
 
     fn get_compressed_bytes(&self) -> MappedMutexGuard<'_, Box<[u8]>> {
         let compress = || {
-            let frame = zstd::bulk::compress(self.bytes(), COMPRESSION_LEVEL);
+            let frame = zstd::bulk::compress(&self.to_bytes(), COMPRESSION_LEVEL);
             frame.expect("compression in memory does not fail").into()
         };
         MutexGuard::map(self.0.compressed_bytes.lock(), |frame| {

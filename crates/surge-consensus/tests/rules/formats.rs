@@ -134,8 +134,8 @@ fn no_mutation_of_a_signed_object_is_accepted() {
             );
         }
     }
-    for mutated in
-        generate_mutations(announced.data.bundles[0].bundle.bytes()).flat_map(Bundle::from_bytes)
+    for mutated in generate_mutations(&announced.data.bundles[0].bundle.to_bytes())
+        .flat_map(Bundle::from_bytes)
     {
         assert!(mutated.verify_signature(config).is_err());
     }
@@ -215,7 +215,7 @@ fn random_bundles_and_bodies_round_trip_within_their_size_bounds() {
             rng.random(),
             transactions.clone(),
         );
-        assert!(bundle.bytes().len() <= BUNDLE_OVERHEAD_BYTES + payload_bytes);
+        assert!(bundle.to_bytes().len() <= BUNDLE_OVERHEAD_BYTES + payload_bytes);
         assert_eq!(minicbor::len(&bundle), codec::encode(&bundle).len());
         assert_eq!(
             codec::decode::<Bundle>(&codec::encode(&bundle))
@@ -246,7 +246,7 @@ fn a_bundle_fits_the_largest_transaction_and_little_more() {
             true,
             vec![vec![0; size].into()],
         );
-        Bundle::from_bytes(bundle.bytes().clone())
+        Bundle::from_bytes(bundle.to_bytes())
     };
     assert!(decode_bundle(surge_ledger::MAX_TRANSACTION_BYTES).is_ok());
     assert_error!(

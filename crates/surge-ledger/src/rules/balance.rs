@@ -9,23 +9,26 @@ use crate::{Output, TransactionError};
 
 pub fn check_balance(
     resolved: &ResolvedTransaction<'_>,
+    created: &[Output],
     flows: StakeFlows,
 ) -> Result<(), TransactionError> {
     let transaction = resolved.transaction;
     let consumed = sum_coins(resolved.spent) + flows.released;
-    let produced =
-        sum_coins(transaction.outputs()) + u128::from(transaction.fee()) + flows.deposited;
+    let produced = sum_coins(created) + u128::from(transaction.fee()) + flows.deposited;
     if consumed != produced {
         return Err(TransactionError::CoinNotConserved { consumed, produced });
     }
-    check_asset_balance(resolved)
+    check_asset_balance(resolved, created)
 }
 
 fn sum_coins(outputs: &[Output]) -> u128 {
     outputs.iter().map(|output| u128::from(output.coin())).sum()
 }
 
-fn check_asset_balance(resolved: &ResolvedTransaction<'_>) -> Result<(), TransactionError> {
+fn check_asset_balance(
+    resolved: &ResolvedTransaction<'_>,
+    created: &[Output],
+) -> Result<(), TransactionError> {
     let mut entries = Vec::new();
     value::visit_assets(&resolved.transaction.extras().mint, |entry| {
         entries.push(entry)
@@ -33,7 +36,7 @@ fn check_asset_balance(resolved: &ResolvedTransaction<'_>) -> Result<(), Transac
     for output in resolved.spent {
         output.visit_assets(|entry| entries.push(entry));
     }
-    for output in resolved.transaction.outputs() {
+    for output in created {
         output.visit_assets(|entry| {
             entries.push(AssetEntry {
                 quantity: -entry.quantity,

@@ -29,10 +29,11 @@ impl ResolvedTransaction<'_> {
         flows: StakeFlows,
     ) -> Result<(), TransactionError> {
         inputs::check_disjoint_inputs(self.transaction, parameters)?;
-        network::check_network_ids(self.transaction, parameters.network_id)?;
+        let created = self.transaction.decode_outputs();
+        network::check_network_ids(self.transaction, &created, parameters.network_id)?;
         fees::check_size_and_fee(self, parameters)?;
-        outputs::check_outputs(self.transaction.outputs(), parameters)?;
-        balance::check_balance(self, flows)?;
+        outputs::check_outputs(&created, parameters)?;
+        balance::check_balance(self, &created, flows)?;
         witnesses::check_witnesses(self)
     }
 

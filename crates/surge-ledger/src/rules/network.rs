@@ -1,13 +1,14 @@
 //! Every network id in a transaction is that of this chain.
 
-use crate::{StakeAction, TransactionError, VerifiedTransaction, address};
+use crate::{Output, StakeAction, TransactionError, VerifiedTransaction, address};
 
 pub fn check_network_ids(
     transaction: &VerifiedTransaction,
+    created: &[Output],
     expected: u8,
 ) -> Result<(), TransactionError> {
     let in_body = transaction.network_id.map(|id| ("transaction body", id));
-    let in_outputs = transaction.outputs().iter().map(|output| {
+    let in_outputs = created.iter().map(|output| {
         (
             "output address",
             address::get_network_id(output.address_bytes()),

@@ -13,7 +13,7 @@ pub fn check_witnesses(resolved: &ResolvedTransaction<'_>) -> Result<(), Transac
     let mut needed_scripts = Vec::new();
     for credential in owners.chain(transaction.extras().authorizers.iter().copied()) {
         match credential {
-            Credential::Key(hash) if transaction.signers.binary_search(&hash).is_ok() => {}
+            Credential::Key(hash) if transaction.signers().binary_search(&hash).is_ok() => {}
             Credential::Key(hash) => return Err(TransactionError::MissingSignature(hash)),
             Credential::Script(hash) => needed_scripts.push(hash),
         }
@@ -39,13 +39,13 @@ fn check_scripts(
             if !NativeScript::from_bytes(bytes)?.is_satisfied(&transaction.script_context()) {
                 return Err(TransactionError::ScriptFailed(*hash));
             }
-        } else if transaction.scripts.binary_search(hash).is_err() {
+        } else if transaction.scripts().binary_search(hash).is_err() {
             return Err(TransactionError::MissingScript(*hash));
         }
     }
     let is_extraneous =
         |hash: &&Hash28| needed.binary_search(hash).is_err() || referenced.contains_key(hash);
-    match transaction.scripts.iter().find(is_extraneous) {
+    match transaction.scripts().iter().find(is_extraneous) {
         Some(hash) => Err(TransactionError::ExtraneousScript(*hash)),
         None => transaction
             .extras()

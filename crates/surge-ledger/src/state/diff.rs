@@ -7,12 +7,12 @@ use std::sync::OnceLock;
 use minicbor::{Decode, Encode};
 use surge_crypto::LatticeHash;
 
+use super::compressed_outputs::{CompressedOutputs, CreatedOutput};
 use super::filter::ReferenceFilter;
 use super::indexed_set::{IndexedSet, release_capacity};
-use super::output_list::{OutputList, get_range};
-use super::output_map::Update;
+use super::output_list::get_range;
 use crate::write_set::TransactionWrites;
-use crate::{Coin, Credential, EncodedOutput, Output, OutputReference, TransactionId};
+use crate::{Coin, Credential, Output, OutputReference, TransactionId};
 
 /// Transaction ids in ledger order.
 pub type TransactionIdSet = IndexedSet<TransactionId>;
@@ -32,7 +32,7 @@ pub struct LedgerDiff {
     output_ends: Vec<u32>,
     /// The outputs of all transactions, including those that `inputs` spends.
     #[n(2)]
-    outputs: OutputList,
+    outputs: CompressedOutputs,
     /// The inputs of all transactions.
     #[n(3)]
     inputs: IndexedSet<OutputReference>,
@@ -70,7 +70,7 @@ impl LedgerDiff {
     }
 
     /// The outputs that the diff adds to the UTxO set, in order of creation.
-    pub fn created(&self) -> impl Iterator<Item = (OutputReference, EncodedOutput<'_>)> {
+    pub fn created(&self) -> impl Iterator<Item = (OutputReference, CreatedOutput<'_>)> {
         self.iter_outputs()
             .filter(|(reference, _)| !self.inputs.contains(reference))
     }
@@ -118,7 +118,7 @@ impl LedgerDiff {
     pub(super) fn get_effect(
         &self,
         reference: &OutputReference,
-    ) -> Option<Option<EncodedOutput<'_>>> {
+    ) -> Option<Option<CreatedOutput<'_>>> {
         if self.inputs.contains(reference) {
             return Some(None);
         }
@@ -126,7 +126,9 @@ impl LedgerDiff {
     }
 
     /// Iterates over the diff's effects. Of two on one reference, the first prevails.
-    pub(super) fn iter_updates(&self) -> impl Iterator<Item = Update<'_>> {
+    pub(super) fn iter_updates(
+        &self,
+    ) -> impl Iterator<Item = (OutputReference, Option<CreatedOutput<'_>>)> {
         let removals = self.inputs.iter().map(|reference| (*reference, None));
         removals.chain(
             self.iter_outputs()
@@ -134,11 +136,15 @@ impl LedgerDiff {
         )
     }
 
+    pub(super) fn count_updates(&self) -> usize {
+        self.outputs.len() + self.inputs.len()
+    }
+
     /// Returns a filter of every reference on which this sealed diff has an effect.
     pub(super) fn get_filter(&self) -> &ReferenceFilter {
         self.filter.get_or_init(|| {
             let references = self.iter_updates().map(|(reference, _)| reference);
-            ReferenceFilter::new(self.outputs.len() + self.inputs.len(), references)
+            ReferenceFilter::new(self.count_updates(), references)
         })
     }
 
@@ -156,7 +162,7 @@ impl LedgerDiff {
         self.spent_outputs.extend(spent);
         self.transaction_ids.push(transaction.id);
         for output in transaction.outputs {
-            self.outputs.push(output.into());
+            self.outputs.push(output);
         }
         self.output_ends.push(self.outputs.len() as u32);
         self.fees += transaction.fee;
@@ -178,12 +184,12 @@ impl LedgerDiff {
         self.get_filter();
         self.transaction_ids.shrink_to_fit();
         self.inputs.shrink_to_fit();
-        self.outputs.shrink_to_fit();
+        self.outputs.compress();
         release_capacity(&mut self.output_ends);
         release_capacity(&mut self.spender_indexes);
     }
 
-    fn iter_outputs(&self) -> impl Iterator<Item = (OutputReference, EncodedOutput<'_>)> {
+    fn iter_outputs(&self) -> impl Iterator<Item = (OutputReference, CreatedOutput<'_>)> {
         self.transaction_ids
             .iter()
             .enumerate()

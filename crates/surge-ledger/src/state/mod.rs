@@ -3,6 +3,7 @@
 mod batch;
 mod certified;
 mod chunk;
+mod compressed_outputs;
 mod diff;
 mod filter;
 mod indexed_set;
@@ -16,6 +17,7 @@ use std::sync::Arc;
 
 pub use batch::{BatchContext, Lane, LedgerBatch};
 pub use chunk::OutputChunk;
+pub use compressed_outputs::CreatedOutput;
 use diff::OutputTotals;
 pub use diff::{LedgerDiff, TransactionIdSet};
 pub use indexed_set::IndexedSet;
@@ -106,7 +108,7 @@ impl LedgerState {
 
     /// Returns the output at `reference` if it is unspent. For many lookups, a batch is faster.
     pub fn get_output(&self, reference: &OutputReference) -> Option<Output> {
-        Some(self.utxo.get_view().get_output(reference)?.to_output())
+        self.utxo.get_view().get_output(reference)
     }
 
     /// Returns those of `references` that are unspent, with their outputs.
@@ -115,7 +117,7 @@ impl LedgerState {
         references: impl Iterator<Item = OutputReference>,
     ) -> impl Iterator<Item = (OutputReference, Output)> {
         let view = self.utxo.get_view();
-        references.filter_map(move |key| Some((key, view.get_output(&key)?.to_output())))
+        references.filter_map(move |key| Some((key, view.get_output(&key)?)))
     }
 
     /// Returns all unspent outputs in ascending order of reference.
@@ -136,7 +138,7 @@ impl LedgerState {
         }
         match diff
             .iter_dependencies()
-            .find(|reference| view.get_output(reference).is_none())
+            .find(|reference| !view.contains(reference))
         {
             Some(reference) => Err(TransactionError::MissingInput(reference)),
             None => Ok(self.commit_diff(diff)),

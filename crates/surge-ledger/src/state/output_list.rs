@@ -1,20 +1,16 @@
 //! Outputs packed into one buffer.
 
-use minicbor::{Decode, Encode};
-
-use super::indexed_set::release_capacity;
 use crate::EncodedOutput;
 
 /// The concatenated encodings of some outputs.
 ///
-/// A node holds over a million outputs in a surge. As allocations of their own they take twice the
+/// A node holds hundreds of thousands of outputs. As allocations of their own they take twice the
 /// memory, and their random lifetimes fragment the heap.
-#[derive(Clone, Debug, Default, Encode, Decode)]
+#[derive(Clone, Debug)]
 pub(super) struct OutputList {
     /// For each output, the end of its range in `bytes`.
-    #[n(0)]
     ends: Vec<u32>,
-    #[cbor(n(1), with = "minicbor::bytes")]
+
     bytes: Vec<u8>,
 }
 
@@ -29,22 +25,13 @@ impl OutputList {
         list
     }
 
-    pub fn len(&self) -> usize {
-        self.ends.len()
-    }
-
     pub fn get(&self, index: usize) -> EncodedOutput<'_> {
         EncodedOutput(&self.bytes[get_range(&self.ends, index)])
     }
 
-    pub fn push(&mut self, output: EncodedOutput) {
+    fn push(&mut self, output: EncodedOutput) {
         self.bytes.extend_from_slice(output.0);
         self.ends.push(self.bytes.len() as u32);
-    }
-
-    pub fn shrink_to_fit(&mut self) {
-        release_capacity(&mut self.ends);
-        release_capacity(&mut self.bytes);
     }
 }
 

@@ -121,7 +121,7 @@ impl OutputMap {
 }
 
 /// Sorts `updates` by reference, and keeps the first of each reference.
-pub(super) fn sort_updates(updates: &mut Vec<Update>) {
+pub(super) fn sort_updates<T>(updates: &mut Vec<(OutputReference, T)>) {
     updates.sort_by_key(|(reference, _)| *reference);
     updates.dedup_by_key(|(reference, _)| *reference);
 }

@@ -6,14 +6,15 @@ use std::sync::Arc;
 use imbl::OrdMap;
 use parking_lot::{Mutex, RwLock};
 
-use super::LedgerDiff;
 use super::diff::OutputTotals;
 use super::filter::FilterKey;
 use super::output_map::{OutputMap, sort_updates};
+use super::{CreatedOutput, LedgerDiff};
 use crate::{Coin, Credential, EncodedOutput, Output, OutputReference, TransactionId};
 
-/// Layers whose updates are sorted and applied together. Each pass copies most pages of the map.
-const LAYERS_PER_PASS: usize = 8;
+/// Most updates that are sorted and applied together, unless one layer has more. Each takes about
+/// 100 bytes meanwhile, and each pass copies most pages of the map.
+const MAX_UPDATES_PER_PASS: usize = 131_072;
 /// Updates after which the pages that they replace are released.
 pub(super) const UPDATES_PER_STEP: usize = 2_048;
 
@@ -26,6 +27,17 @@ pub(super) struct FlatUtxo {
 }
 
 impl FlatUtxo {
+    fn apply_updates(&mut self, updates: &[(OutputReference, Option<CreatedOutput>)]) {
+        let decompressed: Vec<_> = updates
+            .iter()
+            .map(|(reference, output)| (*reference, output.map(CreatedOutput::decompress)))
+            .collect();
+        let updates = decompressed
+            .iter()
+            .map(|(reference, bytes)| (*reference, bytes.as_deref().map(EncodedOutput)));
+        self.outputs.apply_updates(&Vec::from_iter(updates));
+    }
+
     pub fn add_stake(&mut self, totals: &OutputTotals) {
         for (credential, &delta) in &totals.stake {
             match self.get_stake(credential).wrapping_add_signed(delta) {
@@ -153,13 +165,27 @@ impl From<FlatUtxo> for UtxoView {
 }
 
 impl UtxoView {
-    pub fn get_output(&self, reference: &OutputReference) -> Option<EncodedOutput<'_>> {
+    pub fn get_output(&self, reference: &OutputReference) -> Option<Output> {
+        match self.find_effect(reference) {
+            Some(effect) => effect.map(CreatedOutput::to_output),
+            None => Some(self.base.outputs.get(reference)?.to_output()),
+        }
+    }
+
+    pub fn contains(&self, reference: &OutputReference) -> bool {
+        match self.find_effect(reference) {
+            Some(effect) => effect.is_some(),
+            None => self.base.outputs.get(reference).is_some(),
+        }
+    }
+
+    /// Returns the effect of the newest layer that affects `reference`.
+    fn find_effect(&self, reference: &OutputReference) -> Option<Option<CreatedOutput<'_>>> {
         let key = FilterKey::new(reference);
         self.diffs
             .iter()
             .filter(|diff| diff.get_filter().may_contain(key))
             .find_map(|diff| diff.get_effect(reference))
-            .unwrap_or_else(|| self.base.outputs.get(reference))
     }
 
     /// Returns the output at `reference` if it is unspent after a further, unsealed `diff`.
@@ -168,9 +194,10 @@ impl UtxoView {
         diff: &LedgerDiff,
         reference: &OutputReference,
     ) -> Option<Output> {
-        diff.get_effect(reference)
-            .unwrap_or_else(|| self.get_output(reference))
-            .map(EncodedOutput::to_output)
+        match diff.get_effect(reference) {
+            Some(effect) => effect.map(CreatedOutput::to_output),
+            None => self.get_output(reference),
+        }
     }
 
     /// Iterates, from `start` upward, over the transactions that have an output below all layers.
@@ -196,11 +223,10 @@ impl UtxoView {
     /// Merges the layers into the base. `report_step` receives views that are equivalent to this
     /// one, because the layers hide every entry of the base that has changed so far.
     pub fn into_flat(mut self, report_step: impl Fn(Self)) -> FlatUtxo {
-        for diffs in self.diffs.rchunks(LAYERS_PER_PASS) {
-            let mut updates = Vec::from_iter(diffs.iter().flat_map(|diff| diff.iter_updates()));
-            sort_updates(&mut updates);
-            for step in updates.chunks(UPDATES_PER_STEP) {
-                self.base.outputs.apply_updates(step);
+        let mut remaining = &self.diffs[..];
+        while !remaining.is_empty() {
+            for step in take_oldest_updates(&mut remaining).chunks(UPDATES_PER_STEP) {
+                self.base.apply_updates(step);
                 report_step(self.clone());
             }
         }
@@ -209,6 +235,25 @@ impl UtxoView {
         }
         self.base
     }
+}
+
+/// Removes the layers of one pass from the end of `diffs`, and returns their sorted updates.
+fn take_oldest_updates<'a>(
+    diffs: &mut &'a [Arc<LedgerDiff>],
+) -> Vec<(OutputReference, Option<CreatedOutput<'a>>)> {
+    let (mut start, mut update_count) = (diffs.len(), 0);
+    while let Some(diff) = diffs[..start].last()
+        && (update_count == 0 || update_count + diff.count_updates() <= MAX_UPDATES_PER_PASS)
+    {
+        start -= 1;
+        update_count += diff.count_updates();
+    }
+    let oldest;
+    (*diffs, oldest) = diffs.split_at(start);
+    let mut updates = Vec::with_capacity(update_count);
+    updates.extend(oldest.iter().flat_map(|diff| diff.iter_updates()));
+    sort_updates(&mut updates);
+    updates
 }
 
 /// Returns the least id above `id`.

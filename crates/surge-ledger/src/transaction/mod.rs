@@ -13,12 +13,16 @@ pub use verify::{
 };
 
 use crate::script::ScriptContext;
-use crate::{Coin, Credential, Output, OutputReference, Slot, StakeAction, TransactionId};
+use crate::{
+    Coin, Credential, EncodedOutput, Output, OutputReference, Slot, StakeAction, TransactionId,
+};
 
 /// Bound on an encoded transaction under any parameters: 16 KiB plus the `is_valid` flag.
 pub const MAX_TRANSACTION_BYTES: usize = 16_385;
 
 /// A decoded transaction whose signatures and stateless rules have been checked.
+///
+/// A node holds about 100,000 in a surge, so outputs are decoded from `bytes` when they are needed.
 #[derive(Clone, Debug)]
 pub struct VerifiedTransaction {
     id: TransactionId,
@@ -27,11 +31,11 @@ pub struct VerifiedTransaction {
     valid_from: Option<Slot>,
     ttl: Option<Slot>,
     inputs: Box<[OutputReference]>,
-    outputs: Box<[Output]>,
-    /// Sorted hashes of the keys that signed.
-    pub(crate) signers: Box<[Hash28]>,
-    /// Sorted hashes of the scripts in the witness set.
-    pub(crate) scripts: Box<[Hash28]>,
+    /// The offset in `bytes` of each output, and of the end of the last.
+    output_offsets: Box<[u16]>,
+    /// [`Self::signers`], followed by [`Self::scripts`].
+    witness_hashes: Box<[Hash28]>,
+    signer_count: u16,
     pub(crate) network_id: Option<u8>,
     extras: Option<Box<Extras>>,
 }
@@ -98,13 +102,26 @@ impl VerifiedTransaction {
     }
 
     /// The outputs that the transaction creates.
-    pub fn outputs(&self) -> &[Output] {
-        &self.outputs
+    pub fn encoded_outputs(&self) -> impl ExactSizeIterator<Item = EncodedOutput<'_>> {
+        let ranges = self.output_offsets.array_windows();
+        ranges.map(|&[start, end]| EncodedOutput(&self.bytes[start.into()..end.into()]))
+    }
+
+    /// Returns copies of the outputs that the transaction creates.
+    pub fn decode_outputs(&self) -> Vec<Output> {
+        self.encoded_outputs()
+            .map(EncodedOutput::to_output)
+            .collect()
+    }
+
+    /// Returns a copy of the output at `index`.
+    pub fn get_output(&self, index: u16) -> Option<Output> {
+        Some(self.encoded_outputs().nth(index.into())?.to_output())
     }
 
     /// The outputs that the transaction creates, with their references.
-    pub fn iter_outputs(&self) -> impl Iterator<Item = (OutputReference, &Output)> {
-        self.id.enumerate_outputs(&self.outputs)
+    pub fn iter_outputs(&self) -> impl Iterator<Item = (OutputReference, EncodedOutput<'_>)> {
+        self.id.enumerate_outputs(self.encoded_outputs())
     }
 
     /// The first slot in which the transaction is valid.
@@ -127,6 +144,16 @@ impl VerifiedTransaction {
         &self.extras().stake_actions
     }
 
+    /// Sorted hashes of the keys that signed.
+    pub(crate) fn signers(&self) -> &[Hash28] {
+        &self.witness_hashes[..self.signer_count.into()]
+    }
+
+    /// Sorted hashes of the scripts in the witness set.
+    pub(crate) fn scripts(&self) -> &[Hash28] {
+        &self.witness_hashes[self.signer_count.into()..]
+    }
+
     pub(crate) fn spends(&self, reference: &OutputReference) -> bool {
         self.inputs.binary_search(reference).is_ok()
     }
@@ -137,7 +164,7 @@ impl VerifiedTransaction {
 
     pub(crate) fn script_context(&self) -> ScriptContext<'_> {
         ScriptContext {
-            signers: &self.signers,
+            signers: self.signers(),
             valid_from: self.valid_from,
             ttl: self.ttl,
         }

@@ -90,7 +90,7 @@ impl Candidate {
         }
         let body = body::split_body(envelope.body)?;
         let witnesses = WitnessSet::decode(envelope.witness_set)?;
-        let outputs = cbor::read_array(body.require(body::OUTPUTS)?, Output::from_bytes)?;
+        let (outputs, output_offsets) = read_outputs(bytes, &body)?;
         let mut stake_actions = body::read_stake_actions(&body)?;
         let (inputs, reference_inputs) = body::read_inputs(&body)?;
         let auxiliary_data_hash = body.decode_optional(body::AUXILIARY_DATA_HASH)?;
@@ -123,9 +123,9 @@ impl Candidate {
             valid_from,
             ttl,
             inputs: inputs.into(),
-            outputs: outputs.into(),
-            signers,
-            scripts: witnesses.get_script_hashes(),
+            output_offsets,
+            signer_count: signers.len() as u16,
+            witness_hashes: [signers, witnesses.get_script_hashes()].concat().into(),
             network_id: body.decode_optional(body::NETWORK_ID)?,
             extras: (extras != NO_EXTRAS).then(|| Box::new(extras)),
         };
@@ -160,6 +160,23 @@ impl Candidate {
             .try_for_each(|action| action.verify_proofs(self.transaction.size()))?;
         Ok(Arc::new(self.transaction))
     }
+}
+
+/// Returns the outputs of `body`, and their boundaries in the `transaction` that contains it.
+fn read_outputs(
+    transaction: &[u8],
+    body: &Body<'_>,
+) -> Result<(Vec<Output>, Box<[u16]>), TransactionError> {
+    const _: () = assert!(MAX_TRANSACTION_BYTES <= u16::MAX as usize);
+    let mut offsets = Vec::new();
+    let outputs = cbor::read_array(body.require(body::OUTPUTS)?, |output| {
+        let start = output.as_ptr().addr() - transaction.as_ptr().addr();
+        // The end of the previous array element is the start of this one.
+        offsets.pop();
+        offsets.extend([start as u16, (start + output.len()) as u16]);
+        Output::from_bytes(output)
+    })?;
+    Ok((outputs, offsets[..].into()))
 }
 
 fn collect_authorizers(

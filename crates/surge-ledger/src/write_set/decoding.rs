@@ -91,7 +91,7 @@ impl ExpandedTransaction {
             fee: self.fee,
             inputs: &self.inputs,
             reference_inputs: &self.reference_inputs,
-            outputs: &self.outputs,
+            outputs: self.outputs.iter().map(Into::into).collect(),
         }
     }
 }

@@ -4,7 +4,7 @@ use minicbor::bytes::ByteVec;
 use minicbor::{CborLen, Decode, Encode};
 use surge_crypto::{Hash28, codec};
 
-use crate::{Output, OutputReference, TransactionId, VerifiedTransaction};
+use crate::{EncodedOutput, OutputReference, TransactionId, VerifiedTransaction};
 
 /// Bytes of an input's transaction id in the compact form. Among a million unspent transactions,
 /// one segment of 500 inputs in 2,000 has an ambiguous one.
@@ -87,7 +87,7 @@ pub fn encode_write_set<'a>(
         let owner = find_sole_owner(transaction).filter(|_| form == WriteSetForm::Compact);
         let list_indexes =
             |inputs: &[OutputReference]| inputs.iter().map(|input| input.index).collect();
-        let outputs = transaction.outputs().iter();
+        let outputs = transaction.encoded_outputs();
         segment.transactions.push(PackedTransaction {
             fee: transaction.fee(),
             input_indexes: list_indexes(transaction.inputs()),
@@ -102,8 +102,8 @@ pub fn encode_write_set<'a>(
 /// Returns the key that owns every input, if the witnesses leave no other possibility.
 fn find_sole_owner(transaction: &VerifiedTransaction) -> Option<&Hash28> {
     match (
-        &*transaction.signers,
-        &*transaction.scripts,
+        transaction.signers(),
+        transaction.scripts(),
         transaction.reference_inputs(),
     ) {
         ([signer], [], []) => Some(signer),
@@ -111,8 +111,7 @@ fn find_sole_owner(transaction: &VerifiedTransaction) -> Option<&Hash28> {
     }
 }
 
-fn pack_output(output: &Output, owner: Option<&Hash28>) -> PackedOutput {
-    let bytes = output.bytes();
+fn pack_output(EncodedOutput(bytes): EncodedOutput, owner: Option<&Hash28>) -> PackedOutput {
     let mut windows = bytes.windows(size_of::<Hash28>());
     let offset = owner.and_then(|owner| windows.position(|window| window == owner.0));
     PackedOutput {

@@ -12,13 +12,13 @@ use surge_crypto::{Hash32, codec};
 
 pub(crate) use self::decoding::{IdIndex, decode_segment};
 pub use self::encoding::{WriteSetForm, encode_write_set};
-use crate::{Coin, Output, OutputReference, TransactionId, VerifiedTransaction};
+use crate::{Coin, EncodedOutput, OutputReference, TransactionId, VerifiedTransaction};
 
 /// Most bytes of the transactions that one segment describes.
 pub const MAX_SEGMENT_TRANSACTION_BYTES: u64 = 128_000;
 
 /// What one transaction reads and writes.
-#[derive(Clone, Copy, Encode)]
+#[derive(Encode)]
 pub(crate) struct TransactionWrites<'a> {
     #[n(0)]
     pub id: TransactionId,
@@ -29,7 +29,7 @@ pub(crate) struct TransactionWrites<'a> {
     #[n(3)]
     pub reference_inputs: &'a [OutputReference],
     #[n(4)]
-    pub outputs: &'a [Output],
+    pub outputs: Vec<EncodedOutput<'a>>,
 }
 
 impl<'a> From<&'a VerifiedTransaction> for TransactionWrites<'a> {
@@ -39,7 +39,7 @@ impl<'a> From<&'a VerifiedTransaction> for TransactionWrites<'a> {
             fee: transaction.fee(),
             inputs: transaction.inputs(),
             reference_inputs: transaction.reference_inputs(),
-            outputs: transaction.outputs(),
+            outputs: transaction.encoded_outputs().collect(),
         }
     }
 }

@@ -260,7 +260,7 @@ impl<'a> Chain<'a> {
     pub fn get_transaction_outputs(&self, id: &TransactionId) -> ApiResult<Vec<Output>> {
         match self.state.get_genesis_outputs(id) {
             Some(outputs) => Ok(outputs),
-            None => Ok(self.get_transaction(id)?.0.outputs().to_vec()),
+            None => Ok(self.get_transaction(id)?.0.decode_outputs()),
         }
     }
 

@@ -236,7 +236,9 @@ fn apply_pending(
     for (reference, output) in transactions
         .iter()
         .flat_map(|transaction| transaction.iter_outputs())
+        .filter(|(_, output)| output.may_have_credential(&credential))
     {
+        let output = &output.to_output();
         if owner.owns_output(output)
             && !created.contains_key(&reference)
             && is_pending(chain, &reference.transaction_id)?

@@ -105,8 +105,7 @@ impl Mempool {
                     .iter_unconfirmed()
                     .rfind(|segment| segment.contains(&id))
                     .ok_or(error)?;
-                self.settlements
-                    .add_included(segment.id, id, Some(admitted));
+                self.settlements.add_included(segment.id, admitted);
             }
         }
         self.admission_ticket = effects.write(vec![record]);
@@ -134,7 +133,7 @@ impl Mempool {
         batch.check_transaction(transaction, |reference| {
             if let Some(output) = self.local.get_output(reference) {
                 pending_input = Some(*reference);
-                return Some(output.clone());
+                return Some(output);
             }
             batch.get_output(reference).or_else(|| {
                 pending_input = Some(*reference);

@@ -135,14 +135,11 @@ impl LocalTransactions {
     }
 
     /// Returns an output of a pending transaction.
-    pub fn get_output(&self, reference: &OutputReference) -> Option<&Output> {
+    pub fn get_output(&self, reference: &OutputReference) -> Option<Output> {
         let entry = self
             .get_entry(&reference.transaction_id)
             .filter(|entry| entry.is_pending())?;
-        entry
-            .transaction()
-            .outputs()
-            .get(usize::from(reference.index))
+        entry.transaction().get_output(reference.index)
     }
 
     pub fn get_spender(&self, reference: &OutputReference) -> Option<TransactionId> {

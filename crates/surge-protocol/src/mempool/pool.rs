@@ -259,9 +259,7 @@ impl BundlePool {
         });
         index
             .get(&reference.transaction_id)?
-            .outputs()
-            .get(usize::from(reference.index))
-            .cloned()
+            .get_output(reference.index)
     }
 
     /// Returns the uncommitted transactions in order of arrival, including those of the live

@@ -3,7 +3,11 @@
 //! A segment decides a transaction by including it or by spending one of its inputs. If a rollback
 //! or a cut removes the segment, exactly those transactions become pending again.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    sync::Arc,
+};
 
 use foldhash::fast::RandomState;
 use indexmap::{IndexMap, IndexSet};
@@ -25,7 +29,9 @@ const RETAINED_BLOCK_COUNT: usize = 2;
 /// The admitted transactions that one segment decides.
 #[derive(Debug, Default)]
 struct Settlement {
-    included: IndexMap<TransactionId, Option<Admitted>, RandomState>,
+    included: IndexMap<TransactionId, Admitted, RandomState>,
+    /// The index in the segment of each included transaction that is only on disk.
+    stored_indexes: BTreeSet<u32>,
     /// Transactions that the segment invalidates, each with the reason.
     conflicting: Vec<(Admitted, String)>,
 }
@@ -43,17 +49,12 @@ impl Settlement {
 pub(super) struct Settlements(BTreeMap<SegmentId, Settlement>);
 
 impl Settlements {
-    pub fn add_included(
-        &mut self,
-        segment: SegmentId,
-        id: TransactionId,
-        admitted: Option<Admitted>,
-    ) {
+    pub fn add_included(&mut self, segment: SegmentId, admitted: Admitted) {
         self.0
             .entry(segment)
             .or_default()
             .included
-            .insert(id, admitted);
+            .insert(admitted.transaction.id(), admitted);
     }
 
     /// Returns the records that report the losers of a segment that is now in a block.
@@ -88,7 +89,7 @@ impl Mempool {
             records.extend(
                 conflicting.map(|(admitted, _)| admitted.create_record(AdmissionStatus::Pending)),
             );
-            revived_ids.extend(self.revive_settlement(effects, settlement));
+            revived_ids.extend(self.revive_settlement(effects, segment, settlement));
         }
         for segment in change.iter_added() {
             let ids = self
@@ -120,13 +121,11 @@ impl Mempool {
             return;
         }
         for segment in self.views.iter_unconfirmed() {
-            for id in segment
-                .diff
-                .transaction_ids()
-                .iter()
-                .filter(|id| ids.swap_remove(*id))
-            {
-                self.settlements.add_included(segment.id, *id, None);
+            for (index, id) in (0..).zip(segment.diff.transaction_ids()) {
+                if ids.swap_remove(id) {
+                    let settlement = self.settlements.0.entry(segment.id).or_default();
+                    settlement.stored_indexes.insert(index);
+                }
             }
         }
         self.load_admissions(effects, ids.into_iter().collect());
@@ -181,25 +180,21 @@ impl Mempool {
     fn revive_settlement(
         &mut self,
         effects: &mut Effects,
+        segment: Segment,
         settlement: Settlement,
     ) -> Vec<TransactionId> {
         let stored_ids = settlement
-            .included
+            .stored_indexes
             .iter()
-            .filter(|(_, admitted)| admitted.is_none())
-            .map(|(id, _)| *id);
+            .map(|&index| segment.diff.transaction_ids()[index as usize])
+            .filter(|id| !settlement.included.contains_key(id));
         self.load_admissions(effects, stored_ids.collect());
         let conflicting = settlement
             .conflicting
             .into_iter()
             .map(|(admitted, _)| admitted);
         let mut ids = Vec::new();
-        for admitted in settlement
-            .included
-            .into_values()
-            .flatten()
-            .chain(conflicting)
-        {
+        for admitted in settlement.included.into_values().chain(conflicting) {
             ids.push(admitted.transaction.id());
             // Producers still hold its bundle, or that of its rival.
             let rank = self.rank_transaction(&admitted.transaction);
@@ -236,8 +231,7 @@ impl Mempool {
         for id in ids {
             if segment.contains(id) {
                 if let Some(admitted) = self.remove_decided(effects, id) {
-                    self.settlements
-                        .add_included(segment.id, *id, Some(admitted));
+                    self.settlements.add_included(segment.id, admitted);
                 }
                 continue;
             }
@@ -279,16 +273,17 @@ impl Mempool {
         })
     }
 
-    /// Keeps only the ids of the transactions that `new_block_count` blocks have just buried.
+    /// Keeps only the indexes of the transactions that `new_block_count` blocks have just buried.
     fn release_buried_transactions(&mut self, new_block_count: usize) {
         let blocks = &self.views.chain.unconfirmed;
         let end = blocks.len().saturating_sub(RETAINED_BLOCK_COUNT);
         for segment in iter_block_segments(&blocks[end.saturating_sub(new_block_count)..end]) {
             if let Some(settlement) = self.settlements.0.get_mut(&segment.id) {
+                let ids = mem::take(&mut settlement.included).into_keys();
+                let indexes = ids.filter_map(|id| segment.diff.transaction_ids().get_index_of(&id));
                 settlement
-                    .included
-                    .values_mut()
-                    .for_each(|admitted| *admitted = None);
+                    .stored_indexes
+                    .extend(indexes.map(|index| index as u32));
             }
         }
     }

@@ -196,7 +196,7 @@ fn replayed_confirmed_parent_does_not_expire_its_valid_child() {
     let (reference, output) = grandparent.iter_outputs().last().unwrap();
     let (read_reference, read_output) = &network.funds[1];
     let builder = surge_ledger::TransactionBuilder::new()
-        .add_input(reference, output)
+        .add_input(reference, &output.to_output())
         .add_reference_input(*read_reference, read_output);
     let parent = network.sign_transaction(builder);
     node.add_body(&[&grandparent, &parent]);

@@ -250,7 +250,7 @@ fn damaged_object_reads_as_missing_until_it_is_written_again() {
         .bundles[0]
         .bundle
         .clone();
-    let (key, mut bytes) = (ObjectKey::Bundle(bundle.hash()), bundle.bytes().to_vec());
+    let (key, mut bytes) = (ObjectKey::Bundle(bundle.hash()), bundle.to_bytes().to_vec());
     bytes[200] ^= 1;
     fixture
         .database

@@ -57,7 +57,7 @@ pub async fn describe_transaction(
             "size": transaction.size(),
             "invalid_before": transaction.valid_from().map(|slot| slot.to_string()),
             "invalid_hereafter": transaction.ttl().map(|slot| slot.to_string()),
-            "utxo_count": transaction.inputs().len() + transaction.outputs().len(),
+            "utxo_count": transaction.inputs().len() + transaction.encoded_outputs().len(),
             "valid_contract": true,
         })))
     };
@@ -91,7 +91,7 @@ pub async fn list_transaction_outputs(
                 let (transaction, ..) = chain.get_transaction(&id)?;
                 (
                     describe_inputs(chain, &transaction)?,
-                    transaction.outputs().to_vec(),
+                    transaction.decode_outputs(),
                 )
             }
         };
