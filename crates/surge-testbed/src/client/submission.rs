@@ -222,11 +222,14 @@ impl Client {
 
     /// Returns the first available node from `entry_node` on. All clients of one node choose the
     /// same substitute, so a transaction follows its pending parent. A host of a prepared load
-    /// prefers its own nodes, because requests to others share the link with peer traffic.
+    /// prefers its own nodes, because requests to others share the link with peer traffic. Copies
+    /// and rivals for the nodes of other hosts must still go there.
     fn select_node(&self, entry_node: usize, now: RunTime) -> Option<usize> {
         let iter_nodes = || iter_failover_order(entry_node, self.nodes.len());
         let find_local_node = || iter_nodes().find(|&node| self.is_node_serving(node, now));
-        let local_node = self.is_prepared().then(find_local_node).flatten();
+        let active_nodes = self.active_entry_nodes.as_ref();
+        let is_sender = active_nodes.is_some_and(|nodes| nodes.contains(&entry_node));
+        let local_node = is_sender.then(find_local_node).flatten();
         local_node.or_else(|| iter_nodes().find(|&node| self.nodes[node].is_available(now)))
     }
 

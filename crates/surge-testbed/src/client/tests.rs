@@ -366,6 +366,24 @@ fn backup_sends_in_order_the_rows_that_have_not_settled() {
 }
 
 #[test]
+fn prepared_copy_goes_to_its_entry_node_on_another_host() {
+    let mut fixture = Fixture::new();
+    fixture.client = Client::new(&fixture.plan);
+    fixture.start_node(0);
+    fixture.set_active_entry_nodes(&[0]);
+    let mut item = create_item(0);
+    item.submissions.push(LoadSubmission {
+        entry_node: 2,
+        ..item.submissions[0].clone()
+    });
+    fixture.client.start_or_queue_row(item, fixture.now);
+    assert_eq!(
+        fixture.answer_requests(Answer::Admitted),
+        [(0, vec![0]), (2, vec![0])]
+    );
+}
+
+#[test]
 fn refused_prepared_row_is_sent_until_admitted_and_stays_a_miss() {
     for answer in [Answer::Overloaded, Answer::Invalid] {
         let mut fixture = Fixture::new();
