@@ -37,8 +37,8 @@ pub use stake::{
     PoolParameters, PoolStake, PoolStatus, PoolUpdate, Pots, StakeAction,
 };
 pub use state::{
-    BatchContext, CreatedOutput, IndexedSet, Lane, LedgerBatch, LedgerDiff, LedgerState,
-    LedgerSummary, OutputChunk, TransactionIdSet,
+    AddressDictionary, BatchContext, CreatedOutput, IndexedSet, Lane, LedgerBatch, LedgerDiff,
+    LedgerState, LedgerSummary, OutputChunk, TransactionIdSet,
 };
 pub use transaction::{
     MAX_TRANSACTION_BYTES, VerifiedTransaction, compute_transaction_id, restore_transaction,

@@ -45,7 +45,12 @@ pub struct Output(ThinArc<Layout, u8>);
 #[derive(Clone, Copy, Debug)]
 pub struct EncodedOutput<'a>(pub(crate) &'a [u8]);
 
-impl EncodedOutput<'_> {
+impl<'a> EncodedOutput<'a> {
+    pub(crate) fn address_bytes(self) -> &'a [u8] {
+        let layout = Layout::parse(self.0).expect("the bytes are those of a valid output");
+        &self.0[layout.address.start.into()..layout.address.end.into()]
+    }
+
     /// Copies the output and locates its parts, without validating them again.
     pub fn to_output(self) -> Output {
         Output::locate_parts(self.0).expect("the bytes are those of a valid output")

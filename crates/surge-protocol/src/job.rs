@@ -27,7 +27,7 @@ pub mod cost {
     /// Computing a write set segment from stored bundles.
     pub const ENCODE_SEGMENT: Duration = Duration::from_millis(3);
     /// Flattening a UTxO set of half a million outputs, and hashing its chunks.
-    pub const CREATE_SNAPSHOT: Duration = Duration::from_millis(400);
+    pub const CREATE_SNAPSHOT: Duration = Duration::from_millis(600);
     /// Encoding or decoding one chunk of a snapshot, or adding it to the state hash.
     pub const PROCESS_CHUNK: Duration = Duration::from_millis(1);
     pub const VERIFY_HEADER: Duration = Duration::from_micros(400);

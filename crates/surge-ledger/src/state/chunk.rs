@@ -13,8 +13,8 @@ use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
 use surge_crypto::{Hash32, codec};
 
-use super::LedgerState;
 use super::output_map::{OutputMap, sort_updates};
+use super::{AddressDictionary, LedgerState};
 use crate::{EncodedOutput, Output, OutputReference, TransactionId};
 
 /// A chunk ends with the output that brings it to this size.
@@ -24,7 +24,6 @@ const MAX_PACKED_BYTES: usize = 128_000;
 /// Most outputs of the receiver's range that have a fingerprint. Further ones are sent again.
 const MAX_FINGERPRINT_COUNT: usize = 1_024;
 const REFERENCE_BYTES: usize = size_of::<OutputReference>();
-const COMPRESSION_LEVEL: i32 = 3;
 
 /// About one chunk in 50,000 has a collision, and then decodes to the wrong hash.
 type Fingerprint = [u8; 4];
@@ -93,6 +92,11 @@ impl OutputChunk {
         chunks
     }
 
+    /// Creates the dictionary for the chunks that [`Self::split_by_size`] returns.
+    pub fn create_dictionary(&self) -> AddressDictionary {
+        AddressDictionary::from_outputs(self.iter_entries().map(|(_, output)| output))
+    }
+
     /// Commits to the references and outputs in the range.
     pub fn compute_hash(&self) -> Hash32 {
         let entries = codec::encode(&Vec::from_iter(self.iter_entries()));
@@ -114,7 +118,11 @@ impl OutputChunk {
     }
 
     /// Encodes this chunk for the holder of the outputs that have `fingerprints`.
-    pub fn encode_difference(&self, fingerprints: &[u8]) -> Vec<u8> {
+    pub fn encode_difference(
+        &self,
+        fingerprints: &[u8],
+        dictionary: &AddressDictionary,
+    ) -> Vec<u8> {
         let fingerprints = fingerprints
             .as_chunks()
             .0
@@ -136,14 +144,18 @@ impl OutputChunk {
                 packed.outputs.push((reference.index, output.to_output()));
             }
         }
-        zstd::bulk::compress(&codec::encode(&packed), COMPRESSION_LEVEL)
-            .expect("compression in memory does not fail")
+        dictionary.compress(&codec::encode(&packed))
     }
 
     /// Applies the untrusted result of [`Self::encode_difference`] to the chunk whose fingerprints
     /// it answers. Returns the new chunk, if it has `expected_hash`, and the decompressed size.
-    pub fn apply_difference(&self, bytes: &[u8], expected_hash: Hash32) -> Option<(Self, usize)> {
-        let bytes = zstd::bulk::decompress(bytes, MAX_PACKED_BYTES).ok()?;
+    pub fn apply_difference(
+        &self,
+        bytes: &[u8],
+        dictionary: &AddressDictionary,
+        expected_hash: Hash32,
+    ) -> Option<(Self, usize)> {
+        let bytes = dictionary.decompress(bytes, MAX_PACKED_BYTES)?;
         let packed: PackedChunk = codec::decode(&bytes).ok()?;
         let kept = (self.iter_entries().zip(packed.is_unspent))
             .filter_map(|(entry, is_unspent)| is_unspent.then_some(entry));

@@ -9,7 +9,8 @@ use crate::{EncodedOutput, OutputReference, TransactionId, VerifiedTransaction};
 /// Bytes of an input's transaction id in the compact form. Among a million unspent transactions,
 /// one segment of 500 inputs in 2,000 has an ambiguous one.
 pub(super) const ID_PREFIX_BYTES: usize = 5;
-const COMPRESSION_LEVEL: i32 = 3;
+/// 4% smaller than level 3.
+const COMPRESSION_LEVEL: i32 = 9;
 
 /// How much of a write set the receiver must take from its own UTxO set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]

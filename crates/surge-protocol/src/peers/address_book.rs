@@ -110,7 +110,8 @@ impl AddressBook {
     /// Ends the backoff of every address if `address`, which has just answered, had failed
     /// repeatedly: a partition has probably ended. Returns whether it had.
     pub fn reset_backoffs(&mut self, address: SocketAddr) -> bool {
-        let has_recovered = (self.records.get(&address)).is_some_and(|record| record.failure_count > 1);
+        let has_recovered =
+            (self.records.get(&address)).is_some_and(|record| record.failure_count > 1);
         if has_recovered {
             for record in self.records.values_mut() {
                 record.retry_at = Timestamp::default();

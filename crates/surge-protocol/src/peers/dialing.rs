@@ -68,9 +68,9 @@ impl PeerManager {
 
     /// Records a successful dial and returns the role for which it was made.
     pub(super) fn complete_dial(&mut self, info: &PeerInfo) -> Role {
- if self.address_book.reset_backoffs(info.address) {
-self.dial_schedule.redial_at = Timestamp::default();
-}
+        if self.address_book.reset_backoffs(info.address) {
+            self.dial_schedule.redial_at = Timestamp::default();
+        }
         self.address_book
             .record_success(info.address, info.identity, info.round_trip_time);
         let dial = self.dial_schedule.pending.remove(&info.address);

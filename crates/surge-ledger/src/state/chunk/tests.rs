@@ -16,13 +16,16 @@ fn create_set(references: impl IntoIterator<Item = OutputReference>) -> OutputCh
 #[test]
 fn differences_rebuild_the_set_and_cost_only_the_new_outputs() {
     let new = create_set((2_000..12_000).map(create_reference));
+    let dictionary = new.create_dictionary();
     for (old_numbers, new_count) in [(0..0, 10_000), (0..11_000, 1_000), (2_000..12_000, 0)] {
         let old = create_set(old_numbers.map(create_reference));
         let (mut outputs, mut size) = (Vec::new(), 0);
         for chunk in new.split_by_size() {
             let base = old.select_range(chunk.start, chunk.end);
-            let bytes = chunk.encode_difference(&base.encode_fingerprints());
-            let (received, _) = base.apply_difference(&bytes, chunk.compute_hash()).unwrap();
+            let bytes = chunk.encode_difference(&base.encode_fingerprints(), &dictionary);
+            let (received, _) = base
+                .apply_difference(&bytes, &dictionary, chunk.compute_hash())
+                .unwrap();
             outputs.extend(received.iter_outputs());
             size += bytes.len();
         }
@@ -38,8 +41,12 @@ fn differences_rebuild_the_set_and_cost_only_the_new_outputs() {
 fn range_with_more_outputs_than_fingerprints_is_rebuilt() {
     let old = create_set((0..5_000).map(create_reference));
     let new = create_set((0..100).map(create_reference));
-    let bytes = new.encode_difference(&old.encode_fingerprints());
-    assert!(old.apply_difference(&bytes, new.compute_hash()).is_some());
+    let dictionary = new.create_dictionary();
+    let bytes = new.encode_difference(&old.encode_fingerprints(), &dictionary);
+    assert!(
+        old.apply_difference(&bytes, &dictionary, new.compute_hash())
+            .is_some()
+    );
 }
 
 #[test]
@@ -47,8 +54,13 @@ fn fingerprint_collision_is_detected_and_resolved_without_fingerprints() {
     let (spent, mut created) = (create_reference(0), create_reference(0));
     created.transaction_id.0.0[0] ^= 1;
     let (old, new) = (create_set([spent]), create_set([created]));
+    let dictionary = new.create_dictionary();
     let apply = |fingerprints: &[u8]| {
-        old.apply_difference(&new.encode_difference(fingerprints), new.compute_hash())
+        old.apply_difference(
+            &new.encode_difference(fingerprints, &dictionary),
+            &dictionary,
+            new.compute_hash(),
+        )
     };
     assert!(apply(&old.encode_fingerprints()).is_none());
     assert!(apply(&[]).is_some());
@@ -58,13 +70,50 @@ fn fingerprint_collision_is_detected_and_resolved_without_fingerprints() {
 fn corrupt_difference_never_yields_other_outputs() {
     let old = create_set((0..8).map(create_reference));
     let new = create_set((4..12).map(create_reference));
-    let bytes = new.encode_difference(&old.encode_fingerprints());
+    let dictionary = new.create_dictionary();
+    let bytes = new.encode_difference(&old.encode_fingerprints(), &dictionary);
     for index in 0..bytes.len() * 8 {
         let mut corrupt = bytes.clone();
         corrupt[index / 8] ^= 1 << (index % 8);
-        if let Some((chunk, _)) = old.apply_difference(&corrupt, new.compute_hash()) {
+        if let Some((chunk, _)) = old.apply_difference(&corrupt, &dictionary, new.compute_hash()) {
             assert!(chunk.iter_outputs().eq(new.iter_outputs()));
         }
     }
-    assert!(old.apply_difference(&bytes, old.compute_hash()).is_none());
+    assert!(
+        old.apply_difference(&bytes, &dictionary, old.compute_hash())
+            .is_none()
+    );
+}
+
+#[test]
+fn dictionary_shortens_each_recurring_address_and_accepts_any_content() {
+    let create_output = |number: u32| {
+        let bytes = [&[0x60], &Hash32::digest(&number.to_be_bytes()).0[..28]].concat();
+        Output::new(
+            &crate::Address::from_bytes(&bytes).unwrap(),
+            &Value::from_coin(1),
+        )
+    };
+    let outputs = (0..120_000).map(|number| {
+        (
+            create_reference(2 * number + 1_000_000),
+            create_output(number / 2),
+        )
+    });
+    let set = LedgerState::from_outputs(outputs).to_output_chunk();
+    let chunk = &set.split_by_size()[0];
+    let zstandard_magic = [0x37, 0xa4, 0x30, 0xec, 1, 2, 3, 4, 5, 6];
+    for (dictionary, output_bytes) in [
+        (set.create_dictionary(), 32..39),
+        (AddressDictionary::from_bytes(&zstandard_magic), 58..64),
+    ] {
+        let bytes = chunk.encode_difference(&[], &dictionary);
+        let actual = bytes.len() / chunk.iter_entries().count();
+        assert!(output_bytes.contains(&actual), "{actual} B per output");
+        assert!(
+            chunk
+                .apply_difference(&bytes, &dictionary, chunk.compute_hash())
+                .is_some()
+        );
+    }
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use surge_consensus::{AppliedBlock, Bitmap, ChainConfig, ChainSummary};
 use surge_crypto::{Hash32, codec};
-use surge_ledger::{OutputChunk, OutputReference};
+use surge_ledger::{AddressDictionary, OutputChunk, OutputReference};
 
 use super::{PartKey, SnapshotDescriptor, SnapshotMessage};
 
@@ -24,9 +24,16 @@ pub struct SnapshotIndex {
     /// The least reference and the hash of each chunk, in ascending order.
     #[n(1)]
     chunks: Vec<(OutputReference, Hash32)>,
+    /// The bytes of the [`AddressDictionary`].
+    #[cbor(n(2), with = "minicbor::bytes")]
+    dictionary: Vec<u8>,
 }
 
 impl SnapshotIndex {
+    pub(super) fn create_dictionary(&self) -> Arc<AddressDictionary> {
+        AddressDictionary::from_bytes(&self.dictionary).into()
+    }
+
     pub(super) fn chunk_count(&self) -> usize {
         self.chunks.len()
     }
@@ -56,12 +63,15 @@ pub struct Snapshot {
     pub(super) descriptor: SnapshotDescriptor,
     /// Has no element for the chunks until the index is decoded.
     pub(super) parts: Vec<Option<Part>>,
+    /// Empty until the index is decoded.
+    pub(super) dictionary: Arc<AddressDictionary>,
 }
 
 impl Snapshot {
     pub(super) fn from_descriptor(descriptor: SnapshotDescriptor) -> Self {
         Self {
             id: descriptor.compute_id(),
+            dictionary: AddressDictionary::from_bytes(&[]).into(),
             parts: vec![None; descriptor.page_hashes.len()],
             descriptor,
         }
@@ -69,13 +79,15 @@ impl Snapshot {
 
     /// Creates all parts. Every node gets the same ones for `block`.
     pub(super) fn from_block(block: &AppliedBlock) -> Self {
-        let chunks = block.ledger.to_output_chunk().split_by_size();
+        let outputs = block.ledger.to_output_chunk();
+        let (chunks, dictionary) = (outputs.split_by_size(), outputs.create_dictionary());
         let entries = chunks
             .iter()
             .map(|chunk| (chunk.start(), chunk.compute_hash()));
         let index = Bytes::from(codec::encode(&SnapshotIndex {
             summary: block.get_summary(),
             chunks: entries.collect(),
+            dictionary: dictionary.bytes().to_vec(),
         }));
         let pages = index.chunks(PAGE_BYTES);
         let descriptor = SnapshotDescriptor {
@@ -86,6 +98,7 @@ impl Snapshot {
         let parts = pages.chain(chunks.into_iter().map(Part::Chunk));
         Self {
             parts: parts.map(Some).collect(),
+            dictionary: dictionary.into(),
             ..Self::from_descriptor(descriptor)
         }
     }

@@ -148,12 +148,18 @@ impl Diffusion {
         };
         download.part_bytes = size.clamp(PAGE_BYTES as u64 / 8, 2 * PAGE_BYTES as u64);
         if let Some((base, hash)) = download.select_base(snapshot, index) {
+            let dictionary = snapshot.dictionary.clone();
             download.decoding.insert(index, (sender, used_fingerprints));
             effects.spawn(Job::new(
                 "decode_chunk",
                 JobClass::Lane,
                 cost::PROCESS_CHUNK,
-                move |_| SnapshotJobResult::ChunkDecoded(key, base.apply_difference(&bytes, hash)),
+                move |_| {
+                    SnapshotJobResult::ChunkDecoded(
+                        key,
+                        base.apply_difference(&bytes, &dictionary, hash),
+                    )
+                },
             ));
         } else if bytes.len() <= PAGE_BYTES
             && Hash32::digest(&bytes) == snapshot.descriptor.page_hashes[index]
@@ -182,6 +188,7 @@ impl Diffusion {
             download.filter(|(download, _)| download.index.is_none() && download.missing.is_empty())
         {
             let indexes = snapshot.parts.len()..snapshot.parts.len() + index.chunk_count();
+            snapshot.dictionary = index.create_dictionary();
             snapshot.parts.resize(indexes.end, None);
             download.missing = shuffle_parts(effects, indexes);
             download.index = Some((index, outputs));

@@ -60,13 +60,12 @@ impl Diffusion {
         let is_allowed = self.mesh[peer].segment_allowance.try_take(effects.now, 1);
         let snapshot = self.snapshots.snapshot.as_ref().filter(|_| is_allowed);
         let peer = self.mesh[peer].id;
-        match snapshot
-            .and_then(|snapshot| snapshot.get_part(key))
-            .cloned()
-        {
+        match snapshot.and_then(|snapshot| {
+            Some((snapshot.get_part(key)?.clone(), snapshot.dictionary.clone()))
+        }) {
             None => self.send_part(effects, peer, key, None),
-            Some(Part::Page(bytes)) => self.send_part(effects, peer, key, Some(bytes)),
-            Some(Part::Chunk(chunk)) => effects.spawn(Job::new(
+            Some((Part::Page(bytes), _)) => self.send_part(effects, peer, key, Some(bytes)),
+            Some((Part::Chunk(chunk), dictionary)) => effects.spawn(Job::new(
                 "encode_chunk",
                 JobClass::Lane,
                 cost::PROCESS_CHUNK,
@@ -74,7 +73,7 @@ impl Diffusion {
                     SnapshotJobResult::PartEncoded(
                         peer,
                         key,
-                        chunk.encode_difference(&fingerprints).into(),
+                        chunk.encode_difference(&fingerprints, &dictionary).into(),
                     )
                 },
             )),

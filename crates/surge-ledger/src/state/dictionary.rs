@@ -1,0 +1,78 @@
+//! Compresses chunks of outputs with the addresses that recur in their UTxO set.
+//!
+//! Chunks are in order of transaction id, so an address hardly ever repeats within one.
+
+use std::cmp::Reverse;
+use std::fmt;
+use std::sync::OnceLock;
+
+use foldhash::HashMap;
+use zstd::bulk::{Compressor, Decompressor};
+use zstd::dict::{DecoderDictionary, EncoderDictionary};
+
+use crate::EncodedOutput;
+
+/// About 65,000 addresses without a stake part. Further bytes are ignored.
+const MAX_DICTIONARY_BYTES: usize = 1_900_000;
+/// The tables of lower levels are too small to index the whole dictionary.
+const COMPRESSION_LEVEL: i32 = 9;
+
+/// Concatenated addresses, as a Zstandard dictionary.
+pub struct AddressDictionary {
+    /// Starts with a zero byte, so that Zstandard takes any content as raw.
+    content: Vec<u8>,
+    encoder: OnceLock<EncoderDictionary<'static>>,
+    decoder: OnceLock<DecoderDictionary<'static>>,
+}
+
+impl AddressDictionary {
+    /// Accepts any `bytes`. False ones only make chunks larger, or fail their hash.
+    pub fn from_bytes(bytes: &[u8]) -> Self {
+        Self {
+            content: [&[0], &bytes[..bytes.len().min(MAX_DICTIONARY_BYTES)]].concat(),
+            encoder: OnceLock::new(),
+            decoder: OnceLock::new(),
+        }
+    }
+
+    /// Selects the most frequent addresses among those that several `outputs` have.
+    pub(super) fn from_outputs<'a>(outputs: impl Iterator<Item = EncodedOutput<'a>>) -> Self {
+        let mut counts: HashMap<&[u8], u32> = HashMap::default();
+        for output in outputs {
+            *counts.entry(output.address_bytes()).or_default() += 1;
+        }
+        let mut entries = Vec::from_iter(counts.into_iter().filter(|(_, count)| *count > 1));
+        entries.sort_unstable_by_key(|&(address, count)| (Reverse(count), address));
+        let bytes = entries.iter().flat_map(|(address, _)| *address).copied();
+        Self::from_bytes(&Vec::from_iter(bytes.take(MAX_DICTIONARY_BYTES)))
+    }
+
+    /// Returns the input of [`Self::from_bytes`].
+    pub fn bytes(&self) -> &[u8] {
+        &self.content[1..]
+    }
+
+    pub(super) fn compress(&self, bytes: &[u8]) -> Vec<u8> {
+        let encoder = (self.encoder)
+            .get_or_init(|| EncoderDictionary::copy(&self.content, COMPRESSION_LEVEL));
+        Compressor::with_prepared_dictionary(encoder)
+            .and_then(|mut compressor| compressor.compress(bytes))
+            .expect("compression in memory does not fail")
+    }
+
+    pub(super) fn decompress(&self, bytes: &[u8], max_bytes: usize) -> Option<Vec<u8>> {
+        let decoder = self
+            .decoder
+            .get_or_init(|| DecoderDictionary::copy(&self.content));
+        Decompressor::with_prepared_dictionary(decoder)
+            .ok()?
+            .decompress(bytes, max_bytes)
+            .ok()
+    }
+}
+
+impl fmt::Debug for AddressDictionary {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "AddressDictionary({} bytes)", self.bytes().len())
+    }
+}
