@@ -8,7 +8,7 @@ use std::{
 
 use quinn_proto::{ClientConfig, ConnectionHandle, DatagramEvent, Endpoint, Incoming, Transmit};
 use surge_crypto::{Hash32, ed25519};
-use surge_protocol::PeerId;
+use surge_protocol::{PeerId, peers::get_host};
 
 use super::{
     Command, Datagram, NetworkEvent, connection::Connection, quic, rate_limiter::RateLimiter,
@@ -22,6 +22,8 @@ const RESPONSE_PERCENT: u64 = 5;
 const MAX_CONNECTION_COUNT: usize = 384;
 /// Bound on concurrent handshakes, above which inbound connections are refused.
 const MAX_HANDSHAKE_COUNT: usize = 192;
+/// The last quarter of both bounds is reserved for hosts with fewer connections than this.
+const RESERVED_CONNECTIONS_PER_HOST: usize = 4;
 /// Above this many concurrent handshakes, a client must first prove its address.
 const UNVALIDATED_HANDSHAKE_COUNT: usize = 64;
 
@@ -144,8 +146,21 @@ impl Transport {
 
     fn handle_incoming(&mut self, now: Instant, incoming: Incoming) -> Option<Transmit> {
         let connections = self.connections.values().map(|connection| &connection.quic);
+        let host = get_host(incoming.remote_address());
+        let host_connection_count = (connections.clone())
+            .filter(|quic| get_host(quic.remote_address()) == host)
+            .count();
+        let may_use_reserve = host_connection_count < RESERVED_CONNECTIONS_PER_HOST;
+        let get_limit = |bound| {
+            if may_use_reserve {
+                bound
+            } else {
+                bound / 4 * 3
+            }
+        };
         let handshake_count = connections.filter(|quic| quic.is_handshaking()).count();
-        if self.connections.len() >= MAX_CONNECTION_COUNT || handshake_count >= MAX_HANDSHAKE_COUNT
+        if self.connections.len() >= get_limit(MAX_CONNECTION_COUNT)
+            || handshake_count >= get_limit(MAX_HANDSHAKE_COUNT)
         {
             return Some(self.endpoint.refuse(incoming, &mut self.buffer));
         }

@@ -2,7 +2,8 @@
 //!
 //! A voter models a link that starts to fetch each bundle when the voter received and offered it,
 //! or at the announcement if that is earlier. Data that has diffused during a gap between EBs then
-//! costs nothing, while data that was withheld until its announcement counts in full.
+//! costs nothing, while data that was withheld until its announcement counts in full. So does
+//! each manifest, which no node can fetch before its announcement.
 
 use std::{collections::BTreeMap, mem};
 
@@ -94,7 +95,7 @@ impl TrafficModel {
         });
     }
 
-    /// Returns `queue` plus the bundles outside `paid` of an EB that is announced at `slot`.
+    /// Returns `queue` plus the manifest and the unpaid bundles of an EB that is announced at `slot`.
     pub fn extend_queue(
         &self,
         config: &ChainConfig,
@@ -104,6 +105,7 @@ impl TrafficModel {
         manifest: &Manifest,
         is_paid: impl Fn(&BundleHash) -> bool,
     ) -> LinkQueue {
+        queue.add_bytes(slot, manifest.bytes().len() as u32);
         let mut added = HashSet::with_capacity(manifest.entries().len());
         for entry in manifest.entries() {
             if !is_paid(&entry.bundle) && added.insert(entry.bundle) {

@@ -1,6 +1,6 @@
 //! Decides whether a submitted transaction becomes pending.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use indexmap::IndexSet;
 use surge_consensus::Timestamp;
@@ -13,6 +13,7 @@ use super::{
     JobOutput, Mempool, MempoolJobResult,
     fees::{self, FeeLevel},
     local::{Admitted, Entry, Rank, Stage},
+    speculation::BundledParents,
 };
 use crate::{AdmissionStatus, Effects, Job, JobClass, Output, SubmissionId, SubmitError, cost};
 
@@ -20,10 +21,6 @@ use crate::{AdmissionStatus, Effects, Job, JobClass, Output, SubmissionId, Submi
 const MAX_ORDINARY_BYTES: u64 = 56_000_000;
 /// Size of all tracked transactions above which urgent ones are refused too.
 const MAX_TOTAL_BYTES: u64 = 64_000_000;
-/// Size of the expired transactions, which pay no fee, above which the node refuses those that would
-/// add more: replacements, and transactions whose TTL is within [`SHORT_TTL`].
-const MAX_EXPIRED_BYTES: u64 = MAX_ORDINARY_BYTES / 2;
-const SHORT_TTL: Duration = Duration::from_secs(30);
 /// Most submissions that wait for the disk.
 const MAX_UNANSWERED_SUBMISSIONS: usize = 65_536;
 const OVERLOADED: SubmitError = SubmitError::Overloaded {
@@ -97,7 +94,7 @@ impl Mempool {
         };
         let record = admitted.create_record(AdmissionStatus::Pending);
         match validity {
-            Ok(()) => self.enqueue_transaction(effects, admitted)?,
+            Ok(parents) => self.enqueue_transaction(effects, admitted, parents)?,
             Err(error) => {
                 // It is recorded even if a block has it, because that block may be rolled back.
                 let segment = self
@@ -117,7 +114,7 @@ impl Mempool {
         &mut self,
         effects: &Effects,
         transaction: &VerifiedTransaction,
-    ) -> Result<(), TransactionError> {
+    ) -> Result<BundledParents, TransactionError> {
         // The epoch may have begun since the last tick.
         self.update_parameters(effects);
         let slot = self.get_slot(effects);
@@ -130,6 +127,7 @@ impl Mempool {
             .select_ledger(transaction, context.epoch)
             .begin_batch(&self.get_parameters().ledger, context);
         let mut pending_input = None;
+        let mut bundled_parents = BTreeMap::new();
         batch.check_transaction(transaction, |reference| {
             if let Some(output) = self.local.get_output(reference) {
                 pending_input = Some(*reference);
@@ -138,7 +136,9 @@ impl Mempool {
             batch.get_output(reference).or_else(|| {
                 pending_input = Some(*reference);
                 // A loose bundle may hold a copy of a transaction that has landed, with its output spent.
-                let output = self.pool.find_output(reference)?;
+                let parent = self.pool.find_transaction(&reference.transaction_id)?;
+                let output = parent.get_output(reference.index)?;
+                bundled_parents.insert(parent.id(), parent.clone());
                 let mut segments = self.views.iter_unconfirmed();
                 segments
                     .all(|segment| segment.diff.get_spender(reference).is_none())
@@ -153,7 +153,10 @@ impl Mempool {
         };
         match pending_input {
             Some(input) if has_landed() => Err(TransactionError::MissingInput(input)),
-            _ => Ok(()),
+            _ => {
+                let parents = bundled_parents.values().map(Arc::as_ref);
+                Ok(self.classify_parents(effects.now, &batch, parents))
+            }
         }
     }
 
@@ -180,6 +183,7 @@ impl Mempool {
         let own_rank = Rank {
             level: FeeLevel::new(parameters, transaction),
             is_urgent: fees::is_urgent(parameters, transaction),
+            speculative_root: None,
         };
         let queued_parents = self
             .local
@@ -188,6 +192,7 @@ impl Mempool {
         queued_parents.fold(own_rank, |rank, parent| Rank {
             level: rank.level.min(parent.rank.level),
             is_urgent: rank.is_urgent && parent.rank.is_urgent,
+            ..rank
         })
     }
 
@@ -201,17 +206,22 @@ impl Mempool {
         &mut self,
         effects: &mut Effects,
         admitted: Admitted,
+        bundled_parents: BundledParents,
     ) -> Result<(), SubmitError> {
         let transaction = &admitted.transaction;
         let replaced_ids = self.collect_replaced(transaction)?;
-        let has_short_ttl = self.get_queue_deadline(transaction) < effects.now + SHORT_TTL;
-        if self.local.expired_bytes() >= MAX_EXPIRED_BYTES
-            && (has_short_ttl || !replaced_ids.is_empty())
-        {
+        let rank = match self.find_speculative_root(effects.now, transaction, bundled_parents) {
+            None => self.rank_transaction(transaction),
+            speculative_root => Rank {
+                level: FeeLevel::default(),
+                is_urgent: false,
+                speculative_root,
+            },
+        };
+        if self.exceeds_unpaid_limit(effects.now, transaction, rank, !replaced_ids.is_empty()) {
             self.counters.refused += 1;
             return Err(OVERLOADED);
         }
-        let rank = self.rank_transaction(transaction);
         let memory_limit = if rank.is_urgent {
             MAX_TOTAL_BYTES
         } else {

@@ -235,7 +235,7 @@ impl Mempool {
     ) {
         let id = transaction.id();
         let error = match self.validate_transaction(effects, transaction) {
-            Ok(()) => {
+            Ok(_) => {
                 return self.local.set_stage(
                     &id,
                     Stage::Queued,

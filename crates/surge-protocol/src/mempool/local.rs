@@ -53,6 +53,8 @@ pub(super) struct Admitted {
 pub(super) struct Rank {
     pub level: FeeLevel,
     pub is_urgent: bool,
+    /// The transaction, this one or an ancestor, that made this one speculative at its admission.
+    pub speculative_root: Option<TransactionId>,
 }
 
 #[derive(Debug)]
@@ -76,6 +78,11 @@ impl Entry {
 
     pub fn is_pending(&self) -> bool {
         !matches!(self.stage, Stage::Expired(_))
+    }
+
+    fn count_speculative_bytes(&self) -> u64 {
+        let root = self.rank.speculative_root.filter(|_| self.is_pending());
+        root.map_or(0, |_| self.transaction().size() as u64)
     }
 }
 
@@ -122,6 +129,7 @@ pub(super) struct LocalTransactions {
     total_bytes: u64,
     expired_count: usize,
     expired_bytes: u64,
+    speculative_bytes: u64,
     next_sequence: u64,
 }
 
@@ -238,6 +246,11 @@ impl LocalTransactions {
         self.expired_bytes
     }
 
+    /// The part of [`Self::total_bytes`] that is pending and was admitted as speculative.
+    pub fn speculative_bytes(&self) -> u64 {
+        self.speculative_bytes
+    }
+
     pub fn pending_count(&self) -> usize {
         self.entries.len() - self.expired_count
     }
@@ -311,6 +324,7 @@ impl LocalTransactions {
         let Entry { rank, sequence, .. } = entry;
         let (id, size) = (entry.transaction().id(), entry.transaction().size() as u64);
         self.total_bytes += size;
+        self.speculative_bytes += entry.count_speculative_bytes();
         self.deadlines.insert((entry.deadline, sequence, id));
         match entry.stage {
             Stage::Queued => {
@@ -339,6 +353,7 @@ impl LocalTransactions {
         let Entry { rank, sequence, .. } = entry;
         let size = entry.transaction().size() as u64;
         self.total_bytes -= size;
+        self.speculative_bytes -= entry.count_speculative_bytes();
         self.deadlines.remove(&(entry.deadline, sequence, *id));
         match entry.stage {
             Stage::Queued => {

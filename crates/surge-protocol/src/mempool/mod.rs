@@ -2,7 +2,8 @@
 //!
 //! A transaction passes through the modules in this order:
 //!
-//! 1. `admission` validates it and writes it to disk. `local` tracks it from then on.
+//! 1. `admission` validates it and writes it to disk, within the limits of `speculation`. `local`
+//!    tracks it from then on.
 //! 2. `release` takes it from the fee queue when `flow` permits, and `claims` checks that no other
 //!    node is about to bundle it. A node without stake hands it to a pool in `forwarding`.
 //! 3. Its bundle reaches the `pool` of every node, from which a producer's `selection` reads.
@@ -25,6 +26,7 @@ mod release;
 mod segments;
 mod selection;
 mod settlement;
+mod speculation;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 

@@ -8,7 +8,7 @@ use surge_consensus::{
     AppliedBlock, BundleHash, ChainConfig, MAX_BUNDLE_TRANSACTIONS, Manifest, ManifestEntry,
     Timestamp, VerifiedBundle,
 };
-use surge_ledger::{Output, OutputReference, Slot, TransactionId, VerifiedTransaction};
+use surge_ledger::{Slot, TransactionId, VerifiedTransaction};
 
 use super::{
     JobOutput, MempoolJobResult,
@@ -247,8 +247,8 @@ impl BundlePool {
         }
     }
 
-    /// Returns an output of a transaction in a loose bundle.
-    pub fn find_output(&mut self, reference: &OutputReference) -> Option<Output> {
+    /// Returns a transaction of a loose bundle.
+    pub fn find_transaction(&mut self, id: &TransactionId) -> Option<&Arc<VerifiedTransaction>> {
         let index = self.transaction_index.get_or_insert_with(|| {
             let open = self
                 .entries
@@ -257,9 +257,7 @@ impl BundlePool {
             open.map(|(_, transaction)| (transaction.id(), transaction.clone()))
                 .collect()
         });
-        index
-            .get(&reference.transaction_id)?
-            .get_output(reference.index)
+        index.get(id)
     }
 
     /// Returns the uncommitted transactions in order of arrival, including those of the live

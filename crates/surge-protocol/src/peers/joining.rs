@@ -1,12 +1,26 @@
 //! Decides which connections join the mesh.
 
-use std::net::SocketAddr;
+use std::{
+    collections::BTreeMap,
+    net::{IpAddr, Ipv6Addr, SocketAddr},
+};
 
 use surge_consensus::Timestamp;
 use surge_crypto::ed25519;
 
 use super::{ConnectionState, PENDING_TIMEOUT, PeerManager, PeerMessage, dialing::Role};
 use crate::{Effects, PeerId, PeerInfo, Priority};
+
+/// Length of the IPv6 prefix that one site is commonly assigned.
+const IPV6_HOST_PREFIX_BITS: u32 = 48;
+
+/// Returns the key under which connections count as coming from one host.
+pub fn get_host(address: SocketAddr) -> IpAddr {
+    match address.ip().to_canonical() {
+        IpAddr::V6(ip) => (ip & !Ipv6Addr::from_bits(u128::MAX >> IPV6_HOST_PREFIX_BITS)).into(),
+        ip => ip,
+    }
+}
 
 impl PeerManager {
     pub(super) fn find_refusal_reason(
@@ -53,9 +67,8 @@ impl PeerManager {
             record.identity.get_or_insert(identity);
             connection.listen_address = address;
         }
-        let max_inbound_count = (self.target_peer_count * 5).div_ceil(6);
         let is_accepted = self.resolve_duplicate(effects, &identity)
-            && self.iter_active(None).count() < max_inbound_count;
+            && self.acquire_inbound_slot(effects, get_host(source));
         effects.send(
             peer,
             Priority::Control,
@@ -70,6 +83,31 @@ impl PeerManager {
             ConnectionState::Closing
         };
         self.set_state(effects.now, peer, state);
+    }
+
+    /// Returns whether a peer on `host` gets an inbound slot.
+    ///
+    /// If none is free, it takes that of the newest peer of the host with the most slots, provided
+    /// that this evens out their counts. A fixed limit per host would instead partition a network
+    /// whose nodes share an address.
+    fn acquire_inbound_slot(&mut self, effects: &mut Effects, host: IpAddr) -> bool {
+        if self.iter_active(None).count() < (self.target_peer_count * 5).div_ceil(6) {
+            return true;
+        }
+        let mut peers_by_host: BTreeMap<IpAddr, Vec<PeerId>> = BTreeMap::new();
+        for (peer, info) in self.iter_active(None) {
+            let peers = peers_by_host.entry(get_host(info.address)).or_default();
+            peers.push(peer);
+        }
+        let slot_count = peers_by_host.get(&host).map_or(0, Vec::len);
+        let evicted = (peers_by_host.values())
+            .filter(|peers| peers.len() > slot_count + 1)
+            .max_by_key(|peers| peers.len())
+            .and_then(|peers| peers.last());
+        if let Some(&peer) = evicted {
+            self.leave_peer(effects, peer);
+        }
+        evicted.is_some()
     }
 
     /// Returns whether a join from `identity` may proceed, and closes the connection it replaces.

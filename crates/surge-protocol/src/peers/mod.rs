@@ -24,6 +24,7 @@ use surge_crypto::ed25519;
 
 use self::address_book::{AddressBook, MAX_SHARED_ADDRESSES};
 use self::dialing::{DialSchedule, Role};
+pub use self::joining::get_host;
 use crate::{Effects, Metric, NodeSettings, Output, PeerId, PeerInfo, Priority};
 
 /// Upper bound on the number of active peers, whatever the configured target.

@@ -303,6 +303,18 @@ fn join_first_node(
     identity_index: usize,
     claimed_index: usize,
 ) -> PeerId {
+    let peer = request_join(network, source, identity_index, claimed_index);
+    assert!(network.nodes[0].0.is_active(peer));
+    peer
+}
+
+/// Sends the request of [`join_first_node`], which node 0 may reject.
+fn request_join(
+    network: &mut Network,
+    source: SocketAddr,
+    identity_index: usize,
+    claimed_index: usize,
+) -> PeerId {
     network.link_count += 1;
     let peer = PeerId(network.link_count);
     let info = PeerInfo {
@@ -314,7 +326,6 @@ fn join_first_node(
     network.deliver_event(0, Event::PeerConnected { peer, info });
     let message = PeerMessage::Join(Some(get_address(claimed_index))).into();
     network.deliver_event(0, Event::Message { peer, message });
-    assert!(network.nodes[0].0.is_active(peer));
     peer
 }
 
@@ -340,4 +351,30 @@ fn inbound_peer_does_not_take_an_outbound_slot_by_disconnecting() {
     network.nodes[1].0.address_book = AddressBook::new(&[], &[]);
     network.run_for(10);
     assert!(network.links.is_empty());
+}
+
+#[test]
+fn host_with_every_inbound_slot_yields_all_but_one_to_other_hosts() {
+    let create_sources: [fn(u16) -> SocketAddr; 2] = [
+        |index| ([192, 0, 2, 1], index).into(),
+        |index| ([0x2001, 0xdb8, 0, index, 0, 0, 0, index], 1).into(),
+    ];
+    for create_source in create_sources {
+        let mut network = Network::new(1);
+        let greedy_peers = Vec::from_iter(
+            (1..=10)
+                .map(|index| join_first_node(&mut network, create_source(index), index.into(), 0)),
+        );
+        let mut other_peers = Vec::new();
+        for index in 11..=20 {
+            let source = ([198, 51, 100, index], 1).into();
+            other_peers.push(request_join(&mut network, source, index.into(), 0));
+            let source = create_source(index.into());
+            let retry = request_join(&mut network, source, usize::from(index) + 10, 0);
+            assert!(!network.nodes[0].0.is_active(retry));
+        }
+        let manager = &network.nodes[0].0;
+        let active = Vec::from_iter(manager.iter_active(None).map(|(peer, _)| peer));
+        assert_eq!(active, [&greedy_peers[..1], &other_peers[..9]].concat());
+    }
 }

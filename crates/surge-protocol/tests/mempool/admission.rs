@@ -2,7 +2,8 @@
 
 use surge_consensus::{ChainRule, testing::TestNetwork, verify_bundles};
 use surge_ledger::{
-    Credential, Output, RewardAddress, StakeAction, TransactionError, Value, verify_transaction,
+    Credential, Output, RewardAddress, StakeAction, TransactionBuilder, TransactionError, Value,
+    verify_transaction,
 };
 use surge_protocol::{SubmissionId, SubmitError};
 
@@ -291,4 +292,109 @@ fn transactions_that_expire_without_a_fee_do_not_block_admission() {
     }
     node.advance_seconds(30);
     node.submit_transaction(&network.create_payment(0)).unwrap();
+}
+
+/// Returns a child of `parent` of `size` bytes that declares ten times the minimum fee.
+fn create_urgent_child(network: &TestNetwork, parent: &Transaction, size: usize) -> Transaction {
+    let (reference, output) = parent.iter_outputs().last().unwrap();
+    let builder = TransactionBuilder::new().add_input(reference, &output.to_output());
+    network.sign_transaction(builder.set_fee_percent(1_000).pad_to(size))
+}
+
+/// Submits a chain of four 16 kB descendants of `root`, and returns the admitted bytes.
+fn submit_descendants(node: &mut TestNode, root: Transaction) -> usize {
+    let mut parent = root;
+    let sizes = (0..4).map_while(|_| {
+        parent = create_urgent_child(&node.network, &parent, 16_000);
+        node.submit_transaction(&parent).ok()?;
+        Some(parent.size())
+    });
+    sizes.sum()
+}
+
+#[test]
+fn descendants_of_expiring_or_invalid_transactions_do_not_block_admission() {
+    let network = create_network();
+    let create_expiring = |index| network.sign_transaction(network.begin_payment(index).set_ttl(1));
+    let add_roots: [&dyn Fn(&mut TestNode, usize) -> Transaction; 3] = [
+        &|node, index| {
+            let root = create_expiring(index);
+            node.submit_transaction(&root).ok();
+            root
+        },
+        &|node, index| {
+            let root = create_expiring(index);
+            node.receive_transactions(std::slice::from_ref(&root));
+            root
+        },
+        &|node, index| {
+            let root = network.create_child(&network.create_payment(index));
+            node.receive_transactions(std::slice::from_ref(&root));
+            root
+        },
+    ];
+    for add_root in add_roots {
+        let mut node = TestNode::new(&network);
+        let sizes = (2..450).map(|index| {
+            let root = add_root(&mut node, index);
+            submit_descendants(&mut node, root)
+        });
+        let admitted_bytes: usize = sizes.sum();
+        assert!(
+            (7_900_000..8_100_000).contains(&admitted_bytes),
+            "{admitted_bytes} bytes admitted"
+        );
+        let payment = network.create_payment(0);
+        node.submit_transaction(&payment).unwrap();
+        node.submit_transaction(&network.create_child(&payment))
+            .unwrap();
+        let outbidding = network.sign_transaction(network.begin_payment(1).set_fee_percent(120));
+        node.submit_transaction(&outbidding).unwrap();
+        node.advance_seconds(1);
+        assert_eq!(node.get_sealed_ids()[0], outbidding.id());
+    }
+}
+
+#[test]
+fn expired_descendants_do_not_accumulate_up_to_the_memory_limit() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let mut admitted_bytes = 0;
+    for index in 1..1_200 {
+        let builder = network.begin_payment(index).set_ttl(node.get_slot() + 1);
+        let root = network.sign_transaction(builder);
+        node.receive_transactions(std::slice::from_ref(&root));
+        admitted_bytes += submit_descendants(&mut node, root);
+        if index % 120 == 0 {
+            node.advance_seconds(140);
+            node.add_body(&[]);
+            node.advance_seconds(200);
+            assert_eq!(node.get_metric("mempool_pending_transactions"), 0);
+        }
+    }
+    assert!(
+        (28_000_000..36_100_000).contains(&admitted_bytes),
+        "{admitted_bytes} bytes admitted"
+    );
+    let payment = network.create_payment(0);
+    node.receive_transactions(std::slice::from_ref(&payment));
+    node.submit_transaction(&network.create_child(&payment))
+        .unwrap();
+}
+
+#[test]
+fn chain_regains_its_fee_rank_once_its_expiring_ancestor_is_included() {
+    let network = create_slow_network();
+    let mut node = TestNode::new(&network);
+    let root = network.sign_transaction(network.begin_payment(0).set_ttl(110));
+    let child = network.create_child(&root);
+    node.submit_transaction(&root).unwrap();
+    node.submit_transaction(&child).unwrap();
+    node.advance_seconds(1);
+    node.add_body(&[&root]);
+    node.submit_transaction(&network.create_payment(1)).unwrap();
+    let grandchild = create_urgent_child(&network, &child, 500);
+    node.submit_transaction(&grandchild).unwrap();
+    node.advance_seconds(1);
+    assert_eq!(node.get_sealed_ids()[2], grandchild.id());
 }

@@ -333,6 +333,27 @@ fn burst_limit_counts_a_bundle_from_its_arrival() {
 }
 
 #[test]
+fn burst_limit_counts_the_manifest() {
+    let create_data = |harness: &Harness| harness.create_endorser_block(0..200);
+    let data = create_data(&Harness::new(ChainRule::Pipelined));
+    let total_bytes =
+        u64::from(data.get_reference().bundle_bytes) + data.manifest.bytes().len() as u64;
+    for (burst_bytes, expected_vote_count) in [(total_bytes, 1), (total_bytes - 1, 0)] {
+        let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
+            genesis.parameters.budget_burst_bytes = burst_bytes;
+        });
+        let block = harness.forge_announcement(&create_data(&harness), None);
+        harness.send_block(&block);
+        harness.run_for_ms(PAST_DEADLINE_MS);
+        assert_eq!(harness.votes.len() as u64, expected_vote_count);
+        assert_eq!(
+            count_abstentions(&harness, "over_burst_limit"),
+            1 - expected_vote_count
+        );
+    }
+}
+
+#[test]
 fn follow_up_may_abandon_the_live_branch_once_per_four_indexes() {
     for (second_cut_index, is_accepted) in [(5, false), (6, true)] {
         let mut harness = Harness::new(ChainRule::Pipelined);

@@ -16,7 +16,7 @@ use crate::{
 };
 
 pub fn get_address(index: usize) -> SocketAddr {
-    ([127, 0, 0, 1], 1 + index as u16).into()
+    ([127, 0, 0, 1 + index as u8], 1 + index as u16).into()
 }
 
 pub struct Host {

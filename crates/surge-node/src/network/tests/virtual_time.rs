@@ -228,3 +228,18 @@ fn disconnect_delivers_the_last_control_message() {
     assert_eq!(mesh.hosts[1].messages.len(), 1);
     assert!(mesh.hosts.iter().all(|host| host.peers.is_empty()));
 }
+
+#[test]
+fn one_host_cannot_take_every_connection() {
+    let mut mesh = create_star(1, 2.0, 0.0);
+    let link = create_link(10.0, 2.0, 0.0);
+    let hosts = [1, 2].map(|index| Host::new(index, Hash32::default(), &link, mesh.now));
+    mesh.hosts.extend(hosts);
+    for _ in 0..400 {
+        mesh.submit_command(1, Command::Connect(get_address(0)));
+        mesh.run_for_ms(4);
+    }
+    mesh.submit_command(2, Command::Connect(get_address(0)));
+    mesh.run_for_ms(200);
+    assert_eq!([1, 2].map(|index| mesh.hosts[index].peers.len()), [288, 1]);
+}

@@ -1,0 +1,94 @@
+//! Limits the transactions that are likely to expire, and so to pay no fee.
+//!
+//! A transaction is *speculative* if its TTL is about to pass, or if it descends from a pending
+//! transaction that has a short TTL or that this node cannot validate. Its sender can declare any
+//! fee at no cost, so it ranks as if it paid the minimum, and has its own memory limit.
+
+use std::time::Duration;
+
+use surge_consensus::Timestamp;
+use surge_ledger::{LedgerBatch, TransactionId, VerifiedTransaction};
+
+use super::{
+    Mempool,
+    local::{Entry, Rank, Stage},
+};
+
+/// Size of the pending speculative transactions above which further ones are refused.
+const MAX_SPECULATIVE_BYTES: u64 = 8_000_000;
+/// Size of the expired transactions above which the node refuses those that are likely to add more:
+/// speculative ones, replacements, and those whose TTL is within [`SHORT_TTL`].
+const MAX_EXPIRED_BYTES: u64 = 28_000_000;
+/// Remaining lifetime below which a transaction may expire in the queue or in a gap between EBs.
+const SHORT_TTL: Duration = Duration::from_secs(30);
+/// Remaining lifetime below which a transaction is unlikely to be selected even at the highest fee.
+const SPECULATIVE_TTL: Duration = Duration::from_secs(5);
+
+/// What a node knows about the parents that a valid transaction has in other nodes' bundles.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum BundledParents {
+    /// Each is valid on the live branch and has no short TTL, or there is none.
+    Selectable,
+    Uncertain,
+}
+
+impl Mempool {
+    /// Checks `parents` on `batch`, which is the state of the live branch.
+    pub(super) fn classify_parents<'a>(
+        &self,
+        now: Timestamp,
+        batch: &LedgerBatch,
+        mut parents: impl Iterator<Item = &'a VerifiedTransaction>,
+    ) -> BundledParents {
+        let is_selectable = |parent: &VerifiedTransaction| {
+            let result = batch.check_transaction(parent, |input| batch.get_output(input));
+            result.is_ok() && !self.has_short_ttl(now, parent)
+        };
+        if parents.all(is_selectable) {
+            BundledParents::Selectable
+        } else {
+            BundledParents::Uncertain
+        }
+    }
+
+    /// Returns the pending transaction that makes `transaction` speculative: itself or an ancestor.
+    /// Once a producer has selected that one, new descendants are ordinary again.
+    pub(super) fn find_speculative_root(
+        &self,
+        now: Timestamp,
+        transaction: &VerifiedTransaction,
+        bundled_parents: BundledParents,
+    ) -> Option<TransactionId> {
+        if bundled_parents == BundledParents::Uncertain
+            || self.get_queue_deadline(transaction) < now + SPECULATIVE_TTL
+        {
+            return Some(transaction.id());
+        }
+        let is_pending = |id: &_| self.local.get_entry(id).is_some_and(Entry::is_pending);
+        self.local.iter_parents(transaction).find_map(|parent| {
+            let is_root = matches!(parent.stage(), Stage::Orphaned(_))
+                || self.has_short_ttl(now, parent.transaction());
+            let parent_root = is_root.then(|| parent.transaction().id());
+            (parent_root.or(parent.rank.speculative_root)).filter(is_pending)
+        })
+    }
+
+    /// Returns whether admitting `transaction` risks more memory on transactions that pay no fee
+    /// than the node permits.
+    pub(super) fn exceeds_unpaid_limit(
+        &self,
+        now: Timestamp,
+        transaction: &VerifiedTransaction,
+        rank: Rank,
+        is_replacement: bool,
+    ) -> bool {
+        let is_speculative = rank.speculative_root.is_some();
+        let may_expire = is_speculative || is_replacement || self.has_short_ttl(now, transaction);
+        is_speculative && self.local.speculative_bytes() >= MAX_SPECULATIVE_BYTES
+            || may_expire && self.local.expired_bytes() >= MAX_EXPIRED_BYTES
+    }
+
+    fn has_short_ttl(&self, now: Timestamp, transaction: &VerifiedTransaction) -> bool {
+        self.get_queue_deadline(transaction) < now + SHORT_TTL
+    }
+}
