@@ -1,7 +1,7 @@
 //! Feeds events to the state machine and routes its outputs to the other threads.
 
 use std::{
-    collections::{HashMap, HashSet, VecDeque},
+    collections::{HashMap, HashSet},
     mem,
     sync::{
         atomic::Ordering,
@@ -13,11 +13,11 @@ use std::{
 use surge_crypto::codec;
 use surge_protocol::{
     Event, JobClass, MAX_MESSAGE_BYTES, Message, Notification, Output, PeerId, Priority,
-    StateMachine, SubmissionId, SubmitError, TICK_INTERVAL, WriteTicket,
+    StateMachine, SubmissionId, SubmitError, TICK_INTERVAL,
 };
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
-use super::{Shared, disk::WriteRequest};
+use super::{Shared, disk::WriteRequest, pending_writes::PendingWrites};
 use crate::{
     api::{ApiState, Submission},
     clock,
@@ -26,8 +26,6 @@ use crate::{
 
 /// Period at which the protocol's metrics are copied for the API.
 const METRICS_INTERVAL: Duration = Duration::from_millis(250);
-/// While a write has waited this long, the node takes no messages, which bounds the write queue.
-const MAX_WRITE_DELAY: Duration = Duration::from_secs(30);
 
 /// What other threads send to the event loop. Each source bounds its own share of the channel.
 pub enum Input {
@@ -53,7 +51,7 @@ pub struct EventLoop<'a> {
     commands: Vec<Command>,
     replies: HashMap<SubmissionId, Reply>,
     last_submission: SubmissionId,
-    pending_writes: VecDeque<(WriteTicket, Instant)>,
+    pending_writes: PendingWrites,
     /// Peers of which a message was dropped, so that no later one may be delivered.
     closing_peers: HashSet<PeerId>,
 }
@@ -75,7 +73,7 @@ impl<'a> EventLoop<'a> {
             commands: Vec::new(),
             replies: HashMap::new(),
             last_submission: SubmissionId(0),
-            pending_writes: VecDeque::new(),
+            pending_writes: PendingWrites::new(Instant::now()),
             closing_peers: HashSet::new(),
         }
     }
@@ -90,6 +88,7 @@ impl<'a> EventLoop<'a> {
             let now = clock::get_time();
             let tick_index = now.0 / tick_us;
             if mem::replace(&mut last_tick_index, tick_index) != tick_index {
+                self.pending_writes.advance_time(Instant::now());
                 self.handle_event(Event::Tick {
                     uplink_queue_bytes: metrics.uplink_queue_bytes.get() as u64,
                 });
@@ -159,8 +158,7 @@ impl<'a> EventLoop<'a> {
     }
 
     fn receive_message(&mut self, peer: PeerId, bytes: &[u8]) {
-        let oldest_write = self.pending_writes.front();
-        if oldest_write.is_some_and(|(_, queued_at)| queued_at.elapsed() > MAX_WRITE_DELAY) {
+        if self.pending_writes.is_disk_stalled() {
             return self.close_connection(peer, "the node's disk is stalled".into());
         }
         match codec::decode::<Message>(bytes) {
@@ -217,7 +215,7 @@ impl<'a> EventLoop<'a> {
             .with_label_values(&[get_event_label(&event)])
             .start_timer();
         if let Event::Written(written) = event {
-            self.pending_writes.retain(|(ticket, _)| *ticket > written);
+            self.pending_writes.complete_writes(written);
         }
         self.machine.handle_event(clock::get_time(), event);
         while let Some(output) = self.machine.poll_output() {
@@ -245,7 +243,7 @@ impl<'a> EventLoop<'a> {
                 records,
                 is_urgent,
             } => {
-                self.pending_writes.push_back((ticket, Instant::now()));
+                self.pending_writes.add_write(ticket);
                 // A disk thread that has failed has sent `Input::Stop`.
                 let _ = self.disk.send(WriteRequest {
                     ticket,

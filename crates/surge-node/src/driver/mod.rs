@@ -10,6 +10,7 @@
 
 mod disk;
 mod event_loop;
+mod pending_writes;
 mod settings;
 mod tasks;
 mod workers;

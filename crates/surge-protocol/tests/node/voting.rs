@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use surge_consensus::{testing::*, *};
 use surge_ledger::{Output, Value, verify_transaction};
-use surge_protocol::{chain::ChainPoint, diffusion::DiffusionMessage};
+use surge_protocol::{Object, chain::ChainPoint, diffusion::DiffusionMessage};
 
 use crate::harness::{Harness, get_announcement_id};
 
@@ -382,6 +382,52 @@ fn follow_up_of_a_known_equivocator_is_not_fetched() {
     assert_eq!(
         harness.get_metric("bundles_received_total", None),
         received_count
+    );
+}
+
+/// Releases `stale_count` stale EBs of nearly the maximum size just before a fresh one of 2 MB.
+/// Returns the time until the node votes for the fresh one, and the number of received bundles.
+fn measure_vote_after_stale_ebs(stale_count: u16) -> (Duration, u64) {
+    let mut harness = Harness::new(ChainRule::Pipelined);
+    harness.send_block(&harness.forge_block(&harness.get_tip(), BlockContent::default()));
+    harness.run_for_ms(100_000 + 2 * PAST_DEADLINE_MS);
+    let network = harness.network.clone();
+    let mut bundles = Vec::from_iter((0..850).map(|index| {
+        let payment = network.sign_transaction(network.begin_payment(index).pad_to(16_000));
+        network.create_bundle(network.config.get_slot(harness.now), &[payment])
+    }));
+    let fresh = harness.forge_announcement(&select_bundles(bundles.split_off(725)), None);
+    let slot_start = network.config.get_slot_start(fresh.header.slot);
+    harness.run_until(slot_start - Duration::from_millis(200));
+    let mut parent = None;
+    for index in 1..=stale_count {
+        bundles.rotate_left(1);
+        let data = select_bundles(bundles.clone());
+        assert!((11_500_000..11_900_000).contains(&data.get_reference().bundle_bytes));
+        // The peer serves the data on request, as it does all that is too old to offer.
+        let objects = (data.bundles.iter())
+            .map(|verified| Object::Bundle(verified.bundle.clone()))
+            .chain([Object::Manifest(data.manifest.clone())]);
+        (harness.server_disk.objects).extend(objects.map(|object| (object.key(), object)));
+        let follow_up = harness.sign_follow_up(index, parent, create_proposal(&data));
+        parent = Some(follow_up.announcement().id());
+        harness.send_in_slot(follow_up);
+    }
+    harness.send_block(&fresh);
+    assert_eq!(harness.get_tip().hash, fresh.header.hash());
+    harness.run_for_ms(PAST_DEADLINE_MS);
+    assert_eq!(harness.list_voted_ids(), [get_announcement_id(&fresh)]);
+    (
+        harness.votes[0].1.duration_since(slot_start),
+        harness.get_metric("bundles_received_total", None),
+    )
+}
+
+#[test]
+fn hundred_stale_full_ebs_delay_neither_a_block_nor_a_vote() {
+    assert_eq!(
+        measure_vote_after_stale_ebs(100),
+        measure_vote_after_stale_ebs(0)
     );
 }
 

@@ -1,4 +1,4 @@
-use std::{mem, sync::Arc};
+use std::{mem, sync::Arc, time::Duration};
 
 use surge_consensus::{
     EbData, EbHash, EbInput, EbReference,
@@ -83,6 +83,35 @@ fn eb_arrives_although_most_holders_withhold_it() {
     network.nodes[0].set_demand(create_demand([data.get_reference()], Priority::Certified));
     network.run_for_ms(7_000);
     assert!(network.nodes[0].has_endorser_block(&data));
+}
+
+#[test]
+fn eb_arrives_although_its_first_holders_trickle_it() {
+    // The intervals lie on both sides of the request timeouts.
+    for interval_ms in [300, 600, 1_000, 1_500, 2_500, 4_000] {
+        let mut network = Network::new(5);
+        let data = create_endorser_block(&mut network, 150, 8);
+        for (index, node) in network.nodes.iter_mut().enumerate().skip(1) {
+            node.publish_endorser_block(&data);
+            node.data_interval = (index < 4).then_some(Duration::from_millis(interval_ms));
+        }
+        network.run_for_ms(1_000);
+        (1..4).for_each(|peer| network.connect_nodes(0, peer));
+        network.nodes[0].set_demand(create_demand([data.get_reference()], Priority::Certified));
+        network.run_for_ms(1_000);
+        network.connect_nodes(0, 4);
+        // The three trickling peers alone would need at least 15 s.
+        network.run_for_ms(6_000);
+        assert!(
+            network.nodes[0].has_endorser_block(&data),
+            "interval of {interval_ms} ms"
+        );
+        assert!(
+            network.nodes[1..4]
+                .iter()
+                .any(|node| node.sent_bundle_count > 0)
+        );
+    }
 }
 
 #[test]

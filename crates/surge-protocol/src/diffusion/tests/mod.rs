@@ -7,9 +7,12 @@ use super::{ChunkMessage, DiffusionMessage};
 
 /// A message filter for a node that makes offers but sends no data.
 fn withhold_data(message: DiffusionMessage) -> Option<DiffusionMessage> {
-    let is_data = matches!(
+    (!is_data(&message)).then_some(message)
+}
+
+fn is_data(message: &DiffusionMessage) -> bool {
+    matches!(
         message,
         DiffusionMessage::Bundle(_) | DiffusionMessage::Chunks(_, ChunkMessage::Data { .. })
-    );
-    (!is_data).then_some(message)
+    )
 }

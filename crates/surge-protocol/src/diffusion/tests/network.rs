@@ -1,6 +1,11 @@
 //! Diffusion instances joined by queues. A message takes one tick; links have no rate limit.
 
-use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    sync::Arc,
+    time::Duration,
+};
 
 use surge_consensus::{
     Bundle, BundleHash, ChainRule, EbData, Timestamp, VerifiedBundle, testing::TestNetwork,
@@ -20,6 +25,9 @@ pub struct TestNode {
     pub received_bytes: BTreeMap<&'static str, usize>,
     /// Changes or drops each message that the node sends.
     pub filter_message: fn(DiffusionMessage) -> Option<DiffusionMessage>,
+    /// If set, the node sends one bundle or chunk per interval, and other messages at once.
+    pub data_interval: Option<Duration>,
+    delayed_data: VecDeque<(Timestamp, usize, DiffusionMessage)>,
 }
 
 impl TestNode {
@@ -121,6 +129,8 @@ impl Network {
             events: Vec::new(),
             received_bytes: BTreeMap::new(),
             filter_message: Some,
+            data_interval: None,
+            delayed_data: VecDeque::new(),
         }
     }
 
@@ -186,6 +196,12 @@ impl Network {
 
     fn process_outputs(&mut self, index: usize) {
         let node = &mut self.nodes[index];
+        while let Some((_, receiver, message)) = node
+            .delayed_data
+            .pop_front_if(|(time, ..)| *time <= self.now)
+        {
+            self.messages.push((index, receiver, message));
+        }
         while let Some(output) = node.effects.poll_output() {
             match output {
                 Output::Send {
@@ -197,6 +213,19 @@ impl Network {
                     let message =
                         surge_crypto::codec::decode(&surge_crypto::codec::encode(&message))
                             .unwrap();
+                    if let Some(interval) = node.data_interval.filter(|_| super::is_data(&message))
+                    {
+                        let last_time = node
+                            .delayed_data
+                            .back()
+                            .map_or(self.now, |(time, ..)| *time);
+                        node.delayed_data.push_back((
+                            last_time + interval,
+                            peer.0 as usize,
+                            message,
+                        ));
+                        continue;
+                    }
                     self.messages.extend(
                         (node.filter_message)(message)
                             .map(|message| (index, peer.0 as usize, message)),
