@@ -2,8 +2,12 @@
 //!
 //! Run with `cargo run --release --example selection_benchmark`.
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
+use rustix::time::{ClockId, clock_gettime};
 use surge_consensus::{ChainRule, testing::TestNetwork};
 use surge_ledger::{BatchContext, Lane, LedgerState};
 use surge_protocol::{BranchView, ChainView, Effects, NodeSettings, mempool::Mempool};
@@ -60,11 +64,22 @@ fn create_mempool(effects: &mut Effects, network: &TestNetwork) -> Mempool {
     )
 }
 
+/// Unlike wall time, this excludes the time for which other processes had the core.
+fn get_cpu_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).expect("CPU time is not negative")
+}
+
+fn format_durations(mut durations: [Duration; REPEAT_COUNT]) -> String {
+    durations.sort();
+    let (median, maximum) = (durations[REPEAT_COUNT / 2], durations[REPEAT_COUNT - 1]);
+    format!("median {median:.1?}, maximum {maximum:.1?}")
+}
+
 fn time_selection(network: &TestNetwork, mempool: &Mempool, pending: &BranchView) {
     let (config, context) = (&network.config, network.genesis_block.praos.context());
     let (mut selected_count, mut read_count) = (0, 0);
-    let mut durations = [(); REPEAT_COUNT].map(|()| {
-        let start = Instant::now();
+    let durations = [(); REPEAT_COUNT].map(|()| {
+        let (start, cpu_start) = (Instant::now(), get_cpu_time());
         let snapshot = mempool.get_snapshot();
         snapshot.select_body(
             config,
@@ -85,16 +100,19 @@ fn time_selection(network: &TestNetwork, mempool: &Mempool, pending: &BranchView
         );
         selected_count = data.map_or(0, |data| data.manifest.count_transactions());
         read_count = snapshot.read_count();
-        start.elapsed()
+        (start.elapsed(), get_cpu_time() - cpu_start)
     });
-    durations.sort();
-    let (minimum, median) = (durations[0], durations[REPEAT_COUNT / 2]);
+    let wall_time = format_durations(durations.map(|(wall_time, _)| wall_time));
+    let cpu_time = format_durations(durations.map(|(_, cpu_time)| cpu_time));
     println!(
-        "  EB of {selected_count} transactions, {read_count} read: minimum {minimum:.1?}, median {median:.1?}"
+        "  EB of {selected_count} transactions, {read_count} read: CPU time {cpu_time}; wall time {wall_time}"
     );
 }
 
 fn main() {
+    // As in `surge node`.
+    #[cfg(target_os = "linux")]
+    rustix::thread::disable_transparent_huge_pages(true).expect("the kernel supports the option");
     let network = TestNetwork::with_genesis(ChainRule::Pipelined, &[1], |genesis| {
         genesis.ledger.outputs[0].count = 1;
         genesis.ledger.outputs = vec![

@@ -3,6 +3,8 @@
 use std::fmt;
 use std::sync::Arc;
 
+use foldhash::HashMap;
+
 use super::utxo::UtxoView;
 use super::{LedgerDiff, LedgerState};
 use crate::rules::{self, ResolvedTransaction};
@@ -31,7 +33,9 @@ pub struct BatchContext {
 pub struct LedgerBatch {
     /// The starting state, with the batch's stake actions applied.
     state: LedgerState,
-    view: UtxoView,
+    pub(super) view: UtxoView,
+    /// Results of lookups in `view`, which never changes.
+    pub(super) prefetched_outputs: HashMap<OutputReference, Option<Output>>,
     diff: LedgerDiff,
     parameters: LedgerParameters,
     context: BatchContext,
@@ -43,6 +47,7 @@ impl LedgerState {
         LedgerBatch {
             state: self.clone(),
             view: self.utxo.get_view(),
+            prefetched_outputs: HashMap::default(),
             diff: LedgerDiff::default(),
             parameters: parameters.clone(),
             context,
@@ -76,7 +81,10 @@ impl LedgerBatch {
 
     /// Returns the output at `reference` if it is unspent after the transactions applied so far.
     pub fn get_output(&self, reference: &OutputReference) -> Option<Output> {
-        self.view.get_output_after(&self.diff, reference)
+        match self.prefetched_outputs.get(reference) {
+            Some(output) if self.diff.get_effect(reference).is_none() => output.clone(),
+            _ => self.view.get_output_after(&self.diff, reference),
+        }
     }
 
     /// The ids of the transactions applied so far.

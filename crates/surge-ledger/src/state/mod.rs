@@ -10,6 +10,7 @@ mod filter;
 mod indexed_set;
 mod output_list;
 mod output_map;
+mod prefetch;
 mod summary;
 mod utxo;
 

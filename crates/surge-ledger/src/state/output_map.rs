@@ -3,6 +3,8 @@
 #[cfg(test)]
 mod tests;
 
+use std::array;
+use std::hint::select_unpredictable;
 use std::sync::Arc;
 
 use imbl::OrdMap;
@@ -55,6 +57,37 @@ impl OutputMap {
             (first_index..page.references.len())
                 .map(|index| (page.references[index], page.outputs.get(index)))
         })
+    }
+
+    /// Returns [`Self::get`] for each of `references`. The binary searches of their pages advance
+    /// in lockstep and without branches, so that their cache misses overlap.
+    pub fn get_many<'a>(
+        &self,
+        references: impl Iterator<Item = &'a OutputReference>,
+    ) -> Vec<Option<EncodedOutput<'_>>> {
+        let mut searches = Vec::from_iter(references.map(|reference| {
+            let (_, page) = self.pages.get_next(reference)?;
+            Some((page, reference, 0usize))
+        }));
+        for step in (0..MAX_PAGE_LENGTH.ilog2())
+            .rev()
+            .map(|exponent| 1 << exponent)
+        {
+            for (page, reference, index) in searches.iter_mut().flatten() {
+                let next_index = (*index + step).min(page.references.len() - 1);
+                let is_passed =
+                    get_sort_prefix(&page.references[next_index]) <= get_sort_prefix(reference);
+                *index = select_unpredictable(is_passed, next_index, *index);
+            }
+        }
+        let outputs = searches.into_iter().map(|search| match search? {
+            (page, reference, index) if page.references[index] == *reference => {
+                Some(page.outputs.get(index))
+            }
+            // The reference is absent, or shares its prefix with another.
+            (_, reference, _) => self.get(reference),
+        });
+        outputs.collect()
     }
 
     /// Returns the least reference that is not below `start`.
@@ -118,6 +151,12 @@ impl OutputMap {
             self.pages.insert(chunk[chunk.len() - 1].0, Arc::new(page));
         }
     }
+}
+
+/// Returns an integer that orders references, unless their ids share the first 8 bytes.
+fn get_sort_prefix(reference: &OutputReference) -> u128 {
+    let id_prefix = u64::from_be_bytes(array::from_fn(|index| reference.transaction_id.0.0[index]));
+    u128::from(id_prefix) << u64::BITS | u128::from(reference.index)
 }
 
 /// Sorts `updates` by reference, and keeps the first of each reference.

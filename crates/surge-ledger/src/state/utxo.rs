@@ -188,6 +188,32 @@ impl UtxoView {
             .find_map(|diff| diff.get_effect(reference))
     }
 
+    /// Returns [`Self::get_output`] for each of `references`, with overlapping cache misses.
+    pub fn get_outputs(&self, references: &[OutputReference]) -> Vec<Option<EncodedOutput<'_>>> {
+        let keys = Vec::from_iter(references.iter().map(FilterKey::new));
+        let mut matches = Vec::with_capacity(references.len());
+        for diff in &self.diffs {
+            let filter = diff.get_filter();
+            for (index, key) in keys.iter().enumerate() {
+                if filter.may_contain(*key) {
+                    matches.push((diff, index));
+                }
+            }
+        }
+        let mut effects = vec![None; references.len()];
+        for (diff, index) in matches {
+            effects[index] = effects[index].or_else(|| diff.get_effect(&references[index]));
+        }
+        let unaffected = iter::zip(references, &effects).filter(|(_, effect)| effect.is_none());
+        let base_outputs = self
+            .base
+            .outputs
+            .get_many(unaffected.map(|(reference, _)| reference));
+        let mut base_outputs = base_outputs.into_iter();
+        let get_output = |effect: Option<_>| effect.or_else(|| base_outputs.next()).flatten();
+        effects.into_iter().map(get_output).collect()
+    }
+
     /// Returns the output at `reference` if it is unspent after a further, unsealed `diff`.
     pub fn get_output_after(
         &self,

@@ -131,3 +131,36 @@ fn an_invalid_genesis_is_rejected() {
         })
     );
 }
+
+#[test]
+fn prefetching_changes_no_verdict() {
+    let mut chain = Chain::new();
+    let funds = chain.list_funds();
+    let spent = chain.sign(spend_output(&funds[0]), &[]);
+    let layered = chain.sign(spend_output(&spent.outputs[0]), &[]);
+    chain.apply(&[&spent]).unwrap();
+    chain.apply(&[&layered]).unwrap();
+    let layered_child = chain.sign(spend_output(&layered.outputs[0]), &[]);
+    let parent = chain.sign(spend_output(&funds[1]), &[]);
+    let child = chain.sign(spend_output(&parent.outputs[0]), &[]);
+    let cases = [
+        (&spent, false),
+        (&layered, false),
+        (&layered_child, true),
+        (&child, false),
+        (&parent, true),
+        (&parent, false),
+        (&child, true),
+    ]
+    .map(|(built, is_valid)| {
+        (
+            surge_ledger::verify_transaction(&built.bytes).unwrap(),
+            is_valid,
+        )
+    });
+    let mut batch = chain.begin_batch(Lane::Endorser);
+    batch.prefetch_transactions(cases.iter().map(|(transaction, _)| &**transaction));
+    for (transaction, is_valid) in &cases {
+        assert_eq!(batch.apply(transaction).is_ok(), *is_valid);
+    }
+}

@@ -12,6 +12,28 @@ fn get_reference(index: u16) -> OutputReference {
     TransactionId::default().get_output_reference(index)
 }
 
+fn assert_batch_equals_single_lookups(map: &OutputMap, references: &[OutputReference]) {
+    let outputs = map.get_many(references.iter()).into_iter();
+    let expected = references
+        .iter()
+        .map(|reference| Some(map.get(reference)?.0));
+    assert!(outputs.map(|output| Some(output?.0)).eq(expected));
+}
+
+#[test]
+fn batch_lookup_distinguishes_ids_with_a_common_prefix() {
+    let references = Vec::from_iter((0..=u8::MAX).map(|byte| {
+        let mut id = TransactionId::default();
+        (id.0.0[0], id.0.0[31]) = (byte / 16, byte);
+        id.get_output_reference((u8::MAX - byte).into())
+    }));
+    let stored = references.iter().step_by(2);
+    let updates = stored.map(|key| (*key, Some(EncodedOutput(key.transaction_id.as_ref()))));
+    let mut map = OutputMap::default();
+    map.apply_updates(&Vec::from_iter(updates));
+    assert_batch_equals_single_lookups(&map, &references);
+}
+
 #[test]
 fn every_version_equals_a_sorted_map_and_has_pages_within_their_bounds() {
     let generator = &mut ChaCha8Rng::seed_from_u64(1);
@@ -45,6 +67,8 @@ fn every_version_equals_a_sorted_map_and_has_pages_within_their_bounds() {
             let next = model.range(reference..).next().map(|(next, _)| *next);
             assert_eq!(map.find_next(&reference), next);
         }
+        let references = Vec::from_iter((0..KEY_COUNT).map(get_reference));
+        assert_batch_equals_single_lookups(&map, &references);
         for (index, page) in map.pages.values().enumerate() {
             assert!(page.references.len() <= MAX_PAGE_LENGTH);
             assert!(page.references.len() >= MIN_PAGE_LENGTH || index + 1 == map.pages.len());

@@ -15,7 +15,7 @@ use crate::{
     BranchView,
     mempool::{
         fees::{self, FeeLevel},
-        pool::Candidate,
+        pool::{Candidate, iter_masked},
     },
 };
 
@@ -169,6 +169,12 @@ impl ManifestBuilder<'_> {
     /// Selects what it can of one bundle, then the transactions that waited for those.
     fn add_candidate(&mut self, candidate_index: usize) {
         let candidate = &self.candidates[candidate_index];
+        if !self.attempts.has_attempt(candidate) || !self.has_space(candidate_index) {
+            return;
+        }
+        let transactions = iter_masked(&candidate.bundle, candidate.mask);
+        self.batch
+            .prefetch_transactions(transactions.map(|(_, transaction)| &**transaction));
         let mut ready = BTreeSet::new();
         for (transaction_index, _) in self.snapshot.read_transactions(candidate) {
             if !self.try_transaction(
@@ -255,6 +261,14 @@ impl ManifestBuilder<'_> {
                 bundle.transactions()[position.transaction_index].len() as u64;
         }
         sizes
+    }
+
+    /// Returns whether the EB can reference another bundle.
+    fn has_space(&self, candidate_index: usize) -> bool {
+        self.is_within_limits(&self.compute_sizes(Position {
+            candidate_index,
+            transaction_index: 0,
+        }))
     }
 
     fn is_within_limits(&self, sizes: &Sizes) -> bool {
