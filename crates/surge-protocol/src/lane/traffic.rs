@@ -20,6 +20,11 @@ fn count_link_bytes(config: &ChainConfig, parameters: &Parameters, slot_count: u
     elapsed_ms.saturating_mul(parameters.budget_rate_bytes_s) / 1_000
 }
 
+/// A producer leaves a third of the burst unused, because voters may have received a bundle later.
+fn get_producer_burst(parameters: &Parameters) -> u64 {
+    parameters.budget_burst_bytes / 3 * 2
+}
+
 /// The queue of the modelled link: bytes by the slot at which they became available.
 #[derive(Clone, Debug, Default)]
 pub(super) struct LinkQueue(BTreeMap<Slot, u64>);
@@ -147,8 +152,18 @@ impl TrafficModel {
         true
     }
 
-    /// Returns the bytes that a producer may announce at `slot`, whichever bundles it selects. It
-    /// leaves a third of the burst unused, because voters may have received a bundle later.
+    /// Returns how much of a producer's burst the EBs up to `slot` have left unused.
+    pub fn get_unused_burst(
+        &self,
+        config: &ChainConfig,
+        parameters: &Parameters,
+        slot: Slot,
+    ) -> u64 {
+        let backlog = self.total_queue.compute_backlog(config, parameters, slot);
+        get_producer_burst(parameters).saturating_sub(backlog)
+    }
+
+    /// Returns the bytes that a producer may announce at `slot`, whichever bundles it selects.
     pub fn get_available_bytes(
         &self,
         config: &ChainConfig,
@@ -164,7 +179,7 @@ impl TrafficModel {
             arrived_bytes += size;
             charged_bytes += self.total_queue.0.get(start_slot).unwrap_or(&0);
             let capacity = count_link_bytes(config, parameters, slot.saturating_sub(*start_slot))
-                + parameters.budget_burst_bytes / 3 * 2;
+                + get_producer_burst(parameters);
             (arrived_bytes > capacity).then(|| capacity.saturating_sub(charged_bytes))
         });
         limits.min().unwrap_or(u64::MAX)

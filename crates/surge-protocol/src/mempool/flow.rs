@@ -4,6 +4,9 @@
 //! producers took from it in the last [`TARGET_DELAY`], plus its share of a fixed reserve. As in
 //! FAST TCP, the shares then converge to a split of the capacity among the nodes that want it.
 //! Without congestion there is no window, so a surge needs no slow start.
+//!
+//! Compressed bundles can arrive faster than the byte budget lets producers endorse them. No link
+//! is congested then, so the EBs themselves signal that *saturation*.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -44,6 +47,15 @@ const OVERLOAD_HOLD: Duration = Duration::from_secs(15);
 /// Time into an overload for which children of pending transactions are admitted as in a burst.
 /// Refusing one invalidates all that its sender has already chained to it.
 const CHAIN_GRACE_DURATION: Duration = Duration::from_secs(30);
+/// Period over which a load above the budget rate is no longer a burst.
+const SATURATION_PERIOD: Duration = Duration::from_secs(60);
+/// Wait of bundles for the byte budget from which such a load saturates the lane.
+const SATURATION_DELAY: Duration = Duration::from_secs(10);
+/// Saturation ends after this long without an EB that exhausts the budget.
+const SATURATION_HOLD: Duration = Duration::from_secs(20);
+/// Queue that is admitted during saturation. The budget that an idle lane leaves is not lost, so a
+/// longer queue would add no throughput.
+const SATURATION_QUEUE_DELAY: Duration = Duration::from_secs(3);
 /// Period of the rates that must follow the start of a burst.
 const RECENT_PERIOD: Duration = Duration::from_secs(2);
 /// Largest release after an idle period, as time at the pacing rate.
@@ -106,6 +118,7 @@ pub(super) struct FlowControl {
     pool_count: u32,
     now: Timestamp,
     arrivals: RateMeter,
+    sustained_arrivals: RateMeter,
     admissions: RateMeter,
     selections: ByUrgency<RateMeter>,
     /// The highest rate of `admissions` since the queue was empty.
@@ -117,6 +130,7 @@ pub(super) struct FlowControl {
     queued_bytes: u64,
     overload_start_time: Timestamp,
     overload_end_time: Timestamp,
+    saturation_end_time: Timestamp,
     releases: RateMeter,
     /// When the bytes released so far will have left at the pacing rate.
     pacing_time: Timestamp,
@@ -131,6 +145,7 @@ impl FlowControl {
             pool_count: 0,
             now: Timestamp::default(),
             arrivals: RateMeter::new(ARRIVAL_PERIOD),
+            sustained_arrivals: RateMeter::new(SATURATION_PERIOD),
             admissions: RateMeter::new(RECENT_PERIOD),
             selections: ByUrgency {
                 ordinary: RateMeter::new(SELECTION_PERIOD),
@@ -143,6 +158,7 @@ impl FlowControl {
             queued_bytes: 0,
             overload_start_time: Timestamp::default(),
             overload_end_time: Timestamp::default(),
+            saturation_end_time: Timestamp::default(),
             releases: RateMeter::new(RECENT_PERIOD),
             pacing_time: Timestamp::default(),
         }
@@ -162,11 +178,15 @@ impl FlowControl {
         self.queued_bytes = queued_bytes;
         self.now = now;
         self.arrivals.advance_time(now);
+        self.sustained_arrivals.advance_time(now);
         self.admissions.advance_time(now);
         self.releases.advance_time(now);
         self.selections.ordinary.advance_time(now);
         self.selections.urgent.advance_time(now);
         self.pacing_time = self.pacing_time.max(now - PACING_BURST);
+        if self.is_saturated() {
+            self.record_congestion();
+        }
         // The window stays until the queue is empty, or all nodes would release theirs at once.
         if queued_bytes == 0 {
             self.peak_admission_rate = self.admissions.get_rate();
@@ -178,6 +198,25 @@ impl FlowControl {
     /// Records a bundle of any origin.
     pub fn record_arrival(&mut self, now: Timestamp, bytes: u64) {
         self.arrivals.record_bytes(now, bytes);
+        self.sustained_arrivals.record_bytes(now, bytes);
+    }
+
+    /// Records an EB that left no byte budget, and whose bundles had waited for `selection_delay`.
+    ///
+    /// A gap between EBs causes as long a wait, but leaves the budget unused. A burst uses it up,
+    /// but not for [`SATURATION_PERIOD`]. Only a load that cannot drain meets all three conditions.
+    pub fn record_exhausted_budget(&mut self, selection_delay: Duration) {
+        let arrival_rate = self.sustained_arrivals.get_rate();
+        tracing::debug!(
+            ?selection_delay,
+            arrival_rate,
+            "an EB exhausted the byte budget"
+        );
+        if self.is_saturated()
+            || selection_delay >= SATURATION_DELAY && arrival_rate > self.budget_bytes_per_s
+        {
+            self.saturation_end_time = self.now + SATURATION_HOLD;
+        }
     }
 
     pub fn record_admission(&mut self, now: Timestamp, bytes: u64) {
@@ -244,6 +283,9 @@ impl FlowControl {
         let has_grace = has_pending_parent
             && (!self.is_overloaded()
                 || self.now < self.overload_start_time + CHAIN_GRACE_DURATION);
+        if self.is_saturated() && !has_grace {
+            return count_bytes(drain_rate, SATURATION_QUEUE_DELAY).max(1);
+        }
         if self.is_overloaded() && !has_grace {
             return count_bytes(drain_rate, OVERLOAD_QUEUE_DELAY).max(1);
         }
@@ -288,6 +330,11 @@ impl FlowControl {
     /// Returns whether the node has recently refused a transaction.
     pub fn is_overloaded(&self) -> bool {
         self.now < self.overload_end_time
+    }
+
+    /// Returns whether the network's load exceeds the byte budget.
+    pub fn is_saturated(&self) -> bool {
+        self.now < self.saturation_end_time
     }
 
     fn is_link_busy(&self) -> bool {

@@ -55,6 +55,11 @@ impl Mempool {
                 self.flow.is_congested().into(),
             ),
             (
+                "mempool_saturated",
+                "1 while the network's load exceeds the byte budget",
+                self.flow.is_saturated().into(),
+            ),
+            (
                 "mempool_admitted_total",
                 "Transactions admitted",
                 counters.admitted,

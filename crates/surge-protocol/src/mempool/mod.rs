@@ -330,6 +330,12 @@ impl Mempool {
         self.flow.record_congestion();
     }
 
+    /// Records that the newest EB, which was announced at `time`, left no byte budget.
+    pub fn record_exhausted_budget(&mut self, time: Timestamp) {
+        let selection_delay = time.duration_since(self.pool.selection_horizon());
+        self.flow.record_exhausted_budget(selection_delay);
+    }
+
     /// Records that the node lacks data that a quorum has validated.
     pub fn record_trailing(&mut self) {
         self.flow.record_trailing();

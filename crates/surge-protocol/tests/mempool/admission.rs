@@ -1,6 +1,8 @@
 //! Answers to clients, replacement and overload.
 
-use surge_consensus::{ChainRule, testing::TestNetwork, verify_bundles};
+use std::{ops::Range, time::Duration};
+
+use surge_consensus::{ChainRule, Timestamp, testing::TestNetwork, verify_bundles};
 use surge_ledger::{
     Credential, Output, RewardAddress, StakeAction, TransactionBuilder, TransactionError, Value,
     verify_transaction,
@@ -397,4 +399,49 @@ fn chain_regains_its_fee_rank_once_its_expiring_ancestor_is_included() {
     node.submit_transaction(&grandchild).unwrap();
     node.advance_seconds(1);
     assert_eq!(node.get_sealed_ids()[2], grandchild.id());
+}
+
+/// Runs a minute in which bundles arrive at `payments_per_s`, then reports an EB that exhausts the
+/// budget `delay_s` after the bundles that it selects.
+fn create_node_after_exhausted_budget(payments_per_s: usize, delay_s: u64) -> TestNode {
+    let network = create_slow_network();
+    let mut node = TestNode::new(&network);
+    let mut payments = (0..).map(|index| network.create_payment(index));
+    for _ in 0..60 {
+        node.receive_transactions(&Vec::from_iter(payments.by_ref().take(payments_per_s)));
+        node.advance_seconds(1);
+    }
+    // No EB has moved the selection horizon from its initial value.
+    let announcement_time = Timestamp::default() + Duration::from_secs(delay_s);
+    node.mempool.record_exhausted_budget(announcement_time);
+    node.advance_step();
+    node
+}
+
+fn count_admitted(node: &mut TestNode, fund_indexes: Range<usize>) -> usize {
+    let payments = Vec::from_iter(fund_indexes.map(|index| node.network.create_payment(index)));
+    let results = payments
+        .iter()
+        .map(|payment| node.submit_transaction(payment));
+    results.filter(Result::is_ok).count()
+}
+
+#[test]
+fn only_a_long_wait_under_a_minute_of_excess_load_shortens_the_queue() {
+    for (payments_per_s, delay_s, expected_count) in [(12, 10, 10), (12, 9, 100), (9, 30, 100)] {
+        let mut node = create_node_after_exhausted_budget(payments_per_s, delay_s);
+        assert_eq!(count_admitted(&mut node, 1_000..1_100), expected_count);
+    }
+}
+
+#[test]
+fn saturation_admits_higher_fees_and_ends_without_further_signals() {
+    let mut node = create_node_after_exhausted_budget(12, 10);
+    assert_eq!(count_admitted(&mut node, 1_000..1_020), 10);
+    let builder = node.network.begin_payment(2_000).set_fee_percent(120);
+    let outbidding = node.network.sign_transaction(builder);
+    node.submit_transaction(&outbidding).unwrap();
+    node.advance_seconds(20);
+    assert_eq!(node.get_metric("mempool_saturated"), 0);
+    assert_eq!(count_admitted(&mut node, 1_020..1_070), 50);
 }
