@@ -318,7 +318,8 @@ fn submit_descendants(node: &mut TestNode, root: Transaction) -> usize {
 fn descendants_of_expiring_or_invalid_transactions_do_not_block_admission() {
     let network = create_network();
     let create_expiring = |index| network.sign_transaction(network.begin_payment(index).set_ttl(1));
-    let add_roots: [&dyn Fn(&mut TestNode, usize) -> Transaction; 3] = [
+    type AddRoot<'a> = &'a dyn Fn(&mut TestNode, usize) -> Transaction;
+    let add_roots: [AddRoot; 3] = [
         &|node, index| {
             let root = create_expiring(index);
             node.submit_transaction(&root).ok();
