@@ -9,7 +9,7 @@ use std::{
 
 use rustix::time::{ClockId, clock_gettime};
 use surge_consensus::{ChainRule, testing::TestNetwork};
-use surge_ledger::{BatchContext, Lane, LedgerState};
+use surge_ledger::{BatchContext, Lane, LedgerState, VerifiedTransaction};
 use surge_protocol::{BranchView, ChainView, Effects, NodeSettings, mempool::Mempool};
 
 /// The allocator of the `surge` binary.
@@ -19,23 +19,27 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// Unconfirmed EBs under the producer's state, and the transactions in each: two minutes of a surge.
 const LAYER_COUNT: usize = 30;
 const LAYER_TRANSACTION_COUNT: usize = 8_000;
+/// A prime that spreads consecutive transactions' inputs over those EBs.
+const LAYER_STRIDE: usize = 7_919;
 /// Transactions of 500 B in a full mempool, and in a full bundle.
 const POOL_TRANSACTION_COUNT: usize = 192_000;
 const BUNDLE_TRANSACTION_COUNT: usize = 32;
 const REPEAT_COUNT: usize = 31;
 
-fn create_layered_ledger(network: &TestNetwork) -> LedgerState {
+fn create_layered_ledger(
+    network: &TestNetwork,
+    transactions: &[Arc<VerifiedTransaction>],
+) -> LedgerState {
     let context = BatchContext {
         slot: 0,
         epoch: 0,
         lane: Lane::Endorser,
     };
-    (0..LAYER_COUNT).fold(network.genesis_block.ledger.clone(), |ledger, layer| {
+    let layers = transactions.chunks(LAYER_TRANSACTION_COUNT);
+    layers.fold(network.genesis_block.ledger.clone(), |ledger, layer| {
         let mut batch = ledger.begin_batch(&network.genesis.parameters.ledger, context);
-        for index in 0..LAYER_TRANSACTION_COUNT {
-            batch
-                .apply(&network.create_payment(layer * LAYER_TRANSACTION_COUNT + index))
-                .expect("the payment is valid");
+        for transaction in layer {
+            batch.apply(transaction).expect("the payment is valid");
         }
         batch.finish().0
     })
@@ -120,13 +124,17 @@ fn main() {
             LAYER_COUNT * LAYER_TRANSACTION_COUNT + POOL_TRANSACTION_COUNT
         ];
     });
-    let pending = BranchView::new(&create_layered_ledger(&network), Vec::new());
     let mut effects = Effects::new(network.config.start_time, [0; 32]);
     let first_fund_index = LAYER_COUNT * LAYER_TRANSACTION_COUNT;
-    let [conflicting, valid] = [(0, 1), (first_fund_index, 2)].map(|(start, half_count)| {
-        let indexes = start..start + half_count * POOL_TRANSACTION_COUNT / 2;
-        Vec::from_iter(indexes.map(|index| network.create_payment(index)))
-    });
+    let applied = Vec::from_iter((0..first_fund_index).map(|index| network.create_payment(index)));
+    let pending = BranchView::new(&create_layered_ledger(&network, &applied), Vec::new());
+    // Half of the valid transactions spend an output of an unconfirmed EB.
+    let valid = Vec::from_iter((0..POOL_TRANSACTION_COUNT).map(|index| match index % 2 {
+        0 => network.create_payment(first_fund_index + index),
+        _ => network.create_child(&applied[index * LAYER_STRIDE % applied.len()]),
+    }));
+    let indexes = (0..POOL_TRANSACTION_COUNT / 2).map(|index| index * LAYER_STRIDE % applied.len());
+    let conflicting = Vec::from_iter(indexes.map(|index| network.create_payment(index)));
     for (megabytes, conflict_count) in [(3, 3), (14, 3), (96, 3), (96, 16), (48, 30)] {
         let mut mempool = create_mempool(&mut effects, &network);
         let parts = valid

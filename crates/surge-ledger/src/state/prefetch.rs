@@ -31,13 +31,6 @@ impl LedgerBatch {
             .flat_map(|transaction| transaction.iter_dependencies());
         let references = Vec::from_iter(dependencies.copied());
         let outputs = self.view.get_outputs(&references);
-        outputs
-            .iter()
-            .flatten()
-            .for_each(|output| prefetch_bytes(output.0));
-        let outputs = outputs
-            .into_iter()
-            .map(|output| output.map(EncodedOutput::to_output));
         self.prefetched_outputs.clear();
         self.prefetched_outputs
             .extend(iter::zip(references, outputs));
@@ -47,18 +40,17 @@ impl LedgerBatch {
             (transaction.inputs().iter()).all(|input| self.prefetched_outputs[input].is_some())
         };
         let resolved = Vec::from_iter(transactions.into_iter().filter(has_inputs));
-        for transaction in &resolved {
-            black_box(transaction.signers.first().copied());
-            transaction
-                .outputs()
-                .iter()
-                .for_each(|output| prefetch_bytes(output.bytes()));
+        let mut outputs = Vec::with_capacity(2 * resolved.len());
+        for transaction in resolved {
+            black_box(transaction.signers().first().copied());
+            outputs.extend(transaction.encoded_outputs());
         }
+        outputs.into_iter().for_each(prefetch_output);
     }
 }
 
 /// Reads the cache lines of a typical output.
-fn prefetch_bytes(bytes: &[u8]) {
+pub(super) fn prefetch_output(EncodedOutput(bytes): EncodedOutput) {
     black_box(
         [bytes.first(), bytes.get(CACHE_LINE_BYTES), bytes.last()].map(Option::<&u8>::copied),
     );

@@ -9,6 +9,7 @@ use parking_lot::{Mutex, RwLock};
 use super::diff::OutputTotals;
 use super::filter::FilterKey;
 use super::output_map::{OutputMap, sort_updates};
+use super::prefetch::prefetch_output;
 use super::{CreatedOutput, LedgerDiff};
 use crate::{Coin, Credential, EncodedOutput, Output, OutputReference, TransactionId};
 
@@ -189,7 +190,7 @@ impl UtxoView {
     }
 
     /// Returns [`Self::get_output`] for each of `references`, with overlapping cache misses.
-    pub fn get_outputs(&self, references: &[OutputReference]) -> Vec<Option<EncodedOutput<'_>>> {
+    pub fn get_outputs(&self, references: &[OutputReference]) -> Vec<Option<Output>> {
         let keys = Vec::from_iter(references.iter().map(FilterKey::new));
         let mut matches = Vec::with_capacity(references.len());
         for diff in &self.diffs {
@@ -209,8 +210,16 @@ impl UtxoView {
             .base
             .outputs
             .get_many(unaffected.map(|(reference, _)| reference));
+        base_outputs
+            .iter()
+            .flatten()
+            .copied()
+            .for_each(prefetch_output);
         let mut base_outputs = base_outputs.into_iter();
-        let get_output = |effect: Option<_>| effect.or_else(|| base_outputs.next()).flatten();
+        let get_output = |effect: Option<Option<_>>| match effect {
+            Some(effect) => effect.map(CreatedOutput::to_output),
+            None => Some(base_outputs.next()??.to_output()),
+        };
         effects.into_iter().map(get_output).collect()
     }
 
