@@ -26,7 +26,7 @@ enum Frame {
     /// The next bytes of the UTxO snapshot.
     #[n(0)]
     SnapshotPart(#[n(0)] ByteVec),
-    /// An index into [`Tables::all`], a key and its value.
+    /// An index into [`Tables::iter_with_merged`], a key and its value.
     #[n(1)]
     Entry(#[n(0)] usize, #[n(1)] ByteVec, #[n(2)] ByteVec),
     #[n(2)]
@@ -52,7 +52,7 @@ impl Database {
                 &Frame::SnapshotPart(std::mem::take(&mut part).into()),
             )?;
         }
-        for (index, keyspace) in reader.tables.all().into_iter().enumerate() {
+        for (index, keyspace) in reader.tables.iter_with_merged().enumerate() {
             for entry in reader.scan_prefix(keyspace, []) {
                 let (key, value) = entry.into_inner()?;
                 write_frame(
@@ -96,7 +96,10 @@ fn copy_frames(source: &mut impl Read, store_path: &Path) -> Result<()> {
         match read_frame(source)? {
             Frame::SnapshotPart(bytes) => snapshot.write_all(&bytes)?,
             Frame::Entry(index, key, value) => {
-                let keyspace = *require(tables.all().get(index), format_args!("keyspace {index}"))?;
+                let keyspace = require(
+                    tables.iter_with_merged().nth(index),
+                    format_args!("keyspace {index}"),
+                )?;
                 insert_entry(keyspace, &key, &value)?;
             }
             Frame::End => break,

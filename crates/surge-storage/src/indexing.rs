@@ -1,12 +1,9 @@
-//! Adds confirmed blocks, their transactions and their spends to the indexes.
-
-use std::ops::Range;
+//! Adds confirmed blocks, their lists of transactions and their spends to the indexes.
 
 use fjall::OwnedWriteBatch;
 use surge_consensus::{AppliedBlock, Height};
 use surge_crypto::codec;
 use surge_ledger::TransactionId;
-use surge_protocol::TransactionLocation;
 
 use crate::schema::{BlockRecord, Prefix, Tables, get_marker_key};
 use crate::spenders::index_spends;
@@ -14,23 +11,6 @@ use crate::spenders::index_spends;
 /// Iterates over the ids of the transactions of `block`, in ledger order.
 pub fn iter_ids(block: &AppliedBlock) -> impl Iterator<Item = &TransactionId> {
     block.diffs().flat_map(|diff| diff.transaction_ids())
-}
-
-/// Stores the locations of those `ids` of the block at `height` that have these `indexes`.
-pub fn index_transactions<'a>(
-    batch: &mut OwnedWriteBatch,
-    tables: &Tables,
-    height: Height,
-    ids: impl Iterator<Item = &'a TransactionId>,
-    indexes: Range<usize>,
-) {
-    let mut locations: Vec<_> = ids.zip(0..).take(indexes.end).skip(indexes.start).collect();
-    // Sorted keys share their search paths in the write buffer, which avoids most cache misses.
-    locations.sort_unstable();
-    for (id, index) in locations {
-        let location = TransactionLocation { height, index };
-        batch.insert(&tables.transactions, id.as_ref(), codec::encode(&location));
-    }
 }
 
 /// Adds `block` and its spends to the indexes, and advances the markers.

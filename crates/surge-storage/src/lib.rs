@@ -21,6 +21,7 @@ mod directory;
 mod error;
 mod frame;
 mod indexing;
+mod locations;
 mod prune;
 mod reader;
 mod recovery;

@@ -61,7 +61,7 @@ impl CorruptionFlag {
 pub struct Reader {
     snapshot: Snapshot,
     pub(crate) tables: Arc<Tables>,
-    corruption: Arc<CorruptionFlag>,
+    pub(crate) corruption: Arc<CorruptionFlag>,
 }
 
 impl Reader {
@@ -104,9 +104,7 @@ impl Reader {
         &self,
         id: &TransactionId,
     ) -> Result<Option<TransactionLocation>> {
-        let Some(location) =
-            self.get_value::<TransactionLocation>(&self.tables.transactions, id)?
-        else {
+        let Some(location) = self.find_location(id)? else {
             return Ok(None);
         };
         // `Record::PrepareConfirm` writes locations ahead of their block.
@@ -182,6 +180,14 @@ impl Reader {
         self.snapshot.prefix(keyspace, prefix)
     }
 
+    pub(crate) fn scan_range(
+        &self,
+        keyspace: &Keyspace,
+        keys: RangeInclusive<Vec<u8>>,
+    ) -> fjall::Iter {
+        self.snapshot.range(keyspace, keys)
+    }
+
     pub(crate) fn collect_values<T: for<'b> Decode<'b, ()>>(
         &self,
         keyspace: &Keyspace,
@@ -212,8 +218,7 @@ impl Reader {
                 codec::decode(&value)?,
             ))
         };
-        self.snapshot
-            .range(keyspace, range)
+        self.scan_range(keyspace, range)
             .map(move |entry| self.corruption.observe(decode_entry(entry)))
     }
 

@@ -14,6 +14,7 @@ use crate::committed_ebs::CommittedEbFiles;
 use crate::directory::Directory;
 use crate::error::{Result, StorageError};
 use crate::indexing::index_block;
+use crate::locations::LocationIndex;
 use crate::reader::{CorruptionFlag, Reader, require};
 use crate::replica::Replica;
 use crate::schema::{MARKER_PREFIX, Prefix, Tables, get_header_key, get_marker_key};
@@ -58,7 +59,7 @@ impl Opener {
     pub fn reopen(&self) -> Result<(Writer, Replica)> {
         let mut replica = Replica::open(&self.directory.replica)?;
         let (writer, _) = self.open_store(&replica)?;
-        for keyspace in writer.tables.all() {
+        for keyspace in writer.tables.iter_with_merged() {
             keyspace.len()?;
         }
         if let Err(error) = replica.tables.live.len().and(replica.tables.expired.len()) {
@@ -150,6 +151,7 @@ impl Opener {
             confirmed_height,
             history_gap: state.history_gap.clone(),
             prepared_transaction_count: 0,
+            locations: LocationIndex::load(&reader)?,
             first_delta_height: find_first_delta(&reader)?.unwrap_or(confirmed_height + 1),
             next_snapshot_index,
             leases: reader

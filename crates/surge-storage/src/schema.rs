@@ -13,10 +13,14 @@ use surge_protocol::{ConfirmedBlock, SignedKind};
 
 use crate::error::Result;
 
-/// Size of the store's block cache. It also holds the filters and indexes of large tables.
-const CACHE_BYTES: u64 = 16 << 20;
-/// Size at which a keyspace's write buffer is flushed.
-const MEMTABLE_BYTES: u64 = 4 << 20;
+/// Size of the store's block cache. Most misses cost only a read from the kernel's page cache.
+const CACHE_BYTES: u64 = 4 << 20;
+/// Size at which a keyspace's write buffer is flushed. The engine keeps a flushed buffer until the
+/// next flush starts, and small entries take twice their size.
+const MEMTABLE_BYTES: u64 = 2 << 20;
+/// The same for [`Tables::objects`], where each flush leaves a file for good.
+const OBJECT_MEMTABLE_BYTES: u64 = 4 << 20;
+const OBJECTS_NAME: &str = "objects";
 /// The smallest journal size that the engine accepts. A restart replays at most twice this.
 const JOURNAL_BYTES: u64 = 64 << 20;
 
@@ -111,6 +115,8 @@ pub enum Prefix {
     BackfillHeights = 17,
     /// `chain`: the skipped blocks whose transactions are not indexed.
     HistoryGap = 18,
+    /// `chain`: the sorted runs of the transaction index.
+    LocationCatalog = 19,
 }
 
 impl Prefix {
@@ -161,7 +167,11 @@ pub fn open_engine(path: &Path, cache_bytes: u64) -> Result<fjall::Database> {
 /// The engine's own size check can deadlock: while its worker compacts, every write to a full buffer
 /// adds a request to a bounded queue, and the worker then blocks on sending to that same queue.
 pub fn flush_if_full(keyspace: &Keyspace) -> Result<()> {
-    if keyspace.tree.active_memtable().size() > MEMTABLE_BYTES {
+    let max_bytes = match &keyspace.name()[..] {
+        OBJECTS_NAME => OBJECT_MEMTABLE_BYTES,
+        _ => MEMTABLE_BYTES,
+    };
+    if keyspace.tree.active_memtable().size() > max_bytes {
         keyspace.rotate_memtable()?;
     }
     Ok(())
@@ -178,7 +188,7 @@ fn create_options() -> KeyspaceCreateOptions {
     // The first level holds `l0_threshold` tables. With the default 64 MiB tables, every few small
     // flushes would rewrite up to 256 MiB.
     let compaction = Leveled::default()
-        .with_l0_threshold(8)
+        .with_l0_threshold(14)
         .with_table_target_size(MEMTABLE_BYTES);
     KeyspaceCreateOptions::default()
         // See `flush_if_full`.
@@ -187,6 +197,13 @@ fn create_options() -> KeyspaceCreateOptions {
         .index_block_pinning_policy(PinningPolicy::new([true, false]))
         .index_block_partitioning_policy(PartitioningPolicy::new([false, true]))
         .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))
+}
+
+/// Each lookup probes every unmerged generation. There are about five, so their filters are pinned.
+fn create_generation_options() -> KeyspaceCreateOptions {
+    create_options()
+        .filter_block_partitioning_policy(PartitioningPolicy::all(false))
+        .filter_block_pinning_policy(PinningPolicy::all(true))
 }
 
 /// Compaction does not rewrite the large values of such a keyspace.
@@ -218,9 +235,11 @@ pub struct Tables {
     pub objects: Keyspace,
     /// The index of confirmed blocks.
     pub chain: Keyspace,
-    /// Transaction id to location.
+    /// Generation and transaction id to location.
     pub transactions: Keyspace,
-    /// Shard and height to the inputs that the block spends.
+    /// Slice and transaction id to location, for older generations.
+    pub merged_transactions: Keyspace,
+    /// Height range, shard and height to the inputs that the block spends.
     pub spenders: Keyspace,
     /// The state at the confirmed block.
     pub ledger: Keyspace,
@@ -235,9 +254,10 @@ impl Tables {
         // This index is only scanned, which uses no filter.
         let create_spender_options = || create_options().filter_policy(FilterPolicy::disabled());
         Ok(Self {
-            objects: engine.keyspace("objects", create_blob_options)?,
+            objects: engine.keyspace(OBJECTS_NAME, create_blob_options)?,
             chain: engine.keyspace("chain", create_options)?,
-            transactions: engine.keyspace("transactions", create_options)?,
+            transactions: engine.keyspace("transactions", create_generation_options)?,
+            merged_transactions: engine.keyspace("merged_transactions", create_options)?,
             spenders: engine.keyspace("spenders", create_spender_options)?,
             ledger: engine.keyspace("ledger", create_blob_options)?,
             unconfirmed: engine.keyspace("unconfirmed", create_options)?,
@@ -246,7 +266,12 @@ impl Tables {
         })
     }
 
-    /// Returns every keyspace, in the order in which a backup holds them.
+    /// Iterates over every keyspace, in the order in which a backup holds them.
+    pub fn iter_with_merged(&self) -> impl Iterator<Item = &Keyspace> {
+        self.all().into_iter().chain([&self.merged_transactions])
+    }
+
+    /// Returns every keyspace that is written through the journal.
     ///
     /// The engine silently truncates a damaged journal, and flushes each keyspace separately, so
     /// one keyspace can lose batches that another keeps. Every confirmation therefore replaces a

@@ -3,6 +3,7 @@
 //! Every input is written and few are ever read, so the index favours writes. A block's inputs are
 //! split into 256 shards by the first byte of their transaction id, and each shard is one record.
 //! A lookup scans one shard, from the height that created the output to the height that spent it.
+//! Keys start with a range of heights, so that compaction does not rewrite the older ranges.
 
 use fjall::OwnedWriteBatch;
 use minicbor::bytes::ByteArray;
@@ -14,7 +15,9 @@ use surge_protocol::TransactionLocation;
 
 use crate::Reader;
 use crate::error::Result;
-use crate::schema::Tables;
+use crate::schema::{BlockRecord, Prefix, Tables};
+
+const HEIGHTS_PER_RANGE: Height = if cfg!(test) { 2 } else { 64 };
 
 #[derive(Encode, Decode)]
 struct Spend {
@@ -37,7 +40,13 @@ fn split_id(id: &TransactionId) -> (u8, ByteArray<20>) {
 }
 
 fn get_key(shard: u8, height: Height) -> Vec<u8> {
-    [&[shard][..], &height.to_be_bytes()].concat()
+    let range_index = height / HEIGHTS_PER_RANGE;
+    [
+        &range_index.to_be_bytes()[..],
+        &[shard],
+        &height.to_be_bytes(),
+    ]
+    .concat()
 }
 
 /// Adds every input of the block at `height`, each with the index of its spender in that block.
@@ -79,10 +88,14 @@ impl Reader {
         spent_count: usize,
     ) -> Result<Vec<(u16, TransactionLocation)>> {
         let ((shard, id_suffix), mut spenders) = (split_id(id), Vec::new());
-        let mut records = self.iter_heights::<Vec<Spend>>(
-            &self.tables.spenders,
-            get_key(shard, min_height)..=get_key(shard, Height::MAX),
-        );
+        let range_indexes =
+            min_height / HEIGHTS_PER_RANGE..=self.get_confirmed_height()? / HEIGHTS_PER_RANGE;
+        let mut records = range_indexes.flat_map(|range_index| {
+            let start = range_index * HEIGHTS_PER_RANGE;
+            let keys = get_key(shard, start.max(min_height))
+                ..=get_key(shard, start + HEIGHTS_PER_RANGE - 1);
+            self.iter_heights::<Vec<Spend>>(&self.tables.spenders, keys)
+        });
         while spenders.len() < spent_count
             && let Some((height, spends)) = records.next().transpose()?
         {
@@ -98,5 +111,13 @@ impl Reader {
             }));
         }
         Ok(spenders)
+    }
+
+    fn get_confirmed_height(&self) -> Result<Height> {
+        let keys = Prefix::Block.join_number(0)..=Prefix::Block.join_number(Height::MAX);
+        let newest = self
+            .iter_heights::<BlockRecord>(&self.tables.chain, keys)
+            .next_back();
+        Ok(newest.transpose()?.map_or(0, |(height, _)| height))
     }
 }

@@ -17,7 +17,8 @@ use surge_protocol::{
 
 use crate::committed_ebs::CommittedEbFiles;
 use crate::error::{Result, StorageError};
-use crate::indexing::{index_block, index_transactions, iter_ids};
+use crate::indexing::{index_block, iter_ids};
+use crate::locations::LocationIndex;
 use crate::reader::{CorruptionFlag, Reader};
 use crate::replica::{LocalChange, Replica};
 use crate::schema::{Prefix, Tables, flush_if_full, get_header_key, get_signed_key};
@@ -29,6 +30,7 @@ pub struct Writer {
     pub corruption: Arc<CorruptionFlag>,
     pub snapshotter: Snapshotter,
     pub committed_ebs: CommittedEbFiles,
+    pub locations: LocationIndex,
     pub confirmed_height: Height,
     pub history_gap: HistoryGap,
     /// The transactions of the next block that [`Record::PrepareConfirm`] has indexed.
@@ -85,6 +87,7 @@ impl Writer {
             StorageError::Io(std::io::Error::other(format!("replica: {error}")))
         })?;
         self.local_changes.clear();
+        self.locations.start_merge_if_due(self.create_reader());
         Ok(())
     }
 }
@@ -138,7 +141,7 @@ impl<'a> BatchBuilder<'a> {
                         &mut self.writer.prepared_transaction_count,
                         *transaction_count,
                     );
-                    index_transactions(
+                    self.writer.locations.index_transactions(
                         &mut self.batch,
                         tables,
                         block.height,
@@ -262,7 +265,7 @@ impl<'a> BatchBuilder<'a> {
         self.writer.confirmed_height = block.height;
         self.confirmed_blocks.push(block);
         let start = mem::take(&mut self.writer.prepared_transaction_count);
-        index_transactions(
+        self.writer.locations.index_transactions(
             &mut self.batch,
             &self.reader.tables,
             block.height,

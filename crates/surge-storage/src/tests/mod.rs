@@ -1,6 +1,7 @@
 //! The fixture of the store's tests.
 
 mod damage;
+mod indexes;
 mod maintenance;
 mod records;
 mod skipping;

@@ -5,9 +5,7 @@ use surge_protocol::{BlockData, ObjectKey, Skip};
 
 use super::{BatchBuilder, store_summary};
 use crate::error::Result;
-use crate::indexing::{
-    advance_markers, index_transactions, store_block_record, store_transaction_ids,
-};
+use crate::indexing::{advance_markers, store_block_record, store_transaction_ids};
 use crate::reader::require;
 use crate::schema::{BlockRecord, CommitRecord, Prefix};
 use crate::spenders::index_spends;
@@ -72,7 +70,13 @@ impl BatchBuilder<'_> {
         }
         store_block_record(&mut self.batch, tables, &record);
         store_transaction_ids(&mut self.batch, tables, height, ids.iter());
-        index_transactions(&mut self.batch, tables, height, ids.iter(), 0..ids.len());
+        self.writer.locations.index_transactions(
+            &mut self.batch,
+            tables,
+            height,
+            ids.iter(),
+            0..ids.len(),
+        );
         let spends = transactions
             .iter()
             .enumerate()
