@@ -125,8 +125,8 @@ impl Database {
                     _ => {}
                 }
             }
+            writer.snapshotter.handle_sync(newest_block.clone());
             if let Some(block) = newest_block {
-                writer.snapshotter.handle_durable_block(&block);
                 writer
                     .committed_ebs
                     .queue_change(FileChange::RemoveConfirmed(block.height));

@@ -9,7 +9,7 @@ use surge_crypto::{Hash32, codec};
 
 use crate::error::{Result, StorageError};
 
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 
 /// Binds a data directory or a backup to a format version and a chain.
 #[derive(Clone, Copy, Encode, Decode)]

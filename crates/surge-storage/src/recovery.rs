@@ -220,7 +220,7 @@ fn find_first_delta(reader: &Reader) -> Result<Option<Height>> {
         .scan_prefix(&reader.tables.ledger, Prefix::Delta.to_key())
         .next();
     let key = entry.map(fjall::Guard::key).transpose()?;
-    Ok(key.and_then(|key| key.last_chunk().copied().map(Height::from_be_bytes)))
+    Ok(key.and_then(|key| key[1..].first_chunk().copied().map(Height::from_be_bytes)))
 }
 
 /// Checks that every keyspace has every confirmation up to `confirmed_height`, and no other.

@@ -93,7 +93,7 @@ pub enum Prefix {
     Lease = 6,
     /// `ledger`: the summary of the confirmed block.
     Summary = 7,
-    /// `ledger`: height to the block's change of the UTxO set.
+    /// `ledger`: height and part index to the block's change of the UTxO set.
     Delta = 8,
     /// `live`: transaction id to admission.
     Admission = 9,

@@ -41,11 +41,21 @@ fn install_replacement(tables: &Tables, snapshot_path: &Path) -> Result<()> {
     Ok(sync_parent(snapshot_path)?)
 }
 
-/// Encodes the references that `block` spends and the outputs that it creates.
-pub fn encode_delta(block: &AppliedBlock) -> Vec<u8> {
-    let spent: Vec<_> = block.diffs().flat_map(|diff| diff.spent()).collect();
-    let created: Vec<_> = block.diffs().flat_map(|diff| diff.created()).collect();
-    codec::encode(&(spent, created))
+/// Encodes the references that `block` spends, then the outputs that it creates, in at least one
+/// part. The engine copies each value twice, and keeps a buffer as large as the largest.
+pub fn encode_delta(block: &AppliedBlock) -> impl Iterator<Item = Vec<u8>> {
+    let mut spent = block.diffs().flat_map(|diff| diff.spent());
+    let mut created = block.diffs().flat_map(|diff| diff.created());
+    let mut is_complete = false;
+    std::iter::from_fn(move || {
+        if is_complete {
+            return None;
+        }
+        let references = Vec::from_iter(spent.by_ref().take(OUTPUTS_PER_FRAME));
+        let outputs = Vec::from_iter(created.by_ref().take(OUTPUTS_PER_FRAME - references.len()));
+        is_complete = references.len() + outputs.len() < OUTPUTS_PER_FRAME;
+        Some(codec::encode(&(references, outputs)))
+    })
 }
 
 /// Decides when to write a snapshot, and writes it on a thread of its own.
@@ -56,6 +66,8 @@ pub struct Snapshotter {
     snapshot_bytes: u64,
     delta_bytes: u64,
     has_replacement: bool,
+    /// The newest durable block, while a snapshot is due.
+    due_block: Option<Arc<AppliedBlock>>,
     task: Option<JoinHandle<Result<(Height, u64)>>>,
 }
 
@@ -86,6 +98,7 @@ impl Snapshotter {
             snapshot_bytes: metadata.len(),
             delta_bytes: 0,
             has_replacement: false,
+            due_block: None,
             task: None,
         };
         require(
@@ -103,13 +116,19 @@ impl Snapshotter {
             );
         };
         for height in (this.height + 1..=confirmed_height).rev() {
-            let delta =
-                reader.get_bytes(&reader.tables.ledger, Prefix::Delta.join_number(height))?;
-            let delta = require(delta, format_args!("the UTxO delta of height {height}"))?;
-            this.delta_bytes += delta.len() as u64;
-            let (references, created): (Vec<OutputReference>, Entries) = codec::decode(&delta)?;
-            spent.extend(references);
-            add_unspent(&mut spent, created);
+            let key = Prefix::Delta.join_number(height);
+            let mut parts = reader.scan_prefix(&reader.tables.ledger, key).peekable();
+            require(
+                parts.peek(),
+                format_args!("the UTxO delta of height {height}"),
+            )?;
+            for part in parts {
+                let part = part.value()?;
+                this.delta_bytes += part.len() as u64;
+                let (references, created): (Vec<OutputReference>, Entries) = codec::decode(&part)?;
+                spent.extend(references);
+                add_unspent(&mut spent, created);
+            }
         }
         while let Some(entries) = read_frame(&mut file)? {
             add_unspent(&mut spent, entries);
@@ -127,14 +146,25 @@ impl Snapshotter {
         self.delta_bytes += byte_count as u64;
     }
 
-    /// Starts a snapshot of `block` if one is due. The block's confirmation must be durable.
-    pub fn handle_durable_block(&mut self, block: &Arc<AppliedBlock>) {
+    /// Starts a snapshot if one is due. `newest_block` is the last one that this sync confirmed.
+    ///
+    /// It waits until the node has flattened a block, which it does for the last of those that it
+    /// confirms together. The snapshot of an earlier one would keep a second UTxO set in memory.
+    pub fn handle_sync(&mut self, newest_block: Option<Arc<AppliedBlock>>) {
         if self.task.as_ref().is_some_and(JoinHandle::is_finished) {
             self.join_task();
         }
         let threshold = MIN_DELTA_BYTES.max(self.snapshot_bytes);
-        if self.task.is_none() && self.delta_bytes >= threshold {
-            self.start_task(block.clone());
+        if self.task.is_some() || self.delta_bytes < threshold {
+            return;
+        }
+        self.due_block = newest_block.or(self.due_block.take());
+        let is_overdue = self.delta_bytes >= 2 * threshold;
+        if let Some(block) = self
+            .due_block
+            .take_if(|block| is_overdue || block.ledger.is_flat())
+        {
+            self.start_task(block);
         }
     }
 
@@ -153,6 +183,7 @@ impl Snapshotter {
     /// Writes the set after `block`, to which no deltas lead.
     pub fn prepare_replacement(&mut self, block: Arc<AppliedBlock>) -> Result<()> {
         self.join_task();
+        self.due_block = None;
         let path = get_replacement_path(&self.path);
         (self.height, self.delta_bytes, self.has_replacement) = (block.height, 0, true);
         write_snapshot(&path, block)?;

@@ -273,7 +273,7 @@ impl<'a> BatchBuilder<'a> {
             start..usize::MAX,
         );
         index_block(&mut self.batch, &self.reader.tables, block);
-        self.store_state(block);
+        self.store_state(block)?;
         self.end_leases(block);
         self.remove_headers(block.height);
         iter_ids(block).for_each(|id| self.close_admission(id));
@@ -287,7 +287,7 @@ impl<'a> BatchBuilder<'a> {
         }
     }
 
-    fn store_state(&mut self, block: &AppliedBlock) {
+    fn store_state(&mut self, block: &AppliedBlock) -> Result<()> {
         let (writer, tables) = (&mut *self.writer, &self.reader.tables);
         store_summary(
             &mut self.batch,
@@ -295,20 +295,23 @@ impl<'a> BatchBuilder<'a> {
             block,
             &mut writer.next_snapshot_index,
         );
-        let delta = encode_delta(block);
-        writer.snapshotter.add_delta_bytes(delta.len());
-        self.batch.insert(
-            &tables.ledger,
-            Prefix::Delta.join_number(block.height),
-            delta,
-        );
-        while writer.first_delta_height <= writer.snapshotter.height() {
-            self.batch.remove(
+        let prefix = Prefix::Delta.join_number(block.height);
+        for (index, part) in (0u32..).zip(encode_delta(block)) {
+            writer.snapshotter.add_delta_bytes(part.len());
+            self.batch.insert(
                 &tables.ledger,
-                Prefix::Delta.join_number(writer.first_delta_height),
+                [&prefix[..], &index.to_be_bytes()].concat(),
+                part,
             );
+        }
+        while writer.first_delta_height <= writer.snapshotter.height() {
+            let prefix = Prefix::Delta.join_number(writer.first_delta_height);
+            for part in self.reader.scan_prefix(&tables.ledger, prefix) {
+                self.batch.remove(&tables.ledger, part.key()?);
+            }
             writer.first_delta_height += 1;
         }
+        Ok(())
     }
 
     /// Keeps the objects of `block` for good, and deletes those that no later block can reference.

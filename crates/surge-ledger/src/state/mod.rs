@@ -197,6 +197,11 @@ impl LedgerState {
         self.utxo.flatten();
     }
 
+    /// Returns whether the state has no layers, as after [`Self::flatten`].
+    pub fn is_flat(&self) -> bool {
+        self.utxo.get_view().diffs.is_empty()
+    }
+
     /// Counts a ranking block toward the reward of the pool that forged it.
     pub fn record_block(&self, pool_id: &PoolId) -> Self {
         let mut state = self.clone();

@@ -11,7 +11,9 @@ fn create_block(fixture: &Fixture, history: &mut History) -> Arc<AppliedBlock> {
     let mut content = BlockContent::default();
     for _ in 0..7 {
         let transaction = match history.last() {
-            Some((parent, _)) if history.len() % 50 > 0 => fixture.network.create_child(parent),
+            Some((parent, _)) if !history.len().is_multiple_of(50) => {
+                fixture.network.create_child(parent)
+            }
             _ => fixture.network.create_payment(history.len() / 50),
         };
         history.push((transaction.clone(), fixture.tip.height + 1));
