@@ -30,12 +30,12 @@ impl NodeCommand {
     }
 }
 
-/// Returns freed memory promptly, and turns off transparent huge pages, which add about 80 MiB to a
+/// Returns freed memory at once, and turns off transparent huge pages, which add about 80 MiB to a
 /// node. The simulator keeps them, because it is a sixth slower without.
 fn configure_allocator() {
     use mimalloc::{option_set, sys};
-    const PURGE_DELAY_MS: std::ffi::c_long = 100;
-    option_set(sys::mi_option_purge_delay, PURGE_DELAY_MS);
+
+    option_set(sys::mi_option_purge_delay, 0);
     option_set(sys::mi_option_arena_purge_mult, 1);
     // Most blocks are freed by another thread than their allocator, so no thread keeps a full page.
     option_set(sys::mi_option_page_full_retain, 0);

@@ -258,7 +258,7 @@ impl<'a> Chain<'a> {
 
     /// Returns the outputs, spent or not, of a transaction or of a genesis entry.
     pub fn get_transaction_outputs(&self, id: &TransactionId) -> ApiResult<Vec<Output>> {
-        match self.state.get_genesis_outputs(id) {
+        match self.state.genesis.get_outputs(id) {
             Some(outputs) => Ok(outputs),
             None => Ok(self.get_transaction(id)?.0.decode_outputs()),
         }

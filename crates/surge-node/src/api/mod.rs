@@ -15,6 +15,7 @@ mod config;
 mod dashboard;
 mod error;
 mod events;
+mod genesis_outputs;
 mod outputs;
 mod paths;
 mod pending;

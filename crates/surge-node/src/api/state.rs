@@ -1,11 +1,10 @@
 //! What the API knows of the node, and the threads on which queries run.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use surge_consensus::{AppliedBlock, ChainConfig, EpochContext, Genesis, Height, Timestamp};
-use surge_ledger::{Coin, Output, Slot, TransactionId};
+use surge_ledger::Slot;
 use surge_protocol::{BranchView, ChainView, Notification, SUSPENSION_THRESHOLD, SubmitError};
 use surge_storage::Database;
 use tokio::sync::{Semaphore, mpsc, watch};
@@ -15,6 +14,7 @@ use super::activity::Activity;
 use super::address_index::AddressIndex;
 use super::chain::Chain;
 use super::error::ApiResult;
+use super::genesis_outputs::GenesisOutputs;
 use super::pending::PendingTransactions;
 use crate::get_time;
 use crate::metrics::Metrics;
@@ -43,8 +43,7 @@ pub enum QueryClass {
 /// The state that all requests share.
 pub struct ApiState {
     pub(super) config: Arc<ChainConfig>,
-    /// The output and the count of each genesis entry, by the transaction id of its references.
-    genesis_entries: HashMap<TransactionId, (Output, u16)>,
+    pub(super) genesis: GenesisOutputs,
     pub(super) database: Arc<Database>,
     pub(super) submissions: mpsc::Sender<Submission>,
     pub(super) metrics: Arc<Metrics>,
@@ -78,19 +77,10 @@ impl ApiState {
             is_stopping: false,
             backfill_block_count: 0,
         };
-        let genesis_entries =
-            genesis
-                .ledger
-                .outputs
-                .iter()
-                .enumerate()
-                .filter_map(|(index, entry)| {
-                    let (reference, output) = entry.iter_outputs(index).next()?;
-                    Some((reference.transaction_id, (output, entry.count)))
-                });
+
         Arc::new(Self {
             config,
-            genesis_entries: genesis_entries.collect(),
+            genesis: GenesisOutputs::new(&genesis.ledger),
             database,
             submissions,
             metrics,
@@ -170,20 +160,6 @@ impl ApiState {
             .praos
             .get_epoch_context(&self.config, self.get_current_slot().max(tip.slot));
         Ok(context.unwrap_or_else(|| tip.praos.context().clone()))
-    }
-
-    /// Returns the outputs of the genesis entry whose references have `id`.
-    pub(super) fn get_genesis_outputs(&self, id: &TransactionId) -> Option<Vec<Output>> {
-        let (output, count) = self.genesis_entries.get(id)?;
-        Some(vec![output.clone(); usize::from(*count)])
-    }
-
-    /// Returns the lovelace in all genesis outputs.
-    pub(super) fn get_genesis_supply(&self) -> Coin {
-        self.genesis_entries
-            .values()
-            .map(|(output, count)| output.coin() * Coin::from(*count))
-            .sum()
     }
 
     /// Runs `task` on a blocking thread of `class`.

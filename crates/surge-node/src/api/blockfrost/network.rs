@@ -22,7 +22,7 @@ pub fn get_slot_time(config: &ChainConfig, slot: Slot) -> u64 {
 #[utoipa::path(get, path = "/api/v0/genesis", tag = "blockfrost", responses((status = 200, body = Object)))]
 pub async fn describe_genesis(State(state): SharedState) -> Json<Value> {
     let (config, consensus) = (&state.config, &state.config.consensus);
-    let supply = state.get_genesis_supply();
+    let supply = state.genesis.supply();
     let [a, b, c, d, ..] = config.genesis_hash.0;
     // pycardano fails on any other field.
     Json(json!({

@@ -85,7 +85,7 @@ pub async fn list_transaction_outputs(
     Path(TransactionPath { id }): Path<TransactionPath>,
 ) -> ApiResult<Json<Value>> {
     let describe = move |chain: &Chain| {
-        let (inputs, outputs) = match chain.state.get_genesis_outputs(&id) {
+        let (inputs, outputs) = match chain.state.genesis.get_outputs(&id) {
             Some(outputs) => (Vec::new(), outputs),
             None => {
                 let (transaction, ..) = chain.get_transaction(&id)?;
