@@ -30,6 +30,30 @@ twice.
 A later build on a quieter machine ran 1,000 nodes at 2,000 tx/s at 1.6 to 2.3 s per virtual second on
 6 threads. That 60 s surge took 840 core-seconds and 7.7 GB.
 
+### An attempt to halve the cost
+
+A 600-node surge cost about 7 core-seconds per virtual second. The benchmark is 40 s of it on a busy
+machine. Every build wrote the same `transactions.csv`.
+
+| Build | Core-seconds on 2 threads |
+|---|---:|
+| Before | 225 |
+| The changes below | 193 |
+| Also thin LTO, one codegen unit, `target-cpu=native` and profile-guided optimization | 172 |
+| The same on 1 and on 4 threads | 163, 181 |
+
+The changes were timed only together. The shares are from the profile before them:
+
+| Cost | Share | Change |
+|---|---:|---|
+| Curve25519, mostly a VRF proof per pool and slot | 14% | Compute the output alone, and the proof only for a leader |
+| SipHash and set insertions, mostly the bundles of all ancestors of each EB | 6% after one minute, 13% after three | Look the ancestors up in a `foldhash` set of the EB's own bundles |
+| Copies and allocations, partly of messages in packets and queues | 10% | A message stays in one allocation |
+
+The factor is 1.3, not 2. The rest is spread over each node's own tables of bundles. mimalloc already
+uses huge pages, and idle threads sleep, so neither offered a gain. The compiler options are not the
+default: they tie the binary to one CPU and need a training run.
+
 ## Calibration
 
 The gaps between blocks dominate a short run's latency, so two runs with different leaders cannot be

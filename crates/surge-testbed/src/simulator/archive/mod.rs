@@ -1,5 +1,8 @@
 //! The one copy of the immutable data to which every simulated disk refers.
 
+#[cfg(test)]
+mod tests;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
