@@ -35,8 +35,8 @@ const TRANSACTIONS_PER_S: u32 = 2_000;
 const QUERIES_PER_S: u32 = 8_000;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Keeps the connection pool below the node's limit of 8,192. The wait counts as latency.
-static CONNECTION_PERMITS: Semaphore = Semaphore::const_new(4_096);
+/// Keeps the connection pool below the node's limit of 4,096. The wait counts as latency.
+static CONNECTION_PERMITS: Semaphore = Semaphore::const_new(2_048);
 
 #[derive(Parser)]
 struct Arguments {

@@ -157,12 +157,12 @@ fn write_step(database: &Database, step: &Step) -> Duration {
 }
 
 fn time_lookups(database: &Database, ids: &[TransactionId], is_present: bool) -> Duration {
-    let start_time = Instant::now();
+    let start_time = get_cpu_time(ClockId::ThreadCPUTime);
     assert!(
         ids.iter()
             .all(|id| database.get_transaction_location(id).is_some() == is_present)
     );
-    start_time.elapsed() / ids.len() as u32
+    (get_cpu_time(ClockId::ThreadCPUTime) - start_time) / ids.len() as u32
 }
 
 fn write_surge(

@@ -183,20 +183,30 @@ pub fn insert_entry(keyspace: &Keyspace, key: &[u8], value: &[u8]) -> Result<()>
     flush_if_full(keyspace)
 }
 
+/// The first level holds 14 tables. With the default 64 MiB tables and random keys, every few small
+/// flushes would rewrite hundreds of megabytes.
+fn create_compaction(table_bytes: u64) -> Arc<Leveled> {
+    let compaction = Leveled::default().with_l0_threshold(14);
+    Arc::new(compaction.with_table_target_size(table_bytes))
+}
+
 /// Only the small tables of level 0 pin their filters and indexes, so memory is independent of history.
 fn create_options() -> KeyspaceCreateOptions {
-    // The first level holds `l0_threshold` tables. With the default 64 MiB tables, every few small
-    // flushes would rewrite up to 256 MiB.
-    let compaction = Leveled::default()
-        .with_l0_threshold(14)
-        .with_table_target_size(MEMTABLE_BYTES);
     KeyspaceCreateOptions::default()
         // See `flush_if_full`.
         .max_memtable_size(u64::MAX)
-        .compaction_strategy(Arc::new(compaction))
+        .compaction_strategy(create_compaction(MEMTABLE_BYTES))
         .index_block_pinning_policy(PinningPolicy::new([true, false]))
         .index_block_partitioning_policy(PartitioningPolicy::new([false, true]))
         .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))
+}
+
+/// This index is only scanned, which uses no filter. A compaction rewrites only the newest range of
+/// heights, so large tables cost nothing and save files.
+fn create_spender_options() -> KeyspaceCreateOptions {
+    create_options()
+        .filter_policy(FilterPolicy::disabled())
+        .compaction_strategy(create_compaction(16 << 20))
 }
 
 /// Each lookup probes every unmerged generation. There are about five, so their filters are pinned.
@@ -251,8 +261,7 @@ pub struct Tables {
 impl Tables {
     pub fn open(store_path: &Path) -> Result<Self> {
         let engine = open_engine(&store_path.join("tables"), CACHE_BYTES)?;
-        // This index is only scanned, which uses no filter.
-        let create_spender_options = || create_options().filter_policy(FilterPolicy::disabled());
+
         Ok(Self {
             objects: engine.keyspace(OBJECTS_NAME, create_blob_options)?,
             chain: engine.keyspace("chain", create_options)?,

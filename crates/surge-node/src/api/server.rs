@@ -19,8 +19,8 @@ use super::submit::Submitter;
 use super::{ApiConfig, ApiState, outputs, routes};
 
 /// Most open connections. Above half of this, a new connection closes after one response, so any
-/// number of polling clients is served in bounded memory.
-const MAX_CONNECTION_COUNT: u64 = 8_192;
+/// number of polling clients is served in bounded memory. One with an unanswered request takes 27 kB.
+const MAX_CONNECTION_COUNT: u64 = 4_096;
 /// File descriptors that clients must leave to the store and the peer transport.
 const RESERVED_DESCRIPTOR_COUNT: u64 = 512;
 /// Closes a connection that is idle or sends its headers too slowly.
