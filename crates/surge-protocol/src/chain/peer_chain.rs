@@ -86,8 +86,11 @@ impl PeerChain {
             Some(cursor) => cursor.height,
             None if self.is_deep_fork => 0,
             // Far behind, each peer continues where another ended, instead of repeating its headers.
+            // The first starts at the confirmed block, because the tip may be on a long fork.
             None if target.height > view.tip().height + MAX_HEADER_BATCH_COUNT as Height => {
-                let best = tree.iter_from_height(view.tip().height).next_back();
+                let best = tree
+                    .iter_from_height(0)
+                    .rfind(|header| tree.get_applied(&header.hash()).is_none());
                 let height = best.map_or(0, |header| header.height).min(target.height);
                 height.saturating_sub(SHALLOW_FORK_DEPTH)
             }

@@ -7,7 +7,7 @@
 use std::{sync::Arc, time::Duration};
 
 use surge_consensus::{
-    AppliedBlock, BlockError, BlockHash, Header, Round, SkippedBlock, Timestamp,
+    AppliedBlock, BlockError, BlockHash, Header, Height, Round, SkippedBlock, Timestamp,
     verify_skipped_blocks,
 };
 use tracing::{info, warn};
@@ -123,6 +123,9 @@ impl Chain {
             let result = match diffusion.get_snapshot() {
                 SnapshotStatus::Failed(reason) => Err(reason),
                 _ if attempt.deadline <= effects.now => Err("the attempt timed out".into()),
+                _ if target.height > self.get_max_target_height(effects.now) => {
+                    Err("no checkpoint covers it".into())
+                }
                 SnapshotStatus::Complete(block) => self.verify_snapshot(effects, block),
                 _ => Ok(()),
             };
@@ -203,20 +206,24 @@ impl Chain {
         Some(demand)
     }
 
-    /// Returns the blocks to skip to among `headers`, which end with the justified one, best first.
-    fn list_targets(&self, now: Timestamp, headers: &[Header]) -> Vec<ChainPoint> {
+    /// Returns the greatest height whose snapshot the checkpoints can be expected to vouch for.
+    fn get_max_target_height(&self, now: Timestamp) -> Height {
         let Checkpoints {
             justified,
             finalized,
             ..
         } = self.checkpoints;
         let has_quorum = self.config.get_round(now) <= justified.round + MAX_CHECKPOINT_AGE_ROUNDS;
-        let max_height = match has_quorum {
+        match has_quorum {
             true => justified.height,
-            false => finalized.height.min(justified.height - 1),
-        };
+            false => finalized.height.min(justified.height.saturating_sub(1)),
+        }
+    }
+
+    /// Returns the blocks to skip to among `headers`, which end with the justified one, best first.
+    fn list_targets(&self, now: Timestamp, headers: &[Header]) -> Vec<ChainPoint> {
         let candidates = headers.iter().rev().take(CANDIDATE_BLOCK_COUNT);
-        let heights = self.view.tip().height + 1..=max_height;
+        let heights = self.view.tip().height + 1..=self.get_max_target_height(now);
         candidates
             .map(ChainPoint::from)
             .filter(|target| heights.contains(&target.height))
