@@ -336,11 +336,13 @@ pub fn select_bundles(bundles: Vec<Arc<VerifiedBundle>>) -> Arc<EbData> {
     Arc::new(EbData::new(entries.collect(), bundles))
 }
 
-/// Creates a proposal of `data` with an empty token bucket and no reuse credit.
+/// Creates a proposal of `data` that pays from a full default token bucket, without reuse credit.
 pub fn create_proposal(data: &EbData) -> EbProposal {
+    let eb = data.get_reference();
     EbProposal {
-        eb: data.get_reference(),
-        budget_level: 0,
+        eb,
+        budget_level: crate::Parameters::new(ChainRule::Pipelined).budget_depth_bytes
+            - eb.referenced_bytes(),
         replaces: None,
     }
 }

@@ -32,6 +32,7 @@ fn create_samples() -> Samples {
         transactions: vec![network.create_payment(1)],
         proposal: Some(EbProposal {
             replaces,
+            budget_level: 0,
             ..create_proposal(&announced.data)
         }),
         ..announced.create_content(&network)

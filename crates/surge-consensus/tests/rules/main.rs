@@ -19,7 +19,7 @@ mod write_sets;
 use std::sync::Arc;
 
 use surge_consensus::testing::{BlockContent, TestNetwork, create_proposal};
-use surge_consensus::{AppliedBlock, ChainRule, EbCommit, EbData, EbInput};
+use surge_consensus::{AppliedBlock, ChainRule, EbCommit, EbData, EbInput, EbProposal};
 
 /// Pools 0 and 1 hold 74.9% of the stake, and pool 2 brings them to exactly 75%.
 const STAKES: [u64; 4] = [400, 349, 1, 250];
@@ -63,7 +63,10 @@ impl Announced {
         let block = network.extend_chain(
             parent,
             BlockContent {
-                proposal: Some(create_proposal(&data)),
+                proposal: Some(EbProposal {
+                    budget_level: 0,
+                    ..create_proposal(&data)
+                }),
                 ..content
             },
         );

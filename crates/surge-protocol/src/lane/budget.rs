@@ -95,7 +95,8 @@ pub(crate) fn collect_bundles(manifests: &[Manifest]) -> HashSet<BundleHash> {
 }
 
 impl PendingEb {
-    /// Returns whether the EB declares no higher bucket level than it has left after paying.
+    /// Returns whether the EB declares no higher bucket level than it has left after paying. Nor
+    /// may it declare a payment that its transactions do not justify, which would drain the bucket.
     /// `parent` is the slot and level of its parent.
     pub fn is_within_budget(
         &self,
@@ -106,9 +107,18 @@ impl PendingEb {
     ) -> bool {
         let parameters = &self.anchor.context.parameters;
         let available_bytes = budget::get_available_bytes(config, parameters, parent, self.slot);
-        budget::compute_charge(parameters, data, |hash| paid.contains(hash))
-            .ok()
-            .and_then(|charge| available_bytes.checked_sub(charge))
-            .is_some_and(|level| self.announcement.proposal.budget_level <= level)
+        let Ok(charge) = budget::compute_charge(parameters, data, |hash| paid.contains(hash))
+        else {
+            return false;
+        };
+        // That rule has no bucket, so nothing reads the declared level.
+        if config.chain_rule == ChainRule::Cip164 {
+            return charge <= available_bytes;
+        }
+        let proposal = &self.announcement.proposal;
+        let max_charge =
+            budget::compute_max_charge(parameters, proposal.eb.transaction_bytes.into());
+        (available_bytes.checked_sub(proposal.budget_level))
+            .is_some_and(|declared_charge| (charge..=max_charge).contains(&declared_charge))
     }
 }

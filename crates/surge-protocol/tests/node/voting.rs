@@ -275,6 +275,30 @@ fn child_of_an_eb_that_is_over_budget_earns_no_vote() {
 }
 
 #[test]
+fn eb_that_declares_an_unjustified_payment_earns_no_vote() {
+    for (excess_bytes, expected_vote_count) in [(0, 1), (1, 0)] {
+        let mut harness = Harness::new(ChainRule::Pipelined);
+        harness.send_block(&harness.forge_block(&harness.get_tip(), BlockContent::default()));
+        let data = harness.create_endorser_block(0..40);
+        harness.serve_endorser_block(&data);
+        let parameters = &harness.network.genesis.parameters;
+        let selected_bytes = data.get_reference().transaction_bytes.into();
+        let charge = budget::compute_max_charge(parameters, selected_bytes) + excess_bytes;
+        let proposal = EbProposal {
+            budget_level: parameters.budget_depth_bytes - charge,
+            ..create_proposal(&data)
+        };
+        harness.send_in_slot(harness.sign_follow_up(1, None, proposal));
+        harness.run_for_ms(PAST_DEADLINE_MS);
+        assert_eq!(harness.votes.len() as u64, expected_vote_count);
+        assert_eq!(
+            count_abstentions(&harness, "over_branch_budget"),
+            1 - expected_vote_count
+        );
+    }
+}
+
+#[test]
 fn abandoning_branches_does_not_refill_the_budget() {
     let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
         genesis.parameters.budget_burst_bytes = 300_000;
@@ -313,7 +337,9 @@ fn burst_limit_counts_a_bundle_from_its_arrival() {
         }
         let mut parent = None;
         let first_index = holding_ms.unwrap_or(0) / 1_000 + 1;
-        for ((index, data), budget_level) in (first_index..).zip(&blocks).zip([1_000_000, 0]) {
+        let mut budget_level = harness.network.genesis.parameters.budget_depth_bytes;
+        for (index, data) in (first_index..).zip(&blocks) {
+            budget_level -= data.get_reference().referenced_bytes();
             harness.serve_endorser_block(data);
             let proposal = EbProposal {
                 budget_level,
