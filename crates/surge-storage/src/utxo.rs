@@ -22,7 +22,8 @@ use crate::schema::{Prefix, Tables};
 
 /// A snapshot is due when the deltas exceed both its size and this total.
 const MIN_DELTA_BYTES: u64 = 16 << 20;
-const OUTPUTS_PER_FRAME: usize = 4_096;
+/// Most entries in a frame of the snapshot, or in a part of a delta.
+const OUTPUTS_PER_FRAME: usize = if cfg!(test) { 16 } else { 4_096 };
 
 type Entries = Vec<(OutputReference, Output)>;
 

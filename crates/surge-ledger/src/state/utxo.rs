@@ -1,5 +1,8 @@
 //! The UTxO set as a persistent map below a chain of shared diffs.
 
+#[cfg(test)]
+mod tests;
+
 use std::iter;
 use std::sync::Arc;
 
@@ -15,7 +18,7 @@ use crate::{Coin, Credential, EncodedOutput, Output, OutputReference, Transactio
 
 /// Most updates that are sorted and applied together, unless one layer has more. Each takes about
 /// 100 bytes meanwhile, and each pass copies most pages of the map.
-const MAX_UPDATES_PER_PASS: usize = 131_072;
+const MAX_UPDATES_PER_PASS: usize = if cfg!(test) { 16 } else { 131_072 };
 /// Updates after which the pages that they replace are released.
 pub(super) const UPDATES_PER_STEP: usize = 2_048;
 

@@ -31,6 +31,34 @@ fn snapshot_replaces_the_deltas_below_it() {
 }
 
 #[test]
+fn due_snapshot_waits_for_a_flattened_block() {
+    let mut fixture = Fixture::new();
+    let get_snapshot_height = |fixture: &Fixture, added_bytes| {
+        let result = fixture.database.run_writer(|writer, _, _| {
+            writer.snapshotter.add_delta_bytes(added_bytes);
+            writer.snapshotter.join_task();
+            Ok(writer.snapshotter.height())
+        });
+        result.unwrap()
+    };
+    assert_eq!(get_snapshot_height(&fixture, 16 << 20), 0);
+    fixture.confirm_transactions(0, &fixture.create_payments(0..1));
+    fixture.confirm_transactions(0, &fixture.create_payments(1..2));
+    assert_eq!(get_snapshot_height(&fixture, 0), 0);
+    fixture.tip.ledger.flatten();
+    fixture.database.sync().unwrap();
+    assert_eq!(get_snapshot_height(&fixture, 32 << 20), 2);
+
+    // At twice the threshold it does not wait.
+    fixture.confirm_transactions(0, &fixture.create_payments(2..3));
+    assert_eq!(get_snapshot_height(&fixture, 0), 3);
+    assert_eq!(
+        fixture.restart().confirmed.state_hash,
+        fixture.tip.state_hash
+    );
+}
+
+#[test]
 fn pruning_deletes_old_data_and_keeps_every_status() {
     let mut fixture = Fixture::new();
     let payments = fixture.create_payments(0..3);
