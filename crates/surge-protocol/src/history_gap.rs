@@ -2,9 +2,10 @@
 
 use std::{ops::Range, sync::Arc};
 
+use foldhash::{HashMap, HashSet};
 use minicbor::{Decode, Encode};
 use surge_consensus::{AppliedBlock, BlockBody, EbData, Height, SkippedBlock};
-use surge_ledger::{Slot, VerifiedTransaction, restore_transaction};
+use surge_ledger::{LedgerState, Slot, TransactionId, VerifiedTransaction, restore_transaction};
 
 use crate::{Admission, AdmissionStatus, ConfirmedBlock, ConfirmedEb};
 
@@ -37,10 +38,40 @@ impl HistoryGap {
     /// Returns whether a skipped block may include a transaction that is not in the index and has
     /// this `admission`. One that was valid after the skip, and is still pending, is in none.
     pub fn may_include(&self, admission: Option<&Admission>) -> bool {
-        let is_newer = |admission: &Admission| {
-            admission.status == AdmissionStatus::Pending && admission.admitted_slot > self.skip_slot
+        let is_excluded = |admission: &Admission| match &admission.status {
+            AdmissionStatus::Pending => admission.admitted_slot > self.skip_slot,
+            AdmissionStatus::Expired(expiry) => expiry.is_final,
         };
-        !self.is_empty() && !admission.is_some_and(is_newer)
+        !self.is_empty() && !admission.is_some_and(is_excluded)
+    }
+
+    /// Returns those `transactions` that are in no skipped block, because they or an ancestor among
+    /// them have an input that is unspent in one of `ledgers`, which are states after the skip.
+    pub fn collect_excluded<'a>(
+        transactions: impl Iterator<Item = &'a Arc<VerifiedTransaction>>,
+        ledgers: &[&LedgerState],
+    ) -> HashSet<TransactionId> {
+        let mut children: HashMap<TransactionId, Vec<TransactionId>> = HashMap::default();
+        let (mut stack, mut excluded) = (Vec::new(), HashSet::default());
+        for transaction in transactions {
+            for input in transaction.inputs() {
+                match ledgers
+                    .iter()
+                    .any(|ledger| ledger.get_output(input).is_some())
+                {
+                    true => stack.push(transaction.id()),
+                    false => children
+                        .entry(input.transaction_id)
+                        .or_default()
+                        .push(transaction.id()),
+                }
+            }
+        }
+        while let Some(id) = stack.pop() {
+            excluded.insert(id);
+            stack.extend(children.remove(&id).unwrap_or_default());
+        }
+        excluded
     }
 
     pub fn add_skip(&mut self, skip: &Skip) {

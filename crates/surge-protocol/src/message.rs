@@ -5,7 +5,7 @@ use minicbor::{CborLen, Decode, Encode};
 use crate::{chain, diffusion, finality, lane, mempool, peers, votes};
 
 /// Version of the wire format. Peers agree on it, and on the genesis hash, in the handshake.
-pub const WIRE_VERSION: u16 = 1;
+pub const WIRE_VERSION: u16 = 2;
 
 /// Upper bound on the encoding of one [`Message`].
 pub const MAX_MESSAGE_BYTES: usize = 1 << 20;

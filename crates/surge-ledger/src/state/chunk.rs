@@ -174,7 +174,9 @@ impl OutputChunk {
         sort_updates(&mut updates);
         let mut chunk = Self::default().select_range(self.start, self.end);
         chunk.outputs.apply_updates(&updates);
-        (chunk.compute_hash() == expected_hash).then_some((chunk, bytes.len()))
+        // A larger chunk could not be passed on, and its receiver would blame this node.
+        let is_bounded = chunk.split_by_size().len() == 1;
+        (is_bounded && chunk.compute_hash() == expected_hash).then_some((chunk, bytes.len()))
     }
 
     fn contains(&self, reference: &OutputReference) -> bool {

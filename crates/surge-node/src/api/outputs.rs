@@ -1,5 +1,6 @@
 //! Lists the unspent outputs of an address or a payment credential, one page at a time.
 
+use std::cell::LazyCell;
 use std::num::NonZeroU32;
 use std::sync::Arc;
 
@@ -7,14 +8,14 @@ use foldhash::HashMap;
 use serde::Deserialize;
 use surge_crypto::Hash28;
 use surge_ledger::{Address, AssetId, Credential, Output, OutputReference, TransactionId};
-use surge_protocol::BranchView;
+use surge_protocol::{BranchView, HistoryGap};
 use utoipa::{IntoParams, ToSchema};
 
 use super::ApiState;
 use super::address_index::{AddressIndex, Entry, Position};
 use super::chain::Chain;
 use super::error::{ApiResult, check_count};
-use super::pending::is_pending;
+use super::pending::find_pending_admission;
 
 const DEFAULT_PAGE_SIZE: usize = 100;
 
@@ -216,7 +217,15 @@ fn apply_pending(
     references: impl Iterator<Item = OutputReference>,
 ) -> ApiResult<(Vec<OutputReference>, CreatedOutputs)> {
     let diffs = || branch.endorser_blocks.iter().map(|(_, eb)| &eb.diff);
-    let transactions = chain.state.pending.get_transactions();
+    let transactions = chain.state.pending.get_transactions(chain)?;
+    let excluded_ids =
+        LazyCell::new(|| HistoryGap::collect_excluded(transactions.iter(), &[&branch.ledger]));
+    let is_pending = |id: &TransactionId| {
+        let admission = find_pending_admission(chain, id)?;
+        ApiResult::Ok(admission.is_some_and(|admission| {
+            !chain.gap.may_include(Some(&admission)) || excluded_ids.contains(id)
+        }))
+    };
     let mut created = CreatedOutputs::new();
     let credential = owner.credential();
     let outputs = diffs().flat_map(|diff| diff.created());
@@ -241,7 +250,7 @@ fn apply_pending(
         let output = &output.to_output();
         if owner.owns_output(output)
             && !created.contains_key(&reference)
-            && is_pending(chain, &reference.transaction_id)?
+            && is_pending(&reference.transaction_id)?
         {
             created.insert(reference, output.clone());
         }
@@ -259,9 +268,7 @@ fn apply_pending(
     let mut unspent = Vec::new();
     for reference in references.chain(created.keys().copied()) {
         let is_spent = diffs().any(|diff| diff.get_spender(&reference).is_some())
-            || spenders
-                .get(&reference)
-                .map_or(Ok(false), |id| is_pending(chain, id))?;
+            || spenders.get(&reference).map_or(Ok(false), is_pending)?;
         if !is_spent {
             unspent.push(reference);
         }
@@ -272,7 +279,6 @@ fn apply_pending(
 /// Updates the address index and the pending transactions at every block, so that queries rarely have to.
 pub async fn maintain_indexes(state: Arc<ApiState>) {
     let mut receiver = state.view.subscribe();
-    let mut previous = None;
     receiver.mark_changed();
     while receiver.changed().await.is_ok() {
         let state = state.clone();
@@ -281,22 +287,18 @@ pub async fn maintain_indexes(state: Arc<ApiState>) {
             // While the node catches up, an old view would keep a second UTxO set in memory.
             let view = state
                 .get_synced_view()
-                .inspect_err(|_| *index = AddressIndex::default())?
+                .inspect_err(|_| {
+                    *index = AddressIndex::default();
+                    state.pending.release_view();
+                })?
                 .chain;
             if index.is_built() {
                 index.follow_chain(&view);
             }
             drop(index);
-            if previous
-                .as_ref()
-                .is_none_or(|previous| !Arc::ptr_eq(previous, &view))
-            {
-                state
-                    .pending
-                    .follow_chain(previous.as_deref(), &Chain::new(&state, view.clone())?)?;
-            }
-            ApiResult::Ok(view)
+            state.pending.follow_chain(&Chain::new(&state, view)?)
         });
-        previous = update.await.ok().and_then(Result::ok);
+        // After a failure, the next query or change of the view repeats the update.
+        drop(update.await);
     }
 }

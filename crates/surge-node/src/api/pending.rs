@@ -29,6 +29,8 @@ struct Entry {
 /// The mempool's admission limit bounds its size.
 #[derive(Default)]
 pub struct PendingTransactions {
+    /// The chain that `entries` reflect. Its lock is held throughout an update.
+    view: Mutex<Option<Arc<ChainView>>>,
     entries: Mutex<IndexMap<TransactionId, Entry, foldhash::fast::RandomState>>,
     latencies_ms: Mutex<VecDeque<u32>>,
 }
@@ -49,13 +51,15 @@ impl PendingTransactions {
             });
     }
 
-    /// Returns the transactions in order of admission.
-    pub fn get_transactions(&self) -> Vec<Arc<VerifiedTransaction>> {
-        self.entries
-            .lock()
+    /// Returns the transactions that `chain` lacks, in order of admission.
+    pub fn get_transactions(&self, chain: &Chain) -> ApiResult<Vec<Arc<VerifiedTransaction>>> {
+        let mut view = self.view.lock();
+        self.replace_view(&mut view, chain)?;
+        let entries = self.entries.lock();
+        Ok(entries
             .values()
             .map(|entry| entry.transaction.clone())
-            .collect()
+            .collect())
     }
 
     /// Returns the time from admission to inclusion of this node's latest transactions.
@@ -71,8 +75,26 @@ impl PendingTransactions {
     }
 
     /// Drops what `chain` includes or has expired, and restores what a rollback or a restart has
-    /// made pending again. `previous` is the view of the last call.
-    pub fn follow_chain(&self, previous: Option<&ChainView>, chain: &Chain) -> ApiResult<()> {
+    /// made pending again.
+    pub fn follow_chain(&self, chain: &Chain) -> ApiResult<()> {
+        self.replace_view(&mut self.view.lock(), chain)
+    }
+
+    /// Releases the last chain, so that the next update reads all admissions from the store.
+    pub fn release_view(&self) {
+        *self.view.lock() = None;
+    }
+
+    fn replace_view(&self, view: &mut Option<Arc<ChainView>>, chain: &Chain) -> ApiResult<()> {
+        let previous = view.take_if(|view| !Arc::ptr_eq(view, &chain.view));
+        if view.is_none() {
+            self.update_entries(previous.as_deref(), chain)?;
+            *view = Some(chain.view.clone());
+        }
+        Ok(())
+    }
+
+    fn update_entries(&self, previous: Option<&ChainView>, chain: &Chain) -> ApiResult<()> {
         let fork = previous
             .and_then(|previous| Some((find_fork_height(previous, &chain.view)?, previous)));
         let admissions = match fork {
@@ -120,7 +142,7 @@ impl PendingTransactions {
         }
         let mut expired = foldhash::HashSet::default();
         for id in due_ids {
-            if !is_pending(chain, &id)? {
+            if find_pending_admission(chain, &id)?.is_none() {
                 expired.insert(id);
             }
         }
@@ -152,11 +174,12 @@ impl PendingTransactions {
     }
 }
 
-/// Returns whether the status of `id` is `pending`. A confirmed transaction has no admission.
-pub fn is_pending(chain: &Chain, id: &TransactionId) -> ApiResult<bool> {
-    let is_open = |admission: Admission| {
-        admission.status == AdmissionStatus::Pending && !chain.gap.may_include(Some(&admission))
-    };
-    Ok(chain.view.find_transaction(id).is_none()
-        && chain.store.get_admission(id)?.is_some_and(is_open))
+/// Returns the admission of `id` if it is pending or in a skipped block. A confirmed transaction
+/// that the store has indexed has no admission.
+pub fn find_pending_admission(chain: &Chain, id: &TransactionId) -> ApiResult<Option<Admission>> {
+    if chain.view.find_transaction(id).is_some() {
+        return Ok(None);
+    }
+    let admission = chain.store.get_admission(id)?;
+    Ok(admission.filter(|admission| admission.status == AdmissionStatus::Pending))
 }

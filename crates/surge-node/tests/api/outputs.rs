@@ -4,7 +4,7 @@ use surge_protocol::BranchView;
 
 use super::*;
 
-async fn list_outputs(
+pub async fn list_outputs(
     fixture: &Fixture,
     owner: impl std::fmt::Display,
     query: &str,
@@ -188,15 +188,5 @@ async fn rolled_back_transaction_has_pending_outputs_again() {
     check_newest_outputs(&fixture, true, [(Some(&payment), false), (None, false)]).await;
     fixture.view.unconfirmed.clear();
     fixture.include_transactions(&[]);
-
-    // A background task reads the admission back.
-    let (address, query) = (
-        &fixture.network.wallet_address,
-        "order=desc&count=1&pending=true",
-    );
-    let expected = [(payment.id().get_output_reference(0), true)];
-    let restored = async { while list_outputs(&fixture, address, query).await != expected {} };
-    tokio::time::timeout(std::time::Duration::from_secs(60), restored)
-        .await
-        .unwrap();
+    check_newest_outputs(&fixture, true, [(Some(&payment), true), (None, false)]).await;
 }

@@ -75,3 +75,41 @@ async fn node_answers_503_for_what_a_skipped_block_may_hold() {
             .unwrap();
     }
 }
+
+#[tokio::test]
+async fn older_admissions_that_no_skipped_block_can_hold_keep_their_answers() {
+    let mut fixture = Fixture::start().await;
+    let [landed, expired] = [0, 1].map(|index| fixture.network.create_payment(index));
+    let child = fixture.network.create_child(&landed);
+    let grandchild = fixture.network.create_child(&child);
+    for transaction in [&landed, &child, &grandchild] {
+        fixture.admit_transaction(transaction).await;
+    }
+    let (reason, is_final) = ("replaced".into(), true);
+    fixture.write_admission(
+        &expired,
+        AdmissionStatus::Expired(Expiry { reason, is_final }),
+    );
+    fixture.include_transactions(&[&landed]);
+    let blocks = std::mem::take(&mut fixture.view.unconfirmed);
+    let skip = create_skip(&fixture.network.config, &fixture.view.confirmed, &blocks);
+    fixture.view.confirmed = skip.target.clone();
+    fixture.database.write(&[Record::Skip(skip)]).unwrap();
+    fixture.database.sync().unwrap();
+    fixture.include_transactions(&[]);
+
+    let (address, query) = (
+        &fixture.network.wallet_address,
+        "order=desc&count=2&pending=true",
+    );
+    let expected = [
+        (grandchild.id().get_output_reference(0), true),
+        (fixture.network.funds.last().unwrap().0, false),
+    ];
+    assert_eq!(
+        outputs::list_outputs(&fixture, address, query).await,
+        expected
+    );
+    let path = format!("/v1/transactions/{}", expired.id());
+    assert_eq!(fixture.get_json(&path).await["final"], true);
+}

@@ -57,15 +57,15 @@ impl Mempool {
             Err(SubmitError::Invalid(
                 error @ (TransactionError::MissingInput(_) | TransactionError::Expired { .. }),
             )) => {
+                let error = match self.deferred.has_gap {
+                    true => SubmitError::HistoryIncomplete(error),
+                    false => SubmitError::Invalid(error),
+                };
                 effects.spawn(Job::new(
                     "find_submission",
                     JobClass::Lane,
                     cost::READ_RECORD,
                     move |context| {
-                        let error = match context.store.has_complete_index() {
-                            true => SubmitError::Invalid(error),
-                            false => SubmitError::HistoryIncomplete(error),
-                        };
                         let location = context.store.get_transaction_location(&transaction_id);
                         MempoolJobResult(JobOutput::Submission(id, location.map(drop).ok_or(error)))
                     },
@@ -136,6 +136,10 @@ impl Mempool {
             batch.get_output(reference).or_else(|| {
                 pending_input = Some(*reference);
                 // A loose bundle may hold a copy of a transaction that has landed, with its output spent.
+                // In a skipped block, nothing would reveal that `transaction` is the spender.
+                if self.deferred.has_gap {
+                    return None;
+                }
                 let parent = self.pool.find_transaction(&reference.transaction_id)?;
                 let output = parent.get_output(reference.index)?;
                 bundled_parents.insert(parent.id(), parent.clone());

@@ -232,6 +232,7 @@ impl Mempool {
                 self.pool.restore_bundles(effects.now, bundles, &self.views)
             }
             JobOutput::Admissions(admissions, deferred_ids) => {
+                self.deferred.has_gap |= !deferred_ids.is_empty();
                 self.deferred.ids.extend(deferred_ids);
                 self.resume_admissions(effects, admissions)
             }
@@ -296,7 +297,7 @@ impl Mempool {
         self.pool.apply_change(effects, &change, &self.views);
         self.settle_transactions(effects, &change);
         if self.views.chain.confirmed.height > previous.chain.tip().height {
-            self.unload_admissions();
+            self.open_history_gap();
         }
         self.update_role(effects);
     }

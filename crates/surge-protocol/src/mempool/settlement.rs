@@ -293,14 +293,14 @@ impl Mempool {
             return;
         }
         self.load_job_count += 1;
-        let (check, view) = (self.create_finality_check(), self.views.chain.clone());
+        let (check, views) = (self.create_finality_check(), self.views.clone());
         let cost = (cost::READ_RECORD + cost::VERIFY_TRANSACTION) * ids.len() as u32;
         effects.spawn(Job::new(
             "load_admissions",
             JobClass::Background,
             cost,
             move |context| {
-                let has_complete_index = context.store.has_complete_index();
+                let gap = context.store.get_history_gap();
                 // The store deletes the admission of a confirmed transaction.
                 let mut admissions: Vec<_> = ids
                     .iter()
@@ -315,10 +315,7 @@ impl Mempool {
                 let mut loaded: Vec<_> = results
                     .filter_map(|(admission, result)| Some((admission, result.ok()?)))
                     .collect();
-                let deferred_ids = match has_complete_index {
-                    true => Vec::new(),
-                    false => extract_undecided(&mut loaded, &view),
-                };
+                let deferred_ids = extract_undecided(&mut loaded, gap, &views);
                 let loaded = loaded.into_iter().map(|(admission, transaction)| {
                     let outcome = check.find_outcome(context.store, &transaction);
                     (admission, transaction, outcome)

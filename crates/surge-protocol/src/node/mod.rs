@@ -71,6 +71,17 @@ impl Node {
         );
         let view = chain.view().clone();
         effects.notify(Notification::ChainChanged(view.clone()));
+        let mut mempool = Mempool::new(
+            &mut effects,
+            config.clone(),
+            &settings,
+            keys.node_key.clone(),
+            recovered.admissions,
+            view.clone(),
+        );
+        if !recovered.history_gap.is_empty() {
+            mempool.open_history_gap();
+        }
         Self {
             peers: PeerManager::new(
                 &settings,
@@ -83,15 +94,8 @@ impl Node {
                 recovered.backfill_heights,
                 recovered.history_gap,
             ),
-            lane: Lane::new(config.clone(), view.clone(), signing_floor),
-            mempool: Mempool::new(
-                &mut effects,
-                config.clone(),
-                &settings,
-                keys.node_key,
-                recovered.admissions,
-                view,
-            ),
+            lane: Lane::new(config.clone(), view, signing_floor),
+            mempool,
             votes: VotePool::new(config.clone()),
             producer: Producer::new(config, signing_floor),
             pool_keys: keys.pool,

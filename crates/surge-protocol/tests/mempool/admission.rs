@@ -191,7 +191,10 @@ fn a_stalled_lane_bounds_release_and_admission_but_not_high_fees() {
     );
     // Release stops after 35 s without a selection.
     let sealed_count = node.get_sealed_ids().len();
-    assert!(sealed_count < 380, "{sealed_count} sealed");
+    assert!(
+        sealed_count < admitted_count.min(380),
+        "{sealed_count} sealed"
+    );
     node.advance_seconds(30);
     assert_eq!(node.get_sealed_ids().len(), sealed_count);
 

@@ -313,6 +313,23 @@ impl TestNode {
         self.publish_views();
     }
 
+    /// Skips to a block with `transactions`, and catches up ten seconds later.
+    pub fn skip_body(&mut self, transactions: &[&Transaction]) {
+        let content = BlockContent {
+            transactions: transactions.iter().copied().cloned().collect(),
+            ..BlockContent::default()
+        };
+        let block = self.network.extend_chain(self.chain.tip(), content);
+        let skip = testing::create_skip(&self.network.config, self.chain.tip(), &[block]);
+        self.mempool.set_synced(&mut self.effects, false);
+        self.store.history_gap.add_skip(&skip);
+        self.chain.confirmed = skip.target.clone();
+        self.publish_views();
+        self.advance_seconds(10);
+        self.mempool.set_synced(&mut self.effects, true);
+        self.process_outputs();
+    }
+
     pub fn select_body(&self, max_bytes: u64) -> Vec<TransactionId> {
         let tip = self.chain.tip();
         collect_ids(&self.mempool.get_snapshot().select_body(

@@ -210,3 +210,37 @@ fn replayed_confirmed_parent_does_not_expire_its_valid_child() {
     node.confirm_tip();
     assert_eq!(node.get_expiry(&child), None);
 }
+
+#[test]
+fn skipped_transaction_is_not_admitted_through_a_loose_copy_of_its_parent() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let parent = network.create_payment(0);
+    let landed = network.create_child(&parent);
+    node.skip_body(&[&parent, &landed, &network.create_child(&landed)]);
+    node.receive_transactions(&[parent]);
+    let result = node.submit_transaction(&landed);
+    assert!(
+        matches!(result, Err(SubmitError::HistoryIncomplete(_))),
+        "{result:?}"
+    );
+    assert!(!node.has_admission(&landed));
+}
+
+#[test]
+fn child_of_an_uncommitted_parent_does_not_wait_for_the_backfill() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let parent = network.create_payment(0);
+    let child = network.create_child(&parent);
+    for transaction in [&parent, &child] {
+        node.submit_transaction(transaction).unwrap();
+    }
+    node.skip_body(&[]);
+    node.announce_endorser_block(&network.create_endorser_block(node.get_slot(), &[parent]));
+    node.restart_mempool();
+    node.publish_views();
+    node.mempool.set_synced(&mut node.effects, true);
+    node.advance_seconds(10);
+    assert_eq!(node.get_sealed_ids(), [child.id()]);
+}

@@ -54,7 +54,13 @@ impl Fixture {
     }
 
     fn offer_snapshot(&mut self) {
-        self.harness.serve_chain(&self.blocks);
+        self.offer_snapshot_at_depth(self.harness.network.config.consensus.confirmation_depth);
+    }
+
+    fn offer_snapshot_at_depth(&mut self, depth: u64) {
+        let visible_depth = (self.blocks.len() - SNAPSHOT_HEIGHT) as u64;
+        self.harness
+            .serve_chain(&self.blocks, depth - visible_depth);
         self.harness
             .restart_node(true, ChainPoint::from(&*self.blocks[SNAPSHOT_HEIGHT]));
         self.finalize_height(SNAPSHOT_HEIGHT);
@@ -121,6 +127,14 @@ fn snapshot_is_adopted_once_a_checkpoint_covers_its_state_hash() {
     assert!(harness.disk.has_complete_index());
     assert_eq!(harness.disk.locations.len(), payments.len());
     assert_eq!(harness.get_metric("backfill_blocks", None), 0);
+}
+
+#[test]
+fn peer_creates_no_snapshot_of_a_block_that_is_too_shallow_for_a_checkpoint() {
+    let mut fixture = Fixture::new();
+    fixture
+        .offer_snapshot_at_depth(fixture.harness.network.config.consensus.confirmation_depth - 1);
+    assert!(!fixture.harness.job_names.contains(&"decode_snapshot_index"));
 }
 
 #[test]

@@ -117,3 +117,12 @@ fn dictionary_shortens_each_recurring_address_and_accepts_any_content() {
         );
     }
 }
+
+#[test]
+fn oversized_chunk_is_rejected_although_it_has_the_expected_hash() {
+    let chunk = create_set((0..1_000).map(create_reference));
+    let dictionary = chunk.create_dictionary();
+    let bytes = chunk.encode_difference(&chunk.encode_fingerprints(), &dictionary);
+    let result = chunk.apply_difference(&bytes, &dictionary, chunk.compute_hash());
+    assert!(result.is_none());
+}
