@@ -111,11 +111,19 @@ class Client:
             self.history.check_final_fact(payment.id, (status["block_hash"], status["index"]))
         return bool(status["status"] == "confirmed")
 
+    def check_pending_outputs(self, payment: Payment) -> None:
+        claim, spent = "a pending spend removes its output", payment.spent
+        utxos = self.expect_success(claim, self.faucet.pending_outputs_path) or []
+        references = map(itemgetter("transaction_id", "index"), utxos)
+        holds = (spent.transaction_id, spent.index) not in references
+        self.history.check_claim(holds, claim, (self.node.index, time.time(), payment.id, spent))
+
     def check_admissions(self) -> None:
         claim = "an admitted payment has a status"
         pending = self.admitted[self.confirmed_count : self.stored_count]
         for payment in pending[-1:]:
             self.is_confirmed(claim, payment)
+            self.check_pending_outputs(payment)
         for payment in pending[:10]:
             if not self.is_confirmed(claim, payment):
                 break

@@ -21,6 +21,7 @@ from nacl.signing import SigningKey
 NO_RESPONSE = 0
 FEE = 250_000
 MAX_METADATA_STRING_BYTES = 64
+RECIPIENT_LOVELACE = 1_000_000
 
 Body = bytes | dict[str, list[str]] | None
 
@@ -29,13 +30,13 @@ def hash_cbor(value: object) -> bytes:
     return hashlib.blake2b(cbor2.dumps(value), digest_size=32).digest()
 
 
-def wait_until(condition: Callable[[], bool], timeout_s: float) -> bool:
+def wait_until(condition: Callable[[], bool], timeout_s: float, interval_s: float = 0.1) -> bool:
     """Return whether `condition` held within `timeout_s`."""
     deadline = time.monotonic() + timeout_s
     while not condition():
         if time.monotonic() > deadline:
             return False
-        time.sleep(0.1)
+        time.sleep(interval_s)
     return True
 
 
@@ -48,6 +49,7 @@ class Node:
         self.address: str = entry["api_url"].removeprefix("http://")
         self.config_file: Path = directory / entry["config_file"]
         self.data_directory: Path = directory / entry["data_directory"]
+        self.log_file = self.config_file.with_name("restart.log")
         self.pid: int = entry["pid"]
         # A pidfd cannot signal another process after the pid is reused.
         self.pidfd = os.pidfd_open(self.pid)
@@ -77,8 +79,13 @@ class Node:
         self.send_signal(signal.SIGKILL)
         select.select([self.pidfd], [], [])
 
+    def read_log(self) -> str:
+        """Return what the node has logged since the last `start_process`."""
+        return self.log_file.read_bytes()[self.log_offset :].decode()
+
     def start_process(self) -> None:
-        with open(self.config_file.with_name("restart.log"), "ab") as log:
+        with self.log_file.open("ab") as log:
+            self.log_offset = log.tell()
             # The node inherits Python's ignored SIGXFSZ, so a file size limit fails its writes.
             command = [str(self.binary), "node", "--config", str(self.config_file)]
             self.process = subprocess.Popen(command, stderr=log, restore_signals=False)
@@ -107,26 +114,34 @@ class Faucet:
 
     def __init__(self, directory: Path, entry: dict[str, str], padding_bytes: int) -> None:
         self.padding_bytes = padding_bytes
+        # Further outputs of each payment, to random addresses.
+        self.recipient_count = 0
         envelope = json.loads((directory / entry["signing_key_file"]).read_text())
         self.key = SigningKey(cbor2.loads(bytes.fromhex(envelope["cborHex"])))
         self.outputs_path = f"/api/v0/addresses/{entry['address']}/utxos"
+        self.pending_outputs_path = f"/v1/addresses/{entry['address']}/utxos?pending=true"
 
     def sign_payment(self, spent: Output, fee: int = FEE, ttl: int = 2**32) -> Payment:
         public_key = bytes(self.key.verify_key)
         address = b"\x60" + hashlib.blake2b(public_key, digest_size=28).digest()
         inputs = [[bytes.fromhex(spent.transaction_id), spent.index]]
-        body = {0: inputs, 1: [[address, spent.lovelace - fee]], 2: fee, 3: ttl}
+        # The seed makes a payment that is signed again identical.
+        generator = random.Random(str(spent))
+        change = spent.lovelace - fee - self.recipient_count * RECIPIENT_LOVELACE
+        outputs = [(address, change)] + [
+            (b"\x60" + generator.randbytes(28), RECIPIENT_LOVELACE)
+            for _ in range(self.recipient_count)
+        ]
+        body = {0: inputs, 1: outputs, 2: fee, 3: ttl}
         metadata = None
         if string_count := self.padding_bytes // MAX_METADATA_STRING_BYTES:
-            # The seed makes a payment that is signed again identical.
-            generator = random.Random(str(spent))
             metadata = {
                 0: [generator.randbytes(MAX_METADATA_STRING_BYTES) for _ in range(string_count)]
             }
             body[7] = hash_cbor(metadata)
         digest = hash_cbor(body)
         witnesses = {0: [[public_key, self.key.sign(digest).signature]]}
-        created = Output(digest.hex(), 0, spent.lovelace - fee)
+        created = Output(digest.hex(), 0, change)
         return Payment(digest.hex(), cbor2.dumps([body, witnesses, True, metadata]), spent, created)
 
 

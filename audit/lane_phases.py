@@ -1,6 +1,11 @@
 """The phases that need endorser blocks (EBs) and a busy link."""
 
+import copy
+import threading
 import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from typing import Any
 
 import cbor2
@@ -13,6 +18,11 @@ BACKFILL_TIMEOUT_S = 300
 BUNDLE_RETENTION_S = 300
 # A node needs about two seconds to release this many padded payments into a slow link.
 QUEUED_PAYMENT_COUNT = 400
+# The fixed load: payments of 15 kB that fill a quarter of a slow link, and grow the UTxO set.
+LARGE_PAYMENTS_PER_S = 4
+LARGE_PAYMENT_PADDING_BYTES = 13_500
+LARGE_PAYMENT_RECIPIENT_COUNT = 25
+LARGE_PAYMENT_FEE = 4 * FEE
 
 
 class LaneAudit(Audit):
@@ -38,7 +48,37 @@ class LaneAudit(Audit):
 
     def get_metric(self, node: Node, name: str) -> float:
         lines = self.get_answer(node, "/metrics").decode().splitlines()
-        return next(float(line.split()[1]) for line in lines if line.startswith(f"{name} "))
+        return sum(float(line.split()[1]) for line in lines if line.startswith(f"{name} "))
+
+    @contextmanager
+    def send_fixed_load(self) -> Iterator[None]:
+        """Load node 0 at a fixed rate, because a busy host slows the closed-loop clients."""
+        faucet, stop = copy.copy(self.faucet), threading.Event()
+        faucet.padding_bytes = LARGE_PAYMENT_PADDING_BYTES
+        faucet.recipient_count = LARGE_PAYMENT_RECIPIENT_COUNT
+
+        def send_batches() -> None:
+            fund, send_time = self.funds.pop(), time.monotonic()
+            while not stop.wait(send_time - time.monotonic()):
+                send_time += 1
+                batch = []
+                for _ in range(LARGE_PAYMENTS_PER_S):
+                    payment = faucet.sign_payment(fund, LARGE_PAYMENT_FEE)
+                    batch.append(payment)
+                    fund = payment.created
+                request = {"transactions": [payment.cbor.hex() for payment in batch]}
+                code, answer = self.history.send_request(self.nodes[0], "/v1/transactions", request)
+                codes = [outcome["status_code"] for outcome in answer] if code == 200 else []
+                for refused in batch[codes.count(200) :][:1]:
+                    fund = refused.spent
+
+        with ThreadPoolExecutor(1) as executor:
+            future = executor.submit(send_batches)
+            try:
+                yield
+            finally:
+                stop.set()
+            future.result()
 
     def list_block_paths(self, node: Node, first_height: int) -> list[str]:
         heights = range(first_height, self.get_height(node, "confirmed") + 1)
@@ -53,7 +93,7 @@ class LaneAudit(Audit):
 
     def check_ledger(self, node: Node, first_height: int) -> None:
         """Check all that a node must know without bundles."""
-        claim = "blocks, statuses and outputs are complete at once"
+        claim = "blocks and statuses are complete at once"
         for path in self.list_block_paths(node, first_height):
             block_hash = self.check_answer(claim, node, path)["hash"]
             ids = self.check_answer(claim, node, f"{path}/transactions")
@@ -63,17 +103,20 @@ class LaneAudit(Audit):
                 for report in reports
             ] == [("confirmed", block_hash, index) for index in range(len(ids))]
             self.history.check_claim(holds, claim, (node.index, path, code, reports))
+        self.check_outputs(node, list)
 
+    def check_outputs(self, node: Node, normalize_outputs: Callable[[Any], object]) -> None:
         def compare_outputs_at_one_tip() -> bool:
             pair = (node, self.nodes[0])
             tips = [self.get_answer(each, "/v1/status")["tip"]["hash"] for each in pair]
-            actual, expected = (
+            (code, actual), (_, expected) = (
                 self.history.send_request(each, self.faucet.outputs_path) for each in pair
             )
             tips += [self.get_answer(each, "/v1/status")["tip"]["hash"] for each in pair]
             if len(set(tips)) > 1:
                 return False
-            self.history.check_claim(actual == (200, expected[1]), claim, (node.index, actual))
+            holds = code == 200 and normalize_outputs(actual) == normalize_outputs(expected)
+            self.history.check_claim(holds, "outputs are complete at once", (node.index, actual))
             return True
 
         has_compared = wait_until(compare_outputs_at_one_tip, CONVERGENCE_TIMEOUT_S)
@@ -115,7 +158,7 @@ class LaneAudit(Audit):
         first_height = self.get_height(reference, "confirmed")
         # One at a time, so that the quorum keeps a spare voter.
         for node, inject_outage in ((paused, self.pause_nodes), (killed, self.stop_nodes)):
-            with inject_outage(node.index):
+            with self.send_fixed_load(), inject_outage(node.index):
                 time.sleep(OUTAGE_S)
                 heights = range(first_height, self.get_height(reference, "tip"))
                 blocks = [self.get_answer(reference, f"/v1/blocks/{height}") for height in heights]

@@ -13,8 +13,9 @@ from clients import History, follow_events
 from devnet import Faucet, Node, wait_until
 from lane_phases import LaneAudit
 from phases import CONVERGENCE_TIMEOUT_S, POOL_COUNT, Audit
+from snapshot_phases import SnapshotAudit
 
-# With this padding, the clients' payments fill about half of such a link.
+# With this padding, the clients' payments fill up to a sixth of such a link.
 SLOW_LINK_MBIT_S = 2
 SLOW_LINK_PADDING_BYTES = 1024
 
@@ -44,7 +45,7 @@ def run_phases(binary: Path, directory: Path, phases: list[str], has_slow_links:
         for node in nodes:
             cleanup.callback(node.kill_process)
         padding_bytes = SLOW_LINK_PADDING_BYTES if has_slow_links else 0
-        audit = LaneAudit(history, nodes, Faucet(directory, manifest["faucet"], padding_bytes))
+        audit = SnapshotAudit(history, nodes, Faucet(directory, manifest["faucet"], padding_bytes))
         executor = cleanup.enter_context(ThreadPoolExecutor(POOL_COUNT + 1))
         cleanup.callback(executor.submit(follow_events, history, nodes, stop).result)
         for client in audit.clients:
@@ -65,7 +66,8 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=Path, help="the surge executable")
     parser.add_argument("output_directory", type=Path, help="must not exist")
-    basic_phases, lane_phases = list_phases(Audit), list_phases(LaneAudit)
+    basic_phases = list_phases(Audit)
+    lane_phases = list_phases(SnapshotAudit) + list_phases(LaneAudit)
     parser.add_argument("--phases", nargs="+", choices=basic_phases + lane_phases)
     parser.add_argument(
         "--slow-links",
