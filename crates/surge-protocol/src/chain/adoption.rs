@@ -67,8 +67,13 @@ impl Adoption {
         }
     }
 
-    /// Works toward each of `targets`, which are in order of preference.
-    pub fn set_targets(&mut self, tree: &BlockTree, targets: impl Iterator<Item = BlockHash>) {
+    /// Works toward each of `targets`, which are in order of preference, above `skipped_height`.
+    pub fn set_targets(
+        &mut self,
+        tree: &BlockTree,
+        targets: impl Iterator<Item = BlockHash>,
+        skipped_height: Height,
+    ) {
         self.candidates.clear();
         self.target_height = 0;
         let mut visited = BTreeSet::new();
@@ -76,7 +81,9 @@ impl Adoption {
             let unapplied: Vec<_> = tree
                 .iter_ancestry(&target)
                 .take_while(|header| {
-                    tree.get_applied(&header.hash()).is_none() && visited.insert(header.hash())
+                    header.height > skipped_height
+                        && tree.get_applied(&header.hash()).is_none()
+                        && visited.insert(header.hash())
                 })
                 .collect();
             self.target_height = self

@@ -34,8 +34,9 @@ impl Chain {
         let old_tip = self.view.tip().hash;
         // A snapshot must extend the confirmed block, so a node that skips first leaves every fork
         // that finality has ruled out. What remains is final, and deep on the voters' chain.
-        let final_prefix = (self.skipping.has_attempt() && self.tree.contains(&finalized.block))
-            .then(|| self.tree.create_view(finalized.block));
+        let final_prefix = (self.skipping.get_target().is_some()
+            && self.tree.contains(&finalized.block))
+        .then(|| self.tree.create_view(finalized.block));
         let final_height = final_prefix.as_ref().map(|view| view.tip().height);
         let view = final_prefix
             .unwrap_or_else(|| self.tree.select_chain(&self.config, self.base, old_tip));

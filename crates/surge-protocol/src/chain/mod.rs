@@ -358,7 +358,7 @@ impl Chain {
             return None;
         }
         let skip_demand = self.advance_skipping(effects, diffusion);
-        if self.skipping.has_attempt() || self.skipping.is_awaiting_offers(effects.now) {
+        if self.skipping.is_awaiting_offers(effects.now) {
             return Some(skip_demand);
         }
         let justified = self.checkpoints.justified.block;
@@ -372,7 +372,10 @@ impl Chain {
             .map(Header::hash)
             .chain([base])
             .chain(self.header_sync.iter_horizon_blocks());
-        self.adoption.set_targets(&self.tree, targets);
+        // The blocks after a snapshot cannot be applied yet, but their data can arrive meanwhile.
+        let skipped_height = self.skipping.get_target().map_or(0, |target| target.height);
+        self.adoption
+            .set_targets(&self.tree, targets, skipped_height);
         let mut step = self.adoption.advance(effects, &self.tree, diffusion, lane);
         for (hash, reason) in step.invalid_blocks {
             self.invalidate_block(hash, &reason);

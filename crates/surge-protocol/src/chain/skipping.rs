@@ -64,8 +64,9 @@ impl Skipping {
         }
     }
 
-    pub fn has_attempt(&self) -> bool {
-        self.attempt.is_some()
+    /// Returns the block whose snapshot is on its way.
+    pub fn get_target(&self) -> Option<ChainPoint> {
+        self.attempt.as_ref().map(|attempt| attempt.target)
     }
 
     pub fn is_awaiting_offers(&self, now: Timestamp) -> bool {

@@ -13,6 +13,7 @@ use crate::{
     client::{Outcome, TARGET_LATENCY_MS, Timeline},
     network::{LOAD_START_MS, NetworkPlan},
     record::{Answer, Attempt, RowRecord, RunRecord, RunTime, Submission},
+    scenario::FaultKind,
 };
 
 /// Length of a [`LoadInterval`].
@@ -43,7 +44,8 @@ pub struct LoadFigures {
     pub latency_s: Percentiles,
     /// Like `latency_s`, but without the misses.
     pub landed_latency_s: Percentiles,
-    /// Like `latency_s`, for the rows none of whose entry nodes is the target of a fault.
+    /// Rows that no fault affects directly, and their `latency_s`.
+    pub healthy_node_row_count: usize,
     pub healthy_node_latency_s: Percentiles,
     pub latency_by_kind_s: ByKind<Percentiles>,
     /// From an order's scheduled time until its settlement has landed, for the orders that one spends.
@@ -114,13 +116,7 @@ impl LoadFigures {
             .flat_map(|submission| &submission.attempts);
         let answered = attempts
             .filter(|attempt| matches!(attempt.answer, Answer::Admitted | Answer::Overloaded));
-        let targets: HashSet<_> = record
-            .faults
-            .iter()
-            .flat_map(|fault| &fault.nodes)
-            .collect();
-        let is_healthy =
-            |submission: &Submission| !targets.contains(&usize::from(submission.entry_node));
+        let healthy_latencies = select_healthy_latencies(record, &latencies);
         Self {
             submitted_count: rows.len(),
             landed_count: count_rows(Outcome::Landed),
@@ -146,11 +142,8 @@ impl LoadFigures {
             ),
             latency_s: latencies.iter().copied().collect(),
             landed_latency_s: latencies.iter().copied().filter(Option::is_some).collect(),
-            healthy_node_latency_s: (rows.iter().zip(&latencies))
-                .filter_map(|(row, &latency)| {
-                    row.submissions.iter().all(is_healthy).then_some(latency)
-                })
-                .collect(),
+            healthy_node_row_count: healthy_latencies.len(),
+            healthy_node_latency_s: healthy_latencies.into_iter().collect(),
             latency_by_kind_s: latencies_by_kind
                 .into_iter()
                 .map(|(kind, samples)| (kind.to_string(), samples.into_iter().collect()))
@@ -172,6 +165,33 @@ impl LoadFigures {
             load_intervals,
         }
     }
+}
+
+/// Omits the rows of the nodes that a fault targets. It also omits a row that was invalid during a
+/// partition: the load spends outputs on a schedule, even those that only the other side has seen.
+fn select_healthy_latencies(
+    record: &RunRecord,
+    latencies: &[Option<RunTime>],
+) -> Vec<Option<RunTime>> {
+    let targets: HashSet<_> = record
+        .faults
+        .iter()
+        .flat_map(|fault| &fault.nodes)
+        .collect();
+    let lacks_input = |attempt: &Attempt| {
+        attempt.answer == Answer::Invalid
+            && record.faults.iter().any(|fault| {
+                fault.kind == FaultKind::Partition
+                    && (fault.start_ms..fault.end_ms).contains(&attempt.sent_ms)
+            })
+    };
+    let is_healthy = |submission: &Submission| {
+        !targets.contains(&usize::from(submission.entry_node))
+            && !submission.attempts.iter().any(lacks_input)
+    };
+    let rows = record.rows.iter().zip(latencies);
+    rows.filter_map(|(row, &latency)| row.submissions.iter().all(is_healthy).then_some(latency))
+        .collect()
 }
 
 fn count_rows_with_attempt(

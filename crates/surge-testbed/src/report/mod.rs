@@ -107,6 +107,7 @@ impl Report {
         } = self;
         check_threshold!(load.latency_s.p50, <= max_latency_p50_s);
         check_threshold!(load.latency_s.p99, <= max_latency_p99_s);
+        check_threshold!(load.healthy_node_latency_s.p99, <= max_healthy_node_latency_p99_s);
         check_threshold!(load.confirmation_latency_s.p99, <= max_confirmation_latency_p99_s);
         check_threshold!(chain.block_adoption_s.p95, <= max_block_adoption_p95_s);
         check_threshold!(chain.max_convergence_s, <= max_convergence_s);

@@ -98,6 +98,7 @@ pub enum StakeDistribution {
 pub struct Expectations {
     pub max_latency_p50_s: Option<f64>,
     pub max_latency_p99_s: Option<f64>,
+    pub max_healthy_node_latency_p99_s: Option<f64>,
     pub max_confirmation_latency_p99_s: Option<f64>,
     pub max_block_adoption_p95_s: Option<f64>,
     pub max_convergence_s: Option<f64>,
