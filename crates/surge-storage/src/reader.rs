@@ -58,6 +58,10 @@ impl CorruptionFlag {
 
 /// A consistent snapshot of the store. Unlike [`Store`](surge_protocol::Store), it distinguishes
 /// an absent record from one that cannot be read. Hold it briefly: it keeps old data alive.
+///
+/// If a flush or a compaction ends during a write, the engine exposes that batch item by item. A
+/// batch must therefore add a record before the marker that announces it, or the removal that it
+/// replaces.
 pub struct Reader {
     snapshot: Snapshot,
     pub(crate) tables: Arc<Tables>,

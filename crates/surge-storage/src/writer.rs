@@ -229,8 +229,9 @@ impl<'a> BatchBuilder<'a> {
         }
         let value = codec::encode(admission);
         if matches!(&admission.status, AdmissionStatus::Expired(expiry) if expiry.is_final) {
-            self.close_admission(&id);
+            // In this order, so that a `Reader` of the incomplete batch finds one of the two.
             self.change_local(LocalChange::InsertExpired(id.as_ref().into(), value.into()));
+            self.close_admission(&id);
         } else {
             self.writer.open_admissions.insert(id);
             self.insert_live(Prefix::Admission.join(id), value);

@@ -329,3 +329,25 @@ fn committed_eb_survives_a_restart_until_it_is_damaged_or_confirmed() {
     fixture.database.close();
     assert!(list_files(&directory).is_empty());
 }
+
+#[test]
+fn final_expiry_is_added_before_its_open_admission_is_removed() {
+    use crate::replica::LocalChange;
+
+    let fixture = Fixture::new();
+    let transaction = fixture.network.create_payment(0);
+    fixture.write_durably(&[create_admission(&transaction, AdmissionStatus::Pending)]);
+    let (reason, is_final) = (String::new(), true);
+    let status = AdmissionStatus::Expired(surge_protocol::Expiry { reason, is_final });
+    fixture
+        .database
+        .write(&[create_admission(&transaction, status)])
+        .unwrap();
+    let is_ordered = fixture.database.run_writer(|writer, _, _| {
+        Ok(matches!(
+            writer.local_changes[..],
+            [LocalChange::InsertExpired(..), LocalChange::Remove(_), ..]
+        ))
+    });
+    assert!(is_ordered.unwrap());
+}
