@@ -79,38 +79,40 @@ fn format_durations(mut durations: [Duration; REPEAT_COUNT]) -> String {
     format!("median {median:.1?}, maximum {maximum:.1?}")
 }
 
-fn time_selection(network: &TestNetwork, mempool: &Mempool, pending: &BranchView) {
+struct Sample {
+    selected_count: usize,
+    read_count: usize,
+    cpu_time: Duration,
+    wall_time: Duration,
+}
+
+fn time_selection(network: &TestNetwork, mempool: &Mempool, pending: &BranchView) -> Sample {
     let (config, context) = (&network.config, network.genesis_block.praos.context());
-    let (mut selected_count, mut read_count) = (0, 0);
-    let durations = [(); REPEAT_COUNT].map(|()| {
-        let (start, cpu_start) = (Instant::now(), get_cpu_time());
-        let snapshot = mempool.get_snapshot();
-        snapshot.select_body(
-            config,
-            context,
-            1,
-            &pending.ledger,
-            pending,
-            context.parameters.max_body_bytes,
-        );
-        assert!(snapshot.should_announce(config, context, pending));
-        let data = snapshot.select_endorser_block(
-            config,
-            context,
-            1,
-            pending,
-            context.parameters.budget_depth_bytes,
-            &Default::default(),
-        );
-        selected_count = data.map_or(0, |data| data.manifest.count_transactions());
-        read_count = snapshot.read_count();
-        (start.elapsed(), get_cpu_time() - cpu_start)
-    });
-    let wall_time = format_durations(durations.map(|(wall_time, _)| wall_time));
-    let cpu_time = format_durations(durations.map(|(_, cpu_time)| cpu_time));
-    println!(
-        "  EB of {selected_count} transactions, {read_count} read: CPU time {cpu_time}; wall time {wall_time}"
+    let (start, cpu_start) = (Instant::now(), get_cpu_time());
+    let snapshot = mempool.get_snapshot();
+    snapshot.select_body(
+        config,
+        context,
+        1,
+        &pending.ledger,
+        pending,
+        context.parameters.max_body_bytes,
     );
+    assert!(snapshot.should_announce(config, context, pending));
+    let data = snapshot.select_endorser_block(
+        config,
+        context,
+        1,
+        pending,
+        context.parameters.budget_depth_bytes,
+        &Default::default(),
+    );
+    Sample {
+        selected_count: data.map_or(0, |data| data.manifest.count_transactions()),
+        read_count: snapshot.read_count(),
+        cpu_time: get_cpu_time() - cpu_start,
+        wall_time: start.elapsed(),
+    }
 }
 
 fn main() {
@@ -135,7 +137,8 @@ fn main() {
     }));
     let indexes = (0..POOL_TRANSACTION_COUNT / 2).map(|index| index * LAYER_STRIDE % applied.len());
     let conflicting = Vec::from_iter(indexes.map(|index| network.create_payment(index)));
-    for (megabytes, conflict_count) in [(3, 3), (14, 3), (96, 3), (96, 16), (48, 30)] {
+    let cases = [(3, 3), (14, 3), (96, 3), (96, 16), (48, 30)];
+    let mempools = cases.map(|(megabytes, conflict_count)| {
         let mut mempool = create_mempool(&mut effects, &network);
         let parts = valid
             .chunks(BUNDLE_TRANSACTION_COUNT - conflict_count)
@@ -146,9 +149,28 @@ fn main() {
                 network.create_bundle(0, &[valid, conflicting].concat()),
             );
         }
+        mempool
+    });
+    // Alternating the cases evicts the caches, and exposes all cases to the same load on the host.
+    let rounds = [(); REPEAT_COUNT].map(|()| {
+        mempools
+            .each_ref()
+            .map(|mempool| time_selection(&network, mempool, &pending))
+    });
+    for (index, (megabytes, conflict_count)) in cases.into_iter().enumerate() {
+        let samples = rounds.each_ref().map(|round| &round[index]);
+        let Sample {
+            selected_count,
+            read_count,
+            ..
+        } = samples[0];
+        let cpu_time = format_durations(samples.map(|sample| sample.cpu_time));
+        let wall_time = format_durations(samples.map(|sample| sample.wall_time));
         println!(
             "{megabytes} MB, {conflict_count} of {BUNDLE_TRANSACTION_COUNT} transactions in conflict with an earlier EB"
         );
-        time_selection(&network, &mempool, &pending);
+        println!(
+            "  EB of {selected_count} transactions, {read_count} read: CPU time {cpu_time}; wall time {wall_time}"
+        );
     }
 }
