@@ -33,9 +33,7 @@ impl FeeLevel {
 /// Bounds on the transactions of one bundle, with which a producer ranks it without reading them.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct FeeSummary {
-    /// The bundle's rank in an EB. An origin sets the urgent flag freely, so it is the lowest level
-    /// of an urgent bundle, and the default level for any other.
-    pub priority: FeeLevel,
+    pub min_level: FeeLevel,
     pub max_level: FeeLevel,
     pub has_urgent: bool,
     pub has_ranking_block_only: bool,
@@ -48,9 +46,7 @@ impl FeeSummary {
             .iter()
             .map(|transaction| FeeLevel::new(parameters, transaction));
         Self {
-            priority: (levels.clone().min())
-                .filter(|_| bundle.bundle.is_urgent())
-                .unwrap_or_default(),
+            min_level: levels.clone().min().unwrap_or_default(),
             max_level: levels.max().unwrap_or_default(),
             has_urgent: transactions
                 .iter()

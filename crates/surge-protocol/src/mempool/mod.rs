@@ -355,7 +355,7 @@ impl Mempool {
     /// Returns what a forging job selects from. The cost is one reference count per bundle.
     pub fn get_snapshot(&self) -> MempoolSnapshot {
         MempoolSnapshot {
-            bundles: self.pool.collect_uncommitted(),
+            candidates: self.pool.collect_candidates(),
             branch: self.views.branch.clone(),
             arrival_bytes_per_s: self.flow.get_arrival_rate(),
             is_lane_stalled: self.pool.is_lane_stalled(),

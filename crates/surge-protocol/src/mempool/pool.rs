@@ -44,15 +44,12 @@ pub(super) fn get_selection_mask(entry: &ManifestEntry) -> Mask {
         .fold(0, |mask, index| mask | 1 << index)
 }
 
-/// A bundle in a snapshot. A selection ranks and skips it by the other fields, because each access
-/// to `bundle` is a cache miss, and a full pool has thousands.
+/// A bundle, with the transactions that are worth trying.
 #[derive(Clone, Debug)]
-pub(super) struct PooledBundle {
+pub(super) struct Candidate {
     pub bundle: Arc<VerifiedBundle>,
-    pub hash: BundleHash,
     pub arrival_time: Timestamp,
-    /// The transactions that are neither committed nor obsolete.
-    pub uncommitted: Mask,
+    pub mask: Mask,
     pub fees: FeeSummary,
 }
 
@@ -265,23 +262,16 @@ impl BundlePool {
 
     /// Returns the uncommitted transactions in order of arrival, including those of the live
     /// branch, which the producer may cut.
-    pub fn collect_uncommitted(&self) -> Vec<PooledBundle> {
-        let mut entries: Vec<_> = self.entries.iter().collect();
-        entries.sort_unstable_by_key(|(_, entry)| (entry.arrival_time, entry.sequence));
-        // The cache misses of these reads overlap, whereas those of atomic increments do not.
-        let reference_counts = self
-            .entries
-            .values()
-            .map(|entry| Arc::strong_count(&entry.bundle));
-        std::hint::black_box(reference_counts.max());
-        let bundles = entries.into_iter().map(|(&hash, entry)| PooledBundle {
+    pub fn collect_candidates(&self) -> Vec<Candidate> {
+        let mut entries: Vec<_> = self.entries.values().collect();
+        entries.sort_unstable_by_key(|entry| (entry.arrival_time, entry.sequence));
+        let candidates = entries.into_iter().map(|entry| Candidate {
             bundle: entry.bundle.clone(),
-            hash,
             arrival_time: entry.arrival_time,
-            uncommitted: entry.uncommitted & !entry.obsolete,
+            mask: entry.uncommitted & !entry.obsolete,
             fees: entry.fees,
         });
-        bundles.filter(|pooled| pooled.uncommitted != 0).collect()
+        candidates.filter(|candidate| candidate.mask != 0).collect()
     }
 
     pub fn count_loose_bytes(&self) -> u64 {

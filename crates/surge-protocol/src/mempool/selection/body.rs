@@ -23,7 +23,7 @@ const OVERDUE_AGE: Duration = Duration::from_secs(20);
 const MAX_OVERSIZED_COUNT: usize = 256;
 
 /// A transaction with the bundle that holds it.
-type Bundled<'a> = (&'a Candidate<'a>, &'a Arc<VerifiedTransaction>);
+type Bundled<'a> = (&'a Candidate, &'a Arc<VerifiedTransaction>);
 
 impl MempoolSnapshot {
     /// Returns transactions that are valid in order on `ledger` and leave `pending` committable.
@@ -120,7 +120,7 @@ struct QueueEntry {
 struct FeeQueue<'a> {
     snapshot: &'a MempoolSnapshot,
     parameters: &'a LedgerParameters,
-    candidates: &'a [Candidate<'a>],
+    candidates: &'a [Candidate],
     /// While the lane works, ordinary transactions that arrived after this time are left to it.
     overdue_time: Option<Timestamp>,
     entries: BinaryHeap<QueueEntry>,
@@ -130,7 +130,7 @@ impl<'a> FeeQueue<'a> {
     fn new(
         snapshot: &'a MempoolSnapshot,
         parameters: &'a LedgerParameters,
-        candidates: &'a [Candidate<'a>],
+        candidates: &'a [Candidate],
         overdue_time: Option<Timestamp>,
     ) -> Self {
         let mut queue = Self {
@@ -140,8 +140,7 @@ impl<'a> FeeQueue<'a> {
             overdue_time,
             entries: BinaryHeap::new(),
         };
-        for (index, candidate) in candidates.iter().enumerate() {
-            let fees = candidate.fees;
+        for (index, Candidate { fees, .. }) in candidates.iter().enumerate() {
             queue.push_if_eligible(
                 (index, None),
                 fees.max_level,

@@ -10,10 +10,13 @@ use surge_consensus::{
 };
 use surge_ledger::{Lane, LedgerBatch, Slot, TransactionError, TransactionId};
 
-use super::{AttemptBudget, Candidate, MempoolSnapshot, begin_batch, get_max_transaction_count};
+use super::{AttemptBudget, MempoolSnapshot, begin_batch, get_max_transaction_count};
 use crate::{
     BranchView,
-    mempool::{fees, pool::iter_masked},
+    mempool::{
+        fees::{self, FeeLevel},
+        pool::{Candidate, iter_masked},
+    },
 };
 
 /// Upper bound on the encoding of one manifest entry with its share of a write set hash.
@@ -37,15 +40,12 @@ impl MempoolSnapshot {
         paid: &HashSet<BundleHash>,
     ) -> Option<EbData> {
         let mut candidates = self.collect_unselected(context, pending);
-        let is_unexpired =
-            |candidate: &Candidate| !candidate.bundle.bundle.is_expired(config, slot);
+        candidates.retain(|candidate| !candidate.bundle.bundle.is_expired(config, slot));
         let batch = begin_batch(&pending.ledger, context, slot, Lane::Endorser);
         if self.is_lane_stalled && config.chain_rule == ChainRule::Pipelined {
-            let urgent = (candidates.iter_mut())
-                .filter(|candidate| candidate.fees.has_urgent && is_unexpired(candidate));
-            self.reserve_for_bodies(&context.parameters, &batch, urgent.collect());
+            self.reserve_for_bodies(&context.parameters, &batch, &mut candidates);
         }
-        candidates.sort_by_key(|candidate| Reverse(candidate.fees.priority));
+        candidates.sort_by_cached_key(|candidate| Reverse(compute_priority(candidate)));
         let mut builder = ManifestBuilder {
             parameters: &context.parameters,
             candidates: &candidates,
@@ -61,25 +61,27 @@ impl MempoolSnapshot {
             children: HashMap::default(),
             attempts: AttemptBudget::default(),
         };
-        for (index, candidate) in candidates.iter().enumerate() {
+        for index in 0..candidates.len() {
             if builder.is_full() {
                 break;
             }
-            if is_unexpired(candidate) {
-                builder.add_candidate(index);
-            }
+            builder.add_candidate(index);
         }
         builder.build_data()
     }
 
-    /// Removes the best urgent transactions from `urgent`. A body cannot take what a pending EB
+    /// Removes the best urgent transactions from `candidates`. A body cannot take what a pending EB
     /// selects, and without a quorum each failed EB is replaced at once.
     fn reserve_for_bodies(
         &self,
         parameters: &Parameters,
         batch: &LedgerBatch,
-        mut urgent: Vec<&mut Candidate>,
+        candidates: &mut [Candidate],
     ) {
+        let mut urgent: Vec<_> = candidates
+            .iter_mut()
+            .filter(|candidate| candidate.fees.has_urgent)
+            .collect();
         urgent.sort_by_key(|candidate| Reverse(candidate.fees.max_level));
         let mut reserved_bytes = 0;
         for candidate in urgent {
@@ -97,6 +99,15 @@ impl MempoolSnapshot {
                 }
             }
         }
+    }
+}
+
+/// An origin sets the urgent flag freely, so the lowest fee in the bundle determines its priority.
+fn compute_priority(candidate: &Candidate) -> FeeLevel {
+    if candidate.bundle.bundle.is_urgent() {
+        candidate.fees.min_level
+    } else {
+        FeeLevel::default()
     }
 }
 
@@ -133,7 +144,7 @@ impl Sizes {
 struct ManifestBuilder<'a> {
     snapshot: &'a MempoolSnapshot,
     parameters: &'a Parameters,
-    candidates: &'a [Candidate<'a>],
+    candidates: &'a [Candidate],
     paid: &'a HashSet<BundleHash>,
     available_bytes: u64,
     max_transaction_count: usize,

@@ -10,7 +10,7 @@ use surge_consensus::{BundleHash, ChainConfig, ChainRule, EpochContext, Validate
 use surge_crypto::ed25519;
 use surge_ledger::{BatchContext, Lane, LedgerBatch, LedgerState, Slot, VerifiedTransaction};
 
-use super::pool::{Mask, PooledBundle, get_selection_mask, iter_masked};
+use super::pool::{Candidate, Mask, get_selection_mask, iter_masked};
 use crate::BranchView;
 
 /// The lane switches on when the backlog exceeds this many full ranking blocks.
@@ -23,14 +23,6 @@ const MAX_ATTEMPTS: usize = 60_000;
 
 /// Excess of invalid over valid transactions that excludes an origin from the last half of the attempts.
 const MAX_ORIGIN_FAILURES: i32 = 4_000;
-
-/// A bundle, with the transactions that are worth trying.
-#[derive(Clone, Copy, derive_more::Deref)]
-struct Candidate<'a> {
-    #[deref]
-    pooled: &'a PooledBundle,
-    mask: Mask,
-}
 
 /// Bounds the work of one selection, and keeps one origin's junk from using all of it.
 #[derive(Default)]
@@ -65,7 +57,7 @@ impl AttemptBudget {
 #[derive(Clone, Debug)]
 pub struct MempoolSnapshot {
     /// In order of arrival.
-    pub(super) bundles: Vec<PooledBundle>,
+    pub(super) candidates: Vec<Candidate>,
     /// The live branch before the producer commits or cuts any of it.
     pub(super) branch: Arc<BranchView>,
     pub(super) arrival_bytes_per_s: u64,
@@ -92,9 +84,9 @@ impl MempoolSnapshot {
     /// Estimates how many transactions a selection tries.
     pub fn estimate_transaction_count(&self, config: &ChainConfig) -> usize {
         let count: u32 = self
-            .bundles
+            .candidates
             .iter()
-            .map(|pooled| pooled.uncommitted.count_ones())
+            .map(|candidate| candidate.mask.count_ones())
             .sum();
         let selected_count = self
             .branch
@@ -154,11 +146,7 @@ impl MempoolSnapshot {
 
     /// Returns the candidates without the transactions of `pending`, and without those of the EBs
     /// that the block being forged commits.
-    fn collect_unselected(
-        &self,
-        context: &EpochContext,
-        pending: &BranchView,
-    ) -> Vec<Candidate<'_>> {
+    fn collect_unselected(&self, context: &EpochContext, pending: &BranchView) -> Vec<Candidate> {
         let batch = begin_batch(&pending.ledger, context, 0, Lane::Endorser);
         let is_pending = |id| {
             pending
@@ -178,9 +166,13 @@ impl MempoolSnapshot {
         {
             *selected.entry(entry.bundle).or_default() |= get_selection_mask(entry);
         }
-        let unselected = self.bundles.iter().filter_map(|pooled| {
-            let mask = pooled.uncommitted & !selected.get(&pooled.hash).unwrap_or(&0);
-            (mask != 0).then_some(Candidate { pooled, mask })
+        let unselected = self.candidates.iter().filter_map(|candidate| {
+            let mask =
+                candidate.mask & !selected.get(&candidate.bundle.bundle.hash()).unwrap_or(&0);
+            (mask != 0).then(|| Candidate {
+                mask,
+                ..candidate.clone()
+            })
         });
         unselected.collect()
     }
