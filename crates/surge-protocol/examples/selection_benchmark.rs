@@ -9,7 +9,7 @@ use std::{
 
 use rustix::time::{ClockId, clock_gettime};
 use surge_consensus::{ChainRule, testing::TestNetwork};
-use surge_ledger::{BatchContext, Lane, LedgerState, VerifiedTransaction};
+use surge_ledger::{BatchContext, Lane, LedgerState, TransactionBuilder, VerifiedTransaction};
 use surge_protocol::{BranchView, ChainView, Effects, NodeSettings, mempool::Mempool};
 
 /// The allocator of the `surge` binary.
@@ -43,6 +43,16 @@ fn create_layered_ledger(
         }
         batch.finish().0
     })
+}
+
+/// Returns a child of the same size as `parent`.
+fn create_child(network: &TestNetwork, parent: &VerifiedTransaction) -> Arc<VerifiedTransaction> {
+    let (reference, output) = parent
+        .iter_outputs()
+        .last()
+        .expect("a payment has an output");
+    let builder = TransactionBuilder::new().add_input(reference, &output.to_output());
+    network.sign_transaction(builder.pad_to(parent.size()))
 }
 
 fn create_mempool(effects: &mut Effects, network: &TestNetwork) -> Mempool {
@@ -133,7 +143,7 @@ fn main() {
     // Half of the valid transactions spend an output of an unconfirmed EB.
     let valid = Vec::from_iter((0..POOL_TRANSACTION_COUNT).map(|index| match index % 2 {
         0 => network.create_payment(first_fund_index + index),
-        _ => network.create_child(&applied[index * LAYER_STRIDE % applied.len()]),
+        _ => create_child(&network, &applied[index * LAYER_STRIDE % applied.len()]),
     }));
     let indexes = (0..POOL_TRANSACTION_COUNT / 2).map(|index| index * LAYER_STRIDE % applied.len());
     let conflicting = Vec::from_iter(indexes.map(|index| network.create_payment(index)));
