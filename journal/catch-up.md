@@ -41,7 +41,7 @@ At 2,000 tx/s. The first row has only this change; the others also have compress
 
 **The ten-minute outage misses.** It needs at most 48 B per transaction, and the id alone has 32. A
 dictionary of the addresses that the requester knows would save about 20 B, for an estimated 70 to
-85 s, so it was not built.
+85 s, so it was not built. [Snapshots](snapshots.md) later closed this gap.
 
 ## What went wrong
 
