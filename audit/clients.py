@@ -1,5 +1,6 @@
 """Clients that load and query each node, whether or not it calls itself synced."""
 
+import hashlib
 import json
 import random
 import threading
@@ -15,7 +16,15 @@ from urllib.request import ProxyHandler, Request, build_opener
 from devnet import NO_RESPONSE, Body, Faucet, Node, Output, Payment, parse_outputs
 
 UNAVAILABLE_CODES = (NO_RESPONSE, 425, 503)
+MAX_TRANSACTION_BYTES = 16_385
 get_hashes = itemgetter("hash", "state_hash")
+
+
+def format_bytes(content: bytes) -> str:
+    """Return `content` in hex, or only its digest if it is longer than any transaction."""
+    if len(content) > MAX_TRANSACTION_BYTES:
+        return f"sha256:{hashlib.sha256(content).hexdigest()}"
+    return content.hex()
 
 
 class History:
@@ -34,7 +43,7 @@ class History:
         sent_s = time.time()
         code, answer = node.send_request(path, body)
         line = json.dumps(
-            [sent_s, time.time(), node.index, path, body, code, answer], default=bytes.hex
+            [sent_s, time.time(), node.index, path, body, code, answer], default=format_bytes
         )
         with self.lock:
             self.answer_counts[code] += 1

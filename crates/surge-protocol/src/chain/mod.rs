@@ -373,7 +373,7 @@ impl Chain {
             .chain([base])
             .chain(self.header_sync.iter_horizon_blocks());
         // The blocks after a snapshot cannot be applied yet, but their data can arrive meanwhile.
-        let skipped_height = self.skipping.get_target().map_or(0, |target| target.height);
+        let skipped_height = self.get_skipped_height(effects.now);
         self.adoption
             .set_targets(&self.tree, targets, skipped_height);
         let mut step = self.adoption.advance(effects, &self.tree, diffusion, lane);

@@ -12,9 +12,7 @@ use surge_consensus::{
 };
 use tracing::{info, warn};
 
-use super::{
-    Chain, ChainEvent, ChainJobResult, ChainPoint, Checkpoints, confirmation::Confirmation,
-};
+use super::{Chain, ChainEvent, ChainJobResult, ChainPoint, confirmation::Confirmation};
 use crate::{
     Effects, Job, JobClass, Priority, Skip, cost,
     diffusion::{Demand, Diffusion, SnapshotDemand, SnapshotStatus},
@@ -132,10 +130,22 @@ impl Chain {
             };
             if let Err(reason) = result {
                 self.skipping.abandon_attempt(effects.now, &reason);
+                self.select_chain(effects);
                 return Demand::default();
             }
         }
         self.create_snapshot_demand(vec![target])
+    }
+
+    /// Returns the height up to which no block is replayed. After a round without a checkpoint, the
+    /// attempt may fail, and cannot succeed within the next round, so replay resumes meanwhile.
+    pub(super) fn get_skipped_height(&self, now: Timestamp) -> Height {
+        let has_missed_round = self.config.get_round(now) > self.checkpoints.justified.round + 1;
+        let height = self.skipping.get_target().map_or(0, |target| target.height);
+        match has_missed_round && height > self.get_covered_height() {
+            true => 0,
+            false => height,
+        }
     }
 
     /// Confirms the blocks of `skip`.
@@ -207,17 +217,19 @@ impl Chain {
         Some(demand)
     }
 
+    /// Returns the greatest height whose snapshot the checkpoints already vouch for.
+    fn get_covered_height(&self) -> Height {
+        let parent_height = self.checkpoints.justified.height.saturating_sub(1);
+        self.checkpoints.finalized.height.min(parent_height)
+    }
+
     /// Returns the greatest height whose snapshot the checkpoints can be expected to vouch for.
     fn get_max_target_height(&self, now: Timestamp) -> Height {
-        let Checkpoints {
-            justified,
-            finalized,
-            ..
-        } = self.checkpoints;
+        let justified = self.checkpoints.justified;
         let has_quorum = self.config.get_round(now) <= justified.round + MAX_CHECKPOINT_AGE_ROUNDS;
         match has_quorum {
             true => justified.height,
-            false => finalized.height.min(justified.height.saturating_sub(1)),
+            false => self.get_covered_height(),
         }
     }
 

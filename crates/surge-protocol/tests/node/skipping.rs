@@ -138,6 +138,24 @@ fn peer_creates_no_snapshot_of_a_block_that_is_too_shallow_for_a_checkpoint() {
 }
 
 #[test]
+fn replay_resumes_during_an_attempt_once_a_round_has_no_checkpoint() {
+    let mut fixture = Fixture::new();
+    fixture.offer_snapshot();
+    let (harness, round) = (&mut fixture.harness, fixture.round);
+    harness.edit_reply = Some;
+    while harness.get_tip().height == 0 {
+        harness.run_for_ms(1_000);
+        assert_eq!(harness.get_metric("snapshot_failures_total", None), 0);
+    }
+    assert_eq!(harness.network.config.get_round(harness.now), round + 2);
+    harness.run_for_ms(5_000);
+    assert_eq!(
+        harness.get_tip().state_hash,
+        fixture.blocks[SNAPSHOT_HEIGHT].state_hash
+    );
+}
+
+#[test]
 fn node_skips_to_an_older_block_while_no_quorum_votes() {
     let mut fixture = Fixture::new();
     fixture.round = 1;
