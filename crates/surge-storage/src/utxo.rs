@@ -2,17 +2,21 @@
 //!
 //! Only a restart reads the set, so it needs no index. A block costs one sequential write instead
 //! of one tree update per output. A new snapshot bounds the deltas that a restart reads.
+//!
+//! The snapshot is fuzzy: each frame comes from the newest durable block, because an older one would
+//! keep a second UTxO set in memory. The deltas since the first frame's block correct every frame.
 
 use std::fs::File;
 use std::io::{BufReader, Write};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::thread::{self, JoinHandle};
 
 use foldhash::HashSet;
+use parking_lot::Mutex;
 use surge_consensus::{AppliedBlock, Height};
 use surge_crypto::codec;
-use surge_ledger::{Output, OutputReference};
+use surge_ledger::{LedgerState, Output, OutputReference};
 
 use crate::directory::{replace_file, sync_parent};
 use crate::error::Result;
@@ -69,6 +73,8 @@ pub struct Snapshotter {
     has_replacement: bool,
     /// The newest durable block, while a snapshot is due.
     due_block: Option<Arc<AppliedBlock>>,
+    /// The state from which the running task takes its next frame.
+    task_state: Weak<Mutex<LedgerState>>,
     task: Option<JoinHandle<Result<(Height, u64)>>>,
 }
 
@@ -100,6 +106,7 @@ impl Snapshotter {
             delta_bytes: 0,
             has_replacement: false,
             due_block: None,
+            task_state: Weak::new(),
             task: None,
         };
         require(
@@ -113,7 +120,7 @@ impl Snapshotter {
             outputs.extend(
                 entries
                     .into_iter()
-                    .filter(|(reference, _)| !spent.remove(reference)),
+                    .filter(|(reference, _)| !spent.contains(reference)),
             );
         };
         for height in (this.height + 1..=confirmed_height).rev() {
@@ -135,6 +142,7 @@ impl Snapshotter {
             add_unspent(&mut spent, entries);
         }
         outputs.sort_unstable_by_key(|(reference, _)| *reference);
+        outputs.dedup_by_key(|(reference, _)| *reference);
         Ok((this, outputs))
     }
 
@@ -150,10 +158,13 @@ impl Snapshotter {
     /// Starts a snapshot if one is due. `newest_block` is the last one that this sync confirmed.
     ///
     /// It waits until the node has flattened a block, which it does for the last of those that it
-    /// confirms together. The snapshot of an earlier one would keep a second UTxO set in memory.
+    /// confirms together. Flattening an earlier one would create a second UTxO set in memory.
     pub fn handle_sync(&mut self, newest_block: Option<Arc<AppliedBlock>>) {
         if self.task.as_ref().is_some_and(JoinHandle::is_finished) {
             self.join_task();
+        }
+        if let Some((state, block)) = self.task_state.upgrade().zip(newest_block.as_ref()) {
+            *state.lock() = block.ledger.clone();
         }
         let threshold = MIN_DELTA_BYTES.max(self.snapshot_bytes);
         if self.task.is_some() || self.delta_bytes < threshold {
@@ -172,11 +183,13 @@ impl Snapshotter {
     pub fn start_task(&mut self, block: Arc<AppliedBlock>) {
         let path = self.path.clone();
         self.delta_bytes = 0;
+        let (height, ledger) = (block.height, block.ledger.clone());
+        let state = Arc::new(Mutex::new(ledger.clone()));
+        self.task_state = Arc::downgrade(&state);
         self.task = Some(thread::spawn(move || {
-            // Shares the work and the memory with the node, which flattens each confirmed block.
-            block.ledger.flatten();
-            let height = block.height;
-            write_snapshot(&path, block)?;
+            ledger.flatten();
+            drop(ledger);
+            write_fuzzy_snapshot(&path, height, || state.lock().clone())?;
             Ok((height, path.metadata()?.len()))
         }));
     }
@@ -221,13 +234,25 @@ impl Drop for Snapshotter {
 
 /// Replaces the file at `path` with the UTxO set after `block`.
 pub fn write_snapshot(path: &Path, block: Arc<AppliedBlock>) -> Result<()> {
-    let (height, mut outputs) = (block.height, block.ledger.iter_outputs().peekable());
-    // The block would keep the whole set alive; the iterator keeps only what it has not yielded.
-    drop(block);
+    block.ledger.flatten();
+    write_fuzzy_snapshot(path, block.height, || block.ledger.clone())
+}
+
+/// `get_state` returns the flattened state at `height`, or that of a durable descendant.
+pub fn write_fuzzy_snapshot(
+    path: &Path,
+    height: Height,
+    mut get_state: impl FnMut() -> LedgerState,
+) -> Result<()> {
     replace_file(path, |file| {
         write_frame(file, &height)?;
-        while outputs.peek().is_some() {
-            let entries: Entries = outputs.by_ref().take(OUTPUTS_PER_FRAME).collect();
+        let mut cursor = None;
+        let mut read_entries =
+            |cursor| get_state().list_flattened_outputs(cursor, OUTPUTS_PER_FRAME);
+        while let entries = read_entries(cursor)
+            && let Some((last, _)) = entries.last()
+        {
+            cursor = Some(*last);
             write_frame(file, &entries)?;
             // Small syncs keep an urgent sync of the journal from queueing behind the whole file.
             file.flush()?;

@@ -156,7 +156,7 @@ impl Drop for UtxoSet {
 pub(super) struct UtxoView {
     /// Newest first.
     pub diffs: Vec<Arc<LedgerDiff>>,
-    base: FlatUtxo,
+    pub base: FlatUtxo,
 }
 
 impl From<FlatUtxo> for UtxoView {

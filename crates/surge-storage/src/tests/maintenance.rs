@@ -59,6 +59,33 @@ fn due_snapshot_waits_for_a_flattened_block() {
 }
 
 #[test]
+fn deltas_correct_a_snapshot_whose_frames_have_different_heights() {
+    let mut fixture = Fixture::new();
+    let mut transactions = fixture.create_payments(0..20);
+    fixture.confirm_transactions(0, &transactions);
+    fixture.tip.ledger.flatten();
+    let path = fixture.directory.path().join("store/utxo");
+    // Between two frames, a block spends outputs of the previous one.
+    let confirm_next_block = || {
+        for transaction in &mut transactions {
+            *transaction = fixture.network.create_child(transaction);
+        }
+        transactions.pop();
+        fixture.confirm_transactions(0, &transactions);
+        if fixture.tip.height.is_multiple_of(2) {
+            fixture.tip.ledger.flatten();
+        }
+        fixture.tip.ledger.clone()
+    };
+    crate::utxo::write_fuzzy_snapshot(&path, 1, confirm_next_block).unwrap();
+    assert!(fixture.tip.height > 10);
+    assert_eq!(
+        fixture.restart().confirmed.state_hash,
+        fixture.tip.state_hash
+    );
+}
+
+#[test]
 fn pruning_deletes_old_data_and_keeps_every_status() {
     let mut fixture = Fixture::new();
     let payments = fixture.create_payments(0..3);
