@@ -105,3 +105,47 @@ has no follow-ups, so its EBs stay at 12 MB; they were not timed again.
 - The wire ratio of 1.165 came from the collapse of the load. Over 50 sampled machines, the median
   received 1,117 kB/s of IP bytes for 1,015 kB/s of bundles from 120 s to 480 s, about 1.12 per payload
   byte. From 1,500 s on it received 177 kB/s for 119 kB/s.
+
+## Two gaps in the budget
+
+Both were found by reading the code. The burst limit ignored manifests; each now enters the modelled
+link at its announcement. And voters checked only that the declared bucket level was not too high, so a
+producer could declare 0 with a tiny EB and discard up to 36 MB. An exact level cannot be required,
+because a producer claims less reuse credit than a voter may know of. The declared payment now has the
+bound of a real one: twice the selected bytes, plus the allowance.
+
+## Forging is bound by memory latency
+
+Measured on a 32-core host with a load average of about 60, where the same binary varies by a factor of
+two from minute to minute. No idle host was available. There, a dependent cache miss cost 430-465 ns,
+and an independent one 17 ns.
+
+**Floor, estimated.** An EB of 8,000 transactions reads about 50 cache lines for each, 30 of them in the
+layers' filters. If all overlapped, they would take 7 ms. Hashing the write set takes 1.5 ms, and the
+ledger rules with the decoding of outputs about 7 ms: about 15 ms in all. Over half of the profile was
+UTxO lookups.
+
+**Change.** A selection looks up all inputs of a bundle together, step by step, so that the misses
+overlap. CPU time of `selection_benchmark`, median and maximum of 31, with both versions running at once:
+
+| Mempool | In conflict | Before | After |
+|---|---:|---|---|
+| 3 MB | 9% | 27, 39 ms | 24, 32 ms |
+| 96 MB | 9% | 51, 65 ms | 35, 47 ms |
+| 96 MB | 50% | 62, 84 ms | 56, 67 ms |
+| 48 MB | 94% | 52, 70 ms | 53, 71 ms |
+
+These are not comparable with the earlier table. The benchmark had used huge pages, which the node turns
+off, had kept its data cached between repetitions, and had spent only confirmed outputs. With the traffic
+of `conflicts`, whole drafts of 6,000 transactions went from a median of 66 ms to 50 ms of wall time.
+
+**What failed.**
+
+- Only warming the cache, and then repeating each lookup, gained about a fifth, and lost time when most
+  transactions conflicted.
+- Ranking bundles without dereferencing them (3767a99) saved about 1 ms. The 18 ms that it was meant to
+  save were a change of the host's load between two cases, which the benchmark now alternates.
+
+On such a host, 50 ms is **not met with headroom**. The remaining profile is flat, with no symbol above a
+tenth. Smaller EBs would be faster in proportion, but would double the votes and the time to announce a
+lost branch again. A draft starts 500 ms before its slot, so these times do not delay a block.

@@ -68,7 +68,7 @@ With compression, the links carry more than the lane may endorse, so no download
 
 The second step only moves the backlog into the fee queues. The third refuses 11% over 360 s. Before refusals begin, the wait still exceeds 60 s for about 100 s, and the admitted rows have a p99 of 79. It also admits too much at the start of `overload`, where liquidations went from 50.5 to 75.1 (seed 43), so it was rejected.
 
-This weakness is open: such a load is admitted for minutes, and lands late.
+[saturation.md](saturation.md) has the signal that solved this.
 
 ## Urgent transactions without a quorum
 
@@ -161,3 +161,36 @@ A fresh seed of `no-quorum` gave liquidations a p99 of 95.8 s, with the delay st
 quorum was lost. A producer then held 178 unspent urgent transactions, and failing EBs had selected 160
 of them. The reserve had counted transactions that bodies had already carried, because those stay in
 their bundles. It now counts only unspent ones: 32.2 s on that seed and 33.3 s on another.
+
+## Transactions that pay no fee
+
+**Problem.** The limit on expired bytes looked only at a transaction's own TTL. Children without a TTL,
+of a parent that expires at once or is invalid, could declare any fee, head the queue and fill all 64 MB.
+
+| Option | Assessment |
+|---|---|
+| Limit the descendants of a transaction | A batcher's chain is hundreds deep, and roots are free. Not built |
+| A child inherits its parent's TTL | An unbroken chain would keep the TTL of its first member for ever. Not built |
+| Refuse all children once 28 MB have expired | Anyone could stop every chain at a node for an hour. Not built |
+| **A child remembers the doubtful ancestor; while that is pending, it has the lowest rank and shares 8 MB** | In the unit tests, 8 of 28 MB are admitted, at most 36 MB accumulate, and other payments and chains still get in |
+
+A sender who pays one fee can still invalidate a tree of descendants through a rival at another node.
+
+## The p99 of `conflicts` and `duplicates`
+
+On 30 nodes with seed 101 they had 59.5 s and 53.0 s, against 37 s for plain traffic. The guess that
+conflicts or denied claims delay transactions was wrong: every kind had the same p99, and all late rows
+preceded one gap between ranking blocks. Evaluating every pool's VRF on those genesis files shows that
+no pool led a slot in the gaps.
+
+| Scenario | Seed | Longest gap | Floor of the p99 | p99 | Duplicate bytes in bundles |
+|---|---:|---:|---:|---:|---:|
+| `conflicts` | 101 | 41 s | 56.9 | 59.5 | |
+| `conflicts` | 202 | | | 36.0 | |
+| `duplicates` | 101 | 36 s | 51.3 | 53.0 | 0.8% |
+| `duplicates` | 202 | | | 34.8 | 0.7% |
+
+The floor is the time to the first block at least 18 s after each submission. In a surge of 240 s, 1% of
+the rows are 2.4 s of load, so one gap sets the p99, and a gap over 41 s occurs in about 1% of such runs.
+Only a shorter commit age or block interval would help, and both are security parameters. Each scenario
+has its own genesis, so equal seeds do not give equal leaders.

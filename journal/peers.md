@@ -13,3 +13,7 @@ Figures come from the unit tests in `peers/tests.rs`, which model delay but no b
   peer has been lost. Ten seconds after a 10-minute 60/40 partition of 100 nodes ends, over 100
   connections cross it.
 - **Near peers.** `diffusion.md` has the measurement: they gained nothing in simulation.
+- **One host in every inbound slot.** A fixed limit per address would need an exemption for loopback,
+  and would still split a network with 18 nodes per machine. A full node instead evicts a peer of the
+  host with the most slots, if that has two more than the newcomer's host. Nodes that all share one
+  address behave as before. The transport reserves a quarter of its connections likewise.
