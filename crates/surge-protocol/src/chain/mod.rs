@@ -110,6 +110,8 @@ pub(crate) struct Chain {
     /// The round in which the node started, until it has evidence that it follows the live network:
     /// a checkpoint justified in a later round, or the same tip as a peer that has such evidence.
     unproven_start_round: Option<Round>,
+    /// Set until the node has applied `confirmation_depth` blocks after the one that it skipped to.
+    has_shallow_confirmation: bool,
     confirmation: Option<Confirmation>,
     next_prune_time: Timestamp,
     is_dirty: bool,
@@ -148,6 +150,7 @@ impl Chain {
             sync_status: SyncStatus::new(now),
             unproven_start_round: Some(config.get_round(now))
                 .filter(|&round| round >= active_round + FINALIZATION_ROUND_COUNT),
+            has_shallow_confirmation: false,
             confirmation: None,
             next_prune_time: now,
             is_dirty: true,
@@ -165,7 +168,7 @@ impl Chain {
     /// Returns whether the node may answer clients. Agreeing with its peers is not enough, because
     /// they may all have restarted on old or empty disks too.
     pub fn is_serving(&self) -> bool {
-        self.is_synced() && self.unproven_start_round.is_none()
+        self.is_synced() && self.unproven_start_round.is_none() && !self.has_shallow_confirmation
     }
 
     /// Returns whether the node has caught up with its peers, and so may sign.

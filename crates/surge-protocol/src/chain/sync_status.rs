@@ -119,6 +119,9 @@ impl Chain {
             is_only_pool: own_pool.is_some_and(|pool| pool.stake == stake.total_stake()),
         };
         let previous = (self.is_synced(), self.is_serving());
+        let deep_height = (tip.height).saturating_sub(self.config.consensus.confirmation_depth);
+        self.has_shallow_confirmation =
+            !self.is_serving() && self.view.confirmed.height > deep_height;
         self.sync_status.update(effects.now, &evidence);
         if let Some(start_round) = self.unproven_start_round
             && self.is_synced()

@@ -183,19 +183,12 @@ impl Harness {
     }
 
     /// Lets the peer serve the headers, bodies and snapshots of `blocks`, which start at height 1.
-    /// Its chain has `hidden_block_count` further blocks, which it does not announce.
-    pub fn serve_chain(&mut self, blocks: &[Arc<AppliedBlock>], hidden_block_count: u64) {
+    pub fn serve_chain(&mut self, blocks: &[Arc<AppliedBlock>]) {
         self.serve_blocks(blocks);
-        let mut view = ChainView {
+        let view = ChainView {
             confirmed: self.network.genesis_block.clone(),
             unconfirmed: blocks.to_vec(),
         };
-        for _ in 0..hidden_block_count {
-            let block = self
-                .network
-                .extend_chain(view.tip(), BlockContent::default());
-            view.unconfirmed.push(block);
-        }
         self.server.set_chain(&mut self.server_effects, view.into());
     }
 

@@ -6,7 +6,7 @@ use surge_consensus::{testing::*, *};
 use surge_ledger::VerifiedTransaction;
 use surge_protocol::{
     Admission, AdmissionStatus, Message, Store,
-    chain::ChainPoint,
+    chain::{ChainMessage, ChainPoint},
     diffusion::{DiffusionMessage, SnapshotMessage},
     finality::FinalityMessage,
 };
@@ -27,7 +27,13 @@ struct Fixture {
 impl Fixture {
     /// Creates a chain that the node cannot replay, because its peer sends no bundle.
     fn new() -> Self {
-        let mut harness = Harness::new(ChainRule::Pipelined);
+        Self::with_confirmation_depth(1)
+    }
+
+    fn with_confirmation_depth(depth: u64) -> Self {
+        let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
+            genesis.consensus.confirmation_depth = depth
+        });
         let data = harness.create_endorser_block(0..20);
         let mut blocks = harness
             .network
@@ -54,13 +60,7 @@ impl Fixture {
     }
 
     fn offer_snapshot(&mut self) {
-        self.offer_snapshot_at_depth(self.harness.network.config.consensus.confirmation_depth);
-    }
-
-    fn offer_snapshot_at_depth(&mut self, depth: u64) {
-        let visible_depth = (self.blocks.len() - SNAPSHOT_HEIGHT) as u64;
-        self.harness
-            .serve_chain(&self.blocks, depth - visible_depth);
+        self.harness.serve_chain(&self.blocks);
         self.harness
             .restart_node(true, ChainPoint::from(&*self.blocks[SNAPSHOT_HEIGHT]));
         self.finalize_height(SNAPSHOT_HEIGHT);
@@ -131,9 +131,8 @@ fn snapshot_is_adopted_once_a_checkpoint_covers_its_state_hash() {
 
 #[test]
 fn peer_creates_no_snapshot_of_a_block_that_is_too_shallow_for_a_checkpoint() {
-    let mut fixture = Fixture::new();
-    fixture
-        .offer_snapshot_at_depth(fixture.harness.network.config.consensus.confirmation_depth - 1);
+    let mut fixture = Fixture::with_confirmation_depth(2);
+    fixture.offer_snapshot();
     assert!(!fixture.harness.job_names.contains(&"decode_snapshot_index"));
 }
 
@@ -156,11 +155,34 @@ fn replay_resumes_during_an_attempt_once_a_round_has_no_checkpoint() {
 }
 
 #[test]
+fn node_answers_no_client_until_the_block_that_it_skipped_to_is_deep() {
+    let mut fixture = Fixture::with_confirmation_depth(2);
+    let (harness, mut blocks) = (&mut fixture.harness, fixture.blocks.clone());
+    let last = (harness.network).extend_chain(&blocks[SNAPSHOT_HEIGHT], BlockContent::default());
+    blocks.push(last.clone());
+    harness.serve_chain(&blocks);
+    harness.restart_node(true, ChainPoint::from(&*blocks[SNAPSHOT_HEIGHT]));
+    fixture.finalize_height(SNAPSHOT_HEIGHT);
+    fixture.finalize_height(SNAPSHOT_HEIGHT + 1);
+    let harness = &mut fixture.harness;
+    assert_eq!(
+        (harness.view.confirmed.height, harness.get_tip().height),
+        (3, 4)
+    );
+    assert!(!harness.is_synced);
+
+    harness.send_message(ChainMessage::Tip(ChainPoint::from(&*last)));
+    harness.run_for_ms(5_000);
+    assert!(harness.is_synced);
+}
+
+#[test]
 fn node_skips_to_an_older_block_while_no_quorum_votes() {
     let mut fixture = Fixture::new();
     fixture.round = 1;
     fixture.offer_snapshot();
-    assert_eq!(fixture.harness.view.confirmed.height, 2);
+    let gap = &fixture.harness.disk.history_gap;
+    assert!(gap.contains(2) && !gap.contains(3));
     assert!(fixture.harness.is_synced);
 }
 
