@@ -1,5 +1,6 @@
 """Clients that load and query each node, whether or not it calls itself synced."""
 
+import gzip
 import hashlib
 import json
 import random
@@ -31,7 +32,7 @@ class History:
     """Writes every request and answer to `path`, and counts violations by phase."""
 
     def __init__(self, path: Path) -> None:
-        self.file = path.open("w")
+        self.file = gzip.open(path, "wt", compresslevel=1)
         self.lock = threading.Lock()
         self.phase = "start"
         self.answer_counts: Counter[int] = Counter()

@@ -26,9 +26,9 @@ def list_phases(audit_class: type[Audit]) -> list[str]:
 
 def run_phases(binary: Path, directory: Path, phases: list[str], has_slow_links: bool) -> History:
     directory.mkdir()
-    history, stop = History(directory / "history.jsonl"), threading.Event()
+    history, stop = History(directory / "history.jsonl.gz"), threading.Event()
     directory /= "devnet"
-    with ExitStack() as cleanup:
+    with history.file, ExitStack() as cleanup:
         log = cleanup.enter_context(directory.with_suffix(".log").open("w"))
         options = ["--nodes", str(POOL_COUNT), "--confirmation-depth", "2", "--rtt-ms", "50"]
         if has_slow_links:
