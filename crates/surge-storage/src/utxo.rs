@@ -238,7 +238,7 @@ pub fn write_snapshot(path: &Path, block: Arc<AppliedBlock>) -> Result<()> {
     write_fuzzy_snapshot(path, block.height, || block.ledger.clone())
 }
 
-/// `get_state` returns the flattened state at `height`, or that of a durable descendant.
+/// `get_state` returns the state at `height`, or that of a durable descendant.
 pub fn write_fuzzy_snapshot(
     path: &Path,
     height: Height,
@@ -246,13 +246,10 @@ pub fn write_fuzzy_snapshot(
 ) -> Result<()> {
     replace_file(path, |file| {
         write_frame(file, &height)?;
-        let mut cursor = None;
-        let mut read_entries =
-            |cursor| get_state().list_flattened_outputs(cursor, OUTPUTS_PER_FRAME);
-        while let entries = read_entries(cursor)
-            && let Some((last, _)) = entries.last()
-        {
-            cursor = Some(*last);
+        let mut cursor = Some(OutputReference::default());
+        while let Some(start) = cursor {
+            let entries;
+            (entries, cursor) = get_state().list_output_range(start, OUTPUTS_PER_FRAME);
             write_frame(file, &entries)?;
             // Small syncs keep an urgent sync of the journal from queueing behind the whole file.
             file.flush()?;

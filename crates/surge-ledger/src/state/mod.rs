@@ -32,7 +32,7 @@ use crate::stake::StakeState;
 use crate::{
     AccountStatus, Coin, Credential, Epoch, LedgerGenesis, Output, OutputReference,
     ParameterProposal, PoolId, PoolStake, PoolStatus, Pots, StakeError, StateError,
-    TransactionError, TransactionId,
+    TransactionError,
 };
 
 /// The UTxO set, accounts, pools and pots after some sequence of transactions. Cloning is O(1).
@@ -202,23 +202,14 @@ impl LedgerState {
         self.utxo.get_view().diffs.is_empty()
     }
 
-    /// Returns the first `max_count` outputs above `after` in the map below this state's layers.
-    /// Each reference is present or absent as in some state from the newest flattened ancestor to
-    /// this one.
-    pub fn list_flattened_outputs(
+    /// Returns the unspent outputs in a range that begins at `start`, and the start of the next range.
+    /// A range has `count` outputs, plus what this state's layers change. It copies no map.
+    pub fn list_output_range(
         &self,
-        after: Option<OutputReference>,
-        max_count: usize,
-    ) -> Vec<(OutputReference, Output)> {
-        let view = self.utxo.get_view();
-        let start = after.unwrap_or(TransactionId(Hash32::default()).get_output_reference(0));
-        view.base
-            .outputs
-            .iter_from(start)
-            .filter(|(reference, _)| Some(*reference) != after)
-            .take(max_count)
-            .map(|(reference, output)| (reference, output.to_output()))
-            .collect()
+        start: OutputReference,
+        count: usize,
+    ) -> (Vec<(OutputReference, Output)>, Option<OutputReference>) {
+        self.utxo.get_view().list_range(start, count)
     }
 
     /// Counts a ranking block toward the reward of the pool that forged it.

@@ -156,7 +156,7 @@ impl Drop for UtxoSet {
 pub(super) struct UtxoView {
     /// Newest first.
     pub diffs: Vec<Arc<LedgerDiff>>,
-    pub base: FlatUtxo,
+    base: FlatUtxo,
 }
 
 impl From<FlatUtxo> for UtxoView {
@@ -236,6 +236,26 @@ impl UtxoView {
             Some(effect) => effect.map(CreatedOutput::to_output),
             None => self.get_output(reference),
         }
+    }
+
+    /// See [`LedgerState::list_output_range`](super::LedgerState::list_output_range).
+    pub fn list_range(
+        &self,
+        start: OutputReference,
+        count: usize,
+    ) -> (Vec<(OutputReference, Output)>, Option<OutputReference>) {
+        let iter_base = || self.base.outputs.iter_from(start);
+        let end = iter_base().nth(count).map(|(reference, _)| reference);
+        let layered = (self.diffs.iter().flat_map(|diff| diff.iter_updates()))
+            .filter(|(reference, _)| start <= *reference && end.is_none_or(|end| *reference < end))
+            .map(|(reference, output)| (reference, output.map(CreatedOutput::to_output)));
+        let base = (iter_base().take(count))
+            .map(|(reference, output)| (reference, Some(output.to_output())));
+        let mut updates = Vec::from_iter(layered.chain(base));
+        sort_updates(&mut updates);
+        let outputs =
+            (updates.into_iter()).filter_map(|(reference, output)| Some((reference, output?)));
+        (outputs.collect(), end)
     }
 
     /// Iterates, from `start` upward, over the transactions that have an output below all layers.

@@ -86,6 +86,21 @@ fn deltas_correct_a_snapshot_whose_frames_have_different_heights() {
 }
 
 #[test]
+fn snapshot_is_complete_while_its_source_is_not_flattened() {
+    let mut fixture = Fixture::new();
+    for indexes in [0..20, 20..40] {
+        fixture.confirm_transactions(0, &fixture.create_payments(indexes));
+    }
+    assert!(!fixture.tip.ledger.is_flat());
+    let path = fixture.directory.path().join("store/utxo");
+    crate::utxo::write_fuzzy_snapshot(&path, 1, || fixture.tip.ledger.clone()).unwrap();
+    assert_eq!(
+        fixture.restart().confirmed.state_hash,
+        fixture.tip.state_hash
+    );
+}
+
+#[test]
 fn pruning_deletes_old_data_and_keeps_every_status() {
     let mut fixture = Fixture::new();
     let payments = fixture.create_payments(0..3);
