@@ -22,6 +22,11 @@ the state machine. [docs/checker.md](../docs/checker.md) describes both.
 | `storage.md` | A restart from intact, damaged or missing stored effects yields the same chain | Audit |
 | `mempool.md` | A replacement pays 10% more than an unbundled rival and its descendants, which expire | Audit |
 | `integrating.md` | A transaction may spend the outputs of one that is pending at the same node | Audit |
+| `integrating.md` | `?pending=true` omits an output that a pending transaction of that node spends | Audit |
+| `integrating.md` | After a skip, outputs are complete at once. Every block and transaction route answers 503, or as a node with the whole history does | Audit |
+| `integrating.md` | A skipped transaction is never called invalid, pending, expired or unknown, also after a resubmission | Audit |
+| `protocol.md` | `kill -9` during a snapshot's download, during or after its write, or during the backfill loses no admission. Nor does a second skip before the first is backfilled | Audit |
+| `protocol.md` | After the backfill of a skip, every block, status, object and order of outputs equals that of a node that never skipped | Audit |
 
 Not audited: latency and throughput at 2,000 tx/s (see the benchmarks), fee order, rate limits, pruning, backups, rewards, and power loss or a
 really full disk on real processes. The audit fails writes with a file size limit instead.
@@ -105,6 +110,48 @@ Three traps in `write_sets`:
 Respelled copies of a scenario, a trace, a host list and a node configuration (155 files) caused no
 crash and no silent misread; for the configuration, only acceptance was compared. CSV with semicolons,
 tabs or an extra column is refused, with the expected header in the message.
+
+## Fourth pass: snapshots
+
+The phase `snapshots` makes three nodes skip under load. One is killed during its download and at
+its write, one skips twice before its backfill ends, and one skips from an empty disk and is then killed
+twice. This pass also read the code of the skip and of every other change since 52513d4, so the phase,
+unlike the others, was written with knowledge of the state machine.
+
+| # | Finding | Found by | Fix |
+|---|---|---|---|
+| 7 | After a skip, `?pending=true` listed outputs that an older admission spends. It also lagged a restart or a rollback | Review; the phase fails on the older code | 67d7b6a |
+| 8 | A resubmitted skipped transaction became `pending` if a loose bundle held a copy of its parent | Review | 67d7b6a |
+| 9 | After a restart, the child of an uncommitted parent waited for the whole backfill | Review | 67d7b6a |
+| 10 | A final expiry became `unavailable` during the backfill | Review | 67d7b6a |
+| 11 | A peer could have the state of each new block flattened for a snapshot, and each kept its copy of the UTxO set until its confirmation | Review | 67d7b6a |
+| 12 | A node accepted a chunk too large to pass on, for which its peers would have banned it | Review | 67d7b6a |
+| 13 | The storage engine exposes a batch item by item if a flush ends during it. A final expiry removed the admission first, so a query could get 404 | The engine's source; not reproduced | 3bd2f53 |
+| 14 | If the quorum stopped as a node returned, the node idled: convergence took 112.3 s, against 18.5 s by replay | Simulation | b455285: 65.3 s; 401253c: 59.0 s; 2bdafa0: 29.3 s |
+| 15 | Two nodes that were cut off again right after a skip served clients with a confirmed block 7 deep, for k = 20 | Simulation | 7d01c6f |
+| 16 | The store's UTxO snapshot could take frames from a map older than its height. The next start would have set the store aside | Review; the race was not reproduced | 5774faf |
+
+The simulations were 60 random scenarios of 10 nodes on 1 Mb/s links at half load, with
+`snapshot_threshold_s = 0`, k of 2 to 20, epochs from 60 s, and up to three outages of up to 150 s
+that followed each other within 40 s. One of them gave identical reports on one and three threads. On
+2bdafa0 one had finding 15, and four still broke `converges`, all after an empty disk:
+
+- Three had epochs of 130 s. The node replayed all but the last two, and then waited for the
+  checkpoint of a skip. Replay alone took 47.6 to 58.8 s. With the default threshold two held, and one
+  took 60.3 s.
+- One had no quorum, and ties between forks that a gap of 41 s between blocks prolonged. It also fails
+  without snapshots.
+
+A history gap stays open for as long as no peer has its bundles, as when all of them prune.
+
+### Changed tests
+
+| Change | Verdict |
+|---|---|
+| A stalled lane may release for 35 s instead of 12 s | Follows the design, and its limit of 380 is closer to the expected count than 200 was. But "release stops" would also have held for an empty queue, so the test now requires a queue |
+| `write_sets` was repeated on 1 Mb/s links | Valid: only its coverage had failed, and the repeat was harsher. But the script kept 2 Mb/s, so nobody could reproduce it. The phase now adds a load at a fixed rate |
+| `partition-tenth-10-minutes.toml` bounds `healthy_node_latency_s` instead of `latency_s` | Omitting the nodes that are cut off matches the target. Omitting each row that got 400 during the partition is weaker: nothing checks that its input was on the other side, or limits the number of such rows. Read the figure with `healthy_node_row_count` |
+| The testbed takes `unavailable` for no answer | As strict as for 503. The drain waits for every backfill |
 
 ## Decisions in the checker
 
