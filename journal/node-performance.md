@@ -141,3 +141,9 @@ So only `surge node` turns huge pages off. The last row is within the noise. No 
 | 10 | 20.3 µs | 66 µs, 21 µs | 409 MiB | 5,420 MB | 1.9 s |
 
 Memory is flat from the third surge on. Time is not: the store's CPU rises by 8 µs per transaction, which is 0.017 core at 2,000 tx/s, and a lookup of a random old transaction slows fivefold.
+
+[storage.md](storage.md#time-that-grew-with-the-history) has the cause and the fix.
+
+## Peak memory
+
+On 600 machines the median node held 350-430 MiB, but peaks reached 616. [memory.md](memory.md) accounts for the bytes and lists the changes.

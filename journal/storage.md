@@ -52,6 +52,61 @@ Over all ten, CPU was 11.9 to 17.1 µs and opening the store took 0.6 to 1.8 s. 
 they slow by two to four times, presumably as filters outgrow the 16 MiB cache. A surge adds about
 0.5 GB with pruning and 2.5 GB without.
 
+## Time that grew with the history
+
+A later run rose from 11.9 to 20.3 µs. The benchmark now also prints the bytes written, the writer
+thread's share, and the generator's time, which tracks the host's speed. The generator and the writer
+were level, and the UTxO set is constant, so the cause was compaction. Table bytes written per
+transaction show which keyspaces; the payload is about 40 B and 60 B:
+
+| Surge | Locations, before | After | Spends, before | After |
+|---:|---:|---:|---:|---:|
+| 1 | 218 B | 188 B | 178 B | 111 B |
+| 2 | 427 B | 233 B | 349 B | 125 B |
+| 6 | 634 B | 315 B | 414 B | 217 B |
+| 9 | | 290 B | | 200 B |
+
+Both had random keys, and leveled compaction rewrites such an entry about ten times per level, at
+about 0.55 µs each.
+
+- **Spends** are scanned from a known height, so their keys now start with a range of heights.
+- **Locations** have no such hint. Keys by generation alone would make a lookup linear in the history,
+  so generations are merged in tiers of four. Each step merges a constant amount; merging a tier at
+  once would have added 2-3 µs to single surges. The engine has no tiered strategy, and its strategy
+  trait cannot be implemented outside it, so a step ingests sorted tables.
+
+`--surge-count 10 --retained-block-count 100`, at `52513d4` and `1cce2b9`. The first run was stopped
+after six surges. The generator took 32-38 µs throughout.
+
+| Surge | CPU before | After | Bytes written before | After | Lookup before: present, absent | After |
+|---:|---:|---:|---:|---:|---:|---:|
+| 1 | 10.6 µs | 11.6 µs | 2,308 | 2,195 | 17, 2 µs | 21, 9 µs |
+| 2 | 15.1 µs | 12.1 µs | 2,676 | 2,271 | 20, 4 µs | 31, 18 µs |
+| 3 | 13.6 µs | 13.5 µs | 2,535 | 2,412 | 19, 6 µs | 26, 16 µs |
+| 4 | 14.4 µs | 13.8 µs | 2,668 | 2,413 | 31, 7 µs | 39, 23 µs |
+| 5 | 16.7 µs | 12.7 µs | 2,918 | 2,324 | 24, 9 µs | 38, 24 µs |
+| 6 | 17.8 µs | 15.0 µs | 2,939 | 2,448 | 23, 8 µs | 47, 34 µs |
+| 7 | | 13.2 µs | | 2,374 | | 41, 32 µs |
+| 8 | | 14.0 µs | | 2,446 | | 38, 30 µs |
+| 9 | | 13.2 µs | | 2,405 | | 41, 34 µs |
+| 10 | 20.3 µs earlier | 13.3 µs | | 2,311 | 66, 21 µs earlier | 40, 34 µs |
+
+CPU, bytes and memory (368-383 MiB with the generator) are level from the third surge on. Each further
+fourfold growth adds one rewrite, about 0.6 µs.
+
+The price is the lookup, which probes more runs through a cache that is now a quarter of the size.
+An absent id costs 6-26 µs more. Each admission and each status poll of a pending transaction makes
+one such lookup, so a gateway with 2,000 tx/s pays 0.01-0.05 core more, and other nodes gain.
+
+| Variant, in the first surge | CPU | Absent lookup | Opening the store |
+|---|---:|---:|---:|
+| Generations of 1,048,576 entries | 12.1 µs | 25 µs | 1.6 s |
+| Half that size, with pinned filters | 11.9 µs | 9 µs | 1.3 s |
+| The same, with 16 MiB tables for spends instead of 2 | 11.6 µs | 9 µs | 0.5 s |
+
+Files of packed fingerprints would merge ten times faster, by estimate, but need their own checksums,
+backup and filters.
+
 ## Decided by argument, not built
 
 - **The UTxO set in the tree.** It would add 40,000 entries to each confirmation for a set that only
