@@ -29,12 +29,12 @@ constant was changed after the first run. Seeds from 201 on ran with a confirmat
 | After | 30, 212 | 126 | 32.9, 47.4 | 0% | 2,142 |
 | After | 20, 213 | 126 | 34.8, **78.5** | 4.8% | 2,161 |
 
-With seed 213, no pool led a slot for 54.5 s. R itself is about 2,135 tx/s.
+On 200 nodes, a surge of 240 s gave 32.9 and 49.0 (seed 214). With seed 213, no pool led a slot for 54.5 s. R itself is about 2,135 tx/s.
 
 ## Loads that must not be refused
 
 None of these refused a transaction, on 24-40 nodes with seeds 201 and 202. The fault rows were
-shortened to 300 s.
+shortened to 300 s. Nor did `bursts` on 600 nodes (seed 203, p99 48.6).
 
 | Scenarios | Longest wait at an EB that exhausted the budget |
 |---|---|
@@ -42,5 +42,5 @@ shortened to 300 s.
 | `fork-switch`, `withhold-data`, `kill` | 4.0, 4.3, under 1 |
 | `equivocate`, `spam`, `partition-tenth-20-seconds`, `conflicting-10-percent`, the four gateway scenarios, `hot-market`, `bots`, `conflicts`, `duplicates` | No EB exhausted it |
 
-The start of a fivefold overload is unchanged: it looks like a burst, and the rows admitted in its first
-minute have a p99 of about 115 s.
+`overload`, at five times the rate, lands 2,157 tx/s, with liquidations at a p99 of 48.4 (20 nodes, seed
+201). Its start still looks like a burst: the rows admitted in its first two minutes have a p99 of 139.
