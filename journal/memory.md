@@ -64,13 +64,14 @@ The two gateways have different traders, and swapped builds between the runs. So
 | Situation | Before | After |
 |---|---:|---:|
 | The gateway is killed for 5 s (10 s before), at depth 20: its peak after the restart | 457 MiB | 317 MiB; serving after 3.2 s |
-| Half of the stake is unreachable for 330 s, so nothing is certified or confirmed: gateway; pool | 551; 339 MiB | 402; 240 MiB, level from 210 s on |
+| Nothing is certified or confirmed for 330 s, presumably because the two builds, with half of the stake each, differed in their formats: gateway; pool | 551; 339 MiB | 402; 240 MiB, level from 210 s on |
 | `no-quorum` on 30 processes | 531 MiB | 466 MiB at `325a62e` |
 | `one-gateway` on 30 processes | 583 MiB | 446 MiB at `325a62e` |
 | `gateway-crash` on 30 processes | 514 MiB | 384 MiB at `3bd2f53` |
-| `overload` on 30 processes | Not run | **662 MiB** at `325a62e` |
+| `overload` on 30 processes | Not run | 662 MiB at `325a62e`; **576 MiB** at `3bd2f53` |
+| 1,008 processes with a partition | 546 MiB | 368 MiB at `3bd2f53` |
 
-The two figures of a row come from different chains, and the first ran with jemalloc before. `325a62e` lacks the immediate purge, the lower connection limit, the packed genesis outputs and the fuzzy snapshot.
+Apart from the second row, the figures of a row come from different runs. The 457 MiB is with jemalloc. `325a62e` lacks the immediate purge, the lower connection limit, the packed genesis outputs and the fuzzy snapshot.
 
 ## What is not bounded
 
