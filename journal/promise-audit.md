@@ -130,6 +130,7 @@ unlike the others, was written with knowledge of the state machine.
 | 14 | If the quorum stopped as a node returned, the node idled: convergence took 112.3 s, against 18.5 s by replay | Simulation | b455285: 65.3 s; 401253c: 59.0 s; 2bdafa0: 29.3 s |
 | 15 | Two nodes that were cut off again right after a skip served clients with a confirmed block 7 deep, for k = 20 | Simulation | 7d01c6f |
 | 16 | The store's UTxO snapshot could take frames from a map older than its height. The next start would have set the store aside | Review; the race was not reproduced | 5774faf |
+| 17 | If the manifest or the directory of the merged transaction index was lost, the engine recreated it empty, and old transactions got 404. A lost or damaged table was detected | Test | A start checks that keyspace |
 
 The simulations were 60 random scenarios of 10 nodes on 1 Mb/s links at half load, with
 `snapshot_threshold_s = 0`, k of 2 to 20, epochs from 60 s, and up to three outages of up to 150 s
@@ -151,6 +152,7 @@ A history gap stays open for as long as no peer has its bundles, as when all of 
 | A stalled lane may release for 35 s instead of 12 s | Follows the design, and its limit of 380 is closer to the expected count than 200 was. But "release stops" would also have held for an empty queue, so the test now requires a queue |
 | `write_sets` was repeated on 1 Mb/s links | Valid: only its coverage had failed, and the repeat was harsher. But the script kept 2 Mb/s, so nobody could reproduce it. The phase now adds a load at a fixed rate |
 | `partition-tenth-10-minutes.toml` bounds `healthy_node_latency_s` instead of `latency_s` | Omitting the nodes that are cut off matches the target. Omitting each row that got 400 during the partition is weaker: nothing checks that its input was on the other side, or limits the number of such rows. Read the figure with `healthy_node_row_count` |
+| Test proposals declare the level that they pay for instead of 0 (ccfebf4) | As strict: the new rule forbids 0, no assertion changed, and a new test has both sides of the limit |
 | The testbed takes `unavailable` for no answer | As strict as for 503. The drain waits for every backfill |
 
 ## Decisions in the checker

@@ -21,6 +21,7 @@ use surge_protocol::TransactionLocation;
 use self::runs::{Catalog, Runs, Slice};
 use crate::Reader;
 use crate::error::Result;
+use crate::reader::require;
 use crate::schema::{Prefix, Tables};
 
 /// Entries after which a generation is complete.
@@ -34,8 +35,14 @@ pub struct LocationIndex {
 
 impl LocationIndex {
     pub fn load(reader: &Reader) -> Result<Self> {
+        let catalog = reader.get_catalog()?;
+        // The engine recreates a keyspace whose manifest is lost, and this one has no marker.
+        if catalog.runs.has_merged_slices() {
+            let first_entry = reader.tables.merged_transactions.first_key_value();
+            require(first_entry, "the merged part of the transaction index")?;
+        }
         Ok(Self {
-            catalog: reader.get_catalog()?,
+            catalog,
             merge_task: None,
         })
     }

@@ -80,6 +80,10 @@ pub struct SliceMerge {
 }
 
 impl Runs {
+    pub fn has_merged_slices(&self) -> bool {
+        self.tiers.len() > 1 || self.tiers.iter().any(|tier| tier.merge_output.is_some())
+    }
+
     /// Advances by one step. The new state is valid once the returned merges are done.
     pub fn plan_step(&mut self, open_generation: u32) -> Vec<SliceMerge> {
         let generations = self.generation_count..open_generation;

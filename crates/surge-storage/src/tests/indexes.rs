@@ -95,3 +95,59 @@ fn spender_is_found_from_any_earlier_height() {
         }
     }
 }
+
+fn confirm_and_merge(fixture: &mut Fixture, history: &mut History, block_count: usize) {
+    for _ in 0..block_count {
+        fixture.confirm_block(create_block(fixture, history));
+        fixture.flush_tables();
+        wait_for_merge(&fixture.database);
+    }
+}
+
+#[test]
+fn reader_keeps_the_slices_that_later_merges_delete() {
+    let (mut fixture, mut history) = (Fixture::new(), History::new());
+    confirm_and_merge(&mut fixture, &mut history, 8);
+    let (reader, old_history) = (fixture.database.read().unwrap(), history.clone());
+    let count_entries = || {
+        let keyspaces = reader.tables.iter_with_merged();
+        Vec::from_iter(keyspaces.map(|keyspace| reader.scan_prefix(keyspace, []).count()))
+    };
+    let expected_counts = count_entries();
+    confirm_and_merge(&mut fixture, &mut history, 20);
+    check_locations(&reader, &old_history);
+    assert_eq!(count_entries(), expected_counts);
+}
+
+#[test]
+fn damaged_merged_tables_never_report_a_transaction_as_absent() {
+    fn list_tables(path: &Path) -> impl Iterator<Item = std::path::PathBuf> {
+        let entries = std::fs::read_dir(path.join("tables")).unwrap();
+        entries.map(|entry| entry.unwrap().path())
+    }
+    let damages: [fn(&Path); 4] = [
+        |path| list_tables(path).for_each(|table| std::fs::remove_file(table).unwrap()),
+        |path| {
+            for table in list_tables(path) {
+                let mut bytes = std::fs::read(&table).unwrap();
+                bytes[100] ^= 1;
+                std::fs::write(table, bytes).unwrap();
+            }
+        },
+        |path| std::fs::remove_file(path.join("current")).unwrap(),
+        |path| std::fs::remove_dir_all(path).unwrap(),
+    ];
+    for (index, damage_keyspace) in damages.into_iter().enumerate() {
+        let (mut fixture, mut history) = (Fixture::new(), History::new());
+        confirm_and_merge(&mut fixture, &mut history, 10);
+        let reader = fixture.database.read().unwrap();
+        let path = reader.tables.merged_transactions.path().to_owned();
+        drop(reader);
+        fixture.database.close();
+        damage_keyspace(&path);
+        let is_rebuilt = fixture.restart().confirmed.height == 0;
+        let reader = fixture.database.read().unwrap();
+        let result = reader.get_transaction_location(&history[0].0.id());
+        assert!(is_rebuilt || result.is_err(), "damage {index}: {result:?}");
+    }
+}
