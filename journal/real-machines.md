@@ -143,4 +143,67 @@ at a time (055d400). The three were measured together.
 | The same on 200 processes, on five machines (run 12) | | 21.8 s |
 | 1,008 simulated nodes at 2,000 tx/s | | 12.9 s |
 
-Run 11 was not repeated, because no machine time was left.
+## Run 13: run 11 again, commit 3bd2f53
+
+The same scenario and seed had 12 nodes on each of 84 machines. The median machine was 73% busy at its
+peak and the busiest 91%, which sets the report's CPU warning. The code and the CPU both changed, so the
+run does not separate their gains. `surge check` found no violation.
+
+| Run | Convergence | p99 of the first five minutes | Adoption p95 | Peak memory |
+|---|---:|---:|---:|---:|
+| 11 | 64.8 s | 46.9 s | 1.04 s | 546 MiB |
+| 13 | 20.0 s | 46.3 s | 0.67 s | 337 MiB |
+
+Every row landed. With the clients of the cut-off region, the p99 of the whole run was 98.6 s.
+
+## Every scenario on 30 or 40 processes
+
+One machine runs one such network at a time, so most scenarios had only been simulated. The presigned
+load could not run them on several machines:
+
+- It resends refused rows, because later rows spend their outputs. That distorts an overload.
+- It sent copies and rivals to the sender's own nodes. That is fixed.
+- The host list shuffled the stake, so `entry_nodes = [29]` no longer named a small pool or the relay.
+
+`surge hosts bench` therefore sends a live load from one further machine, with the clients and checks
+of `surge bench`. Emulated links do not cap HTTP, so this costs the nodes no bandwidth. It kept up with
+10,000 tx/s. Up to 35 networks ran side by side, each on two to six machines.
+[benchmarks.md](../docs/benchmarks.md) has the figures. None broke a promise.
+
+### Misses follow long gaps between blocks
+
+| Scenario, seed | Missed p99 | Gap that the late rows waited through |
+|---|---|---:|
+| `bursts`, 329 | 69.5 s | 51 s |
+| `duplicates`, 304 | 60.8 s | 41.75 s |
+| `gateway-crash`, 306 | 66.3 s for settlements | 35.25 s, soon after the crash |
+| `fork-switch`, 1 | 61.4 s for settlements | 16.25 s, during the partition |
+
+A gap of 51 s has a probability of 1 in 35,000, so a leader that failed to forge was the first suspect.
+But the simulator, given the same start time, has the same gap and the same p99 of 69.5 s. Of 4,891 gaps
+in these runs, 645 exceeded 10 s, 93 exceeded 20 s and 16 exceeded 30 s; the lottery predicts 629, 81
+and 10. In a surge of four minutes, 1% of the rows are 2.4 s of load, so one gap above 40 s decides the
+p99. The three 30-minute surges had 49.3, 39.8 and 39.9 s.
+
+### Full bodies
+
+A scenario that withheld the quorum for 15 s of every minute filled no body beyond the two at the start
+of the surge (added in 23970ea, then removed). `no-quorum` and `conflicting-10-percent` fill many. Over
+all runs, 56 bodies above 80 kB were forged while the links carried at least 6.5 Mb/s. They reached 95%
+of stake in 0.83 s at the median and 1.23 s at p95. Two exceeded the budget, with 1.27 and 2.33 s.
+
+### Costs that the simulator does not show
+
+- **Forging.** In `conflicts` at 383011b, 29 of 305 drafts took over 50 ms of wall time, and the longest
+  168 ms. Only 99 of them took over 20 ms, so about three in ten large drafts miss the target.
+- **A sole gateway** took 0.47 to 0.63 cores in four runs.
+- **Overload** peaked at 684 MiB at 53362f7, 598 MiB at 325a62e and 548 MiB at 3bd2f53.
+- **Sampling hides memory peaks.** The report reads the resident set every 10 s. The kernel's high-water
+  mark was typically 10 to 40 MiB higher, and once 105 MiB.
+
+### A cut-off group strands its clients
+
+A single cut-off node answers 503, and its clients fail over: 0.06% of the rows were lost in ten
+minutes. A cut-off tenth of the stake keeps serving on its own fork, and 12% of the rows were refused or
+expired. 130 s after the partition healed, 5% of new rows still failed, most likely because the
+generator keeps spending the outputs of expired ones.
