@@ -18,6 +18,8 @@ BACKFILL_TIMEOUT_S = 300
 BUNDLE_RETENTION_S = 300
 # A node needs about two seconds to release this many padded payments into a slow link.
 QUEUED_PAYMENT_COUNT = 400
+# A missing input gets 503 while a restarted node reads its admissions back.
+ADMISSION_LOAD_TIMEOUT_S = 2
 # The fixed load: payments of 15 kB that fill a quarter of a slow link, and grow the UTxO set.
 LARGE_PAYMENTS_PER_S = 4
 LARGE_PAYMENT_PADDING_BYTES = 13_500
@@ -239,7 +241,9 @@ class LaneAudit(Audit):
         statuses = [history.get_status(node, payment) for payment in payments]
         holds = statuses[:3] == replaced[:3] and statuses[3] in ("pending", "included")
         history.check_claim(holds, "a replacement survives a restart", statuses)
-        code = history.submit_payment(node, rival)
+        deadline = time.monotonic() + ADMISSION_LOAD_TIMEOUT_S
+        while (code := history.submit_payment(node, rival)) == 503 and time.monotonic() < deadline:
+            time.sleep(0.01)
         history.check_claim(code == 400, "a replaced payment is refused", code)
         decided = ["final", "final", "404", "confirmed"]
         check_statuses("the replacement confirms", node, decided, CONFIRMATION_TIMEOUT_S)
