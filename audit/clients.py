@@ -32,7 +32,8 @@ class History:
     """Writes every request and answer to `path`, and counts violations by phase."""
 
     def __init__(self, path: Path) -> None:
-        self.file = gzip.open(path, "wt", compresslevel=1)
+        # The file stays open for the whole audit.
+        self.file = gzip.open(path, "wt", compresslevel=1)  # noqa: SIM115
         self.lock = threading.Lock()
         self.phase = "start"
         self.answer_counts: Counter[int] = Counter()
