@@ -168,7 +168,7 @@ load could not run them on several machines:
 `surge hosts bench` therefore sends a live load from one further machine, with the clients and checks
 of `surge bench`. Emulated links do not cap HTTP, so this costs the nodes no bandwidth. It kept up with
 10,000 tx/s. Up to 35 networks ran side by side, each on two to six machines.
-[benchmarks.md](../docs/benchmarks.md) has the figures. None broke a promise.
+[benchmarks.md](../docs/benchmarks.md) has the figures. No completed run broke a promise.
 
 ### Misses follow long gaps between blocks
 
@@ -203,7 +203,7 @@ of stake in 0.83 s at the median and 1.23 s at p95. Two exceeded the budget, wit
 
 ### A cut-off group strands its clients
 
-A single cut-off node answers 503, and its clients fail over: 0.06% of the rows were lost in ten
-minutes. A cut-off tenth of the stake keeps serving on its own fork, and 12% of the rows were refused or
-expired. 130 s after the partition healed, 5% of new rows still failed, most likely because the
+A single cut-off node answers 503, and its clients fail over: about 0.1% of the rows were lost in ten
+minutes. A cut-off tenth of the stake keeps serving on its own fork, and 9-12% of the rows were refused or
+expired. In one run, 130 s after healing, 5% of new rows still failed, most likely because the
 generator keeps spending the outputs of expired ones.
