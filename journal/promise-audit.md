@@ -115,7 +115,7 @@ tabs or an extra column is refused, with the expected header in the message.
 
 The phase `snapshots` makes three nodes skip under load. One is killed during its download and at
 its write, one skips twice before its backfill ends, and one skips from an empty disk and is then killed
-twice. This pass also read the code of the skip and of every other change since 52513d4, so the phase,
+twice. This pass also read the code of the skip and most other changes to the node since 52513d4, so the phase,
 unlike the others, was written with knowledge of the state machine.
 
 | # | Finding | Found by | Fix |
@@ -130,7 +130,7 @@ unlike the others, was written with knowledge of the state machine.
 | 14 | If the quorum stopped as a node returned, the node idled: convergence took 112.3 s, against 18.5 s by replay | Simulation | b455285: 65.3 s; 401253c: 59.0 s; 2bdafa0: 29.3 s |
 | 15 | Two nodes that were cut off again right after a skip served clients with a confirmed block 7 deep, for k = 20 | Simulation | 7d01c6f |
 | 16 | The store's UTxO snapshot could take frames from a map older than its height. The next start would have set the store aside | Review; the race was not reproduced | 5774faf |
-| 17 | If the manifest or the directory of the merged transaction index was lost, the engine recreated it empty, and old transactions got 404. A lost or damaged table was detected | Test | A start checks that keyspace |
+| 17 | If the manifest or the directory of the merged transaction index was lost, the engine recreated it empty, and old transactions got 404. A lost or damaged table was detected | Test | 1e30f84 |
 
 The simulations were 60 random scenarios of 10 nodes on 1 Mb/s links at half load, with
 `snapshot_threshold_s = 0`, k of 2 to 20, epochs from 60 s, and up to three outages of up to 150 s
@@ -144,6 +144,26 @@ that followed each other within 40 s. One of them gave identical reports on one 
   without snapshots.
 
 A history gap stays open for as long as no peer has its bundles, as when all of them prune.
+
+### Verdict on 1e30f84
+
+All fourteen phases ran to their end, each run on 8 processes. No promise was broken.
+
+| Phases | Confirmed payments | Answers of 200 | Result |
+|---|---:|---:|---|
+| `conflict` to `old_disk` | 12,926 | 153,070 | Held; slowest convergence 2.3 s |
+| `corrupt_disk` to `isolated_old_pair` | 8,063 | 101,092 | Held; 1.3 s |
+| `snapshots`, `stored_effects` | 15,455 | 184,074 | Held, with skips of 8 to 43 blocks; 7.6 s after the last restart |
+| `write_sets`, `fee_replacement` | 16,669 | 196,367 | **One check failed** |
+| The same, with that check corrected | 18,823 | 220,734 | Held; 4.2 s |
+
+`fee_replacement` required 400 for the replaced rival at the first attempt. It got 503, about 0.1 s after
+the restarted node had synced, while the node read 400 admissions back. That is the documented fix of
+finding 6. The check now retries 503 for at most 2 s, and the first other answer must be 400 (6296380).
+A second reader accepted it as equally strict.
+
+The outages of these phases last about 80 s at most, at under 50 tx/s. A backup during a history gap was only
+read, not run.
 
 ### Changed tests
 
