@@ -50,5 +50,13 @@ write sets of the 26 blocks after it.
 - **A threshold of 0 would make the randomized seeds skip.** One seed in 40 did, because replay finished
   first. Replay now pauses for 4 s once a snapshot is due, and 8 of 50 such seeds skip.
 - **The overall p99 could hold while a tenth is cut off for ten minutes.** Those nodes reach each other,
-  cannot tell a partition from a lost quorum, and admit rows that cannot land: 9.4% missed. The scenario
-  now expects the p99 of the other nodes' rows, which was 48.1 s.
+  cannot tell a partition from a lost quorum, and admit rows that cannot land: 9.4% missed. The other
+  nodes' rows had a p99 of 48.1 s.
+
+## At full size
+
+Seven ten-minute outages on 30 processes converged in 42 to 53 s. On 600 simulated nodes, a tenth of the
+stake converged in 46.1 s after a pause and in 41.4 s after a partition. An independent review then found
+wrong answers around the gap, and ways to abuse a serving node: see [promise-audit.md](promise-audit.md).
+It also judged the p99 of healthy nodes weaker than the requirement, because it omits every row that got
+400 during a partition. The scenario therefore expects the overall p99 again, and misses it.
