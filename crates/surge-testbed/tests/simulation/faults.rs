@@ -172,10 +172,7 @@ fn nodes_skip_to_a_snapshot_after_a_long_outage() {
         ("pipelined", "wipe_disk"),
         ("cip164", "kill"),
     ] {
-        let network = describe_surge(10, 200).replace(
-            "[load]",
-            "snapshot_threshold_s = 0\nlink_mbit_s = 1\n[load]",
-        );
+        let network = describe_surge(10, 200).replace("[load]", "snapshot_threshold_s = 0\n[load]");
         let fault = describe_fault(kind, 8..10, 40..160);
         let run = Run::new(&format!("rule = {rule:?}\n{network}{fault}"));
         assert!(
