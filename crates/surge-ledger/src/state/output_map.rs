@@ -90,12 +90,6 @@ impl OutputMap {
         outputs.collect()
     }
 
-    /// Returns the least reference that is not below `start`.
-    pub fn find_next(&self, start: &OutputReference) -> Option<OutputReference> {
-        let (_, page) = self.pages.get_next(start)?;
-        Some(page.references[page.references.partition_point(|other| other < start)])
-    }
-
     /// Iterates in ascending order of reference.
     pub fn into_outputs(self) -> impl Iterator<Item = (OutputReference, Output)> {
         self.pages.into_iter().flat_map(|(_, page)| {

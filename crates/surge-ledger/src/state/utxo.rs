@@ -261,7 +261,8 @@ impl UtxoView {
     /// Iterates, from `start` upward, over the transactions that have an output below all layers.
     pub fn iter_base_ids(&self, start: TransactionId) -> impl Iterator<Item = TransactionId> {
         let find_next_id = |id: TransactionId| {
-            let reference = self.base.outputs.find_next(&id.get_output_reference(0))?;
+            let start = id.get_output_reference(0);
+            let (reference, _) = self.base.outputs.iter_from(start).next()?;
             Some(reference.transaction_id)
         };
         iter::successors(find_next_id(start), move |id| {

@@ -129,15 +129,7 @@ fn pruning_deletes_old_data_and_keeps_every_status() {
             .height,
         2
     );
-    assert_eq!(
-        fixture
-            .database
-            .read()
-            .unwrap()
-            .get_pruned_height()
-            .unwrap(),
-        5
-    );
+    assert_eq!(fixture.get_pruned_height(), 5);
 }
 
 #[test]

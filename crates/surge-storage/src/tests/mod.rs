@@ -119,6 +119,10 @@ impl Fixture {
         result.unwrap();
     }
 
+    fn get_pruned_height(&self) -> u64 {
+        self.database.read().unwrap().get_pruned_height().unwrap()
+    }
+
     fn flush_tables(&self) {
         for keyspace in self.database.read().unwrap().tables.all() {
             keyspace.rotate_memtable_and_wait().unwrap();

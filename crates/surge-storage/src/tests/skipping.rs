@@ -61,15 +61,7 @@ fn skip_and_backfill_yield_the_indexes_of_a_replay_across_restarts_and_repeated_
     replayed.confirm_transactions(0, &[fixture.network.create_child(&transactions[6])]);
     fixture.confirm_block(replayed.tip.clone());
     fixture.database.prune_history(0).unwrap();
-    assert_eq!(
-        fixture
-            .database
-            .read()
-            .unwrap()
-            .get_pruned_height()
-            .unwrap(),
-        1
-    );
+    assert_eq!(fixture.get_pruned_height(), 1);
 
     for (index, first_height) in [Some(2), Some(3), None].into_iter().enumerate() {
         assert_eq!(

@@ -65,7 +65,8 @@ fn every_version_equals_a_sorted_map_and_has_pages_within_their_bounds() {
             let expected = model.get(&reference).map(Vec::as_slice);
             assert_eq!(map.get(&reference).map(|output| output.0), expected);
             let next = model.range(reference..).next().map(|(next, _)| *next);
-            assert_eq!(map.find_next(&reference), next);
+            let actual = map.iter_from(reference).next().map(|(next, _)| next);
+            assert_eq!(actual, next);
         }
         let references = Vec::from_iter((0..KEY_COUNT).map(get_reference));
         assert_batch_equals_single_lookups(&map, &references);
