@@ -270,6 +270,7 @@ pub(crate) fn apply_endorser_block(
     );
 
     let batch_context = BatchContext {
+        protocol_version: context.parameters.protocol_version,
         slot,
         epoch: context.epoch,
         lane: Lane::Endorser,

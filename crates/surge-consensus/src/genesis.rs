@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use surge_crypto::Hash32;
-use surge_ledger::{LedgerGenesis, LedgerState};
+use surge_ledger::{LedgerGenesis, LedgerState, ProtocolVersion};
 
 use crate::stake::ValidatorSet;
 use crate::{
@@ -14,7 +14,7 @@ use crate::{
     MAX_BUNDLE_BYTES, Parameters, PraosState, Timestamp,
 };
 
-/// Version of the genesis format and of the consensus rules.
+/// Version of the genesis format.
 pub const GENESIS_VERSION: u32 = 1;
 /// Upper bound of durations and counts, low enough that a product of two cannot overflow.
 const MAX_PARAMETER: u64 = 1 << 30;
@@ -75,6 +75,13 @@ impl Genesis {
             parameters: Parameters::new(chain_rule),
             ledger,
         }
+    }
+
+    /// Replaces every parameter with the default of a chain that starts at `version`.
+    pub fn reset_to_version(&mut self, version: ProtocolVersion) {
+        self.consensus = ConsensusParameters::new(self.chain_rule);
+        self.lane = LaneTiming::new(self.chain_rule);
+        self.parameters = Parameters::new(self.chain_rule).with_version(version);
     }
 
     /// Validates the genesis, and returns the chain's constants and its block of height 0.
@@ -213,6 +220,11 @@ fn check_lane(lane: &LaneTiming) -> Result<(), GenesisError> {
 
 pub(crate) fn check_parameters(parameters: &Parameters) -> Result<(), GenesisError> {
     let max_bundle_bytes = MAX_BUNDLE_BYTES as u64;
+    check_range(
+        "parameters.protocol_version",
+        parameters.protocol_version.0.into(),
+        ProtocolVersion::V1.0.into()..=ProtocolVersion::LATEST.0.into(),
+    )?;
     parameters.ledger.validate()?;
     // Each lane must be able to carry the largest transaction.
     check_field!(

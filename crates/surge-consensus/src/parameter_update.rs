@@ -5,30 +5,62 @@
 
 use std::collections::BTreeMap;
 
-use surge_ledger::{Coin, Epoch, LedgerState};
+use surge_ledger::{Coin, Epoch, LedgerState, ProtocolVersion};
 
 use crate::genesis::check_parameters;
 use crate::{EpochContext, GenesisError, Parameters};
 
 /// Changing it would make every existing address unusable.
 const NETWORK_ID_NAME: &str = "ledger.network_id";
+const PROTOCOL_VERSION_NAME: &str = "protocol_version";
 
 /// Why a proposal cannot take effect.
 #[derive(Debug, thiserror::Error)]
 pub enum ProposalError {
     #[error("`{0}` is not a parameter that can change")]
     UnknownParameter(String),
+    #[error("`protocol_version` is {actual}; it must be from {active}, the active one, to 65535")]
+    Version {
+        actual: u64,
+        active: ProtocolVersion,
+    },
     #[error(transparent)]
     InvalidValue(#[from] GenesisError),
 }
 
 impl Parameters {
+    /// Returns these parameters under `version`. Each parameter that `version` introduces gets
+    /// its default, and each that it lacks is removed.
+    pub fn with_version(self, version: ProtocolVersion) -> Self {
+        Self {
+            protocol_version: version,
+            ..self
+        }
+    }
+
     /// Returns these parameters with `changes` applied. Each name is a path in the genesis file's
     /// `parameters`, such as `max_body_bytes` or `ledger.fee_per_byte`. The result must satisfy
     /// the same limits as a genesis.
     pub fn apply_changes(&self, changes: &BTreeMap<String, u64>) -> Result<Self, ProposalError> {
-        let mut fields = serde_json::to_value(self).map_err(GenesisError::from)?;
-        for (name, value) in changes {
+        let mut changes = changes.clone();
+        let version = match changes.remove(PROTOCOL_VERSION_NAME) {
+            None => self.protocol_version,
+            Some(actual) => u16::try_from(actual)
+                .ok()
+                .map(ProtocolVersion)
+                .filter(|version| *version >= self.protocol_version)
+                .ok_or(ProposalError::Version {
+                    actual,
+                    active: self.protocol_version,
+                })?,
+        };
+        let upgraded = self.clone().with_version(version);
+        // Only software that implements `version` knows its parameters and their limits.
+        if !version.is_supported() {
+            return Ok(upgraded);
+        }
+        let mut fields = serde_json::to_value(upgraded).map_err(GenesisError::from)?;
+        for (name, value) in &changes {
             let field = name
                 .split('.')
                 .try_fold(&mut fields, |parent, key| parent.get_mut(key));

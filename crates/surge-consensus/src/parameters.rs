@@ -6,7 +6,7 @@ use std::str::FromStr;
 use minicbor::{CborLen, Decode, Encode};
 use serde::de::IntoDeserializer;
 use serde::{Deserialize, Serialize};
-use surge_ledger::LedgerParameters;
+use surge_ledger::{LedgerParameters, ProtocolVersion};
 
 /// Selects which endorser blocks a ranking block may commit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -158,6 +158,46 @@ pub struct Parameters {
     /// fetched each bundle from the time at which the voter received it.
     #[n(7)]
     pub budget_burst_bytes: u64,
+    /// Selects the validity rules. It never decreases.
+    #[cbor(n(8), with = "implicit_version", has_nil)]
+    #[serde(
+        default = "ProtocolVersion::get_implicit",
+        skip_serializing_if = "ProtocolVersion::is_implicit"
+    )]
+    pub protocol_version: ProtocolVersion,
+}
+
+/// Encodes a [`ProtocolVersion`] as an optional field.
+mod implicit_version {
+    use minicbor::{CborLen, Decoder, Encoder};
+    use surge_ledger::ProtocolVersion;
+
+    pub fn encode<C, W: minicbor::encode::Write>(
+        version: &ProtocolVersion,
+        encoder: &mut Encoder<W>,
+        _: &mut C,
+    ) -> Result<(), minicbor::encode::Error<W::Error>> {
+        encoder.encode(version)?.ok()
+    }
+
+    pub fn decode<C>(
+        decoder: &mut Decoder<'_>,
+        _: &mut C,
+    ) -> Result<ProtocolVersion, minicbor::decode::Error> {
+        decoder.decode()
+    }
+
+    pub fn cbor_len<C>(version: &ProtocolVersion, context: &mut C) -> usize {
+        version.cbor_len(context)
+    }
+
+    pub fn nil() -> Option<ProtocolVersion> {
+        Some(ProtocolVersion::get_implicit())
+    }
+
+    pub fn is_nil(version: &ProtocolVersion) -> bool {
+        version.is_implicit()
+    }
 }
 
 impl Parameters {
@@ -176,6 +216,7 @@ impl Parameters {
             budget_rate_bytes_s: 1_100_000,
             budget_allowance_bytes: 256_000,
             budget_burst_bytes: 12_000_000,
+            protocol_version: ProtocolVersion::LATEST,
         }
     }
 }

@@ -22,6 +22,7 @@ const LAYER_COUNT: usize = 62;
 const BATCH_SIZE: usize = 5_000;
 const BUNDLE_SIZE: usize = 32;
 const CONTEXT: BatchContext = BatchContext {
+    protocol_version: ProtocolVersion::LATEST,
     slot: 1,
     epoch: 0,
     lane: Lane::Endorser,

@@ -15,6 +15,7 @@ mod error;
 mod genesis;
 mod output;
 mod parameters;
+mod protocol_version;
 mod rules;
 mod script;
 mod stake;
@@ -31,6 +32,7 @@ pub use genesis::{GenesisOutput, GenesisPool, LedgerGenesis};
 pub use output::{Datum, EncodedOutput, Output};
 pub use pallas_primitives::Metadatum;
 pub use parameters::{LedgerParameters, TEST_NETWORK_ID};
+pub use protocol_version::ProtocolVersion;
 pub use script::{NativeScript, ScriptExpression};
 pub use stake::{
     AccountStatus, Margin, POOL_METADATA_LABEL, ParameterProposal, PoolKeyRegistration,

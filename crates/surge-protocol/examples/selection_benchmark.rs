@@ -9,7 +9,9 @@ use std::{
 
 use rustix::time::{ClockId, clock_gettime};
 use surge_consensus::{ChainRule, testing::TestNetwork};
-use surge_ledger::{BatchContext, Lane, LedgerState, TransactionBuilder, VerifiedTransaction};
+use surge_ledger::{
+    BatchContext, Lane, LedgerState, ProtocolVersion, TransactionBuilder, VerifiedTransaction,
+};
 use surge_protocol::{BranchView, ChainView, Effects, NodeSettings, mempool::Mempool};
 
 /// The allocator of the `surge` binary.
@@ -31,6 +33,7 @@ fn create_layered_ledger(
     transactions: &[Arc<VerifiedTransaction>],
 ) -> LedgerState {
     let context = BatchContext {
+        protocol_version: ProtocolVersion::LATEST,
         slot: 0,
         epoch: 0,
         lane: Lane::Endorser,

@@ -1,12 +1,15 @@
 //! The handle through which components read the time and emit outputs.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use surge_consensus::Timestamp;
+use surge_ledger::ProtocolVersion;
 
-use crate::{Job, Message, Notification, Output, PeerId, Priority, Record, WriteTicket};
+use crate::{
+    Job, Message, Notification, Output, PeerId, Priority, Record, VersionedMessage, WriteTicket,
+};
 
 /// The time, the random number generator and the output queue of one node.
 #[derive(Debug)]
@@ -18,6 +21,7 @@ pub struct Effects {
     pub written_ticket: WriteTicket,
     /// Bytes that waited for the uplink at the last tick.
     pub uplink_queue_bytes: u64,
+    pub(crate) peer_versions: BTreeMap<PeerId, ProtocolVersion>,
     last_ticket: WriteTicket,
     outputs: VecDeque<Output>,
     violations: VecDeque<(PeerId, String)>,
@@ -30,6 +34,7 @@ impl Effects {
             rng: ChaCha8Rng::from_seed(random_seed),
             written_ticket: WriteTicket::default(),
             uplink_queue_bytes: 0,
+            peer_versions: BTreeMap::new(),
             last_ticket: WriteTicket::default(),
             outputs: VecDeque::new(),
             violations: VecDeque::new(),
@@ -40,12 +45,24 @@ impl Effects {
         self.outputs.push_back(output);
     }
 
+    /// Sends `message`, unless the version of `peer` is too old to decode it.
     pub fn send(&mut self, peer: PeerId, priority: Priority, message: impl Into<Message>) {
-        self.emit(Output::Send {
-            peer,
-            priority,
-            message: message.into(),
-        });
+        let message = message.into();
+        if message.get_min_version() <= self.get_peer_version(peer) {
+            self.emit(Output::Send {
+                peer,
+                priority,
+                message,
+            });
+        }
+    }
+
+    /// Returns the newest version that both this node and `peer` implement.
+    pub fn get_peer_version(&self, peer: PeerId) -> ProtocolVersion {
+        *self
+            .peer_versions
+            .get(&peer)
+            .unwrap_or(&ProtocolVersion::LATEST)
     }
 
     pub fn spawn(&mut self, job: Job) {

@@ -4,7 +4,7 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use surge_consensus::{Height, Timestamp};
 use surge_crypto::ed25519;
-use surge_ledger::{TransactionError, VerifiedTransaction};
+use surge_ledger::{ProtocolVersion, TransactionError, VerifiedTransaction};
 
 use crate::{Job, JobResult, Message, Metric, Notification, Priority, Record, WriteTicket};
 
@@ -37,6 +37,8 @@ pub struct PeerInfo {
     pub is_outbound: bool,
     /// Round-trip time measured in the handshake.
     pub round_trip_time: Duration,
+    /// The newest version that both nodes implement. It may be newer than the chain's.
+    pub protocol_version: ProtocolVersion,
 }
 
 /// Pairs an [`Event::Submit`] with its [`Output::SubmitResult`].

@@ -45,7 +45,7 @@ pub use event::{
 };
 pub use history_gap::{BlockData, HistoryGap, Skip};
 pub use job::{Job, JobClass, JobContext, JobResult, cost};
-pub use message::{MAX_MESSAGE_BYTES, Message, Priority, WIRE_VERSION};
+pub use message::{MAX_MESSAGE_BYTES, Message, Priority, VersionedMessage, get_wire_version};
 pub use node::{Node, SUSPENSION_THRESHOLD};
 pub use notification::{Metric, Notification};
 pub use store::{

@@ -1,11 +1,15 @@
 //! The envelope of all peer messages. Each component defines its own messages.
 
 use minicbor::{CborLen, Decode, Encode};
+use surge_ledger::ProtocolVersion;
 
 use crate::{chain, diffusion, finality, lane, mempool, peers, votes};
 
-/// Version of the wire format. Peers agree on it, and on the genesis hash, in the handshake.
-pub const WIRE_VERSION: u16 = 2;
+/// Returns the version of the wire format that carries the messages of `version`. Peers agree on
+/// it, and on the genesis hash, in the handshake. Each wire version extends the previous one.
+pub const fn get_wire_version(version: ProtocolVersion) -> u16 {
+    version.0 + 1
+}
 
 /// Upper bound on the encoding of one [`Message`].
 pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
@@ -68,6 +72,28 @@ pub enum Message {
     Finality(#[n(0)] finality::FinalityMessage),
     #[n(6)]
     Mempool(#[n(0)] mempool::MempoolMessage),
+}
+
+/// The messages of one component.
+pub trait VersionedMessage {
+    /// Returns the oldest version whose nodes can decode this message. It is not sent to others.
+    fn get_min_version(&self) -> ProtocolVersion {
+        ProtocolVersion::V1
+    }
+}
+
+impl VersionedMessage for Message {
+    fn get_min_version(&self) -> ProtocolVersion {
+        match self {
+            Self::Peers(message) => message.get_min_version(),
+            Self::Chain(message) => message.get_min_version(),
+            Self::Lane(message) => message.get_min_version(),
+            Self::Diffusion(message) => message.get_min_version(),
+            Self::Votes(message) => message.get_min_version(),
+            Self::Finality(message) => message.get_min_version(),
+            Self::Mempool(message) => message.get_min_version(),
+        }
+    }
 }
 
 impl Message {

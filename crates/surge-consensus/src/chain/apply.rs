@@ -182,6 +182,7 @@ fn apply_transactions(
     body: &BlockBody,
 ) -> Result<(LedgerState, Arc<LedgerDiff>), BlockError> {
     let batch_context = BatchContext {
+        protocol_version: context.parameters.protocol_version,
         slot,
         epoch: context.epoch,
         lane: Lane::Ranking,

@@ -21,6 +21,7 @@ struct Samples {
 
 fn create_samples() -> Samples {
     let network = TestNetwork::with_genesis(ChainRule::Pipelined, &STAKES, |genesis| {
+        genesis.reset_to_version(surge_ledger::ProtocolVersion::V1);
         genesis.ledger.outputs[0].count = 2
     });
     let announced = Announced::from_genesis(&network);

@@ -9,7 +9,8 @@ use serde_json::{Map, Value};
 use surge_crypto::codec;
 use surge_ledger::{
     AccountStatus, BatchContext, Coin, Credential, Lane, LedgerParameters, LedgerState, Output,
-    OutputReference, PoolId, Slot, TEST_NETWORK_ID, TransactionError, verify_transaction,
+    OutputReference, PoolId, ProtocolVersion, Slot, TEST_NETWORK_ID, TransactionError,
+    verify_transaction,
 };
 
 #[derive(Deserialize)]
@@ -147,6 +148,7 @@ impl Vector {
         let state = LedgerState::from_fixture(outputs, &self.initial_state.pools, &accounts)?;
         let epoch_length = self.era_history.load(directory)?("/eras/0/params/epoch_size_slots")?;
         let context = BatchContext {
+            protocol_version: ProtocolVersion::LATEST,
             slot: self.point.slot,
             epoch: self.point.slot / epoch_length,
             lane: Lane::Ranking,

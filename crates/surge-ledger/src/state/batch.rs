@@ -10,7 +10,8 @@ use super::{LedgerDiff, LedgerState};
 use crate::rules::{self, ResolvedTransaction};
 use crate::stake::{StakeEnvironment, StakeFlows, StakeState};
 use crate::{
-    Epoch, LedgerParameters, Output, OutputReference, Slot, TransactionError, VerifiedTransaction,
+    Epoch, LedgerParameters, Output, OutputReference, ProtocolVersion, Slot, TransactionError,
+    VerifiedTransaction,
 };
 
 /// The kind of block that carries a transaction.
@@ -26,6 +27,8 @@ pub struct BatchContext {
     pub slot: Slot,
     pub epoch: Epoch,
     pub lane: Lane,
+    /// The version of `epoch`.
+    pub protocol_version: ProtocolVersion,
 }
 
 /// A state under construction; see [`LedgerState::begin_batch`].

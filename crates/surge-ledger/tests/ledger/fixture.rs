@@ -125,6 +125,7 @@ impl Chain {
         self.state.begin_batch(
             &self.parameters,
             BatchContext {
+                protocol_version: ProtocolVersion::LATEST,
                 slot: SLOT,
                 epoch: self.epoch,
                 lane,

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use quinn_proto::crypto::rustls::HandshakeData;
 use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig,
     SignatureAlgorithm, SignatureScheme,
@@ -18,13 +19,15 @@ use rustls::{
     version::TLS13,
 };
 use surge_crypto::{Hash32, ed25519};
-use surge_protocol::WIRE_VERSION;
+use surge_ledger::ProtocolVersion;
+use surge_protocol::get_wire_version;
 
 /// The DER encoding of an Ed25519 SubjectPublicKeyInfo, up to the key (RFC 8410).
 const SPKI_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 
 /// Builds both sides' configurations. The application protocol names the wire version and
-/// `genesis_hash`, so a handshake with another version or network fails.
+/// `genesis_hash`. Peers agree on the newest version that both know; a handshake with another
+/// network fails.
 pub fn build_configs(
     node_key: &ed25519::SecretKey,
     genesis_hash: &Hash32,
@@ -34,7 +37,10 @@ pub fn build_configs(
         reason = "peer traffic is public, so it needs no post-quantum secrecy"
     )]
     let provider = Arc::new(rustls::crypto::ring::default_provider());
-    let protocols = vec![format!("surge/{WIRE_VERSION}/{genesis_hash}").into_bytes()];
+    let protocols = ProtocolVersion::iter_supported()
+        .rev()
+        .map(|version| format!("{}{genesis_hash}", format_alpn_prefix(version)).into_bytes())
+        .collect::<Vec<_>>();
     let spki = [SPKI_PREFIX, &node_key.public_key().0].concat();
     let signer = Arc::new(NodeKeySigner(node_key.clone()));
     let key = Arc::new(CertifiedKey::new(vec![spki.into()], signer));
@@ -62,6 +68,18 @@ pub fn build_configs(
 pub fn get_peer_identity(connection: &quinn_proto::Connection) -> Option<ed25519::PublicKey> {
     let identity = connection.crypto_session().peer_identity()?;
     parse_key(identity.downcast_ref::<Vec<CertificateDer>>()?.first()?).ok()
+}
+
+/// Returns the version that a completed handshake negotiated.
+pub fn get_protocol_version(connection: &quinn_proto::Connection) -> Option<ProtocolVersion> {
+    let data = connection.crypto_session().handshake_data()?;
+    let protocol = data.downcast::<HandshakeData>().ok()?.protocol?;
+    ProtocolVersion::iter_supported()
+        .find(|version| protocol.starts_with(format_alpn_prefix(*version).as_bytes()))
+}
+
+fn format_alpn_prefix(version: ProtocolVersion) -> String {
+    format!("surge/{}/", get_wire_version(version))
 }
 
 fn parse_key(spki: &[u8]) -> Result<ed25519::PublicKey, Error> {

@@ -62,3 +62,5 @@ pub enum ChainMessage {
     #[n(5)]
     Live,
 }
+
+impl crate::VersionedMessage for ChainMessage {}

@@ -154,6 +154,8 @@ pub enum DiffusionMessage {
     Snapshot(#[n(0)] SnapshotMessage),
 }
 
+impl crate::VersionedMessage for DiffusionMessage {}
+
 /// A message about the chunks of one object.
 #[derive(Clone, Debug, Encode, Decode, CborLen)]
 pub enum ChunkMessage {

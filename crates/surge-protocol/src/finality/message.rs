@@ -25,3 +25,5 @@ pub enum FinalityMessage {
     #[n(2)]
     Proof(#[n(0)] Option<Box<CheckpointCertificate>>),
 }
+
+impl crate::VersionedMessage for FinalityMessage {}

@@ -24,6 +24,8 @@ pub enum LaneMessage {
     GetAncestry(#[n(0)] AnnouncementId),
 }
 
+impl crate::VersionedMessage for LaneMessage {}
+
 impl Lane {
     pub fn add_peer(&mut self, effects: &mut Effects, peer: PeerId) {
         self.peers.insert(peer, effects.now);

@@ -122,6 +122,7 @@ impl Mempool {
             slot,
             epoch: self.config.get_epoch(slot),
             lane: Lane::Ranking,
+            protocol_version: self.get_parameters().protocol_version,
         };
         let batch = self
             .select_ledger(transaction, context.epoch)

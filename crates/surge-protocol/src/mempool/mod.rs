@@ -86,6 +86,8 @@ pub enum MempoolMessage {
     Deny(#[n(0)] Vec<ClaimKey>),
 }
 
+impl crate::VersionedMessage for MempoolMessage {}
+
 /// The result of a job that the mempool spawned.
 #[derive(Clone, Debug)]
 pub struct MempoolJobResult(JobOutput);

@@ -233,8 +233,14 @@ impl StateMachine for Node {
                 effects.uplink_queue_bytes = uplink_queue_bytes;
                 self.handle_tick();
             }
-            Event::PeerConnected { peer, info } => self.peers.handle_connected(effects, peer, info),
-            Event::PeerDisconnected { peer } => self.peers.handle_disconnected(effects, peer),
+            Event::PeerConnected { peer, info } => {
+                effects.peer_versions.insert(peer, info.protocol_version);
+                self.peers.handle_connected(effects, peer, info);
+            }
+            Event::PeerDisconnected { peer } => {
+                effects.peer_versions.remove(&peer);
+                self.peers.handle_disconnected(effects, peer);
+            }
             Event::ConnectFailed { address } => self.peers.handle_connect_failed(effects, address),
             Event::Message { peer, message } => self.handle_message(peer, message),
             Event::Submit { id, transaction } => self.handle_submission(id, transaction),

@@ -61,6 +61,8 @@ pub enum PeerMessage {
     Leave,
 }
 
+impl crate::VersionedMessage for PeerMessage {}
+
 /// A change of mesh membership.
 #[derive(Clone, Debug)]
 pub enum PeerEvent {

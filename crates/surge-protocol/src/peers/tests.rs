@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use surge_crypto::Hash32;
+use surge_ledger::ProtocolVersion;
 
 use super::*;
 use crate::{Event, Message, TICK_INTERVAL};
@@ -105,6 +106,7 @@ impl Network {
         self.links.insert(peer, (dialer, listener));
         for (node, remote, is_outbound) in [(dialer, listener, true), (listener, dialer, false)] {
             let info = PeerInfo {
+                protocol_version: ProtocolVersion::LATEST,
                 identity: get_identity(remote),
                 address: get_address(remote),
                 is_outbound,
@@ -318,6 +320,7 @@ fn request_join(
     network.link_count += 1;
     let peer = PeerId(network.link_count);
     let info = PeerInfo {
+        protocol_version: ProtocolVersion::LATEST,
         identity: get_identity(identity_index),
         address: source,
         is_outbound: false,

@@ -109,6 +109,7 @@ impl Drafter {
             .mempool
             .select_body(config, context, *slot, &ledger, &pending, max_bytes);
         let batch_context = BatchContext {
+            protocol_version: context.parameters.protocol_version,
             slot: *slot,
             epoch: context.epoch,
             lane: Lane::Ranking,

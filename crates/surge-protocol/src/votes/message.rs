@@ -48,3 +48,5 @@ pub enum VoteMessage {
         certificate: Certificate,
     },
 }
+
+impl crate::VersionedMessage for VoteMessage {}

@@ -1,6 +1,7 @@
 //! Claims and forwarding between mempools.
 
 use surge_consensus::testing::TestNetwork;
+use surge_ledger::ProtocolVersion;
 use surge_protocol::{
     PeerId, PeerInfo,
     mempool::{EncodedTransaction, MempoolMessage},
@@ -22,6 +23,7 @@ fn create_nodes(network: &TestNetwork) -> Vec<TestNode> {
         for (index, peer) in [(first, second), (second, first)] {
             let identity = nodes[peer].node_key.public_key();
             let info = PeerInfo {
+                protocol_version: ProtocolVersion::LATEST,
                 identity,
                 address: ([127, 0, 0, 1], 0).into(),
                 is_outbound: index == first,

@@ -11,6 +11,7 @@ use surge_consensus::{
     AppliedBlock, ChainConfig, CheckpointCertificate, Height, NodeKeys, Timestamp, VoteSubject,
 };
 use surge_crypto::{Hash32, codec};
+use surge_ledger::ProtocolVersion;
 use surge_protocol::finality::Finality;
 use surge_protocol::testing::MemoryStore;
 use surge_protocol::votes::{VoteCache, VoteEvent, VotePool};
@@ -188,6 +189,7 @@ impl Network {
     pub fn connect_nodes(&mut self, first: usize, second: usize) {
         for (index, peer_index) in [(first, second), (second, first)] {
             let info = PeerInfo {
+                protocol_version: ProtocolVersion::LATEST,
                 identity: self.nodes[peer_index].keys.node_key.public_key(),
                 address: ([127, 0, 0, 1], 1).into(),
                 is_outbound: index == first,

@@ -79,12 +79,14 @@ impl ConflictingBlocks {
                 ledger.assume_diff(&eb.diff)
             });
         let epoch = config.get_epoch(slot);
+        let parameters = tip.praos.get_parameters(config, slot);
         let mut batch = ledger.begin_batch(
-            &tip.praos.get_epoch_context(config, slot)?.parameters.ledger,
+            &parameters.ledger,
             BatchContext {
                 slot,
                 epoch,
                 lane: Lane::Ranking,
+                protocol_version: parameters.protocol_version,
             },
         );
         let entries = pending

@@ -2,6 +2,7 @@
 
 use serde::Deserialize;
 use surge_consensus::{ChainRule, Genesis};
+use surge_ledger::ProtocolVersion;
 
 macro_rules! define_chain_settings {
     ($($group:ident.$field:ident: $type:ty,)*) => {
@@ -11,11 +12,15 @@ macro_rules! define_chain_settings {
         pub struct ChainSettings {
             #[serde(default)]
             pub rule: ChainRule,
+            pub protocol_version: Option<ProtocolVersion>,
             $(pub $field: Option<$type>,)*
         }
 
         impl ChainSettings {
             pub(crate) fn apply_overrides(&self, genesis: &mut Genesis) {
+                if let Some(version) = self.protocol_version {
+                    genesis.reset_to_version(version);
+                }
                 $(if let Some(value) = self.$field {
                     genesis.$group.$field = value;
                 })*

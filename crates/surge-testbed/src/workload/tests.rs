@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 
 use surge_consensus::{ChainRule, Genesis, generate_pool};
-use surge_ledger::{BatchContext, Lane, LedgerGenesis, verify_transaction};
+use surge_ledger::{BatchContext, Lane, LedgerGenesis, ProtocolVersion, verify_transaction};
 
 use super::*;
 
@@ -30,6 +30,7 @@ fn apply_load(node_count: usize, is_refused: impl Fn(usize) -> bool) -> BTreeSet
     );
     let (config, block) = genesis.build().unwrap();
     let context = BatchContext {
+        protocol_version: ProtocolVersion::LATEST,
         slot: 1,
         epoch: 0,
         lane: Lane::Endorser,

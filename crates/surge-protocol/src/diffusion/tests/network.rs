@@ -10,6 +10,7 @@ use std::{
 use surge_consensus::{
     Bundle, BundleHash, ChainRule, EbData, Timestamp, VerifiedBundle, testing::TestNetwork,
 };
+use surge_ledger::ProtocolVersion;
 use surge_ledger::Slot;
 
 use crate::{diffusion::*, testing::MemoryStore, *};
@@ -137,6 +138,7 @@ impl Network {
     pub fn connect_nodes(&mut self, first: usize, second: usize) {
         for (index, remote) in [(first, second), (second, first)] {
             let info = PeerInfo {
+                protocol_version: ProtocolVersion::LATEST,
                 identity: surge_crypto::ed25519::PublicKey([remote as u8; 32]),
                 address: ([127, 0, 0, 1], remote as u16 + 1).into(),
                 is_outbound: index == first,

@@ -206,6 +206,7 @@ fn begin_batch(
     ledger.begin_batch(
         &context.parameters.ledger,
         BatchContext {
+            protocol_version: context.parameters.protocol_version,
             slot,
             epoch: context.epoch,
             lane,

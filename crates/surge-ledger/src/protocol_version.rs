@@ -1,0 +1,62 @@
+//! Versions of the rules that decide validity, and of the messages that go with them.
+
+use std::fmt;
+
+use minicbor::{CborLen, Decode, Encode};
+use serde::{Deserialize, Serialize};
+
+/// A version of the validity rules. Each epoch has one, and its blocks keep those rules forever.
+///
+/// It may exceed [`ProtocolVersion::LATEST`], because a chain can activate a version that this
+/// software does not implement. It is unrelated to `LedgerParameters::protocol_version`, which is
+/// Cardano's.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    Encode,
+    Decode,
+    CborLen,
+)]
+#[serde(transparent)]
+#[cbor(transparent)]
+pub struct ProtocolVersion(#[n(0)] pub u16);
+
+impl ProtocolVersion {
+    pub const V1: Self = Self(1);
+    pub const V2: Self = Self(2);
+    /// The newest version that this software implements. A new genesis starts at it.
+    pub const LATEST: Self = Self::V2;
+
+    /// Iterates over the versions that this software implements, oldest first.
+    pub fn iter_supported() -> impl DoubleEndedIterator<Item = Self> {
+        (Self::V1.0..=Self::LATEST.0).map(Self)
+    }
+
+    pub fn is_supported(self) -> bool {
+        (Self::V1..=Self::LATEST).contains(&self)
+    }
+
+    /// Returns the version that an encoding without one has.
+    pub fn get_implicit() -> Self {
+        Self::V1
+    }
+
+    /// Returns whether encodings omit this version. Hashes of version 1 do not cover it.
+    pub fn is_implicit(&self) -> bool {
+        *self == Self::get_implicit()
+    }
+}
+
+impl fmt::Display for ProtocolVersion {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
