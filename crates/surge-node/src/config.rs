@@ -46,6 +46,8 @@ pub struct NodeConfig {
     /// Off by default, because a new node needs a peer with all history; set it where the disk is
     /// small and other nodes keep the history. See `journal/storage.md`.
     pub retained_block_count: Option<u64>,
+    /// Memory from which the capacities of caches are derived. The default grows with the byte budget.
+    pub memory_budget_mb: Option<u32>,
     pub peers: PeerConfig,
     #[serde(default)]
     pub api: ApiConfig,

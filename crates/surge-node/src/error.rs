@@ -6,6 +6,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use surge_protocol::limits::LimitsError;
 use surge_storage::StorageError;
 
 /// Why a node cannot start.
@@ -28,6 +29,8 @@ pub enum NodeError {
     },
     #[error("cannot resolve {address:?} as host:port: {cause}")]
     Resolve { address: String, cause: io::Error },
+    #[error(transparent)]
+    Limits(#[from] LimitsError),
     #[error(transparent)]
     Storage(#[from] StorageError),
     #[error("cannot start the node's threads: {0}")]

@@ -59,14 +59,7 @@ fn create_child(network: &TestNetwork, parent: &VerifiedTransaction) -> Arc<Veri
 }
 
 fn create_mempool(effects: &mut Effects, network: &TestNetwork) -> Mempool {
-    let settings = NodeSettings {
-        snapshot_threshold: surge_protocol::DEFAULT_SNAPSHOT_THRESHOLD,
-        link_bytes_per_s: 1_250_000,
-        target_peer_count: 12,
-        public_address: None,
-        bootstrap_addresses: Vec::new(),
-        random_seed: [0; 32],
-    };
+    let settings = NodeSettings::default();
     let chain = ChainView {
         confirmed: network.genesis_block.clone(),
         unconfirmed: Vec::new(),
@@ -139,7 +132,11 @@ fn main() {
             LAYER_COUNT * LAYER_TRANSACTION_COUNT + POOL_TRANSACTION_COUNT
         ];
     });
-    let mut effects = Effects::new(network.config.start_time, [0; 32]);
+    let mut effects = surge_protocol::testing::create_effects(
+        &network.config,
+        network.config.start_time,
+        [0; 32],
+    );
     let first_fund_index = LAYER_COUNT * LAYER_TRANSACTION_COUNT;
     let applied = Vec::from_iter((0..first_fund_index).map(|index| network.create_payment(index)));
     let pending = BranchView::new(&create_layered_ledger(&network, &applied), Vec::new());

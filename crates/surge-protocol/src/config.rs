@@ -19,6 +19,23 @@ pub struct NodeSettings {
     /// The node skips to a snapshot if the write sets of the justified blocks that it lacks would
     /// occupy its link for at least this long.
     pub snapshot_threshold: Duration,
+    /// Memory from which the capacities of caches are derived. The default grows with the byte budget.
+    pub memory_budget_bytes: Option<u64>,
     /// Seed of every random choice. Production drivers draw it from the operating system.
     pub random_seed: [u8; 32],
+}
+
+impl Default for NodeSettings {
+    /// Returns the settings of an unreachable node with a 10 Mb/s link and a fixed seed.
+    fn default() -> Self {
+        Self {
+            link_bytes_per_s: 1_250_000,
+            target_peer_count: 12,
+            public_address: None,
+            bootstrap_addresses: Vec::new(),
+            snapshot_threshold: DEFAULT_SNAPSHOT_THRESHOLD,
+            memory_budget_bytes: None,
+            random_seed: [0; 32],
+        }
+    }
 }

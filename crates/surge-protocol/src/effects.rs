@@ -8,14 +8,16 @@ use surge_consensus::Timestamp;
 use surge_ledger::ProtocolVersion;
 
 use crate::{
-    Job, Message, Notification, Output, PeerId, Priority, Record, VersionedMessage, WriteTicket,
+    Job, Message, Notification, Output, PeerId, Priority, ProtocolLimits, Record, VersionedMessage,
+    WriteTicket,
 };
 
-/// The time, the random number generator and the output queue of one node.
+/// The time, the limits, the random number generator and the output queue of one node.
 #[derive(Debug)]
 pub struct Effects {
     /// The time of the event being processed. It never decreases.
     pub now: Timestamp,
+    pub limits: ProtocolLimits,
     pub rng: ChaCha8Rng,
     /// The newest durable write.
     pub written_ticket: WriteTicket,
@@ -28,9 +30,10 @@ pub struct Effects {
 }
 
 impl Effects {
-    pub fn new(now: Timestamp, random_seed: [u8; 32]) -> Self {
+    pub fn new(now: Timestamp, random_seed: [u8; 32], limits: ProtocolLimits) -> Self {
         Self {
             now,
+            limits,
             rng: ChaCha8Rng::from_seed(random_seed),
             written_ticket: WriteTicket::default(),
             uplink_queue_bytes: 0,

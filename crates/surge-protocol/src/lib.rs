@@ -19,6 +19,7 @@ pub mod chain;
 pub mod diffusion;
 pub mod finality;
 pub mod lane;
+pub mod limits;
 pub mod mempool;
 pub mod peers;
 pub mod production;
@@ -45,6 +46,7 @@ pub use event::{
 };
 pub use history_gap::{BlockData, HistoryGap, Skip};
 pub use job::{Job, JobClass, JobContext, JobResult, cost};
+pub use limits::ProtocolLimits;
 pub use message::{MAX_MESSAGE_BYTES, Message, Priority, VersionedMessage, get_wire_version};
 pub use node::{Node, SUSPENSION_THRESHOLD};
 pub use notification::{Metric, Notification};

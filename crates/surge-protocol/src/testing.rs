@@ -3,15 +3,21 @@
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use surge_consensus::{
-    AnnouncementId, AppliedBlock, ChainConfig, CheckpointCertificate, Header, Height, ValidatedEb,
-    verify_skipped_blocks,
+    AnnouncementId, AppliedBlock, ChainConfig, CheckpointCertificate, Header, Height, Timestamp,
+    ValidatedEb, verify_skipped_blocks,
 };
 use surge_ledger::TransactionId;
 
 use crate::{
-    Admission, ConfirmedBlock, HistoryGap, Job, JobContext, JobResult, Object, ObjectKey, Record,
-    Skip, Store, TransactionLocation,
+    Admission, ConfirmedBlock, Effects, HistoryGap, Job, JobContext, JobResult, NodeSettings,
+    Object, ObjectKey, ProtocolLimits, Record, Skip, Store, TransactionLocation,
 };
+
+/// Returns the effects of a node with default settings on the chain of `config`.
+pub fn create_effects(config: &ChainConfig, now: Timestamp, random_seed: [u8; 32]) -> Effects {
+    let limits = ProtocolLimits::from_genesis(config, &NodeSettings::default());
+    Effects::new(now, random_seed, limits)
+}
 
 /// A [`Store`] whose contents a test can read and change. It never deletes anything.
 #[derive(Debug, Default)]

@@ -28,7 +28,7 @@ use std::{
 
 use surge_consensus::{ChainConfig, Genesis, NodeKeys};
 use surge_crypto::kes;
-use surge_protocol::{Event, JobContext, Node, StateMachine, votes::VoteCache};
+use surge_protocol::{Event, JobContext, Node, ProtocolLimits, StateMachine, votes::VoteCache};
 use surge_storage::{Database, StorageError};
 use tokio::{
     net::TcpListener,
@@ -186,11 +186,12 @@ impl Instance {
         let keys = files::read_keys(&config.keys_file)?;
         let (socket, listener) = bind_sockets(config, runtime)?;
         let local_address = socket.local_address;
-        let settings = settings::build_settings(&config.peers, local_address)?;
+        let settings = settings::build_settings(config, local_address)?;
         let genesis: Genesis = files::read_json(&config.genesis_file)?;
         let chain = genesis
             .build_config()
             .map_err(|error| NodeError::in_file(&config.genesis_file, error))?;
+        ProtocolLimits::from_genesis(&chain, &settings).check_consistency()?;
         let (database, recovered) = Database::open(&config.data_directory, &chain, &genesis)
             .map_err(|error| match error {
                 StorageError::InvalidGenesis(error) => {

@@ -7,13 +7,14 @@ use std::{
 
 use surge_protocol::NodeSettings;
 
-use crate::{NodeError, PeerConfig, config::convert_to_bytes_per_s};
+use crate::{NodeConfig, NodeError, config::convert_to_bytes_per_s};
 
-/// Resolves the host names of `config`. `local_address` is that of the bound peer socket.
+/// Resolves the host names of `node_config`. `local_address` is that of the bound peer socket.
 pub fn build_settings(
-    config: &PeerConfig,
+    node_config: &NodeConfig,
     local_address: SocketAddr,
 ) -> Result<NodeSettings, NodeError> {
+    let config = &node_config.peers;
     let public_address = match &config.public_address {
         Some(address) => Some(resolve_address(address, local_address)?),
         None => Some(local_address).filter(|address| !address.ip().is_unspecified()),
@@ -39,6 +40,9 @@ pub fn build_settings(
         public_address,
         bootstrap_addresses,
         snapshot_threshold: std::time::Duration::from_secs(config.snapshot_threshold_s),
+        memory_budget_bytes: node_config
+            .memory_budget_mb
+            .map(|megabytes| u64::from(megabytes) * 1_000_000),
         random_seed: rand::random(),
     })
 }

@@ -9,7 +9,7 @@ use surge_ledger::VerifiedTransaction;
 
 use crate::{
     Effects, Event, JobResult, Message, Metric, NodeSettings, Notification, Output, PeerId,
-    RecoveredState, StateMachine, SubmissionId, SubmitError,
+    ProtocolLimits, RecoveredState, StateMachine, SubmissionId, SubmitError,
     backfill::Backfill,
     chain::{Chain, Checkpoints},
     diffusion::{Demand, Diffusion},
@@ -27,6 +27,8 @@ pub const SUSPENSION_THRESHOLD: Duration = Duration::from_secs(4);
 
 /// A pool or relay. See [`StateMachine`] for how to drive it.
 pub struct Node {
+    config: Arc<ChainConfig>,
+    settings: NodeSettings,
     effects: Effects,
     /// `None` for a relay.
     pool_keys: Option<PoolKeys>,
@@ -58,7 +60,9 @@ impl Node {
         let signing_floor = recovered
             .last_signed_slot
             .map_or(now, |slot| now.max(config.get_slot_start(slot + 1)));
-        let mut effects = Effects::new(now, settings.random_seed);
+        let parameters = &recovered.confirmed.praos.context().parameters;
+        let limits = ProtocolLimits::new(&config, parameters, &settings);
+        let mut effects = Effects::new(now, settings.random_seed, limits);
         let finality = Finality::new(config.clone(), &recovered, signing_floor);
         let pool_id = keys.pool.as_ref().map(|pool| pool.pool_id);
         let chain = Chain::new(
@@ -97,7 +101,9 @@ impl Node {
             lane: Lane::new(config.clone(), view, signing_floor),
             mempool,
             votes: VotePool::new(config.clone()),
-            producer: Producer::new(config, signing_floor),
+            producer: Producer::new(config.clone(), signing_floor),
+            config,
+            settings,
             pool_keys: keys.pool,
             effects,
             chain,

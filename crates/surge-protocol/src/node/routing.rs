@@ -4,7 +4,7 @@ use surge_consensus::{CheckpointCertificate, VoteSubject};
 
 use super::{Node, get_checkpoints};
 use crate::{
-    Notification,
+    Notification, ProtocolLimits,
     chain::ChainEvent,
     diffusion::{Demand, DiffusionEvent},
     lane::LaneEvent,
@@ -121,6 +121,8 @@ impl Node {
         match event {
             ChainEvent::HeaderVerified(anchor) => self.lane.handle_header(effects, anchor),
             ChainEvent::ViewChanged(view) => {
+                let parameters = &view.tip().praos.context().parameters;
+                effects.limits = ProtocolLimits::new(&self.config, parameters, &self.settings);
                 effects.notify(Notification::ChainChanged(view.clone()));
                 self.diffusion.set_chain(effects, view.clone());
                 self.backfill.set_chain(effects, view.clone());

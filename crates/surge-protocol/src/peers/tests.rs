@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use surge_consensus::{ChainRule, testing::TestNetwork};
 use surge_crypto::Hash32;
 use surge_ledger::ProtocolVersion;
 
@@ -37,18 +38,17 @@ struct Network {
 impl Network {
     fn new(node_count: usize) -> Self {
         let now = Timestamp::from_secs(1_000);
+        let config = TestNetwork::with_genesis(ChainRule::Pipelined, &[1], |_| {}).config;
         let create_node = |node| {
             let settings = NodeSettings {
-                snapshot_threshold: crate::DEFAULT_SNAPSHOT_THRESHOLD,
-                link_bytes_per_s: 1_250_000,
-                target_peer_count: 12,
                 public_address: Some(get_address(node)),
                 bootstrap_addresses: (0..node_count.min(3)).map(get_address).collect(),
                 random_seed: get_identity(node).0,
+                ..NodeSettings::default()
             };
             (
                 PeerManager::new(&settings, get_identity(node), &[]),
-                Effects::new(now, settings.random_seed),
+                crate::testing::create_effects(&config, now, settings.random_seed),
             )
         };
         let nodes = (0..node_count).map(create_node).collect();

@@ -54,14 +54,7 @@ fn start_mempool(
     admissions: Vec<Admission>,
     chain: &ChainView,
 ) -> Mempool {
-    let settings = NodeSettings {
-        snapshot_threshold: surge_protocol::DEFAULT_SNAPSHOT_THRESHOLD,
-        link_bytes_per_s: 1_250_000,
-        target_peer_count: 12,
-        public_address: None,
-        bootstrap_addresses: Vec::new(),
-        random_seed: [0; 32],
-    };
+    let settings = NodeSettings::default();
     Mempool::new(
         effects,
         network.config.clone(),
@@ -79,7 +72,11 @@ impl TestNode {
     }
 
     pub fn with_key(network: &TestNetwork, node_key: &ed25519::SecretKey) -> Self {
-        let mut effects = Effects::new(network.config.start_time, [0; 32]);
+        let mut effects = surge_protocol::testing::create_effects(
+            &network.config,
+            network.config.start_time,
+            [0; 32],
+        );
         let chain = ChainView {
             confirmed: network.genesis_block.clone(),
             unconfirmed: Vec::new(),

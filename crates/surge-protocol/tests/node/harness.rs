@@ -49,12 +49,9 @@ pub struct Harness {
 
 fn create_settings() -> NodeSettings {
     NodeSettings {
-        snapshot_threshold: surge_protocol::DEFAULT_SNAPSHOT_THRESHOLD,
-        link_bytes_per_s: 1_250_000,
         target_peer_count: 4,
-        public_address: None,
-        bootstrap_addresses: Vec::new(),
         random_seed: [7; 32],
+        ..NodeSettings::default()
     }
 }
 
@@ -96,7 +93,7 @@ impl Harness {
             node: create_node(&network, create_settings(), &MemoryStore::default(), now),
             server: Diffusion::new(network.config.clone(), &create_settings(), view.clone()),
             settings: create_settings(),
-            server_effects: Effects::new(now, [8; 32]),
+            server_effects: surge_protocol::testing::create_effects(&network.config, now, [8; 32]),
             server_disk: MemoryStore::default(),
             served_headers: BTreeMap::new(),
             disk: MemoryStore::default(),

@@ -150,7 +150,11 @@ impl Network {
             })
             .collect();
         let nodes = keys.into_iter().map(|keys| TestNode {
-            effects: Effects::new(now, Hash32::digest(&keys.node_key.public_key().0).0),
+            effects: surge_protocol::testing::create_effects(
+                &config,
+                now,
+                Hash32::digest(&keys.node_key.public_key().0).0,
+            ),
             votes: VotePool::new(config.clone()),
             finality: Finality::new(config.clone(), &recovered, now),
             view: ChainView {

@@ -160,6 +160,7 @@ impl NetworkLayout<'_> {
             keys_file: KEYS_FILE.into(),
             data_directory: DATA_DIRECTORY.into(),
             retained_block_count: None,
+            memory_budget_mb: None,
             peers: PeerConfig {
                 listen_address: get_listen_address(endpoint.address),
                 public_address: Some(endpoint.address.to_string()),

@@ -63,6 +63,7 @@ impl Host<'_> {
             bootstrap_addresses: list_bootstrap_nodes(self.index, plan.nodes.len())
                 .map(get_address)
                 .collect(),
+            memory_budget_bytes: None,
             snapshot_threshold: std::time::Duration::from_secs(
                 plan.scenario.network.snapshot_threshold_s,
             ),

@@ -98,6 +98,7 @@ impl ConfigCommand {
             keys_file: NODE_KEYS_FILE.into(),
             data_directory: "data".into(),
             retained_block_count: None,
+            memory_budget_mb: None,
             peers: PeerConfig {
                 listen_address: self.listen_address,
                 public_address: self.public_address,

@@ -111,12 +111,9 @@ impl Network {
 
     pub fn create_node(&self, index: usize) -> TestNode {
         let settings = NodeSettings {
-            snapshot_threshold: crate::DEFAULT_SNAPSHOT_THRESHOLD,
             link_bytes_per_s: LINK_BYTES_PER_S,
-            target_peer_count: 12,
-            public_address: None,
-            bootstrap_addresses: Vec::new(),
             random_seed: [index as u8; 32],
+            ..NodeSettings::default()
         };
         let view = ChainView {
             confirmed: self.fixture.genesis_block.clone(),
@@ -124,7 +121,11 @@ impl Network {
         };
         TestNode {
             diffusion: Diffusion::new(self.fixture.config.clone(), &settings, Arc::new(view)),
-            effects: Effects::new(self.now, settings.random_seed),
+            effects: crate::testing::create_effects(
+                &self.fixture.config,
+                self.now,
+                settings.random_seed,
+            ),
             store: MemoryStore::default(),
             sent_bundle_count: 0,
             events: Vec::new(),

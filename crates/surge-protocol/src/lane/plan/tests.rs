@@ -23,7 +23,7 @@ impl Fixture {
         };
         Self {
             lane: Lane::new(network.config.clone(), Arc::new(view), now),
-            effects: Effects::new(now, [0; 32]),
+            effects: crate::testing::create_effects(&network.config, now, [0; 32]),
             network,
         }
     }

@@ -1,0 +1,150 @@
+//! Timeouts and capacities, derived from the genesis, the byte budget and the node's settings.
+//!
+//! Each component has one file here, and reads its limits from [`Effects`](crate::Effects). The
+//! node derives them again when its tip changes, because a parameter update can change R.
+
+mod chain;
+mod diffusion;
+mod endorsement;
+mod mempool;
+mod peers;
+mod sync;
+
+use std::time::Duration;
+
+use surge_consensus::{ChainConfig, Parameters};
+
+pub use self::{
+    chain::ChainLimits, diffusion::DiffusionLimits, endorsement::EndorsementLimits,
+    mempool::MempoolLimits, peers::PeerLimits, sync::SyncLimits,
+};
+use crate::NodeSettings;
+
+/// The default memory budget, in seconds of traffic at rate R.
+const DEFAULT_MEMORY_BUDGET_S: u64 = 1_800;
+const MIN_DEFAULT_MEMORY_BUDGET_BYTES: u64 = 2_000_000_000;
+/// With less memory, in seconds of traffic at rate R, the caches cannot hold the uncommitted EBs.
+const MIN_MEMORY_BUDGET_S: u64 = 450;
+
+/// A memory budget that is too small for the byte budget of the chain.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "memory_budget_mb is {actual_mb}, but budget_rate_bytes_s of {budget_rate_bytes_s} requires at least {minimum_mb}"
+)]
+pub struct LimitsError {
+    actual_mb: u64,
+    minimum_mb: u64,
+    budget_rate_bytes_s: u64,
+}
+
+/// The quantities from which all limits are derived.
+#[derive(Clone, Copy, Debug)]
+pub struct BaseQuantities {
+    /// Mean time between two ranking blocks.
+    pub block_interval: Duration,
+    /// Praos's delay bound Δ.
+    pub delta: Duration,
+    pub checkpoint_round: Duration,
+    /// R, the refill rate of the byte budget.
+    pub budget_rate_bytes_s: u64,
+    /// Capacity of the peer link in each direction.
+    pub link_bytes_per_s: u64,
+    /// Memory of the whole process apart from the UTxO set. Each cache takes a share of it.
+    pub memory_budget_bytes: u64,
+}
+
+impl BaseQuantities {
+    fn new(config: &ChainConfig, parameters: &Parameters, settings: &NodeSettings) -> Self {
+        let consensus = &config.consensus;
+        let convert_slots = |count| Duration::from_millis(count * consensus.slot_length_ms);
+        let default_memory_bytes = (DEFAULT_MEMORY_BUDGET_S * parameters.budget_rate_bytes_s)
+            .max(MIN_DEFAULT_MEMORY_BUDGET_BYTES);
+        Self {
+            block_interval: convert_slots(consensus.slots_per_block),
+            delta: convert_slots(consensus.delta_slots),
+            checkpoint_round: Duration::from_millis(consensus.checkpoint_round_ms),
+            budget_rate_bytes_s: parameters.budget_rate_bytes_s,
+            link_bytes_per_s: settings.link_bytes_per_s,
+            memory_budget_bytes: settings.memory_budget_bytes.unwrap_or(default_memory_bytes),
+        }
+    }
+
+    /// Returns the bytes that the byte budget gains in `duration`.
+    pub fn count_budget_bytes(&self, duration: Duration) -> u64 {
+        (self.budget_rate_bytes_s as f64 * duration.as_secs_f64()) as u64
+    }
+
+    /// Returns the bytes that the link carries in `duration`.
+    pub fn count_link_bytes(&self, duration: Duration) -> u64 {
+        (self.link_bytes_per_s as f64 * duration.as_secs_f64()) as u64
+    }
+
+    /// Returns the time for which `byte_count` bytes occupy the link.
+    pub fn compute_transfer_time(&self, byte_count: u64) -> Duration {
+        Duration::from_secs_f64(byte_count as f64 / self.link_bytes_per_s as f64)
+    }
+}
+
+/// The timeouts and capacities of every component.
+#[derive(Clone, Copy, Debug)]
+pub struct ProtocolLimits {
+    pub base: BaseQuantities,
+    pub chain: ChainLimits,
+    pub diffusion: DiffusionLimits,
+    pub endorsement: EndorsementLimits,
+    pub mempool: MempoolLimits,
+    pub peers: PeerLimits,
+    pub sync: SyncLimits,
+}
+
+impl ProtocolLimits {
+    /// Derives the limits of an epoch in which `parameters` are in force.
+    pub fn new(config: &ChainConfig, parameters: &Parameters, settings: &NodeSettings) -> Self {
+        let base = BaseQuantities::new(config, parameters, settings);
+        Self {
+            base,
+            chain: ChainLimits::new(&base, config, parameters),
+            diffusion: DiffusionLimits::new(&base, config, parameters),
+            endorsement: EndorsementLimits::new(&base, config, parameters),
+            mempool: MempoolLimits::new(&base, config, parameters),
+            peers: PeerLimits::new(&base, config, parameters),
+            sync: SyncLimits::new(&base, config, parameters),
+        }
+    }
+
+    /// Derives the limits of epoch 0.
+    pub fn from_genesis(config: &ChainConfig, settings: &NodeSettings) -> Self {
+        Self::new(config, &config.initial_parameters, settings)
+    }
+
+    /// Refuses settings with which the node could not follow the chain. A driver calls it at startup.
+    ///
+    /// A link that is slower than R only logs a warning: that node follows the chain at normal load.
+    pub fn check_consistency(&self) -> Result<(), LimitsError> {
+        let BaseQuantities {
+            budget_rate_bytes_s,
+            link_bytes_per_s,
+            memory_budget_bytes,
+            ..
+        } = self.base;
+        if link_bytes_per_s < budget_rate_bytes_s {
+            tracing::warn!(
+                link_bytes_per_s,
+                budget_rate_bytes_s,
+                "peers.link_mbit_s is below the byte budget's rate, so this node will lag in a surge"
+            );
+        }
+        let minimum_bytes = MIN_MEMORY_BUDGET_S * budget_rate_bytes_s;
+        if memory_budget_bytes < minimum_bytes {
+            return Err(LimitsError {
+                actual_mb: memory_budget_bytes / 1_000_000,
+                minimum_mb: minimum_bytes.div_ceil(1_000_000),
+                budget_rate_bytes_s,
+            });
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests;
