@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use surge_crypto::codec::DecodeError;
 use surge_crypto::{Hash28, Hash32};
 
-use crate::{AddressError, AssetId, Coin, Credential, Epoch, OutputReference, PoolId, Slot};
+use crate::{AddressError, AssetId, Coin, Credential, Epoch, OutputReference, PoolId, Slot, Work};
 
 /// A part of the Conway format that this ledger refuses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -29,6 +29,9 @@ pub enum TransactionError {
     Unsupported(#[from] UnsupportedFeature),
     #[error("transaction has {actual} bytes, the maximum is {maximum}")]
     TooLarge { actual: u64, maximum: u64 },
+    /// Validation stops at the limit, so `actual` is a lower bound.
+    #[error("transaction needs at least {actual} work units, the batch has {remaining} left")]
+    BatchWorkExceeded { actual: Work, remaining: Work },
     #[error("transaction has no inputs")]
     NoInputs,
     #[error("input {0} does not exist or is already spent")]

@@ -23,6 +23,7 @@ mod state;
 mod transaction;
 mod types;
 mod value;
+mod work;
 mod write_set;
 
 pub use address::{Address, AddressError, Credential, RewardAddress};
@@ -46,8 +47,9 @@ pub use transaction::{
     MAX_TRANSACTION_BYTES, VerifiedTransaction, compute_transaction_id, restore_transaction,
     verify_transaction, verify_transactions,
 };
-pub use types::{Coin, Epoch, OutputReference, PoolId, Slot, TransactionId};
+pub use types::{Coin, Epoch, OutputReference, PoolId, Slot, SlotSchedule, TransactionId};
 pub use value::{AssetId, Value};
+pub use work::Work;
 pub use write_set::{
     MAX_SEGMENT_TRANSACTION_BYTES, WriteSetError, WriteSetForm, WriteSetSegment, encode_write_set,
     hash_write_set,

@@ -13,6 +13,14 @@ pub type Epoch = u64;
 /// An amount of the native currency, in lovelace.
 pub type Coin = u64;
 
+/// Maps slots to the POSIX times that Plutus scripts see.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct SlotSchedule {
+    /// The start of slot 0.
+    pub start_time_ms: u64,
+    pub slot_length_ms: u64,
+}
+
 define_hash!(
     /// The hash of a transaction body, exactly as it was received.
     TransactionId,
@@ -63,7 +71,16 @@ impl TransactionId {
         self,
         outputs: impl IntoIterator<Item = T>,
     ) -> impl Iterator<Item = (OutputReference, T)> {
-        (0..=u16::MAX)
+        self.enumerate_outputs_from(0, outputs)
+    }
+
+    /// Like [`Self::enumerate_outputs`], for `outputs` that start at `first_index`.
+    pub(crate) fn enumerate_outputs_from<T>(
+        self,
+        first_index: u16,
+        outputs: impl IntoIterator<Item = T>,
+    ) -> impl Iterator<Item = (OutputReference, T)> {
+        (first_index..=u16::MAX)
             .map(move |index| self.get_output_reference(index))
             .zip(outputs)
     }

@@ -38,7 +38,7 @@ pub fn get_predicates(error: &TransactionError) -> &'static [&'static str] {
         AuxiliaryDataHashMismatch { .. } => &["ConflictingMetadataHash"],
         MetadataStringTooLong { .. } => &["InvalidMetadata"],
         Stake(error) => get_stake_predicates(error),
-        Unsupported(_) | RankingBlockOnly => &[],
+        Unsupported(_) | RankingBlockOnly | BatchWorkExceeded { .. } => &[],
     }
 }
 

@@ -1,5 +1,6 @@
 //! Applies transactions one by one on top of a state.
 
+use std::cell::Cell;
 use std::fmt;
 use std::sync::Arc;
 
@@ -11,7 +12,7 @@ use crate::rules::{self, ResolvedTransaction};
 use crate::stake::{StakeEnvironment, StakeFlows, StakeState};
 use crate::{
     Epoch, LedgerParameters, Output, OutputReference, ProtocolVersion, Slot, TransactionError,
-    VerifiedTransaction,
+    VerifiedTransaction, Work, work,
 };
 
 /// The kind of block that carries a transaction.
@@ -42,6 +43,17 @@ pub struct LedgerBatch {
     diff: LedgerDiff,
     parameters: LedgerParameters,
     context: BatchContext,
+    applied_work: Work,
+    work_limit: Work,
+    consumed_work: Cell<Work>,
+}
+
+/// What a valid transaction does to a batch.
+struct Evaluation {
+    spent: Vec<Output>,
+    /// The new stake state, if it changes.
+    stake: Option<Arc<StakeState>>,
+    work: Work,
 }
 
 impl LedgerState {
@@ -54,6 +66,9 @@ impl LedgerState {
             diff: LedgerDiff::default(),
             parameters: parameters.clone(),
             context,
+            applied_work: 0,
+            work_limit: Work::MAX,
+            consumed_work: Cell::new(0),
         }
     }
 }
@@ -61,25 +76,47 @@ impl LedgerState {
 impl LedgerBatch {
     /// Checks `transaction` and applies it. On error the batch is unchanged.
     pub fn apply(&mut self, transaction: &VerifiedTransaction) -> Result<(), TransactionError> {
-        let (spent, stake) =
+        let Evaluation { spent, stake, work } =
             self.evaluate_transaction(transaction, |reference| self.get_output(reference))?;
         if let Some(stake) = stake {
             self.state.stake = stake;
             self.diff.has_stake_actions = true;
         }
         self.diff.push(transaction.into(), spent);
+        self.applied_work += work;
         Ok(())
     }
 
-    /// Checks `transaction` without applying it. `resolve_input` takes the role of
-    /// [`Self::get_output`], so that a mempool can add the outputs of pending transactions.
+    /// Makes a transaction fail with [`TransactionError::BatchWorkExceeded`] if it would raise
+    /// [`Self::applied_work`] above `limit`. It fails before that work is done.
+    pub fn set_work_limit(&mut self, limit: Work) {
+        self.work_limit = limit;
+    }
+
+    /// The total work of the transactions applied so far. Block limits apply to this sum.
+    pub fn applied_work(&self) -> Work {
+        self.applied_work
+    }
+
+    /// The work that this batch has done in checks and applications, including failed ones. It
+    /// excludes verification, which happened before.
+    pub fn consumed_work(&self) -> Work {
+        self.consumed_work.get()
+    }
+
+    fn consume_work(&self, work: Work) {
+        self.consumed_work.update(|consumed| consumed + work);
+    }
+
+    /// Checks `transaction` without applying it, and returns its total work. `resolve_input` takes
+    /// the role of [`Self::get_output`], so that a mempool can add the outputs of pending transactions.
     pub fn check_transaction(
         &self,
         transaction: &VerifiedTransaction,
         resolve_input: impl FnMut(&OutputReference) -> Option<Output>,
-    ) -> Result<(), TransactionError> {
+    ) -> Result<Work, TransactionError> {
         self.evaluate_transaction(transaction, resolve_input)
-            .map(drop)
+            .map(|evaluation| evaluation.work)
     }
 
     /// Returns the output at `reference` if it is unspent after the transactions applied so far.
@@ -96,27 +133,38 @@ impl LedgerBatch {
     }
 
     /// Hashes the net change and returns the new state with its diff.
-    pub fn finish(self) -> (LedgerState, Arc<LedgerDiff>) {
+    pub fn finish(mut self) -> (LedgerState, Arc<LedgerDiff>) {
+        self.diff.work = Some(self.applied_work);
         self.state.finish_diff(self.diff, self.context.lane)
     }
 
-    /// Checks every rule. Returns the spent outputs, and the new stake state if it changes.
+    /// Checks every rule.
     fn evaluate_transaction(
         &self,
         transaction: &VerifiedTransaction,
         mut resolve_input: impl FnMut(&OutputReference) -> Option<Output>,
-    ) -> Result<(Vec<Output>, Option<Arc<StakeState>>), TransactionError> {
+    ) -> Result<Evaluation, TransactionError> {
+        self.consume_work(transaction.get_lookup_work());
         rules::check_validity_interval(transaction, self.context.slot)?;
-        let mut resolve_inputs = |references: &[OutputReference]| -> Result<Vec<Output>, _> {
+        let mut work = transaction.get_stateless_work();
+        self.check_work(work)?;
+        let mut resolve_inputs = |references: &[OutputReference], is_spent| {
+            let resolve_and_charge = |reference: &OutputReference| {
+                let output =
+                    resolve_input(reference).ok_or(TransactionError::MissingInput(*reference))?;
+                let input_work = work::compute_input_work(&output, is_spent);
+                self.consume_work(input_work);
+                work += input_work;
+                self.check_work(work).map(|()| output)
+            };
             references
                 .iter()
-                .map(|reference| {
-                    resolve_input(reference).ok_or(TransactionError::MissingInput(*reference))
-                })
-                .collect()
+                .map(resolve_and_charge)
+                .collect::<Result<Vec<_>, _>>()
         };
-        let spent = resolve_inputs(transaction.inputs())?;
-        let referenced = resolve_inputs(transaction.reference_inputs())?;
+        let spent = resolve_inputs(transaction.inputs(), true)?;
+        let referenced = resolve_inputs(transaction.reference_inputs(), false)?;
+        self.consume_work(transaction.get_application_work() - transaction.get_lookup_work());
         let resolved = ResolvedTransaction {
             transaction,
             spent: &spent,
@@ -129,7 +177,15 @@ impl LedgerBatch {
             (None, StakeFlows::default())
         };
         resolved.check_rules(&self.parameters, flows)?;
-        Ok((spent, stake))
+        Ok(Evaluation { spent, stake, work })
+    }
+
+    fn check_work(&self, actual: Work) -> Result<(), TransactionError> {
+        let remaining = self.work_limit.saturating_sub(self.applied_work);
+        if actual > remaining {
+            return Err(TransactionError::BatchWorkExceeded { actual, remaining });
+        }
+        Ok(())
     }
 
     /// Applies the stake actions of `transaction` to a copy of the stake state.

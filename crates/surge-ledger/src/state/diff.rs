@@ -12,7 +12,7 @@ use super::filter::ReferenceFilter;
 use super::indexed_set::{IndexedSet, release_capacity};
 use super::output_list::get_range;
 use crate::write_set::TransactionWrites;
-use crate::{Coin, Credential, Output, OutputReference, TransactionId};
+use crate::{Coin, Credential, Output, OutputReference, TransactionId, Work};
 
 /// Transaction ids in ledger order.
 pub type TransactionIdSet = IndexedSet<TransactionId>;
@@ -56,6 +56,11 @@ pub struct LedgerDiff {
     /// For an endorser-lane diff, the hash of the UTxO set on which it was validated.
     #[n(9)]
     pub(super) base_hash: Option<LatticeHash>,
+    /// For each transaction that forfeits its collateral, the output index of its collateral return.
+    #[n(10)]
+    collateral_return_indexes: Option<BTreeMap<TransactionId, u16>>,
+    #[cbor(skip)]
+    pub(super) work: Option<Work>,
 }
 
 impl LedgerDiff {
@@ -67,6 +72,11 @@ impl LedgerDiff {
     /// The sum of the transactions' fees.
     pub fn fees(&self) -> Coin {
         self.fees
+    }
+
+    /// The total work of the transactions, unless the diff was decoded or made from a write set.
+    pub fn work(&self) -> Option<Work> {
+        self.work
     }
 
     /// The outputs that the diff adds to the UTxO set, in order of creation.
@@ -159,13 +169,17 @@ impl LedgerDiff {
             self.inputs.push(*reference);
             self.spender_indexes.push(self.transaction_ids.len() as u32);
         }
+        self.fees += transaction.compute_collected_fee(&spent);
+        if let Some(index) = transaction.collateral_return_index {
+            let indexes = self.collateral_return_indexes.get_or_insert_default();
+            indexes.insert(transaction.id, index);
+        }
         self.spent_outputs.extend(spent);
         self.transaction_ids.push(transaction.id);
         for output in transaction.outputs {
             self.outputs.push(output);
         }
         self.output_ends.push(self.outputs.len() as u32);
-        self.fees += transaction.fee;
     }
 
     /// Computes the totals of the net change and releases spare capacity.
@@ -195,7 +209,10 @@ impl LedgerDiff {
             .enumerate()
             .flat_map(|(index, id)| {
                 let indexes = get_range(&self.output_ends, index);
-                id.enumerate_outputs(indexes.map(|index| self.outputs.get(index)))
+                id.enumerate_outputs_from(
+                    self.get_first_output_index(id),
+                    indexes.map(|index| self.outputs.get(index)),
+                )
             })
     }
 
@@ -203,7 +220,16 @@ impl LedgerDiff {
         let transaction_index = self
             .transaction_ids
             .get_index_of(&reference.transaction_id)?;
-        get_range(&self.output_ends, transaction_index).nth(reference.index.into())
+        let first_index = self.get_first_output_index(&reference.transaction_id);
+        let offset = reference.index.checked_sub(first_index)?;
+        get_range(&self.output_ends, transaction_index).nth(offset.into())
+    }
+
+    fn get_first_output_index(&self, id: &TransactionId) -> u16 {
+        let indexes = self.collateral_return_indexes.as_ref();
+        indexes
+            .and_then(|indexes| indexes.get(id).copied())
+            .unwrap_or(0)
     }
 }
 

@@ -36,6 +36,8 @@ pub struct VerifiedTransaction {
     /// [`Self::signers`], followed by [`Self::scripts`].
     witness_hashes: Box<[Hash28]>,
     signer_count: u16,
+    /// Includes repeated signatures of one key.
+    pub(crate) signature_count: u16,
     pub(crate) network_id: Option<u8>,
     extras: Option<Box<Extras>>,
 }

@@ -125,6 +125,7 @@ impl Candidate {
             inputs: inputs.into(),
             output_offsets,
             signer_count: signers.len() as u16,
+            signature_count: witnesses.signatures.len() as u16,
             witness_hashes: [signers, witnesses.get_script_hashes()].concat().into(),
             network_id: body.decode_optional(body::NETWORK_ID)?,
             extras: (extras != NO_EXTRAS).then(|| Box::new(extras)),

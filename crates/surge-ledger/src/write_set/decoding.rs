@@ -92,6 +92,7 @@ impl ExpandedTransaction {
             inputs: &self.inputs,
             reference_inputs: &self.reference_inputs,
             outputs: self.outputs.iter().map(Into::into).collect(),
+            collateral_return_index: None,
         }
     }
 }

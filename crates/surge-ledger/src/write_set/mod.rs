@@ -12,7 +12,7 @@ use surge_crypto::{Hash32, codec};
 
 pub(crate) use self::decoding::{IdIndex, decode_segment};
 pub use self::encoding::{WriteSetForm, encode_write_set};
-use crate::{Coin, EncodedOutput, OutputReference, TransactionId, VerifiedTransaction};
+use crate::{Coin, EncodedOutput, Output, OutputReference, TransactionId, VerifiedTransaction};
 
 /// Most bytes of the transactions that one segment describes.
 pub const MAX_SEGMENT_TRANSACTION_BYTES: u64 = 128_000;
@@ -30,6 +30,28 @@ pub(crate) struct TransactionWrites<'a> {
     pub reference_inputs: &'a [OutputReference],
     #[n(4)]
     pub outputs: Vec<EncodedOutput<'a>>,
+    /// Present if the transaction forfeits its collateral. `inputs` is then the collateral, and
+    /// `outputs` has at most the collateral return, at this index.
+    #[n(5)]
+    pub collateral_return_index: Option<u16>,
+}
+
+impl TransactionWrites<'_> {
+    /// Returns what the fee pot gains if `inputs` resolve to `spent`.
+    pub fn compute_collected_fee(&self, spent: &[Output]) -> Coin {
+        if self.collateral_return_index.is_none() {
+            return self.fee;
+        }
+        let returned = self
+            .outputs
+            .first()
+            .map_or(0, |output| output.to_output().coin());
+        spent
+            .iter()
+            .map(Output::coin)
+            .sum::<Coin>()
+            .saturating_sub(returned)
+    }
 }
 
 impl<'a> From<&'a VerifiedTransaction> for TransactionWrites<'a> {
@@ -40,6 +62,7 @@ impl<'a> From<&'a VerifiedTransaction> for TransactionWrites<'a> {
             inputs: transaction.inputs(),
             reference_inputs: transaction.reference_inputs(),
             outputs: transaction.encoded_outputs().collect(),
+            collateral_return_index: None,
         }
     }
 }

@@ -16,6 +16,7 @@ fn flatten_applies_layers_in_order_across_passes() {
         let output_count = [1, 2, 1, 3, MAX_UPDATES_PER_PASS][usize::from(index % 5)];
         let id = TransactionId(Hash32::digest(&[index]));
         let writes = TransactionWrites {
+            collateral_return_index: None,
             id,
             fee: 0,
             inputs: &inputs,

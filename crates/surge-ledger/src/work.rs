@@ -1,0 +1,73 @@
+//! The deterministic cost of a transaction, which bounds CPU time as its size bounds bandwidth.
+//!
+//! The prices are consensus rules. `benches/work.rs` compares them with measured times.
+
+use crate::{Output, PoolUpdate, StakeAction, VerifiedTransaction};
+
+/// Estimated CPU time in nanoseconds, on one core of a reference machine.
+pub type Work = u64;
+
+// Verification: decoding and signatures, once per node.
+const VERIFY_TRANSACTION: Work = 3_000;
+const VERIFY_BYTE: Work = 30;
+const VERIFY_SIGNATURE: Work = 35_000;
+const VERIFY_KEY_REGISTRATION: Work = 2_500_000;
+
+// Application: the ledger rules and the state hash, once per batch that has the transaction.
+const APPLY_TRANSACTION: Work = 1_000;
+const LOOK_UP_OUTPUT: Work = 4_000;
+const READ_OUTPUT_BYTE: Work = 5;
+const WRITE_OUTPUT: Work = 2_000;
+const WRITE_OUTPUT_BYTE: Work = 30;
+const APPLY_STAKE_ACTION: Work = 20_000;
+
+impl VerifiedTransaction {
+    /// Returns the work of decoding the transaction and verifying its signatures.
+    pub fn get_verification_work(&self) -> Work {
+        let has_key_registration = matches!(
+            self.stake_actions().last(),
+            Some(StakeAction::UpdatePool {
+                update: PoolUpdate::Keys(_),
+                ..
+            })
+        );
+        VERIFY_TRANSACTION
+            + VERIFY_BYTE * self.size() as u64
+            + VERIFY_SIGNATURE * u64::from(self.signature_count)
+            + VERIFY_KEY_REGISTRATION * u64::from(has_key_registration)
+    }
+
+    /// Returns the work of applying the transaction, without what depends on resolved outputs.
+    pub fn get_application_work(&self) -> Work {
+        let outputs = self.encoded_outputs();
+        self.get_lookup_work()
+            + outputs
+                .map(|output| compute_write_work(output.0))
+                .sum::<Work>()
+            + WRITE_OUTPUT_BYTE * self.extras().mint.len() as u64
+            + APPLY_STAKE_ACTION * self.stake_actions().len() as u64
+    }
+
+    /// Returns the lower bound on the transaction's work that needs no state.
+    /// [`crate::LedgerBatch::check_transaction`] returns the total.
+    pub fn get_stateless_work(&self) -> Work {
+        self.get_verification_work() + self.get_application_work()
+    }
+
+    /// Returns the part of the application work that a transaction with a missing input consumes.
+    pub(crate) fn get_lookup_work(&self) -> Work {
+        APPLY_TRANSACTION + LOOK_UP_OUTPUT * self.iter_dependencies().count() as u64
+    }
+}
+
+fn compute_write_work(output: &[u8]) -> Work {
+    WRITE_OUTPUT + WRITE_OUTPUT_BYTE * output.len() as u64
+}
+
+/// Returns the work that `output` adds to a transaction that spends or reads it.
+pub(crate) fn compute_input_work(output: &Output, is_spent: bool) -> Work {
+    let script_bytes = output.reference_script().map_or(0, <[u8]>::len);
+    READ_OUTPUT_BYTE * output.bytes().len() as u64
+        + VERIFY_BYTE * script_bytes as u64
+        + compute_write_work(output.bytes()) * u64::from(is_spent)
+}
