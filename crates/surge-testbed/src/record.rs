@@ -66,8 +66,17 @@ pub struct RowRecord {
     pub scheduled_ms: RunTime,
     pub kind: RowKind,
     pub effects: RowEffects,
-    /// One per entry node: copies of one transaction, or conflicting transactions.
+    /// One per entry node: copies of one transaction, or conflicting transactions. A resend is last.
     pub submissions: SmallVec<[Submission; 1]>,
+}
+
+impl RowRecord {
+    /// Returns where the winning chain applies one of the row's transactions.
+    pub fn find_landing(&self) -> Option<Landing> {
+        self.submissions
+            .iter()
+            .find_map(|submission| submission.landing)
+    }
 }
 
 /// One transaction that one client sent.
@@ -76,6 +85,8 @@ pub struct Submission {
     pub transaction_id: TransactionId,
     pub size_bytes: u32,
     pub entry_node: u16,
+    /// Whether this is the copy of a transaction that stayed pending for too long.
+    pub is_resend: bool,
     /// In order of time. A retry that got the same answer from the same node extends the
     /// previous attempt.
     pub attempts: SmallVec<[Attempt; 1]>,
@@ -224,6 +235,10 @@ pub enum NodeEventKind {
     Rollback(BlockPoint),
     /// This block and its ancestors are confirmed.
     Confirmation(BlockPoint),
+    /// The answer of `/ready` changed. After `Connected`, a node is ready whenever it is synced.
+    Readiness {
+        is_ready: bool,
+    },
 }
 
 /// A node's counters at one time. In a record they are cumulative across restarts.

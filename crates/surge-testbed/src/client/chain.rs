@@ -4,7 +4,10 @@ use surge_consensus::BlockHash;
 use surge_ledger::TransactionId;
 
 use super::{Client, NodeView, SubmissionKey};
-use crate::record::{ChainBlock, Landing, Position};
+use crate::{
+    record::{ChainBlock, Landing, Position, RowRecord},
+    workload::{RowFeedback, RowState},
+};
 
 /// What one ranking block applies.
 #[derive(Clone, Debug)]
@@ -76,10 +79,8 @@ impl Client {
                 },
                 is_in_body: index >= contents.eb_transaction_count,
             };
-            let copies = (0..)
-                .zip(&self.rows[row as usize].submissions)
-                .filter(|(_, copy)| copy.transaction_id == *id);
-            for (submission, _) in copies {
+            let mut copies = (0..).zip(&self.rows[row as usize].submissions);
+            if let Some((submission, _)) = copies.find(|(_, copy)| copy.transaction_id == *id) {
                 block.add_landing(SubmissionKey { row, submission }, landing);
             }
         }
@@ -120,7 +121,7 @@ impl Client {
         }
         for block in self.chain.drain(common_height..) {
             for (key, _) in &self.blocks[&block.point.hash].landings {
-                key.get_mut(&mut self.rows).landing = None;
+                set_landing(&mut self.rows, *key, None);
             }
         }
         for &point in &points[common_height..] {
@@ -128,12 +129,27 @@ impl Client {
                 return;
             };
             for &(key, landing) in &block.landings {
-                key.get_mut(&mut self.rows).landing = Some(landing);
+                set_landing(&mut self.rows, key, Some(landing));
+            }
+            for row in block.iter_rows() {
+                self.unsettled_landed_rows.push(row as u32);
+                let feedback = RowFeedback::StateChanged(RowState::Included);
+                self.feedback
+                    .push_back((self.rows[row].row_index, feedback));
             }
             self.chain.push(ChainBlock {
                 point,
                 eb_count: block.eb_count,
             });
         }
+    }
+}
+
+/// Sets the landing of every copy of the transaction of `key`.
+fn set_landing(rows: &mut [RowRecord], key: SubmissionKey, landing: Option<Landing>) {
+    let id = key.get(rows).transaction_id;
+    let submissions = rows[key.row as usize].submissions.iter_mut();
+    for copy in submissions.filter(|copy| copy.transaction_id == id) {
+        copy.landing = landing;
     }
 }

@@ -60,11 +60,7 @@ impl Client {
     }
 
     fn is_late(&self, row: &RowRecord, now: RunTime) -> bool {
-        let landing = row
-            .submissions
-            .iter()
-            .find_map(|submission| submission.landing);
-        let end_ms = landing.map_or(now.into(), |landing| {
+        let end_ms = row.find_landing().map_or(now.into(), |landing| {
             self.chain[landing.position.height as usize - 1].point.slot * self.slot_length_ms
         });
         end_ms > u64::from(row.scheduled_ms + TARGET_LATENCY_MS)

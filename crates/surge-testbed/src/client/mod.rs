@@ -3,6 +3,7 @@
 //! The HTTP driver and the simulator both feed a [`Client`], so they share its rules:
 //!
 //! - `submission`: where a transaction goes, and when it is retried or refused.
+//! - `pending`: how a row is followed until it settles, and when it is resent.
 //! - `prepared`: what differs when several hosts hold a load that was signed in advance.
 //! - `chain`: which chain wins, and where each transaction lands on it.
 //! - `status`: which statuses are queried, and when the run has drained.
@@ -12,6 +13,7 @@ mod chain;
 mod health;
 mod node;
 mod outcome;
+mod pending;
 mod prepared;
 mod progress;
 mod status;
@@ -21,11 +23,13 @@ mod submission;
 mod tests;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque},
     time::Duration,
 };
 
 use bytes::Bytes;
+use foldhash::HashMap;
 use surge_consensus::BlockHash;
 use surge_ledger::TransactionId;
 
@@ -36,6 +40,7 @@ use crate::{
         ChainBlock, CounterSample, FaultRecord, Mode, NodeEvent, RowRecord, RunRecord, RunTime,
         StatusSample, Submission,
     },
+    workload::RowFeedback,
 };
 pub use chain::BlockContents;
 use chain::ObservedBlock;
@@ -81,8 +86,13 @@ pub struct Client {
     retry_queue: BTreeSet<SubmissionKey>,
     requests: VecDeque<SubmitRequest>,
     unanswered_request_count: usize,
-    refusals: VecDeque<u32>,
     refused_count: usize,
+
+    resend_after_ms: RunTime,
+    /// When each open row is next examined.
+    poll_times: BinaryHeap<Reverse<(RunTime, u32)>>,
+    unsettled_landed_rows: Vec<u32>,
+    feedback: VecDeque<(u32, RowFeedback)>,
 
     blocks: HashMap<BlockHash, ObservedBlock>,
     /// The chain that currently wins, as far as its contents are known. It sets every `landing`.
@@ -99,7 +109,7 @@ impl Client {
         let create_node = |index| ObservedNode::new(is_honest(&plan.faults, index));
         Self {
             rows: Vec::new(),
-            rows_by_transaction: HashMap::new(),
+            rows_by_transaction: HashMap::default(),
             nodes: (0..plan.nodes.len()).map(create_node).collect(),
             faults: plan.faults.clone(),
             slot_length_ms: plan.slot_length_ms(),
@@ -107,10 +117,13 @@ impl Client {
             retry_queue: BTreeSet::new(),
             requests: VecDeque::new(),
             unanswered_request_count: 0,
-            refusals: VecDeque::new(),
+            resend_after_ms: plan.resend_after_ms(),
+            poll_times: BinaryHeap::new(),
+            unsettled_landed_rows: Vec::new(),
+            feedback: VecDeque::new(),
             refused_count: 0,
             active_entry_nodes: None,
-            blocks: HashMap::new(),
+            blocks: HashMap::default(),
             chain: Vec::new(),
             status_queries: VecDeque::new(),
             status_samples: Vec::new(),
@@ -118,21 +131,28 @@ impl Client {
         }
     }
 
+    /// Allocates room for `row_count` rows, so that no reallocation delays a row in real time.
+    pub fn reserve_rows(&mut self, row_count: usize) {
+        self.rows.reserve(row_count);
+        self.rows_by_transaction.reserve(row_count);
+    }
+
     /// Advances timers. Call it every second.
     pub fn handle_tick(&mut self, now: RunTime) {
         self.follow_winning_chain();
-        self.close_settled_transactions(now);
+        self.close_settled_rows();
+        self.poll_pending_rows(now);
         self.queue_retries(now);
         self.queue_status_samples(now);
         self.advance_drain(now);
     }
 
-    /// Records an observation of `node`. If the node went down or fell behind, its clients fail over.
+    /// Records an observation of `node`. If the node is no longer ready, its clients fail over.
     pub fn handle_node_event(&mut self, node: usize, event: NodeEvent) {
         let observed = &mut self.nodes[node];
-        let was_serving = observed.view.is_serving();
+        let was_ready = observed.view.is_ready();
         observed.add_event(event);
-        match (was_serving, observed.view.is_serving()) {
+        match (was_ready, observed.view.is_ready()) {
             (true, false) => self.fail_over(node),
             (false, true) => self.query_interrupted_transactions(node, event.at_ms),
             _ => {}

@@ -14,6 +14,8 @@ pub struct NodeView {
     pub confirmed_height: u64,
     pub is_reachable: bool,
     pub is_synced: bool,
+    /// Whether the newest probe of `/ready` failed.
+    pub is_unready: bool,
 }
 
 impl NodeView {
@@ -35,12 +37,18 @@ impl NodeView {
             }
             NodeEventKind::Rollback(point) => self.chain.truncate(point.height as usize),
             NodeEventKind::Confirmation(point) => self.confirmed_height = point.height,
+            NodeEventKind::Readiness { is_ready } => self.is_unready = !is_ready,
         }
     }
 
     /// Whether the node answers and has caught up.
     pub fn is_serving(&self) -> bool {
         self.is_reachable && self.is_synced
+    }
+
+    /// Whether clients use the node.
+    pub fn is_ready(&self) -> bool {
+        self.is_serving() && !self.is_unready
     }
 
     /// Returns the number of blocks after `point`, if it is on the node's chain.
@@ -83,7 +91,12 @@ impl ObservedNode {
     }
 
     pub fn is_available(&self, now: RunTime) -> bool {
-        now >= self.avoided_until_ms && (self.view.is_serving() || !self.is_observed())
+        now >= self.avoided_until_ms && (self.view.is_ready() || !self.is_observed())
+    }
+
+    /// Like [`Self::is_available`], but ignores `/ready`.
+    pub fn may_admit(&self, now: RunTime) -> bool {
+        now >= self.avoided_until_ms && self.view.is_serving()
     }
 
     pub fn add_event(&mut self, event: NodeEvent) {

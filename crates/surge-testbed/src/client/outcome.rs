@@ -33,11 +33,7 @@ impl Outcome {
             .flat_map(|submission| &submission.attempts);
         if was_refused(row) {
             Self::Refused
-        } else if row
-            .submissions
-            .iter()
-            .any(|submission| submission.landing.is_some())
-        {
+        } else if row.find_landing().is_some() {
             Self::Landed
         } else if attempts.clone().next().is_none() {
             Self::Unrecorded

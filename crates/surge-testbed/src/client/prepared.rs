@@ -6,10 +6,10 @@
 
 use super::{
     Client, SubmissionKey,
-    submission::{SETTLED_DEPTH, create_row, has_stayed_invalid},
+    submission::{create_row, has_stayed_invalid},
 };
 use crate::{
-    record::{RowRecord, RunTime, Submission},
+    record::{RowRecord, RunTime},
     workload::LoadItem,
 };
 
@@ -59,14 +59,6 @@ impl Client {
             || key.get(&self.rows).attempts.last().is_some_and(|attempt| {
                 has_stayed_invalid(attempt)
                     && attempt.answered_ms / SLOW_RETRY_INTERVAL_MS == now / SLOW_RETRY_INTERVAL_MS
-            })
-    }
-
-    /// Whether `submission` is deep in this host's chain, whichever host sent it.
-    pub(super) fn is_settled_by_any_host(&self, submission: &Submission) -> bool {
-        self.is_prepared()
-            && submission.landing.is_some_and(|landing| {
-                landing.position.height as usize + SETTLED_DEPTH <= self.chain.len()
             })
     }
 }

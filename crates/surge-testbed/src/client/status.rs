@@ -24,8 +24,20 @@ const SAMPLED_ROW_COUNT: usize = 64;
 pub struct StatusQuery {
     pub node: usize,
     pub ids: Vec<TransactionId>,
-    /// The submission of each id. Empty for a query that yields a [`StatusSample`].
+    /// The submission of each id.
     keys: Vec<SubmissionKey>,
+    purpose: QueryPurpose,
+}
+
+/// What becomes of the answers to a query.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum QueryPurpose {
+    /// Each is recorded as a [`StatusSample`].
+    Sample,
+    /// The clients act on them.
+    Poll,
+    /// Each becomes an [`Attempt::final_status`].
+    Final,
 }
 
 /// The state of the wait for confirmation.
@@ -68,26 +80,26 @@ impl Client {
         statuses: &[ReportedStatus],
     ) {
         let node = query.node as u16;
-        let is_answer = |status: &ReportedStatus| *status != ReportedStatus::Unavailable;
-        if query.keys.is_empty() {
-            let samples =
-                (query.ids.into_iter().zip(statuses)).filter(|(_, status)| is_answer(status));
-            self.status_samples
-                .extend(samples.map(|(transaction_id, &status)| StatusSample {
-                    node,
-                    at_ms: now,
-                    transaction_id,
-                    status,
-                }));
-        }
-        for (key, &status) in
-            (query.keys.iter().zip(statuses)).filter(|(_, status)| is_answer(status))
+        for ((key, transaction_id), &status) in query.keys.into_iter().zip(query.ids).zip(statuses)
         {
-            let attempts = key.get_mut(&mut self.rows).attempts.iter_mut();
-            for attempt in attempts
-                .filter(|attempt| attempt.node == node && attempt.answer == Answer::Admitted)
-            {
-                attempt.final_status = Some(status);
+            let sample = StatusSample {
+                node,
+                at_ms: now,
+                transaction_id,
+                status,
+            };
+            match query.purpose {
+                _ if status == ReportedStatus::Unavailable => {}
+                QueryPurpose::Sample => self.status_samples.push(sample),
+                QueryPurpose::Poll => self.handle_polled_status(key, sample),
+                QueryPurpose::Final => {
+                    let attempts = key.get_mut(&mut self.rows).attempts.iter_mut();
+                    attempts
+                        .filter(|attempt| {
+                            attempt.node == node && attempt.answer == Answer::Admitted
+                        })
+                        .for_each(|attempt| attempt.final_status = Some(status));
+                }
             }
         }
     }
@@ -112,7 +124,7 @@ impl Client {
             attempt.final_status = None;
         }
         self.status_queries.clear();
-        self.queue_queries(|_, _| true);
+        self.queue_final_queries(|_, _| true);
     }
 
     fn is_load_confirmed(&self) -> bool {
@@ -141,7 +153,7 @@ impl Client {
         }
         self.drain.next_query_ms = now + DRAIN_QUERY_INTERVAL_MS;
         self.drain.start_height.get_or_insert(self.chain.len());
-        let query_count = self.queue_queries(|submission, attempt| {
+        let query_count = self.queue_final_queries(|submission, attempt| {
             submission.landing.is_none()
                 && !matches!(
                     attempt.final_status,
@@ -153,21 +165,35 @@ impl Client {
     }
 
     /// Queues queries for the admissions that `is_selected` accepts, and returns their number.
-    fn queue_queries(&mut self, is_selected: impl Fn(&Submission, &Attempt) -> bool) -> usize {
-        let mut keys_by_node: BTreeMap<u16, Vec<SubmissionKey>> = BTreeMap::new();
+    fn queue_final_queries(
+        &mut self,
+        is_selected: impl Fn(&Submission, &Attempt) -> bool,
+    ) -> usize {
+        let mut admissions = Vec::new();
         for (row, record) in (0..).zip(&self.rows) {
             for (submission, sent) in (0..).zip(&record.submissions) {
                 for attempt in sent.attempts.iter().filter(|attempt| {
                     attempt.answer == Answer::Admitted && is_selected(sent, attempt)
                 }) {
-                    keys_by_node
-                        .entry(attempt.node)
-                        .or_default()
-                        .push(SubmissionKey { row, submission });
+                    admissions.push((attempt.node, SubmissionKey { row, submission }));
                 }
             }
         }
-        let previous_count = self.status_queries.len();
+        let admission_count = admissions.len();
+        self.queue_queries(QueryPurpose::Final, admissions);
+        admission_count
+    }
+
+    /// Queues queries about each submission of `admissions`, for the node that it is paired with.
+    pub(super) fn queue_queries(
+        &mut self,
+        purpose: QueryPurpose,
+        admissions: impl IntoIterator<Item = (u16, SubmissionKey)>,
+    ) {
+        let mut keys_by_node: BTreeMap<u16, Vec<SubmissionKey>> = BTreeMap::new();
+        for (node, key) in admissions {
+            keys_by_node.entry(node).or_default().push(key);
+        }
         for (node, keys) in keys_by_node {
             self.status_queries
                 .extend(keys.chunks(MAX_QUERY_COUNT).map(|keys| {
@@ -178,10 +204,10 @@ impl Client {
                             .map(|key| key.get(&self.rows).transaction_id)
                             .collect(),
                         keys: keys.to_vec(),
+                        purpose,
                     }
                 }));
         }
-        self.status_queries.len() - previous_count
     }
 
     /// Asks a node that has returned about its last admissions before the failure. Clients stay
@@ -190,16 +216,8 @@ impl Client {
         const QUERY_PERIOD_MS: RunTime = 1_000;
         let keys = std::mem::take(&mut self.nodes[node].interrupted_submissions);
         if !keys.is_empty() {
-            let ids = keys
-                .iter()
-                .rev()
-                .take(MAX_QUERY_COUNT)
-                .map(|key| key.get(&self.rows).transaction_id);
-            self.status_queries.push_back(StatusQuery {
-                node,
-                ids: ids.collect(),
-                keys: Vec::new(),
-            });
+            let keys = keys.into_iter().rev().take(MAX_QUERY_COUNT);
+            self.queue_queries(QueryPurpose::Sample, keys.map(|key| (node as u16, key)));
             self.nodes[node].avoided_until_ms = now + QUERY_PERIOD_MS;
         }
     }
@@ -210,17 +228,16 @@ impl Client {
         }
         let stride = (self.rows.len() / SAMPLED_ROW_COUNT).next_power_of_two();
         let index = ChaCha8Rng::seed_from_u64(now.into()).random_range(0..self.rows.len());
-        for submission in &self.rows[index - index % stride].submissions {
-            let admissions = submission
+        let row = (index - index % stride) as u32;
+        let mut admissions = Vec::new();
+        for (submission, sent) in (0..).zip(&self.rows[row as usize].submissions) {
+            let attempts = sent
                 .attempts
                 .iter()
                 .filter(|attempt| attempt.answer == Answer::Admitted);
-            self.status_queries
-                .extend(admissions.map(|attempt| StatusQuery {
-                    node: attempt.node.into(),
-                    ids: vec![submission.transaction_id],
-                    keys: Vec::new(),
-                }));
+            admissions
+                .extend(attempts.map(|attempt| (attempt.node, SubmissionKey { row, submission })));
         }
+        self.queue_queries(QueryPurpose::Sample, admissions);
     }
 }

@@ -180,6 +180,7 @@ impl Client {
                     .get_mut(&self.chain[landing.position.height as usize - 1].point.hash)
             {
                 block.add_landing(key, landing);
+                self.unsettled_landed_rows.push(key.row);
             }
             self.schedule_next_attempt(key);
         }

@@ -2,7 +2,7 @@
 //!
 //! | Situation | Reaction |
 //! |---|---|
-//! | The entry node is down or unsynced | Use the next available node of [`iter_failover_order`] |
+//! | The entry node is down, unsynced or not ready | Use the next available node of [`iter_failover_order`] |
 //! | 503, or no response | Avoid the node for a while and retry on the next one |
 //! | 400 | Retry for [`INVALID_RETRY_MS`]: the parent transaction may not have arrived yet |
 //! | 425 | Give up: the row is refused |
@@ -17,7 +17,7 @@ use super::{Client, SubmissionKey};
 use crate::{
     network::LOAD_START_MS,
     record::{Answer, Attempt, RowRecord, RunTime, Submission},
-    workload::{LoadItem, LoadSubmission},
+    workload::{LoadItem, LoadSubmission, RowFeedback, RowKind},
 };
 
 /// Time for which clients use other nodes after a request failed.
@@ -25,11 +25,10 @@ const AVOIDANCE_MS: RunTime = 5_000;
 /// Time for which a transaction that a node calls invalid is retried. It covers a parent that
 /// went to another node and becomes visible only in an endorser block or a ranking block.
 pub(super) const INVALID_RETRY_MS: RunTime = 45_000;
-/// Age after which a transaction is never sent again. It bounds the clients' memory.
-const MAX_RESEND_AGE_MS: RunTime = 600_000;
-/// Depth on its own node at which a client stops watching over a transaction.
+
+/// Depth on its own node at which a client stops following a transaction.
 pub(super) const SETTLED_DEPTH: usize = 3;
-/// Upper bounds on one retry request.
+/// Upper bounds on one request.
 const MAX_BATCH_COUNT: usize = surge_node::api::types::MAX_SUBMIT_BATCH_COUNT;
 const MAX_BATCH_BYTES: usize = 500_000;
 
@@ -38,8 +37,10 @@ const MAX_BATCH_BYTES: usize = 500_000;
 pub struct SubmitRequest {
     pub node: usize,
     pub transactions: Vec<Bytes>,
+    /// A driver that sends the request later than it polled it corrects this time.
+    pub sent_ms: RunTime,
     keys: Vec<SubmissionKey>,
-    sent_ms: RunTime,
+    size_bytes: usize,
     is_retry: bool,
 }
 
@@ -50,11 +51,17 @@ impl SubmitRequest {
             transactions: Vec::new(),
             keys: Vec::new(),
             sent_ms: 0,
+            size_bytes: 0,
             is_retry,
         }
     }
 
+    fn has_capacity(&self, bytes: &Bytes) -> bool {
+        self.keys.len() < MAX_BATCH_COUNT && self.size_bytes + bytes.len() <= MAX_BATCH_BYTES
+    }
+
     fn add_transaction(&mut self, key: SubmissionKey, bytes: Bytes) {
+        self.size_bytes += bytes.len();
         self.keys.push(key);
         self.transactions.push(bytes);
     }
@@ -80,6 +87,7 @@ pub fn create_row(item: &LoadItem) -> RowRecord {
         transaction_id: submission.transaction_id,
         size_bytes: submission.bytes.len() as u32,
         entry_node: submission.entry_node as u16,
+        is_resend: false,
         attempts: SmallVec::new(),
         landing: None,
     });
@@ -108,7 +116,9 @@ impl Client {
         item: LoadItem,
     ) -> Vec<(SubmissionKey, usize)> {
         let row = self.rows.len() as u32;
+        let scheduled_ms = record.scheduled_ms;
         self.rows.push(record);
+        self.schedule_poll(row, scheduled_ms);
         let open_submission = |(submission, load): (u16, LoadSubmission)| {
             let key = SubmissionKey { row, submission };
             self.rows_by_transaction.insert(load.transaction_id, row);
@@ -116,6 +126,31 @@ impl Client {
             (key, load.entry_node)
         };
         (0..).zip(item.submissions).map(open_submission).collect()
+    }
+
+    /// If more than `max_count` requests are queued, joins the first attempts for each node.
+    pub fn merge_requests(&mut self, max_count: usize) {
+        if self.requests.len() <= max_count {
+            return;
+        }
+        let (retries, first_attempts) = self
+            .requests
+            .drain(..)
+            .partition(|request| request.is_retry);
+        self.requests = retries;
+        let mut batches = BTreeMap::new();
+        for request in first_attempts {
+            let create_batch = || SubmitRequest::new(request.node, false);
+            let batch = batches.entry(request.node).or_insert_with(create_batch);
+            for (key, bytes) in request.keys.into_iter().zip(request.transactions) {
+                if !batch.has_capacity(&bytes) {
+                    self.requests
+                        .push_back(std::mem::replace(batch, create_batch()));
+                }
+                batch.add_transaction(key, bytes);
+            }
+        }
+        self.requests.extend(batches.into_values());
     }
 
     /// Returns the next request to send. Each must come back through [`Self::handle_answers`].
@@ -165,13 +200,6 @@ impl Client {
         }
     }
 
-    /// Returns the index of a row that no node admitted and that is not retried any more.
-    pub fn poll_refusal(&mut self) -> Option<usize> {
-        self.refusals
-            .pop_front()
-            .map(|row_index| row_index as usize)
-    }
-
     fn handle_attempt(&mut self, key: SubmissionKey, mut attempt: Attempt) {
         let submission = key.get_mut(&mut self.rows);
         if let Some(previous) = submission.attempts.last()
@@ -184,6 +212,11 @@ impl Client {
             submission.attempts.pop();
         }
         submission.attempts.push(attempt);
+        let entry_node = submission.entry_node;
+        if attempt.answer == Answer::Admitted && self.rows[key.row as usize].kind == RowKind::Order
+        {
+            self.add_feedback(key.row, RowFeedback::OrderAdmitted { entry_node });
+        }
         self.schedule_next_attempt(key);
     }
 
@@ -201,40 +234,29 @@ impl Client {
         };
         if should_retry {
             self.retry_queue.insert(key);
-        } else if self.open_transactions.remove(&key).is_some() {
-            self.detect_refusal(key.row);
-        }
-    }
-
-    fn detect_refusal(&mut self, row: u32) {
-        let keys = SubmissionKey { row, submission: 0 }..=SubmissionKey {
-            row,
-            submission: u16::MAX,
-        };
-        let record = &self.rows[row as usize];
-        if self.open_transactions.range(keys).next().is_none()
-            && !record.submissions.iter().any(Submission::is_admitted)
-        {
-            self.refused_count += 1;
-            self.refusals.push_back(record.row_index);
+        } else {
+            self.abandon_submission(key);
         }
     }
 
     /// Returns the first available node from `entry_node` on. All clients of one node choose the
     /// same substitute, so a transaction follows its pending parent. A host of a prepared load
     /// prefers its own nodes, because requests to others share the link with peer traffic. Copies
-    /// and rivals for the nodes of other hosts must still go there.
+    /// and conflicting transactions for the nodes of other hosts must still go there. If no node is
+    /// ready, any synced node may still admit.
     fn select_node(&self, entry_node: usize, now: RunTime) -> Option<usize> {
         let iter_nodes = || iter_failover_order(entry_node, self.nodes.len());
         let find_local_node = || iter_nodes().find(|&node| self.is_node_serving(node, now));
         let active_nodes = self.active_entry_nodes.as_ref();
         let is_sender = active_nodes.is_some_and(|nodes| nodes.contains(&entry_node));
         let local_node = is_sender.then(find_local_node).flatten();
-        local_node.or_else(|| iter_nodes().find(|&node| self.nodes[node].is_available(now)))
+        local_node
+            .or_else(|| iter_nodes().find(|&node| self.nodes[node].is_available(now)))
+            .or_else(|| iter_nodes().find(|&node| self.nodes[node].may_admit(now)))
     }
 
     /// Returns the depth at which the node that admitted `submission` last reports it included.
-    fn get_reported_depth(&self, submission: &Submission) -> Option<usize> {
+    pub(super) fn get_reported_depth(&self, submission: &Submission) -> Option<usize> {
         let attempt = submission
             .attempts
             .last()
@@ -265,23 +287,10 @@ impl Client {
         }
     }
 
-    pub(super) fn close_settled_transactions(&mut self, now: RunTime) {
-        let mut open_transactions = std::mem::take(&mut self.open_transactions);
-        open_transactions.retain(|key, _| {
-            let row = &self.rows[key.row as usize];
-            let is_settled = |submission| {
-                self.get_reported_depth(submission) >= Some(SETTLED_DEPTH)
-                    || self.is_settled_by_any_host(submission)
-            };
-            now < row.scheduled_ms + MAX_RESEND_AGE_MS && !row.submissions.iter().any(is_settled)
-        });
-        self.open_transactions = open_transactions;
-    }
-
     /// Sends at most one batch per node, in the original order, so that parents precede children.
     pub(super) fn queue_retries(&mut self, now: RunTime) {
         let mut substitutes = BTreeMap::new();
-        let mut batches: BTreeMap<usize, (SubmitRequest, usize)> = BTreeMap::new();
+        let mut batches: BTreeMap<usize, SubmitRequest> = BTreeMap::new();
         let mut retry_queue = std::mem::take(&mut self.retry_queue);
         retry_queue.retain(|key| {
             let Some(bytes) = self.open_transactions.get(key) else {
@@ -298,18 +307,17 @@ impl Client {
             else {
                 return true;
             };
-            let (batch, size_bytes) = batches
+            let batch = batches
                 .entry(node)
-                .or_insert_with(|| (SubmitRequest::new(node, true), 0));
-            if batch.keys.len() == MAX_BATCH_COUNT || *size_bytes + bytes.len() > MAX_BATCH_BYTES {
+                .or_insert_with(|| SubmitRequest::new(node, true));
+            if !batch.has_capacity(bytes) {
                 return true;
             }
-            *size_bytes += bytes.len();
             batch.add_transaction(*key, bytes.clone());
             false
         });
         self.retry_queue = retry_queue;
-        for (node, (batch, _)) in batches {
+        for (node, batch) in batches {
             self.nodes[node].has_retry_in_flight = true;
             self.requests.push_back(batch);
         }

@@ -7,7 +7,7 @@ use crate::{
     record::{Answer, BlockPoint, NodeEventKind, Position, ReportedStatus},
     report::Report,
     scenario::Scenario,
-    workload::{LoadItem, LoadSubmission, RowKind},
+    workload::{LoadItem, LoadSubmission, RowKind, RowState},
 };
 
 const FIXTURE_NODE_COUNT: usize = 3;
@@ -119,6 +119,27 @@ impl Fixture {
         point
     }
 
+    fn take_states(&mut self) -> Vec<(u32, RowState)> {
+        let feedback = std::iter::from_fn(|| self.client.poll_feedback());
+        let states = feedback.filter_map(|(row, feedback)| match feedback {
+            RowFeedback::StateChanged(state) => Some((row, state)),
+            RowFeedback::OrderAdmitted { .. } => None,
+        });
+        states.collect()
+    }
+
+    /// Answers the next poll with `status`, and returns the requests that follow.
+    fn answer_poll(&mut self, status: ReportedStatus) -> Vec<(usize, Vec<u8>)> {
+        self.now += pending::WALLET_POLL_INTERVAL_MS;
+        self.client.poll_pending_rows(self.now);
+        while let Some(query) = self.client.poll_status_query() {
+            let statuses = vec![status; query.ids.len()];
+            self.client.handle_statuses(self.now, query, &statuses);
+        }
+        self.client.queue_retries(self.now);
+        self.answer_requests(Answer::Admitted)
+    }
+
     fn create_report(self) -> Report {
         Report::new(
             &self.plan,
@@ -173,7 +194,7 @@ fn overload_is_a_miss_and_is_not_retried() {
     let mut fixture = Fixture::new();
     fixture.submit_row(0, Answer::Admitted);
     fixture.submit_row(1, Answer::Overloaded);
-    assert_eq!(fixture.client.poll_refusal(), Some(1));
+    assert_eq!(fixture.take_states(), [(1, RowState::Refused)]);
     fixture.advance_time(2_000);
     assert_eq!(fixture.answer_requests(Answer::Admitted), []);
     fixture.add_block(&[0], 1, &[0]);
@@ -188,7 +209,7 @@ fn invalid_transactions_are_retried_in_order_and_then_refused() {
     let mut fixture = Fixture::new();
     fixture.submit_row(0, Answer::Invalid);
     fixture.submit_row(1, Answer::Invalid);
-    assert_eq!(fixture.client.poll_refusal(), None);
+    assert_eq!(fixture.take_states(), []);
     fixture.advance_time(INVALID_RETRY_MS);
     assert_eq!(fixture.answer_requests(Answer::Invalid), [(0, vec![0, 1])]);
     fixture.advance_time(1_000);
@@ -458,4 +479,70 @@ fn convergence_excludes_a_node_that_another_outage_holds() {
         (faults[0].convergence_s, faults[1].convergence_s),
         (Some(0.0), None)
     );
+}
+
+#[test]
+fn overdue_row_is_resent_once_and_keeps_its_clock() {
+    for status in [ReportedStatus::Pending, ReportedStatus::Unknown] {
+        let mut fixture = Fixture::new();
+        fixture.submit_row(0, Answer::Admitted);
+        assert_eq!(fixture.answer_poll(ReportedStatus::Pending), []);
+        assert_eq!(fixture.answer_poll(status), [(1, vec![0])]);
+        let sample = fixture.client.status_samples[0];
+        assert_eq!((sample.node, sample.status), (0, status));
+        assert_eq!(fixture.answer_poll(status), []);
+        fixture.add_block(&[1], 1, &[0]);
+        let load = fixture.create_report().load;
+        assert_eq!((load.resent_count, load.latency_s.max), (1, Some(90.0)));
+    }
+}
+
+#[test]
+fn wallets_learn_of_expiry_inclusion_and_settlement() {
+    let mut fixture = Fixture::new();
+    fixture.submit_row(0, Answer::Admitted);
+    fixture.answer_poll(ReportedStatus::Expired { is_final: false });
+    assert_eq!(fixture.take_states(), [(0, RowState::Expired)]);
+    fixture.add_block(&[0], 1, &[0]);
+    fixture.advance_time(1_000);
+    assert_eq!(fixture.take_states(), [(0, RowState::Included)]);
+    for height in 2..=4 {
+        fixture.add_block(&[0], height, &[]);
+    }
+    fixture.advance_time(1_000);
+    assert_eq!(fixture.take_states(), [(0, RowState::Settled)]);
+}
+
+#[test]
+fn clients_leave_a_node_that_is_not_ready_unless_none_is() {
+    let mut fixture = Fixture::new();
+    fixture.submit_row(0, Answer::Admitted);
+    fixture.send_event(0, NodeEventKind::Readiness { is_ready: false });
+    fixture.advance_time(1_000);
+    assert_eq!(
+        fixture.submit_row(1, Answer::Admitted),
+        [(1, vec![0]), (1, vec![1])]
+    );
+    for node in [1, 2] {
+        fixture.send_event(node, NodeEventKind::Readiness { is_ready: false });
+    }
+    fixture.send_event(0, NodeEventKind::Unreachable);
+    assert_eq!(fixture.submit_row(2, Answer::Admitted), [(1, vec![2])]);
+}
+
+#[test]
+fn requests_merge_in_order_only_above_the_limit() {
+    for (max_count, expected) in [
+        (2, vec![vec![0, 1, 2]]),
+        (3, vec![vec![0], vec![1], vec![2]]),
+    ] {
+        let mut fixture = Fixture::new();
+        (0..3).for_each(|row| fixture.client.start_row(create_item(row)));
+        fixture.client.merge_requests(max_count);
+        let requests = fixture.answer_requests(Answer::Admitted);
+        assert_eq!(
+            requests.into_iter().map(|(_, rows)| rows).collect_vec(),
+            expected
+        );
+    }
 }

@@ -98,6 +98,16 @@ impl NodeApi {
         Ok(self.send_request(request).await?.json().await?)
     }
 
+    /// Returns whether `/ready` succeeds, or fails after [`REQUEST_TIMEOUT`].
+    pub async fn is_ready(&self) -> Result<bool> {
+        let response = self
+            .create_get("/ready")
+            .timeout(REQUEST_TIMEOUT)
+            .send()
+            .await?;
+        Ok(response.status().is_success())
+    }
+
     /// Returns the body of `path`.
     pub async fn get_bytes(&self, path: &str) -> Result<Bytes> {
         Ok(self

@@ -10,12 +10,18 @@ use super::{Input, RunClock};
 use crate::{
     network::{LOAD_START_MS, get_load_start},
     record::{RunTime, convert_to_run_time},
-    workload::{LoadItem, Workload},
+    workload::{LoadItem, RowFeedback, Workload},
 };
 
-/// Rows are built at most this long before they are due, so that refusals reach the generator
+/// Rows are built at most this long before they are due, so that feedback reaches the generator
 /// before it spends their outputs.
 const LOOKAHEAD_MS: RunTime = 20;
+
+/// The rate at which one thread signs rows and has time to spare.
+const ROWS_PER_THREAD_S: usize = 5_000;
+
+/// The clients' feedback, with the indexes of its rows.
+pub(super) type FeedbackBatch = Vec<(u32, RowFeedback)>;
 
 /// The rows that one driver sends.
 pub enum LoadSource {
@@ -24,25 +30,31 @@ pub enum LoadSource {
         workload: Arc<Workload>,
         config: Arc<ChainConfig>,
     },
-    /// One host's shard. All hosts must build the same transactions, so it ignores refusals.
+    /// One host's shard. All hosts must build the same transactions, so it ignores feedback.
     Prepared(Vec<LoadItem>),
 }
 
 impl LoadSource {
-    /// Returns the channel that takes the indexes of refused rows.
+    /// Returns the channel that takes the clients' feedback.
     pub(super) fn spawn_generator(
         self,
         clock: RunClock,
         inputs: mpsc::Sender<Input>,
-    ) -> Result<std::sync::mpsc::Sender<usize>> {
-        let (sender, refusals) = std::sync::mpsc::channel();
-        // In a pool of one thread, signing takes no other core from the nodes.
+    ) -> Result<std::sync::mpsc::Sender<FeedbackBatch>> {
+        let (sender, feedback) = std::sync::mpsc::channel();
+        // Each further thread takes time from nodes on the same machine.
+        let thread_count = match &self {
+            Self::Generated { workload, .. } => {
+                workload.compute_peak_rate() / ROWS_PER_THREAD_S + 1
+            }
+            Self::Prepared(_) => 1,
+        };
         rayon::ThreadPoolBuilder::new()
-            .num_threads(1)
+            .num_threads(thread_count)
             .build()?
             .spawn(move || {
                 // Sending fails only when the run has ended.
-                let _ = self.send_rows(clock, &inputs, &refusals);
+                let _ = self.send_rows(clock, &inputs, feedback);
             });
         Ok(sender)
     }
@@ -51,19 +63,22 @@ impl LoadSource {
         self,
         clock: RunClock,
         inputs: &mpsc::Sender<Input>,
-        refusals: &std::sync::mpsc::Receiver<usize>,
+        feedback: std::sync::mpsc::Receiver<FeedbackBatch>,
     ) -> Result<()> {
         match self {
-            Self::Prepared(items) => release_rows(clock, inputs, items),
+            Self::Prepared(items) => {
+                drop(feedback);
+                release_rows(clock, inputs, items)
+            }
             Self::Generated { workload, config } => {
                 let mut generator = workload.generate(&config, get_load_start(&config));
                 let window_starts =
                     (0..=convert_to_run_time(workload.duration())).step_by(LOOKAHEAD_MS as usize);
                 let items = window_starts.flat_map(|start_ms| {
                     thread::sleep(clock.get_remaining(LOAD_START_MS + start_ms));
-                    refusals
-                        .try_iter()
-                        .for_each(|row_index| generator.report_refusal(row_index));
+                    for (row_index, feedback) in feedback.try_iter().flatten() {
+                        generator.apply_feedback(row_index, feedback);
+                    }
                     generator.generate_until((start_ms + LOOKAHEAD_MS).into())
                 });
                 release_rows(clock, inputs, items)

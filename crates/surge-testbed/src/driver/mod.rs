@@ -17,13 +17,13 @@ use surge_consensus::BlockHash;
 use tokio::{
     sync::mpsc,
     task::{JoinHandle, JoinSet},
-    time::{Interval, MissedTickBehavior},
+    time::{Instant, Interval, MissedTickBehavior, sleep_until},
 };
 
 use crate::{
     client::{BlockContents, Client, StatusQuery, StoredRow, SubmitRequest},
     metric_series::MetricValues,
-    record::{Answer, CounterSample, NodeEvent, ReportedStatus},
+    record::{Answer, CounterSample, NodeEvent, ReportedStatus, RunTime},
     workload::LoadItem,
 };
 pub use api::NodeApi;
@@ -34,6 +34,11 @@ use observer::Observer;
 
 /// Upper bound on the inputs that wait for the client.
 const INPUT_QUEUE_LENGTH: usize = 16_384;
+/// Mean time between two submission requests, at the least. An HTTP request costs several times as
+/// much CPU time as its transaction, so a faster load is sent in batches.
+const MIN_REQUEST_INTERVAL: Duration = Duration::from_micros(125);
+/// Requests are merged into batches once more than this many wait.
+const MAX_UNMERGED_REQUEST_COUNT: usize = 128;
 /// Upper bound on the final status queries in flight.
 const FINAL_QUERY_CONCURRENCY: usize = 4;
 
@@ -42,7 +47,7 @@ enum Input {
     /// The generator has yielded every row that was due before this process started.
     GeneratorCaughtUp,
     GeneratorFinished,
-    Answers(SubmitRequest, Vec<Answer>),
+    Answers(RunTime, SubmitRequest, Vec<Answer>),
     Statuses(StatusQuery, Vec<ReportedStatus>),
     NodeEvent(usize, NodeEvent),
     Sample(usize, CounterSample),
@@ -68,7 +73,8 @@ pub struct HttpDriver {
     apis: Vec<NodeApi>,
     sender: mpsc::Sender<Input>,
     inputs: mpsc::Receiver<Input>,
-    refusals: std::sync::mpsc::Sender<usize>,
+    feedback: std::sync::mpsc::Sender<generator::FeedbackBatch>,
+    next_send_time: Instant,
     generator: GeneratorState,
     ticks: Interval,
     block_fetch: Option<JoinHandle<Result<()>>>,
@@ -78,7 +84,7 @@ pub struct HttpDriver {
 impl HttpDriver {
     /// Starts to generate `load` and to observe `observed_nodes`. `apis` has one entry per node.
     pub fn start(
-        client: Client,
+        mut client: Client,
         clock: RunClock,
         load: LoadSource,
         apis: Vec<NodeApi>,
@@ -86,6 +92,9 @@ impl HttpDriver {
     ) -> Result<Self> {
         // Each request to a paused node holds a connection until it times out.
         rlimit::increase_nofile_limit(u64::MAX)?;
+        if let LoadSource::Generated { workload, .. } = &load {
+            client.reserve_rows(workload.row_count());
+        }
         let (sender, inputs) = mpsc::channel(INPUT_QUEUE_LENGTH);
         let mut observers = JoinSet::new();
         for node in observed_nodes {
@@ -106,7 +115,8 @@ impl HttpDriver {
             cpu: CpuMonitor::new()?,
             stored_rows: VecDeque::new(),
             apis,
-            refusals: load.spawn_generator(clock, sender.clone())?,
+            next_send_time: Instant::now(),
+            feedback: load.spawn_generator(clock, sender.clone())?,
             sender,
             inputs,
             generator: GeneratorState::CatchingUp,
@@ -124,13 +134,20 @@ impl HttpDriver {
 
     /// Handles inputs until [`Self::handle_tick`] is due.
     pub async fn wait_for_tick(&mut self) {
+        let (mut inputs, mut has_deferred_requests) = (Vec::new(), false);
         loop {
             tokio::select! {
-                Some(input) = self.inputs.recv() => self.handle_input(input),
+                _ = self.inputs.recv_many(&mut inputs, INPUT_QUEUE_LENGTH) => {
+                    inputs.drain(..).for_each(|input| self.handle_input(input));
+                }
+                () = sleep_until(self.next_send_time), if has_deferred_requests => {}
                 // A block is matched only against known rows, so a resumed client waits for them.
                 _ = self.ticks.tick(), if self.generator != GeneratorState::CatchingUp => break,
             }
-            self.send_requests();
+            has_deferred_requests = Instant::now() < self.next_send_time;
+            if !has_deferred_requests {
+                self.send_requests();
+            }
         }
     }
 
@@ -179,7 +196,9 @@ impl HttpDriver {
             },
             Input::GeneratorCaughtUp => self.generator = GeneratorState::Running,
             Input::GeneratorFinished => self.generator = GeneratorState::Finished,
-            Input::Answers(request, answers) => self.client.handle_answers(now, request, &answers),
+            Input::Answers(at_ms, request, answers) => {
+                self.client.handle_answers(at_ms, request, &answers)
+            }
             Input::Statuses(query, statuses) => self.client.handle_statuses(now, query, &statuses),
             Input::NodeEvent(node, event) => self.client.handle_node_event(node, event),
             Input::Sample(node, sample) => self.client.add_sample(node, sample),
@@ -190,11 +209,18 @@ impl HttpDriver {
     }
 
     fn send_requests(&mut self) {
-        while let Some(request) = self.client.poll_request(self.clock.now()) {
+        let clock = self.clock;
+        self.client.merge_requests(MAX_UNMERGED_REQUEST_COUNT);
+        self.next_send_time = Instant::now();
+        while let Some(mut request) = self.client.poll_request(clock.now()) {
+            self.next_send_time += MIN_REQUEST_INTERVAL;
             let (api, sender) = (self.apis[request.node].clone(), self.sender.clone());
             tokio::spawn(async move {
+                request.sent_ms = clock.now();
                 let answers = api.submit_transactions(&request.transactions).await;
-                sender.send(Input::Answers(request, answers)).await
+                sender
+                    .send(Input::Answers(clock.now(), request, answers))
+                    .await
             });
         }
         while let Some(query) = self.client.poll_status_query() {
@@ -204,9 +230,10 @@ impl HttpDriver {
                 anyhow::Ok(sender.send(Input::Statuses(query, statuses)).await?)
             });
         }
-        while let Some(row_index) = self.client.poll_refusal() {
+        let feedback: Vec<_> = std::iter::from_fn(|| self.client.poll_feedback()).collect();
+        if !feedback.is_empty() {
             // Sending fails only when the generator has finished.
-            let _ = self.refusals.send(row_index);
+            let _ = self.feedback.send(feedback);
         }
     }
 

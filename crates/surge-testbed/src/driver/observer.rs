@@ -42,6 +42,7 @@ impl Observer {
                 let result = tokio::select! {
                     result = forward_events => result,
                     result = self.probe_liveness() => result,
+                    result = self.probe_readiness() => result,
                 };
                 tracing::debug!(node = self.node, ?result, "the event stream ended");
                 self.report_event(None, NodeEventKind::Unreachable).await?;
@@ -70,6 +71,19 @@ impl Observer {
             if std::mem::replace(&mut previous, kind) != kind {
                 self.report_event(None, kind).await?;
             }
+        }
+    }
+
+    async fn probe_readiness(&self) -> Result<()> {
+        let mut was_ready = true;
+        loop {
+            if let Ok(is_ready) = self.api.is_ready().await
+                && std::mem::replace(&mut was_ready, is_ready) != is_ready
+            {
+                self.report_event(None, NodeEventKind::Readiness { is_ready })
+                    .await?;
+            }
+            sleep(PROBE_INTERVAL).await;
         }
     }
 

@@ -9,11 +9,12 @@ use std::{path::Path, sync::Arc, time::Duration};
 use anyhow::{Context, Result};
 use rand::{SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
-use surge_consensus::{ChainConfig, Genesis, NodeKeys, Timestamp, generate_pool};
+use surge_consensus::{ChainConfig, ChainRule, Genesis, NodeKeys, Timestamp, generate_pool};
 use surge_crypto::Hash32;
 use surge_ledger::{Coin, GenesisPool, LedgerGenesis};
 
 use crate::{
+    client::TARGET_LATENCY_MS,
     record::{FaultRecord, RunTime, convert_to_run_time},
     scenario::{Fault, NetworkSettings, Scenario, StakeDistribution},
     workload::Workload,
@@ -109,6 +110,19 @@ impl NetworkPlan {
         convert_to_run_time(Duration::from_millis(
             slot.saturating_mul(self.slot_length_ms()),
         ))
+    }
+
+    /// The age at which a client sends a copy of a pending row to another node.
+    pub fn resend_after_ms(&self) -> RunTime {
+        let default_ms = match self.scenario.chain.rule {
+            ChainRule::Pipelined => TARGET_LATENCY_MS,
+            // Waits of several minutes are normal under this rule.
+            ChainRule::Cip164 => RunTime::MAX,
+        };
+        self.scenario
+            .load
+            .resend_after_s
+            .map_or(default_ms, |seconds| seconds.saturating_mul(1_000))
     }
 
     /// The time at which the load ends.

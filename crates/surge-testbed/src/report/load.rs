@@ -19,6 +19,9 @@ use crate::{
 /// Length of a [`LoadInterval`].
 pub(super) const INTERVAL_MS: RunTime = 10_000;
 
+/// A `send_delay_s` above this at the 99th percentile means that the generator limited the run.
+const MAX_SEND_DELAY_S: f64 = 0.5;
+
 /// What became of the load.
 #[derive(Clone, Debug, Serialize)]
 pub struct LoadFigures {
@@ -34,6 +37,8 @@ pub struct LoadFigures {
     pub witnessed_count: usize,
     /// Rows that a node other than their entry node admitted.
     pub failover_count: usize,
+    /// Rows of which a client sent a copy to another node, because they stayed pending.
+    pub resent_count: usize,
     pub landed_bytes: u64,
     /// How many more outputs are unspent than in the genesis.
     pub unspent_output_growth: i64,
@@ -53,6 +58,7 @@ pub struct LoadFigures {
     pub confirmation_latency_s: Percentiles,
     /// From the scheduled time to the first request. Large values mean a slow load generator.
     pub send_delay_s: Percentiles,
+    pub is_generator_limited: bool,
     /// From a request to its answer, for transactions that were admitted or refused as overload.
     pub answer_latency_s: Percentiles,
     pub within_60_s_fraction: Option<f64>,
@@ -116,6 +122,7 @@ impl LoadFigures {
             .flat_map(|submission| &submission.attempts);
         let answered = attempts
             .filter(|attempt| matches!(attempt.answer, Answer::Admitted | Answer::Overloaded));
+        let send_delay_s: Percentiles = rows.iter().map(get_send_delay_ms).collect();
         let healthy_latencies = select_healthy_latencies(record, &latencies);
         Self {
             submitted_count: rows.len(),
@@ -130,6 +137,7 @@ impl LoadFigures {
             failover_count: count_rows_with_attempt(rows, |submission, attempt| {
                 attempt.answer == Answer::Admitted && attempt.node != submission.entry_node
             }),
+            resent_count: count_rows_with_attempt(rows, |submission, _| submission.is_resend),
             landed_bytes: landed.iter().map(|row| u64::from(row.size_bytes)).sum(),
             unspent_output_growth: landed.iter().map(|row| i64::from(row.output_growth)).sum(),
             order_to_settlement_s: compute_settlement_times(rows, &latencies),
@@ -152,7 +160,9 @@ impl LoadFigures {
                 .iter()
                 .map(|row| timeline.get_confirmation_latency_ms(row))
                 .collect(),
-            send_delay_s: rows.iter().map(get_send_delay_ms).collect(),
+            // A reduced record rounds the times, and its backup hosts send late by design.
+            is_generator_limited: !record.is_reduced && send_delay_s.p99 > Some(MAX_SEND_DELAY_S),
+            send_delay_s,
             answer_latency_s: answered
                 .map(|attempt| Some(attempt.answered_ms.saturating_sub(attempt.sent_ms)))
                 .collect(),
@@ -186,8 +196,9 @@ fn select_healthy_latencies(
             })
     };
     let is_healthy = |submission: &Submission| {
-        !targets.contains(&usize::from(submission.entry_node))
-            && !submission.attempts.iter().any(lacks_input)
+        submission.is_resend
+            || (!targets.contains(&usize::from(submission.entry_node))
+                && !submission.attempts.iter().any(lacks_input))
     };
     let rows = record.rows.iter().zip(latencies);
     rows.filter_map(|(row, &latency)| row.submissions.iter().all(is_healthy).then_some(latency))

@@ -82,6 +82,24 @@ impl Report {
         if load.landed_latency_s != load.latency_s {
             lines.push(("Without misses", load.landed_latency_s.to_string()));
         }
+        if load.resent_count > 0 {
+            lines.push((
+                "Resent",
+                format!(
+                    "{} rows stayed pending, and were also sent to another node",
+                    load.resent_count
+                ),
+            ));
+        }
+        if load.is_generator_limited {
+            lines.push((
+                "Send delay",
+                format!(
+                    "{}; the load generator, not the network, limited this run",
+                    load.send_delay_s
+                ),
+            ));
+        }
         if !self.truncated_nodes.is_empty() || load.unrecorded_count > 0 {
             let gaps = format!(
                 "{} nodes have no complete record; {} rows are unrecorded, and {} were only seen to land",

@@ -196,8 +196,8 @@ impl<'a> Simulator<'a> {
 
     /// Schedules the clients' retries, and the rows that are due before `end_time`.
     fn send_load(&mut self, end_time: Timestamp) {
-        while let Some(row_index) = self.api.client.poll_refusal() {
-            self.load.report_refusal(row_index);
+        while let Some((row_index, feedback)) = self.api.client.poll_feedback() {
+            self.load.apply_feedback(row_index, feedback);
         }
         self.api.send_requests(self.now, &mut self.hosts);
         let load_start = get_load_start(&self.world.config);

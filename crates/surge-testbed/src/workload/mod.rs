@@ -24,7 +24,7 @@ use surge_ledger::GenesisOutput;
 
 use self::{funds::Funds, row::RowTable, segment::Segments};
 pub use self::{
-    generator::LoadGenerator,
+    generator::{LoadGenerator, RowFeedback, RowState},
     item::{LoadItem, LoadSubmission, RowEffects},
     phase::Phase,
     row::RowKind,
@@ -40,6 +40,8 @@ pub struct LoadConfig {
     pub market_count: u16,
     pub trader_zipf_exponent: f64,
     pub market_zipf_exponent: f64,
+    /// Age at which a client sends a copy of a row that is still pending to another node.
+    pub resend_after_s: Option<u32>,
     pub trace: Option<PathBuf>,
     pub phases: Vec<Phase>,
 }
@@ -51,6 +53,7 @@ impl Default for LoadConfig {
             market_count: 100,
             trader_zipf_exponent: 0.8,
             market_zipf_exponent: 1.0,
+            resend_after_s: None,
             trace: None,
             phases: Vec::new(),
         }
@@ -99,6 +102,15 @@ impl Workload {
         self.table.rows.len()
     }
 
+    /// Returns the number of rows in the busiest second.
+    pub fn compute_peak_rate(&self) -> usize {
+        let seconds = self
+            .table
+            .rows
+            .chunk_by(|left, right| left.offset_ms / 1_000 == right.offset_ms / 1_000);
+        seconds.map(<[_]>::len).max().unwrap_or(0)
+    }
+
     /// The sum of the rows' sizes.
     pub fn total_bytes(&self) -> u64 {
         self.table
@@ -108,9 +120,9 @@ impl Workload {
             .sum()
     }
 
-    /// Returns the transactions in order of time.
+    /// Returns the transactions in order of time. Each builds on the feedback given until then.
     pub fn generate(&self, config: &ChainConfig, load_start: Timestamp) -> LoadGenerator<'_> {
-        LoadGenerator::new(self, config, load_start, |_| true)
+        LoadGenerator::new(self, config, load_start, |_| true).with_feedback()
     }
 
     /// Returns the transactions of the rows whose first entry node `is_selected` accepts.

@@ -29,7 +29,7 @@ pub enum RowKind {
     Settle,
     /// A liquidator spends a funded position.
     Liquidation,
-    /// Rivals for one funded position go to different nodes.
+    /// Conflicting transactions for one funded position go to different nodes.
     DoubleSpend,
 }
 

@@ -16,8 +16,14 @@ const MIXED_LOAD: &str = "trader_count = 50
     fee_multiplier = 3
     mix = { transfer = 4, order = 4, cancel = 1, settle = 1, liquidation = 1, double_spend = 1 }";
 
-/// Applies the load, except the rows that `is_refused` selects, and returns the kinds that landed.
-fn apply_load(node_count: usize, is_refused: impl Fn(usize) -> bool) -> BTreeSet<RowKind> {
+/// Applies the load, except the rows for which `get_failure` returns a state. The generator learns
+/// of each failure and landing `feedback_delay` rows later, but never of a failed descendant.
+/// Returns the kinds that landed, and the rows that were invalid.
+fn apply_load(
+    node_count: usize,
+    feedback_delay: usize,
+    get_failure: impl Fn(usize) -> Option<RowState>,
+) -> (BTreeSet<RowKind>, Vec<usize>) {
     let workload = Workload::new(&toml::from_str(MIXED_LOAD).unwrap(), 1, node_count).unwrap();
     let pools = vec![generate_pool(&[1; 32], 1_000).genesis_pool];
     let genesis = Genesis::new(
@@ -39,27 +45,35 @@ fn apply_load(node_count: usize, is_refused: impl Fn(usize) -> bool) -> BTreeSet
         .ledger
         .begin_batch(&genesis.parameters.ledger, context);
     let mut generator = workload.generate(&config, Timestamp(0));
-    let mut kinds = BTreeSet::new();
+    let (mut kinds, mut invalid_rows, mut states) = (BTreeSet::new(), Vec::new(), Vec::new());
     while let Some(item) = generator.next() {
-        if is_refused(item.row_index) {
-            generator.report_refusal(item.row_index);
-            continue;
+        let mut state = get_failure(item.row_index);
+        if state != Some(RowState::Refused) {
+            let entry_node = item.submissions[0].entry_node as u16;
+            generator.apply_feedback(
+                item.row_index as u32,
+                RowFeedback::OrderAdmitted { entry_node },
+            );
         }
-        for (index, submission) in item.submissions.iter().enumerate() {
+        let is_delivered = state.is_none();
+        for submission in item.submissions.iter().filter(|_| is_delivered) {
             let transaction = verify_transaction(&submission.bytes).unwrap();
             assert_eq!(transaction.id(), submission.transaction_id);
             assert!((550..=1_000).contains(&submission.bytes.len()));
-            let result = batch.apply(&transaction);
-            assert_eq!(
-                result.is_ok(),
-                index == 0,
-                "row {}: {result:?}",
-                item.row_index
-            );
+            if batch.apply(&transaction).is_ok() {
+                assert_eq!(state.replace(RowState::Settled), None);
+                kinds.insert(item.kind);
+            }
         }
-        kinds.insert(item.kind);
+        invalid_rows.extend(state.is_none().then_some(item.row_index));
+        states.push(state);
+        if let Some(index) = item.row_index.checked_sub(feedback_delay)
+            && let Some(state) = states[index]
+        {
+            generator.apply_feedback(index as u32, RowFeedback::StateChanged(state));
+        }
     }
-    kinds
+    (kinds, invalid_rows)
 }
 
 fn read_trace_text(text: &str) -> Result<RowTable> {
@@ -71,13 +85,57 @@ fn read_trace_text(text: &str) -> Result<RowTable> {
 #[test]
 fn every_kind_applies_to_the_ledger() {
     for node_count in [4, 100] {
-        assert_eq!(apply_load(node_count, |_| false).len(), 6);
+        let (kinds, invalid_rows) = apply_load(node_count, 0, |_| None);
+        assert_eq!((kinds.len(), invalid_rows), (6, vec![]));
     }
 }
 
 #[test]
 fn later_rows_do_not_depend_on_refused_rows() {
-    assert_eq!(apply_load(4, |row_index| row_index % 3 == 0).len(), 6);
+    let (kinds, invalid_rows) =
+        apply_load(4, 0, |index| (index % 3 == 0).then_some(RowState::Refused));
+    assert_eq!((kinds.len(), invalid_rows), (6, vec![]));
+}
+
+#[test]
+fn expired_rows_invalidate_only_what_was_built_before_the_wallets_knew() {
+    let (_, invalid_rows) = apply_load(4, 100, |index| {
+        (300..400).contains(&index).then_some(RowState::Expired)
+    });
+    assert!(!invalid_rows.is_empty());
+    assert!(
+        invalid_rows.iter().all(|index| (400..500).contains(index)),
+        "{invalid_rows:?}"
+    );
+}
+
+#[test]
+fn batcher_settles_only_visible_orders_and_retries_those_of_a_lost_settlement() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let rows = [
+        ("order", 0),
+        ("order", 1),
+        ("settle", 0),
+        ("settle", 0),
+        ("settle", 0),
+    ];
+    let rows = rows.map(|(kind, node)| format!("0,1,0,{kind},900,1,60,{node}"));
+    std::fs::write(&file, format!("{HEADER}\n{}", rows.join("\n"))).unwrap();
+    let load = LoadConfig {
+        trace: Some(file.path().into()),
+        ..LoadConfig::default()
+    };
+    let workload = Workload::new(&load, 1, 2).unwrap();
+    let config = surge_consensus::testing::TestNetwork::new(ChainRule::Pipelined, &[1]).config;
+    let mut generator = workload.generate(&config, Timestamp(0));
+    assert!(generator.nth(2).unwrap().effects.settled_rows.is_empty());
+    for entry_node in [0, 1] {
+        generator.apply_feedback(entry_node.into(), RowFeedback::OrderAdmitted { entry_node });
+    }
+    assert_eq!(*generator.next().unwrap().effects.settled_rows, [0]);
+    generator.apply_feedback(1, RowFeedback::StateChanged(RowState::Included));
+    generator.apply_feedback(2, RowFeedback::StateChanged(RowState::Expired));
+    assert_eq!(*generator.next().unwrap().effects.settled_rows, [0, 1]);
 }
 
 #[test]
@@ -120,7 +178,10 @@ fn a_row_that_reuses_a_refused_input_is_another_transaction() {
     let mut ids = BTreeSet::new();
     while let Some(item) = generator.next() {
         assert!(ids.insert(item.submissions[0].transaction_id));
-        generator.report_refusal(item.row_index);
+        generator.apply_feedback(
+            item.row_index as u32,
+            RowFeedback::StateChanged(RowState::Refused),
+        );
     }
 }
 
@@ -135,8 +196,9 @@ fn shards_and_segments_have_the_transactions_of_the_whole_load() {
         )
     };
     let mut expected = workload
-        .generate(&config, Timestamp(0))
-        .map(|item| describe_item(&item))
+        .generate_shard(&config, Timestamp(0), |_| true)
+        .iter()
+        .map(describe_item)
         .collect_vec();
     // Each segment is built alone, so equal ids also show that no row spends from another segment.
     assert_eq!(

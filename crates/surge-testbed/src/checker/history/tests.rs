@@ -68,6 +68,7 @@ fn create_record() -> RunRecord {
         transaction_id: TransactionId::default(),
         size_bytes: 500,
         entry_node: 0,
+        is_resend: false,
         attempts: smallvec![Attempt {
             node: 0,
             sent_ms: 20_000,

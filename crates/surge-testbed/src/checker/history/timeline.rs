@@ -52,6 +52,7 @@ impl NodeTimeline {
                     state.common_height = state.common_height.min(point.height)
                 }
                 NodeEventKind::Confirmation(point) => state.confirmed_height = point.height,
+                NodeEventKind::Readiness { .. } => {}
             }
             state.max_confirmed_height = state.max_confirmed_height.max(state.confirmed_height);
             state.is_serving = is_reachable && is_synced;

@@ -1,12 +1,14 @@
 //! Turns rows into signed transactions, in order of time.
 
 mod holdings;
+mod row_states;
 mod transactions;
 
 use rayon::prelude::*;
 use surge_consensus::{ChainConfig, Timestamp};
 
-use self::{holdings::Holdings, transactions::Draft};
+pub use self::row_states::{RowFeedback, RowState};
+use self::{holdings::Holdings, row_states::RowStates, transactions::Draft};
 use super::{LoadItem, LoadSubmission, Workload, row::Row};
 
 /// A prime. The row this many times further on in its segment names a transfer's recipient, so
@@ -78,6 +80,12 @@ impl<'a> LoadGenerator<'a> {
         }
     }
 
+    /// Makes the generator wait for [`Self::apply_feedback`] instead of assuming that each row lands.
+    pub(super) fn with_feedback(mut self) -> Self {
+        self.holdings.states = RowStates::new(self.workload.row_count());
+        self
+    }
+
     /// Returns the remaining rows with an offset below `end_ms`, signed in parallel.
     pub fn generate_until(&mut self, end_ms: u64) -> Vec<LoadItem> {
         let workload = self.workload;
@@ -88,9 +96,9 @@ impl<'a> LoadGenerator<'a> {
             .collect()
     }
 
-    /// Makes later rows avoid the outputs of a row that no node admitted, as a wallet would.
-    pub fn report_refusal(&mut self, row_index: usize) {
-        self.holdings.report_refusal(row_index);
+    /// Makes later rows spend only outputs that exist or are pending, as a wallet would.
+    pub fn apply_feedback(&mut self, row_index: u32, feedback: RowFeedback) {
+        self.holdings.apply_feedback(row_index, feedback);
     }
 
     fn build_next_row(&mut self, end_ms: u64) -> Option<UnsignedRow> {

@@ -8,7 +8,10 @@ use surge_ledger::{
     UnsignedTransaction, Value,
 };
 
-use super::{LoadGenerator, holdings::ExpectedOutput};
+use super::{
+    LoadGenerator,
+    holdings::{ExpectedOutput, Order},
+};
 use crate::workload::{
     RowEffects,
     row::{Row, RowKind},
@@ -68,14 +71,12 @@ impl LoadGenerator<'_> {
         self.holdings
             .get_market(row.market)
             .open_orders
-            .push_back((row.trader, order));
+            .push_back(Order::new(row.trader, order));
         draft
     }
 
     fn build_cancellation(&mut self, row: &Row) -> Option<Draft> {
-        let (_, order) = self.holdings.take_order(row.market, |orders| {
-            orders.iter().rposition(|(owner, _)| *owner == row.trader)
-        })?;
+        let (_, order) = self.holdings.take_own_order(self.row_index)?;
         let builder =
             TransactionBuilder::new().add_script(self.create_order_script(row.trader, row.market));
         let (draft, outputs) = self.balance_transaction(row, &[order], builder);
@@ -90,25 +91,20 @@ impl LoadGenerator<'_> {
         let mut inputs = Vec::new();
         let mut builder = TransactionBuilder::new();
         for _ in 0..row.count_settled_orders() {
-            let Some((trader, order)) = self.holdings.take_order(row.market, |_| Some(0)) else {
+            let Some((trader, order)) = self.holdings.take_visible_order(self.row_index) else {
                 break;
             };
             inputs.push(order);
             builder = builder.add_script(self.create_order_script(trader, row.market));
         }
         let settled_rows = inputs.iter().filter_map(|order| order.row_index).collect();
-        inputs.extend(
-            self.holdings
-                .get_market(row.market)
-                .pool_history
-                .back()
-                .cloned(),
-        );
+        inputs.push(self.holdings.select_pool_output(row.market));
         let (mut draft, mut outputs) = self.balance_transaction(row, &inputs, builder);
         draft.effects.settled_rows = settled_rows;
         self.holdings
             .get_market(row.market)
-            .add_pool_output(outputs.remove(0));
+            .pool
+            .add_output(outputs.remove(0));
         draft
     }
 
@@ -121,15 +117,15 @@ impl LoadGenerator<'_> {
     fn build_double_spend(&mut self, row: &Row) -> Vec<Draft> {
         let inputs = [self.take_position(row.market)];
         let funds = &self.workload.funds;
-        let build_rival = |amount| {
+        let conflicting_count = self.workload.table.get_entry_nodes(row).len();
+        let build_conflicting = |amount| {
             let output = Output::new(&funds.get_signer(row).address, &Value::from_coin(amount));
             self.balance_transaction(row, &inputs, TransactionBuilder::new().add_output(output))
                 .0
         };
-        let rival_count = self.workload.table.get_entry_nodes(row).len();
         (funds.unit_coin / 3..)
-            .take(rival_count)
-            .map(build_rival)
+            .take(conflicting_count)
+            .map(build_conflicting)
             .collect()
     }
 
@@ -145,23 +141,30 @@ impl LoadGenerator<'_> {
         mut inputs: Vec<ExpectedOutput>,
         output: Output,
     ) -> (Draft, ExpectedOutput) {
-        inputs.push(self.holdings.take_wallet_output(row));
+        let (input, mut history) = self.holdings.take_wallet_output(row);
+        inputs.push(input);
         let (draft, mut outputs) =
             self.balance_transaction(row, &inputs, TransactionBuilder::new().add_output(output));
-        let wallet = self.holdings.get_wallet(row.trader, row);
-        wallet
+        history.add_output(outputs.remove(1));
+        self.holdings
+            .get_wallet(row.trader, row)
             .outputs
-            .push_back((outputs.remove(1), inputs.pop().map(Box::new)));
+            .push_back(history);
         (draft, outputs.remove(0))
     }
 
     /// Adds `inputs` and the signer's change to `builder`. Also returns the outputs.
     fn balance_transaction(
-        &self,
+        &mut self,
         row: &Row,
         inputs: &[ExpectedOutput],
         builder: TransactionBuilder,
     ) -> (Draft, Vec<ExpectedOutput>) {
+        for parent in inputs.iter().filter_map(|input| input.row_index) {
+            self.holdings
+                .states
+                .add_child(parent, self.row_index as u32);
+        }
         let signer = self.workload.funds.get_signer(row);
         let builder = inputs.iter().fold(builder, |builder, input| {
             builder.add_input(input.reference, &input.output)
