@@ -1,7 +1,8 @@
-//! The wall clock.
+//! The system's clocks.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use rustix::time::{ClockId, clock_gettime};
 use surge_consensus::Timestamp;
 
 /// Reads the system's wall clock.
@@ -10,4 +11,28 @@ pub fn get_time() -> Timestamp {
         + SystemTime::now()
             .duration_since(UNIX_EPOCH)
             .unwrap_or_default()
+}
+
+/// A clock that starts at the wall clock's time and never steps. It also counts suspensions of the host.
+#[derive(Clone, Copy)]
+pub struct MonotonicClock {
+    boot_time: Timestamp,
+}
+
+impl MonotonicClock {
+    pub fn start() -> Self {
+        Self {
+            boot_time: get_time() - get_uptime(),
+        }
+    }
+
+    pub fn get_time(self) -> Timestamp {
+        self.boot_time + get_uptime()
+    }
+}
+
+fn get_uptime() -> Duration {
+    clock_gettime(ClockId::Boottime)
+        .try_into()
+        .unwrap_or_default()
 }

@@ -66,6 +66,9 @@ pub struct PeerConfig {
     pub public_address: Option<String>,
     /// `host:port` of the nodes from which peer discovery starts.
     pub bootstrap_addresses: Vec<String>,
+    /// `host:port` of a producer's own relays. With any, it contacts no other node.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub relay_addresses: Vec<String>,
     /// Capacity for peer traffic in each direction, counted in IP bytes.
     pub link_mbit_s: f64,
     pub target_peer_count: usize,
@@ -79,6 +82,7 @@ impl Default for PeerConfig {
             listen_address: ([0, 0, 0, 0], 3001).into(),
             public_address: None,
             bootstrap_addresses: Vec::new(),
+            relay_addresses: Vec::new(),
             link_mbit_s: 10.0,
             target_peer_count: 12,
             snapshot_threshold_s: surge_protocol::DEFAULT_SNAPSHOT_THRESHOLD.as_secs(),
@@ -147,6 +151,11 @@ impl NodeConfig {
             "peers.target_peer_count",
             peers.target_peer_count as f64,
             2.0..=40.0,
+        )?;
+        check_range(
+            "the length of peers.relay_addresses",
+            peers.relay_addresses.len() as f64,
+            0.0..=surge_protocol::peers::MAX_POOL_ENDPOINTS as f64,
         )?;
         let Some(link) = &self.link_emulation else {
             return Ok(());

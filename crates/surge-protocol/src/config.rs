@@ -16,6 +16,8 @@ pub struct NodeSettings {
     pub public_address: Option<SocketAddr>,
     /// Addresses from which peer discovery starts.
     pub bootstrap_addresses: Vec<SocketAddr>,
+    /// Unless it is empty, the node contacts only these relays, which stand for its stake.
+    pub relay_addresses: Vec<SocketAddr>,
     /// The node skips to a snapshot if the write sets of the justified blocks that it lacks would
     /// occupy its link for at least this long.
     pub snapshot_threshold: Duration,
@@ -33,6 +35,7 @@ impl Default for NodeSettings {
             target_peer_count: 12,
             public_address: None,
             bootstrap_addresses: Vec::new(),
+            relay_addresses: Vec::new(),
             snapshot_threshold: DEFAULT_SNAPSHOT_THRESHOLD,
             memory_budget_bytes: None,
             random_seed: [0; 32],

@@ -6,14 +6,16 @@ use surge_consensus::{Height, Timestamp};
 use surge_crypto::ed25519;
 use surge_ledger::{ProtocolVersion, TransactionError, VerifiedTransaction};
 
-use crate::{Job, JobResult, Message, Metric, Notification, Priority, Record, WriteTicket};
+use crate::{
+    Job, JobResult, Message, Metric, Notification, Priority, Problem, Record, WriteTicket,
+};
 
 /// Period of [`Event::Tick`]. It divides every slot length, so forging starts on time.
 pub const TICK_INTERVAL: Duration = Duration::from_millis(25);
 
 /// What a driver runs: a [`Node`](crate::Node), or a test wrapper around one.
 pub trait StateMachine: Send {
-    /// Processes one event. `now` is the node's wall clock, which may step in either direction.
+    /// Processes one event. `now` is monotonic, and was the wall clock's time at the node's creation.
     fn handle_event(&mut self, now: Timestamp, event: Event);
 
     /// Returns the next action for the driver. Call it until `None` after every event.
@@ -58,8 +60,8 @@ pub enum SubmitError {
     NotSynced,
     #[error("{0}, unless the transaction is in a block that this node has not fetched yet")]
     HistoryIncomplete(TransactionError),
-    #[error("the node's disk is full, so it admits no transactions")]
-    DiskFull,
+    #[error(transparent)]
+    Unavailable(Problem),
 }
 
 /// An input of the state machine.
@@ -96,10 +98,14 @@ pub enum Event {
     Written(WriteTicket),
     /// An object of the confirmed block at this height could not be read.
     BlockDamaged(Height),
-    /// Free disk space fell below, or rose above, the reserve that admission must leave.
-    DiskSpace {
-        is_low: bool,
+    /// A problem that only the driver can observe began or ended.
+    HostProblem {
+        problem: Problem,
+        is_present: bool,
     },
+    /// The wall clock's time, which may step in either direction. It precedes each tick, unless
+    /// the wall clock always equals the monotonic one.
+    WallClock(Timestamp),
 }
 
 /// An action for the driver.
@@ -134,4 +140,6 @@ pub enum Output {
         result: Result<(), SubmitError>,
     },
     Notify(Notification),
+    /// The node must be created again from its store, because its time is far ahead of the wall clock.
+    Restart,
 }

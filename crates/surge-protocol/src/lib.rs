@@ -16,6 +16,7 @@
 
 pub mod backfill;
 pub mod chain;
+pub mod clock;
 pub mod diffusion;
 pub mod finality;
 pub mod lane;
@@ -30,6 +31,7 @@ pub mod votes;
 mod config;
 mod effects;
 mod event;
+mod health;
 mod history_gap;
 mod job;
 mod message;
@@ -44,6 +46,7 @@ pub use effects::Effects;
 pub use event::{
     Event, Output, PeerId, PeerInfo, StateMachine, SubmissionId, SubmitError, TICK_INTERVAL,
 };
+pub use health::Problem;
 pub use history_gap::{BlockData, HistoryGap, Skip};
 pub use job::{Job, JobClass, JobContext, JobResult, cost};
 pub use limits::ProtocolLimits;

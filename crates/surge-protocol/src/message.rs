@@ -3,7 +3,7 @@
 use minicbor::{CborLen, Decode, Encode};
 use surge_ledger::ProtocolVersion;
 
-use crate::{chain, diffusion, finality, lane, mempool, peers, votes};
+use crate::{chain, clock, diffusion, finality, lane, mempool, peers, votes};
 
 /// Returns the version of the wire format that carries the messages of `version`. Peers agree on
 /// it, and on the genesis hash, in the handshake. Each wire version extends the previous one.
@@ -72,6 +72,8 @@ pub enum Message {
     Finality(#[n(0)] finality::FinalityMessage),
     #[n(6)]
     Mempool(#[n(0)] mempool::MempoolMessage),
+    #[n(7)]
+    Clock(#[n(0)] clock::ClockMessage),
 }
 
 /// The messages of one component.
@@ -86,6 +88,7 @@ impl VersionedMessage for Message {
     fn get_min_version(&self) -> ProtocolVersion {
         match self {
             Self::Peers(message) => message.get_min_version(),
+            Self::Clock(message) => message.get_min_version(),
             Self::Chain(message) => message.get_min_version(),
             Self::Lane(message) => message.get_min_version(),
             Self::Diffusion(message) => message.get_min_version(),
@@ -100,7 +103,7 @@ impl Message {
     /// Label under which metrics and reports count this message's bytes.
     pub fn kind(&self) -> &'static str {
         match self {
-            Self::Peers(_) => "peers",
+            Self::Peers(_) | Self::Clock(_) => "peers",
             Self::Chain(_) => "header",
             Self::Lane(_) => "announcement",
             Self::Diffusion(message) => message.kind(),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use surge_consensus::{AnnouncementId, EbReference, Header};
 use surge_ledger::{Coin, PoolId, Slot};
 
-use crate::{BranchView, ChainView};
+use crate::{BranchView, ChainView, Problem};
 
 /// A change that clients or operators can observe.
 #[derive(Clone, Debug)]
@@ -18,6 +18,8 @@ pub enum Notification {
     SyncChanged { is_synced: bool },
     /// The number of applied blocks that may lack bundles changed. It starts at 0.
     BackfillChanged { block_count: u64 },
+    /// The causes for which the node does not do its job changed. It starts with none.
+    ProblemsChanged(Arc<[Problem]>),
     /// This node sent a block of its own.
     BlockForged(Header),
     EbAnnounced {

@@ -7,6 +7,7 @@ use surge_consensus::testing::{BlockContent, TestNetwork, create_proposal, selec
 use surge_consensus::*;
 use surge_crypto::{Hash32, codec};
 use surge_protocol::chain::ChainMessage;
+use surge_protocol::clock::ClockMessage;
 use surge_protocol::diffusion::{
     BundleOffer, ChunkMessage, DiffusionMessage, PartKey, SegmentKey, SnapshotDescriptor,
     SnapshotMessage,
@@ -14,7 +15,7 @@ use surge_protocol::diffusion::{
 use surge_protocol::finality::FinalityMessage;
 use surge_protocol::lane::LaneMessage;
 use surge_protocol::mempool::{EncodedTransaction, MempoolMessage};
-use surge_protocol::peers::PeerMessage;
+use surge_protocol::peers::{Advertisement, Endpoint, PeerMessage};
 use surge_protocol::votes::VoteMessage;
 use surge_protocol::{Message, ObjectKey, Priority};
 
@@ -147,8 +148,26 @@ fn create_objects() -> Objects {
 #[test]
 fn peer_and_mempool_messages_match_the_schema() {
     let addresses = ["127.0.0.1:3001", "[::1]:3001"].map(|text| text.parse().unwrap());
+    let node_key = surge_crypto::ed25519::SecretKey::from_seed(&[1; 32]);
+    let endpoints = addresses.map(|address| Endpoint {
+        identity: node_key.public_key(),
+        address,
+    });
     check_variants(
         vec![
+            ClockMessage::Query,
+            ClockMessage::Report(Timestamp(u64::MAX)),
+        ],
+        Message::from,
+    );
+    check_variants(
+        vec![
+            PeerMessage::FindPools(Bitmap::from_ones(9, [8])),
+            PeerMessage::Pools(vec![Advertisement::sign(
+                &Default::default(),
+                &node_key,
+                endpoints.into(),
+            )]),
             PeerMessage::Join(None),
             PeerMessage::Join(Some(addresses[0])),
             PeerMessage::JoinReply {

@@ -21,7 +21,8 @@ use crate::{
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum HeaderError {
     /// The header may be valid. Retry on the state of an applied ancestor in its parent's epoch.
-    #[error("the stake snapshot for slot {0} is unknown until an ancestor is applied")]
+    /// An epoch with an unsupported protocol version stays beyond the horizon.
+    #[error("the stake snapshot or the rules for slot {0} are unknown")]
     BeyondHorizon(Slot),
     #[error("parent_hash is {actual}; expected {expected}")]
     ParentHash {
@@ -175,6 +176,7 @@ impl PraosState {
         self.check_position(header)?;
         let context = self
             .get_epoch_context(config, header.slot)
+            .filter(|context| context.parameters.protocol_version.is_supported())
             .ok_or(HeaderError::BeyondHorizon(header.slot))?;
         check_declarations(config, &context.parameters, header)?;
         let counters = self.update_counters(header)?;
@@ -216,10 +218,15 @@ impl PraosState {
         Ok(())
     }
 
+    /// Returns the lowest operational certificate counter with which `pool_id` may forge.
+    pub fn get_counter(&self, pool_id: &PoolId) -> u64 {
+        self.counters.get(pool_id).copied().unwrap_or(0)
+    }
+
     fn update_counters(&self, header: &Header) -> Result<Arc<BTreeMap<PoolId, u64>>, HeaderError> {
         let issuer = header.issuer();
         let actual = header.operational_certificate.counter;
-        let minimum = self.counters.get(&issuer).copied().unwrap_or(0);
+        let minimum = self.get_counter(&issuer);
         ensure!(
             actual >= minimum,
             HeaderError::RevokedCertificate { actual, minimum }

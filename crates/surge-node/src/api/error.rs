@@ -80,9 +80,9 @@ impl From<SubmitError> for ApiError {
             SubmitError::Overloaded { retry_after } => {
                 Self::new(StatusCode::TOO_EARLY, error).with_retry_after(retry_after)
             }
-            SubmitError::NotSynced | SubmitError::HistoryIncomplete(_) | SubmitError::DiskFull => {
-                Self::unavailable(error)
-            }
+            SubmitError::NotSynced
+            | SubmitError::HistoryIncomplete(_)
+            | SubmitError::Unavailable(_) => Self::unavailable(error),
         }
     }
 }

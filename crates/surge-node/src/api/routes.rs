@@ -128,6 +128,10 @@ async fn get_health() -> Json<Value> {
 /// Answers 200 while the node is synced and its store is readable, and 503 otherwise.
 #[utoipa::path(get, path = "/ready", tag = "operations", responses((status = 200, body = Object)))]
 async fn get_readiness(State(state): SharedState) -> ApiResult<Json<Value>> {
+    let problems = state.get_view().problems;
+    if let Some(problem) = problems.iter().find(|problem| problem.prevents_readiness()) {
+        return Err(surge_protocol::SubmitError::Unavailable(problem.clone()).into());
+    }
     state.get_synced_view()?;
     state.database.read()?;
     Ok(Json(json!({"is_ready": true})))

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use surge_consensus::{AppliedBlock, ChainConfig, EpochContext, Genesis, Height, Timestamp};
 use surge_ledger::Slot;
-use surge_protocol::{BranchView, ChainView, Notification, SUSPENSION_THRESHOLD, SubmitError};
+use surge_protocol::{
+    BranchView, ChainView, Notification, Problem, SUSPENSION_THRESHOLD, SubmitError,
+};
 use surge_storage::Database;
 use tokio::sync::{Semaphore, mpsc, watch};
 
@@ -28,6 +30,7 @@ pub struct NodeView {
     pub chain: Arc<ChainView>,
     pub branch: Arc<BranchView>,
     pub is_synced: bool,
+    pub problems: Arc<[Problem]>,
     pub is_stopping: bool,
     pub backfill_block_count: u64,
 }
@@ -74,6 +77,7 @@ impl ApiState {
                 unconfirmed: Vec::new(),
             }),
             is_synced: false,
+            problems: Arc::default(),
             is_stopping: false,
             backfill_block_count: 0,
         };
@@ -116,6 +120,9 @@ impl ApiState {
                 .send_modify(|view| view.backfill_block_count = block_count),
             Notification::SyncChanged { is_synced } => {
                 self.view.send_modify(|view| view.is_synced = is_synced)
+            }
+            Notification::ProblemsChanged(problems) => {
+                self.view.send_modify(|view| view.problems = problems)
             }
             _ => {}
         }

@@ -34,7 +34,7 @@ struct Group {
     sync_deadline: Instant,
 }
 
-/// Applies write requests in order, and reports [`Event::Written`] and [`Event::DiskSpace`].
+/// Applies write requests in order, and reports [`Event::Written`] and [`Event::HostProblem`].
 pub struct DiskWriter<'a> {
     database: &'a Database,
     metrics: &'a Metrics,
@@ -155,7 +155,10 @@ impl<'a> DiskWriter<'a> {
             return;
         }
         self.is_space_low = is_low;
-        (self.deliver_event)(Event::DiskSpace { is_low });
+        (self.deliver_event)(Event::HostProblem {
+            problem: surge_protocol::Problem::DiskFull,
+            is_present: is_low,
+        });
         if is_low {
             tracing::error!(
                 RESERVED_DISK_BYTES,

@@ -12,7 +12,7 @@ use std::{
 
 use surge_crypto::codec;
 use surge_protocol::{
-    Event, JobClass, MAX_MESSAGE_BYTES, Message, Notification, Output, PeerId, Priority,
+    Event, JobClass, MAX_MESSAGE_BYTES, Message, Notification, Output, PeerId, Priority, Problem,
     StateMachine, SubmissionId, SubmitError, TICK_INTERVAL,
 };
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
@@ -20,12 +20,14 @@ use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use super::{Shared, disk::WriteRequest, pending_writes::PendingWrites};
 use crate::{
     api::{ApiState, Submission},
-    clock,
+    clock::{self, MonotonicClock},
     network::{Command, Network, NetworkEvent},
 };
 
 /// Period at which the protocol's metrics are copied for the API.
 const METRICS_INTERVAL: Duration = Duration::from_millis(250);
+/// The node reports a stall once a write, or every queued job, has waited this long.
+const STALL_THRESHOLD: Duration = Duration::from_secs(5);
 
 /// What other threads send to the event loop. Each source bounds its own share of the channel.
 pub enum Input {
@@ -44,6 +46,7 @@ type Reply = (
 /// Owns the state machine. Dropping it ends the network and disk threads.
 pub struct EventLoop<'a> {
     machine: Box<dyn StateMachine>,
+    clock: MonotonicClock,
     shared: &'a Shared,
     api: &'a ApiState,
     network: Network,
@@ -54,11 +57,13 @@ pub struct EventLoop<'a> {
     pending_writes: PendingWrites,
     /// Peers of which a message was dropped, so that no later one may be delivered.
     closing_peers: HashSet<PeerId>,
+    needs_restart: bool,
 }
 
 impl<'a> EventLoop<'a> {
     pub fn new(
         machine: Box<dyn StateMachine>,
+        clock: MonotonicClock,
         shared: &'a Shared,
         api: &'a ApiState,
         network: Network,
@@ -66,6 +71,7 @@ impl<'a> EventLoop<'a> {
     ) -> Self {
         Self {
             machine,
+            clock,
             shared,
             api,
             network,
@@ -75,20 +81,22 @@ impl<'a> EventLoop<'a> {
             last_submission: SubmissionId(0),
             pending_writes: PendingWrites::new(Instant::now()),
             closing_peers: HashSet::new(),
+            needs_restart: false,
         }
     }
 
-    /// Runs until [`Input::Stop`].
-    pub fn run(mut self, inputs: &Receiver<Input>) {
+    /// Runs until [`Input::Stop`] or [`Output::Restart`], and returns whether it was the latter.
+    pub fn run(mut self, inputs: &Receiver<Input>) -> bool {
         let tick_us = TICK_INTERVAL.as_micros() as u64;
         let metrics = &self.shared.metrics;
         let mut last_tick_index = 0;
         let mut next_metrics_update = Instant::now();
-        loop {
+        while !self.needs_restart {
             let now = clock::get_time();
             let tick_index = now.0 / tick_us;
             if mem::replace(&mut last_tick_index, tick_index) != tick_index {
                 self.pending_writes.advance_time(Instant::now());
+                self.handle_event(Event::WallClock(clock::get_time()));
                 self.handle_event(Event::Tick {
                     uplink_queue_bytes: metrics.uplink_queue_bytes.get() as u64,
                 });
@@ -96,6 +104,7 @@ impl<'a> EventLoop<'a> {
                 self.submit_commands();
                 if Instant::now() >= next_metrics_update {
                     next_metrics_update = Instant::now() + METRICS_INTERVAL;
+                    self.report_stalls();
                     metrics.set_protocol_metrics(self.machine.collect_metrics());
                 }
             }
@@ -106,10 +115,28 @@ impl<'a> EventLoop<'a> {
                     .for_each(|event| self.handle_network_event(event)),
                 Ok(Input::Submissions(batch)) => self.handle_submissions(batch),
                 Ok(Input::Event(event)) => self.handle_event(event),
-                Ok(Input::Stop) => return,
+                Ok(Input::Stop) => return false,
                 Err(_) => {}
             }
             self.submit_commands();
+        }
+        true
+    }
+
+    fn report_stalls(&mut self) {
+        let job_delay = self
+            .shared
+            .block_jobs
+            .get_delay()
+            .max(self.shared.other_jobs.get_delay());
+        for (problem, delay) in [
+            (Problem::StoreStalled, self.pending_writes.get_delay()),
+            (Problem::WorkerStalled, job_delay),
+        ] {
+            self.handle_event(Event::HostProblem {
+                problem,
+                is_present: delay > STALL_THRESHOLD,
+            });
         }
     }
 
@@ -217,7 +244,7 @@ impl<'a> EventLoop<'a> {
         if let Event::Written(written) = event {
             self.pending_writes.complete_writes(written);
         }
-        self.machine.handle_event(clock::get_time(), event);
+        self.machine.handle_event(self.clock.get_time(), event);
         while let Some(output) = self.machine.poll_output() {
             self.route_output(output);
         }
@@ -257,6 +284,7 @@ impl<'a> EventLoop<'a> {
                     let _ = reply.send(result);
                 }
             }
+            Output::Restart => self.needs_restart = true,
             Output::Notify(notification) => {
                 self.observe_notification(&notification);
                 self.api
@@ -278,13 +306,13 @@ impl<'a> EventLoop<'a> {
 
 fn get_event_label(event: &Event) -> &'static str {
     match event {
-        Event::Tick { .. } => "tick",
+        Event::Tick { .. } | Event::WallClock(_) | Event::HostProblem { .. } => "tick",
         Event::PeerConnected { .. }
         | Event::PeerDisconnected { .. }
         | Event::ConnectFailed { .. } => "connection",
         Event::Message { .. } => "message",
         Event::Submit { .. } => "submission",
         Event::JobFinished(_) => "job_result",
-        Event::Written(_) | Event::BlockDamaged(_) | Event::DiskSpace { .. } => "disk",
+        Event::Written(_) | Event::BlockDamaged(_) => "disk",
     }
 }

@@ -43,7 +43,8 @@ use self::{
 use crate::{
     NodeConfig, NodeError,
     api::{self, ApiState},
-    clock, files,
+    clock::MonotonicClock,
+    files,
     metrics::Metrics,
     network::{Network, PeerSocket, Transport},
 };
@@ -72,7 +73,8 @@ impl Default for DriverHooks {
     }
 }
 
-/// Runs a node until SIGINT or SIGTERM. If its store turns out to be corrupt, it starts again.
+/// Runs a node until SIGINT or SIGTERM. It starts again if its store turns out to be corrupt, or
+/// its clock was far ahead.
 pub fn run_node(config: NodeConfig, hooks: DriverHooks) -> Result<(), NodeError> {
     loop {
         let runtime = runtime::Builder::new_multi_thread()
@@ -90,6 +92,7 @@ pub fn run_node(config: NodeConfig, hooks: DriverHooks) -> Result<(), NodeError>
         runtime.shutdown_timeout(API_SHUTDOWN_TIMEOUT);
         match result? {
             Exit::Stopped => return Ok(()),
+            Exit::ClockCorrected => tracing::warn!("the wall clock has stepped back; restarting"),
             Exit::StoreCorrupt(reason) => {
                 tracing::error!(reason, "the store is corrupt; restarting to recover")
             }
@@ -99,6 +102,7 @@ pub fn run_node(config: NodeConfig, hooks: DriverHooks) -> Result<(), NodeError>
 
 enum Exit {
     Stopped,
+    ClockCorrected,
     StoreCorrupt(String),
 }
 
@@ -172,6 +176,7 @@ struct Instance {
     shared: Arc<Shared>,
     inputs: mpsc::Receiver<Input>,
     machine: Box<dyn StateMachine>,
+    clock: MonotonicClock,
     api: Arc<ApiState>,
     socket: PeerSocket,
     transport: Transport,
@@ -257,18 +262,20 @@ impl Instance {
             local_address.is_ipv4(),
             Instant::now(),
         );
+        let clock = MonotonicClock::start();
         let node = Node::new(
             chain.clone(),
             settings,
             keys.clone(),
             recovered,
-            clock::get_time(),
+            clock.get_time(),
         );
         let machine = (hooks.wrap_node)(node, &chain, &keys);
         Ok(Self {
             shared,
             inputs,
             machine,
+            clock,
             api,
             socket,
             transport,
@@ -292,16 +299,23 @@ impl Instance {
                     &shared.metrics,
                     deliver_events,
                 )?;
-                EventLoop::new(self.machine, shared, &self.api, network, disk).run(&self.inputs);
-                Ok(disk_thread)
+                let event_loop =
+                    EventLoop::new(self.machine, self.clock, shared, &self.api, network, disk);
+                Ok((event_loop.run(&self.inputs), disk_thread))
             };
-            let disk_thread = run_event_loop();
+            let outcome = run_event_loop();
             shared.is_stopping.store(true, Ordering::Relaxed);
             shared.block_jobs.close();
             shared.other_jobs.close();
-            disk_thread?
+            let (needs_restart, disk_thread) = outcome?;
+            let exit = disk_thread
                 .join()
-                .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+                .unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+            Ok(if needs_restart {
+                Exit::ClockCorrected
+            } else {
+                exit
+            })
         });
         shared.database.close();
         result

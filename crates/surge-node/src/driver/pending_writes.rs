@@ -49,7 +49,14 @@ impl PendingWrites {
     }
 
     pub fn is_disk_stalled(&self) -> bool {
+        self.get_delay() > MAX_WRITE_DELAY
+    }
+
+    /// Returns how long the oldest write has waited.
+    pub fn get_delay(&self) -> Duration {
         let oldest_write = self.writes.front();
-        oldest_write.is_some_and(|(_, queued_at)| self.running_time - *queued_at > MAX_WRITE_DELAY)
+        oldest_write.map_or(Duration::ZERO, |(_, queued_at)| {
+            self.running_time - *queued_at
+        })
     }
 }

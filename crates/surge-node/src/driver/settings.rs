@@ -39,6 +39,9 @@ pub fn build_settings(
         target_peer_count: config.target_peer_count,
         public_address,
         bootstrap_addresses,
+        relay_addresses: (config.relay_addresses.iter())
+            .map(|address| resolve_address(address, local_address))
+            .collect::<Result<_, _>>()?,
         snapshot_threshold: std::time::Duration::from_secs(config.snapshot_threshold_s),
         memory_budget_bytes: node_config
             .memory_budget_mb

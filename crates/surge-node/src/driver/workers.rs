@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use parking_lot::{Condvar, Mutex};
@@ -28,6 +28,7 @@ pub struct JobQueue {
 #[derive(Default)]
 struct QueueState {
     jobs: BTreeMap<JobClass, VecDeque<(Job, Instant)>>,
+    last_start: Option<Instant>,
     is_closed: bool,
 }
 
@@ -40,6 +41,19 @@ impl JobQueue {
             .or_default()
             .push_back((job, Instant::now()));
         self.changed.notify_one();
+    }
+
+    /// Returns for how long jobs have waited without any of them starting.
+    pub fn get_delay(&self) -> Duration {
+        let state = self.state.lock();
+        let queued_at = state
+            .jobs
+            .values()
+            .filter_map(|jobs| Some(jobs.front()?.1))
+            .min();
+        queued_at.map_or(Duration::ZERO, |time| {
+            time.max(state.last_start.unwrap_or(time)).elapsed()
+        })
     }
 
     /// Makes every worker return after its current job.
@@ -74,6 +88,7 @@ impl JobQueue {
         let mut state = self.state.lock();
         while !state.is_closed {
             if let Some(job) = state.jobs.values_mut().find_map(VecDeque::pop_front) {
+                state.last_start = Some(Instant::now());
                 return Some(job);
             }
             self.changed.wait(&mut state);

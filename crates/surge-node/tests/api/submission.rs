@@ -10,7 +10,10 @@ async fn refusals_have_their_status_codes() {
     let cases = [
         (SubmitError::Overloaded { retry_after }, 425),
         (SubmitError::Conflict("spent".into()), 400),
-        (SubmitError::DiskFull, 503),
+        (
+            SubmitError::Unavailable(surge_protocol::Problem::DiskFull),
+            503,
+        ),
     ];
     for (error, expected) in cases {
         let response = tokio::spawn(send_request(fixture.begin_submission(payment.bytes())));

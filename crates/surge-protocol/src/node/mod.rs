@@ -12,8 +12,10 @@ use crate::{
     ProtocolLimits, RecoveredState, StateMachine, SubmissionId, SubmitError,
     backfill::Backfill,
     chain::{Chain, Checkpoints},
+    clock::Clock,
     diffusion::{Demand, Diffusion},
     finality::Finality,
+    health::Health,
     lane::Lane,
     mempool::Mempool,
     peers::PeerManager,
@@ -32,6 +34,8 @@ pub struct Node {
     effects: Effects,
     /// `None` for a relay.
     pool_keys: Option<PoolKeys>,
+    clock: Clock,
+    health: Health,
     peers: PeerManager,
     diffusion: Diffusion,
     mempool: Mempool,
@@ -44,7 +48,6 @@ pub struct Node {
     backfill: Backfill,
     /// What the chain, the lane, the repair and the backfill need, in that order of urgency.
     demands: [Demand; 4],
-    is_disk_low: bool,
 }
 
 impl Node {
@@ -87,9 +90,14 @@ impl Node {
             mempool.open_history_gap();
         }
         Self {
+            clock: Clock::new(now),
+            health: Health::new(config.clone(), keys.node_key.public_key()),
             peers: PeerManager::new(
+                &mut effects,
                 &settings,
-                keys.node_key.public_key(),
+                keys.node_key,
+                config.genesis_hash,
+                view.confirmed.praos.context().stake.clone(),
                 &recovered.peer_addresses,
             ),
             diffusion: Diffusion::new(config.clone(), &settings, view.clone()),
@@ -110,11 +118,33 @@ impl Node {
             finality,
             repair: Repair::default(),
             demands: Default::default(),
-            is_disk_low: false,
         }
     }
 
+    /// Returns whether the node may sign headers, announcements and votes.
+    fn may_sign(&self) -> bool {
+        self.chain.is_synced() && self.health.permits_signing()
+    }
+
+    fn update_health(&mut self) {
+        let (effects, praos) = (&mut self.effects, &self.chain.view().tip().praos);
+        let own_pool = (self.pool_keys.as_ref())
+            .and_then(|keys| praos.context().stake.get_pool(&keys.pool_id));
+        self.clock
+            .handle_tick(effects, own_pool.map_or(0, |pool| pool.stake), |peer| {
+                self.peers.get_weight(peer)
+            });
+        if let Some(keys) = &self.pool_keys
+            && self.chain.is_synced()
+        {
+            self.health.check_credentials(effects.now, praos, keys);
+        }
+        self.health
+            .update_problems(effects, praos, self.clock.find_problem());
+    }
+
     fn handle_tick(&mut self) {
+        self.update_health();
         let effects = &mut self.effects;
         self.peers.handle_tick(effects);
         self.repair.handle_tick(effects);
@@ -122,8 +152,8 @@ impl Node {
             .handle_tick(effects, self.finality.is_caught_up());
         // Signing decisions below must see the chain's newest view and sync status.
         self.route_internal_events();
-        let effects = &mut self.effects;
-        let mut signing_keys = self.pool_keys.as_mut().filter(|_| self.chain.is_synced());
+        let (may_sign, effects) = (self.may_sign(), &mut self.effects);
+        let mut signing_keys = self.pool_keys.as_mut().filter(|_| may_sign);
         if let Some(keys) = &mut signing_keys {
             let sources = Sources {
                 view: self.chain.view(),
@@ -158,6 +188,7 @@ impl Node {
         match message {
             Message::Peers(message) => self.peers.handle_message(effects, peer, message),
             _ if !self.peers.is_active(peer) => {}
+            Message::Clock(message) => self.clock.handle_message(effects, peer, message),
             Message::Chain(message) => self.chain.handle_message(effects, peer, message),
             Message::Lane(message) => self
                 .lane
@@ -176,8 +207,8 @@ impl Node {
         // A trailing node would mistake its own backlog for overload of the network.
         let error = if !self.chain.is_serving() || self.lane.is_trailing() {
             SubmitError::NotSynced
-        } else if self.is_disk_low {
-            SubmitError::DiskFull
+        } else if let Some(problem) = self.health.find_readiness_problem() {
+            SubmitError::Unavailable(problem.clone())
         } else {
             return self.mempool.submit(&mut self.effects, id, transaction);
         };
@@ -188,7 +219,7 @@ impl Node {
     }
 
     fn handle_job_result(&mut self, result: JobResult) {
-        let effects = &mut self.effects;
+        let (may_sign, effects) = (self.may_sign(), &mut self.effects);
         match result {
             JobResult::Chain(result) => self.chain.handle_job_result(effects, result),
             JobResult::Lane(result) => self.lane.handle_job_result(effects, result),
@@ -198,10 +229,9 @@ impl Node {
                     lane: &self.lane,
                     mempool: &self.mempool,
                 };
-                if let Some(keys) = &mut self.pool_keys {
-                    self.producer
-                        .handle_job_result(effects, sources, keys, result);
-                }
+                let keys = self.pool_keys.as_mut().filter(|_| may_sign);
+                self.producer
+                    .handle_job_result(effects, sources, keys, result);
             }
             JobResult::Diffusion(result) => self.diffusion.handle_job_result(effects, result),
             JobResult::Mempool(result) => self.mempool.handle_job_result(effects, result),
@@ -227,8 +257,9 @@ impl Node {
 
 impl StateMachine for Node {
     fn handle_event(&mut self, now: Timestamp, event: Event) {
+        let now = self.clock.advance_time(now);
         let was_suspended = now.duration_since(self.effects.now) >= SUSPENSION_THRESHOLD;
-        self.effects.now = self.effects.now.max(now);
+        self.effects.now = now;
         if was_suspended {
             self.chain.handle_resume(&mut self.effects);
             self.route_internal_events();
@@ -256,7 +287,14 @@ impl StateMachine for Node {
                 self.handle_written();
             }
             Event::BlockDamaged(height) => self.repair.start_repair(effects, height),
-            Event::DiskSpace { is_low } => self.is_disk_low = is_low,
+            Event::HostProblem {
+                problem,
+                is_present,
+            } => {
+                self.health.set_host_problem(problem, is_present);
+                self.update_health();
+            }
+            Event::WallClock(time) => self.clock.set_wall_time(time),
         }
         self.route_internal_events();
     }
@@ -267,6 +305,7 @@ impl StateMachine for Node {
 
     fn collect_metrics(&self) -> Vec<Metric> {
         let mut metrics = Vec::new();
+        self.health.collect_metrics(&mut metrics);
         self.peers.collect_metrics(&mut metrics);
         self.diffusion.collect_metrics(&mut metrics);
         self.mempool.collect_metrics(&mut metrics);

@@ -98,6 +98,7 @@ impl Node {
         let effects = &mut self.effects;
         match event {
             PeerEvent::Added(peer, info) => {
+                self.clock.add_peer(effects, peer);
                 self.finality.add_peer(effects, peer);
                 self.chain.add_peer(effects, peer);
                 self.lane.add_peer(effects, peer);
@@ -106,6 +107,7 @@ impl Node {
                 self.mempool.add_peer(effects, peer, &info);
             }
             PeerEvent::Removed(peer) => {
+                self.clock.remove_peer(peer);
                 self.finality.remove_peer(effects, peer);
                 self.chain.remove_peer(peer);
                 self.lane.remove_peer(peer);
@@ -124,6 +126,8 @@ impl Node {
                 let parameters = &view.tip().praos.context().parameters;
                 effects.limits = ProtocolLimits::new(&self.config, parameters, &self.settings);
                 effects.notify(Notification::ChainChanged(view.clone()));
+                self.peers
+                    .set_stake(effects, &view.confirmed.praos.context().stake);
                 self.diffusion.set_chain(effects, view.clone());
                 self.backfill.set_chain(effects, view.clone());
                 self.lane.set_chain(effects, view);
@@ -174,6 +178,7 @@ impl Node {
             LaneEvent::SegmentMismatch(segment) => self.diffusion.reject_segment(effects, &segment),
             LaneEvent::Vote(id) => {
                 if let Some(keys) = &self.pool_keys
+                    && self.health.permits_signing()
                     && self
                         .votes
                         .cast_vote(effects, VoteSubject::EndorserBlock(id), keys)

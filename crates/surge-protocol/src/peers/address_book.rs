@@ -21,13 +21,26 @@ const MAX_RETRY_DOUBLINGS: u32 = 6;
 /// Minimum time between two writes of the learned addresses.
 const STORE_INTERVAL: Duration = Duration::from_secs(10);
 
-#[derive(Debug, Default)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(super) struct AddressRecord {
     /// The identity that answered at this address most recently.
     pub identity: Option<ed25519::PublicKey>,
     pub round_trip_time: Option<Duration>,
     failure_count: u32,
-    retry_at: Timestamp,
+    pub retry_at: Timestamp,
+}
+
+pub(super) fn is_loopback(address: SocketAddr) -> bool {
+    address.ip().to_canonical().is_loopback()
+}
+
+/// Returns whether a node could be listening at `address`.
+pub(super) fn is_dialable(address: SocketAddr, permits_loopback: bool) -> bool {
+    let ip = address.ip().to_canonical();
+    address.port() != 0
+        && !ip.is_unspecified()
+        && !ip.is_multicast()
+        && (permits_loopback || !ip.is_loopback())
 }
 
 #[derive(Debug)]
@@ -76,9 +89,7 @@ impl AddressBook {
         address: SocketAddr,
         source: SocketAddr,
     ) -> Option<&mut AddressRecord> {
-        let ip = address.ip().to_canonical();
-        let is_foreign_loopback = ip.is_loopback() && !source.ip().to_canonical().is_loopback();
-        if address.port() == 0 || ip.is_unspecified() || ip.is_multicast() || is_foreign_loopback {
+        if !is_dialable(address, is_loopback(source)) {
             return None;
         }
         let is_full = self.records.len() >= self.bootstrap_count + MAX_ADDRESSES;
@@ -156,20 +167,22 @@ impl AddressBook {
         Some(address)
     }
 
-    /// Returns a random address that may be dialed now and satisfies `is_eligible`.
+    pub fn get_record(&self, address: SocketAddr) -> Option<&AddressRecord> {
+        self.records.get(&address)
+    }
+
+    /// Returns a random address that satisfies `is_eligible`.
     pub fn select_candidate(
         &self,
         effects: &mut Effects,
-        is_eligible: impl Fn(SocketAddr, &AddressRecord) -> bool,
+        is_eligible: impl Fn(SocketAddr) -> bool,
     ) -> Option<SocketAddr> {
         let count = self.records.len();
         sample(&mut effects.rng, count, count)
             .into_iter()
             .filter_map(|index| self.records.get_index(index))
-            .find(|&(&address, record)| {
-                record.retry_at <= effects.now && is_eligible(address, record)
-            })
             .map(|(&address, _)| address)
+            .find(|&address| is_eligible(address))
     }
 
     /// Returns random addresses that are not known to be unreachable.

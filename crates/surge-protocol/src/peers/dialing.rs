@@ -1,15 +1,21 @@
 //! Chooses the outbound peers.
 //!
-//! Half are random, which keeps the mesh connected and its diameter small. The others start random
-//! and are replaced by nearer nodes as probes find them. Unreachable addresses are redialed even
-//! when every slot is filled, because the two sides of a partition would otherwise never rejoin.
+//! Half are drawn at random, which keeps the mesh connected and its diameter small: most of them by
+//! stake, the rest from all known addresses. The other half are replaced by nearer pools as probes
+//! find them. Unreachable addresses are redialed even when every slot is filled, because the two
+//! sides of a partition would otherwise never rejoin.
 
 use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
 
 use rand::{Rng, seq::IteratorRandom};
 use surge_consensus::Timestamp;
+use surge_crypto::ed25519;
+use surge_ledger::Coin;
 
-use super::{ConnectionState, PeerManager, address_book::AddressRecord};
+use super::{
+    Connection, ConnectionState, PeerManager,
+    address_book::{is_dialable, is_loopback},
+};
 use crate::{Effects, Output, PeerId, PeerInfo};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
@@ -22,6 +28,7 @@ const FAST_PROBE_COUNT: u32 = 16;
 const SLOW_PROBE_INTERVAL: Duration = Duration::from_secs(20);
 /// Smallest gain in round-trip time for which a near peer is replaced, besides a gain of a third.
 const MIN_ROUND_TRIP_GAIN: Duration = Duration::from_millis(15);
+const STAKELESS_DISTANCE: Duration = Duration::from_secs(2);
 /// Range of the time between two replacements of a random peer, which end any lasting eclipse.
 const ROTATION_INTERVAL: std::ops::Range<Duration> =
     Duration::from_secs(120)..Duration::from_secs(480);
@@ -29,8 +36,22 @@ const ROTATION_INTERVAL: std::ops::Range<Duration> =
 /// Why an outbound peer was chosen.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Role {
+    /// Drawn from the address book. It also fills the slots for which no pool is known.
     Random,
+    /// Drawn in proportion to stake.
+    Staked,
     Near,
+}
+
+/// Ranks the candidates for a near slot. Any pool displaces a node without stake.
+pub(super) fn compute_distance(round_trip_time: Duration, stake: Coin) -> Duration {
+    round_trip_time + STAKELESS_DISTANCE * u32::from(stake == 0)
+}
+
+impl Connection {
+    fn compute_distance(&self) -> Duration {
+        compute_distance(self.info.round_trip_time, self.stake)
+    }
 }
 
 #[derive(Debug, Default)]
@@ -63,6 +84,7 @@ impl DialSchedule {
 impl PeerManager {
     pub fn handle_connect_failed(&mut self, effects: &mut Effects, address: SocketAddr) {
         self.dial_schedule.pending.remove(&address);
+        self.directory.record_dial(address, None);
         self.address_book.record_failure(effects.now, address);
     }
 
@@ -74,12 +96,18 @@ impl PeerManager {
         self.address_book
             .record_success(info.address, info.identity, info.round_trip_time);
         let dial = self.dial_schedule.pending.remove(&info.address);
-        dial.map_or(Role::Random, |dial| dial.role)
+        self.directory
+            .record_dial(info.address, Some(info.identity));
+        let has_stake = self.directory.get_stake(&info.identity) > 0;
+        let role = dial
+            .map(|dial| dial.role)
+            .filter(|role| has_stake || *role != Role::Staked);
+        role.unwrap_or(Role::Random)
     }
 
     pub(super) fn start_dials(&mut self, effects: &mut Effects) {
         let now = effects.now;
-        for role in [Role::Random, Role::Near] {
+        for role in [Role::Staked, Role::Random, Role::Near] {
             for _ in self.count_reserved_slots(now, role)..self.get_slot_count(role) {
                 self.dial_candidate(effects, role);
             }
@@ -105,16 +133,23 @@ impl PeerManager {
             .take_if(|rotate_at| *rotate_at <= now)
             .is_some()
         {
-            self.dial_candidate(effects, Role::Random);
+            let role = if effects.rng.random() {
+                Role::Staked
+            } else {
+                Role::Random
+            };
+            self.dial_candidate(effects, role);
         }
         let rotate_at = &mut self.dial_schedule.rotate_at;
         rotate_at.get_or_insert_with(|| now + effects.rng.random_range(ROTATION_INTERVAL));
     }
 
-    /// Returns the round-trip time below which a node may take a near slot.
+    /// Returns the distance below which a node may take a near slot.
     pub(super) fn get_near_threshold(&self) -> Duration {
         let near_peers = self.iter_active(Some(Role::Near));
-        let times: Vec<_> = near_peers.map(|(_, info)| info.round_trip_time).collect();
+        let times: Vec<_> = near_peers
+            .map(|(_, connection)| connection.compute_distance())
+            .collect();
         match times.iter().max() {
             Some(&longest) if times.len() >= self.get_slot_count(Role::Near) => {
                 longest.saturating_sub(MIN_ROUND_TRIP_GAIN.max(longest / 3))
@@ -123,22 +158,22 @@ impl PeerManager {
         }
     }
 
-    /// Makes room for `new_peer` if its role now has more peers than slots.
+    /// Makes room for `new_peer` in each role that now has more peers than slots.
     pub(super) fn drop_excess_outbound(&mut self, effects: &mut Effects, new_peer: PeerId) {
-        let Some(role) = self
+        let has_excess =
+            |role: &Role| self.iter_active(Some(*role)).count() > self.get_slot_count(*role);
+        let new_role = self
             .connections
             .get(&new_peer)
-            .and_then(|connection| connection.role)
-        else {
+            .and_then(|connection| connection.role);
+        let borrowing_role = (new_role == Some(Role::Staked)).then_some(Role::Random);
+        let Some(role) = new_role.into_iter().chain(borrowing_role).find(has_excess) else {
             return;
         };
-        if self.iter_active(Some(role)).count() <= self.get_slot_count(role) {
-            return;
-        }
         let peers = self.iter_active(Some(role));
         let excess = match role {
-            Role::Near => peers.max_by_key(|(_, info)| info.round_trip_time),
-            Role::Random => peers
+            Role::Near => peers.max_by_key(|(_, connection)| connection.compute_distance()),
+            Role::Random | Role::Staked => peers
                 .filter(|&(peer, _)| peer != new_peer)
                 .choose(&mut effects.rng),
         };
@@ -151,15 +186,22 @@ impl PeerManager {
     /// more, because a low degree limits its download rate.
     fn get_slot_count(&self, role: Role) -> usize {
         let min_peer_count = self.target_peer_count - self.target_peer_count / 6;
-        let shortfall = min_peer_count.saturating_sub(self.iter_active(None).count());
+        let inbound_pools = self
+            .iter_active(None)
+            .filter(|(_, connection)| connection.stake > 0);
+        let shortfall = min_peer_count.saturating_sub(inbound_pools.count());
         // Inbound peers need a few seconds to find a new node.
         let is_established = self.dial_schedule.probe_count >= FAST_PROBE_COUNT / 2;
         let outbound_count =
             self.target_peer_count
                 .div_ceil(2)
                 .max(if is_established { shortfall } else { 0 });
+        let drawn_count = outbound_count.div_ceil(2);
         match role {
-            Role::Random => outbound_count.div_ceil(2),
+            Role::Staked => drawn_count - 1,
+            Role::Random => drawn_count
+                .saturating_sub(self.iter_active(Some(Role::Staked)).count())
+                .max(1),
             Role::Near => (outbound_count / 2).max(1),
         }
     }
@@ -196,20 +238,45 @@ impl PeerManager {
     fn dial_candidate(&mut self, effects: &mut Effects, role: Role) {
         let now = effects.now;
         let threshold = match role {
-            Role::Random => Duration::MAX,
+            Role::Random | Role::Staked => Duration::MAX,
             Role::Near => self.get_near_threshold(),
         };
-        let is_eligible = |address, record: &AddressRecord| {
-            Some(address) != self.own_address
+        let is_eligible = |address, identity: Option<ed25519::PublicKey>| {
+            let record = self
+                .address_book
+                .get_record(address)
+                .copied()
+                .unwrap_or_default();
+            record.retry_at <= now
+                && Some(address) != self.own_address
                 && !self.dial_schedule.pending.contains_key(&address)
                 && record.round_trip_time.unwrap_or_default() < threshold
-                && record.identity.is_none_or(|identity| {
+                && identity.or(record.identity).is_none_or(|identity| {
                     identity != self.own_identity
                         && !self.is_refused(now, &identity)
                         && self.find_member(&identity).is_none()
                 })
         };
-        if let Some(address) = self.address_book.select_candidate(effects, is_eligible) {
+        if role != Role::Random && self.relay_addresses.is_empty() {
+            let permits_loopback = self
+                .connections
+                .values()
+                .any(|connection| is_loopback(connection.info.address));
+            let endpoint = self.directory.draw_endpoint(&mut effects.rng, |endpoint| {
+                is_dialable(endpoint.address, permits_loopback)
+                    && is_eligible(endpoint.address, Some(endpoint.identity))
+            });
+            if let Some(endpoint) = endpoint {
+                self.address_book
+                    .insert_address(effects, endpoint.address, endpoint.address);
+                return self.dial_address(effects, endpoint.address, role);
+            }
+        }
+        if role != Role::Staked
+            && let Some(address) = self
+                .address_book
+                .select_candidate(effects, |address| is_eligible(address, None))
+        {
             self.dial_address(effects, address, role);
         }
     }

@@ -1,18 +1,26 @@
 //! Decides which connections join the mesh.
 
 use std::{
+    cmp::Reverse,
     collections::BTreeMap,
     net::{IpAddr, Ipv6Addr, SocketAddr},
 };
 
 use surge_consensus::Timestamp;
 use surge_crypto::ed25519;
+use surge_ledger::Coin;
 
-use super::{ConnectionState, PENDING_TIMEOUT, PeerManager, PeerMessage, dialing::Role};
+use super::{
+    ConnectionState, PENDING_TIMEOUT, PeerManager, PeerMessage,
+    dialing::{Role, compute_distance},
+};
 use crate::{Effects, PeerId, PeerInfo, Priority};
 
 /// Length of the IPv6 prefix that one site is commonly assigned.
 const IPV6_HOST_PREFIX_BITS: u32 = 48;
+/// A newcomer displaces an inbound peer if it has more than this many times its stake. Pools of
+/// similar size therefore leave each other alone.
+const DISPLACEMENT_STAKE_RATIO: Coin = 16;
 
 /// Returns the key under which connections count as coming from one host.
 pub fn get_host(address: SocketAddr) -> IpAddr {
@@ -20,6 +28,10 @@ pub fn get_host(address: SocketAddr) -> IpAddr {
         IpAddr::V6(ip) => (ip & !Ipv6Addr::from_bits(u128::MAX >> IPV6_HOST_PREFIX_BITS)).into(),
         ip => ip,
     }
+}
+
+fn outweighs_stake(stake: Coin, other_stake: Coin) -> bool {
+    stake > other_stake.saturating_mul(DISPLACEMENT_STAKE_RATIO)
 }
 
 impl PeerManager {
@@ -31,11 +43,18 @@ impl PeerManager {
     ) -> Option<&'static str> {
         if info.identity == self.own_identity {
             Some("the peer has this node's identity")
+        } else if !info.is_outbound && !self.relay_addresses.is_empty() {
+            Some("the node connects only to its relays")
         } else if self.is_refused(now, &info.identity) {
             Some("the peer was recently banned or replaced")
         } else if info.is_outbound && self.find_member(&info.identity).is_some() {
             Some("duplicate connection")
-        } else if role == Some(Role::Near) && info.round_trip_time >= self.get_near_threshold() {
+        } else if role == Some(Role::Near)
+            && compute_distance(
+                info.round_trip_time,
+                self.directory.get_stake(&info.identity),
+            ) >= self.get_near_threshold()
+        {
             Some("the peer is no nearer than the current ones")
         } else {
             None
@@ -68,7 +87,11 @@ impl PeerManager {
             connection.listen_address = address;
         }
         let is_accepted = self.resolve_duplicate(effects, &identity)
-            && self.acquire_inbound_slot(effects, get_host(source));
+            && self.acquire_inbound_slot(
+                effects,
+                get_host(source),
+                self.directory.get_stake(&identity),
+            );
         effects.send(
             peer,
             Priority::Control,
@@ -85,29 +108,43 @@ impl PeerManager {
         self.set_state(effects.now, peer, state);
     }
 
-    /// Returns whether a peer on `host` gets an inbound slot.
-    ///
-    /// If none is free, it takes that of the newest peer of the host with the most slots, provided
-    /// that this evens out their counts. A fixed limit per host would instead partition a network
-    /// whose nodes share an address.
-    fn acquire_inbound_slot(&mut self, effects: &mut Effects, host: IpAddr) -> bool {
-        if self.iter_active(None).count() < (self.target_peer_count * 5).div_ceil(6) {
+    /// Returns whether a peer with `stake` on `host` gets an inbound slot, and frees one if needed.
+    fn acquire_inbound_slot(&mut self, effects: &mut Effects, host: IpAddr, stake: Coin) -> bool {
+        let slot_count = (self.target_peer_count * 5).div_ceil(6);
+        if self.iter_active(None).count() < slot_count {
             return true;
         }
-        let mut peers_by_host: BTreeMap<IpAddr, Vec<PeerId>> = BTreeMap::new();
-        for (peer, info) in self.iter_active(None) {
-            let peers = peers_by_host.entry(get_host(info.address)).or_default();
-            peers.push(peer);
-        }
-        let slot_count = peers_by_host.get(&host).map_or(0, Vec::len);
-        let evicted = (peers_by_host.values())
-            .filter(|peers| peers.len() > slot_count + 1)
-            .max_by_key(|peers| peers.len())
-            .and_then(|peers| peers.last());
-        if let Some(&peer) = evicted {
+        // The oldest fifth is exempt, so that nodes without stake can follow the chain.
+        let least_staked = (self.iter_active(None).skip(slot_count / 5))
+            .filter(|(_, connection)| outweighs_stake(stake, connection.stake))
+            .min_by_key(|(peer, connection)| (connection.stake, Reverse(*peer)));
+        let evicted = least_staked
+            .map(|(peer, _)| peer)
+            .or_else(|| self.find_excess_host_peer(host, stake));
+        if let Some(peer) = evicted {
             self.leave_peer(effects, peer);
         }
         evicted.is_some()
+    }
+
+    /// Returns the newest peer of the host with the most inbound slots, if giving its slot to
+    /// `host` evens out their counts. A fixed limit per host would instead partition a network
+    /// whose nodes share an address.
+    fn find_excess_host_peer(&self, host: IpAddr, stake: Coin) -> Option<PeerId> {
+        let mut peers_by_host: BTreeMap<IpAddr, Vec<PeerId>> = BTreeMap::new();
+        for (peer, connection) in self.iter_active(None) {
+            if !outweighs_stake(connection.stake, stake) {
+                peers_by_host
+                    .entry(get_host(connection.info.address))
+                    .or_default()
+                    .push(peer);
+            }
+        }
+        let slot_count = peers_by_host.get(&host).map_or(0, Vec::len);
+        (peers_by_host.into_values())
+            .filter(|peers| peers.len() > slot_count + 1)
+            .max_by_key(Vec::len)?
+            .pop()
     }
 
     /// Returns whether a join from `identity` may proceed, and closes the connection it replaces.

@@ -3,10 +3,13 @@
 //! A connection joins the mesh when the dialer sends [`PeerMessage::Join`] and the other end
 //! accepts. Either answer carries a sample of known addresses, so a full bootstrap node still
 //! introduces newcomers to each other. A node dials half of its target peer count itself, which
-//! inbound connections can never displace; `dialing` chooses those peers.
+//! inbound connections can never displace; `dialing` chooses those peers, mostly by stake.
+//! Stake also decides who keeps an inbound slot, so an eclipse costs stake rather than addresses.
 
 mod address_book;
+mod advertising;
 mod dialing;
+mod directory;
 mod joining;
 #[cfg(test)]
 mod tests;
@@ -14,16 +17,20 @@ mod tests;
 use std::{
     collections::{BTreeMap, VecDeque},
     net::SocketAddr,
+    sync::Arc,
     time::Duration,
 };
 
 use indexmap::IndexMap;
 use minicbor::{CborLen, Decode, Encode};
-use surge_consensus::Timestamp;
-use surge_crypto::ed25519;
+use surge_consensus::{Bitmap, StakeDistribution, Timestamp};
+use surge_crypto::{Hash32, ed25519};
+use surge_ledger::{Coin, ProtocolVersion};
 
 use self::address_book::{AddressBook, MAX_SHARED_ADDRESSES};
 use self::dialing::{DialSchedule, Role};
+use self::directory::PoolDirectory;
+pub use self::directory::{Advertisement, Endpoint, MAX_POOL_ENDPOINTS};
 pub use self::joining::get_host;
 use crate::{Effects, Metric, NodeSettings, Output, PeerId, PeerInfo, Priority};
 
@@ -59,9 +66,31 @@ pub enum PeerMessage {
     /// The sender has left on purpose, so the receiver closes the connection and does not redial.
     #[n(2)]
     Leave,
+    /// Asks for the advertisements of the pools at these indexes of the stake distribution.
+    #[n(3)]
+    FindPools(#[n(0)] Bitmap),
+    /// The answer to `FindPools`, or the advertisements of the pools for which the sender stands.
+    #[n(4)]
+    Pools(#[n(0)] Vec<Advertisement>),
 }
 
-impl crate::VersionedMessage for PeerMessage {}
+impl crate::VersionedMessage for PeerMessage {
+    fn get_min_version(&self) -> ProtocolVersion {
+        match self {
+            Self::Join(_) | Self::JoinReply { .. } | Self::Leave => ProtocolVersion::V1,
+            Self::FindPools(_) | Self::Pools(_) => ProtocolVersion::V2,
+        }
+    }
+}
+
+/// How costly it is for an adversary to control a peer.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PeerWeight {
+    /// The stake of the peer's pool, or its share as a relay of pools.
+    pub stake: Coin,
+    /// Whether this node drew the peer in proportion to stake.
+    pub is_sampled: bool,
+}
 
 /// A change of mesh membership.
 #[derive(Clone, Debug)]
@@ -86,16 +115,25 @@ struct Connection {
     listen_address: Option<SocketAddr>,
     state: ConnectionState,
     state_changed_at: Timestamp,
+    stake: Coin,
+    /// The time until which its messages about pools have used up its rate limit.
+    charged_until: Timestamp,
 }
 
 /// Maintains the set of peers with which the other components exchange messages.
 #[derive(Debug)]
 pub struct PeerManager {
+    node_key: ed25519::SecretKey,
     own_identity: ed25519::PublicKey,
     own_address: Option<SocketAddr>,
+    /// Unless it is empty, the node connects to nothing else.
+    relay_addresses: Vec<SocketAddr>,
     target_peer_count: usize,
     connections: BTreeMap<PeerId, Connection>,
     address_book: AddressBook,
+    directory: PoolDirectory,
+    queried_at: Timestamp,
+    query_interval: Duration,
     dial_schedule: DialSchedule,
     refused_until: IndexMap<ed25519::PublicKey, Timestamp>,
     events: VecDeque<PeerEvent>,
@@ -106,22 +144,38 @@ pub struct PeerManager {
 impl PeerManager {
     /// `stored_addresses` let a restarted node find peers while every bootstrap node is down.
     pub fn new(
+        effects: &mut Effects,
         settings: &NodeSettings,
-        own_identity: ed25519::PublicKey,
+        node_key: ed25519::SecretKey,
+        genesis_hash: Hash32,
+        stake: Arc<StakeDistribution>,
         stored_addresses: &[SocketAddr],
     ) -> Self {
-        Self {
-            own_identity,
-            own_address: settings.public_address,
+        let is_public = settings.relay_addresses.is_empty();
+        let address_book = if is_public {
+            AddressBook::new(&settings.bootstrap_addresses, stored_addresses)
+        } else {
+            AddressBook::new(&settings.relay_addresses, &[])
+        };
+        let mut manager = Self {
+            own_identity: node_key.public_key(),
+            node_key,
+            own_address: settings.public_address.filter(|_| is_public),
+            relay_addresses: settings.relay_addresses.clone(),
             target_peer_count: settings.target_peer_count.clamp(2, MAX_TARGET_PEERS),
             connections: BTreeMap::new(),
-            address_book: AddressBook::new(&settings.bootstrap_addresses, stored_addresses),
+            address_book,
+            directory: PoolDirectory::new(genesis_hash, stake),
+            queried_at: Timestamp::default(),
+            query_interval: advertising::MIN_QUERY_INTERVAL,
             dial_schedule: DialSchedule::default(),
             refused_until: IndexMap::new(),
             events: VecDeque::new(),
             ban_count: 0,
             replacement_count: 0,
-        }
+        };
+        manager.advertise_pool(effects);
+        manager
     }
 
     pub fn handle_connected(&mut self, effects: &mut Effects, peer: PeerId, info: PeerInfo) {
@@ -136,11 +190,17 @@ impl PeerManager {
         {
             self.close_connection(effects, oldest, "too many connections outside the mesh");
         }
+        if self.relay_addresses.contains(&info.address) {
+            self.advertise_pool(effects);
+        }
+        self.present_advertisements(effects, peer);
         if info.is_outbound {
             effects.send(peer, Priority::Control, PeerMessage::Join(self.own_address));
         }
         let connection = Connection {
             listen_address: info.is_outbound.then_some(info.address),
+            stake: self.directory.get_stake(&info.identity),
+            charged_until: effects.now,
             info,
             role,
             state: ConnectionState::Joining,
@@ -180,8 +240,10 @@ impl PeerManager {
                 true,
             ) => {
                 let source = connection.info.address;
-                for address in addresses.into_iter().take(MAX_SHARED_ADDRESSES) {
-                    self.address_book.insert_address(effects, address, source);
+                if self.relay_addresses.is_empty() {
+                    for address in addresses.into_iter().take(MAX_SHARED_ADDRESSES) {
+                        self.address_book.insert_address(effects, address, source);
+                    }
                 }
                 if is_accepted {
                     self.set_state(effects.now, peer, ConnectionState::Active);
@@ -191,6 +253,13 @@ impl PeerManager {
                         .defer_address(source, effects.now + REJECTION_DELAY);
                     self.close_connection(effects, peer, "the peer rejected the join request");
                 }
+            }
+            (PeerMessage::FindPools(missing_pools), ConnectionState::Active, _) => {
+                self.handle_pool_query(effects, peer, &missing_pools)
+            }
+            (PeerMessage::FindPools(_), ..) => {}
+            (PeerMessage::Pools(advertisements), ..) => {
+                self.handle_advertisements(effects, peer, advertisements)
             }
             _ => effects.report_violation(peer, "join message out of sequence"),
         }
@@ -212,6 +281,7 @@ impl PeerManager {
             self.close_connection(effects, peer, "timeout outside the mesh");
         }
         self.start_dials(effects);
+        self.query_pools(effects);
         self.address_book.store_addresses(effects);
     }
 
@@ -239,6 +309,15 @@ impl PeerManager {
         connection.is_some_and(|connection| connection.state == ConnectionState::Active)
     }
 
+    pub fn get_weight(&self, peer: PeerId) -> PeerWeight {
+        self.connections
+            .get(&peer)
+            .map_or_else(PeerWeight::default, |connection| PeerWeight {
+                stake: connection.stake,
+                is_sampled: connection.role == Some(Role::Staked),
+            })
+    }
+
     pub fn poll_event(&mut self) -> Option<PeerEvent> {
         self.events.pop_front()
     }
@@ -247,6 +326,7 @@ impl PeerManager {
         for (label, role) in [
             ("inbound", None),
             ("random", Some(Role::Random)),
+            ("staked", Some(Role::Staked)),
             ("near", Some(Role::Near)),
         ] {
             let count = self.iter_active(role).count() as u64;
@@ -256,6 +336,11 @@ impl PeerManager {
         }
         let address_count = self.address_book.count_addresses() as u64;
         metrics.extend([
+            Metric::new(
+                "known_pools",
+                "Pools whose signed addresses are known",
+                self.directory.count_pools() as u64,
+            ),
             Metric::new(
                 "known_addresses",
                 "Addresses in the address book",
@@ -289,13 +374,13 @@ impl PeerManager {
             })
     }
 
-    fn iter_active(&self, role: Option<Role>) -> impl Iterator<Item = (PeerId, &PeerInfo)> {
+    fn iter_active(&self, role: Option<Role>) -> impl Iterator<Item = (PeerId, &Connection)> {
         self.connections
             .iter()
             .filter(move |(_, connection)| {
                 connection.state == ConnectionState::Active && connection.role == role
             })
-            .map(|(&peer, connection)| (peer, &connection.info))
+            .map(|(&peer, connection)| (peer, connection))
     }
 
     fn is_refused(&self, now: Timestamp, identity: &ed25519::PublicKey) -> bool {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use surge_consensus::{ChainRule, testing::TestNetwork};
 use surge_crypto::Hash32;
-use surge_ledger::ProtocolVersion;
+use surge_ledger::{PoolId, PoolStake};
 
 use super::*;
 use crate::{Event, Message, TICK_INTERVAL};
@@ -16,8 +16,12 @@ fn get_address(node: usize) -> SocketAddr {
     SocketAddr::from(([127, 0, 0, 1], node as u16 + 1))
 }
 
+fn get_node_key(node: usize) -> ed25519::SecretKey {
+    ed25519::SecretKey::from_seed(&Hash32::digest(&node.to_be_bytes()).0)
+}
+
 fn get_identity(node: usize) -> ed25519::PublicKey {
-    ed25519::PublicKey(Hash32::digest(&node.to_be_bytes()).0)
+    get_node_key(node).public_key()
 }
 
 fn get_round_trip_time(first: usize, second: usize) -> Duration {
@@ -37,19 +41,43 @@ struct Network {
 
 impl Network {
     fn new(node_count: usize) -> Self {
+        Self::with_stakes(&vec![1; node_count], |_, _| {})
+    }
+
+    fn with_stakes(stakes: &[Coin], configure: impl Fn(usize, &mut NodeSettings)) -> Self {
+        let node_count = stakes.len();
+        let pools = stakes
+            .iter()
+            .enumerate()
+            .filter(|(_, stake)| **stake > 0)
+            .map(|(node, &stake)| PoolStake {
+                id: PoolId(get_identity(node).hash()),
+                stake,
+                vrf_key_hash: Hash32::default(),
+                voting_key: None,
+                node_key: Some(get_identity(node)),
+            });
+        let stake = Arc::new(StakeDistribution::new(pools.collect()));
         let now = Timestamp::from_secs(1_000);
         let config = TestNetwork::with_genesis(ChainRule::Pipelined, &[1], |_| {}).config;
         let create_node = |node| {
-            let settings = NodeSettings {
+            let mut settings = NodeSettings {
                 public_address: Some(get_address(node)),
                 bootstrap_addresses: (0..node_count.min(3)).map(get_address).collect(),
-                random_seed: get_identity(node).0,
+                random_seed: Hash32::digest(&node.to_be_bytes()).0,
                 ..NodeSettings::default()
             };
-            (
-                PeerManager::new(&settings, get_identity(node), &[]),
-                crate::testing::create_effects(&config, now, settings.random_seed),
-            )
+            configure(node, &mut settings);
+            let mut effects = crate::testing::create_effects(&config, now, settings.random_seed);
+            let manager = PeerManager::new(
+                &mut effects,
+                &settings,
+                get_node_key(node),
+                config.genesis_hash,
+                stake.clone(),
+                &[],
+            );
+            (manager, effects)
         };
         let nodes = (0..node_count).map(create_node).collect();
         Self {
@@ -380,4 +408,97 @@ fn host_with_every_inbound_slot_yields_all_but_one_to_other_hosts() {
         let active = Vec::from_iter(manager.iter_active(None).map(|(peer, _)| peer));
         assert_eq!(active, [&greedy_peers[..1], &other_peers[..9]].concat());
     }
+}
+
+#[test]
+fn pools_keep_most_slots_among_ten_times_as_many_nodes_without_stake() {
+    const POOL_COUNT: usize = 30;
+    let stakes = Vec::from_iter((0..11 * POOL_COUNT).map(|node| Coin::from(node % 11 == 10)));
+    let mut network = Network::with_stakes(&stakes, |_, _| {});
+    network.run_for(60);
+    assert!(network.is_connected());
+    for (node, peers) in network.list_neighbors().into_iter().enumerate() {
+        let pool_count = peers.iter().filter(|&&peer| stakes[peer] > 0).count();
+        assert!(
+            stakes[node] == 0 || pool_count >= 7,
+            "pool {node} has {pool_count} pools among {peers:?}"
+        );
+        assert!(peers.len() >= 6);
+    }
+}
+
+#[test]
+fn peers_are_drawn_in_proportion_to_stake() {
+    let mut network = Network::with_stakes(&[700, 200, 100, 0], |_, _| {});
+    network.run_for(5);
+    let (manager, effects) = &mut network.nodes[3];
+    let mut counts = [0_u32; 4];
+    for _ in 0..1_000 {
+        let endpoint = manager
+            .directory
+            .draw_endpoint(&mut effects.rng, |_| true)
+            .unwrap();
+        counts[usize::from(endpoint.address.port()) - 1] += 1;
+    }
+    assert_eq!(counts.map(|count| (count + 50) / 100), [7, 2, 1, 0]);
+}
+
+#[test]
+fn producer_contacts_only_its_relays_which_share_its_stake() {
+    let mut stakes = vec![100; 20];
+    stakes.extend([0, 0]);
+    let mut network = Network::with_stakes(&stakes, |node, settings| {
+        if node == 19 {
+            settings.relay_addresses = vec![get_address(20), get_address(21)];
+        }
+    });
+    for _ in 0..60 {
+        network.run_for(1);
+        assert!(
+            network
+                .links
+                .values()
+                .all(|&(dialer, listener)| listener != 19 && (dialer != 19 || listener > 19))
+        );
+    }
+    assert_eq!(network.list_neighbors()[19].len(), 2);
+    for (manager, _) in &network.nodes {
+        assert_eq!(
+            [20, 21].map(|relay| manager.directory.get_stake(&get_identity(relay))),
+            [50, 50]
+        );
+        assert!(manager.address_book.get_record(get_address(19)).is_none());
+    }
+}
+
+#[test]
+fn advertisement_cannot_be_forged_or_replayed_over_a_reachable_one() {
+    let mut network = Network::new(2);
+    let genesis_hash = TestNetwork::with_genesis(ChainRule::Pipelined, &[1], |_| {})
+        .config
+        .genesis_hash;
+    let endpoints = vec![Endpoint {
+        identity: get_identity(9),
+        address: get_address(9),
+    }];
+    let sign_for_chain =
+        |genesis_hash| Advertisement::sign(&genesis_hash, &get_node_key(1), endpoints.clone());
+    network.run_for(5);
+    let (directory, sender) = (&mut network.nodes[0].0.directory, get_identity(9));
+    assert!(
+        !directory
+            .insert_advertisement(sign_for_chain(genesis_hash), &sender)
+            .unwrap()
+    );
+    directory.record_dial(get_address(1), None);
+    assert!(
+        directory
+            .insert_advertisement(sign_for_chain(Hash32::default()), &sender)
+            .is_err()
+    );
+    assert!(
+        directory
+            .insert_advertisement(sign_for_chain(genesis_hash), &sender)
+            .unwrap()
+    );
 }

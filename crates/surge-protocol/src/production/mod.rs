@@ -102,11 +102,12 @@ impl Producer {
         }
     }
 
+    /// Takes a finished draft. `keys` is `None` while the node must not sign.
     pub fn handle_job_result(
         &mut self,
         effects: &mut Effects,
         sources: Sources,
-        keys: &mut PoolKeys,
+        keys: Option<&mut PoolKeys>,
         ProductionJobResult { slot, draft }: ProductionJobResult,
     ) {
         let start_time = self.draft_start_time.take().unwrap_or(effects.now);
@@ -114,7 +115,9 @@ impl Producer {
             .max_draft_duration
             .max(effects.now.duration_since(start_time));
         self.ready = draft.map(|draft| (slot, draft));
-        self.release_draft(effects, sources, keys);
+        if let Some(keys) = keys {
+            self.release_draft(effects, sources, keys);
+        }
     }
 
     /// Signs the finished draft once its slot has begun. A new tip or EB discards or restarts it.

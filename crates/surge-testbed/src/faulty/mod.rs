@@ -109,7 +109,10 @@ impl StateMachine for FaultyNode {
                 behavior.filter_event(context, event)
             })
         {
-            node.handle_event(context.now, event);
+            if matches!(event, Event::Tick { .. }) {
+                node.handle_event(now, Event::WallClock(context.now));
+            }
+            node.handle_event(now, event);
         }
         while let Some(output) = node.poll_output() {
             context.observe_output(&output);

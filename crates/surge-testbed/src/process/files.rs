@@ -162,6 +162,7 @@ impl NetworkLayout<'_> {
             retained_block_count: None,
             memory_budget_mb: None,
             peers: PeerConfig {
+                relay_addresses: Vec::new(),
                 listen_address: get_listen_address(endpoint.address),
                 public_address: Some(endpoint.address.to_string()),
                 bootstrap_addresses: bootstrap_nodes

@@ -25,6 +25,7 @@ const GROUP_COMMIT_INTERVAL: Duration = Duration::from_millis(250);
 /// Something that happens inside a process at a known time.
 pub enum Task {
     Tick,
+    Restart,
     FinishJob(JobClass, Box<JobResult>),
     /// A client's request. Its transactions have consecutive ids.
     Submit(SubmissionId, Vec<Bytes>),
@@ -57,6 +58,7 @@ impl Host<'_> {
     pub(super) fn start_process(&mut self) {
         let (plan, config) = (self.world.plan, &self.world.config);
         let settings = NodeSettings {
+            relay_addresses: Vec::new(),
             link_bytes_per_s: (plan.scenario.network.link_mbit_s * 125_000.0) as u64,
             target_peer_count: plan.scenario.network.target_peer_count,
             public_address: Some(get_address(self.index)),
@@ -129,6 +131,10 @@ impl Host<'_> {
                 );
                 let uplink_queue_bytes = self.transport.handle_tick(self.now);
                 self.dispatch_event(Event::Tick { uplink_queue_bytes });
+            }
+            Some(Task::Restart) => {
+                self.kill_process();
+                self.start_process();
             }
             Some(Task::FinishJob(class, result)) => {
                 process.workers.finish_job(class);
@@ -218,6 +224,7 @@ impl Host<'_> {
                 });
             }
             Output::SubmitResult { id, result } => self.answer_submission(id, result),
+            Output::Restart => process.tasks.push(self.now, Task::Restart),
             Output::Notify(notification) => self.handle_notification(notification),
         }
     }
@@ -291,16 +298,17 @@ impl Host<'_> {
     }
 
     fn answer_submission(&mut self, id: SubmissionId, result: Result<(), SubmitError>) {
-        let answer = match result
-            .inspect_err(|error| tracing::trace!(%error, "refused a transaction"))
-        {
-            Ok(()) => Answer::Admitted,
-            Err(SubmitError::Invalid(_) | SubmitError::Conflict(_)) => Answer::Invalid,
-            Err(SubmitError::Overloaded { .. }) => Answer::Overloaded,
-            Err(
-                SubmitError::NotSynced | SubmitError::HistoryIncomplete(_) | SubmitError::DiskFull,
-            ) => Answer::Unavailable,
-        };
+        let answer =
+            match result.inspect_err(|error| tracing::trace!(%error, "refused a transaction")) {
+                Ok(()) => Answer::Admitted,
+                Err(SubmitError::Invalid(_) | SubmitError::Conflict(_)) => Answer::Invalid,
+                Err(SubmitError::Overloaded { .. }) => Answer::Overloaded,
+                Err(
+                    SubmitError::NotSynced
+                    | SubmitError::HistoryIncomplete(_)
+                    | SubmitError::Unavailable(_),
+                ) => Answer::Unavailable,
+            };
         self.observations
             .push((self.now, Observation::Answered(id, answer)));
     }

@@ -1,0 +1,210 @@
+//! The protocol's time: monotonic time that follows the wall clock only where that is safe.
+//!
+//! Timers and slots read one time, which never decreases. It tracks small adjustments of the wall
+//! clock. It ignores a step until the peers' clocks confirm it, so a brief excursion neither fires
+//! timers nor makes a pool sign for a future slot. Peers can confirm the local wall clock, but
+//! never set the time.
+
+#[cfg(test)]
+mod tests;
+
+use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
+
+use minicbor::{CborLen, Decode, Encode};
+use surge_consensus::Timestamp;
+use surge_ledger::{Coin, ProtocolVersion};
+
+use crate::{Effects, Output, PeerId, Priority, Problem, VersionedMessage, peers::PeerWeight};
+
+/// Clocks that differ by more cannot agree on whether an announcement was on time.
+const MAX_OFFSET_US: i128 = 1_000_000;
+const QUERY_INTERVAL: Duration = Duration::from_secs(4);
+/// A step is accepted after this long if no peer with stake has reported its clock.
+const UNCONFIRMED_STEP_DELAY: Duration = Duration::from_secs(60);
+/// The time cannot go back, so it runs this many times slower until the wall clock has caught up.
+const SLOWDOWN_FACTOR: i128 = 8;
+/// A longer accepted step back restarts the state machine instead.
+const MAX_SLOWDOWN_US: i128 = 45_000_000;
+
+/// Measures a peer's wall clock.
+#[derive(Clone, Debug, Encode, Decode, CborLen)]
+pub enum ClockMessage {
+    #[n(0)]
+    Query,
+    #[n(1)]
+    Report(#[n(0)] Timestamp),
+}
+
+impl VersionedMessage for ClockMessage {
+    fn get_min_version(&self) -> ProtocolVersion {
+        ProtocolVersion::V2
+    }
+}
+
+#[derive(Debug, Default)]
+struct PeerClock {
+    /// The monotonic time of the unanswered query.
+    queried_at: Option<Timestamp>,
+    /// Contains the peer's offset however long the query and the report were delayed.
+    offset_range_us: Option<RangeInclusive<i128>>,
+}
+
+/// How the peers' clocks compare with the local wall clock.
+#[derive(Debug, Default)]
+struct Comparison {
+    agreeing_stake: Coin,
+    disagreeing_stake: Coin,
+    has_agreeing_sampled_peer: bool,
+}
+
+/// Every offset is relative to monotonic time.
+#[derive(Debug)]
+pub(crate) struct Clock {
+    monotonic_time: Timestamp,
+    offset_us: i128,
+    /// The offset that `offset_us` approaches.
+    accepted_offset_us: i128,
+    wall_offset_us: i128,
+    /// When the wall clock left `accepted_offset_us`.
+    stepped_at: Option<Timestamp>,
+    peers: BTreeMap<PeerId, PeerClock>,
+    query_at: Timestamp,
+    is_outvoted: bool,
+}
+
+impl Clock {
+    /// `now` is both the monotonic time and the wall clock.
+    pub fn new(now: Timestamp) -> Self {
+        Self {
+            monotonic_time: now,
+            offset_us: 0,
+            accepted_offset_us: 0,
+            wall_offset_us: 0,
+            stepped_at: None,
+            peers: BTreeMap::new(),
+            query_at: now,
+            is_outvoted: false,
+        }
+    }
+
+    /// Returns the protocol's time at `monotonic_time`.
+    pub fn advance_time(&mut self, monotonic_time: Timestamp) -> Timestamp {
+        let elapsed_us = subtract_times(monotonic_time, self.monotonic_time).max(0);
+        self.monotonic_time = self.monotonic_time.max(monotonic_time);
+        let min_offset_us = self.offset_us - elapsed_us + elapsed_us / SLOWDOWN_FACTOR;
+        self.offset_us = self.accepted_offset_us.max(min_offset_us);
+        self.apply_offset(self.offset_us)
+    }
+
+    pub fn set_wall_time(&mut self, wall_time: Timestamp) {
+        self.wall_offset_us = subtract_times(wall_time, self.monotonic_time);
+        if (self.wall_offset_us - self.accepted_offset_us).abs() <= MAX_OFFSET_US {
+            self.accept_wall_clock();
+        } else {
+            self.stepped_at.get_or_insert(self.monotonic_time);
+        }
+    }
+
+    pub fn add_peer(&mut self, effects: &mut Effects, peer: PeerId) {
+        self.peers.entry(peer).or_default().queried_at = Some(self.monotonic_time);
+        effects.send(peer, Priority::Control, ClockMessage::Query);
+    }
+
+    pub fn remove_peer(&mut self, peer: PeerId) {
+        self.peers.remove(&peer);
+    }
+
+    pub fn handle_message(&mut self, effects: &mut Effects, peer: PeerId, message: ClockMessage) {
+        match message {
+            ClockMessage::Query => {
+                let report = ClockMessage::Report(self.apply_offset(self.wall_offset_us));
+                effects.send(peer, Priority::Control, report);
+            }
+            ClockMessage::Report(time) => {
+                if let Some(clock) = self.peers.get_mut(&peer)
+                    && let Some(queried_at) = clock.queried_at.take()
+                {
+                    let min_offset_us = subtract_times(time, self.monotonic_time);
+                    clock.offset_range_us = Some(min_offset_us..=subtract_times(time, queried_at));
+                }
+            }
+        }
+    }
+
+    pub fn handle_tick(
+        &mut self,
+        effects: &mut Effects,
+        own_stake: Coin,
+        get_weight: impl Fn(PeerId) -> PeerWeight,
+    ) {
+        let now = self.monotonic_time;
+        if self.query_at <= now {
+            self.query_at = now + QUERY_INTERVAL;
+            for (&peer, clock) in &mut self.peers {
+                if clock.queried_at.is_none() {
+                    clock.queried_at = Some(now);
+                    effects.send(peer, Priority::Control, ClockMessage::Query);
+                }
+            }
+        }
+        let comparison = self.compare_clocks(get_weight);
+        // Stake alone does not suffice, because a large pool can connect to every node.
+        self.is_outvoted = !comparison.has_agreeing_sampled_peer
+            && comparison.disagreeing_stake > comparison.agreeing_stake.saturating_add(own_stake);
+        let Some(stepped_at) = self.stepped_at else {
+            return;
+        };
+        if comparison.agreeing_stake > comparison.disagreeing_stake
+            || comparison.disagreeing_stake == 0 && stepped_at + UNCONFIRMED_STEP_DELAY <= now
+        {
+            self.accept_wall_clock();
+            if self.offset_us - self.accepted_offset_us > MAX_SLOWDOWN_US {
+                effects.emit(Output::Restart);
+            }
+        }
+    }
+
+    /// Returns why the time cannot be trusted, if so.
+    pub fn find_problem(&self) -> Option<Problem> {
+        if self.is_outvoted {
+            Some(Problem::ClockDisagreement)
+        } else {
+            let difference_us = self.wall_offset_us - self.offset_us;
+            (difference_us.abs() > MAX_OFFSET_US).then_some(Problem::ClockStep)
+        }
+    }
+
+    fn accept_wall_clock(&mut self) {
+        self.accepted_offset_us = self.wall_offset_us;
+        self.stepped_at = None;
+    }
+
+    fn compare_clocks(&self, get_weight: impl Fn(PeerId) -> PeerWeight) -> Comparison {
+        let mut comparison = Comparison::default();
+        for (&peer, clock) in &self.peers {
+            let Some(range) = &clock.offset_range_us else {
+                continue;
+            };
+            let weight = get_weight(peer);
+            let is_agreeing = (range.start() - MAX_OFFSET_US..=range.end() + MAX_OFFSET_US)
+                .contains(&self.wall_offset_us);
+            comparison.has_agreeing_sampled_peer |= is_agreeing && weight.is_sampled;
+            let stake = if is_agreeing {
+                &mut comparison.agreeing_stake
+            } else {
+                &mut comparison.disagreeing_stake
+            };
+            *stake = stake.saturating_add(weight.stake);
+        }
+        comparison
+    }
+
+    fn apply_offset(&self, offset_us: i128) -> Timestamp {
+        let time_us = i128::from(self.monotonic_time.0) + offset_us;
+        Timestamp(time_us.clamp(0, u64::MAX.into()) as u64)
+    }
+}
+
+fn subtract_times(minuend: Timestamp, subtrahend: Timestamp) -> i128 {
+    i128::from(minuend.0) - i128::from(subtrahend.0)
+}

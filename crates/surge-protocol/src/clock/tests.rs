@@ -1,0 +1,147 @@
+use surge_consensus::{ChainRule, testing::TestNetwork};
+
+use super::*;
+use crate::{TICK_INTERVAL, testing::create_effects};
+
+const OWN_STAKE: Coin = 30;
+const HOUR_MS: i64 = 3_600_000;
+
+/// A clock whose monotonic time is true time plus the offset that its wall clock had at the start.
+struct Fixture {
+    clock: Clock,
+    effects: Effects,
+    true_time: Timestamp,
+    start_offset_ms: i64,
+    /// The weight and the clock offset in milliseconds of each peer.
+    peers: Vec<(PeerWeight, i64)>,
+    is_restart_requested: bool,
+}
+
+fn shift_time(time: Timestamp, offset_ms: i64) -> Timestamp {
+    Timestamp(time.0.saturating_add_signed(offset_ms * 1_000))
+}
+
+impl Fixture {
+    /// Each peer has a stake, whether it was sampled, and a clock offset.
+    fn new(start_offset_ms: i64, peers: &[(Coin, bool, i64)]) -> Self {
+        let true_time = Timestamp::from_secs(1_800_000_000);
+        let now = shift_time(true_time, start_offset_ms);
+        let config = TestNetwork::with_genesis(ChainRule::Pipelined, &[1], |_| {}).config;
+        let (mut clock, mut effects) = (Clock::new(now), create_effects(&config, now, [0; 32]));
+        for index in 0..peers.len() {
+            clock.add_peer(&mut effects, PeerId(index as u64));
+        }
+        let peers = peers
+            .iter()
+            .map(|&(stake, is_sampled, offset_ms)| (PeerWeight { stake, is_sampled }, offset_ms));
+        Self {
+            clock,
+            effects,
+            true_time,
+            start_offset_ms,
+            peers: peers.collect(),
+            is_restart_requested: false,
+        }
+    }
+
+    /// Runs with a wall clock that is `offset_ms` off, and returns the final offset of the protocol's time.
+    fn run_for(&mut self, duration_s: u64, offset_ms: i64) -> i64 {
+        let end = self.true_time + Duration::from_secs(duration_s);
+        while self.true_time < end {
+            self.true_time += TICK_INTERVAL;
+            let now = self
+                .clock
+                .advance_time(shift_time(self.true_time, self.start_offset_ms));
+            assert!(now > self.effects.now);
+            self.effects.now = now;
+            self.clock
+                .set_wall_time(shift_time(self.true_time, offset_ms));
+            while let Some(output) = self.effects.poll_output() {
+                if let Output::Send { peer, .. } = output {
+                    let report = ClockMessage::Report(shift_time(
+                        self.true_time,
+                        self.peers[peer.0 as usize].1,
+                    ));
+                    self.clock.handle_message(&mut self.effects, peer, report);
+                } else {
+                    self.is_restart_requested |= matches!(output, Output::Restart);
+                }
+            }
+            self.clock
+                .handle_tick(&mut self.effects, OWN_STAKE, |peer| {
+                    self.peers[peer.0 as usize].0
+                });
+        }
+        (subtract_times(self.effects.now, self.true_time) / 1_000) as i64
+    }
+}
+
+#[test]
+fn excursion_in_either_direction_stops_signing_but_not_the_time() {
+    for peers in [&[][..], &[(35, true, 0), (35, false, 0)]] {
+        for offset_ms in [HOUR_MS, -HOUR_MS, 3_000] {
+            let mut fixture = Fixture::new(0, peers);
+            assert_eq!(fixture.run_for(25, offset_ms), 0);
+            assert!(fixture.clock.find_problem().is_some());
+            assert_eq!(fixture.run_for(1, 0), 0);
+            assert_eq!(fixture.clock.find_problem(), None);
+            assert!(!fixture.is_restart_requested);
+        }
+    }
+}
+
+#[test]
+fn small_adjustments_are_followed() {
+    let mut fixture = Fixture::new(0, &[(70, true, 0)]);
+    for offset_ms in [500, 0, -500] {
+        assert_eq!(fixture.run_for(1, offset_ms), offset_ms);
+        assert_eq!(fixture.clock.find_problem(), None);
+    }
+}
+
+#[test]
+fn node_that_starts_with_a_wrong_clock_recovers_after_the_correction() {
+    for offset_ms in [-HOUR_MS, 10_000, HOUR_MS] {
+        let mut fixture = Fixture::new(offset_ms, &[(35, true, 0), (35, false, 0)]);
+        fixture.run_for(1, offset_ms);
+        assert_eq!(
+            fixture.clock.find_problem(),
+            Some(Problem::ClockDisagreement)
+        );
+        let has_recovered = fixture.run_for(15, 0) == 0;
+        assert_eq!(has_recovered, offset_ms != HOUR_MS);
+        assert_eq!(fixture.clock.find_problem().is_none(), has_recovered);
+        assert_eq!(fixture.is_restart_requested, !has_recovered);
+    }
+}
+
+#[test]
+fn lasting_step_is_accepted_only_if_no_pool_disagrees() {
+    assert_eq!(
+        Fixture::new(0, &[(0, false, 0)]).run_for(61, HOUR_MS),
+        HOUR_MS
+    );
+    assert_eq!(Fixture::new(0, &[(1, false, 0)]).run_for(600, HOUR_MS), 0);
+}
+
+#[test]
+fn wrong_reports_do_not_stop_a_node_that_is_not_eclipsed() {
+    for peers in [
+        [(0, true, HOUR_MS), (0, false, HOUR_MS)],
+        [(1_000, false, HOUR_MS), (1, true, 0)],
+    ] {
+        let mut fixture = Fixture::new(0, &peers);
+        assert_eq!(fixture.run_for(10, 0), 0);
+        assert_eq!(fixture.clock.find_problem(), None);
+    }
+}
+
+#[test]
+fn delayed_report_is_no_disagreement() {
+    let mut fixture = Fixture::new(0, &[(70, true, -20_000)]);
+    fixture.true_time += Duration::from_secs(20);
+    fixture.clock.query_at = Timestamp(u64::MAX);
+    fixture.run_for(1, 0);
+    assert!(fixture.clock.peers[&PeerId(0)].offset_range_us.is_some());
+    assert_eq!(fixture.clock.find_problem(), None);
+}

@@ -1,0 +1,67 @@
+//! The causes for which a node does not do its job.
+
+use surge_ledger::ProtocolVersion;
+
+/// Why a node does not do its job. Logs, the status and the metric `problem` name each one.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum Problem {
+    #[error("the wall clock has stepped by more than 1 s; check NTP")]
+    ClockStep,
+    #[error("the wall clock differs from that of the peers by more than 1 s; check NTP")]
+    ClockDisagreement,
+    #[error("the chain has activated protocol version {0}, but this software implements only {latest}; upgrade it", latest = ProtocolVersion::LATEST)]
+    UnsupportedVersion(ProtocolVersion),
+    #[error("the next epoch activates protocol version {0}, but this software implements only {latest}; upgrade it", latest = ProtocolVersion::LATEST)]
+    UpgradeRequired(ProtocolVersion),
+    #[error("the node's disk is full, so it admits no transactions")]
+    DiskFull,
+    #[error("the store has stopped completing writes")]
+    StoreStalled,
+    #[error(
+        "validation and block production have stalled, because a worker thread does not finish its job"
+    )]
+    WorkerStalled,
+    #[error("the pool is not in this epoch's stake distribution")]
+    PoolInactive,
+    #[error("the VRF key in keys_file is not the registered one, so the pool cannot forge")]
+    VrfKeyMismatch,
+    #[error("keys_file lacks the registered voting key, so the pool cannot vote")]
+    VotingKeyMismatch,
+    #[error("the node key in keys_file is not the registered one, so the pool cannot sign bundles")]
+    NodeKeyMismatch,
+    #[error(
+        "the operational certificate or the KES key does not cover the current KES period, so the pool cannot forge"
+    )]
+    KesPeriodInvalid,
+    #[error(
+        "the operational certificate's counter is {actual}, but the chain has seen {minimum}, so the pool cannot forge"
+    )]
+    CertificateRevoked { actual: u64, minimum: u64 },
+    #[error("another node signs blocks with this pool's keys; stop one of them")]
+    DuplicateProducer,
+}
+
+impl Problem {
+    /// Returns the stable name by which the status and the metric identify the problem.
+    pub fn get_cause(&self) -> &'static str {
+        self.into()
+    }
+
+    /// Returns whether anything that the node signed now might be wrong.
+    pub fn prevents_signing(&self) -> bool {
+        matches!(
+            self,
+            Self::ClockStep | Self::ClockDisagreement | Self::UnsupportedVersion(_)
+        )
+    }
+
+    /// Returns whether clients must use another node. Both submissions and `/ready` then fail.
+    pub fn prevents_readiness(&self) -> bool {
+        self.prevents_signing()
+            || matches!(
+                self,
+                Self::DiskFull | Self::StoreStalled | Self::WorkerStalled
+            )
+    }
+}
