@@ -2,11 +2,11 @@
 
 use minicbor::{CborLen, Decode, Encode};
 use surge_crypto::{Hash32, Sealed, codec, kes};
-use surge_ledger::Slot;
+use surge_ledger::{ProtocolVersion, Slot};
 
 use crate::{
-    AnnouncementId, BlockHash, Certificate, ChainConfig, ChainRule, EbHash, Header, KesError,
-    PoolKeys,
+    Anchor, AnnouncementId, BlockHash, Certificate, ChainConfig, ChainRule, EbData, EbError,
+    EbHash, Header, KesError, Parameters, PoolKeys,
 };
 
 /// Names an endorser block and declares its sizes, so that a node can budget the download.
@@ -56,24 +56,68 @@ pub struct EbProposal {
     /// Claims reuse credit. Voters check it.
     #[n(2)]
     pub replaces: Option<Replacement>,
+    /// The earliest TTL of the selected transactions. No block at or after this slot may commit
+    /// the endorser block. Voters check it. Absent under protocol version 1.
+    #[n(3)]
+    pub valid_until: Option<Slot>,
+    /// Level of the work budget after paying for `eb`. Voters check it. Absent under version 1.
+    #[n(4)]
+    pub work_level: Option<u64>,
 }
 
-/// The certificate in [`EbProposal::replaces`] has more seats than any committee.
+/// Why a proposal makes its header or follow-up invalid.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the certificate in `replaces` has {actual} seats; the maximum is {maximum}")]
-pub struct ReplacementSizeError {
-    actual: usize,
-    maximum: usize,
+pub enum EbProposalError {
+    #[error("the certificate in `replaces` has {actual} seats; the maximum is {maximum}")]
+    ReplacementSize { actual: usize, maximum: usize },
+    #[error("protocol version 1 permits neither `valid_until` nor `work_level`")]
+    UnsupportedField,
 }
 
 impl EbProposal {
-    /// Bounds the only field of variable length. An invalid certificate there merely earns no
-    /// credit, so without this bound a certified announcement might not fit in any body.
-    pub(crate) fn check_size(&self, config: &ChainConfig) -> Result<(), ReplacementSizeError> {
+    /// Checks that the anchor's protocol version has every field, and bounds the only one of
+    /// variable length. An invalid certificate there merely earns no credit, so without this bound
+    /// a certified announcement might not fit in any body.
+    pub(crate) fn check_fields(
+        &self,
+        config: &ChainConfig,
+        parameters: &Parameters,
+    ) -> Result<(), EbProposalError> {
+        ensure!(
+            parameters.protocol_version >= ProtocolVersion::V2
+                || self.valid_until.or(self.work_level).is_none(),
+            EbProposalError::UnsupportedField
+        );
         let replaces = self.replaces.as_ref();
         let actual = replaces.map_or(0, |replacement| replacement.certificate.signers.len());
         let maximum = config.consensus.committee_size.into();
-        ensure!(actual <= maximum, ReplacementSizeError { actual, maximum });
+        ensure!(
+            actual <= maximum,
+            EbProposalError::ReplacementSize { actual, maximum }
+        );
+        Ok(())
+    }
+
+    /// Checks the declarations that a voter needs no data for. `slot` is the announcement's.
+    pub fn check_declarations(
+        &self,
+        config: &ChainConfig,
+        parameters: &Parameters,
+        slot: Slot,
+    ) -> Result<(), EbError> {
+        let minimum = config.get_min_eb_ttl(parameters, slot);
+        let actual = self.valid_until.unwrap_or(Slot::MAX);
+        ensure!(
+            actual >= minimum,
+            EbError::ExpiresTooSoon { actual, minimum }
+        );
+        self.eb.check_sizes(parameters)
+    }
+
+    /// Checks `valid_until` against the transactions of `data`.
+    pub fn check_valid_until(&self, parameters: &Parameters, data: &EbData) -> Result<(), EbError> {
+        let (actual, expected) = (self.valid_until, data.compute_valid_until(parameters));
+        ensure!(actual == expected, EbError::ValidUntil { actual, expected });
         Ok(())
     }
 }
@@ -121,7 +165,7 @@ pub enum FollowUpError {
         expected: BlockHash,
     },
     #[error(transparent)]
-    ReplacementSize(#[from] ReplacementSizeError),
+    Proposal(#[from] EbProposalError),
     #[error(transparent)]
     Kes(#[from] KesError),
 }
@@ -156,10 +200,11 @@ impl FollowUp {
     }
 
     /// Verifies that the issuer of `anchor`, which must be a verified header, signed this.
-    pub fn verify(&self, config: &ChainConfig, anchor: &Header) -> Result<(), FollowUpError> {
-        self.announcement().proposal.check_size(config)?;
-        let (slot, digest) = prepare_signature(config, self.announcement(), anchor)?;
-        let certificate = &anchor.operational_certificate;
+    pub fn verify(&self, config: &ChainConfig, anchor: &Anchor) -> Result<(), FollowUpError> {
+        let proposal = &self.announcement().proposal;
+        proposal.check_fields(config, &anchor.context.parameters)?;
+        let (slot, digest) = prepare_signature(config, self.announcement(), &anchor.header)?;
+        let certificate = &anchor.header.operational_certificate;
         Ok(certificate.verify_kes_signature(config, slot, &digest, &self.0.signature)?)
     }
 

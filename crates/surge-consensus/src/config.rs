@@ -4,9 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use surge_crypto::Hash32;
-use surge_ledger::{Epoch, Slot, TransactionId};
+use surge_ledger::{BatchContext, Epoch, Lane, ProtocolVersion, Slot, TransactionId};
 
-use crate::{ChainRule, ConsensusParameters, LaneTiming, Parameters, Round, Timestamp};
+use crate::{ChainRule, ConsensusParameters, EbProposal, LaneTiming, Parameters, Round, Timestamp};
+
+/// Mean block intervals for which an endorser block stays committable after its vote deadline.
+/// A longer gap between blocks has a probability of 6 × 10⁻⁶.
+const TTL_MARGIN_BLOCK_COUNT: u64 = 12;
+/// A block may commit the announcements of this many mean block intervals.
+const COMMIT_BACKLOG_BLOCK_COUNT: u64 = 8;
 
 /// Everything about a chain that no block changes. `Genesis::build` validates and creates it.
 ///
@@ -65,6 +71,67 @@ impl ChainConfig {
     pub fn get_announcement_slot(&self, anchor_slot: Slot, index: u16) -> Slot {
         let interval_slots = self.count_slots(self.lane.follow_up_interval_ms);
         anchor_slot.saturating_add(interval_slots.saturating_mul(index.into()))
+    }
+
+    /// Returns whether a block under `parameters` is adopted before it is executed.
+    pub fn is_execution_deferred(&self, parameters: &Parameters) -> bool {
+        self.chain_rule == ChainRule::Pipelined
+            && parameters.protocol_version >= ProtocolVersion::V2
+    }
+
+    /// Returns the least TTL of a transaction in an endorser block that is announced at `slot`.
+    /// The margin keeps a producer from announcing one that expires under its descendants.
+    pub fn get_min_eb_ttl(&self, parameters: &Parameters, slot: Slot) -> Slot {
+        if parameters.protocol_version == ProtocolVersion::V1 {
+            return slot.saturating_add(1);
+        }
+        let margin_slots = TTL_MARGIN_BLOCK_COUNT
+            .saturating_mul(self.consensus.slots_per_block)
+            .saturating_add(self.count_slots(self.lane.vote_deadline_ms));
+        let window_slots = self
+            .count_slots(self.lane.max_commit_age_ms)
+            .saturating_add(1);
+        slot.saturating_add(margin_slots.min(window_slots))
+    }
+
+    /// Returns the least age of an announcement that a block under `parameters` commits.
+    pub fn get_min_commit_age_ms(&self, parameters: &Parameters) -> u64 {
+        match self.is_execution_deferred(parameters) {
+            true => self.lane.get_equivocation_wait_ms(),
+            false => self.lane.min_commit_age_ms,
+        }
+    }
+
+    /// Returns the last slot in which a block may commit `proposal`, which is announced at `slot`.
+    pub fn get_last_commit_slot(&self, proposal: &EbProposal, slot: Slot) -> Slot {
+        let window_end = slot.saturating_add(self.count_slots(self.lane.max_commit_age_ms));
+        window_end.min(proposal.valid_until.unwrap_or(Slot::MAX).saturating_sub(1))
+    }
+
+    /// Returns the most commits in a block under `parameters`. It bounds the time to adopt it.
+    pub fn get_max_commit_count(&self, parameters: &Parameters) -> u64 {
+        if parameters.protocol_version == ProtocolVersion::V1 {
+            return u64::MAX;
+        }
+        let interval_slots = self.count_slots(self.lane.follow_up_interval_ms);
+        COMMIT_BACKLOG_BLOCK_COUNT
+            .saturating_mul(self.consensus.slots_per_block.div_ceil(interval_slots))
+    }
+
+    /// Returns the context of transactions that apply at `slot` under the `parameters` of `epoch`.
+    pub fn create_batch_context(
+        &self,
+        parameters: &Parameters,
+        slot: Slot,
+        epoch: Epoch,
+        lane: Lane,
+    ) -> BatchContext {
+        BatchContext {
+            protocol_version: parameters.protocol_version,
+            slot,
+            epoch,
+            lane,
+        }
     }
 
     /// Returns the KES period that contains `slot`, counted from the start of the chain.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use surge_crypto::Hash32;
 use surge_ledger::{
-    BatchContext, Epoch, Lane, LedgerDiff, LedgerState, Slot, TransactionError, TransactionId,
+    Epoch, Lane, LedgerDiff, LedgerState, ProtocolVersion, Slot, TransactionError, TransactionId,
     VerifiedTransaction, WriteSetError, WriteSetSegment, hash_write_set,
 };
 
@@ -48,6 +48,15 @@ pub enum EbError {
         id: TransactionId,
         error: Box<TransactionError>,
     },
+    #[error("valid_until is {actual:?}; the earliest TTL of the transactions is {expected:?}")]
+    ValidUntil {
+        actual: Option<Slot>,
+        expected: Option<Slot>,
+    },
+    #[error("valid_until is {actual}; the minimum is {minimum}")]
+    ExpiresTooSoon { actual: Slot, minimum: Slot },
+    #[error("the origin of bundle {0} is not the node key of a pool")]
+    UnregisteredOrigin(BundleHash),
     #[error("write_set_hashes differs from the hashes of the selected transactions")]
     WriteSetHashes,
     #[error(transparent)]
@@ -121,6 +130,15 @@ impl EbData {
         entries.flat_map(|(entry, bundle)| entry.select_from(&bundle.transactions))
     }
 
+    /// Computes the `valid_until` that an announcement under `parameters` must declare.
+    pub fn compute_valid_until(&self, parameters: &Parameters) -> Option<Slot> {
+        let ttls = self
+            .iter_transactions()
+            .filter_map(|transaction| transaction.ttl());
+        ttls.min()
+            .filter(|_| parameters.protocol_version >= ProtocolVersion::V2)
+    }
+
     pub(crate) fn compute_totals(&self, is_counted: impl Fn(&BundleHash) -> bool) -> BundleTotals {
         let mut totals = BundleTotals {
             bundle_bytes: 0,
@@ -138,7 +156,12 @@ impl EbData {
         totals
     }
 
-    fn check_entries(&self, config: &ChainConfig, slot: Slot) -> Result<(), EbError> {
+    fn check_entries(
+        &self,
+        config: &ChainConfig,
+        context: &EpochContext,
+        slot: Slot,
+    ) -> Result<(), EbError> {
         let entries = self.manifest.entries();
         ensure!(!entries.is_empty(), EbError::Empty);
         let (actual, expected) = (self.bundles.len(), entries.len());
@@ -153,6 +176,10 @@ impl EbData {
                 && entry.selection.len() == verified.transactions.len();
             ensure!(is_consistent, EbError::EntryMismatch(index));
             ensure!(entry.selection.count_ones() > 0, EbError::EmptyEntry(index));
+            ensure!(
+                context.permits_origin(bundle.origin()),
+                EbError::UnregisteredOrigin(entry.bundle)
+            );
             ensure!(
                 !bundle.is_expired(config, slot),
                 EbError::ExpiredBundle {
@@ -253,7 +280,7 @@ pub(crate) fn apply_endorser_block(
     data: &EbData,
 ) -> Result<(LedgerState, Arc<ValidatedEb>), EbError> {
     reference.check_sizes(&context.parameters)?;
-    data.check_entries(config, slot)?;
+    data.check_entries(config, context, slot)?;
     let actual = data.get_reference();
     ensure!(
         actual == *reference,
@@ -269,12 +296,8 @@ pub(crate) fn apply_endorser_block(
         EbError::WriteSetHashes
     );
 
-    let batch_context = BatchContext {
-        protocol_version: context.parameters.protocol_version,
-        slot,
-        epoch: context.epoch,
-        lane: Lane::Endorser,
-    };
+    let batch_context =
+        config.create_batch_context(&context.parameters, slot, context.epoch, Lane::Endorser);
     let mut batch = ledger.begin_batch(&context.parameters.ledger, batch_context);
     for transaction in data.iter_transactions() {
         batch

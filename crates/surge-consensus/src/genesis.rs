@@ -105,7 +105,9 @@ impl Genesis {
             ledger,
             praos,
             None,
-            Vec::new(),
+            Arc::default(),
+            None,
+            None,
         )))
     }
 
@@ -210,7 +212,7 @@ fn check_consensus(consensus: &ConsensusParameters) -> Result<(), GenesisError> 
 fn check_lane(lane: &LaneTiming) -> Result<(), GenesisError> {
     check_field!(lane.header_diffusion_ms, at least 1);
     // Voting begins only after the equivocation detection period.
-    check_field!(lane.vote_deadline_ms, at least 3 * lane.header_diffusion_ms + 1);
+    check_field!(lane.vote_deadline_ms, at least lane.get_equivocation_wait_ms().saturating_add(1));
     check_field!(lane.min_commit_age_ms, at least lane.vote_deadline_ms);
     check_field!(lane.max_commit_age_ms, at least lane.min_commit_age_ms);
     check_field!(lane.follow_up_interval_ms, at least 1);

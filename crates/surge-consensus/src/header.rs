@@ -22,7 +22,7 @@ pub struct HeaderDraft {
     pub slot: Slot,
     pub height: Height,
     pub parent_hash: BlockHash,
-    pub parent_state_hash: Hash32,
+    pub parent_state_hash: Option<Hash32>,
     pub eb_tip: Option<AnnouncementId>,
     pub proposal: Option<EbProposal>,
 }
@@ -39,9 +39,9 @@ pub struct HeaderFields {
     /// The block that this one extends.
     #[n(2)]
     pub parent_hash: BlockHash,
-    /// The state hash after the parent.
+    /// The state hash after the parent. `None` exactly if execution is deferred.
     #[n(3)]
-    pub parent_state_hash: Hash32,
+    pub parent_state_hash: Option<Hash32>,
     /// Parent of this block's first announcement: the newest pending announcement that the
     /// issuer builds on, else the last one committed after this block.
     #[n(4)]

@@ -46,8 +46,7 @@ mod time;
 mod vote;
 
 pub use announcement::{
-    Announcement, EbProposal, EbReference, FollowUp, FollowUpError, Replacement,
-    ReplacementSizeError,
+    Announcement, EbProposal, EbProposalError, EbReference, FollowUp, FollowUpError, Replacement,
 };
 pub use bitmap::Bitmap;
 pub use body::{BODY_CHUNK_BYTES, BlockBody, EbCommit, MAX_BODY_BYTES, TRANSACTION_FRAMING_BYTES};
@@ -56,9 +55,10 @@ pub use bundle::{
     VerifiedBundle, compressed as compressed_bundle, verify_bundles,
 };
 pub use chain::{
-    Anchor, AppliedBlock, AppliedEb, BlockError, BlockSummary, ChainSummary, CommitError,
-    CommittedEb, EbInput, RestoreError, SkippedBlock, VerifiedCommit, apply_block,
-    count_committable, verify_commits, verify_skipped_blocks,
+    AdoptedBlock, Anchor, AppliedBlock, AppliedEb, BlockError, BlockOutcome, BlockSummary,
+    ChainSummary, CommitError, CommittedEb, EbInput, RestoreError, SkippedBlock, VerifiedCommit,
+    VoidBody, adopt_block, apply_block, count_committable, execute_block, verify_commits,
+    verify_skipped_blocks,
 };
 pub use checkpoint::{
     Checkpoint, CheckpointCertificate, CheckpointLink, CheckpointVoter, FinalityState, select_link,

@@ -110,6 +110,11 @@ pub struct LaneTiming {
 }
 
 impl LaneTiming {
+    /// Returns CIP-164's 3 × L_hdr: the time from an announcement's slot until voting on it begins.
+    pub fn get_equivocation_wait_ms(&self) -> u64 {
+        self.header_diffusion_ms.saturating_mul(3)
+    }
+
     /// Returns the defaults of `chain_rule`.
     pub fn new(chain_rule: ChainRule) -> Self {
         /// CIP-164's L_diff, which both chain rules leave between the vote deadline and a commit.

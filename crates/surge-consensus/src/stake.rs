@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use surge_crypto::{Hash32, Sealed, ed25519};
-use surge_ledger::{Coin, Epoch, PoolId, PoolStake};
+use surge_ledger::{Coin, Epoch, PoolId, PoolStake, ProtocolVersion};
 
 use crate::{ChainConfig, Committee, Parameters};
 
@@ -115,6 +115,13 @@ impl EpochContext {
             committee: validators.committee,
             parameters: validators.parameters,
         })
+    }
+
+    /// Returns whether an endorser block of this epoch may reference a bundle of `origin`. Nodes
+    /// relay only the bundles of pools, so others could reach the voters and nobody else.
+    pub fn permits_origin(&self, origin: &ed25519::PublicKey) -> bool {
+        self.parameters.protocol_version == ProtocolVersion::V1
+            || self.stake.find_by_node_key(origin).is_some()
     }
 
     pub(crate) fn get_validators(&self) -> ValidatorSet {

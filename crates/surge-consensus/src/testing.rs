@@ -195,6 +195,11 @@ impl TestNetwork {
         )
     }
 
+    /// Does what [`create_proposal`] does, under the parameters of this network's genesis.
+    pub fn create_proposal(&self, data: &EbData) -> EbProposal {
+        create_proposal_under(&self.genesis.parameters, data)
+    }
+
     /// Aggregates the votes of the pools at `pool_indexes`, whether or not they form a quorum.
     pub fn create_certificate(
         &self,
@@ -254,7 +259,7 @@ impl TestNetwork {
             slot,
             height: parent.height + 1,
             parent_hash: parent.hash,
-            parent_state_hash: parent.state_hash,
+            parent_state_hash: parent.get_header_state_hash(&self.config, slot),
             eb_tip: content
                 .eb_tip
                 .or(newest_commit)
@@ -304,7 +309,7 @@ impl TestNetwork {
         transactions: &[Arc<VerifiedTransaction>],
     ) -> [Arc<AppliedBlock>; 2] {
         let content = BlockContent {
-            proposal: Some(create_proposal(data)),
+            proposal: Some(self.create_proposal(data)),
             ..BlockContent::default()
         };
         let anchor = self.extend_chain(parent, content);
@@ -338,11 +343,16 @@ pub fn select_bundles(bundles: Vec<Arc<VerifiedBundle>>) -> Arc<EbData> {
 
 /// Creates a proposal of `data` that pays from a full default token bucket, without reuse credit.
 pub fn create_proposal(data: &EbData) -> EbProposal {
+    create_proposal_under(&crate::Parameters::new(ChainRule::Pipelined), data)
+}
+
+fn create_proposal_under(parameters: &crate::Parameters, data: &EbData) -> EbProposal {
     let eb = data.get_reference();
     EbProposal {
         eb,
-        budget_level: crate::Parameters::new(ChainRule::Pipelined).budget_depth_bytes
-            - eb.referenced_bytes(),
+        valid_until: data.compute_valid_until(parameters),
+        work_level: None,
+        budget_level: parameters.budget_depth_bytes - eb.referenced_bytes(),
         replaces: None,
     }
 }

@@ -110,7 +110,7 @@ impl Skip {
     /// Iterates over the blocks with their index entries, whose transaction counts are 0.
     pub fn iter_entries(&self) -> impl Iterator<Item = (&SkippedBlock, ConfirmedBlock)> {
         let children = self.blocks.iter().skip(1);
-        let state_hashes = children.map(|child| child.header.parent_state_hash);
+        let state_hashes = children.map(|child| child.header.parent_state_hash.unwrap_or_default());
         let pairs = self
             .blocks
             .iter()
@@ -129,6 +129,7 @@ impl Skip {
                 header: Some(block.header.clone()),
                 state_hash,
                 endorser_blocks: endorser_blocks.collect(),
+                void_ebs: None,
                 transaction_count: 0,
             };
             (block, entry)

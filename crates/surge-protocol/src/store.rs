@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, net::SocketAddr, ops::Range, sync::Arc};
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use surge_consensus::{
-    AnnouncementId, AppliedBlock, BlockBody, BlockHash, Bundle, BundleHash, CheckpointCertificate,
-    EbHash, Header, Height, Manifest, ValidatedEb, VerifiedBundle,
+    AnnouncementId, AppliedBlock, BlockBody, BlockHash, BlockOutcome, Bundle, BundleHash,
+    CheckpointCertificate, EbHash, Header, Height, Manifest, ValidatedEb, VerifiedBundle,
 };
 use surge_crypto::Hash32;
 use surge_ledger::{Coin, Slot, TransactionId, restore_transaction};
@@ -210,6 +210,28 @@ pub struct ConfirmedBlock {
     /// Includes the transactions of `endorser_blocks`. All counts are 0 in a [`HistoryGap`].
     #[n(4)]
     pub transaction_count: u64,
+    /// The EBs that the body lists, if it is void. The block then has no EB and no transaction.
+    #[n(5)]
+    pub void_ebs: Option<Vec<EbHash>>,
+}
+
+impl ConfirmedBlock {
+    pub fn is_void(&self) -> bool {
+        self.void_ebs.is_some()
+    }
+
+    pub fn get_outcome(&self) -> BlockOutcome {
+        BlockOutcome {
+            state_hash: self.state_hash,
+            is_void: self.is_void(),
+        }
+    }
+
+    /// Iterates over the EBs whose data a node needs to execute the block.
+    pub fn iter_eb_hashes(&self) -> impl Iterator<Item = EbHash> {
+        let committed = self.endorser_blocks.iter().map(|eb| eb.hash);
+        committed.chain(self.void_ebs.iter().flatten().copied())
+    }
 }
 
 impl From<&AppliedBlock> for ConfirmedBlock {
@@ -226,6 +248,9 @@ impl From<&AppliedBlock> for ConfirmedBlock {
             header: block.header.clone(),
             state_hash: block.state_hash,
             endorser_blocks: endorser_blocks.collect(),
+            void_ebs: block
+                .is_void()
+                .then(|| block.iter_manifests().map(Manifest::hash).collect()),
             transaction_count: block
                 .diffs()
                 .map(|diff| diff.transaction_ids().len() as u64)

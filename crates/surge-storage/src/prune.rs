@@ -44,9 +44,9 @@ impl Writer {
             && let record = get_block(height)?
             && record.slot() < end_slot
         {
-            for eb in &record.block.endorser_blocks {
+            for hash in record.block.iter_eb_hashes() {
                 if let Some(Object::Manifest(manifest)) =
-                    reader.get_object(&ObjectKey::Manifest(eb.hash))
+                    reader.get_object(&ObjectKey::Manifest(hash))
                 {
                     ObjectKey::iter_endorser_block(&manifest)
                         .for_each(|key| batch.remove(&tables.objects, codec::encode(&key)));

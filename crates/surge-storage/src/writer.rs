@@ -318,9 +318,8 @@ impl<'a> BatchBuilder<'a> {
     /// Keeps the objects of `block` for good, and deletes those that no later block can reference.
     fn end_leases(&mut self, block: &AppliedBlock) {
         let eb_keys = block
-            .endorser_blocks
-            .iter()
-            .flat_map(|applied| ObjectKey::iter_endorser_block(&applied.eb.manifest));
+            .iter_manifests()
+            .flat_map(ObjectKey::iter_endorser_block);
         for key in eb_keys.chain([ObjectKey::Body(block.hash)]) {
             self.keep_object(key);
         }

@@ -1,16 +1,17 @@
-//! Applies a ranking block: header, epoch transition, endorser blocks, then its own transactions.
+//! Executes a ranking block: header, epoch transition, endorser blocks, then its own transactions.
 
 use std::sync::Arc;
 
-use surge_ledger::{BatchContext, Lane, LedgerDiff, LedgerState, Slot, verify_transactions};
+use surge_ledger::{Epoch, Lane, LedgerDiff, LedgerState, Slot, verify_transactions};
 
+use super::commit::check_order;
 use crate::endorser_block::apply_endorser_block;
 use crate::parameter_update::enact_proposal;
 use crate::stake::ValidatorSet;
 use crate::{
-    Anchor, Announcement, AppliedBlock, AppliedEb, BlockBody, BlockError, ChainConfig, ChainRule,
-    CommitError, CommittedEb, EbData, EbWriteSet, EpochContext, Header, ValidatedEb,
-    VerifiedCommit, verify_commits,
+    AdoptedBlock, Anchor, AppliedBlock, AppliedEb, BlockBody, BlockError, ChainConfig, ChainRule,
+    CommitError, CommittedEb, EbCommit, EbData, EbReference, EbWriteSet, EpochContext, Header,
+    Manifest, PraosState, ValidatedEb, VerifiedCommit, VoidBody, adopt_block,
 };
 
 /// The content of an endorser block that a ranking block commits.
@@ -24,6 +25,39 @@ pub enum EbInput {
     WriteSet(Arc<EbWriteSet>),
 }
 
+impl EbInput {
+    fn manifest(&self) -> &Manifest {
+        match self {
+            Self::Validated(eb) => &eb.manifest,
+            Self::Data(data) => &data.manifest,
+            Self::WriteSet(write_set) => &write_set.manifest,
+        }
+    }
+
+    /// Returns whether this is the content of the announcement that has `scope`.
+    fn matches_scope(&self, scope: Scope) -> bool {
+        self.manifest().hash() == scope.0.hash
+            && match self {
+                Self::Validated(eb) => eb.scope == scope,
+                Self::Data(data) => {
+                    let hashes = data.bundles.iter().map(|verified| verified.bundle.hash());
+                    hashes.eq(data.manifest.entries().iter().map(|entry| entry.bundle))
+                }
+                Self::WriteSet(_) => true,
+            }
+    }
+}
+
+type Scope = (EbReference, Slot, Epoch);
+
+fn get_scope(commit: &EbCommit, verified: &VerifiedCommit) -> Scope {
+    (
+        commit.announcement.proposal.eb,
+        verified.slot,
+        verified.context.epoch,
+    )
+}
+
 /// Validates a child of `parent` and returns the state after it.
 ///
 /// `inputs` has one element per commit of `body`.
@@ -34,37 +68,94 @@ pub fn apply_block(
     body: &BlockBody,
     inputs: &[EbInput],
 ) -> Result<Arc<AppliedBlock>, BlockError> {
-    let mut praos = parent.praos.apply_header(config, header)?;
-    let (actual, expected) = (header.parent_state_hash, parent.state_hash);
-    ensure!(
-        actual == expected,
-        BlockError::ParentStateHash { actual, expected }
-    );
-    ensure!(body.matches(header), BlockError::BodyMismatch);
-    let (actual, expected) = (inputs.len(), body.commits().len());
+    let anchor = Anchor {
+        header: header.clone(),
+        context: parent.praos.apply_header(config, header)?.context,
+    };
+    let block = adopt_block(config, parent.anchors(), anchor, body.clone())?;
+    execute_block(config, parent, &block, inputs)
+}
+
+/// Returns the state after `block`, given one of `inputs` per commit.
+///
+/// If execution is deferred, an error only ever blames `parent` or `inputs`: a body that breaks a
+/// rule is void, and the rest of the block takes effect.
+pub fn execute_block(
+    config: &ChainConfig,
+    parent: &AppliedBlock,
+    block: &AdoptedBlock,
+    inputs: &[EbInput],
+) -> Result<Arc<AppliedBlock>, BlockError> {
+    let (praos, ledger) = execute_header(config, parent, &block.header)?;
+    check_inputs(block, inputs)?;
+    let is_deferred = config.is_execution_deferred(&block.context.parameters);
+    let empty = BodyEffects {
+        ledger,
+        last_committed_eb: parent.last_committed_eb,
+        endorser_blocks: Vec::new(),
+        body_diff: Arc::default(),
+    };
+    let body = block.body.clone();
+    let (effects, body, void_body) = match empty.clone().execute_body(config, block, inputs) {
+        Ok(effects) => (effects, body, None),
+        Err(error) if is_deferred && error.get_mismatched_segment().is_none() => {
+            let void_body = VoidBody {
+                body,
+                manifests: inputs.iter().map(EbInput::manifest).cloned().collect(),
+                reason: error.to_string(),
+            };
+            (empty, BlockBody::default(), Some(void_body))
+        }
+        Err(error) => return Err(error),
+    };
+    let history_hash =
+        is_deferred.then(|| parent.get_outcome().extend_history(parent.history_hash));
+    Ok(Arc::new(AppliedBlock {
+        body,
+        endorser_blocks: effects.endorser_blocks,
+        body_diff: effects.body_diff,
+        ..AppliedBlock::from_state(
+            effects.ledger,
+            praos,
+            effects.last_committed_eb,
+            block.anchors.clone(),
+            history_hash,
+            void_body,
+        )
+    }))
+}
+
+fn check_inputs(block: &AdoptedBlock, inputs: &[EbInput]) -> Result<(), BlockError> {
+    let (actual, expected) = (inputs.len(), block.commits.len());
     ensure!(
         actual == expected,
         BlockError::InputCount { actual, expected }
     );
+    let commits = block.body.commits().iter().zip(&*block.commits);
+    for (index, ((commit, verified), input)) in commits.zip(inputs).enumerate() {
+        let error = CommitError::InputMismatch;
+        ensure!(
+            input.matches_scope(get_scope(commit, verified)),
+            BlockError::Commit { index, error }
+        );
+    }
+    Ok(())
+}
 
-    let verified_commits = verify_commits(config, parent, header.slot, body.commits())?;
-    let commits = body
-        .commits()
-        .iter()
-        .map(|commit| &commit.announcement)
-        .zip(&verified_commits);
-    let newest_commit = commits
-        .clone()
-        .next_back()
-        .map(|(announcement, verified)| CommittedEb {
-            id: verified.id,
-            slot: verified.slot,
-            budget_level: announcement.proposal.budget_level,
-        });
-    let last_committed_eb = newest_commit.or(parent.last_committed_eb);
-    check_lane_fields(config, header, body, last_committed_eb)?;
-
-    let mut ledger = parent
+/// Returns the states after the verified `header` and its epoch transition.
+fn execute_header(
+    config: &ChainConfig,
+    parent: &AppliedBlock,
+    header: &Header,
+) -> Result<(PraosState, LedgerState), BlockError> {
+    let mut praos = parent.praos.apply_verified_header(config, header)?;
+    let expected = parent.state_hash;
+    let actual = header.parent_state_hash.unwrap_or(expected);
+    ensure!(
+        actual == expected,
+        BlockError::ParentStateHash { actual, expected }
+    );
+    let ledger = parent
         .get_ledger_at(config, header.slot)
         .record_block(&header.issuer());
     // The snapshot precedes the block's transactions, so all first blocks of an epoch on one
@@ -80,38 +171,102 @@ pub fn apply_block(
             parameters,
         ));
     }
-    let mut endorser_blocks = Vec::with_capacity(inputs.len());
-    for (index, ((announcement, verified), input)) in commits.zip(inputs).enumerate() {
-        let applied = apply_commit(config, &mut ledger, announcement, verified, input)
-            .map_err(|error| BlockError::Commit { index, error })?;
-        endorser_blocks.push(applied);
-    }
-    let (ledger, body_diff) = apply_transactions(&ledger, praos.context(), header.slot, body)?;
+    Ok((praos, ledger))
+}
 
-    let anchor = Anchor {
-        header: header.clone(),
-        context: praos.context().clone(),
-    };
-    let anchors = extend_anchors(config, parent.anchors(), anchor);
-    Ok(Arc::new(AppliedBlock {
-        body: body.clone(),
-        endorser_blocks,
-        body_diff,
-        ..AppliedBlock::from_state(ledger, praos, last_committed_eb, anchors)
-    }))
+/// The state after a body, and the changes that led to it.
+#[derive(Clone)]
+struct BodyEffects {
+    ledger: LedgerState,
+    last_committed_eb: Option<CommittedEb>,
+    endorser_blocks: Vec<AppliedEb>,
+    body_diff: Arc<LedgerDiff>,
+}
+
+impl BodyEffects {
+    fn execute_body(
+        mut self,
+        config: &ChainConfig,
+        block: &AdoptedBlock,
+        inputs: &[EbInput],
+    ) -> Result<Self, BlockError> {
+        let commits = block.body.commits().iter().zip(&*block.commits);
+        for (index, ((commit, verified), input)) in commits.zip(inputs).enumerate() {
+            self.execute_commit(config, commit, verified, input)
+                .map_err(|error| BlockError::Commit { index, error })?;
+        }
+        check_lane_fields(config, block, self.last_committed_eb)?;
+        (self.ledger, self.body_diff) = apply_transactions(
+            config,
+            &self.ledger,
+            &block.context,
+            block.header.slot,
+            &block.body,
+        )?;
+        Ok(self)
+    }
+
+    fn execute_commit(
+        &mut self,
+        config: &ChainConfig,
+        commit: &EbCommit,
+        verified: &VerifiedCommit,
+        input: &EbInput,
+    ) -> Result<(), CommitError> {
+        let (announcement, context, slot) =
+            (&commit.announcement, &verified.context, verified.slot);
+        check_order(self.last_committed_eb, announcement, &verified.committed)?;
+        let (ledger, eb) = match input {
+            EbInput::Validated(eb) => {
+                let result = self.ledger.apply_diff(&eb.diff);
+                (
+                    result.map_err(|error| CommitError::Conflict(Box::new(error)))?,
+                    eb.clone(),
+                )
+            }
+            EbInput::WriteSet(write_set) => {
+                write_set.apply_to(&self.ledger, get_scope(commit, verified))?
+            }
+            EbInput::Data(data) => {
+                let proposal = &announcement.proposal;
+                proposal.check_valid_until(&context.parameters, data)?;
+                apply_endorser_block(config, context, &self.ledger, slot, &proposal.eb, data)?
+            }
+        };
+        self.ledger = ledger;
+        self.last_committed_eb = Some(verified.committed);
+        self.endorser_blocks.push(AppliedEb {
+            id: verified.id,
+            announcement: announcement.clone(),
+            slot,
+            snapshot_index: context.snapshot_index,
+            eb,
+            signer_stake: verified.signer_stake,
+            total_stake: context.committee.total_stake(),
+            committee: context.committee.clone(),
+        });
+        Ok(())
+    }
 }
 
 fn check_lane_fields(
     config: &ChainConfig,
-    header: &Header,
-    body: &BlockBody,
+    AdoptedBlock {
+        header,
+        context,
+        body,
+        ..
+    }: &AdoptedBlock,
     last_committed_eb: Option<CommittedEb>,
 ) -> Result<(), BlockError> {
     let (actual, committed) = (header.eb_tip, last_committed_eb.map(|eb| eb.id));
     let is_pipelined = config.chain_rule == ChainRule::Pipelined;
-    // A pending `eb_tip` is not checked, so that a block's validity never waits for the lane.
+    // A pending `eb_tip` is not checked, so that a block's validity never waits for the lane. A
+    // producer that has not executed its parent does not even know whether anything is committed.
     ensure!(
-        actual == committed || (is_pipelined && actual.is_some()),
+        actual == committed
+            || (is_pipelined && actual.is_some())
+            || config.is_execution_deferred(&context.parameters),
         BlockError::EbTip { actual, committed }
     );
     ensure!(
@@ -121,72 +276,15 @@ fn check_lane_fields(
     Ok(())
 }
 
-fn apply_commit(
-    config: &ChainConfig,
-    ledger: &mut LedgerState,
-    announcement: &Announcement,
-    verified: &VerifiedCommit,
-    input: &EbInput,
-) -> Result<AppliedEb, CommitError> {
-    let VerifiedCommit {
-        id,
-        slot,
-        ref context,
-        signer_stake,
-    } = *verified;
-    let reference = announcement.proposal.eb;
-    let scope = (reference, slot, context.epoch);
-    let report_conflict = |error| CommitError::Conflict(Box::new(error));
-    let (next_ledger, eb) = match input {
-        EbInput::Validated(eb) => {
-            ensure!(eb.scope == scope, CommitError::InputMismatch);
-            (
-                ledger.apply_diff(&eb.diff).map_err(report_conflict)?,
-                eb.clone(),
-            )
-        }
-        EbInput::WriteSet(write_set) => {
-            ensure!(
-                write_set.manifest.hash() == reference.hash,
-                CommitError::InputMismatch
-            );
-            write_set.apply_to(ledger, scope)?
-        }
-        EbInput::Data(data) => {
-            let expected_hashes = data.manifest.entries().iter().map(|entry| entry.bundle);
-            let actual_hashes = data.bundles.iter().map(|verified| verified.bundle.hash());
-            ensure!(
-                data.manifest.hash() == reference.hash && actual_hashes.eq(expected_hashes),
-                CommitError::InputMismatch
-            );
-            apply_endorser_block(config, context, ledger, slot, &reference, data)?
-        }
-    };
-    *ledger = next_ledger;
-    Ok(AppliedEb {
-        id,
-        announcement: announcement.clone(),
-        slot,
-        snapshot_index: context.snapshot_index,
-        eb,
-        signer_stake,
-        total_stake: context.committee.total_stake(),
-        committee: context.committee.clone(),
-    })
-}
-
 fn apply_transactions(
+    config: &ChainConfig,
     ledger: &LedgerState,
     context: &EpochContext,
     slot: Slot,
     body: &BlockBody,
 ) -> Result<(LedgerState, Arc<LedgerDiff>), BlockError> {
-    let batch_context = BatchContext {
-        protocol_version: context.parameters.protocol_version,
-        slot,
-        epoch: context.epoch,
-        lane: Lane::Ranking,
-    };
+    let batch_context =
+        config.create_batch_context(&context.parameters, slot, context.epoch, Lane::Ranking);
     let mut batch = ledger.begin_batch(&context.parameters.ledger, batch_context);
     for (index, result) in verify_transactions(body.transactions())
         .into_iter()
@@ -200,21 +298,4 @@ fn apply_transactions(
             })?;
     }
     Ok(batch.finish())
-}
-
-/// Appends `newest` and drops each anchor whose successor is older than the commit window.
-pub(super) fn extend_anchors(
-    config: &ChainConfig,
-    anchors: &[Anchor],
-    newest: Anchor,
-) -> Vec<Anchor> {
-    let max_age_slots = config.count_slots(config.lane.max_commit_age_ms);
-    let window_start = newest.header.slot.saturating_sub(max_age_slots);
-    let old_count = anchors.partition_point(|anchor| anchor.header.slot < window_start);
-    anchors
-        .iter()
-        .skip(old_count.saturating_sub(1))
-        .cloned()
-        .chain([newest])
-        .collect()
 }

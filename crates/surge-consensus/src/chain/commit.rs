@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use surge_ledger::{Coin, Slot};
+use surge_ledger::{Coin, ProtocolVersion, Slot};
 
 use crate::{
     Anchor, Announcement, AnnouncementId, AppliedBlock, BlockError, ChainConfig, ChainRule,
-    CommitError, EbCommit, EpochContext, VoteSubject,
+    CommitError, CommittedEb, EbCommit, EbProposal, EpochContext, Parameters, VoteSubject,
 };
 
 /// A commit that satisfies the chain rule and has a valid certificate.
@@ -20,6 +20,8 @@ pub struct VerifiedCommit {
     pub context: Arc<EpochContext>,
     /// Stake of the certificate's signers.
     pub signer_stake: Coin,
+    /// What the chain's state records once the commit is executed.
+    pub committed: CommittedEb,
 }
 
 /// Checks the commit rules and the certificates of a child of `parent` at `slot`.
@@ -30,7 +32,7 @@ pub fn verify_commits(
     slot: Slot,
     commits: &[EbCommit],
 ) -> Result<Vec<VerifiedCommit>, BlockError> {
-    CommitSequence::new(config, parent, slot).verify_commits(commits)
+    CommitSequence::from_parent(config, parent, slot).verify_commits(commits)
 }
 
 /// Returns how many leading `announcements` a child of `parent` at `slot` may commit, given that
@@ -41,31 +43,73 @@ pub fn count_committable<'a>(
     slot: Slot,
     announcements: impl IntoIterator<Item = &'a Announcement>,
 ) -> usize {
-    let mut sequence = CommitSequence::new(config, parent, slot);
+    let mut sequence = CommitSequence::from_parent(config, parent, slot);
     announcements
         .into_iter()
         .take_while(|announcement| sequence.append_announcement(announcement).is_ok())
         .count()
 }
 
+/// Checks that `announcement`, which has the record `next`, may be committed after `previous`.
+pub(super) fn check_order(
+    previous: Option<CommittedEb>,
+    announcement: &Announcement,
+    next: &CommittedEb,
+) -> Result<(), CommitError> {
+    let (actual, expected) = (announcement.parent, previous.map(|eb| eb.id));
+    ensure!(actual == expected, CommitError::Parent { actual, expected });
+    if let Some((actual, previous)) = next.position.zip(previous.and_then(|eb| eb.position)) {
+        ensure!(
+            actual > previous,
+            CommitError::Position { actual, previous }
+        );
+    }
+    Ok(())
+}
+
+/// The last committed endorser block before a commit.
+#[derive(Clone, Copy)]
+enum Predecessor {
+    /// It depends on which earlier bodies are void.
+    Unknown,
+    Known(Option<CommittedEb>),
+}
+
 /// The commits of one block that have been checked so far.
 pub(super) struct CommitSequence<'a> {
-    pub config: &'a ChainConfig,
+    config: &'a ChainConfig,
     /// Ends with the block's parent.
-    pub anchors: &'a [Anchor],
-    pub slot: Slot,
-    pub last_id: Option<AnnouncementId>,
-    pub referenced_bytes: u64,
+    anchors: &'a [Anchor],
+    parameters: &'a Parameters,
+    slot: Slot,
+    predecessor: Predecessor,
+    commit_count: u64,
+    referenced_bytes: u64,
 }
 
 impl<'a> CommitSequence<'a> {
-    fn new(config: &'a ChainConfig, parent: &'a AppliedBlock, slot: Slot) -> Self {
+    pub fn new(
+        config: &'a ChainConfig,
+        anchors: &'a [Anchor],
+        parameters: &'a Parameters,
+        slot: Slot,
+    ) -> Self {
         Self {
             config,
-            anchors: parent.anchors(),
+            anchors,
+            parameters,
             slot,
-            last_id: parent.last_committed_eb.map(|eb| eb.id),
+            predecessor: Predecessor::Unknown,
+            commit_count: 0,
             referenced_bytes: 0,
+        }
+    }
+
+    fn from_parent(config: &'a ChainConfig, parent: &'a AppliedBlock, slot: Slot) -> Self {
+        let parameters = parent.praos.get_parameters(config, slot);
+        Self {
+            predecessor: Predecessor::Known(parent.last_committed_eb),
+            ..Self::new(config, parent.anchors(), parameters, slot)
         }
     }
 
@@ -81,8 +125,8 @@ impl<'a> CommitSequence<'a> {
     }
 
     fn verify_commit(&mut self, commit: &EbCommit) -> Result<VerifiedCommit, CommitError> {
-        let (anchor, slot) = self.append_announcement(&commit.announcement)?;
-        let id = commit.announcement.id();
+        let (anchor, committed) = self.append_announcement(&commit.announcement)?;
+        let CommittedEb { id, slot, .. } = committed;
         let context = anchor.context.clone();
         let subject = VoteSubject::EndorserBlock(id);
         let signer_stake =
@@ -94,16 +138,20 @@ impl<'a> CommitSequence<'a> {
             slot,
             context,
             signer_stake,
+            committed,
         })
     }
 
-    /// Checks `announcement` as the next commit, and returns its anchor and its slot.
+    /// Checks `announcement` as the next commit, and returns its anchor and its record.
     fn append_announcement(
         &mut self,
         announcement: &Announcement,
-    ) -> Result<(&'a Anchor, Slot), CommitError> {
-        let (actual, expected) = (announcement.parent, self.last_id);
-        ensure!(actual == expected, CommitError::Parent { actual, expected });
+    ) -> Result<(&'a Anchor, CommittedEb), CommitError> {
+        let maximum = self.config.get_max_commit_count(self.parameters);
+        ensure!(
+            self.commit_count < maximum,
+            CommitError::TooMany { maximum }
+        );
         let hash = announcement.anchor;
         let anchor =
             super::find_anchor(self.anchors, &hash).ok_or(CommitError::UnknownAnchor(hash))?;
@@ -118,15 +166,30 @@ impl<'a> CommitSequence<'a> {
         let slot = self
             .config
             .get_announcement_slot(anchor.header.slot, announcement.index);
-        self.check_window(slot)?;
+        let proposal = &announcement.proposal;
+        let has_position = self.parameters.protocol_version >= ProtocolVersion::V2;
+        let committed = CommittedEb {
+            id: announcement.id(),
+            slot,
+            budget_level: proposal.budget_level,
+            position: has_position.then_some((anchor.header.height, announcement.index)),
+            work_level: proposal.work_level,
+        };
+        if let Predecessor::Known(previous) = self.predecessor {
+            check_order(previous, announcement, &committed)?;
+        }
+        self.check_window(proposal, slot)?;
 
-        let actual = self.referenced_bytes + announcement.proposal.eb.referenced_bytes();
+        let actual = self
+            .referenced_bytes
+            .saturating_add(proposal.eb.referenced_bytes());
         // The anchor's limit applies, so that lowering it cannot strand a certified block.
         let maximum = anchor.context.parameters.max_commit_bytes;
         ensure!(actual <= maximum, CommitError::TooLarge { actual, maximum });
         self.referenced_bytes = actual;
-        self.last_id = Some(announcement.id());
-        Ok((anchor, slot))
+        self.commit_count = self.commit_count.saturating_add(1);
+        self.predecessor = Predecessor::Known(Some(committed));
+        Ok((anchor, committed))
     }
 
     fn check_direct_successor(
@@ -152,11 +215,15 @@ impl<'a> CommitSequence<'a> {
         Ok(())
     }
 
-    fn check_window(&self, announcement_slot: Slot) -> Result<(), CommitError> {
+    fn check_window(
+        &self,
+        proposal: &EbProposal,
+        announcement_slot: Slot,
+    ) -> Result<(), CommitError> {
         let Self { config, slot, .. } = *self;
-        let add_age = |age_ms| announcement_slot.saturating_add(config.count_slots(age_ms));
-        let earliest = add_age(config.lane.min_commit_age_ms);
-        let latest = add_age(config.lane.max_commit_age_ms);
+        let min_age_slots = config.count_slots(config.get_min_commit_age_ms(self.parameters));
+        let earliest = announcement_slot.saturating_add(min_age_slots);
+        let latest = config.get_last_commit_slot(proposal, announcement_slot);
         ensure!(
             (earliest..=latest).contains(&slot),
             CommitError::OutsideWindow {

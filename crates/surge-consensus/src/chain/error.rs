@@ -3,7 +3,7 @@
 use surge_crypto::Hash32;
 use surge_ledger::{Epoch, Slot, TransactionError, WriteSetSegment};
 
-use crate::{AnnouncementId, BlockHash, CertificateError, EbError, HeaderError};
+use crate::{AnnouncementId, BlockHash, CertificateError, EbError, HeaderError, Height};
 
 /// Why a block cannot be applied.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -68,6 +68,15 @@ pub enum CommitError {
         actual: Option<AnnouncementId>,
         expected: Option<AnnouncementId>,
     },
+    #[error(
+        "the anchor's height and the index are {actual:?}; they must exceed {previous:?} of the previous commit"
+    )]
+    Position {
+        actual: (Height, u16),
+        previous: (Height, u16),
+    },
+    #[error("the block has more than {maximum} commits")]
+    TooMany { maximum: u64 },
     #[error("anchor {0} is not a recent block of this chain")]
     UnknownAnchor(BlockHash),
     #[error("the announcement differs from the one in header {0}")]

@@ -1,11 +1,14 @@
 //! The state of a chain after each ranking block, and the transition from one to the next.
 //!
-//! [`apply_block`] extends a chain, and [`verify_skipped_blocks`] checks the blocks that lead to a
-//! snapshot. Both verify every certificate.
+//! A block passes [`adopt_block`], which verifies its certificates, and then [`execute_block`].
+//! If execution is deferred, the first step alone decides validity, and a body that fails the second
+//! is void. [`apply_block`] runs both, and [`verify_skipped_blocks`] only the first.
 
+mod adoption;
 mod apply;
 mod commit;
 mod error;
+mod outcome;
 mod skipped;
 mod summary;
 
@@ -15,9 +18,11 @@ use minicbor::{CborLen, Decode, Encode};
 use surge_crypto::Hash32;
 use surge_ledger::{Coin, LedgerDiff, LedgerState, Slot};
 
-pub use self::apply::{EbInput, apply_block};
+pub use self::adoption::{AdoptedBlock, adopt_block};
+pub use self::apply::{EbInput, apply_block, execute_block};
 pub use self::commit::{VerifiedCommit, count_committable, verify_commits};
 pub use self::error::{BlockError, CommitError};
+pub use self::outcome::{BlockOutcome, VoidBody};
 pub use self::skipped::{SkippedBlock, verify_skipped_blocks};
 pub use self::summary::{BlockSummary, ChainSummary, RestoreError};
 use crate::{
@@ -37,6 +42,12 @@ pub struct CommittedEb {
     /// Level of the token bucket after it.
     #[n(2)]
     pub budget_level: u64,
+    /// The anchor's height and the announcement's index. Absent if a version 1 block committed it.
+    #[n(3)]
+    pub position: Option<(Height, u16)>,
+    /// Level of the work budget after it. Absent if its anchor has protocol version 1.
+    #[n(4)]
+    pub work_level: Option<u64>,
 }
 
 /// An endorser block that a ranking block has committed.
@@ -80,8 +91,10 @@ pub struct AppliedBlock {
     pub slot: Slot,
     /// `None` for genesis.
     pub header: Option<Header>,
-    /// Empty for genesis.
+    /// Empty for genesis, and if the signed body is void.
     pub body: BlockBody,
+    /// The signed body, if it failed deferred execution.
+    pub void_body: Option<VoidBody>,
     /// Covers all state that the validity of later blocks depends on.
     pub state_hash: Hash32,
     /// The ledger after the endorser blocks and the body's transactions.
@@ -95,7 +108,9 @@ pub struct AppliedBlock {
     /// The effect of the body's own transactions.
     pub body_diff: Arc<LedgerDiff>,
     /// Consecutive blocks, oldest first, ending with this one.
-    anchors: Vec<Anchor>,
+    anchors: Arc<[Anchor]>,
+    /// Hash chain over the outcomes of the ancestors. `None` unless execution is deferred.
+    history_hash: Option<Hash32>,
 }
 
 impl AppliedBlock {
@@ -104,7 +119,9 @@ impl AppliedBlock {
         ledger: LedgerState,
         praos: PraosState,
         last_committed_eb: Option<CommittedEb>,
-        anchors: Vec<Anchor>,
+        anchors: Arc<[Anchor]>,
+        history_hash: Option<Hash32>,
+        void_body: Option<VoidBody>,
     ) -> Self {
         let mut block = Self {
             hash: praos.hash,
@@ -119,6 +136,8 @@ impl AppliedBlock {
             endorser_blocks: Vec::new(),
             body_diff: Arc::default(),
             anchors,
+            history_hash,
+            void_body,
         };
         block.state_hash = block.compute_state_hash();
         block
@@ -138,6 +157,11 @@ impl AppliedBlock {
         } else {
             self.ledger.clone()
         }
+    }
+
+    /// Returns the `parent_state_hash` in the header of a child at `slot`.
+    pub fn get_header_state_hash(&self, _config: &ChainConfig, _slot: Slot) -> Option<Hash32> {
+        Some(self.state_hash)
     }
 
     /// Returns the recent blocks of this chain, oldest first, ending with this one.

@@ -1,47 +1,24 @@
 //! Checks the blocks between a node's chain and a snapshot, without their endorser blocks.
 
-use super::apply::extend_anchors;
-use super::commit::CommitSequence;
-use crate::{Anchor, AppliedBlock, BlockBody, BlockError, ChainConfig, Header, VerifiedCommit};
+use std::sync::Arc;
 
-/// A block whose header and certificates are valid, and whose transactions were not applied.
-#[derive(Clone, Debug)]
-pub struct SkippedBlock {
-    /// The verified header.
-    pub header: Header,
-    /// The body that the header commits to.
-    pub body: BlockBody,
-    /// One element per commit of the body.
-    pub commits: Vec<VerifiedCommit>,
-}
+use crate::{AdoptedBlock, Anchor, AppliedBlock, BlockBody, BlockError, ChainConfig, adopt_block};
 
-/// Checks the commit rules and the certificates of `blocks`, whose verified headers must be
-/// consecutive and extend `base`.
+/// A block whose transactions were not applied.
+pub type SkippedBlock = AdoptedBlock;
+
+/// Checks the bodies and the certificates of `blocks`, whose verified headers must be consecutive
+/// and extend `base`.
 pub fn verify_skipped_blocks(
     config: &ChainConfig,
     base: &AppliedBlock,
     blocks: Vec<(Anchor, BlockBody)>,
 ) -> Result<Vec<SkippedBlock>, BlockError> {
-    let mut anchors = base.anchors().to_vec();
-    let mut last_id = base.last_committed_eb.map(|eb| eb.id);
-    let verify_block = |(anchor, body): (Anchor, BlockBody)| {
-        let header = anchor.header.clone();
-        ensure!(body.matches(&header), BlockError::BodyMismatch);
-        let mut sequence = CommitSequence {
-            config,
-            anchors: &anchors,
-            slot: header.slot,
-            last_id,
-            referenced_bytes: 0,
-        };
-        let commits = sequence.verify_commits(body.commits())?;
-        last_id = sequence.last_id;
-        anchors = extend_anchors(config, &anchors, anchor);
-        Ok(SkippedBlock {
-            header,
-            body,
-            commits,
-        })
+    let mut anchors: Arc<[Anchor]> = base.anchors.clone();
+    let verify_block = |(anchor, body)| {
+        let block = adopt_block(config, &anchors, anchor, body)?;
+        anchors = block.anchors.clone();
+        Ok(block)
     };
     blocks.into_iter().map(verify_block).collect()
 }

@@ -1,10 +1,11 @@
 //! The state hash, and the stored form of a chain's state without its UTxO set.
 //!
 //! The state hash covers everything that [`AppliedBlock::restore`] reads. A summary from an
-//! untrusted source is therefore authentic if the restored block's state hash equals the
-//! `parent_state_hash` of a child that is known to be valid.
+//! untrusted source is therefore authentic if the restored block's state hash equals one that a
+//! checkpoint certificate signs, or the `parent_state_hash` of a child that is known to be valid.
 
 use std::collections::BTreeMap;
+use std::mem;
 use std::sync::Arc;
 
 use minicbor::{CborLen, Decode, Encode};
@@ -15,7 +16,7 @@ use crate::praos::Nonces;
 use crate::stake::ValidatorSet;
 use crate::{
     Anchor, AppliedBlock, BlockBody, ChainConfig, CommittedEb, EpochContext, Header, Parameters,
-    PraosState, StakeSnapshot,
+    PraosState, StakeSnapshot, VoidBody,
 };
 
 /// Why a summary does not yield the state that it describes.
@@ -68,6 +69,9 @@ pub struct BlockSummary {
     /// The parameters that belong to each of `snapshot_indexes`.
     #[n(8)]
     parameters: Vec<Parameters>,
+    /// The history hash, and whether `body` is void. Absent unless execution is deferred.
+    #[n(9)]
+    execution: Option<(Hash32, bool)>,
 }
 
 impl BlockSummary {
@@ -173,7 +177,8 @@ impl AppliedBlock {
         });
         let block = BlockSummary {
             state_hash: self.state_hash,
-            body: self.body.clone(),
+            body: self.get_signed_body().clone(),
+            execution: self.get_execution_summary(),
             ledger: self.ledger.get_summary(),
             last_committed_eb: self.last_committed_eb,
             nonces: self.praos.nonces,
@@ -205,7 +210,7 @@ impl AppliedBlock {
             .anchors
             .iter()
             .map(|anchor| sets.restore_anchor(config, anchor));
-        let anchors: Vec<Anchor> = anchors.collect::<Result<_, _>>()?;
+        let anchors: Arc<[Anchor]> = anchors.collect::<Result<_, _>>()?;
         let praos = sets.restore_praos(config, &summary, anchors.last())?;
         let is_body_authentic = match summary.header() {
             Some(header) => summary.body.matches(header),
@@ -214,16 +219,31 @@ impl AppliedBlock {
         ensure!(is_body_authentic, RestoreError::BodyMismatch);
 
         let ledger = LedgerState::restore(summary.ledger, outputs)?;
-        let block = Self::from_state(ledger, praos, summary.last_committed_eb, anchors);
+        let (history_hash, is_void) = summary.execution.unzip();
+        let mut body = summary.body;
+        let void_body = (is_void == Some(true)).then(|| VoidBody {
+            body: mem::take(&mut body),
+            manifests: Vec::new(),
+            reason: String::new(),
+        });
+        let block = Self::from_state(
+            ledger,
+            praos,
+            summary.last_committed_eb,
+            anchors,
+            history_hash,
+            void_body,
+        );
         let (actual, expected) = (block.state_hash, summary.state_hash);
         ensure!(
             actual == expected,
             RestoreError::StateHash { actual, expected }
         );
-        Ok(Arc::new(Self {
-            body: summary.body,
-            ..block
-        }))
+        Ok(Arc::new(Self { body, ..block }))
+    }
+
+    fn get_execution_summary(&self) -> Option<(Hash32, bool)> {
+        self.history_hash.map(|hash| (hash, self.is_void()))
     }
 
     pub(super) fn compute_state_hash(&self) -> Hash32 {
@@ -239,7 +259,7 @@ impl AppliedBlock {
                 (header.hash(), context.snapshot_index, context.nonce)
             })
             .collect();
-        let content = codec::encode(&(
+        let mut content = codec::encode(&(
             self.hash,
             self.ledger.state_hash(),
             self.last_committed_eb,
@@ -248,6 +268,7 @@ impl AppliedBlock {
             anchors,
             snapshots,
         ));
+        content.extend(self.get_execution_summary().iter().flat_map(codec::encode));
         Hash32::digest_parts("surge/state", &[&content])
     }
 

@@ -13,8 +13,8 @@ use surge_ledger::{PoolId, Slot};
 pub use self::leader::{LeaderProof, evaluate_leadership};
 use crate::stake::ValidatorSet;
 use crate::{
-    BODY_CHUNK_BYTES, BlockHash, ChainConfig, ChainRule, Committee, EpochContext, Header, Height,
-    KesError, Parameters, ReplacementSizeError,
+    BODY_CHUNK_BYTES, BlockHash, ChainConfig, ChainRule, Committee, EbProposalError, EpochContext,
+    Header, Height, KesError, Parameters,
 };
 
 /// Why a header does not extend a chain.
@@ -49,8 +49,10 @@ pub enum HeaderError {
     NotLeader { pool_id: PoolId, slot: Slot },
     #[error("the operational certificate's counter is {actual}; the minimum is {minimum}")]
     RevokedCertificate { actual: u64, minimum: u64 },
+    #[error("parent_state_hash must be absent exactly if execution is deferred")]
+    StateHashPresence,
     #[error(transparent)]
-    ReplacementSize(#[from] ReplacementSizeError),
+    Proposal(#[from] EbProposalError),
     #[error(transparent)]
     Kes(#[from] KesError),
 }
@@ -173,6 +175,17 @@ impl PraosState {
     ///
     /// The caller rejects headers from future slots, because this crate has no clock.
     pub fn apply_header(&self, config: &ChainConfig, header: &Header) -> Result<Self, HeaderError> {
+        let state = self.apply_verified_header(config, header)?;
+        verify_issuer(config, &state.context, header)?;
+        Ok(state)
+    }
+
+    /// Does what [`Self::apply_header`] does, without verifying the signatures and the VRF proof.
+    pub(crate) fn apply_verified_header(
+        &self,
+        config: &ChainConfig,
+        header: &Header,
+    ) -> Result<Self, HeaderError> {
         self.check_position(header)?;
         let context = self
             .get_epoch_context(config, header.slot)
@@ -180,7 +193,6 @@ impl PraosState {
             .ok_or(HeaderError::BeyondHorizon(header.slot))?;
         check_declarations(config, &context.parameters, header)?;
         let counters = self.update_counters(header)?;
-        verify_issuer(config, &context, header)?;
 
         let (previous_validators, next_validators) = if context.epoch == self.context.epoch {
             (
@@ -274,12 +286,16 @@ fn check_declarations(
         actual == expected,
         HeaderError::ChunkCount { actual, expected }
     );
+    ensure!(
+        header.parent_state_hash.is_some() || config.is_execution_deferred(parameters),
+        HeaderError::StateHashPresence
+    );
     if let Some(proposal) = &header.proposal {
         ensure!(
             proposal.replaces.is_none() || config.chain_rule == ChainRule::Pipelined,
             HeaderError::ReplacementNotPermitted
         );
-        proposal.check_size(config)?;
+        proposal.check_fields(config, parameters)?;
     }
     Ok(())
 }

@@ -28,7 +28,7 @@ fn create_follow_up(network: &TestNetwork, first: &Announced) -> EbCommit {
     })
 }
 
-fn validate_announced(network: &TestNetwork, announced: &Announced) -> EbInput {
+pub fn validate_announced(network: &TestNetwork, announced: &Announced) -> EbInput {
     let Announced { block, data, .. } = announced;
     let result = validate_endorser_block(
         &network.config,
@@ -43,11 +43,15 @@ fn validate_announced(network: &TestNetwork, announced: &Announced) -> EbInput {
 
 #[test]
 fn the_commit_window_has_exact_bounds() {
-    for (chain_rule, min_age, max_age) in [
-        (ChainRule::Pipelined, 72, 720),
-        (ChainRule::Cip164, 14, 180),
+    for (chain_rule, version, min_age_ms) in [
+        (ChainRule::Pipelined, ProtocolVersion::V1, 18_000),
+        (ChainRule::Pipelined, ProtocolVersion::V2, 3_000),
+        (ChainRule::Cip164, ProtocolVersion::V1, 14_000),
+        (ChainRule::Cip164, ProtocolVersion::V2, 14_000),
     ] {
-        let network = TestNetwork::new(chain_rule, &STAKES);
+        let network = create_versioned_network(chain_rule, version);
+        let [min_age, max_age] =
+            [min_age_ms, 180_000].map(|age_ms| network.config.count_slots(age_ms));
         let Announced { block, commit, .. } = Announced::from_genesis(&network);
         let verify_at_age = |age| verify_commit(&network, &block, block.slot + age, &[&commit]);
         assert!(verify_at_age(min_age).is_ok() && verify_at_age(max_age).is_ok());
@@ -151,7 +155,7 @@ fn commits_follow_the_announcement_chain_without_gaps_or_repeats() {
     let network = create_network();
     let first = Announced::from_genesis(&network);
     let second = create_follow_up(&network, &first);
-    let slot = first.get_earliest_slot(&network) + 4;
+    let slot = first.get_earliest_slot(&network) + network.config.count_slots(1_000);
     assert!(verify_commit(&network, &first.block, slot, &[&first.commit, &second]).is_ok());
     let announcements = [&first.commit.announcement, &second.announcement];
     assert_eq!(
@@ -228,7 +232,7 @@ fn only_the_pipelined_rule_commits_late_across_epochs_or_beside_transactions() {
 
 #[test]
 fn a_conflicting_ranking_block_makes_the_endorser_block_uncommittable() {
-    let network = create_network();
+    let network = create_versioned_network(ChainRule::Pipelined, ProtocolVersion::V1);
     let announced = Announced::from_genesis(&network);
     let transactions = vec![network.sign_transaction(network.begin_payment(0))];
     let conflicting = network.extend_chain(
@@ -284,7 +288,7 @@ fn wrong_inputs_do_not_make_a_block_invalid() {
 
 #[test]
 fn body_transactions_and_the_parent_state_hash_are_checked() {
-    let network = create_network();
+    let network = create_versioned_network(ChainRule::Pipelined, ProtocolVersion::V1);
     let transactions = vec![network.create_payment(0); 2];
     let block = network.forge_block(
         &network.genesis_block,
@@ -321,10 +325,11 @@ fn a_follow_up_verifies_only_against_its_anchor() {
         )
     };
     let follow_up = sign_as(issuer, &announcement).unwrap();
+    let successor = network.extend_chain(&first.block, BlockContent::default());
+    let [anchor, successor] = successor.anchors().first_chunk().unwrap();
     follow_up.verify(&network.config, anchor).unwrap();
-    let successor = network.forge_block(&first.block, BlockContent::default());
     assert_error!(
-        follow_up.verify(&network.config, &successor.header),
+        follow_up.verify(&network.config, successor),
         FollowUpError::Anchor { .. }
     );
     assert_error!(
@@ -411,4 +416,43 @@ fn only_the_commits_that_fit_in_a_body_are_counted() {
     let count = BlockBody::count_fitting_commits(&commits, 17_000);
     assert!((get_size(count)..get_size(count + 1)).contains(&17_000));
     assert_eq!(BlockBody::count_fitting_commits(&commits, 90_112), 200);
+}
+
+#[test]
+fn no_block_commits_a_transaction_at_or_after_its_ttl() {
+    let network = create_network();
+    let payments = [(0, 600), (1, 500)]
+        .map(|(index, ttl)| network.sign_transaction(network.begin_payment(index).set_ttl(ttl)));
+    let data = network.create_endorser_block(0, &payments);
+    let [anchor, block] = network.commit_endorser_block(&network.genesis_block, &data, &[]);
+    let commit = &block.body.commits()[0];
+    assert!(verify_commit(&network, &anchor, 499, &[commit]).is_ok());
+    assert_error!(
+        verify_commit(&network, &anchor, 500, &[commit]),
+        CommitError::OutsideWindow { latest: 499, .. }
+    );
+}
+
+#[test]
+fn version_1_rejects_the_declarations_of_version_2() {
+    let network = create_versioned_network(ChainRule::Pipelined, ProtocolVersion::V1);
+    let data = network.create_endorser_block(0, &[network.create_payment(0)]);
+    for (valid_until, work_level) in [(Some(1_000), None), (None, Some(0))] {
+        let proposal = Some(EbProposal {
+            valid_until,
+            work_level,
+            ..network.create_proposal(&data)
+        });
+        let block = network.forge_block(
+            &network.genesis_block,
+            BlockContent {
+                proposal,
+                ..BlockContent::default()
+            },
+        );
+        assert_error!(
+            network.apply_block(&network.genesis_block, &block),
+            BlockError::Header(HeaderError::Proposal(EbProposalError::UnsupportedField))
+        );
+    }
 }

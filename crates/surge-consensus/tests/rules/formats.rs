@@ -141,12 +141,14 @@ fn no_mutation_of_a_signed_object_is_accepted() {
     {
         assert!(mutated.verify_signature(config).is_err());
     }
+    let context = network.genesis_block.praos.context().clone();
+    let anchor = Anchor { header, context };
     for mutated in generate_mutations(&codec::encode(&follow_up))
         .flat_map(|bytes| codec::decode::<FollowUp>(&bytes))
     {
         assert!(
             mutated.announcement() == follow_up.announcement()
-                || mutated.verify(config, &header).is_err()
+                || mutated.verify(config, &anchor).is_err()
         );
     }
 }

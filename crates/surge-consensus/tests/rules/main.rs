@@ -9,6 +9,7 @@ macro_rules! assert_error {
 }
 
 mod commits;
+mod deferred_execution;
 mod endorser_blocks;
 mod formats;
 mod genesis;
@@ -20,6 +21,7 @@ use std::sync::Arc;
 
 use surge_consensus::testing::{BlockContent, TestNetwork, create_proposal};
 use surge_consensus::{AppliedBlock, ChainRule, EbCommit, EbData, EbInput, EbProposal};
+use surge_ledger::ProtocolVersion;
 
 /// Pools 0 and 1 hold 74.9% of the stake, and pool 2 brings them to exactly 75%.
 const STAKES: [u64; 4] = [400, 349, 1, 250];
@@ -27,6 +29,12 @@ const SHORT_EPOCH_SLOTS: u64 = 1_000;
 
 fn create_network() -> TestNetwork {
     TestNetwork::new(ChainRule::Pipelined, &STAKES)
+}
+
+fn create_versioned_network(chain_rule: ChainRule, version: ProtocolVersion) -> TestNetwork {
+    TestNetwork::with_genesis(chain_rule, &STAKES, |genesis| {
+        genesis.reset_to_version(version)
+    })
 }
 
 fn create_short_epoch_network(chain_rule: ChainRule) -> TestNetwork {
@@ -83,10 +91,9 @@ impl Announced {
     }
 
     fn get_earliest_slot(&self, network: &TestNetwork) -> u64 {
+        let config = &network.config;
         self.block.slot
-            + network
-                .config
-                .count_slots(network.config.lane.min_commit_age_ms)
+            + config.count_slots(config.get_min_commit_age_ms(&config.initial_parameters))
     }
 
     /// Returns the content of the first block that can commit the endorser block.

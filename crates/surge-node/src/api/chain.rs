@@ -306,7 +306,7 @@ impl<'a> Chain<'a> {
             .block
             .header
             .as_ref()
-            .filter(|header| header.body_bytes > 0)
+            .filter(|header| header.body_bytes > 0 && !record.block.is_void())
         else {
             return Ok(BlockBody::default());
         };

@@ -272,7 +272,12 @@ impl Chain {
         let Some(child) = justified.find(|header| header.parent_hash == target.hash) else {
             return Ok(());
         };
-        let (actual, expected) = (target.state_hash, child.parent_state_hash);
+        let (actual, expected) = (
+            target.state_hash,
+            child
+                .parent_state_hash
+                .ok_or("no header states its state hash")?,
+        );
         if actual != expected {
             return Err(format!("its state hash is {actual}; expected {expected}"));
         }

@@ -78,7 +78,7 @@ impl Lane {
         {
             return;
         }
-        if let Err(error) = follow_up.verify(&self.config, &entry.anchor.header) {
+        if let Err(error) = follow_up.verify(&self.config, &entry.anchor) {
             return source
                 .into_iter()
                 .for_each(|peer| effects.report_violation(peer, &error));

@@ -115,7 +115,8 @@ impl PendingEb {
     /// Returns whether a descendant of `tip` could commit the EB, given its ancestors and a certificate.
     pub fn is_viable(&self, config: &ChainConfig, tip: &AppliedBlock, now: Timestamp) -> bool {
         !matches!(self.validation, Validation::Invalid)
-            && now <= self.get_commit_deadline(config)
+            && config.get_slot(now)
+                <= config.get_last_commit_slot(&self.announcement.proposal, self.slot)
             && self.conflicting_block.is_none()
             && match config.chain_rule {
                 ChainRule::Cip164 => tip.hash == self.announcement.anchor,

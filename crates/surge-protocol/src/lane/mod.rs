@@ -242,7 +242,11 @@ impl Lane {
             return;
         }
         let (id, slot, eb) = (entry.id, entry.slot, entry.announcement.proposal.eb);
-        if let Err(error) = eb.check_sizes(&entry.anchor.context.parameters) {
+        let (proposal, parameters) = (
+            &entry.announcement.proposal,
+            &entry.anchor.context.parameters,
+        );
+        if let Err(error) = proposal.check_declarations(&self.config, parameters, slot) {
             tracing::warn!(%id, %error, "rejected an invalid EB");
             entry.validation = Validation::Invalid;
             self.invalid_count += 1;

@@ -146,7 +146,7 @@ impl Lane {
         let is_usable = |entry: &&PendingEb| {
             let may_certify = entry.validated().is_some() && self.may_reach_quorum(now, entry);
             entry.slot <= slot
-                && entry.is_viable(&self.config, tip, now)
+                && entry.is_viable(&self.config, tip, now.max(self.config.get_slot_start(slot)))
                 && (entry.certificate.is_some() || may_certify)
         };
         let compute_score = |branch: &Vec<&PendingEb>| -> u64 {

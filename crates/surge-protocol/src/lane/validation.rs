@@ -221,12 +221,15 @@ impl Lane {
         data: Arc<EbData>,
     ) -> Job {
         let (config, context) = (self.config.clone(), entry.anchor.context.clone());
-        let (id, slot, reference) = (entry.id, entry.slot, entry.announcement.proposal.eb);
+        let (id, slot, proposal) = (entry.id, entry.slot, entry.announcement.proposal.clone());
         let base_height = entry.anchor.header.height.max(self.view.confirmed.height);
         let cost = cost::APPLY_TRANSACTION * data.manifest.count_transactions() as u32;
         Job::new("validate_eb", JobClass::Lane, cost, move |_| {
-            let result =
-                validate_endorser_block(&config, &context, &ledger, slot, &reference, &data);
+            let result = proposal
+                .check_valid_until(&context.parameters, &data)
+                .and_then(|()| {
+                    validate_endorser_block(&config, &context, &ledger, slot, &proposal.eb, &data)
+                });
             LaneJobResult::Validated {
                 id,
                 result: result.map_err(Box::new),

@@ -6,7 +6,7 @@ use surge_consensus::{
     Announcement, AppliedBlock, BlockBody, ChainConfig, ChainRule, EbData, EbProposal,
     EpochContext, Header, HeaderDraft, LeaderProof, budget,
 };
-use surge_ledger::{BatchContext, Lane, LedgerState, Slot};
+use surge_ledger::{Lane, LedgerState, Slot};
 
 use crate::{
     BranchView,
@@ -56,7 +56,7 @@ impl Drafter {
             slot: self.slot,
             height: self.tip.height + 1,
             parent_hash: self.tip.hash,
-            parent_state_hash: self.tip.state_hash,
+            parent_state_hash: self.tip.get_header_state_hash(&self.config, self.slot),
             eb_tip: plan.eb_tip,
             proposal,
         };
@@ -108,12 +108,8 @@ impl Drafter {
         let mut transactions = self
             .mempool
             .select_body(config, context, *slot, &ledger, &pending, max_bytes);
-        let batch_context = BatchContext {
-            protocol_version: context.parameters.protocol_version,
-            slot: *slot,
-            epoch: context.epoch,
-            lane: Lane::Ranking,
-        };
+        let batch_context =
+            config.create_batch_context(&context.parameters, *slot, context.epoch, Lane::Ranking);
         let mut batch = ledger.begin_batch(&context.parameters.ledger, batch_context);
         transactions.retain(|transaction| batch.apply(transaction).is_ok());
         let encodings = transactions
@@ -157,6 +153,8 @@ impl Drafter {
                 eb: data.get_reference(),
                 budget_level,
                 replaces: plan.replaces,
+                valid_until: data.compute_valid_until(&context.parameters),
+                work_level: None,
             },
             Arc::new(data),
         ))

@@ -222,9 +222,9 @@ fn only_a_valid_certificate_earns_reuse_credit() {
         // This level leaves room to pay for the manifest, but not for the bundles.
         let budget_level = context.parameters.budget_depth_bytes - 1_000;
         let proposal = EbProposal {
-            eb: data.get_reference(),
             budget_level,
             replaces: Some(Replacement { id, certificate }),
+            ..create_proposal(&data)
         };
         harness.send_block(&harness.forge_block(
             &tip,

@@ -106,6 +106,8 @@ impl Context {
             eb,
             budget_level: 0,
             replaces: None,
+            valid_until: None,
+            work_level: None,
         }
     }
 }

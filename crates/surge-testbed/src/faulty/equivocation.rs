@@ -160,6 +160,12 @@ impl Equivocation {
         objects.push(key);
         EbProposal {
             eb: shortened.get_reference(),
+            valid_until: proposal.valid_until.and(
+                shortened
+                    .iter_transactions()
+                    .filter_map(|transaction| transaction.ttl())
+                    .min(),
+            ),
             ..proposal.clone()
         }
     }

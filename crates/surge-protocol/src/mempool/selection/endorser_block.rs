@@ -40,7 +40,10 @@ impl MempoolSnapshot {
         paid: &HashSet<BundleHash>,
     ) -> Option<EbData> {
         let mut candidates = self.collect_unselected(context, pending);
-        candidates.retain(|candidate| !candidate.bundle.bundle.is_expired(config, slot));
+        candidates.retain(|candidate| {
+            let bundle = &candidate.bundle.bundle;
+            !bundle.is_expired(config, slot) && context.permits_origin(bundle.origin())
+        });
         let batch = begin_batch(&pending.ledger, context, slot, Lane::Endorser);
         if self.is_lane_stalled && config.chain_rule == ChainRule::Pipelined {
             self.reserve_for_bodies(&context.parameters, &batch, &mut candidates);
@@ -52,6 +55,7 @@ impl MempoolSnapshot {
             paid,
             available_bytes,
             max_transaction_count: get_max_transaction_count(config),
+            min_ttl: config.get_min_eb_ttl(&context.parameters, slot),
             snapshot: self,
             batch,
             is_referenced: vec![false; candidates.len()],
@@ -148,6 +152,7 @@ struct ManifestBuilder<'a> {
     paid: &'a HashSet<BundleHash>,
     available_bytes: u64,
     max_transaction_count: usize,
+    min_ttl: Slot,
     batch: LedgerBatch,
     /// By candidate index.
     is_referenced: Vec<bool>,
@@ -208,6 +213,10 @@ impl ManifestBuilder<'_> {
             return false;
         }
         let transaction = &candidate.bundle.transactions[position.transaction_index];
+        if transaction.ttl().is_some_and(|ttl| ttl < self.min_ttl) {
+            self.attempts.record_attempt(candidate, false);
+            return true;
+        }
         let result = self.batch.apply(transaction);
         self.attempts.record_attempt(candidate, result.is_ok());
         match result {

@@ -135,13 +135,14 @@ impl Replay {
                 "header {} at height {height}: is the reported block: {is_reported_block}; extends its parent: {extends_parent}; matches the body: {has_body}", header.hash()
             ));
         }
-        if let Some(parent) = parent.filter(|parent| parent.state_hash != header.parent_state_hash)
+        if let Some((parent, stated_hash)) = parent.zip(header.parent_state_hash)
+            && parent.state_hash != stated_hash
         {
             self.findings.add_violation(
                 Promise::OneStatePerBlock,
                 format_args!(
                     "block {height} was forged on state {}, but the node reports {} for its parent",
-                    header.parent_state_hash, parent.state_hash
+                    stated_hash, parent.state_hash
                 ),
             );
         }

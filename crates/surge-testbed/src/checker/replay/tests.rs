@@ -55,6 +55,8 @@ fn create_proposal(bundle: &Bundle) -> EbProposal {
         eb,
         budget_level: 0,
         replaces: None,
+        valid_until: None,
+        work_level: None,
     }
 }
 
@@ -72,7 +74,7 @@ fn sign_header(
         slot,
         height: parent.map_or(1, |parent| parent.height + 1),
         parent_hash: parent.map_or(network.genesis_block.hash, Header::hash),
-        parent_state_hash: Hash32::default(),
+        parent_state_hash: Some(Hash32::default()),
         eb_tip: None,
         proposal,
     };

@@ -70,11 +70,8 @@ impl Archive {
                 ids.zip(0..)
                     .map(|(&id, index)| (id, TransactionLocation { height, index })),
             );
-            let manifests = block
-                .endorser_blocks
-                .iter()
-                .map(|applied| &applied.eb.manifest);
-            let keys = manifests
+            let keys = block
+                .iter_manifests()
                 .flat_map(ObjectKey::iter_endorser_block)
                 .chain([ObjectKey::Body(block.hash)]);
             chain.blocks.push((

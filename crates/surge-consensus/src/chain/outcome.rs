@@ -1,0 +1,86 @@
+//! The results of deferred execution, which no header states, and the hash chain over them.
+
+use minicbor::{CborLen, Decode, Encode};
+use surge_crypto::{Hash32, codec};
+
+use crate::{AppliedBlock, BlockBody, Header, Manifest};
+
+/// A body that failed deferred execution, and so has no effect.
+#[derive(Clone, Debug)]
+pub struct VoidBody {
+    /// The body that the header commits to.
+    pub body: BlockBody,
+    /// One per commit of `body`. A node needs their data to find that the body is void, so stores
+    /// keep it. Empty in a restored block.
+    pub manifests: Vec<Manifest>,
+    /// The failed rule. Empty in a restored block.
+    pub reason: String,
+}
+
+/// What executing a block yields.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct BlockOutcome {
+    /// The state hash after the block.
+    #[n(0)]
+    pub state_hash: Hash32,
+    /// Whether its body is void.
+    #[n(1)]
+    pub is_void: bool,
+}
+
+impl BlockOutcome {
+    /// Returns the history hash of a child of the block that has this outcome and `history_hash`.
+    pub(super) fn extend_history(self, history_hash: Option<Hash32>) -> Hash32 {
+        Hash32::digest_parts("surge/history", &[&codec::encode(&(history_hash, self))])
+    }
+}
+
+impl AppliedBlock {
+    /// Returns whether the block counts as empty because its body failed execution.
+    pub fn is_void(&self) -> bool {
+        self.void_body.is_some()
+    }
+
+    /// Returns what executing the block yielded.
+    pub fn get_outcome(&self) -> BlockOutcome {
+        BlockOutcome {
+            state_hash: self.state_hash,
+            is_void: self.is_void(),
+        }
+    }
+
+    /// Returns the body that the header commits to, even if it is void.
+    pub fn get_signed_body(&self) -> &BlockBody {
+        self.void_body
+            .as_ref()
+            .map_or(&self.body, |void| &void.body)
+    }
+
+    /// Iterates over the manifests whose data a node needs to execute the block.
+    pub fn iter_manifests(&self) -> impl Iterator<Item = &Manifest> {
+        let committed = self
+            .endorser_blocks
+            .iter()
+            .map(|applied| &applied.eb.manifest);
+        committed.chain(self.void_body.iter().flat_map(|void| &void.manifests))
+    }
+
+    /// Returns whether `blocks`, which lead from a child of `base` to this block, have the paired
+    /// outcomes. This block's state must be authentic.
+    pub fn verify_history<'a>(
+        &self,
+        base: &Self,
+        blocks: impl IntoIterator<Item = (&'a Header, BlockOutcome)>,
+    ) -> bool {
+        let (mut history_hash, mut parent) = (base.history_hash, base.get_outcome());
+        for (header, outcome) in blocks {
+            if header.parent_state_hash.is_none() {
+                history_hash = Some(parent.extend_history(history_hash));
+            } else if outcome.is_void || header.parent_state_hash != Some(parent.state_hash) {
+                return false;
+            }
+            parent = outcome;
+        }
+        (history_hash, parent) == (self.history_hash, self.get_outcome())
+    }
+}
