@@ -7,18 +7,41 @@ use std::sync::Arc;
 
 use axum::Extension;
 use axum::extract::{Request, State};
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
 use governor::clock::{Clock, DefaultClock};
 use governor::{DefaultKeyedRateLimiter, Quota, RateLimiter};
 use surge_crypto::Hash32;
 
+use super::base_url::BaseUrlOptions;
 use super::config::{ApiConfig, RateLimit, Secret};
+use super::connections::Connection;
 use super::error::{ApiError, ApiResult};
 
-/// Keyed by IP address for anonymous clients, and by `None` for a token.
-type Limiter = Arc<DefaultKeyedRateLimiter<Option<IpAddr>>>;
+type Limiter = Arc<DefaultKeyedRateLimiter<ClientId>>;
+
+/// The unit to which every limit applies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum ClientId {
+    Network(IpAddr),
+    /// The hash of a configured token.
+    Token(Hash32),
+}
+
+impl ClientId {
+    /// One IPv6 client usually has a whole /64 network.
+    pub fn from_address(address: IpAddr) -> Self {
+        Self::Network(match address.to_canonical() {
+            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+            address => address,
+        })
+    }
+
+    pub fn has_token(self) -> bool {
+        matches!(self, Self::Token(_))
+    }
+}
 
 /// Tokens are compared by hash, so the time of a comparison reveals nothing about them.
 pub struct AccessControl {
@@ -30,9 +53,9 @@ pub struct AccessControl {
 /// The sender of a request.
 #[derive(Clone)]
 pub struct Client {
+    pub id: ClientId,
     pub is_admin: bool,
     limiter: Option<Limiter>,
-    key: Option<IpAddr>,
 }
 
 impl AccessControl {
@@ -67,44 +90,35 @@ impl AccessControl {
     }
 
     /// An unknown token counts as none, because some SDKs always send a `project_id`.
-    fn identify_client(&self, headers: &HeaderMap, address: IpAddr) -> ApiResult<Client> {
-        let bearer = headers
-            .get(header::AUTHORIZATION)
-            .and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
-        let token = bearer
-            .or(headers.get("project_id").map(|value| value.as_bytes()))
-            .map(Hash32::digest);
-        if token.is_some() && token == self.admin_token {
-            Ok(Client {
-                is_admin: true,
-                limiter: None,
-                key: None,
-            })
-        } else if let Some(limiter) = token.and_then(|token| self.tokens.get(&token)) {
-            Ok(Client {
-                is_admin: false,
-                limiter: limiter.clone(),
-                key: None,
-            })
-        } else if self.tokens.is_empty() || self.anonymous_limiter.is_some() {
-            Ok(Client {
-                is_admin: false,
-                limiter: self.anonymous_limiter.clone(),
-                key: Some(get_network(address)),
-            })
-        } else {
-            let message = "send a valid token in the header `Authorization: Bearer TOKEN` or `project_id: TOKEN`";
-            Err(ApiError::new(StatusCode::UNAUTHORIZED, message))
-        }
+    fn identify_client(&self, token: Option<Hash32>, address: IpAddr) -> ApiResult<Client> {
+        let is_admin = token.is_some() && token == self.admin_token;
+        let (id, limiter) = match token {
+            Some(token) if is_admin => (ClientId::Token(token), None),
+            Some(token) if self.tokens.contains_key(&token) => {
+                (ClientId::Token(token), self.tokens[&token].clone())
+            }
+            _ if self.tokens.is_empty() || self.anonymous_limiter.is_some() => (
+                ClientId::from_address(address),
+                self.anonymous_limiter.clone(),
+            ),
+            _ => {
+                let message = "send a valid token in the header `Authorization: Bearer TOKEN` or `project_id: TOKEN`, or prefix the path with /token/TOKEN";
+                return Err(ApiError::new(StatusCode::UNAUTHORIZED, message));
+            }
+        };
+        Ok(Client {
+            id,
+            is_admin,
+            limiter,
+        })
     }
 }
 
-/// One IPv6 client usually has a whole /64 network.
-fn get_network(address: IpAddr) -> IpAddr {
-    match address.to_canonical() {
-        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
-        address => address,
-    }
+fn get_header_token(headers: &HeaderMap) -> Option<&[u8]> {
+    let get_header = |name| headers.get(name).map(HeaderValue::as_bytes);
+    get_header("authorization")
+        .and_then(|value| value.strip_prefix(b"Bearer "))
+        .or(get_header("project_id"))
 }
 
 impl Client {
@@ -113,7 +127,7 @@ impl Client {
         let (Some(limiter), Some(count)) = (&self.limiter, NonZeroU32::new(request_count)) else {
             return Ok(());
         };
-        let decision = limiter.check_key_n(&self.key, count).map_err(|capacity| {
+        let decision = limiter.check_key_n(&self.id, count).map_err(|capacity| {
             ApiError::bad_request(format!(
                 "the batch exceeds this client's burst of {} requests",
                 capacity.0
@@ -132,12 +146,24 @@ impl Client {
 /// Admits or refuses a request, and attaches its [`Client`].
 pub async fn check_access(
     State(access): State<Arc<AccessControl>>,
-    Extension(address): Extension<IpAddr>,
+    Extension(connection): Extension<Arc<Connection>>,
+    Extension(options): Extension<BaseUrlOptions>,
     mut request: Request,
     next: Next,
 ) -> ApiResult<Response> {
-    let client = access.identify_client(request.headers(), address)?;
+    let token = options
+        .token
+        .as_deref()
+        .or(get_header_token(request.headers()));
+    let client = access.identify_client(token.map(Hash32::digest), connection.address)?;
+    let is_token_unknown = token.is_some() && !client.id.has_token();
+    connection.record_request(client.id);
     client.charge_requests(1)?;
     request.extensions_mut().insert(client);
-    Ok(next.run(request).await)
+    let mut response = next.run(request).await;
+    if is_token_unknown {
+        let value = HeaderValue::from_static("unknown");
+        response.headers_mut().insert("surge-token", value);
+    }
+    Ok(response)
 }

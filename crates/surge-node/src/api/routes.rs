@@ -1,31 +1,41 @@
-//! The route table, its OpenAPI document, and the routes for operators.
+//! The route table with its middleware, and the routes for operators.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::HttpBody;
-use axum::extract::{DefaultBodyLimit, FromRef, Request, State};
+use axum::extract::{DefaultBodyLimit, FromRef, State};
 use axum::http::{Method, StatusCode, Uri, header};
-use axum::middleware::{self, Next};
-use axum::response::{IntoResponse, Response};
+use axum::middleware::{from_fn_with_state, map_response};
+use axum::response::IntoResponse;
 use axum::{Json, Router, routing::get};
 use serde_json::{Value, json};
-use tokio::sync::Semaphore;
+use tower_http::cors::{AllowHeaders, AllowOrigin, Any, CorsLayer};
 use utoipa::OpenApi;
-use utoipa::openapi::{self, Content, Ref, ResponseBuilder};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::access::{AccessControl, check_access};
 use super::error::{ApiError, ApiResult, convert_rejection};
+use super::limits::{ClientQuotas, enforce_limits};
+use super::openapi::{Document, QueryParameters, add_error_responses, check_query_parameters};
 use super::submit::Submitter;
-use super::types::ErrorBody;
 use super::{ApiState, blockfrost, dashboard, v1};
 
-const MAX_REQUEST_BYTES: usize = 4 << 20;
-/// Bounds the bodies of all running requests together. Further requests wait unread.
-const MAX_BUFFERED_BYTES: usize = 128 << 20;
-/// Time from the request's headers to the response's headers.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+/// The routes that a page on another origin may read. The others describe the node itself.
+const CROSS_ORIGIN_PREFIXES: [&str; 13] = [
+    "/api/",
+    "/openapi.json",
+    "/v1/accounts",
+    "/v1/addresses",
+    "/v1/blocks",
+    "/v1/committee",
+    "/v1/events",
+    "/v1/feed",
+    "/v1/fees",
+    "/v1/parameters",
+    "/v1/pools/",
+    "/v1/status",
+    "/v1/transactions",
+];
 
 /// What a handler can extract with `State`.
 #[derive(Clone, FromRef)]
@@ -36,23 +46,25 @@ pub struct RouterState {
 
 pub type SharedState = State<Arc<ApiState>>;
 
-#[derive(OpenApi)]
-#[openapi(
-    info(title = "surge", description = "The HTTP API of a surge node."),
-    components(schemas(ErrorBody))
-)]
-struct Document;
-
 pub fn create_router(
     state: Arc<ApiState>,
     submitter: Submitter,
     access: Arc<AccessControl>,
+    quotas: Arc<ClientQuotas>,
 ) -> Router {
-    let (router, mut document) = OpenApiRouter::with_openapi(Document::openapi())
+    let api = OpenApiRouter::with_openapi(Document::openapi())
         .merge(v1::create_router())
-        .merge(blockfrost::create_router())
+        .merge(blockfrost::create_router());
+    let parameters = Arc::new(QueryParameters::new(api.get_openapi()));
+    // A `route_layer` applies to the routes above it, so no client's load delays a health check.
+    let (router, mut document) = api
+        .route_layer((
+            from_fn_with_state(parameters, check_query_parameters),
+            from_fn_with_state(quotas, enforce_limits),
+            DefaultBodyLimit::disable(),
+        ))
         .routes(routes!(get_metrics))
-        .route_layer(middleware::from_fn_with_state(access, check_access))
+        .route_layer(from_fn_with_state(access, check_access))
         .routes(routes!(get_health))
         .routes(routes!(get_readiness))
         .split_for_parts();
@@ -60,63 +72,33 @@ pub fn create_router(
     router
         .merge(dashboard::create_router())
         .route("/openapi.json", get(Json(Arc::new(document))))
-        .fallback(async |uri: Uri| ApiError::not_found(format!("no route matches {}", uri.path())))
+        // Never 404, which SDKs read as "this object does not exist".
+        .fallback(async |uri: Uri| {
+            let message = format!("no route matches {}; see /openapi.json", uri.path());
+            ApiError::new(StatusCode::NOT_IMPLEMENTED, message)
+        })
         .method_not_allowed_fallback(async |method: Method, uri: Uri| {
             ApiError::new(
                 StatusCode::METHOD_NOT_ALLOWED,
                 format!("{} does not accept {method}", uri.path()),
             )
         })
-        .layer((
-            middleware::from_fn_with_state(
-                Arc::new(Semaphore::new(MAX_BUFFERED_BYTES)),
-                run_request,
-            ),
-            DefaultBodyLimit::max(MAX_REQUEST_BYTES),
-        ))
+        .layer((create_cors_layer(), map_response(convert_rejection)))
         .with_state(RouterState { state, submitter })
 }
 
-async fn run_request(
-    State(buffer_permits): State<Arc<Semaphore>>,
-    request: Request,
-    next: Next,
-) -> Response {
-    let body_bytes = request
-        .body()
-        .size_hint()
-        .upper()
-        .unwrap_or(u64::MAX)
-        .min(MAX_REQUEST_BYTES as u64);
-    let response = async {
-        let _permit = buffer_permits.acquire_many(body_bytes as u32).await;
-        next.run(request).await
-    };
-    match tokio::time::timeout(REQUEST_TIMEOUT, response).await {
-        Ok(response) => convert_rejection(response).await,
-        // Not 503, which tells a client that its submission was refused.
-        Err(_) => ApiError::new(
-            StatusCode::GATEWAY_TIMEOUT,
-            format!("no result after {REQUEST_TIMEOUT:?}; repeat the request"),
-        )
-        .into_response(),
-    }
-}
-
-fn add_error_responses(document: &mut openapi::OpenApi) {
-    let content = Content::new(Some(Ref::from_schema_name("ErrorBody")));
-    let response = ResponseBuilder::new()
-        .description("An error")
-        .content("application/json", content)
-        .build();
-    for path in document.paths.paths.values_mut() {
-        for operation in path.get.iter_mut().chain(&mut path.post) {
-            operation
-                .responses
-                .responses
-                .insert("default".into(), response.clone().into());
-        }
-    }
+/// Any origin is allowed, because no route trusts a credential that a browser adds by itself.
+fn create_cors_layer() -> CorsLayer {
+    let allow_origin = AllowOrigin::predicate(|_, request| {
+        let mut prefixes = CROSS_ORIGIN_PREFIXES.iter();
+        prefixes.any(|prefix| request.uri.path().starts_with(prefix))
+    });
+    CorsLayer::new()
+        .allow_origin(allow_origin)
+        .allow_methods([Method::GET, Method::POST])
+        .allow_headers(AllowHeaders::mirror_request())
+        .expose_headers(Any)
+        .max_age(Duration::from_hours(1))
 }
 
 /// Answers 200 while the process runs.

@@ -1,30 +1,32 @@
 //! Accepts connections and runs the API's background tasks.
 
-use std::net::IpAddr;
 use std::{io, pin::pin, sync::Arc, time::Duration};
 
-use axum::Router;
+use axum::{Router, body::Body};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::access::AccessControl;
+use super::base_url::extract_options;
+use super::connections::{Connection, ConnectionTable};
+use super::limits::ClientQuotas;
 use super::submit::Submitter;
 use super::{ApiConfig, ApiState, outputs, routes};
 
-/// Most open connections. Above half of this, a new connection closes after one response, so any
-/// number of polling clients is served in bounded memory. One with an unanswered request takes 27 kB.
+/// Most open connections. One with an unanswered request takes 27 kB.
 const MAX_CONNECTION_COUNT: u64 = 4_096;
 /// File descriptors that clients must leave to the store and the peer transport.
 const RESERVED_DESCRIPTOR_COUNT: u64 = 512;
 /// Closes a connection that is idle or sends its headers too slowly.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
+/// Closes a connection whose client reads nothing of a response.
+const WRITE_TIMEOUT_MS: u32 = 120_000;
 /// Bounds a connection's buffers, and with them the size of the request headers.
 const MAX_BUFFER_BYTES: usize = 32 << 10;
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -44,8 +46,11 @@ pub async fn serve(
         .saturating_sub(RESERVED_DESCRIPTOR_COUNT)
         .clamp(16, MAX_CONNECTION_COUNT);
     let access = Arc::new(AccessControl::new(&config));
+    // A burst of connections must not overflow the accept queue: a dropped SYN costs a second.
+    rustix::net::listen(&listener, MAX_CONNECTION_COUNT as i32)?;
+    let quotas = Arc::new(ClientQuotas::new());
     let (submitter, verifier) = Submitter::new(state.clone());
-    let router = routes::create_router(state.clone(), submitter, access.clone());
+    let router = routes::create_router(state.clone(), submitter, access.clone(), quotas.clone());
     let mut tasks = JoinSet::new();
     tasks.spawn(verifier);
     tasks.spawn(outputs::maintain_indexes(state.clone()));
@@ -53,6 +58,7 @@ pub async fn serve(
         loop {
             sleep(IDLE_CLIENT_INTERVAL).await;
             access.remove_idle_clients();
+            quotas.remove_idle_clients();
         }
     });
 
@@ -77,23 +83,17 @@ async fn accept_connections(
     connection_limit: usize,
     connections: &GracefulShutdown,
 ) {
-    let permits = Arc::new(Semaphore::new(connection_limit));
-    while let Ok(permit) = permits.clone().acquire_owned().await {
+    let table = ConnectionTable::new(connection_limit);
+    loop {
         match listener.accept().await {
             Ok((stream, address)) => {
-                let is_persistent = permits.available_permits() > connection_limit / 2;
-                let connection = serve_connection(
-                    stream,
-                    address.ip(),
-                    router.clone(),
-                    is_persistent,
-                    connections.watcher(),
-                );
+                let connection = table.insert(address.ip()).await;
+                let (router, watcher) = (router.clone(), connections.watcher());
                 tokio::spawn(async move {
-                    if let Err(error) = connection.await {
+                    if let Err(error) = serve_connection(stream, connection, router, watcher).await
+                    {
                         tracing::debug!(%address, %error, "API connection failed");
                     }
-                    drop(permit);
                 });
             }
             Err(error) => {
@@ -106,22 +106,24 @@ async fn accept_connections(
 
 async fn serve_connection(
     stream: TcpStream,
-    address: IpAddr,
+    connection: Arc<Connection>,
     router: Router,
-    is_persistent: bool,
     watcher: Watcher,
 ) -> io::Result<()> {
     stream.set_nodelay(true)?;
+    rustix::net::sockopt::set_tcp_user_timeout(&stream, WRITE_TIMEOUT_MS)?;
     let router = TowerToHyperService::new(router);
-    let service = service_fn(move |mut request: hyper::Request<hyper::body::Incoming>| {
-        request.extensions_mut().insert(address);
-        router.call(request)
+    let service = service_fn(|mut request: hyper::Request<hyper::body::Incoming>| {
+        request.extensions_mut().insert(connection.clone());
+        router.call(extract_options(request.map(Body::new)))
     });
-    let connection = http1::Builder::new()
+    let requests = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(HEADER_TIMEOUT)
         .max_buf_size(MAX_BUFFER_BYTES)
-        .keep_alive(is_persistent)
         .serve_connection(TokioIo::new(stream), service);
-    watcher.watch(connection).await.map_err(io::Error::other)
+    tokio::select! {
+        result = watcher.watch(requests) => result.map_err(io::Error::other),
+        () = connection.wait_for_eviction() => Err(io::Error::other("evicted from the full connection table")),
+    }
 }

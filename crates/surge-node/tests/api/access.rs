@@ -90,3 +90,62 @@ async fn only_the_admin_downloads_a_backup() {
         1
     );
 }
+
+#[tokio::test]
+async fn a_token_can_be_part_of_the_base_url() {
+    let fixture = Fixture::start_with_config(toml::from_str(CONFIG).unwrap()).await;
+    for (prefix, expected) in [
+        ("/token/unlimited%2D0123456789abcdef", 200),
+        ("/token/unlimited-0123456789abcdef/pending", 200),
+        ("/token/wrong", 401),
+        ("/pending", 401),
+    ] {
+        let path = format!("{prefix}/api/v0/genesis");
+        assert_eq!(fixture.get_status_code(&path).await, expected, "{path}");
+    }
+}
+
+#[tokio::test]
+async fn other_origins_read_errors_and_the_chain_but_not_the_operator_routes() {
+    let fixture = Fixture::start_with_config(toml::from_str(CONFIG).unwrap()).await;
+    for (method, path, expected) in [
+        (Method::OPTIONS, "/api/v0/tx/submit", (200, true)),
+        (Method::GET, "/v1/status", (401, true)),
+        (Method::GET, "/api/v0/absent", (501, true)),
+        (Method::GET, "/v1/activity", (401, false)),
+    ] {
+        let request = fixture.begin_request(method, path);
+        let response = request
+            .header("origin", "https://a.example")
+            .send()
+            .await
+            .unwrap();
+        let is_allowed = response
+            .headers()
+            .contains_key("access-control-allow-origin");
+        assert_eq!((response.status().as_u16(), is_allowed), expected, "{path}");
+    }
+}
+
+#[tokio::test]
+async fn stalled_uploads_do_not_block_a_submission() {
+    let mut fixture = Fixture::start().await;
+    let request =
+        "POST /api/v0/tx/submit HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n";
+    let mut streams = Vec::new();
+    for _ in 0..64 {
+        let mut stream = std::net::TcpStream::connect(&fixture.url["http://".len()..]).unwrap();
+        std::io::Write::write_all(&mut stream, request.as_bytes()).unwrap();
+        streams.push(stream);
+    }
+    fixture
+        .admit_transaction(&fixture.network.create_payment(0))
+        .await;
+    for stream in streams {
+        stream.set_nonblocking(true).unwrap();
+        assert!(
+            stream.peek(&mut [0]).is_err(),
+            "an upload timed out before the answer"
+        );
+    }
+}

@@ -66,6 +66,8 @@ impl Fixture {
             state.clone(),
             std::future::pending(),
         ));
+        #[allow(deprecated, reason = "the node links only this provider")]
+        drop(rustls::crypto::ring::default_provider().install_default());
         let client = reqwest::Client::builder()
             .no_proxy()
             .timeout(std::time::Duration::from_secs(60))

@@ -181,7 +181,10 @@ async fn every_error_is_json() {
     let fixture = Fixture::start().await;
     let outputs_path = format!("/api/v0/addresses/{}/utxos", fixture.network.wallet_address);
     let cases = [
-        ("/absent", 404),
+        ("/absent", 501),
+        ("/api/v0/governance/dreps", 501),
+        (&format!("{outputs_path}?confirmed=true"), 400),
+        ("/v1/status?verbose", 400),
         ("/v1/blocks/1", 404),
         ("/v1/blocks/18446744073709551615", 404),
         ("/v1/committee?snapshot_index=9", 404),

@@ -41,7 +41,8 @@ pub struct NodeApi {
 impl NodeApi {
     /// Creates one client per base URL. Connections open on first use.
     pub fn connect_all(urls: impl IntoIterator<Item = String>) -> Result<Vec<Self>> {
-        let http = create_http_client(HeaderMap::new())?;
+        let urls = Vec::from_iter(urls);
+        let http = create_http_client(&urls, HeaderMap::new())?;
         Ok(urls
             .into_iter()
             .map(|url| Self::new(http.clone(), &url))
@@ -54,7 +55,7 @@ impl NodeApi {
         if let Some(token) = token {
             headers.insert(AUTHORIZATION, format!("Bearer {token}").try_into()?);
         }
-        Ok(Self::new(create_http_client(headers)?, url))
+        Ok(Self::new(create_http_client(&[url.into()], headers)?, url))
     }
 
     fn new(http: reqwest::Client, url: &str) -> Self {
@@ -253,13 +254,20 @@ impl NodeApi {
     }
 }
 
-fn create_http_client(headers: HeaderMap) -> reqwest::Result<reqwest::Client> {
-    reqwest::Client::builder()
+fn create_http_client(urls: &[String], headers: HeaderMap) -> reqwest::Result<reqwest::Client> {
+    // This fails only if an earlier call has installed the provider.
+    #[allow(deprecated, reason = "the node links only this provider")]
+    drop(rustls::crypto::ring::default_provider().install_default());
+    let mut builder = reqwest::Client::builder()
         .no_proxy()
         .default_headers(headers)
         .connect_timeout(REQUEST_TIMEOUT)
-        .pool_idle_timeout(REQUEST_TIMEOUT)
-        .build()
+        .pool_idle_timeout(REQUEST_TIMEOUT);
+    // Plain HTTP must work on a host without root certificates.
+    if urls.iter().all(|url| url.starts_with("http:")) {
+        builder = builder.tls_certs_only([]);
+    }
+    builder.build()
 }
 
 async fn check_status(response: Response) -> Result<Response> {

@@ -1,0 +1,33 @@
+//! Options in the base URL, for clients that can set neither a header nor a query parameter.
+//!
+//! Every route is also served under `/token/{secret}`, and `/api/v0` also under `/pending`.
+
+use axum::extract::Request;
+use percent_encoding::percent_decode_str;
+
+#[derive(Clone, Default)]
+pub struct BaseUrlOptions {
+    pub token: Option<Vec<u8>>,
+    /// Whether lists of outputs reflect this node's pending transactions.
+    pub includes_pending: bool,
+}
+
+/// Moves the options from the path of `request` to its extensions. It must run before routing.
+pub fn extract_options(mut request: Request) -> Request {
+    let (uri, mut options) = (request.uri().clone(), BaseUrlOptions::default());
+    let mut path = uri.path_and_query().map_or("/", |path| path.as_str());
+    if let Some(rest) = path.strip_prefix("/token/")
+        && let Some(end) = rest.find('/')
+    {
+        options.token = Some(percent_decode_str(&rest[..end]).collect());
+        path = &rest[end..];
+    }
+    if let Some(rest) = path.strip_prefix("/pending")
+        && rest.starts_with("/api/v0/")
+    {
+        (options.includes_pending, path) = (true, rest);
+    }
+    *request.uri_mut() = path.parse().unwrap_or_default();
+    request.extensions_mut().insert(options);
+    request
+}

@@ -1,0 +1,175 @@
+//! The bounded table of open connections.
+//!
+//! A full table does not wait for a connection to close: it evicts the least recently used one of
+//! the client that has the most. Connections without a token are evicted first.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, timeout_at};
+
+use super::access::ClientId;
+
+/// Token holders cannot evict the last quarter of the table. It serves health checks, and new
+/// connections that have not presented their token yet.
+const ANONYMOUS_RESERVE_DIVISOR: usize = 4;
+/// Time after a request in which its connection is not evicted, so that a burst gets its answers.
+const GRACE_PERIOD: Duration = Duration::from_millis(400);
+
+struct Entry {
+    eviction: Arc<Notify>,
+    evictable_at: Instant,
+}
+
+#[derive(Default)]
+struct Entries {
+    /// The connections of each client, by the sequence number of their last request.
+    by_client: HashMap<ClientId, BTreeMap<u64, Entry>>,
+    next_sequence: u64,
+}
+
+type EntryKey = (ClientId, u64);
+
+impl Entries {
+    fn insert(&mut self, client: ClientId, eviction: Arc<Notify>) -> EntryKey {
+        self.next_sequence += 1;
+        let connections = self.by_client.entry(client).or_default();
+        let evictable_at = Instant::now() + GRACE_PERIOD;
+        connections.insert(
+            self.next_sequence,
+            Entry {
+                eviction,
+                evictable_at,
+            },
+        );
+        (client, self.next_sequence)
+    }
+
+    fn remove(&mut self, (client, sequence): EntryKey) -> Option<Arc<Notify>> {
+        let connections = self.by_client.get_mut(&client)?;
+        let eviction = connections.remove(&sequence).map(|entry| entry.eviction);
+        if connections.is_empty() {
+            self.by_client.remove(&client);
+        }
+        eviction
+    }
+
+    fn select_victim(&self, anonymous_reserve: usize) -> Option<EntryKey> {
+        let iter_clients = |has_token| {
+            let clients = self.by_client.iter();
+            clients.filter(move |(client, _)| client.has_token() == has_token)
+        };
+        let anonymous_count: usize = iter_clients(false).map(|(_, open)| open.len()).sum();
+        iter_clients(anonymous_count <= anonymous_reserve)
+            .filter_map(|(client, open)| Some((open.len(), (*client, *open.keys().next()?))))
+            .max_by_key(|&(count, (_, sequence))| (count, std::cmp::Reverse(sequence)))
+            .map(|(_, key)| key)
+    }
+}
+
+pub struct ConnectionTable {
+    capacity: usize,
+    permits: Arc<Semaphore>,
+    entries: Mutex<Entries>,
+}
+
+impl ConnectionTable {
+    pub fn new(capacity: usize) -> Arc<Self> {
+        Arc::new(Self {
+            capacity,
+            permits: Arc::new(Semaphore::new(capacity)),
+            entries: Mutex::default(),
+        })
+    }
+
+    /// Adds a connection from `address`. In a full table, it first evicts one and waits for its drop.
+    pub async fn insert(self: &Arc<Self>, address: IpAddr) -> Arc<Connection> {
+        let mut acquisition = std::pin::pin!(self.permits.clone().acquire_owned());
+        let permit = loop {
+            let Some(retry_at) = self.evict_if_full() else {
+                break acquisition.await;
+            };
+            if let Ok(permit) = timeout_at(retry_at, &mut acquisition).await {
+                break permit;
+            }
+        };
+        let eviction = Arc::new(Notify::new());
+        let client = ClientId::from_address(address);
+        let key = self.entries.lock().insert(client, eviction.clone());
+        Arc::new(Connection {
+            address,
+            table: self.clone(),
+            key: Mutex::new(key),
+            eviction,
+            _permit: permit.expect("the semaphore is never closed"),
+        })
+    }
+
+    /// Returns the time at which to try again if the victim is still in its grace period.
+    fn evict_if_full(&self) -> Option<Instant> {
+        if self.permits.available_permits() > 0 {
+            return None;
+        }
+        let mut entries = self.entries.lock();
+        let key = entries.select_victim(self.capacity / ANONYMOUS_RESERVE_DIVISOR)?;
+        let evictable_at = entries.by_client[&key.0][&key.1].evictable_at;
+        if evictable_at > Instant::now() {
+            return Some(evictable_at);
+        }
+        entries.remove(key)?.notify_one();
+        None
+    }
+}
+
+/// One entry of the table. Dropping it frees the entry.
+pub struct Connection {
+    pub address: IpAddr,
+    table: Arc<ConnectionTable>,
+    key: Mutex<EntryKey>,
+    eviction: Arc<Notify>,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl Connection {
+    /// Makes this the most recently used connection of `client`.
+    pub fn record_request(&self, client: ClientId) {
+        let (mut key, mut entries) = (self.key.lock(), self.table.entries.lock());
+        if let Some(eviction) = entries.remove(*key) {
+            *key = entries.insert(client, eviction);
+        }
+    }
+
+    pub async fn wait_for_eviction(&self) {
+        self.eviction.notified().await;
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.table.entries.lock().remove(*self.key.get_mut());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn eviction_selects_the_oldest_connection_of_the_largest_anonymous_client() {
+        let [small, large] = [1, 2].map(|byte| ClientId::from_address([127, 0, 0, byte].into()));
+        let token = ClientId::Token(Default::default());
+        let mut entries = Entries::default();
+        let keys = [token, token, token, token, small, large, large, large]
+            .map(|client| entries.insert(client, Arc::default()));
+        // With one anonymous connection left, only the token holder's are evicted.
+        for expected_index in [5, 6, 4, 0, 1] {
+            assert_eq!(entries.select_victim(1), Some(keys[expected_index]));
+            entries.remove(keys[expected_index]);
+        }
+    }
+}
