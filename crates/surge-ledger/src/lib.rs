@@ -44,8 +44,8 @@ pub use state::{
     LedgerState, LedgerSummary, OutputChunk, TransactionIdSet,
 };
 pub use transaction::{
-    MAX_TRANSACTION_BYTES, VerifiedTransaction, compute_transaction_id, restore_transaction,
-    verify_transaction, verify_transactions,
+    MAX_TRANSACTION_BYTES, TransactionContents, VerifiedTransaction, compute_transaction_id,
+    restore_transaction, verify_transaction, verify_transactions,
 };
 pub use types::{Coin, Epoch, OutputReference, PoolId, Slot, SlotSchedule, TransactionId};
 pub use value::{AssetId, Value};

@@ -45,7 +45,7 @@ pub fn split_body(bytes: &[u8]) -> Result<Body<'_>, TransactionError> {
     Ok(body)
 }
 
-fn decode_reference(bytes: &[u8]) -> cbor::Result<OutputReference> {
+pub fn decode_reference(bytes: &[u8]) -> cbor::Result<OutputReference> {
     let fields = Fields::<2>::from_array("input", bytes)?;
     Ok(OutputReference {
         transaction_id: fields.decode(0)?,

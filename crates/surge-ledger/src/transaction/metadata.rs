@@ -44,7 +44,7 @@ pub fn check_auxiliary_data(
 }
 
 /// Returns the metadata map of any of the three formats, after checking the scripts beside it.
-fn find_metadata(item: &[u8]) -> Result<Option<&[u8]>, TransactionError> {
+pub fn find_metadata(item: &[u8]) -> Result<Option<&[u8]>, TransactionError> {
     let (metadata, scripts) = match cbor::get_type(item)? {
         Type::Null => (None, None),
         Type::Array | Type::ArrayIndef => {

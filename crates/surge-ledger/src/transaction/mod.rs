@@ -2,11 +2,13 @@
 
 pub(crate) mod body;
 pub(crate) mod certificate;
+mod contents;
 mod metadata;
 mod verify;
 pub(crate) mod witness_set;
 
 use bytes::Bytes;
+pub use contents::TransactionContents;
 use surge_crypto::{Hash28, Hash32};
 pub use verify::{
     compute_transaction_id, restore_transaction, verify_transaction, verify_transactions,

@@ -9,7 +9,7 @@ use crate::{NativeScript, TransactionError, UnsupportedFeature};
 pub const SIGNATURES: usize = 0;
 pub const NATIVE_SCRIPTS: usize = 1;
 const BOOTSTRAP_WITNESSES: usize = 2;
-const DATUMS: usize = 4;
+pub const DATUMS: usize = 4;
 const PLUTUS_FIELDS: [usize; 4] = [3, 5, 6, 7];
 
 /// The encoding of no redeemers, and of no cost models, in the script data hash.

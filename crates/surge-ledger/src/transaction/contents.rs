@@ -1,0 +1,70 @@
+//! The parts of a transaction that only queries need, decoded on demand.
+
+use super::witness_set::{DATUMS, NATIVE_SCRIPTS};
+use super::{VerifiedTransaction, body, metadata};
+use crate::cbor::{self, Fields};
+use crate::{AssetId, OutputReference, TransactionError, value};
+
+/// The witness set's field for the scripts of each language, by language tag.
+const SCRIPT_FIELDS: [usize; 4] = [NATIVE_SCRIPTS, 3, 6, 7];
+const REDEEMERS: usize = 5;
+const COLLATERAL: usize = 13;
+
+/// What a transaction declares, whether or not its scripts succeed. Each slice is exact CBOR.
+pub struct TransactionContents<'a> {
+    pub inputs: Vec<OutputReference>,
+    pub collateral: Vec<OutputReference>,
+    /// A negative quantity is burned.
+    pub mints: Vec<(AssetId, i128)>,
+    /// The witness scripts, each with its language tag: 0 for native, or the Plutus version.
+    pub scripts: Vec<(u8, &'a [u8])>,
+    pub datums: Vec<&'a [u8]>,
+    pub redeemer_count: usize,
+    /// Sorted by label.
+    pub metadata: Vec<(u64, &'a [u8])>,
+}
+
+impl VerifiedTransaction {
+    /// Decodes what [`VerifiedTransaction`] does not retain.
+    pub fn decode_contents(&self) -> TransactionContents<'_> {
+        TransactionContents::decode(self.bytes()).expect("the transaction has been verified")
+    }
+}
+
+impl<'a> TransactionContents<'a> {
+    fn decode(bytes: &'a [u8]) -> Result<Self, TransactionError> {
+        let parts = Fields::<4>::from_array("transaction", bytes)?;
+        let body = body::Body::from_map("transaction body", parts.require(0)?)?;
+        let witnesses = Fields::<8>::from_map("witness set", parts.require(1)?)?;
+        let list_witnesses = |field| witnesses.read_optional_set(field, cbor::Result::Ok);
+        let (mut mints, mut scripts) = (Vec::new(), Vec::new());
+        value::visit_assets(body.get(body::MINT).unwrap_or_default(), |entry| {
+            mints.push((entry.to_asset_id(), entry.quantity));
+        });
+        for (language, field) in (0..).zip(SCRIPT_FIELDS) {
+            scripts.extend(
+                list_witnesses(field)?
+                    .into_iter()
+                    .map(|script| (language, script)),
+            );
+        }
+        let metadata = metadata::find_metadata(parts.require(3)?)?;
+        Ok(Self {
+            inputs: body.read_optional_set(body::INPUTS, body::decode_reference)?,
+            collateral: body.read_optional_set(COLLATERAL, body::decode_reference)?,
+            mints,
+            scripts,
+            datums: list_witnesses(DATUMS)?,
+            redeemer_count: witnesses.get(REDEEMERS).map_or(Ok(0), count_redeemers)?,
+            metadata: metadata.map_or(Ok(Vec::new()), |map| cbor::read_map("metadata", map))?,
+        })
+    }
+}
+
+fn count_redeemers(bytes: &[u8]) -> cbor::Result<usize> {
+    use pallas_primitives::conway::Redeemers;
+    Ok(match surge_crypto::codec::decode(bytes)? {
+        Redeemers::List(redeemers) => redeemers.len(),
+        Redeemers::Map(redeemers) => redeemers.len(),
+    })
+}
