@@ -150,11 +150,32 @@ fn a_trace_saved_on_windows_gives_the_same_rows() {
 }
 
 #[test]
+fn a_trace_with_other_delimiters_or_letter_case_gives_the_same_rows() {
+    let clean = format!("{HEADER}\n5,1,2,double_spend,500,1.5,60,0|2\n");
+    let expected = read_trace_text(&clean).unwrap();
+    for delimiter in [",", ";", "\t"] {
+        let text = clean.replace(',', delimiter);
+        let trailing = text.replace('\n', &format!("{delimiter}\n"));
+        let trailing_in_row = format!("{}{delimiter}", text.trim_end());
+        for variant in [
+            text.to_uppercase(),
+            format!("\n{text}"),
+            trailing,
+            trailing_in_row,
+            text,
+        ] {
+            assert_eq!(read_trace_text(&variant).unwrap(), expected, "{variant}");
+        }
+    }
+}
+
+#[test]
 fn a_trace_error_names_the_line_and_the_cause() {
     for (row, cause) in [
         ("5,10,2,order,500,1,60,0", "trader"),
         ("5,1,2,swap,500,1,60,0", "swap"),
         ("5,1,2,order,big,1,60,0", "size_bytes is \"big\""),
+        ("5,1,2,order,500,1,60,0,1", "9 fields"),
         ("5,1,2,order,500,1,60,3", "entry_nodes is 3"),
     ] {
         let message = format!(
