@@ -6,12 +6,14 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use strum::EnumCount;
 use surge_consensus::BlockHash;
-use surge_ledger::TransactionId;
+use surge_ledger::{PoolId, TransactionId};
 pub use surge_node::api::types::BlockPoint;
 use surge_node::api::types::{Inclusion, TransactionStatus};
 
 use crate::{
+    client::is_honest,
     metric_series::MetricSeries,
     scenario::FaultKind,
     workload::{RowEffects, RowKind},
@@ -48,6 +50,8 @@ pub struct RunRecord {
     pub nodes: Vec<NodeRecord>,
     /// The winning chain, from height 1. Its newest blocks may be unconfirmed.
     pub chain: Vec<ChainBlock>,
+    /// The leading blocks of `chain` that the checker replayed. Empty in a merged record.
+    pub replayed_blocks: Vec<ReplayedBlock>,
     /// The faults with the times at which they were really injected.
     pub faults: Vec<FaultRecord>,
     /// Answers to status queries made while the run went on, about admitted transactions.
@@ -57,6 +61,17 @@ pub struct RunRecord {
     /// Share of the transaction bytes in all bundles that are second or later copies. Only a
     /// simulation knows it.
     pub duplicate_bundle_byte_fraction: Option<f64>,
+}
+
+impl RunRecord {
+    /// Returns the sum of `counter` over the honest nodes, at the end of the run.
+    pub fn sum_honest_counter(&self, counter: Counter) -> u64 {
+        let nodes = (0..self.nodes.len()).filter(|&node| is_honest(&self.faults, node));
+        nodes
+            .filter_map(|node| self.nodes[node].samples.last())
+            .map(|sample| sample.get_counter(counter))
+            .sum()
+    }
 }
 
 /// One row of the load.
@@ -196,6 +211,8 @@ pub struct StatusSample {
 pub struct NodeRecord {
     /// In the order of the node's event stream. Replayed events keep their original times.
     pub events: Vec<NodeEvent>,
+    /// When the node selected each block to forge on. Its `Block` event follows its execution.
+    pub adoptions: Vec<(BlockHash, RunTime)>,
     /// In order of time, one per [`SAMPLE_INTERVAL`](crate::client::SAMPLE_INTERVAL).
     pub samples: Vec<CounterSample>,
     /// When the node lacked data of blocks that it had applied. An open period ends at `RunTime::MAX`.
@@ -241,6 +258,29 @@ pub enum NodeEventKind {
     },
 }
 
+/// A protocol counter that the report reads. Its metric is its name in snake case and `_total`.
+#[derive(Clone, Copy, Debug, strum::EnumCount, strum::EnumString)]
+#[strum(serialize_all = "snake_case")]
+pub enum Counter {
+    /// Message bytes received for blocks that were already applied.
+    BackfillBytes,
+    EbsAnnounced,
+    /// EBs that met every voting condition before their deadline.
+    EbsApproved,
+    /// Abstentions, except from invalid, equivocated and abandoned EBs.
+    EbsMissed,
+    EbsCertified,
+    /// The sum of the ages at which those EBs were certified.
+    EbCertificationMs,
+    FreshBundles,
+    /// The sum of the ages at which those bundles arrived.
+    FreshBundleAgeMs,
+    LeaderSlots,
+    ForgedBlocks,
+    /// Own blocks that were empty because their parent was not executed.
+    LagEmptyBlocks,
+}
+
 /// A node's counters at one time. In a record they are cumulative across restarts.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CounterSample {
@@ -249,18 +289,43 @@ pub struct CounterSample {
     pub sent_ip_bytes: u64,
     /// Message bytes received, by `Message::kind`.
     pub received_bytes_by_kind: BTreeMap<String, u64>,
-    /// Message bytes received for blocks that were already applied.
-    pub backfill_bytes: u64,
-    pub announced_eb_count: u64,
-    /// EBs that met every voting condition before their deadline.
-    pub approved_eb_count: u64,
-    /// Abstentions, except from invalid, equivocated and abandoned EBs.
-    pub missed_eb_count: u64,
-    pub certified_eb_count: u64,
+    /// By [`Counter`].
+    pub counters: [u64; Counter::COUNT],
     /// Zero in a simulation.
     pub cpu_ms: u64,
     /// The resident set at the time of the sample. Zero in a simulation.
     pub peak_rss_bytes: u64,
+}
+
+impl CounterSample {
+    pub fn get_counter(&self, counter: Counter) -> u64 {
+        self.counters[counter as usize]
+    }
+
+    /// Adds `value` if the metric `name` is a [`Counter`].
+    pub fn add_metric(&mut self, name: &str, value: u64) {
+        if let Some(Ok(counter)) = name.strip_suffix("_total").map(str::parse::<Counter>) {
+            self.counters[counter as usize] += value;
+        }
+    }
+}
+
+/// What the checker's replay found in a block.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ReplayedBlock {
+    pub issuer: PoolId,
+    pub is_void: bool,
+    /// The bundles of its endorser blocks, in ledger order.
+    pub bundles: Vec<CommittedBundle>,
+}
+
+/// Consecutive transactions of a block that one endorser block took from one bundle.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CommittedBundle {
+    /// The [`Position::index`] after the last of them.
+    pub end_index: u32,
+    pub seal_slot: u64,
+    pub announcement_slot: u64,
 }
 
 /// A block of the winning chain.

@@ -7,7 +7,7 @@ use std::{fs, path::Path};
 use anyhow::{Context, Result, ensure};
 
 use crate::{
-    checker::{check_history, check_live_chain},
+    checker::{ReplaySummary, check_history, check_live_chain},
     client::{Client, Progress, is_honest},
     driver::{HttpDriver, LoadSource, NodeApi, RunClock, get_unix_time_s},
     network::{LOAD_START_MS, NetworkPlan},
@@ -102,9 +102,11 @@ async fn run_and_check(
         config: plan.create_genesis(clock.start_time_s).build_config()?,
     };
     let driver = HttpDriver::start(Client::new(plan), clock, load, apis.clone(), 0..apis.len())?;
-    let (record, mut violations) = run_load(driver, &mut injector, on_progress).await?;
+    let (mut record, mut violations) = run_load(driver, &mut injector, on_progress).await?;
+    let replay = replay_chain(plan, &record, apis).await?;
+    record.replayed_blocks = replay.blocks;
     violations.extend(check_history(plan, &record));
-    violations.extend(replay_chain(plan, &record, apis).await?);
+    violations.extend(replay.violations);
     Ok((record, violations))
 }
 
@@ -142,7 +144,7 @@ async fn replay_chain(
     plan: &NetworkPlan,
     record: &RunRecord,
     apis: Vec<NodeApi>,
-) -> Result<Vec<Violation>> {
+) -> Result<ReplaySummary> {
     let mut sources = Vec::new();
     for (node, api) in apis.into_iter().enumerate() {
         if is_honest(&record.faults, node)
@@ -152,9 +154,7 @@ async fn replay_chain(
         }
     }
     let genesis = plan.create_genesis(record.start_time_s);
-    Ok(check_live_chain(&genesis, &sources, Some(record))
-        .await?
-        .violations)
+    check_live_chain(&genesis, &sources, Some(record)).await
 }
 
 /// Deletes the nodes of an earlier run, and nothing else.

@@ -159,6 +159,11 @@ impl Client {
         }
     }
 
+    /// Records that `node` selected the block `hash` to forge on, whether or not it had executed it.
+    pub fn add_adoption(&mut self, node: usize, hash: BlockHash, at_ms: RunTime) {
+        self.nodes[node].record.adoptions.push((hash, at_ms));
+    }
+
     /// Records the counters of the current process of `node`.
     pub fn add_sample(&mut self, node: usize, sample: CounterSample) {
         self.nodes[node].add_sample(sample);
@@ -185,6 +190,7 @@ impl Client {
             rows: self.rows,
             nodes: self.nodes.into_iter().map(|node| node.record).collect(),
             chain: self.chain,
+            replayed_blocks: Vec::new(),
             faults: self.faults,
             status_samples: self.status_samples,
             host_cpu_fraction: None,

@@ -146,11 +146,9 @@ impl ObservedNode {
         total.peak_rss_bytes = sample.peak_rss_bytes;
         total.received_ip_bytes += get_increase(|sample| sample.received_ip_bytes);
         total.sent_ip_bytes += get_increase(|sample| sample.sent_ip_bytes);
-        total.announced_eb_count += get_increase(|sample| sample.announced_eb_count);
-        total.approved_eb_count += get_increase(|sample| sample.approved_eb_count);
-        total.missed_eb_count += get_increase(|sample| sample.missed_eb_count);
-        total.certified_eb_count += get_increase(|sample| sample.certified_eb_count);
-        total.backfill_bytes += get_increase(|sample| sample.backfill_bytes);
+        for (index, counter) in total.counters.iter_mut().enumerate() {
+            *counter += sample.counters[index].saturating_sub(previous.counters[index]);
+        }
         total.cpu_ms += get_increase(|sample| sample.cpu_ms);
         for (kind, bytes) in sample.received_bytes_by_kind {
             let previous_bytes = previous

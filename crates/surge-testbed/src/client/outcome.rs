@@ -1,5 +1,6 @@
 //! What became of each row of a finished run, and how long its client waited.
 
+use foldhash::HashMap;
 use serde::Serialize;
 
 use super::submission::has_stayed_invalid;
@@ -62,9 +63,10 @@ pub(super) fn was_refused(row: &RowRecord) -> bool {
 /// Times by node and then by height minus one.
 type BlockTimes = Vec<Vec<Option<RunTime>>>;
 
-/// When each node first reported each block of the winning chain as adopted and as confirmed.
+/// When each node first reported each block of the winning chain as adopted, executed and confirmed.
 pub struct Timeline {
     adoptions: BlockTimes,
+    executions: BlockTimes,
     confirmations: BlockTimes,
 }
 
@@ -93,8 +95,24 @@ impl Timeline {
             };
             record.nodes.iter().map(index_node).collect()
         };
+        let indexes: HashMap<_, _> = record
+            .chain
+            .iter()
+            .map(|block| block.point.hash)
+            .zip(0..)
+            .collect();
+        let index_adoptions = |node: &NodeRecord| {
+            let mut times = vec![None; record.chain.len()];
+            for (hash, at_ms) in node.adoptions.iter().rev() {
+                if let Some(&index) = indexes.get(hash) {
+                    times[index] = Some(*at_ms);
+                }
+            }
+            times
+        };
         Self {
-            adoptions: index_events(|event| match event {
+            adoptions: record.nodes.iter().map(index_adoptions).collect(),
+            executions: index_events(|event| match event {
                 NodeEventKind::Block { point, .. } => Some(point),
                 _ => None,
             }),
@@ -107,13 +125,22 @@ impl Timeline {
 
     /// Returns the time at which `node` first adopted the winning block at `height`.
     pub fn get_adoption_time(&self, node: usize, height: u64) -> Option<RunTime> {
-        self.adoptions[node][height as usize - 1]
+        let times = [
+            self.adoptions[node][height as usize - 1],
+            self.get_execution_time(node, height),
+        ];
+        times.into_iter().flatten().min()
+    }
+
+    /// Returns the time at which `node` first reported the winning block at `height`.
+    pub fn get_execution_time(&self, node: usize, height: u64) -> Option<RunTime> {
+        self.executions[node][height as usize - 1]
     }
 
     /// Returns the time from the scheduled submission until a node that one of the row's clients
     /// used reported the transaction included in the block that won. `None` is a miss.
     pub fn get_latency_ms(&self, row: &RowRecord) -> Option<RunTime> {
-        compute_latency_ms(&self.adoptions, row)
+        compute_latency_ms(&self.executions, row)
     }
 
     /// Like [`Self::get_latency_ms`], until such a node reported the block confirmed.

@@ -342,13 +342,14 @@ fn convergence_ends_at_the_common_tip_and_backfill_at_the_whole_history() {
     fixture.client.handle_backfill(2, fixture.now, 1);
     // Of the link's 12.5 MB in 10 s, other traffic takes 7.5 MB and backfill 2.5 MB.
     for step in 0..2 {
-        let sample = CounterSample {
+        let mut sample = CounterSample {
             at_ms: fixture.now,
             received_ip_bytes: step * 10_000_000,
             received_bytes_by_kind: [("bundle".into(), step * 8_000_000)].into(),
-            backfill_bytes: step * 2_000_000,
+
             ..CounterSample::default()
         };
+        sample.add_metric("backfill_bytes_total", step * 2_000_000);
         fixture.client.add_sample(2, sample);
         fixture.advance_time(10_000);
     }
@@ -545,4 +546,49 @@ fn requests_merge_in_order_only_above_the_limit() {
             expected
         );
     }
+}
+
+#[test]
+fn delta_ends_at_adoption_and_latency_at_execution() {
+    let mut fixture = Fixture::new();
+    fixture.submit_row(0, Answer::Admitted);
+    let point = fixture.add_block(&[], 1, &[0]);
+    fixture.advance_time(2_000);
+    for node in 0..FIXTURE_NODE_COUNT {
+        fixture
+            .client
+            .add_adoption(node, point.hash, LOAD_START_MS + 500);
+        let parent_hash = BlockHash::default();
+        fixture.send_event(node, NodeEventKind::Block { point, parent_hash });
+    }
+    let Report { chain, load, .. } = fixture.create_report();
+    assert_eq!(
+        [
+            chain.delta_s.max,
+            chain.execution_lag_s.max,
+            load.latency_s.max
+        ],
+        [0.5, 1.5, 2.0].map(Some)
+    );
+}
+
+#[test]
+fn row_expectations_apply_to_each_selection_and_window() {
+    let mut fixture = Fixture::new();
+    let text = "max_refused_count = 1\nrows = [{ admitted_only = true, max_latency_p99_s = 3 }, \
+        { window_s = 1, max_missed_count = 0 }, { kinds = ['settle'], max_missed_count = 0 }]";
+    fixture.plan.scenario.expect = toml::from_str(text).unwrap();
+    fixture.submit_row(0, Answer::Admitted);
+    fixture.advance_time(2_000);
+    fixture.client.start_row(LoadItem {
+        offset_ms: 2_000,
+        ..create_item(1)
+    });
+    fixture.answer_requests(Answer::Overloaded);
+    fixture.add_block(&[0], 1, &[0]);
+    let expected = [
+        "rows[1] from 2 s: max_missed_count is 0, but the run measured 1.0",
+        "rows[2] selects no row",
+    ];
+    assert_eq!(fixture.create_report().missed_expectations, expected);
 }

@@ -86,14 +86,10 @@ pub(super) fn extract_counters(scrape: &Scrape, at_ms: RunTime) -> CounterSample
             ("surge_message_bytes_total", Some("received"), Some(kind)) => {
                 sample.received_bytes_by_kind.insert(kind.into(), count);
             }
-            ("surge_backfill_bytes_total", ..) => sample.backfill_bytes = count,
-            ("surge_ebs_announced_total", ..) => sample.announced_eb_count = count,
-            ("surge_ebs_approved_total", ..) => sample.approved_eb_count = count,
-            ("surge_ebs_missed_total", ..) => sample.missed_eb_count = count,
-            ("surge_ebs_certified_total", ..) => sample.certified_eb_count = count,
+
             ("process_cpu_seconds_total", ..) => sample.cpu_ms = (value * 1_000.0) as u64,
             ("process_resident_memory_bytes", ..) => sample.peak_rss_bytes = count,
-            _ => {}
+            (name, ..) => sample.add_metric(name.trim_start_matches("surge_"), count),
         }
     }
     sample

@@ -84,6 +84,7 @@ pub fn merge_records(
         end_ms: parts.values().map(|part| part.end_ms).max().unwrap_or(0),
         is_reduced: true,
         rows: Vec::new(),
+        replayed_blocks: Vec::new(),
         nodes: vec![NodeRecord::default(); deployment.plan.nodes.len()],
         chain: longest.history.chain.clone(),
         faults: apply_fault_times(deployment.plan.faults.clone(), fault_times, clock)?,

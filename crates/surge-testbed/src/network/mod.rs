@@ -11,10 +11,10 @@ use rand::{SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use surge_consensus::{ChainConfig, ChainRule, Genesis, NodeKeys, Timestamp, generate_pool};
 use surge_crypto::Hash32;
-use surge_ledger::{Coin, GenesisPool, LedgerGenesis};
+use surge_ledger::{Coin, GenesisPool, LedgerGenesis, PoolId};
 
 use crate::{
-    client::TARGET_LATENCY_MS,
+    client::{TARGET_LATENCY_MS, is_honest},
     record::{FaultRecord, RunTime, convert_to_run_time},
     scenario::{Fault, NetworkSettings, Scenario, StakeDistribution},
     workload::Workload,
@@ -100,6 +100,30 @@ impl NetworkPlan {
             .collect()
     }
 
+    /// Whether `pool_id` follows the protocol for the whole run.
+    pub fn is_honest_pool(&self, pool_id: PoolId) -> bool {
+        let has_id = |node: &PlannedNode| {
+            node.keys
+                .pool
+                .as_ref()
+                .is_some_and(|keys| keys.pool_id == pool_id)
+        };
+        self.nodes
+            .iter()
+            .position(has_id)
+            .is_none_or(|node| is_honest(&self.faults, node))
+    }
+
+    /// The genesis, with a start time of 0.
+    pub fn genesis(&self) -> &Genesis {
+        &self.genesis
+    }
+
+    /// The mean time between two ranking blocks.
+    pub fn block_interval_ms(&self) -> u64 {
+        self.slot_length_ms() * self.genesis.consensus.slots_per_block
+    }
+
     /// The duration of one slot.
     pub fn slot_length_ms(&self) -> u64 {
         self.genesis.consensus.slot_length_ms
@@ -141,9 +165,9 @@ impl NetworkPlan {
     /// The time at which a run ends even if transactions are still unconfirmed. By default it
     /// allows ten minutes for the backlog, and three times the mean time to bury a block.
     pub fn drain_deadline_ms(&self) -> RunTime {
-        let consensus = &self.genesis.consensus;
-        let block_interval_ms = consensus.slot_length_ms * consensus.slots_per_block;
-        let depth_ms = block_interval_ms.saturating_mul(3 * consensus.confirmation_depth);
+        let depth_ms = self
+            .block_interval_ms()
+            .saturating_mul(3 * self.genesis.consensus.confirmation_depth);
         let default_timeout = Duration::from_secs(600) + Duration::from_millis(depth_ms);
         let timeout = self
             .scenario

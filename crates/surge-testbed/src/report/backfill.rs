@@ -5,7 +5,7 @@ use std::ops::Range;
 use itertools::Itertools;
 
 use super::{resources::MBIT_S_PER_BYTE_MS, statistics::compute_ratio};
-use crate::record::{CounterSample, NodeRecord, RunTime};
+use crate::record::{Counter, CounterSample, NodeRecord, RunTime};
 
 /// A real node's status is polled, so its backfill may be noticed this long after it converged.
 const POLL_DELAY_MS: RunTime = 2_000;
@@ -37,7 +37,7 @@ pub(super) fn compute_spare_link_fraction<'a>(
             let ip_bytes = get_increase(|sample| sample.received_ip_bytes);
             let message_bytes = get_increase(|sample| sample.received_bytes_by_kind.values().sum());
             // Backfill is charged the mean transport overhead.
-            backfill_bytes += get_increase(|sample| sample.backfill_bytes)
+            backfill_bytes += get_increase(|sample| sample.get_counter(Counter::BackfillBytes))
                 * compute_ratio(ip_bytes, message_bytes).unwrap_or(0.0);
             idle_bytes += get_increase(|sample| sample.at_ms.into()) * link_mbit_s
                 / MBIT_S_PER_BYTE_MS

@@ -10,7 +10,7 @@ use super::{
 use crate::{
     client::{NodeView, Timeline, is_honest},
     network::{LOAD_START_MS, NetworkPlan},
-    record::{BlockPoint, ChainBlock, FaultRecord, NodeEventKind, RunRecord, RunTime},
+    record::{BlockPoint, ChainBlock, Counter, FaultRecord, NodeEventKind, RunRecord, RunTime},
     scenario::FaultKind,
 };
 
@@ -23,6 +23,18 @@ pub struct ChainFigures {
     pub block_count: usize,
     /// Of the winning blocks that were forged while the load ran.
     pub block_adoption_s: Percentiles,
+    /// Like `block_adoption_s`, for the blocks of honest pools. Its 95th percentile is Δ.
+    pub delta_s: Percentiles,
+    pub block_rate_times_delta: Option<f64>,
+    /// From an honest online node's adoption of such a block until it has executed it.
+    pub execution_lag_s: Percentiles,
+    /// Share of the honest pools' blocks that were empty because their parent was not executed.
+    pub lag_empty_block_fraction: Option<f64>,
+    /// Slots that a running honest pool led, but forged no block in.
+    pub lost_leader_slot_count: u64,
+    pub void_block_count: usize,
+    /// The most blocks that an honest node rolled back at once.
+    pub max_rollback_block_count: usize,
     pub orphaned_block_fraction: Option<f64>,
     /// As counted by the node that saw the most. A node that restarts may miss a few.
     pub announced_eb_count: u64,
@@ -98,22 +110,51 @@ impl ChainFigures {
             .iter()
             .filter(|block| load_times.contains(&plan.get_slot_start_ms(block.point.slot)));
         let last_samples = record.nodes.iter().filter_map(|node| node.samples.last());
-        let announced_eb_count = last_samples
+        let get_max_count = |counter| {
+            last_samples
+                .clone()
+                .map(|sample| sample.get_counter(counter))
+                .max()
+                .unwrap_or(0)
+        };
+        let is_honest_block = |block: &&ChainBlock| {
+            let replayed = record.replayed_blocks.get(block.point.height as usize - 1);
+            replayed.is_none_or(|replayed| plan.is_honest_pool(replayed.issuer))
+        };
+        let get_adoption_delay =
+            |block: &ChainBlock| analysis.compute_adoption_delay_ms(&block.point);
+        let delta_s: Percentiles = loaded_blocks
             .clone()
-            .map(|sample| sample.announced_eb_count)
-            .max()
-            .unwrap_or(0);
+            .filter(is_honest_block)
+            .map(get_adoption_delay)
+            .collect();
+        let forged_count = record.sum_honest_counter(Counter::ForgedBlocks);
         Self {
             block_count: record.chain.len(),
-            block_adoption_s: loaded_blocks
-                .map(|block| analysis.compute_adoption_delay_ms(&block.point))
+            block_adoption_s: loaded_blocks.clone().map(get_adoption_delay).collect(),
+            delta_s,
+            block_rate_times_delta: delta_s
+                .p95
+                .map(|delta_s| delta_s * 1_000.0 / plan.block_interval_ms() as f64),
+            execution_lag_s: loaded_blocks
+                .flat_map(|block| analysis.iter_execution_lags_ms(block.point))
                 .collect(),
+            lag_empty_block_fraction: compute_ratio(
+                record.sum_honest_counter(Counter::LagEmptyBlocks) as f64,
+                forged_count as f64,
+            ),
+            lost_leader_slot_count: record
+                .sum_honest_counter(Counter::LeaderSlots)
+                .saturating_sub(forged_count),
+            void_block_count: record
+                .replayed_blocks
+                .iter()
+                .filter(|block| block.is_void)
+                .count(),
+            max_rollback_block_count: compute_max_rollback(record),
             orphaned_block_fraction: compute_orphaned_fraction(record),
-            announced_eb_count,
-            certified_eb_count: last_samples
-                .map(|sample| sample.certified_eb_count)
-                .max()
-                .unwrap_or(0),
+            announced_eb_count: get_max_count(Counter::EbsAnnounced),
+            certified_eb_count: get_max_count(Counter::EbsCertified),
             committed_eb_count: record.chain.iter().map(|block| block.eb_count).sum(),
             honest_turnout_fraction: compute_honest_turnout(plan, record),
             max_convergence_s: analysis
@@ -197,10 +238,10 @@ impl Analysis<'_> {
         backfill::compute_spare_link_fraction(backfills, self.plan.scenario.network.link_mbit_s)
     }
 
-    /// Returns the time from the start of the block's slot until enough stake had adopted it.
-    fn compute_adoption_delay_ms(&self, point: &BlockPoint) -> Option<RunTime> {
+    /// Returns each honest online node with the time of its adoption, or `RunTime::MAX`.
+    fn iter_adoptions(&self, point: BlockPoint) -> impl Iterator<Item = (RunTime, usize)> {
         let forged_ms = self.plan.get_slot_start_ms(point.slot);
-        let get_adoption = |node: usize| {
+        let get_adoption = move |node: usize| {
             let adopted_ms = self
                 .timeline
                 .get_adoption_time(node, point.height)
@@ -211,10 +252,29 @@ impl Analysis<'_> {
             let is_unknown =
                 adopted_ms == RunTime::MAX && self.record.nodes[node].truncated_at_ms.is_some();
             (is_honest(&self.record.faults, node) && !was_offline && !is_unknown)
-                .then_some((adopted_ms, self.plan.nodes[node].stake))
+                .then_some((adopted_ms, node))
         };
-        let adoptions: Vec<_> = (0..self.plan.nodes.len())
-            .filter_map(get_adoption)
+        (0..self.plan.nodes.len()).filter_map(get_adoption)
+    }
+
+    fn iter_execution_lags_ms(&self, point: BlockPoint) -> impl Iterator<Item = Option<RunTime>> {
+        self.iter_adoptions(point)
+            .filter_map(move |(adopted_ms, node)| {
+                let executed_ms = self.timeline.get_execution_time(node, point.height);
+                let mut recoveries = self.recoveries[node].iter();
+                let was_offline = recoveries.any(|recovery| {
+                    recovery.has_delayed(adopted_ms, executed_ms.unwrap_or(RunTime::MAX))
+                });
+                (!was_offline).then(|| Some(executed_ms? - adopted_ms))
+            })
+    }
+
+    /// Returns the time from the start of the block's slot until enough stake had adopted it.
+    fn compute_adoption_delay_ms(&self, point: &BlockPoint) -> Option<RunTime> {
+        let forged_ms = self.plan.get_slot_start_ms(point.slot);
+        let adoptions: Vec<_> = self
+            .iter_adoptions(*point)
+            .map(|(adopted_ms, node)| (adopted_ms, self.plan.nodes[node].stake))
             .sorted()
             .collect();
         let mut missing_stake =
@@ -314,6 +374,20 @@ fn find_convergence_ms(
     has_converged(&view, time_ms).then_some(time_ms)
 }
 
+fn compute_max_rollback(record: &RunRecord) -> usize {
+    let mut max_count = 0;
+    for node in (0..record.nodes.len()).filter(|&node| is_honest(&record.faults, node)) {
+        let mut view = NodeView::default();
+        for event in &record.nodes[node].events {
+            if let NodeEventKind::Rollback(point) = event.kind {
+                max_count = max_count.max(view.chain.len().saturating_sub(point.height as usize));
+            }
+            view.apply_event(&event.kind);
+        }
+    }
+    max_count
+}
+
 fn compute_orphaned_fraction(record: &RunRecord) -> Option<f64> {
     let events = record.nodes.iter().flat_map(|node| &node.events);
     let hashes = events.filter_map(|event| match event.kind {
@@ -335,8 +409,10 @@ fn compute_honest_turnout(plan: &NetworkPlan, record: &RunRecord) -> Option<f64>
     for node in (0..record.nodes.len()).filter(|&node| is_honest(&record.faults, node)) {
         if let Some(sample) = record.nodes[node].samples.last() {
             let stake = plan.nodes[node].stake as f64;
-            approving_stake += stake * sample.approved_eb_count as f64;
-            eligible_stake += stake * (sample.approved_eb_count + sample.missed_eb_count) as f64;
+            let approved_count = sample.get_counter(Counter::EbsApproved);
+            approving_stake += stake * approved_count as f64;
+            eligible_stake +=
+                stake * (approved_count + sample.get_counter(Counter::EbsMissed)) as f64;
         }
     }
     compute_ratio(approving_stake, eligible_stake)

@@ -1,7 +1,5 @@
 //! Figures about the rows of the load: counts, rates and latencies.
 
-use std::collections::HashSet;
-
 use itertools::Itertools;
 use serde::Serialize;
 
@@ -123,7 +121,11 @@ impl LoadFigures {
         let answered = attempts
             .filter(|attempt| matches!(attempt.answer, Answer::Admitted | Answer::Overloaded));
         let send_delay_s: Percentiles = rows.iter().map(get_send_delay_ms).collect();
-        let healthy_latencies = select_healthy_latencies(record, &latencies);
+        let healthy_latencies = rows
+            .iter()
+            .zip(&latencies)
+            .filter_map(|(row, &latency)| is_healthy_row(record, row).then_some(latency))
+            .collect_vec();
         Self {
             submitted_count: rows.len(),
             landed_count: count_rows(Outcome::Landed),
@@ -177,17 +179,15 @@ impl LoadFigures {
     }
 }
 
-/// Omits the rows of the nodes that a fault targets. It also omits a row that was invalid during a
-/// partition: the load spends outputs on a schedule, even those that only the other side has seen.
-fn select_healthy_latencies(
-    record: &RunRecord,
-    latencies: &[Option<RunTime>],
-) -> Vec<Option<RunTime>> {
-    let targets: HashSet<_> = record
-        .faults
-        .iter()
-        .flat_map(|fault| &fault.nodes)
-        .collect();
+/// False for the rows of the nodes that a fault targets, and for a row that was invalid during a
+/// partition: a wallet may spend change that only the other side has seen.
+pub(super) fn is_healthy_row(record: &RunRecord, row: &RowRecord) -> bool {
+    let is_target = |node: u16| {
+        record
+            .faults
+            .iter()
+            .any(|fault| fault.nodes.binary_search(&node.into()).is_ok())
+    };
     let lacks_input = |attempt: &Attempt| {
         attempt.answer == Answer::Invalid
             && record.faults.iter().any(|fault| {
@@ -197,12 +197,9 @@ fn select_healthy_latencies(
     };
     let is_healthy = |submission: &Submission| {
         submission.is_resend
-            || (!targets.contains(&usize::from(submission.entry_node))
-                && !submission.attempts.iter().any(lacks_input))
+            || (!is_target(submission.entry_node) && !submission.attempts.iter().any(lacks_input))
     };
-    let rows = record.rows.iter().zip(latencies);
-    rows.filter_map(|(row, &latency)| row.submissions.iter().all(is_healthy).then_some(latency))
-        .collect()
+    row.submissions.iter().all(is_healthy)
 }
 
 fn count_rows_with_attempt(

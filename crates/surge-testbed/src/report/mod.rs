@@ -3,11 +3,13 @@
 
 mod backfill;
 mod chain;
+mod expectations;
 mod html;
 mod load;
 mod metrics;
 mod plot;
 mod resources;
+mod stages;
 mod statistics;
 mod summary;
 mod transactions;
@@ -23,11 +25,12 @@ use crate::{
     client::Timeline,
     network::NetworkPlan,
     record::{Mode, RunRecord, Violation},
-    scenario::Expectations,
 };
 pub use chain::{BlockFigures, ChainFigures, FaultFigures};
+pub use expectations::Expectations;
 pub use load::{LoadFigures, LoadInterval};
 pub use resources::{LinkInterval, ResourceFigures};
+pub use stages::Stage;
 pub use statistics::Percentiles;
 
 /// Values by message kind or row kind.
@@ -48,6 +51,7 @@ pub struct Report {
     pub missed_expectations: Vec<String>,
     /// Nodes whose host left no complete record. The checks cover them until their record ends.
     pub truncated_nodes: Vec<usize>,
+    pub stages: Vec<Stage>,
     #[serde(flatten)]
     pub chain: ChainFigures,
     #[serde(flatten)]
@@ -75,11 +79,12 @@ impl Report {
                 .iter()
                 .positions(|node| node.truncated_at_ms.is_some())
                 .collect(),
+            stages: stages::compute_stages(plan, record, &timeline),
             chain: ChainFigures::new(plan, record, &timeline),
             resources: ResourceFigures::new(plan, record, load.landed_bytes),
             load,
         };
-        report.missed_expectations = report.list_missed_expectations(&plan.scenario.expect);
+        report.missed_expectations = plan.scenario.expect.list_misses(&report, record, &timeline);
         report
     }
 
@@ -88,37 +93,11 @@ impl Report {
         self.violations.is_empty() && self.missed_expectations.is_empty()
     }
 
-    fn list_missed_expectations(&self, expect: &Expectations) -> Vec<String> {
-        let mut misses = Vec::new();
-        macro_rules! check_threshold {
-            ($actual:expr, $comparison:tt $key:ident) => {
-                let actual: Option<f64> = $actual.into();
-                if let Some(limit) = expect.$key && !actual.is_some_and(|actual| actual $comparison limit) {
-                    let actual = serde_json::Value::from(actual);
-                    misses.push(format!("{} is {limit}, but the run measured {actual}", stringify!($key)));
-                }
-            };
-        }
-        let Self {
-            load,
-            chain,
-            resources,
-            ..
-        } = self;
-        check_threshold!(load.latency_s.p50, <= max_latency_p50_s);
-        check_threshold!(load.latency_s.p99, <= max_latency_p99_s);
-        check_threshold!(load.healthy_node_latency_s.p99, <= max_healthy_node_latency_p99_s);
-        check_threshold!(load.confirmation_latency_s.p99, <= max_confirmation_latency_p99_s);
-        check_threshold!(chain.block_adoption_s.p95, <= max_block_adoption_p95_s);
-        check_threshold!(chain.max_convergence_s, <= max_convergence_s);
-        check_threshold!(load.refused_count as f64, <= max_refused_count);
-        check_threshold!(resources.wire_bytes_per_payload_byte, <= max_wire_bytes_per_payload_byte);
-        check_threshold!(load.landed_tx_per_s, >= min_landed_tx_per_s);
-        check_threshold!(load.within_60_s_fraction, >= min_within_60_s_fraction);
-        check_threshold!(load.ranking_block_fraction, >= min_ranking_block_fraction);
-        check_threshold!(chain.backfill_spare_link_fraction, >= min_backfill_spare_link_fraction);
-        check_threshold!(load.unspent_output_growth as f64, >= min_unspent_output_growth);
-        misses
+    /// Whether more than 1% of the load did not land within 60 s. No promise forbids that.
+    pub fn has_many_misses(&self) -> bool {
+        self.load
+            .within_60_s_fraction
+            .is_some_and(|fraction| fraction < 0.99)
     }
 }
 

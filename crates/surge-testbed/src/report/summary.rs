@@ -28,6 +28,10 @@ impl Report {
 
     pub(super) fn format_verdict(&self) -> String {
         match self.has_passed() {
+            true if self.has_many_misses() => format!(
+                "PASSED WITH MISSES: every promise held, but only {} of the load landed within 60 s",
+                format_percent(self.load.within_60_s_fraction)
+            ),
             true => "PASSED: every promise held".into(),
             false => format!(
                 "FAILED: {} broken promises, {} missed expectations",
@@ -116,6 +120,18 @@ impl Report {
             lines.push(("Order settled", load.order_to_settlement_s.to_string()));
         }
         lines.push(("Confirmation", load.confirmation_latency_s.to_string()));
+        let [p50, p99] = [load.answer_latency_s.p50, load.answer_latency_s.p99]
+            .map(|seconds| format_number(seconds.map(|seconds| seconds * 1_000.0), 0, " ms"));
+        lines.push(("Answer time", format!("p50 {p50}, p99 {p99}")));
+        if !self.stages.is_empty() {
+            let mut stages = self.stages.iter().map(|stage| {
+                format!(
+                    "{} {:.2} s ({:.2})",
+                    stage.name, stage.mean_s, stage.floor_s
+                )
+            });
+            lines.push(("Stages (floor)", stages.join(", ")));
+        }
         lines
     }
 
@@ -134,9 +150,24 @@ impl Report {
             chain.committed_eb_count,
             format_percent(chain.honest_turnout_fraction)
         );
+        let delta = format!(
+            "{}, max {}; block rate × Δ is {}; {} leader slots lost",
+            format_percentile(chain.delta_s.p95),
+            format_percentile(chain.delta_s.max),
+            format_number(chain.block_rate_times_delta, 3, ""),
+            chain.lost_leader_slot_count
+        );
+        let execution = format!(
+            "{}; it left {} of honest blocks empty; {} void blocks",
+            chain.execution_lag_s,
+            format_percent(chain.lag_empty_block_fraction),
+            chain.void_block_count
+        );
         let mut lines = vec![
             ("Ranking blocks", blocks),
             ("Block adoption", chain.block_adoption_s.to_string()),
+            ("Δ", delta),
+            ("Execution lag", execution),
             ("Endorser blocks", endorser_blocks),
         ];
         lines.extend(

@@ -9,7 +9,7 @@ use std::{fmt::Display, fs, ops::RangeInclusive, path::Path};
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
-use crate::workload::LoadConfig;
+use crate::{report::Expectations, workload::LoadConfig};
 pub use chain::ChainSettings;
 pub use fault::{Fault, FaultKind};
 
@@ -90,25 +90,6 @@ pub enum StakeDistribution {
     Uniform,
     /// Node `i` has a share proportional to `(i + 1)^-stake_zipf_exponent`.
     Zipf,
-}
-
-/// Thresholds on the report. A run that misses one exits with 1.
-#[derive(Clone, Debug, Default, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Expectations {
-    pub max_latency_p50_s: Option<f64>,
-    pub max_latency_p99_s: Option<f64>,
-    pub max_healthy_node_latency_p99_s: Option<f64>,
-    pub max_confirmation_latency_p99_s: Option<f64>,
-    pub max_block_adoption_p95_s: Option<f64>,
-    pub max_convergence_s: Option<f64>,
-    pub max_refused_count: Option<f64>,
-    pub max_wire_bytes_per_payload_byte: Option<f64>,
-    pub min_landed_tx_per_s: Option<f64>,
-    pub min_within_60_s_fraction: Option<f64>,
-    pub min_ranking_block_fraction: Option<f64>,
-    pub min_backfill_spare_link_fraction: Option<f64>,
-    pub min_unspent_output_growth: Option<f64>,
 }
 
 impl Scenario {

@@ -143,29 +143,23 @@ impl<'a> Host<'a> {
             .filter(|_| !self.is_paused)?
             .machine
             .collect_metrics();
-        let get_metric = |name| {
-            metrics
-                .iter()
-                .find(|metric| metric.name == name)
-                .map_or(0, |metric| metric.value)
-        };
+
         let counters = &self.transport.counters;
         let bytes_by_kind = counters
             .received_bytes_by_kind
             .iter()
             .map(|(&kind, &bytes)| (kind.to_owned(), bytes));
-        Some(CounterSample {
+        let mut sample = CounterSample {
             at_ms: self.world.get_run_time(self.now),
             received_ip_bytes: counters.received_ip_bytes,
             sent_ip_bytes: counters.sent_ip_bytes,
             received_bytes_by_kind: bytes_by_kind.collect(),
-            announced_eb_count: get_metric("ebs_announced_total"),
-            approved_eb_count: get_metric("ebs_approved_total"),
-            missed_eb_count: get_metric("ebs_missed_total"),
-            certified_eb_count: get_metric("ebs_certified_total"),
-            backfill_bytes: get_metric("backfill_bytes_total"),
             ..CounterSample::default()
-        })
+        };
+        for metric in metrics {
+            sample.add_metric(metric.name, metric.value);
+        }
+        Some(sample)
     }
 
     /// Adds the metrics of a process that is about to end to `self.metrics`.

@@ -117,6 +117,7 @@ pub fn simulate(
         let mut simulation = simulator.finish();
         let replay = check_simulated_chain(plan, &simulation.record, &simulation.chain)?;
         simulation.violations.extend(replay.violations);
+        simulation.record.replayed_blocks = replay.blocks;
         simulation
             .violations
             .extend(check_history(plan, &simulation.record));

@@ -1,6 +1,6 @@
 //! Partitions, silent stake, crashes and lost disks.
 
-use surge_testbed::record::{NodeEventKind, ReportedStatus};
+use surge_testbed::record::{Counter, NodeEventKind, ReportedStatus};
 
 use crate::run::{Run, describe_fault, describe_surge};
 
@@ -77,7 +77,7 @@ fn lane_stops_and_recovers_when_26_percent_withhold_votes() {
     assert!(
         samples
             .filter(|sample| sample.at_ms < run.plan.faults[0].end_ms)
-            .all(|sample| sample.certified_eb_count == 0)
+            .all(|sample| sample.get_counter(Counter::EbsCertified) == 0)
     );
     assert!(
         run.iter_blocks(0..60)

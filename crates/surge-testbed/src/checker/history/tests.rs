@@ -107,6 +107,7 @@ fn create_record() -> RunRecord {
             })
             .collect(),
         faults: Vec::new(),
+        replayed_blocks: Vec::new(),
         status_samples: Vec::new(),
         host_cpu_fraction: None,
         duplicate_bundle_byte_fraction: None,

@@ -13,14 +13,14 @@ use std::{
 
 use anyhow::Result;
 use bytes::Bytes;
-use surge_consensus::{Announcement, BlockHash, EbCommit, Genesis, Header};
+use surge_consensus::{Announcement, BlockHash, ChainConfig, EbCommit, Genesis, Header};
 use surge_ledger::TransactionId;
 use surge_node::api::types::BlockObjects;
 
 pub(super) use self::certificates::Voters;
 use self::{certificates::CertificateChecker, ledger::Ledger};
 use super::findings::{Findings, Promise};
-use crate::record::{BlockPoint, Position, RunRecord, Violation};
+use crate::record::{BlockPoint, CommittedBundle, Position, ReplayedBlock, RunRecord, Violation};
 
 /// What a node says about a block.
 #[derive(Clone)]
@@ -45,6 +45,7 @@ pub struct ReplaySummary {
     pub certificate_count: usize,
     pub transaction_count: usize,
     pub violations: Vec<Violation>,
+    pub blocks: Vec<ReplayedBlock>,
 }
 
 impl fmt::Display for ReplaySummary {
@@ -68,6 +69,8 @@ impl fmt::Display for ReplaySummary {
 }
 
 pub(super) struct Replay {
+    config: Arc<ChainConfig>,
+    blocks: Vec<ReplayedBlock>,
     ledger: Ledger,
     certificates: CertificateChecker,
     points: Vec<BlockPoint>,
@@ -80,6 +83,8 @@ pub(super) struct Replay {
 impl Replay {
     pub fn new(genesis: &Genesis) -> Result<Self> {
         Ok(Self {
+            config: genesis.build_config()?,
+            blocks: Vec::new(),
             ledger: Ledger::new(genesis)?,
             certificates: CertificateChecker::new(genesis)?,
             points: Vec::new(),
@@ -97,7 +102,8 @@ impl Replay {
             self.check_commit(height, commit, report.endorser_blocks.get(index));
         }
         let mut ids = Vec::new();
-        for (index, bytes) in (0..).zip(self.list_transactions(height, objects)) {
+        let (transactions, bundles) = self.list_transactions(height, objects);
+        for (index, bytes) in (0..).zip(transactions) {
             ids.extend(self.ledger.apply_transaction(
                 Position { height, index },
                 bytes,
@@ -119,6 +125,11 @@ impl Replay {
             ));
         }
         self.points.push(report.point);
+        self.blocks.push(ReplayedBlock {
+            issuer: objects.header.issuer(),
+            is_void: false,
+            bundles,
+        });
         self.headers
             .insert(objects.header.hash(), objects.header.clone());
     }
@@ -178,37 +189,53 @@ impl Replay {
     }
 
     /// Follows the hashes from each committed announcement to its transactions.
-    fn list_transactions<'a>(&mut self, height: u32, objects: &'a BlockObjects) -> Vec<&'a Bytes> {
+    fn list_transactions<'a>(
+        &mut self,
+        height: u32,
+        objects: &'a BlockObjects,
+    ) -> (Vec<&'a Bytes>, Vec<CommittedBundle>) {
         let bundles: HashMap<_, _> = objects
             .bundles
             .iter()
             .map(|bundle| (bundle.hash(), bundle))
             .collect();
-        let mut transactions = Vec::new();
-        let mut add_endorser_block = |hash| {
+        let (mut transactions, mut committed) = (Vec::new(), Vec::new());
+        let mut add_endorser_block = |hash, announcement_slot| {
             for entry in objects
                 .manifests
                 .iter()
                 .find(|manifest| manifest.hash() == hash)?
                 .entries()
             {
-                let bundled = bundles.get(&entry.bundle)?.transactions();
+                let bundle = bundles.get(&entry.bundle)?;
                 for index in entry.selection.iter_ones() {
-                    transactions.push(bundled.get(index)?);
+                    transactions.push(bundle.transactions().get(index)?);
                 }
+                committed.push(CommittedBundle {
+                    end_index: transactions.len() as u32,
+                    seal_slot: bundle.slot(),
+                    announcement_slot,
+                });
             }
             Some(())
         };
         for commit in objects.body.commits() {
             let hash = commit.announcement.proposal.eb.hash;
-            if add_endorser_block(hash).is_none() {
+            let anchor = self
+                .headers
+                .get(&commit.announcement.anchor)
+                .unwrap_or(&objects.header);
+            let slot = self
+                .config
+                .get_announcement_slot(anchor.slot, commit.announcement.index);
+            if add_endorser_block(hash, slot).is_none() {
                 self.findings.add_violation(Promise::CertifiedByQuorum, format_args!(
                     "the data of block {height} does not match the certified endorser block {hash}"
                 ));
             }
         }
         transactions.extend(objects.body.transactions());
-        transactions
+        (transactions, committed)
     }
 
     /// Checks that the clients saw the replayed blocks, and each transaction at its replayed position.
@@ -243,6 +270,7 @@ impl Replay {
             certificate_count: self.elections.len(),
             transaction_count: self.ledger.positions.len(),
             violations: self.findings.into_violations(),
+            blocks: self.blocks,
         }
     }
 }

@@ -6,7 +6,7 @@ use super::case::{PROBE_DURATION_S, PROBE_TTL_S};
 use crate::{
     client::Outcome,
     network::NetworkPlan,
-    record::{RowRecord, RunRecord, RunTime, Violation},
+    record::{Counter, RowRecord, RunRecord, RunTime, Violation},
     simulator::{SimulatedBlock, Simulation},
 };
 
@@ -72,11 +72,9 @@ fn check_probe_row(plan: &NetworkPlan, simulation: &Simulation, row: &RowRecord)
     {
         return Some(format!("row {index} of the probe expired"));
     }
-    let landing = row
-        .submissions
-        .iter()
-        .find_map(|submission| submission.landing);
-    let height = landing.map_or(usize::MAX, |landing| landing.position.height as usize);
+    let height = row
+        .find_landing()
+        .map_or(usize::MAX, |landing| landing.position.height as usize);
     let empty_blocks = simulation.chain.blocks.iter().take(height).filter(|block| {
         block.body.size() == 0
             && !has_pending_eb(simulation, block)
@@ -143,9 +141,10 @@ fn check_certification(record: &RunRecord, start_ms: RunTime) -> Option<String> 
             .iter()
             .rfind(|sample| sample.at_ms <= start_ms)?;
         let last = node.samples.last()?;
-        let eb_count = last.announced_eb_count - first.announced_eb_count;
-        let is_stalled = eb_count > MAX_UNCERTIFIED_EB_COUNT
-            && last.certified_eb_count == first.certified_eb_count;
+        let get_increase = |counter| last.get_counter(counter) - first.get_counter(counter);
+        let eb_count = get_increase(Counter::EbsAnnounced);
+        let is_stalled =
+            eb_count > MAX_UNCERTIFIED_EB_COUNT && get_increase(Counter::EbsCertified) == 0;
         is_stalled.then(|| {
             format!("node {index} saw {eb_count} EBs after {start_ms} ms, and no certificate")
         })
