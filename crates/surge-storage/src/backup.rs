@@ -15,7 +15,7 @@ use crate::error::{Result, StorageError};
 use crate::frame::{read_frame, write_frame};
 use crate::reader::require;
 use crate::recovery::Opener;
-use crate::schema::{Tables, insert_entry};
+use crate::schema::Tables;
 use crate::utxo::get_snapshot_path;
 
 const SNAPSHOT_PART_BYTES: u64 = 1 << 20;
@@ -100,7 +100,7 @@ fn copy_frames(source: &mut impl Read, store_path: &Path) -> Result<()> {
                     tables.iter_with_merged().nth(index),
                     format_args!("keyspace {index}"),
                 )?;
-                insert_entry(keyspace, &key, &value)?;
+                tables.engine.insert_entry(keyspace, &key, &value)?;
             }
             Frame::End => break,
         }

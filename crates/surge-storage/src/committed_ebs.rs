@@ -7,13 +7,13 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, mpsc};
-use std::thread::{self, JoinHandle};
+use std::sync::Arc;
 
 use surge_consensus::{AnnouncementId, Height, ValidatedEb};
 
 use crate::error::Result;
 use crate::frame::{read_frame, write_frame};
+use crate::worker::Worker;
 
 /// Most changes that wait for the disk. Further ones are dropped.
 const MAX_QUEUED_CHANGE_COUNT: usize = 128;
@@ -29,32 +29,22 @@ pub enum FileChange {
 /// Changes the files on a thread of its own. Dropping it waits for the queued changes.
 pub struct CommittedEbFiles {
     directory: PathBuf,
-    task: Option<(mpsc::SyncSender<FileChange>, JoinHandle<()>)>,
+    worker: Worker<FileChange>,
 }
 
 impl CommittedEbFiles {
     pub fn open(store_path: &Path) -> Result<Self> {
         let directory = store_path.join("committed");
         fs::create_dir_all(&directory)?;
-        let (sender, changes) = mpsc::sync_channel(MAX_QUEUED_CHANGE_COUNT);
         let path = directory.clone();
-        let thread = thread::Builder::new()
-            .name("eb-files".into())
-            .spawn(move || {
-                for change in changes {
-                    log_error(&path, apply_change(&path, change));
-                }
-            })?;
-        Ok(Self {
-            directory,
-            task: Some((sender, thread)),
-        })
+        let worker = Worker::spawn("eb-files", MAX_QUEUED_CHANGE_COUNT, move |change| {
+            log_error(&path, apply_change(&path, change));
+        })?;
+        Ok(Self { directory, worker })
     }
 
     pub fn queue_change(&self, change: FileChange) {
-        if let Some((sender, _)) = &self.task {
-            let _ = sender.try_send(change);
-        }
+        self.worker.try_send(change);
     }
 
     /// Returns every intact EB.
@@ -64,17 +54,6 @@ impl CommittedEbFiles {
             .iter()
             .filter_map(|path| log_error(path, read_eb(path)));
         Ok(ebs.collect())
-    }
-}
-
-impl Drop for CommittedEbFiles {
-    fn drop(&mut self) {
-        if let Some((sender, thread)) = self.task.take() {
-            drop(sender);
-            thread
-                .join()
-                .unwrap_or_else(|panic| std::panic::resume_unwind(panic));
-        }
     }
 }
 

@@ -18,6 +18,7 @@ mod backup;
 mod committed_ebs;
 mod database;
 mod directory;
+mod engine;
 mod error;
 mod frame;
 mod indexing;
@@ -29,6 +30,7 @@ mod replica;
 mod schema;
 mod spenders;
 mod utxo;
+mod worker;
 mod writer;
 
 #[cfg(test)]

@@ -89,7 +89,7 @@ impl Opener {
     fn create_store(&self, genesis: &Arc<AppliedBlock>, replica: &Replica) -> Result<()> {
         self.directory.create_store(|path| {
             let tables = Tables::open(path)?;
-            match tables.local.copy_from(&replica.tables) {
+            match tables.local.copy_from(&tables.engine, &replica.tables) {
                 Err(StorageError::Corrupt(cause)) => {
                     tracing::error!(
                         cause,

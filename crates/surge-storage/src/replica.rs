@@ -11,8 +11,9 @@ use itertools::{EitherOrBoth, Itertools};
 use surge_crypto::codec;
 
 use crate::directory::{remove_directory, sync_parent};
+use crate::engine::Engine;
 use crate::error::{Result, StorageError};
-use crate::schema::{LocalTables, MARKER_PREFIX, Prefix, flush_if_full, insert_entry, open_engine};
+use crate::schema::{LocalTables, MARKER_PREFIX, Prefix};
 
 /// Only a start reads the replica.
 const CACHE_BYTES: u64 = 1 << 20;
@@ -48,24 +49,24 @@ impl LocalTables {
     }
 
     /// Inserts every record of `source`. The sequence number is last, so it proves completion.
-    pub fn copy_from(&self, source: &Self) -> Result<()> {
-        copy_keyspace(&source.expired, &self.expired)?;
-        copy_keyspace(&source.live, &self.live)
+    pub fn copy_from(&self, engine: &Engine, source: &Self) -> Result<()> {
+        copy_keyspace(engine, &source.expired, &self.expired)?;
+        copy_keyspace(engine, &source.live, &self.live)
     }
 }
 
-fn copy_keyspace(source: &Keyspace, destination: &Keyspace) -> Result<()> {
+fn copy_keyspace(engine: &Engine, source: &Keyspace, destination: &Keyspace) -> Result<()> {
     for entry in source.iter() {
         let (key, value) = entry.into_inner()?;
         if !key.starts_with(&MARKER_PREFIX) && destination.get(&key)?.as_ref() != Some(&value) {
-            insert_entry(destination, &key, &value)?;
+            engine.insert_entry(destination, &key, &value)?;
         }
     }
     Ok(())
 }
 
 pub struct Replica {
-    engine: fjall::Database,
+    engine: Engine,
     pub tables: LocalTables,
 }
 
@@ -88,7 +89,7 @@ impl Replica {
     }
 
     fn open_existing(path: &Path) -> Result<Self> {
-        let engine = open_engine(path, CACHE_BYTES)?;
+        let engine = Engine::open(path, CACHE_BYTES)?;
         let tables = LocalTables::open(&engine)?;
         tables.get_sequence()?;
         sync_parent(path)?;
@@ -102,15 +103,15 @@ impl Replica {
             .iter()
             .for_each(|change| change.add_to_batch(&mut batch, &self.tables));
         batch.commit()?;
-        flush_if_full(&self.tables.live)?;
-        flush_if_full(&self.tables.expired)
+        self.engine.maintain_keyspace(&self.tables.live)?;
+        self.engine.maintain_keyspace(&self.tables.expired)
     }
 
     /// Applies the changes of `source` that a crash or a failed write kept from the replica.
     pub fn catch_up(&self, source: &LocalTables) -> Result<()> {
         match self.tables.get_sequence()? {
             sequence if sequence == source.get_sequence()? => return Ok(()),
-            0 => self.tables.copy_from(source)?,
+            0 => self.tables.copy_from(&self.engine, source)?,
             _ => self.write(&self.list_changes(source)?)?,
         }
         Ok(self.engine.persist(PersistMode::SyncData)?)

@@ -5,24 +5,17 @@ use std::sync::Arc;
 
 use fjall::compaction::Leveled;
 use fjall::config::{FilterPolicy, PartitioningPolicy, PinningPolicy};
-use fjall::{AbstractTree, Keyspace, KeyspaceCreateOptions, KvSeparationOptions};
+use fjall::{Keyspace, KeyspaceCreateOptions, KvSeparationOptions};
 use minicbor::{Decode, Encode};
 use surge_consensus::{AppliedBlock, BlockHash, Certificate, Height};
 use surge_ledger::Slot;
 use surge_protocol::{ConfirmedBlock, SignedKind};
 
+use crate::engine::{Engine, LEVEL_0_TABLE_COUNT, MEMTABLE_BYTES};
 use crate::error::Result;
 
 /// Size of the store's block cache. Most misses cost only a read from the kernel's page cache.
 const CACHE_BYTES: u64 = 4 << 20;
-/// Size at which a keyspace's write buffer is flushed. The engine keeps a flushed buffer until the
-/// next flush starts, and small entries take twice their size.
-const MEMTABLE_BYTES: u64 = 2 << 20;
-/// The same for [`Tables::objects`], where each flush leaves a file for good.
-const OBJECT_MEMTABLE_BYTES: u64 = 4 << 20;
-const OBJECTS_NAME: &str = "objects";
-/// The smallest journal size that the engine accepts. A restart replays at most twice this.
-const JOURNAL_BYTES: u64 = 64 << 20;
 
 /// A block as the index stores it.
 #[derive(Clone, Debug, Encode, Decode)]
@@ -152,48 +145,17 @@ pub fn get_signed_key(kind: SignedKind) -> Vec<u8> {
     })
 }
 
-pub fn open_engine(path: &Path, cache_bytes: u64) -> Result<fjall::Database> {
-    let builder = fjall::Database::builder(path)
-        .worker_threads(1)
-        .cache_size(cache_bytes)
-        .max_cached_files(Some(128))
-        .max_journaling_size(JOURNAL_BYTES)
-        .manual_journal_persist(true);
-    Ok(builder.open()?)
-}
-
-/// Starts a flush if the write buffer of `keyspace` is full. Call it after every write.
-///
-/// The engine's own size check can deadlock: while its worker compacts, every write to a full buffer
-/// adds a request to a bounded queue, and the worker then blocks on sending to that same queue.
-pub fn flush_if_full(keyspace: &Keyspace) -> Result<()> {
-    let max_bytes = match &keyspace.name()[..] {
-        OBJECTS_NAME => OBJECT_MEMTABLE_BYTES,
-        _ => MEMTABLE_BYTES,
-    };
-    if keyspace.tree.active_memtable().size() > max_bytes {
-        keyspace.rotate_memtable()?;
-    }
-    Ok(())
-}
-
-/// Inserts one entry outside any batch.
-pub fn insert_entry(keyspace: &Keyspace, key: &[u8], value: &[u8]) -> Result<()> {
-    keyspace.insert(key, value)?;
-    flush_if_full(keyspace)
-}
-
 /// The first level holds 14 tables. With the default 64 MiB tables and random keys, every few small
 /// flushes would rewrite hundreds of megabytes.
 fn create_compaction(table_bytes: u64) -> Arc<Leveled> {
-    let compaction = Leveled::default().with_l0_threshold(14);
+    let compaction = Leveled::default().with_l0_threshold(LEVEL_0_TABLE_COUNT);
     Arc::new(compaction.with_table_target_size(table_bytes))
 }
 
 /// Only the small tables of level 0 pin their filters and indexes, so memory is independent of history.
-fn create_options() -> KeyspaceCreateOptions {
+pub fn create_options() -> KeyspaceCreateOptions {
     KeyspaceCreateOptions::default()
-        // See `flush_if_full`.
+        // `Engine::maintain_keyspace` starts the flushes.
         .max_memtable_size(u64::MAX)
         .compaction_strategy(create_compaction(MEMTABLE_BYTES))
         .index_block_pinning_policy(PinningPolicy::new([true, false]))
@@ -240,7 +202,7 @@ impl LocalTables {
 
 /// The keyspaces of the store.
 pub struct Tables {
-    pub engine: fjall::Database,
+    pub engine: Engine,
     /// Bodies, manifests and bundles by their encoded key, and other large, immutable values.
     pub objects: Keyspace,
     /// The index of confirmed blocks.
@@ -260,10 +222,10 @@ pub struct Tables {
 
 impl Tables {
     pub fn open(store_path: &Path) -> Result<Self> {
-        let engine = open_engine(&store_path.join("tables"), CACHE_BYTES)?;
+        let engine = Engine::open(&store_path.join("tables"), CACHE_BYTES)?;
 
         Ok(Self {
-            objects: engine.keyspace(OBJECTS_NAME, create_blob_options)?,
+            objects: engine.keyspace("objects", create_blob_options)?,
             chain: engine.keyspace("chain", create_options)?,
             transactions: engine.keyspace("transactions", create_generation_options)?,
             merged_transactions: engine.keyspace("merged_transactions", create_options)?,

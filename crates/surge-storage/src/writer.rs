@@ -21,7 +21,7 @@ use crate::indexing::{index_block, iter_ids};
 use crate::locations::LocationIndex;
 use crate::reader::{CorruptionFlag, Reader};
 use crate::replica::{LocalChange, Replica};
-use crate::schema::{Prefix, Tables, flush_if_full, get_header_key, get_signed_key};
+use crate::schema::{Prefix, Tables, get_header_key, get_signed_key};
 use crate::utxo::{Snapshotter, encode_delta};
 
 /// The only mutator of the store. After any error, drop it and recover another from the disk.
@@ -76,7 +76,8 @@ impl Writer {
         }
         builder.batch.commit()?;
         self.snapshotter.commit_replacement(&self.tables)?;
-        self.tables.all().into_iter().try_for_each(flush_if_full)
+        let mut keyspaces = self.tables.all().into_iter();
+        keyspaces.try_for_each(|keyspace| self.tables.engine.maintain_keyspace(keyspace))
     }
 
     /// Makes every write durable, first in the store and then in `replica`.

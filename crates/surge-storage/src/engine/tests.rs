@@ -1,0 +1,32 @@
+use std::sync::Arc;
+
+use fjall::compaction::Leveled;
+use surge_crypto::Hash32;
+
+use super::*;
+use crate::schema::create_options;
+
+/// Each flush fills four tables of the deeper levels, so it needs more than the one compaction step
+/// that the engine runs for it. With the engine's flow control, the inserts never end.
+#[test]
+fn writes_continue_when_a_flush_needs_several_compaction_steps() {
+    let directory = tempfile::tempdir().unwrap();
+    let engine = Engine::open(directory.path(), 1 << 20).unwrap();
+    let compaction = Leveled::default()
+        .with_l0_threshold(LEVEL_0_TABLE_COUNT)
+        .with_table_target_size(16 << 10);
+    let options = create_options().compaction_strategy(Arc::new(compaction));
+    let keyspace = engine.keyspace("random", || options).unwrap();
+    for index in 0..9_600u32 {
+        let key = Hash32::digest(&index.to_be_bytes());
+        keyspace.insert(key.0, [0; 1_000]).unwrap();
+        if index % 64 == 63 {
+            engine.flush_keyspace(&keyspace).unwrap();
+            while keyspace.tree.sealed_memtable_count() > 0 {
+                std::thread::sleep(std::time::Duration::from_millis(1));
+            }
+        }
+    }
+    assert_eq!(keyspace.len().unwrap(), 9_600);
+    assert!(keyspace.tree.l0_run_count() < 3 * usize::from(LEVEL_0_TABLE_COUNT));
+}
