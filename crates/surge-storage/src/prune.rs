@@ -1,12 +1,14 @@
 //! Deletes the bodies, manifests and bundles of old blocks. Headers and indexes stay, so every
 //! transaction keeps its status and its position.
 
+use fjall::OwnedWriteBatch;
+use surge_ledger::Slot;
 use surge_consensus::ChainConfig;
 use surge_crypto::codec;
-use surge_protocol::{Object, ObjectKey, diffusion::MAX_CLOCK_SKEW};
+use surge_protocol::{ConfirmedBlock, Object, ObjectKey, diffusion::MAX_CLOCK_SKEW};
 
 use crate::error::Result;
-use crate::reader::require;
+use crate::reader::Reader;
 use crate::schema::Prefix;
 use crate::writer::Writer;
 
@@ -17,7 +19,6 @@ impl Writer {
     /// Deletes objects that none of the newest `retained_block_count` confirmed blocks references.
     pub fn prune_history(&self, config: &ChainConfig, retained_block_count: u64) -> Result<()> {
         let (reader, tables) = (self.create_reader(), &self.tables);
-        let get_block = |height| require(reader.get_block(height)?, format_args!("block {height}"));
         let pruned_height = self
             .confirmed_height
             .saturating_sub(retained_block_count)
@@ -32,37 +33,17 @@ impl Writer {
         let lead_ms = lane.vote_deadline_ms + MAX_CLOCK_SKEW.as_millis() as u64;
         let sharing_slots =
             config.count_slots(lead_ms + lane.bundle_lifetime_ms + lane.max_commit_age_ms);
-        let end_slot = get_block(pruned_height)?
+        let end_slot = reader.require_block(pruned_height)?
             .slot()
             .saturating_sub(sharing_slots);
 
+        // A peer that syncs from a snapshot verifies the certificates in the bodies of up to two epochs.
+        let epoch = config.get_epoch(reader.require_block(self.confirmed_height)?.slot());
+        let body_end_slot = epoch.saturating_sub(1) * config.consensus.epoch_length_slots;
+
         let mut batch = tables.engine.batch();
-        let mut height = reader
-            .get_value(&tables.chain, Prefix::PruneCursor.to_key())?
-            .unwrap_or(0);
-        while batch.len() < MAX_DELETION_COUNT
-            && let record = get_block(height)?
-            && record.slot() < end_slot
-        {
-            for hash in record.block.iter_eb_hashes() {
-                if let Some(Object::Manifest(manifest)) =
-                    reader.get_object(&ObjectKey::Manifest(hash))
-                {
-                    ObjectKey::iter_endorser_block(&manifest)
-                        .for_each(|key| batch.remove(&tables.objects, codec::encode(&key)));
-                }
-            }
-            batch.remove(
-                &tables.objects,
-                codec::encode(&ObjectKey::Body(record.block.hash)),
-            );
-            height += 1;
-        }
-        batch.insert(
-            &tables.chain,
-            Prefix::PruneCursor.to_key(),
-            codec::encode(&height),
-        );
+        remove_objects(&mut batch, &reader, Prefix::PruneCursor, end_slot, list_eb_keys)?;
+        remove_objects(&mut batch, &reader, Prefix::BodyPruneCursor, end_slot.min(body_end_slot), |_, block| vec![ObjectKey::Body(block.hash)])?;
         batch.insert(
             &tables.chain,
             Prefix::Pruned.to_key(),
@@ -70,4 +51,37 @@ impl Writer {
         );
         Ok(batch.commit()?)
     }
+}
+
+/// Removes the objects of the blocks from the height that `cursor` stores up to `end_slot`.
+fn remove_objects(
+    batch: &mut OwnedWriteBatch,
+    reader: &Reader,
+    cursor: Prefix,
+    end_slot: Slot,
+    list_keys: fn(&Reader, &ConfirmedBlock) -> Vec<ObjectKey>,
+) -> Result<()> {
+    let (tables, max_length) = (&reader.tables, batch.len() + MAX_DELETION_COUNT);
+    let mut height = reader.get_value(&tables.chain, cursor.to_key())?.unwrap_or(0);
+    while batch.len() < max_length
+        && let record = reader.require_block(height)?
+        && record.slot() < end_slot
+    {
+        for key in list_keys(reader, &record.block) {
+            batch.remove(&tables.objects, codec::encode(&key));
+        }
+        height += 1;
+    }
+    batch.insert(&tables.chain, cursor.to_key(), codec::encode(&height));
+    Ok(())
+}
+
+fn list_eb_keys(reader: &Reader, block: &ConfirmedBlock) -> Vec<ObjectKey> {
+    let mut keys = Vec::new();
+    for eb in &block.endorser_blocks {
+        if let Some(Object::Manifest(manifest)) = reader.get_object(&ObjectKey::Manifest(eb.hash)) {
+            keys.extend(ObjectKey::iter_endorser_block(&manifest));
+        }
+    }
+    keys
 }

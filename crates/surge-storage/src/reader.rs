@@ -90,6 +90,10 @@ impl Reader {
         self.get_value(&self.tables.chain, Prefix::Block.join_number(height))
     }
 
+    pub(crate) fn require_block(&self, height: Height) -> Result<BlockRecord> {
+        require(self.get_block(height)?, format_args!("block {height}"))
+    }
+
     /// Returns the height of a confirmed block.
     pub fn get_block_height(&self, hash: &BlockHash) -> Result<Option<Height>> {
         self.get_value(&self.tables.chain, Prefix::BlockHeight.join(hash))

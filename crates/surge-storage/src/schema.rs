@@ -100,7 +100,7 @@ pub enum Prefix {
     Pruned = 13,
     /// Every keyspace of the store: see [`Tables::all`].
     Marker = 14,
-    /// `chain`: the next height whose objects pruning deletes.
+    /// `chain`: the next height whose EBs pruning deletes.
     PruneCursor = 15,
     /// `live`: the learned peer addresses.
     PeerAddresses = 16,
@@ -110,6 +110,8 @@ pub enum Prefix {
     HistoryGap = 18,
     /// `chain`: the sorted runs of the transaction index.
     LocationCatalog = 19,
+    /// `chain`: the next height whose body pruning deletes.
+    BodyPruneCursor = 20,
 }
 
 impl Prefix {

@@ -133,6 +133,19 @@ fn pruning_deletes_old_data_and_keeps_every_status() {
 }
 
 #[test]
+fn pruning_keeps_the_bodies_of_the_last_two_epochs() {
+    let mut fixture = Fixture::new();
+    let epoch_slots = fixture.network.config.consensus.epoch_length_slots;
+    let keys = [0, 1, 2].map(|epoch| {
+        fixture.confirm_transactions(epoch * epoch_slots, &[]);
+        ObjectKey::Body(fixture.tip.hash)
+    });
+    fixture.database.prune_history(0).unwrap();
+    let is_stored = keys.map(|key| fixture.database.get_object(&key).is_some());
+    assert_eq!(is_stored, [false, true, true]);
+}
+
+#[test]
 fn backup_restores_only_if_it_is_intact() {
     let mut fixture = Fixture::new();
     let payments = fixture.create_payments(0..3);

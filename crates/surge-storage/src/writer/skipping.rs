@@ -6,7 +6,6 @@ use surge_protocol::{BlockData, ObjectKey, Skip};
 use super::{BatchBuilder, store_summary};
 use crate::error::Result;
 use crate::indexing::{advance_markers, store_block_record, store_transaction_ids};
-use crate::reader::require;
 use crate::schema::{BlockRecord, CommitRecord, Prefix};
 use crate::spenders::index_spends;
 
@@ -55,10 +54,7 @@ impl BatchBuilder<'_> {
             .iter()
             .map(|transaction| transaction.id())
             .collect();
-        let mut record = require(
-            self.reader.get_block(height)?,
-            format_args!("block {height}"),
-        )?;
+let mut record = self.reader.require_block(height)?;
         record.block.transaction_count = ids.len() as u64;
         for (entry, eb) in record
             .block
