@@ -81,7 +81,7 @@ impl Effects {
         self.emit_write(records, false)
     }
 
-    /// Stores `records` without delay, because a consensus message waits for them.
+    /// Stores `records` without delay, because a client or a consensus message waits for them.
     pub fn write_urgently(&mut self, records: Vec<Record>) -> WriteTicket {
         self.emit_write(records, true)
     }

@@ -1,6 +1,6 @@
 //! What the state machine writes to disk, and how jobs read it back.
 
-use std::{collections::BTreeMap, net::SocketAddr, ops::Range, sync::Arc};
+use std::{collections::BTreeMap, net::SocketAddr, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
@@ -15,6 +15,12 @@ use crate::{BlockData, HistoryGap, Skip};
 
 /// Most transactions that one write indexes, which takes about 20 ms.
 const CONFIRM_STEP_TRANSACTION_COUNT: usize = 4_096;
+
+/// Returns the least time between the start of a sync and that of the next one, which a write asks
+/// for. A write to an idle disk is synced at once, and a busy disk groups the writes of this interval.
+pub const fn get_sync_interval(is_urgent: bool) -> Duration {
+    Duration::from_millis(if is_urgent { 5 } else { 250 })
+}
 
 /// The `expiry_slot` of an object that the store keeps for good.
 pub const NO_EXPIRY_SLOT: Slot = Slot::MAX;

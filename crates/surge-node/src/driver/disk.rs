@@ -9,13 +9,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use surge_protocol::{Event, Record, WriteTicket};
+use surge_protocol::{Event, Record, WriteTicket, get_sync_interval};
 use surge_storage::{Database, StorageError};
 
 use crate::metrics::Metrics;
 
-/// A write that is not urgent is synced this long after the previous sync, or at once on an idle disk.
-const GROUP_COMMIT_INTERVAL: Duration = Duration::from_millis(250);
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// Admission stops below this much free space, which leaves room to follow the chain for minutes.
@@ -31,7 +29,7 @@ pub struct WriteRequest {
 /// The writes since the last sync.
 struct Group {
     last_ticket: WriteTicket,
-    sync_deadline: Instant,
+    is_urgent: bool,
 }
 
 /// Applies write requests in order, and reports [`Event::Written`] and [`Event::HostProblem`].
@@ -41,7 +39,7 @@ pub struct DiskWriter<'a> {
     is_stopping: &'a AtomicBool,
     deliver_event: &'a dyn Fn(Event),
     group: Option<Group>,
-    last_sync_time: Instant,
+    last_sync_start: Instant,
     is_space_low: bool,
 }
 
@@ -58,7 +56,7 @@ impl<'a> DiskWriter<'a> {
             is_stopping,
             deliver_event,
             group: None,
-            last_sync_time: Instant::now(),
+            last_sync_start: Instant::now(),
             is_space_low: false,
         }
     }
@@ -74,10 +72,7 @@ impl<'a> DiskWriter<'a> {
                 self.metrics.disk_free_bytes.set(free_bytes as i64);
                 self.set_space_low(free_bytes < RESERVED_DISK_BYTES);
             }
-            let deadline = self
-                .group
-                .as_ref()
-                .map_or(next_space_check, |group| group.sync_deadline);
+let deadline = self.get_sync_deadline().unwrap_or(next_space_check);
             match requests.recv_timeout(deadline.saturating_duration_since(Instant::now())) {
                 Ok(first) => {
                     let queued: Vec<_> = requests.try_iter().collect();
@@ -89,7 +84,7 @@ impl<'a> DiskWriter<'a> {
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return self.database.sync(),
             }
-            self.sync_if_due()?;
+if self.get_sync_deadline().is_some_and(|deadline| deadline <= Instant::now()) { self.sync_group()?; }
         }
     }
 
@@ -97,34 +92,28 @@ impl<'a> DiskWriter<'a> {
         let is_confirmation = request.records.iter().any(|record| {
             matches!(
                 record,
-                Record::Confirm(_) | Record::Skip(_) | Record::IndexSkipped(_)
+                Record::PrepareConfirm { .. } | Record::Confirm(_) | Record::Skip(_) | Record::IndexSkipped(_)
             )
         });
-        if is_confirmation {
+        if is_confirmation && self.group.as_ref().is_some_and(|group| group.is_urgent) {
             // Indexing a block is slow, and an earlier urgent write must not wait for it.
-            self.sync_if_due()?;
+            self.sync_group()?;
         }
         let name = if is_confirmation { "confirm" } else { "write" };
         self.retry_operation(name, |database| database.write(&request.records))?;
-        let sync_deadline = match &self.group {
-            _ if request.is_urgent => Instant::now(),
-            Some(group) => group.sync_deadline,
-            None => self.last_sync_time + GROUP_COMMIT_INTERVAL,
-        };
-        self.group = Some(Group {
-            last_ticket: request.ticket,
-            sync_deadline,
-        });
+        let is_urgent = request.is_urgent || self.group.take().is_some_and(|group| group.is_urgent);
+        self.group = Some(Group { last_ticket: request.ticket, is_urgent });
         Ok(())
     }
 
-    fn sync_if_due(&mut self) -> Result<(), StorageError> {
-        if let Some(group) = self
-            .group
-            .take_if(|group| group.sync_deadline <= Instant::now())
-        {
+    fn get_sync_deadline(&self) -> Option<Instant> {
+        Some(self.last_sync_start + get_sync_interval(self.group.as_ref()?.is_urgent))
+    }
+
+    fn sync_group(&mut self) -> Result<(), StorageError> {
+        if let Some(group) = self.group.take() {
+            self.last_sync_start = Instant::now();
             self.retry_operation("sync", Database::sync)?;
-            self.last_sync_time = Instant::now();
             (self.deliver_event)(Event::Written(group.last_ticket));
         }
         Ok(())

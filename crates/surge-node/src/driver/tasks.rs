@@ -23,6 +23,8 @@ pub const MAX_OUTSTANDING_SUBMISSION_COUNT: usize = 8192;
 const MAX_SUBMISSION_BATCH_COUNT: usize = 128;
 /// Bounds the events that queries can cause.
 const DAMAGE_REPORT_INTERVAL: Duration = Duration::from_millis(250);
+/// Time after a signal at which the process exits, even if a thread is still blocked on the disk.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(15);
 const PRUNE_INTERVAL: Duration = Duration::from_secs(5);
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(30);
 /// The node warns when its clock differs from the median of its peers' by more than this.
@@ -38,7 +40,15 @@ pub fn listen_for_signals() -> io::Result<impl Future<Output = ()>> {
             _ = terminate.recv() => {}
         }
         tracing::info!("shutting down");
+        std::thread::spawn(exit_after_timeout);
     })
+}
+
+/// This equals a crash, which loses no acknowledged write.
+fn exit_after_timeout() {
+    std::thread::sleep(SHUTDOWN_TIMEOUT);
+    tracing::error!(?SHUTDOWN_TIMEOUT, "the shutdown timed out; exiting without a final sync");
+    std::process::exit(1);
 }
 
 pub async fn forward_submissions(shared: Arc<Shared>, mut submissions: mpsc::Receiver<Submission>) {
