@@ -55,6 +55,7 @@ pub use node::{Node, SUSPENSION_THRESHOLD};
 pub use notification::{Metric, Notification};
 pub use store::{
     Admission, AdmissionStatus, ConfirmedBlock, ConfirmedEb, Expiry, NO_EXPIRY_SLOT, Object,
-    ObjectKey, Record, RecoveredState, SignedKind, Store, TransactionLocation, WriteTicket, get_sync_interval,
+    ObjectKey, Record, RecoveredState, SignedKind, Store, TransactionLocation, WriteTicket,
+    get_sync_interval,
 };
 pub use view::{BranchView, ChainView};

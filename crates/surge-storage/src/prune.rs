@@ -2,9 +2,9 @@
 //! transaction keeps its status and its position.
 
 use fjall::OwnedWriteBatch;
-use surge_ledger::Slot;
 use surge_consensus::ChainConfig;
 use surge_crypto::codec;
+use surge_ledger::Slot;
 use surge_protocol::{ConfirmedBlock, Object, ObjectKey, diffusion::MAX_CLOCK_SKEW};
 
 use crate::error::Result;
@@ -33,7 +33,8 @@ impl Writer {
         let lead_ms = lane.vote_deadline_ms + MAX_CLOCK_SKEW.as_millis() as u64;
         let sharing_slots =
             config.count_slots(lead_ms + lane.bundle_lifetime_ms + lane.max_commit_age_ms);
-        let end_slot = reader.require_block(pruned_height)?
+        let end_slot = reader
+            .require_block(pruned_height)?
             .slot()
             .saturating_sub(sharing_slots);
 
@@ -42,8 +43,20 @@ impl Writer {
         let body_end_slot = epoch.saturating_sub(1) * config.consensus.epoch_length_slots;
 
         let mut batch = tables.engine.batch();
-        remove_objects(&mut batch, &reader, Prefix::PruneCursor, end_slot, list_eb_keys)?;
-        remove_objects(&mut batch, &reader, Prefix::BodyPruneCursor, end_slot.min(body_end_slot), |_, block| vec![ObjectKey::Body(block.hash)])?;
+        remove_objects(
+            &mut batch,
+            &reader,
+            Prefix::PruneCursor,
+            end_slot,
+            list_eb_keys,
+        )?;
+        remove_objects(
+            &mut batch,
+            &reader,
+            Prefix::BodyPruneCursor,
+            end_slot.min(body_end_slot),
+            |_, block| vec![ObjectKey::Body(block.hash)],
+        )?;
         batch.insert(
             &tables.chain,
             Prefix::Pruned.to_key(),
@@ -62,7 +75,9 @@ fn remove_objects(
     list_keys: fn(&Reader, &ConfirmedBlock) -> Vec<ObjectKey>,
 ) -> Result<()> {
     let (tables, max_length) = (&reader.tables, batch.len() + MAX_DELETION_COUNT);
-    let mut height = reader.get_value(&tables.chain, cursor.to_key())?.unwrap_or(0);
+    let mut height = reader
+        .get_value(&tables.chain, cursor.to_key())?
+        .unwrap_or(0);
     while batch.len() < max_length
         && let record = reader.require_block(height)?
         && record.slot() < end_slot

@@ -72,7 +72,7 @@ impl<'a> DiskWriter<'a> {
                 self.metrics.disk_free_bytes.set(free_bytes as i64);
                 self.set_space_low(free_bytes < RESERVED_DISK_BYTES);
             }
-let deadline = self.get_sync_deadline().unwrap_or(next_space_check);
+            let deadline = self.get_sync_deadline().unwrap_or(next_space_check);
             match requests.recv_timeout(deadline.saturating_duration_since(Instant::now())) {
                 Ok(first) => {
                     let queued: Vec<_> = requests.try_iter().collect();
@@ -84,7 +84,12 @@ let deadline = self.get_sync_deadline().unwrap_or(next_space_check);
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return self.database.sync(),
             }
-if self.get_sync_deadline().is_some_and(|deadline| deadline <= Instant::now()) { self.sync_group()?; }
+            if self
+                .get_sync_deadline()
+                .is_some_and(|deadline| deadline <= Instant::now())
+            {
+                self.sync_group()?;
+            }
         }
     }
 
@@ -92,7 +97,10 @@ if self.get_sync_deadline().is_some_and(|deadline| deadline <= Instant::now()) {
         let is_confirmation = request.records.iter().any(|record| {
             matches!(
                 record,
-                Record::PrepareConfirm { .. } | Record::Confirm(_) | Record::Skip(_) | Record::IndexSkipped(_)
+                Record::PrepareConfirm { .. }
+                    | Record::Confirm(_)
+                    | Record::Skip(_)
+                    | Record::IndexSkipped(_)
             )
         });
         if is_confirmation && self.group.as_ref().is_some_and(|group| group.is_urgent) {
@@ -102,7 +110,10 @@ if self.get_sync_deadline().is_some_and(|deadline| deadline <= Instant::now()) {
         let name = if is_confirmation { "confirm" } else { "write" };
         self.retry_operation(name, |database| database.write(&request.records))?;
         let is_urgent = request.is_urgent || self.group.take().is_some_and(|group| group.is_urgent);
-        self.group = Some(Group { last_ticket: request.ticket, is_urgent });
+        self.group = Some(Group {
+            last_ticket: request.ticket,
+            is_urgent,
+        });
         Ok(())
     }
 

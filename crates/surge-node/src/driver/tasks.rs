@@ -47,7 +47,10 @@ pub fn listen_for_signals() -> io::Result<impl Future<Output = ()>> {
 /// This equals a crash, which loses no acknowledged write.
 fn exit_after_timeout() {
     std::thread::sleep(SHUTDOWN_TIMEOUT);
-    tracing::error!(?SHUTDOWN_TIMEOUT, "the shutdown timed out; exiting without a final sync");
+    tracing::error!(
+        ?SHUTDOWN_TIMEOUT,
+        "the shutdown timed out; exiting without a final sync"
+    );
     std::process::exit(1);
 }
 

@@ -54,7 +54,7 @@ impl BatchBuilder<'_> {
             .iter()
             .map(|transaction| transaction.id())
             .collect();
-let mut record = self.reader.require_block(height)?;
+        let mut record = self.reader.require_block(height)?;
         record.block.transaction_count = ids.len() as u64;
         for (entry, eb) in record
             .block
