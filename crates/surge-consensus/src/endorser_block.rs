@@ -7,7 +7,7 @@ use bytes::Bytes;
 use surge_crypto::Hash32;
 use surge_ledger::{
     Epoch, Lane, LedgerDiff, LedgerState, ProtocolVersion, Slot, TransactionError, TransactionId,
-    VerifiedTransaction, WriteSetError, WriteSetSegment, hash_write_set,
+    VerifiedTransaction, Work, WriteSetError, WriteSetSegment, hash_write_set,
 };
 
 use crate::format::saturate_size;
@@ -128,6 +128,17 @@ impl EbData {
     pub fn iter_transactions(&self) -> impl Iterator<Item = &Arc<VerifiedTransaction>> {
         let entries = self.manifest.entries().iter().zip(&self.bundles);
         entries.flat_map(|(entry, bundle)| entry.select_from(&bundle.transactions))
+    }
+
+    /// Returns a lower bound on the work of applying the selected transactions.
+    pub fn estimate_application_work(&self) -> Work {
+        self.iter_transactions()
+            .map(|transaction| {
+                transaction
+                    .get_stateless_work()
+                    .saturating_sub(transaction.get_verification_work())
+            })
+            .sum()
     }
 
     /// Computes the `valid_until` that an announcement under `parameters` must declare.

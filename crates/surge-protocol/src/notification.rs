@@ -22,6 +22,10 @@ pub enum Notification {
     ProblemsChanged(Arc<[Problem]>),
     /// This node sent a block of its own.
     BlockForged(Header),
+    /// Follows `BlockForged` if the body is empty because the parent was not executed in time.
+    BlockForgedEmpty(surge_consensus::BlockHash),
+    /// A block joined the selected chain. `ChainChanged` reports it once it is executed.
+    BlockAdopted(Header),
     EbAnnounced {
         id: AnnouncementId,
         slot: Slot,

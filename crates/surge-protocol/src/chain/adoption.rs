@@ -1,286 +1,162 @@
-//! Turns verified headers into applied blocks: demands their data and spawns their validation.
+//! Adoption: fetches the bodies of verified headers, checks their certificates, and tracks the
+//! selected tip. Unless execution is deferred, a checked block is adopted only once it is executed.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeSet, mem};
 
 use surge_consensus::{
-    AnnouncementId, AppliedBlock, BlockBody, BlockHash, ChainConfig, EbCommit, EbInput, Header,
-    Height, ValidatedEb, apply_block, verify_commits,
+    AdoptedBlock, BlockBody, BlockHash, Header, Height, PraosState, adopt_block,
 };
 
-use super::{ChainJobResult, tree::BlockTree};
-use crate::{
-    Effects, Job, JobClass, Priority, RecoveredState, cost,
-    diffusion::{Demand, Diffusion, EbDemand, EbStatus},
-    lane::Lane,
-};
+use super::{Chain, ChainJobResult, ChainPoint, tree::BlockTree};
+use crate::{Effects, Job, JobClass, Notification, Priority, cost, diffusion::Diffusion};
 
-/// Blocks of one fork whose bodies are fetched ahead of validation.
+/// Blocks of one fork whose data is fetched ahead of validation.
 pub(super) const MAX_PREFETCH_BLOCK_COUNT: usize = 32;
-/// EB data that is fetched ahead of validation.
-const MAX_PREFETCH_BYTES: u64 = 16_000_000;
-/// EBs are fetched before their certificates are verified only under this many verified headers.
-const MIN_PREFETCH_DEPTH: Height = 3;
-/// Older blocks no longer count toward the diffusion time of the chain.
-pub(super) const RECENT_BLOCK_AGE: Duration = Duration::from_secs(6);
 
-/// The unapplied blocks that the node works on.
-#[derive(Debug)]
-pub(super) struct Adoption {
-    config: Arc<ChainConfig>,
-    /// Parents before children, and the best fork first.
-    candidates: Vec<Header>,
-    /// Height of the best header that descends from a candidate.
-    target_height: Height,
-    /// Blocks with a running job.
-    busy_blocks: BTreeSet<BlockHash>,
-    /// Candidates whose certificates are valid, so that their EBs are worth fetching.
-    certified_blocks: BTreeSet<BlockHash>,
-    /// The EBs that the node had committed before it stopped, and has not applied again.
-    stored_ebs: BTreeMap<AnnouncementId, Arc<ValidatedEb>>,
-    /// Whether one of those may stem from a write set. Another fork can commit it at any height.
-    may_lack_stored_bundles: bool,
+/// An unexecuted block that the node works on.
+pub(super) struct Candidate {
+    pub header: Header,
+    /// The number of verified headers above it.
+    pub depth: Height,
 }
 
-/// What [`Adoption::advance`] found.
-#[derive(Debug, Default)]
-pub(super) struct AdoptionStep {
-    pub demand: Demand,
-    pub invalid_blocks: Vec<(BlockHash, String)>,
-    /// Heights of the blocks that are being applied without all their bundles.
-    pub incomplete_heights: Vec<Height>,
+/// Lists the oldest unexecuted ancestors of each of `targets` above `skipped_height`, parents
+/// before children.
+pub(super) fn list_candidates(
+    tree: &BlockTree,
+    targets: impl Iterator<Item = BlockHash>,
+    skipped_height: Height,
+) -> Vec<Candidate> {
+    let (mut candidates, mut visited) = (Vec::new(), BTreeSet::new());
+    for target in targets {
+        let unexecuted = Vec::from_iter(tree.iter_ancestry(&target).zip(0..).take_while(
+            |(header, _)| {
+                header.height > skipped_height
+                    && tree.get_applied(&header.hash()).is_none()
+                    && visited.insert(header.hash())
+            },
+        ));
+        let oldest = unexecuted.into_iter().rev().take(MAX_PREFETCH_BLOCK_COUNT);
+        candidates.extend(oldest.map(|(header, depth)| Candidate {
+            header: header.clone(),
+            depth,
+        }));
+    }
+    candidates
 }
 
-impl Adoption {
-    pub fn new(config: Arc<ChainConfig>, recovered: &RecoveredState) -> Self {
-        Self {
-            config,
-            stored_ebs: recovered.committed_ebs.clone(),
-            may_lack_stored_bundles: !recovered.backfill_heights.is_empty(),
-            candidates: Vec::new(),
-            target_height: 0,
-            busy_blocks: BTreeSet::new(),
-            certified_blocks: BTreeSet::new(),
+impl Chain {
+    /// Returns the header of the adopted tip, or `None` for genesis.
+    pub fn get_adopted_header(&self) -> Option<&Header> {
+        self.tree
+            .get_header(&self.adopted_tip)
+            .or(self.tree.root().header.as_ref())
+    }
+
+    /// Returns the state that validates a child of the adopted tip.
+    pub fn get_adopted_praos_state(&self) -> &PraosState {
+        self.tree
+            .get_praos_state(&self.adopted_tip)
+            .unwrap_or(&self.tree.root().praos)
+    }
+
+    pub fn get_adopted_point(&self) -> ChainPoint {
+        self.get_adopted_header()
+            .map_or(self.tree.root().into(), ChainPoint::from)
+    }
+
+    /// Records the result of fork choice, and reports it if it has changed.
+    pub(super) fn set_adopted_tip(&mut self, effects: &mut Effects, tip: BlockHash) {
+        let previous_tip = mem::replace(&mut self.adopted_tip, tip);
+        if previous_tip == tip {
+            return;
         }
-    }
-
-    /// Works toward each of `targets`, which are in order of preference, above `skipped_height`.
-    pub fn set_targets(
-        &mut self,
-        tree: &BlockTree,
-        targets: impl Iterator<Item = BlockHash>,
-        skipped_height: Height,
-    ) {
-        self.candidates.clear();
-        self.target_height = 0;
-        let mut visited = BTreeSet::new();
-        for target in targets {
-            let unapplied: Vec<_> = tree
-                .iter_ancestry(&target)
-                .take_while(|header| {
-                    header.height > skipped_height
-                        && tree.get_applied(&header.hash()).is_none()
-                        && visited.insert(header.hash())
-                })
-                .collect();
-            self.target_height = self
-                .target_height
-                .max(unapplied.first().map_or(0, |header| header.height));
-            self.candidates.extend(
-                unapplied
-                    .into_iter()
-                    .rev()
-                    .take(MAX_PREFETCH_BLOCK_COUNT)
-                    .cloned(),
-            );
+        let previous_hashes =
+            BTreeSet::from_iter(self.tree.iter_ancestry(&previous_tip).map(Header::hash));
+        let ancestry = self.tree.iter_ancestry(&tip);
+        let new_headers =
+            Vec::from_iter(ancestry.take_while(|header| !previous_hashes.contains(&header.hash())));
+        for header in new_headers.into_iter().rev() {
+            effects.notify(Notification::BlockAdopted(header.clone()));
         }
-        self.certified_blocks.retain(|hash| visited.contains(hash));
+        self.header_sync
+            .broadcast(effects, &self.create_tip_message(), None);
     }
 
-    pub fn finish_job(&mut self, hash: BlockHash) {
-        self.busy_blocks.remove(&hash);
-    }
-
-    /// Drops the stored EBs that are no newer than the last one that the chain of `block` commits.
-    pub fn release_stored_ebs(&mut self, block: &AppliedBlock) {
-        if let Some(committed) = block.last_committed_eb {
-            self.stored_ebs.retain(|_, eb| eb.scope.1 > committed.slot);
-        }
-    }
-
-    pub fn mark_certified(&mut self, hash: BlockHash) {
-        self.certified_blocks.insert(hash);
-    }
-
-    /// Spawns a job for each candidate that is ready, and lists the data that the candidates need.
-    pub fn advance(
+    /// Spawns the check of each body whose parent is adopted. Returns the bodies that are needed.
+    pub(super) fn advance_adoption(
         &mut self,
         effects: &mut Effects,
-        tree: &BlockTree,
         diffusion: &Diffusion,
-        lane: &Lane,
-    ) -> AdoptionStep {
-        let mut step = AdoptionStep::default();
-        let mut demanded_bytes = 0;
-        for header in &self.candidates {
+        candidates: &[Candidate],
+    ) -> Vec<(Header, Priority)> {
+        let mut demand = Vec::new();
+        for Candidate { header, .. } in candidates {
             let hash = header.hash();
-            let age = effects
-                .now
-                .duration_since(self.config.get_slot_start(header.slot));
-            // A busy peer would starve requests at a lower priority, however old the block is.
-            let select_priority = |priority| {
-                if age <= RECENT_BLOCK_AGE {
-                    priority
-                } else {
-                    Priority::Certified
-                }
-            };
-            step.demand
-                .bodies
-                .push((header.clone(), select_priority(Priority::Block)));
+            demand.push((
+                header.clone(),
+                self.select_priority(effects, header, Priority::Block),
+            ));
             let Some(body) = diffusion.get_body(&hash) else {
                 continue;
             };
             // Diffusion checks only the chunk hashes, which do not fix the declared size.
             let (actual, expected) = (header.body_bytes, body.size());
             if actual != expected {
-                let reason = format!("body_bytes is {actual}; expected {expected}");
-                step.invalid_blocks.push((hash, reason));
-                continue;
-            }
-
-            let is_certified = self.certified_blocks.contains(&hash);
-            let is_buried = header.height + MIN_PREFETCH_DEPTH <= self.target_height;
-            let (mut inputs, mut lacks_bundles) = (Vec::new(), false);
-            for commit in body.commits() {
-                let eb = commit.announcement.proposal.eb;
-                if let Some(validated) = lane.get_validated(&commit.announcement) {
-                    inputs.push(EbInput::Validated(validated.clone()));
-                    lacks_bundles |= lane.lacks_bundles(&commit.announcement.id());
-                    continue;
-                }
-                if let Some(stored) = self.stored_ebs.get(&commit.announcement.id()) {
-                    inputs.push(EbInput::Validated(stored.clone()));
-                    lacks_bundles |= self.may_lack_stored_bundles;
-                    continue;
-                }
-                demanded_bytes += diffusion.estimate_download_bytes(&eb);
-                if is_certified || is_buried && demanded_bytes <= MAX_PREFETCH_BYTES {
-                    let priority = select_priority(Priority::Committed);
-                    step.demand.endorser_blocks.push(EbDemand {
-                        eb,
-                        slot: header.slot,
-                        priority,
-                    });
-                    match diffusion.get_endorser_block(&eb) {
-                        EbStatus::Complete { data, .. } => inputs.push(EbInput::Data(data)),
-                        EbStatus::WriteSet(write_set) => {
-                            inputs.push(EbInput::WriteSet(write_set));
-                            lacks_bundles = true;
-                        }
-                        EbStatus::Invalid(reason) => step.invalid_blocks.push((hash, reason)),
-                        EbStatus::Missing => {}
-                    }
-                }
-            }
-
-            let Some(parent) = tree.get_applied(&header.parent_hash) else {
-                continue;
-            };
-            let is_complete = inputs.len() == body.commits().len();
-            if (is_complete || !is_certified) && self.busy_blocks.insert(hash) {
-                if is_complete && lacks_bundles {
-                    step.incomplete_heights.push(header.height);
-                }
-                let block = Block {
-                    config: self.config.clone(),
-                    parent: parent.clone(),
-                    header: header.clone(),
-                    body,
-                };
-                effects.spawn(if is_complete {
-                    block.into_apply_job(inputs)
-                } else {
-                    block.into_commit_job()
-                });
-            }
-        }
-        step
-    }
-}
-
-/// A block and its parent, as a job captures them.
-struct Block {
-    config: Arc<ChainConfig>,
-    parent: Arc<AppliedBlock>,
-    header: Header,
-    body: BlockBody,
-}
-
-impl Block {
-    fn into_commit_job(self) -> Job {
-        let hash = self.header.hash();
-        Job::new(
-            "verify_commits",
-            JobClass::Block,
-            estimate_certificate_cost(self.body.commits()),
-            move |_| {
-                let result = verify_commits(
-                    &self.config,
-                    &self.parent,
-                    self.header.slot,
-                    self.body.commits(),
-                );
-                ChainJobResult::CommitsVerified {
+                self.invalidate_block(
                     hash,
-                    result: result.map(drop).map_err(Box::new),
-                }
-            },
-        )
-        .with_key(&[hash.as_ref()])
-    }
-
-    fn into_apply_job(self, inputs: Vec<EbInput>) -> Job {
-        let hash = self.header.hash();
-        let cost = cost::VERIFY_HEADER
-            + estimate_certificate_cost(self.body.commits())
-            + inputs.iter().map(estimate_input_cost).sum::<Duration>()
-            + (cost::VERIFY_TRANSACTION + cost::APPLY_TRANSACTION)
-                * self.body.transactions().len() as u32;
-        // A peer may have sent a false write set, so the result depends on its bytes.
-        let write_sets = inputs.iter().filter_map(|input| match input {
-            EbInput::WriteSet(write_set) => Some(write_set.digest_segments().0),
-            _ => None,
-        });
-        let write_set_digests: Vec<u8> = write_sets.flatten().collect();
-        Job::new("apply_block", JobClass::Block, cost, move |_| {
-            let result = apply_block(
-                &self.config,
-                &self.parent,
-                &self.header,
-                &self.body,
-                &inputs,
-            )
-            .map_err(Box::new);
-            ChainJobResult::BlockApplied { hash, result }
-        })
-        .with_key(&[hash.as_ref(), &write_set_digests])
-    }
-}
-
-fn estimate_certificate_cost(commits: &[EbCommit]) -> Duration {
-    cost::VERIFY_CERTIFICATE * commits.len() as u32
-}
-
-fn estimate_input_cost(input: &EbInput) -> Duration {
-    match input {
-        EbInput::Validated(eb) => cost::COMMIT_TRANSACTION * eb.diff.transaction_ids().len() as u32,
-        EbInput::WriteSet(write_set) => {
-            cost::APPLY_WRITES * write_set.manifest.count_transactions() as u32
+                    &format!("body_bytes is {actual}; expected {expected}"),
+                );
+            } else if self.tree.get_checked(&hash).is_none()
+                && !self.busy_blocks.contains(&hash)
+                && let Some(job) = self.create_check_job(effects, header, body)
+            {
+                self.busy_blocks.insert(hash);
+                effects.spawn(job);
+            }
         }
-        EbInput::Data(data) => cost::APPLY_TRANSACTION * data.manifest.count_transactions() as u32,
+        demand
+    }
+
+    /// Returns `priority` for the data of a recent block. For an older one it returns the lowest
+    /// priority that a busy peer does not starve.
+    pub(super) fn select_priority(
+        &self,
+        effects: &Effects,
+        header: &Header,
+        priority: Priority,
+    ) -> Priority {
+        if self.is_recent(effects, header.slot) {
+            priority
+        } else {
+            Priority::Certified
+        }
+    }
+
+    pub(super) fn is_recent(&self, effects: &Effects, slot: surge_ledger::Slot) -> bool {
+        effects.now <= self.config.get_slot_start(slot) + effects.limits.chain.recent_block_age
+    }
+
+    pub(super) fn insert_checked(&mut self, effects: &mut Effects, block: AdoptedBlock) {
+        self.tree.insert_checked(block);
+        self.select_chain(effects);
+    }
+
+    /// Returns `None` if the parent is not adopted, or the unexecuted bodies fill their memory.
+    fn create_check_job(&self, effects: &Effects, header: &Header, body: BlockBody) -> Option<Job> {
+        let anchors = self.tree.get_adopted_anchors(&header.parent_hash)?.to_vec();
+        let unexecuted = self.tree.iter_unexecuted(&header.parent_hash);
+        let unexecuted_bytes: u64 = unexecuted.map(|block| u64::from(block.body.size())).sum();
+        if unexecuted_bytes > effects.limits.chain.max_unexecuted_body_bytes {
+            return None;
+        }
+        let (config, hash) = (self.config.clone(), header.hash());
+        let anchor = self.get_anchor(&hash)?;
+        let cost = cost::VERIFY_CERTIFICATE * body.commits().len() as u32;
+        let job = Job::new("adopt_block", JobClass::Block, cost, move |_| {
+            let result = adopt_block(&config, &anchors, anchor, body).map_err(Box::new);
+            ChainJobResult::BodyChecked { hash, result }
+        });
+        Some(job.with_key(&[hash.as_ref()]))
     }
 }

@@ -1,4 +1,4 @@
-//! Selects the chain among the applied blocks, and starts the confirmation of its deep ones.
+//! Selects the chain among the adopted blocks, and starts the confirmation of its deep ones.
 
 use std::{mem, sync::Arc};
 
@@ -28,30 +28,30 @@ impl Chain {
         } = self.checkpoints;
         let mut bases = [justified.block, finalized.block, self.base].into_iter();
         self.base = bases
-            .find(|hash| self.tree.get_applied(hash).is_some())
+            .find(|hash| self.tree.is_adopted(hash))
             .unwrap_or(self.tree.root().hash);
 
-        let old_tip = self.view.tip().hash;
         // A snapshot must extend the confirmed block, so a node that skips first leaves every fork
         // that finality has ruled out. What remains is final, and deep on the voters' chain.
         let final_prefix = (self.skipping.get_target().is_some()
             && self.tree.contains(&finalized.block))
         .then(|| self.tree.create_view(finalized.block));
         let final_height = final_prefix.as_ref().map(|view| view.tip().height);
-        let view = final_prefix
-            .unwrap_or_else(|| self.tree.select_chain(&self.config, self.base, old_tip));
-        let has_new_tip = view.tip().hash != old_tip;
-        if has_new_tip || view.confirmed.hash != self.view.confirmed.hash {
+        let tip = final_prefix.map_or_else(
+            || self.tree.select_tip(self.base, self.adopted_tip),
+            |view| view.tip().hash,
+        );
+        self.set_adopted_tip(effects, tip);
+        let view = self.tree.create_view(tip);
+        if view.tip().hash != self.view.tip().hash
+            || view.confirmed.hash != self.view.confirmed.hash
+        {
             let undone_count = view.get_undone_blocks(&self.view).len();
             self.rolled_back_count += undone_count as u64;
             debug!(height = view.tip().height, hash = %view.tip().hash, undone_count, confirmed_height = view.confirmed.height, "selected a chain");
             self.view = Arc::new(view);
             self.events
                 .push_back(ChainEvent::ViewChanged(self.view.clone()));
-        }
-        if has_new_tip {
-            self.header_sync
-                .broadcast(effects, &self.create_tip_message(), None);
         }
         if self.confirmation.is_none() {
             let depth = self.config.consensus.confirmation_depth;

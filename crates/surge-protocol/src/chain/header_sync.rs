@@ -12,8 +12,6 @@ use super::{
 };
 use crate::{ChainView, Effects, PeerId, Priority};
 
-/// Headers older than this are fetched on demand instead of flooded.
-const FLOOD_WINDOW: Duration = Duration::from_secs(12);
 /// Two headers prove equivocation. Further ones are fetched only if a peer adopts or extends them.
 pub(super) const MAX_FLOODED_HEADERS_PER_ELECTION: usize = 2;
 /// Headers per peer that wait for their slot to begin on the local clock.
@@ -30,7 +28,7 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) struct HeaderSync {
     config: Arc<ChainConfig>,
     peers: BTreeMap<PeerId, PeerChain>,
-    /// Flooded headers of each election inside [`FLOOD_WINDOW`].
+    /// Flooded headers of each election inside the flood window.
     elections: BTreeMap<(Slot, PoolId), Vec<BlockHash>>,
     new_headers: Vec<Header>,
     /// Headers from the node's own disk whose blocks have not been applied again, by height.
@@ -169,7 +167,7 @@ impl HeaderSync {
             }
             return;
         }
-        if effects.now.duration_since(slot_start) > FLOOD_WINDOW {
+        if effects.now.duration_since(slot_start) > effects.limits.chain.flood_window {
             return;
         }
         if !tree.contains(&header.parent_hash) {
@@ -252,7 +250,9 @@ impl HeaderSync {
             .iter()
             .try_for_each(|header| {
                 // Otherwise a producer could hide an equivocation from the rest of the network.
-                if effects.now <= self.config.get_slot_start(header.slot) + FLOOD_WINDOW {
+                if effects.now
+                    <= self.config.get_slot_start(header.slot) + effects.limits.chain.flood_window
+                {
                     self.flood_header(effects, tree, Some(peer), header.clone())?;
                 }
                 self.insert_header(tree, header)
@@ -300,7 +300,9 @@ impl HeaderSync {
         for (peer, header) in due_headers {
             self.handle_header(effects, tree, peer, header);
         }
-        let oldest_slot = self.config.get_slot(effects.now - FLOOD_WINDOW);
+        let oldest_slot = self
+            .config
+            .get_slot(effects.now - effects.limits.chain.flood_window);
         self.elections.retain(|&(slot, _), _| slot >= oldest_slot);
     }
 

@@ -17,6 +17,11 @@ impl Chain {
                 self.view.tip().height,
             ),
             Metric::new(
+                "execution_lag_blocks",
+                "Adopted blocks that are not executed yet",
+                self.tree.iter_unexecuted(&self.adopted_tip).count() as u64,
+            ),
+            Metric::new(
                 "confirmed_height",
                 "Height of the newest confirmed block",
                 self.view.confirmed.height,
@@ -42,5 +47,18 @@ impl Chain {
                 self.skipping.failure_count,
             ),
         ]);
+        metrics.extend(
+            self.execution
+                .void_block_counts
+                .iter()
+                .map(|(pool, &count)| {
+                    Metric::new(
+                        "void_blocks_total",
+                        "Blocks whose body failed execution",
+                        count,
+                    )
+                    .with_label("pool", pool)
+                }),
+        );
     }
 }

@@ -1,11 +1,12 @@
 //! The chain of ranking blocks: header sync, block adoption, fork choice and confirmation.
 //!
-//! Fork choice is the longest applied chain through the newest justified checkpoint. A block is
+//! Fork choice is the longest adopted chain through the newest justified checkpoint. A block is
 //! confirmed once it is `confirmation_depth` deep, a finalized checkpoint covers it, and its
 //! effects are on disk. It then becomes the root of the block tree and can never be rolled back.
 
 mod adoption;
 mod confirmation;
+mod execution;
 mod fork_choice;
 mod header_server;
 mod header_sync;
@@ -16,27 +17,27 @@ mod skipping;
 mod sync_status;
 mod tree;
 
-use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    mem,
+    sync::Arc,
+    time::Duration,
+};
 
 use surge_consensus::{
-    Anchor, AppliedBlock, BlockError, BlockHash, ChainConfig, Checkpoint, Header, Height, Round,
-    SkippedBlock, Timestamp, is_preferred,
+    AdoptedBlock, Anchor, AppliedBlock, BlockError, BlockHash, ChainConfig, Checkpoint, Header,
+    Height, Round, SkippedBlock, Timestamp, is_preferred,
 };
 use surge_ledger::{PoolId, WriteSetSegment};
 use tracing::{error, warn};
 
 pub use self::message::{ChainMessage, ChainPoint, MAX_HEADER_BATCH_COUNT};
 use self::{
-    adoption::{Adoption, RECENT_BLOCK_AGE},
-    confirmation::Confirmation,
-    header_server::HeaderServer,
-    header_sync::HeaderSync,
-    skipping::Skipping,
-    sync_status::SyncStatus,
-    tree::BlockTree,
+    confirmation::Confirmation, execution::Execution, header_server::HeaderServer,
+    header_sync::HeaderSync, skipping::Skipping, sync_status::SyncStatus, tree::BlockTree,
 };
 use crate::{
-    ChainView, Effects, NodeSettings, PeerId, Priority, Record, RecoveredState, Skip,
+    ChainView, Effects, NodeSettings, PeerId, Priority, RecoveredState, Skip,
     diffusion::{Demand, Diffusion},
     lane::Lane,
 };
@@ -55,9 +56,9 @@ pub enum ChainJobResult {
         peer: PeerId,
         headers: Vec<Header>,
     },
-    CommitsVerified {
+    BodyChecked {
         hash: BlockHash,
-        result: Result<(), Box<BlockError>>,
+        result: Result<AdoptedBlock, Box<BlockError>>,
     },
     BlockApplied {
         hash: BlockHash,
@@ -98,13 +99,18 @@ pub(crate) struct Chain {
     config: Arc<ChainConfig>,
     pool_id: Option<PoolId>,
     tree: BlockTree,
+    /// The end of the selected chain. A producer extends it.
+    adopted_tip: BlockHash,
+    /// The executed part of the selected chain.
     view: Arc<ChainView>,
     checkpoints: Checkpoints,
-    /// The newest justified block that has been applied. The selected chain contains it.
+    /// The newest justified block that has been adopted. The selected chain contains it.
     base: BlockHash,
     header_sync: HeaderSync,
     header_server: HeaderServer,
-    adoption: Adoption,
+    /// The blocks with a running job.
+    busy_blocks: BTreeSet<BlockHash>,
+    execution: Execution,
     skipping: Skipping,
     sync_status: SyncStatus,
     /// The round in which the node started, until it has evidence that it follows the live network:
@@ -131,7 +137,7 @@ impl Chain {
     ) -> Self {
         let confirmed = recovered.confirmed.clone();
         let active_round = checkpoints.justified.round;
-        let mut tree = BlockTree::new(confirmed.clone());
+        let mut tree = BlockTree::new(config.clone(), confirmed.clone());
         let mut header_sync = HeaderSync::new(config.clone());
         header_sync.restore_headers(&mut tree, recovered.headers.clone());
         Self {
@@ -139,13 +145,15 @@ impl Chain {
             tree,
             checkpoints,
             base: confirmed.hash,
+            adopted_tip: confirmed.hash,
             view: Arc::new(ChainView {
                 confirmed,
                 unconfirmed: Vec::new(),
             }),
             header_sync,
             header_server: HeaderServer::default(),
-            adoption: Adoption::new(config.clone(), recovered),
+            busy_blocks: BTreeSet::new(),
+            execution: Execution::new(recovered),
             skipping: Skipping::new(settings.snapshot_threshold),
             sync_status: SyncStatus::new(now),
             unproven_start_round: Some(config.get_round(now))
@@ -271,15 +279,16 @@ impl Chain {
                     .skipping
                     .handle_verification(effects.now, target, result);
             }
-            ChainJobResult::CommitsVerified { hash, result } => {
-                (hash, result.map(|()| self.adoption.mark_certified(hash)))
-            }
+            ChainJobResult::BodyChecked { hash, result } => (
+                hash,
+                result.map(|block| self.insert_checked(effects, block)),
+            ),
             ChainJobResult::BlockApplied { hash, result } => (
                 hash,
                 result.map(|block| self.insert_applied(effects, block)),
             ),
         };
-        self.adoption.finish_job(hash);
+        self.busy_blocks.remove(&hash);
         self.is_dirty = true;
         if let Err(error) = result {
             if let Some(segment) = error.get_mismatched_segment() {
@@ -311,7 +320,7 @@ impl Chain {
         let justified = self.checkpoints.justified;
         // The chain through a missing justified block wins even if it is shorter.
         let min_height = if self.has_justified_block() {
-            self.view.tip().height
+            self.get_adopted_point().height
         } else {
             justified.height
         };
@@ -360,6 +369,10 @@ impl Chain {
         if !mem::take(&mut self.is_dirty) {
             return None;
         }
+        // Only a certificate of invalid data, which takes 75% of stake, invalidates an adopted block.
+        if !self.tree.contains(&self.adopted_tip) {
+            self.select_chain(effects);
+        }
         let skip_demand = self.advance_skipping(effects, diffusion);
         if self.skipping.is_awaiting_offers(effects.now) {
             return Some(skip_demand);
@@ -367,44 +380,28 @@ impl Chain {
         let justified = self.checkpoints.justified.block;
         let (base, tip) = match self.tree.get_header(&justified) {
             Some(_) if justified != self.base => (justified, None),
-            _ => (self.base, self.view.tip().header.as_ref()),
+            _ => (self.base, self.get_adopted_header()),
         };
         let descendants = self.tree.collect_descendants(base).into_iter().rev();
         let preferred = descendants.filter(|header| is_preferred(&self.config, header, tip));
-        let targets = preferred
-            .map(Header::hash)
+        let adopted_tip = tip.map(Header::hash).into_iter();
+        let targets = adopted_tip
+            .chain(preferred.map(Header::hash))
             .chain([base])
             .chain(self.header_sync.iter_horizon_blocks());
         // The blocks after a snapshot cannot be applied yet, but their data can arrive meanwhile.
         let skipped_height = self.get_skipped_height(effects.now);
-        self.adoption
-            .set_targets(&self.tree, targets, skipped_height);
-        let mut step = self.adoption.advance(effects, &self.tree, diffusion, lane);
-        for (hash, reason) in step.invalid_blocks {
-            self.invalidate_block(hash, &reason);
-        }
-        let heights = step.incomplete_heights.into_iter();
-        self.events
-            .extend(heights.map(ChainEvent::BundlesPostponed));
-        step.demand.bodies.extend(skip_demand.bodies);
-        step.demand.snapshot = skip_demand.snapshot;
-        Some(step.demand)
+        let candidates = adoption::list_candidates(&self.tree, targets, skipped_height);
+        let mut bodies = self.advance_adoption(effects, diffusion, &candidates);
+        bodies.extend(skip_demand.bodies);
+        Some(Demand {
+            bodies,
+            endorser_blocks: self.advance_execution(effects, diffusion, lane, &candidates),
+            snapshot: skip_demand.snapshot,
+        })
     }
 
     fn create_tip_message(&self) -> ChainMessage {
-        ChainMessage::Tip(ChainPoint::from(&**self.view.tip()))
-    }
-
-    fn insert_applied(&mut self, effects: &mut Effects, block: Arc<AppliedBlock>) {
-        if !self.tree.insert_applied(block.clone()) {
-            return;
-        }
-        if effects.now > self.config.get_slot_start(block.slot) + RECENT_BLOCK_AGE {
-            self.sync_status.record_progress(effects.now);
-        }
-        effects.write(Record::list_for_applied_block(&block));
-        self.adoption.release_stored_ebs(&block);
-        self.header_sync.resume_restore(&mut self.tree);
-        self.select_chain(effects);
+        ChainMessage::Tip(self.get_adopted_point())
     }
 }

@@ -102,7 +102,12 @@ impl Chain {
         let stake = &tip.praos.context().stake;
         let own_pool = self.pool_id.and_then(|id| stake.get_pool(&id));
         let evidence = SyncEvidence {
-            tip_height: tip.height,
+            // Execution lag never stops a pool that has caught up.
+            tip_height: if self.is_synced() {
+                self.get_adopted_point().height
+            } else {
+                tip.height
+            },
             header_height: self
                 .tree
                 .iter_from_height(tip.height)

@@ -8,7 +8,8 @@ use std::{
 
 use indexmap::IndexSet;
 use surge_consensus::{
-    AppliedBlock, BlockHash, ChainConfig, Header, HeaderError, Height, PraosState, is_preferred,
+    AdoptedBlock, Anchor, AppliedBlock, BlockHash, ChainConfig, Header, HeaderError, Height,
+    PraosState, is_preferred,
 };
 
 use crate::ChainView;
@@ -28,6 +29,8 @@ pub(super) enum InsertError {
 #[derive(Debug)]
 enum EntryState {
     Verified(Box<PraosState>),
+    /// The body and its certificates are valid too.
+    Checked(Box<PraosState>, AdoptedBlock),
     Applied(Arc<AppliedBlock>),
 }
 
@@ -38,8 +41,10 @@ struct Entry {
 }
 
 /// Every entry's parent is the root or another entry, and an applied entry's parent is applied.
+/// A checked entry's parent is adopted.
 #[derive(Debug)]
 pub(super) struct BlockTree {
+    config: Arc<ChainConfig>,
     root: Arc<AppliedBlock>,
     entries: BTreeMap<BlockHash, Entry>,
     /// The keys of `entries`, parents before children.
@@ -48,8 +53,9 @@ pub(super) struct BlockTree {
 }
 
 impl BlockTree {
-    pub fn new(root: Arc<AppliedBlock>) -> Self {
+    pub fn new(config: Arc<ChainConfig>, root: Arc<AppliedBlock>) -> Self {
         Self {
+            config,
             root,
             entries: BTreeMap::new(),
             heights: BTreeSet::new(),
@@ -83,10 +89,44 @@ impl BlockTree {
         }
     }
 
+    /// Returns a block whose body and certificates are valid, and that is not executed yet.
+    pub fn get_checked(&self, hash: &BlockHash) -> Option<&AdoptedBlock> {
+        match &self.entries.get(hash)?.state {
+            EntryState::Checked(_, block) => Some(block),
+            _ => None,
+        }
+    }
+
+    /// Returns whether the block is known to be valid, so that fork choice may select it.
+    pub fn is_adopted(&self, hash: &BlockHash) -> bool {
+        self.get_adopted_anchors(hash).is_some()
+    }
+
+    /// Returns the anchors of an adopted block.
+    pub fn get_adopted_anchors(&self, hash: &BlockHash) -> Option<&[Anchor]> {
+        match self.get_checked(hash) {
+            Some(block) => self
+                .config
+                .is_execution_deferred(&block.context.parameters)
+                .then_some(&block.anchors),
+            None => self.get_applied(hash).map(|block| block.anchors()),
+        }
+    }
+
+    /// Iterates over the unexecuted blocks of the adopted chain that ends in `hash`, newest first.
+    pub fn iter_unexecuted(
+        &self,
+        hash: &BlockHash,
+    ) -> impl Iterator<Item = &AdoptedBlock> + use<'_> {
+        iter::successors(self.get_checked(hash), |block| {
+            self.get_checked(&block.header.parent_hash)
+        })
+    }
+
     pub fn get_praos_state(&self, hash: &BlockHash) -> Option<&PraosState> {
         match self.entries.get(hash) {
             Some(Entry {
-                state: EntryState::Verified(praos),
+                state: EntryState::Verified(praos) | EntryState::Checked(praos, _),
                 ..
             }) => Some(praos),
             _ => self.get_applied(hash).map(|block| &block.praos),
@@ -148,6 +188,15 @@ impl BlockTree {
         Ok(true)
     }
 
+    /// Records that a block with an adopted parent has a valid body and valid certificates.
+    pub fn insert_checked(&mut self, block: AdoptedBlock) {
+        if let Some(entry) = self.entries.get_mut(&block.header.hash())
+            && let EntryState::Verified(praos) = &entry.state
+        {
+            entry.state = EntryState::Checked(praos.clone(), block);
+        }
+    }
+
     /// Records the state after a block. Returns false if its header has been removed.
     pub fn insert_applied(&mut self, block: Arc<AppliedBlock>) -> bool {
         let Some(entry) = self.entries.get_mut(&block.hash) else {
@@ -174,7 +223,7 @@ impl BlockTree {
         self.root = root;
     }
 
-    /// Removes every unapplied header that is not in the ancestry of one of `leaves`.
+    /// Removes every header without a checked body that is not in the ancestry of one of `leaves`.
     pub fn prune_unapplied(&mut self, leaves: impl Iterator<Item = BlockHash>) {
         let mut reachable = BTreeSet::new();
         for leaf in leaves {
@@ -182,31 +231,26 @@ impl BlockTree {
                 .find(|header| !reachable.insert(header.hash()));
         }
         self.retain_entries(|hash, entry| {
-            matches!(entry.state, EntryState::Applied(_)) || reachable.contains(hash)
+            !matches!(entry.state, EntryState::Verified(_)) || reachable.contains(hash)
         });
     }
 
-    /// Returns the best applied chain through the applied block `base`. A tie keeps `current_tip`.
-    pub fn select_chain(
-        &self,
-        config: &ChainConfig,
-        base: BlockHash,
-        current_tip: BlockHash,
-    ) -> ChainView {
+    /// Returns the tip of the best adopted chain through `base`. A tie keeps `current_tip`.
+    pub fn select_tip(&self, base: BlockHash, current_tip: BlockHash) -> BlockHash {
         let mut candidates = self.collect_descendants(base);
-        candidates.retain(|header| self.get_applied(&header.hash()).is_some());
+        candidates.retain(|header| self.is_adopted(&header.hash()));
         let current = candidates
             .iter()
             .copied()
             .find(|header| header.hash() == current_tip);
         let best = candidates.into_iter().fold(current, |best, candidate| {
-            if is_preferred(config, candidate, best) {
+            if is_preferred(&self.config, candidate, best) {
                 Some(candidate)
             } else {
                 best
             }
         });
-        self.create_view(best.map_or(base, Header::hash))
+        best.map_or(base, Header::hash)
     }
 
     /// Returns the chain of the applied blocks in the ancestry of `hash`.

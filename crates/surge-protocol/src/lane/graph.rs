@@ -190,15 +190,20 @@ impl AnnouncementGraph {
 
     /// Follows the tip's own announcements from its `eb_tip`, as far as their ancestry is known.
     pub fn find_live_end(&self, tip: &AppliedBlock) -> LiveEnd {
+        self.find_live_end_of(tip.header.as_ref(), tip)
+    }
+
+    /// Does the same for `header`, which is that of `tip` or of an unexecuted descendant.
+    pub fn find_live_end_of(&self, header: Option<&Header>, tip: &AppliedBlock) -> LiveEnd {
         let mut own: Vec<_> = self
             .entries
             .values()
-            .filter(|entry| entry.announcement.anchor == tip.hash)
+            .filter(|entry| Some(entry.announcement.anchor) == header.map(Header::hash))
             .collect();
         own.sort_by_key(|entry| (entry.announcement.index, entry.certificate.is_none()));
         own.dedup_by_key(|entry| entry.announcement.index);
         let mut end = LiveEnd {
-            id: tip.header.as_ref().and_then(|header| header.eb_tip),
+            id: header.and_then(|header| header.eb_tip),
             min_cut_index: 1,
         };
         for entry in own {

@@ -6,8 +6,8 @@ mod tests;
 use std::{sync::Arc, time::Duration};
 
 use surge_consensus::{
-    AnnouncementId, BlockBody, ChainRule, EbCommit, Manifest, Parameters, Replacement, Timestamp,
-    ValidatedEb, budget, count_committable,
+    AnnouncementId, BlockBody, ChainRule, EbCommit, Header, Manifest, Parameters, Replacement,
+    Timestamp, ValidatedEb, budget, count_committable,
 };
 use surge_ledger::Slot;
 
@@ -20,7 +20,7 @@ const ANNOUNCEMENT_SPACING: Duration = Duration::from_millis(2_500);
 const VALIDATION_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// Everything that a producer needs from the lane to announce an EB.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct AnnouncementPlan {
     /// The parent of the next announcement.
     pub parent: Option<AnnouncementId>,
@@ -38,7 +38,7 @@ pub(crate) struct AnnouncementPlan {
 }
 
 /// Everything that a producer needs from the lane to forge a block.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct BlockPlan {
     pub commits: Vec<(EbCommit, Arc<ValidatedEb>)>,
     pub eb_tip: Option<AnnouncementId>,
@@ -47,7 +47,22 @@ pub(crate) struct BlockPlan {
     pub announcement: Option<AnnouncementPlan>,
 }
 
+impl BlockPlan {
+    /// Creates the body that has the commits and no transaction.
+    pub fn create_body(&self) -> BlockBody {
+        let commits = self.commits.iter().map(|(commit, _)| commit.clone());
+        BlockBody::new(commits.collect(), Vec::new())
+    }
+}
+
 impl Lane {
+    /// Returns the `eb_tip` of a child of the unexecuted block `parent`, which keeps the branch live.
+    pub fn find_newest_announcement(&self, parent: &Header) -> Option<AnnouncementId> {
+        self.graph
+            .find_live_end_of(Some(parent), self.view.tip())
+            .id
+    }
+
     /// Plans a child of the tip at `slot`.
     pub fn plan_block(&self, now: Timestamp, parameters: &Parameters, slot: Slot) -> BlockPlan {
         let mut branch = self.select_branch(now, slot);

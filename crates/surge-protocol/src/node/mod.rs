@@ -153,10 +153,10 @@ impl Node {
         // Signing decisions below must see the chain's newest view and sync status.
         self.route_internal_events();
         let (may_sign, effects) = (self.may_sign(), &mut self.effects);
-        let mut signing_keys = self.pool_keys.as_mut().filter(|_| may_sign);
-        if let Some(keys) = &mut signing_keys {
+        if let Some(keys) = &mut self.pool_keys {
             let sources = Sources {
-                view: self.chain.view(),
+                chain: &self.chain,
+                may_sign,
                 lane: &self.lane,
                 mempool: &self.mempool,
             };
@@ -166,7 +166,7 @@ impl Node {
             effects,
             self.chain.view(),
             &mut self.votes,
-            signing_keys.as_deref(),
+            self.pool_keys.as_ref().filter(|_| may_sign),
         );
         self.lane.handle_tick(effects);
         self.votes.handle_tick(effects);
@@ -205,7 +205,9 @@ impl Node {
 
     fn handle_submission(&mut self, id: SubmissionId, transaction: Arc<VerifiedTransaction>) {
         // A trailing node would mistake its own backlog for overload of the network.
-        let error = if !self.chain.is_serving() || self.lane.is_trailing() {
+        let is_lagging = self.chain.get_execution_lag(self.effects.now)
+            > self.effects.limits.chain.max_execution_lag;
+        let error = if !self.chain.is_serving() || is_lagging || self.lane.is_trailing() {
             SubmitError::NotSynced
         } else if let Some(problem) = self.health.find_readiness_problem() {
             SubmitError::Unavailable(problem.clone())
@@ -225,13 +227,15 @@ impl Node {
             JobResult::Lane(result) => self.lane.handle_job_result(effects, result),
             JobResult::Production(result) => {
                 let sources = Sources {
-                    view: self.chain.view(),
+                    chain: &self.chain,
+                    may_sign,
                     lane: &self.lane,
                     mempool: &self.mempool,
                 };
-                let keys = self.pool_keys.as_mut().filter(|_| may_sign);
-                self.producer
-                    .handle_job_result(effects, sources, keys, result);
+                if let Some(keys) = &mut self.pool_keys {
+                    self.producer
+                        .handle_job_result(effects, sources, keys, result);
+                }
             }
             JobResult::Diffusion(result) => self.diffusion.handle_job_result(effects, result),
             JobResult::Mempool(result) => self.mempool.handle_job_result(effects, result),

@@ -42,7 +42,12 @@ impl Node {
     pub(super) fn publish_product(&mut self, product: Product) {
         let effects = &mut self.effects;
         match product {
-            Product::Block { header, body, data } => {
+            Product::Block {
+                header,
+                body,
+                data,
+                is_lagging,
+            } => {
                 tracing::info!(height = header.height, slot = header.slot, hash = %header.hash(), "forged a block");
                 self.chain.publish_header(effects, header.clone());
                 self.diffusion.publish_body(effects, &header, body);
@@ -50,7 +55,10 @@ impl Node {
                     self.diffusion
                         .publish_endorser_block(effects, header.slot, data);
                 }
-                effects.notify(Notification::BlockForged(header));
+                effects.notify(Notification::BlockForged(header.clone()));
+                if is_lagging {
+                    effects.notify(Notification::BlockForgedEmpty(header.hash()));
+                }
             }
             Product::FollowUp {
                 follow_up,

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use surge_consensus::{
-    Announcement, AppliedBlock, BlockBody, ChainConfig, ChainRule, EbData, EbProposal,
-    EpochContext, Header, HeaderDraft, LeaderProof, budget,
+    Announcement, AnnouncementId, AppliedBlock, BlockBody, ChainConfig, ChainRule, EbData,
+    EbProposal, EpochContext, Header, HeaderDraft, LeaderProof, budget,
 };
 use surge_ledger::{Lane, LedgerState, Slot};
 
@@ -31,6 +31,7 @@ pub enum Draft {
 }
 
 /// The inputs that blocks and follow-ups share.
+#[derive(Clone)]
 pub(super) struct Drafter {
     pub config: Arc<ChainConfig>,
     pub context: Arc<EpochContext>,
@@ -40,24 +41,43 @@ pub(super) struct Drafter {
 }
 
 impl Drafter {
-    pub fn draft_block(&self, plan: BlockPlan, leader_proof: LeaderProof) -> Draft {
+    /// Drafts a block that has only the planned commits, which takes no selection.
+    pub fn draft_commits(&self, plan: &BlockPlan, leader_proof: LeaderProof) -> Draft {
+        self.assemble_block(plan.eb_tip, plan.create_body(), None, leader_proof)
+    }
+
+    pub fn draft_block(
+        &self,
+        plan: BlockPlan,
+        leader_proof: LeaderProof,
+        may_announce: bool,
+    ) -> Draft {
         let parent_ledger = self.tip.get_ledger_at(&self.config, self.slot);
         let ledger = plan.commits.iter().fold(parent_ledger, |ledger, (_, eb)| {
             ledger.assume_diff(&eb.diff)
         });
-        let commits = plan.commits.into_iter().map(|(commit, _)| commit).collect();
-        let mut body = BlockBody::new(commits, Vec::new());
+        let mut body = plan.create_body();
         let announced = plan.announcement.and_then(|announcement| {
             let ledger = self.fill_body(&mut body, ledger, &announcement);
-            self.propose_endorser_block(&ledger, announcement)
+            may_announce.then(|| self.propose_endorser_block(&ledger, announcement))?
         });
+        self.assemble_block(plan.eb_tip, body, announced, leader_proof)
+    }
+
+    fn assemble_block(
+        &self,
+        eb_tip: Option<AnnouncementId>,
+        body: BlockBody,
+        announced: Option<(EbProposal, Arc<EbData>)>,
+        leader_proof: LeaderProof,
+    ) -> Draft {
         let (proposal, data) = announced.unzip();
         let header = HeaderDraft {
             slot: self.slot,
             height: self.tip.height + 1,
             parent_hash: self.tip.hash,
             parent_state_hash: self.tip.get_header_state_hash(&self.config, self.slot),
-            eb_tip: plan.eb_tip,
+            eb_tip,
             proposal,
         };
         Draft::Block {
@@ -133,7 +153,7 @@ impl Drafter {
             ..
         } = self;
         let pending = BranchView::new(ledger, plan.pending);
-        if !plan.is_due || !mempool.should_announce(config, context, &pending) {
+        if !mempool.should_announce(config, context, &pending) {
             return None;
         }
         let paid = collect_bundles(&plan.paid_manifests);

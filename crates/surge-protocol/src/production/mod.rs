@@ -1,31 +1,36 @@
 //! Block production: leader election, drafting, signing, and release once the signature is on disk.
+//!
+//! A block never waits for selection or execution. Its task starts with a draft that needs neither,
+//! jobs replace that with a body and then with an EB too, and the best one is signed at the deadline.
 
 mod draft;
+mod task;
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use surge_consensus::{
-    BlockBody, ChainConfig, ChainRule, EbData, EpochContext, FollowUp, Header, PoolKeys, Timestamp,
-    evaluate_leadership,
+    BlockBody, BlockHash, ChainConfig, EbData, FollowUp, Header, Height, PoolKeys, Timestamp,
 };
 use surge_crypto::codec;
 use surge_ledger::Slot;
 
 pub use self::draft::Draft;
-use self::draft::Drafter;
+use self::task::Task;
 use crate::{
-    ChainView, Effects, Job, JobClass, Metric, Record, SignedKind, WriteTicket, cost, lane::Lane,
-    mempool::Mempool,
+    Effects, Metric, Record, SignedKind, WriteTicket, chain::Chain, lane::Lane, mempool::Mempool,
 };
-
-/// A draft starts this long before its slot, which takes selection out of the block's diffusion time.
-const DRAFT_LEAD: Duration = Duration::from_millis(500);
 
 /// A draft for a slot, or `None` if a follow-up would be empty.
 #[derive(Clone, Debug)]
 pub struct ProductionJobResult {
     slot: Slot,
+    parent_hash: BlockHash,
     pub draft: Option<Box<Draft>>,
 }
 
@@ -36,6 +41,8 @@ pub(crate) enum Product {
         header: Header,
         body: BlockBody,
         data: Option<Arc<EbData>>,
+        /// Whether the body is empty because the parent was not executed.
+        is_lagging: bool,
     },
     FollowUp {
         follow_up: FollowUp,
@@ -47,9 +54,10 @@ pub(crate) enum Product {
 /// The components that a draft reads.
 #[derive(Clone, Copy)]
 pub(crate) struct Sources<'a> {
-    pub view: &'a ChainView,
+    pub chain: &'a Chain,
     pub lane: &'a Lane,
     pub mempool: &'a Mempool,
+    pub may_sign: bool,
 }
 
 #[derive(Debug)]
@@ -57,12 +65,15 @@ pub(crate) struct Producer {
     config: Arc<ChainConfig>,
     /// Every slot up to this one has been considered, or began before the node started.
     checked_slot: Slot,
-    /// When the running draft job was spawned.
-    draft_start_time: Option<Timestamp>,
-    /// A finished draft that waits for its slot to begin.
-    ready: Option<(Slot, Box<Draft>)>,
+    /// Each with the time at which a block is signed even if its draft is incomplete.
+    tasks: BTreeMap<Slot, (Task, Timestamp)>,
+    /// The height of the last signed block, and until when the next one waits for its adoption.
+    last_block: (Height, Timestamp),
     unwritten: VecDeque<(WriteTicket, Product)>,
     forged_count: u64,
+    lost_slot_count: u64,
+    lag_empty_count: u64,
+    late_draft_count: u64,
     max_draft_duration: Duration,
 }
 
@@ -72,78 +83,152 @@ impl Producer {
         Self {
             checked_slot: config.get_slot(signing_floor),
             config,
-            draft_start_time: None,
-            ready: None,
+            tasks: BTreeMap::new(),
+            last_block: Default::default(),
             unwritten: VecDeque::new(),
             forged_count: 0,
+            lost_slot_count: 0,
+            lag_empty_count: 0,
+            late_draft_count: 0,
             max_draft_duration: Duration::ZERO,
         }
     }
 
-    /// Signs a draft whose slot has begun, and starts one if the pool leads an upcoming slot or a
-    /// follow-up of its block is due.
+    /// Starts a task if the pool leads an upcoming slot or a follow-up of its block is due, and
+    /// signs the drafts that are due.
     pub fn handle_tick(&mut self, effects: &mut Effects, sources: Sources, keys: &mut PoolKeys) {
-        self.release_draft(effects, sources, keys);
-        let current_slot = self.config.get_slot(effects.now);
+        let (limits, current_slot) = (effects.limits.chain, self.config.get_slot(effects.now));
+        let horizon = effects.now + limits.draft_lead;
         // A block that is later than Δ would only cause a fork.
         self.checked_slot = self
             .checked_slot
             .max(current_slot.saturating_sub(self.config.consensus.delta_slots));
-        while self.checked_slot < self.config.get_slot(effects.now + DRAFT_LEAD)
-            && self.ready.is_none()
-            && self.draft_start_time.is_none()
-            && self.unwritten.is_empty()
-        {
+        while self.checked_slot < self.config.get_slot(horizon) {
             self.checked_slot += 1;
             let slot = self.checked_slot;
-            if self.start_block(effects, sources, keys, slot).is_none() {
-                self.start_follow_up(effects, sources, keys, slot);
-            }
+            let task = self
+                .start_block(effects, sources, keys, slot)
+                .or_else(|| self.start_follow_up(effects, sources, keys, slot));
+            self.tasks
+                .extend(task.map(|task| (slot, (task, horizon + limits.draft_timeout))));
         }
+        self.advance_tasks(effects, sources, keys);
     }
 
-    /// Takes a finished draft. `keys` is `None` while the node must not sign.
     pub fn handle_job_result(
         &mut self,
         effects: &mut Effects,
         sources: Sources,
-        keys: Option<&mut PoolKeys>,
-        ProductionJobResult { slot, draft }: ProductionJobResult,
+        keys: &mut PoolKeys,
+        result: ProductionJobResult,
     ) {
-        let start_time = self.draft_start_time.take().unwrap_or(effects.now);
-        self.max_draft_duration = self
-            .max_draft_duration
-            .max(effects.now.duration_since(start_time));
-        self.ready = draft.map(|draft| (slot, draft));
-        if let Some(keys) = keys {
-            self.release_draft(effects, sources, keys);
-        }
-    }
-
-    /// Signs the finished draft once its slot has begun. A new tip or EB discards or restarts it.
-    fn release_draft(&mut self, effects: &mut Effects, sources: Sources, keys: &mut PoolKeys) {
-        let Some((slot, draft)) = self.ready.take() else {
-            return;
-        };
-        let (tip, current_slot) = (sources.view.tip(), self.config.get_slot(effects.now));
-        match &*draft {
-            _ if slot + 2 * self.config.consensus.delta_slots < current_slot => {}
-            Draft::FollowUp { anchor, .. } if anchor.hash() != tip.hash => {}
-            Draft::Block { header, .. } if header.parent_hash != tip.hash && tip.slot < slot => {
-                self.start_block(effects, sources, keys, slot);
+        if let Some((task, _)) = self.tasks.get_mut(&result.slot)
+            && task.parent_hash == result.parent_hash
+            && task.running_job_count > 0
+        {
+            task.running_job_count -= 1;
+            // Jobs may finish in any order.
+            if !matches!(task.draft, Some(Draft::Block { data: Some(_), .. })) {
+                task.draft = result.draft.map(|draft| *draft);
             }
-            // An EB was announced after the draft began.
-            Draft::Block { header, .. }
-                if current_slot <= slot
-                    && (sources.lane.find_awaited_tip(effects.now, slot))
-                        .is_some_and(|id| header.eb_tip != Some(id))
-                    && self.start_block(effects, sources, keys, slot).is_some() => {}
-            _ if current_slot < slot => self.ready = Some((slot, draft)),
-            _ => self.sign_draft(effects, keys, slot, *draft),
+            let duration = effects.now.duration_since(task.start_time);
+            self.max_draft_duration = self.max_draft_duration.max(duration);
+            self.advance_tasks(effects, sources, keys);
         }
     }
 
-    fn sign_draft(&mut self, effects: &mut Effects, keys: &mut PoolKeys, slot: Slot, draft: Draft) {
+    fn advance_tasks(&mut self, effects: &mut Effects, sources: Sources, keys: &mut PoolKeys) {
+        for (slot, (task, deadline)) in mem::take(&mut self.tasks) {
+            let remaining = match task.draft {
+                Some(Draft::Block { .. }) => {
+                    self.advance_block(effects, sources, keys, slot, task, deadline)
+                }
+                _ => self.advance_follow_up(effects, sources, keys, slot, task),
+            };
+            self.tasks
+                .extend(remaining.map(|task| (slot, (task, deadline))));
+        }
+    }
+
+    /// Restarts the task on a new or newly executed tip, and signs its draft once that is due.
+    /// Returns the task unless it has ended.
+    fn advance_block(
+        &mut self,
+        effects: &mut Effects,
+        sources: Sources,
+        keys: &mut PoolKeys,
+        slot: Slot,
+        mut task: Task,
+        deadline: Timestamp,
+    ) -> Option<Task> {
+        let (now, slot_start) = (effects.now, self.config.get_slot_start(slot));
+        let tip = sources.chain.get_adopted_point();
+        // A block of this slot or a later one cannot be the parent, so the draft competes with it.
+        let is_tip_earlier = sources
+            .chain
+            .get_adopted_header()
+            .is_none_or(|header| header.slot < slot);
+        let is_executed = sources.chain.view().tip().hash == tip.hash;
+        if now > slot_start + 2 * effects.limits.base.delta {
+            self.lost_slot_count += 1;
+            return None;
+        }
+        if is_tip_earlier && (task.parent_hash != tip.hash || task.is_lagging && is_executed) {
+            task = self.start_block(effects, sources, keys, slot)?;
+        }
+        let (last_height, adoption_deadline) = self.last_block;
+        let awaits_own_block = tip.height < last_height && now < adoption_deadline;
+        let awaits_draft = (task.is_lagging || task.running_job_count > 0) && now < deadline;
+        if now < slot_start || !sources.may_sign || awaits_own_block || awaits_draft {
+            return Some(task);
+        }
+        self.lag_empty_count += u64::from(task.is_lagging);
+        self.late_draft_count += u64::from(task.running_job_count > 0);
+        self.last_block = (
+            tip.height + u64::from(is_tip_earlier),
+            now + effects.limits.base.delta,
+        );
+        match self.sign_draft(effects, keys, slot, task.draft?, task.is_lagging) {
+            true => self.forged_count += 1,
+            false => self.lost_slot_count += 1,
+        }
+        None
+    }
+
+    /// Signs the draft in its slot, unless the tip has changed. Returns the task unless it has ended.
+    fn advance_follow_up(
+        &mut self,
+        effects: &mut Effects,
+        sources: Sources,
+        keys: &mut PoolKeys,
+        slot: Slot,
+        task: Task,
+    ) -> Option<Task> {
+        let slot_start = self.config.get_slot_start(slot);
+        // An announcement that reaches the voters late fails, and so do its descendants.
+        let deadline = slot_start + Duration::from_millis(self.config.lane.header_diffusion_ms / 2);
+        if !sources.may_sign
+            || effects.now > deadline
+            || task.parent_hash != sources.chain.get_adopted_point().hash
+        {
+            return None;
+        }
+        if effects.now < slot_start || task.running_job_count > 0 {
+            return Some(task);
+        }
+        self.sign_draft(effects, keys, slot, task.draft?, false);
+        None
+    }
+
+    /// Signs and stores `draft`. Returns whether the KES key could sign it.
+    fn sign_draft(
+        &mut self,
+        effects: &mut Effects,
+        keys: &mut PoolKeys,
+        slot: Slot,
+        draft: Draft,
+        is_lagging: bool,
+    ) -> bool {
         let signed = match draft {
             Draft::Block {
                 header,
@@ -155,7 +240,12 @@ impl Producer {
                     (
                         SignedKind::Header,
                         header.bytes().clone(),
-                        Product::Block { header, body, data },
+                        Product::Block {
+                            header,
+                            body,
+                            data,
+                            is_lagging,
+                        },
                     )
                 })
                 .map_err(|error| error.to_string()),
@@ -178,14 +268,14 @@ impl Producer {
                 })
                 .map_err(|error| error.to_string()),
         };
-        match signed {
-            Ok((kind, bytes, product)) => {
-                self.forged_count += u64::from(kind == SignedKind::Header);
-                let ticket = effects.write_urgently(vec![Record::Signed { kind, slot, bytes }]);
-                self.unwritten.push_back((ticket, product));
-            }
-            Err(error) => tracing::error!(slot, error, "cannot sign with the KES key"),
-        }
+        let log_error =
+            |error: &String| tracing::error!(slot, error, "cannot sign with the KES key");
+        let Ok((kind, bytes, product)) = signed.inspect_err(log_error) else {
+            return false;
+        };
+        let ticket = effects.write_urgently(vec![Record::Signed { kind, slot, bytes }]);
+        self.unwritten.push_back((ticket, product));
+        true
     }
 
     pub fn poll_product(&mut self, effects: &Effects) -> Option<Product> {
@@ -204,89 +294,25 @@ impl Producer {
                 self.forged_count,
             ),
             Metric::new(
+                "leader_slots_total",
+                "Slots that this pool led, whether or not it forged",
+                self.forged_count + self.lost_slot_count,
+            ),
+            Metric::new(
+                "lag_empty_blocks_total",
+                "Own blocks that are empty because their parent was not executed",
+                self.lag_empty_count,
+            ),
+            Metric::new(
+                "late_drafts_total",
+                "Own blocks that were signed before selection had finished",
+                self.late_draft_count,
+            ),
+            Metric::new(
                 "max_forge_microseconds",
                 "Longest selection of a block or follow-up",
                 duration_us,
             ),
         ]);
-    }
-
-    /// Returns `None` if the pool does not lead `slot` on the selected chain.
-    fn start_block(
-        &mut self,
-        effects: &mut Effects,
-        sources: Sources,
-        keys: &PoolKeys,
-        slot: Slot,
-    ) -> Option<()> {
-        let tip = Some(sources.view.tip()).filter(|tip| tip.slot < slot)?;
-        let context = tip.praos.get_epoch_context(&self.config, slot)?;
-        let leader_proof =
-            evaluate_leadership(&self.config, &context, &keys.pool_id, &keys.vrf, slot)?;
-        let plan = sources
-            .lane
-            .plan_block(effects.now, &context.parameters, slot);
-        self.spawn_draft(effects, sources, context, slot, |drafter| {
-            Some(drafter.draft_block(plan, leader_proof))
-        });
-        Some(())
-    }
-
-    /// Returns `None` if no follow-up is due at `slot`.
-    fn start_follow_up(
-        &mut self,
-        effects: &mut Effects,
-        sources: Sources,
-        keys: &PoolKeys,
-        slot: Slot,
-    ) -> Option<()> {
-        let tip = sources.view.tip();
-        if self.config.chain_rule != ChainRule::Pipelined
-            || tip.header.as_ref()?.issuer() != keys.pool_id
-        {
-            return None;
-        }
-        let interval_slots = self
-            .config
-            .count_slots(self.config.lane.follow_up_interval_ms);
-        let index = u16::try_from(slot.checked_sub(tip.slot)? / interval_slots).ok()?;
-        if index == 0 || self.config.get_announcement_slot(tip.slot, index) != slot {
-            return None;
-        }
-        let context = tip.praos.context().clone();
-        let plan = sources
-            .lane
-            .plan_follow_up(effects.now, &context.parameters, slot, index)?;
-        self.spawn_draft(effects, sources, context, slot, move |drafter| {
-            drafter.draft_follow_up(plan, index)
-        });
-        Some(())
-    }
-
-    fn spawn_draft(
-        &mut self,
-        effects: &mut Effects,
-        sources: Sources,
-        context: Arc<EpochContext>,
-        slot: Slot,
-        create_draft: impl FnOnce(&Drafter) -> Option<Draft> + Send + 'static,
-    ) {
-        let mempool = sources.mempool.get_snapshot();
-        let cost =
-            cost::SELECT_TRANSACTION * mempool.estimate_transaction_count(&self.config) as u32;
-        let drafter = Drafter {
-            config: self.config.clone(),
-            context,
-            tip: sources.view.tip().clone(),
-            slot,
-            mempool,
-        };
-        self.draft_start_time = Some(effects.now);
-        effects.spawn(Job::new("draft", JobClass::Block, cost, move |_| {
-            ProductionJobResult {
-                slot,
-                draft: create_draft(&drafter).map(Box::new),
-            }
-        }));
     }
 }

@@ -1,7 +1,12 @@
 //! Block adoption on the live path, in catch-up and in replay.
 
 use surge_consensus::{testing::*, *};
-use surge_protocol::chain::{ChainMessage, ChainPoint};
+use surge_ledger::ProtocolVersion;
+use surge_protocol::{
+    Message,
+    chain::{ChainMessage, ChainPoint},
+    diffusion::DiffusionMessage,
+};
 
 use crate::harness::Harness;
 
@@ -217,5 +222,101 @@ fn requests_for_the_tip_are_rate_limited() {
         (0..100).for_each(|_| harness.send_message(ChainMessage::GetTip));
         assert_eq!(harness.chain_messages.len(), expected_count);
         harness.run_for_ms(1_000);
+    }
+}
+
+/// Sends a block that commits an EB whose data the peer withholds.
+fn send_commit_without_data(
+    harness: &mut Harness,
+    create_certificate: CreateCertificate,
+) -> ForgedBlock {
+    harness.edit_reply = |message| {
+        let is_data = matches!(
+            message,
+            Message::Diffusion(DiffusionMessage::Bundle(_) | DiffusionMessage::Segment { .. })
+        );
+        (!is_data).then_some(message)
+    };
+    let block = forge_commit(harness, 0..10, create_certificate);
+    harness.send_block(&block);
+    block
+}
+
+fn get_advertised_tip(harness: &Harness) -> ChainPoint {
+    let mut messages = harness.chain_messages.iter().rev();
+    let tip = messages.find_map(|(_, message)| match message {
+        ChainMessage::Tip(tip) => Some(*tip),
+        _ => None,
+    });
+    tip.unwrap()
+}
+
+#[test]
+fn withheld_data_delays_adoption_only_if_execution_is_not_deferred() {
+    for (chain_rule, version, adopted_height) in [
+        (ChainRule::Pipelined, ProtocolVersion::V2, 2),
+        (ChainRule::Pipelined, ProtocolVersion::V1, 1),
+        (ChainRule::Cip164, ProtocolVersion::V2, 1),
+    ] {
+        let mut harness =
+            Harness::with_genesis(chain_rule, |genesis| genesis.reset_to_version(version));
+        let block = send_commit_without_data(&mut harness, EXACT_QUORUM);
+        assert_eq!(get_advertised_tip(&harness).height, adopted_height);
+        assert_eq!(harness.get_tip().height, 1);
+        harness.edit_reply = Some;
+        harness.restart_node(true, ChainPoint::from(&block.header));
+        harness.run_for_ms(10_000);
+        assert_eq!(harness.get_tip().hash, block.header.hash());
+    }
+}
+
+#[test]
+fn pool_forges_empty_blocks_on_an_unexecuted_parent() {
+    let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
+        genesis.ledger.pools[3].stake = 10_000_000
+    });
+    let block = send_commit_without_data(&mut harness, |network, committee, subject| {
+        network.create_certificate(committee, subject, 0..3)
+    });
+    let keys = harness.network.get_pool_keys(3);
+    let (config, executed) = (harness.network.config.clone(), harness.get_tip());
+    let is_leader = |slot: &u64| {
+        evaluate_leadership(
+            &config,
+            executed.praos.context(),
+            &keys.pool_id,
+            &keys.vrf,
+            *slot,
+        )
+        .is_some()
+    };
+    let slot = (config.get_slot(harness.now) + 1..)
+        .find(is_leader)
+        .unwrap();
+    harness.run_until(config.get_slot_start(slot + 1));
+    assert_eq!(get_advertised_tip(&harness).height, block.header.height + 1);
+    assert_eq!(harness.get_metric("lag_empty_blocks_total", None), 1);
+    assert_eq!(harness.get_tip().hash, executed.hash);
+}
+
+#[test]
+fn node_extends_a_void_block_and_names_its_pool() {
+    let mut harness = Harness::new(ChainRule::Pipelined);
+    let blocks = [2, 1].map(|payment_count| {
+        let content = BlockContent {
+            transactions: vec![harness.network.create_payment(0); payment_count],
+            ..BlockContent::default()
+        };
+        let block = harness.forge_block(&harness.get_tip(), content);
+        harness.send_block(&block);
+        block
+    });
+    let pool = blocks[0].header.issuer().to_string();
+    for keeps_disk in [true, false, true] {
+        let id = harness.network.create_payment(0).id();
+        assert_eq!(harness.view.find_transaction(&id).unwrap().height, 2);
+        assert_eq!(harness.get_metric("void_blocks_total", Some(&pool)), 1);
+        harness.restart_node(keeps_disk, ChainPoint::from(&blocks[1].header));
+        harness.run_for_ms(6_000);
     }
 }

@@ -150,7 +150,7 @@ impl Harness {
     ) -> ForgedBlock {
         self.serve_endorser_block(data);
         let content = BlockContent {
-            proposal: Some(create_proposal(data)),
+            proposal: Some(self.network.create_proposal(data)),
             eb_tip,
             ..BlockContent::default()
         };
@@ -214,7 +214,7 @@ impl Harness {
         data: &Arc<EbData>,
     ) -> AnnouncementId {
         self.serve_endorser_block(data);
-        let follow_up = self.sign_follow_up(index, parent, create_proposal(data));
+        let follow_up = self.sign_follow_up(index, parent, self.network.create_proposal(data));
         let id = follow_up.announcement().id();
         self.send_in_slot(follow_up);
         id

@@ -1,0 +1,192 @@
+//! Execution: fetches the EBs that checked blocks commit, and applies the blocks in order.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use surge_consensus::{
+    AdoptedBlock, Announcement, AnnouncementId, AppliedBlock, ChainConfig, EbInput, Height,
+    Timestamp, ValidatedEb, execute_block,
+};
+use surge_ledger::PoolId;
+
+use super::{Chain, ChainEvent, ChainJobResult, adoption::Candidate};
+use crate::{
+    Effects, Job, JobClass, Priority, Record, RecoveredState, cost,
+    diffusion::{Diffusion, EbDemand, EbStatus},
+    lane::Lane,
+};
+
+/// EBs are fetched before their certificates are verified only under this many verified headers.
+const MIN_PREFETCH_DEPTH: Height = 3;
+
+#[derive(Debug)]
+pub(super) struct Execution {
+    /// The EBs that the node had committed before it stopped, and has not applied again.
+    stored_ebs: BTreeMap<AnnouncementId, Arc<ValidatedEb>>,
+    /// Whether one of those may stem from a write set. Another fork can commit it at any height.
+    may_lack_stored_bundles: bool,
+    pub void_block_counts: BTreeMap<PoolId, u64>,
+}
+
+impl Execution {
+    pub fn new(recovered: &RecoveredState) -> Self {
+        Self {
+            stored_ebs: recovered.committed_ebs.clone(),
+            may_lack_stored_bundles: !recovered.backfill_heights.is_empty(),
+            void_block_counts: BTreeMap::new(),
+        }
+    }
+
+    /// Returns the result of an earlier validation, and whether the node may lack its bundles.
+    fn find_validated(&self, lane: &Lane, announcement: &Announcement) -> Option<(EbInput, bool)> {
+        let id = announcement.id();
+        let (eb, lacks_bundles) = match lane.get_validated(announcement) {
+            Some(eb) => (eb, lane.lacks_bundles(&id)),
+            None => (self.stored_ebs.get(&id)?, self.may_lack_stored_bundles),
+        };
+        Some((EbInput::Validated(eb.clone()), lacks_bundles))
+    }
+}
+
+impl Chain {
+    /// Returns the age of the oldest adopted block that is not executed.
+    pub fn get_execution_lag(&self, now: Timestamp) -> Duration {
+        let oldest = self.tree.iter_unexecuted(&self.adopted_tip).last();
+        oldest.map_or(Duration::ZERO, |block| {
+            now.duration_since(self.config.get_slot_start(block.header.slot))
+        })
+    }
+
+    /// Spawns the execution of each block that is ready. Returns the EBs that the others need.
+    pub(super) fn advance_execution(
+        &mut self,
+        effects: &mut Effects,
+        diffusion: &Diffusion,
+        lane: &Lane,
+        candidates: &[Candidate],
+    ) -> Vec<EbDemand> {
+        let (mut demand, mut demanded_bytes) = (Vec::new(), 0);
+        for Candidate { header, depth } in candidates {
+            let hash = header.hash();
+            let block = self.tree.get_checked(&hash).cloned();
+            let Some(body) = block.as_ref().map(|block| block.body.clone()).or_else(|| {
+                diffusion
+                    .get_body(&hash)
+                    .filter(|_| *depth >= MIN_PREFETCH_DEPTH)
+            }) else {
+                continue;
+            };
+            let ready = self
+                .tree
+                .get_applied(&header.parent_hash)
+                .cloned()
+                .zip(block);
+            let mut inputs = Vec::new();
+            for commit in body.commits() {
+                if let Some(input) = self.execution.find_validated(lane, &commit.announcement) {
+                    inputs.push(input);
+                    continue;
+                }
+                let eb = commit.announcement.proposal.eb;
+                demanded_bytes += diffusion.estimate_download_bytes(&eb);
+                if ready.is_none() && demanded_bytes > effects.limits.chain.max_prefetch_bytes {
+                    continue;
+                }
+                let priority = self.select_priority(effects, header, Priority::Committed);
+                demand.push(EbDemand {
+                    eb,
+                    slot: header.slot,
+                    priority,
+                });
+                match diffusion.get_endorser_block(&eb) {
+                    EbStatus::Complete { data, .. } => inputs.push((EbInput::Data(data), false)),
+                    EbStatus::WriteSet(write_set) => {
+                        inputs.push((EbInput::WriteSet(write_set), true))
+                    }
+                    EbStatus::Invalid(reason) => self.invalidate_block(hash, &reason),
+                    EbStatus::Missing => {}
+                }
+            }
+            if let Some((parent, block)) = ready
+                && inputs.len() == body.commits().len()
+                && self.busy_blocks.insert(hash)
+            {
+                if inputs.iter().any(|(_, lacks_bundles)| *lacks_bundles) {
+                    self.events
+                        .push_back(ChainEvent::BundlesPostponed(header.height));
+                }
+                let inputs = inputs.into_iter().map(|(input, _)| input).collect();
+                effects.spawn(create_execution_job(
+                    self.config.clone(),
+                    parent,
+                    block,
+                    inputs,
+                ));
+            }
+        }
+        demand
+    }
+
+    pub(super) fn insert_applied(&mut self, effects: &mut Effects, block: Arc<AppliedBlock>) {
+        if !self.tree.insert_applied(block.clone()) {
+            return;
+        }
+        if !self.is_recent(effects, block.slot) {
+            self.sync_status.record_progress(effects.now);
+        }
+        if let (Some(void), Some(header)) = (&block.void_body, &block.header) {
+            let pool = header.issuer();
+            tracing::warn!(hash = %block.hash, %pool, reason = void.reason, "a block has a void body");
+            *self.execution.void_block_counts.entry(pool).or_default() += 1;
+        }
+        effects.write(Record::list_for_applied_block(&block));
+        if let Some(committed) = block.last_committed_eb {
+            self.execution
+                .stored_ebs
+                .retain(|_, eb| eb.scope.1 > committed.slot);
+        }
+        self.header_sync.resume_restore(&mut self.tree);
+        self.select_chain(effects);
+    }
+}
+
+fn create_execution_job(
+    config: Arc<ChainConfig>,
+    parent: Arc<AppliedBlock>,
+    block: AdoptedBlock,
+    inputs: Vec<EbInput>,
+) -> Job {
+    let hash = block.header.hash();
+    let cost = inputs.iter().map(estimate_input_cost).sum::<Duration>()
+        + (cost::VERIFY_TRANSACTION + cost::APPLY_TRANSACTION)
+            * block.body.transactions().len() as u32;
+    // A peer may have sent an invalid write set, so the result depends on its bytes.
+    let write_sets = inputs.iter().filter_map(|input| match input {
+        EbInput::WriteSet(write_set) => Some(write_set.digest_segments().0),
+        _ => None,
+    });
+    let write_set_digests: Vec<u8> = write_sets.flatten().collect();
+    // Validating whole EBs on the block worker would delay the adoption of later blocks.
+    let is_validated = inputs
+        .iter()
+        .all(|input| matches!(input, EbInput::Validated(_)));
+    let class = if is_validated || !config.is_execution_deferred(&block.context.parameters) {
+        JobClass::Block
+    } else {
+        JobClass::Lane
+    };
+    Job::new("apply_block", class, cost, move |_| {
+        let result = execute_block(&config, &parent, &block, &inputs).map_err(Box::new);
+        ChainJobResult::BlockApplied { hash, result }
+    })
+    .with_key(&[hash.as_ref(), &write_set_digests])
+}
+
+fn estimate_input_cost(input: &EbInput) -> Duration {
+    match input {
+        EbInput::Validated(eb) => cost::COMMIT_TRANSACTION * eb.diff.transaction_ids().len() as u32,
+        EbInput::WriteSet(write_set) => {
+            cost::APPLY_WRITES * write_set.manifest.count_transactions() as u32
+        }
+        EbInput::Data(data) => Duration::from_nanos(data.estimate_application_work()),
+    }
+}

@@ -1,0 +1,166 @@
+//! Starts the drafts of one slot: checks leadership, plans the content and spawns the selection.
+
+use std::sync::Arc;
+
+use surge_consensus::{
+    BlockBody, BlockHash, ChainRule, EpochContext, HeaderDraft, PoolKeys, Timestamp,
+    evaluate_leadership,
+};
+use surge_ledger::Slot;
+
+use super::{Draft, Producer, ProductionJobResult, Sources, draft::Drafter};
+use crate::{Effects, Job, JobClass, cost};
+
+/// Size of the smallest common transaction, for estimating the time to fill a body.
+const SMALL_TRANSACTION_BYTES: u64 = 200;
+
+/// The block or follow-up of one slot, until it is signed.
+#[derive(Debug)]
+pub(super) struct Task {
+    /// The adopted tip on which the task started.
+    pub parent_hash: BlockHash,
+    pub start_time: Timestamp,
+    /// The best draft so far. The task of a block always has one.
+    pub draft: Option<Draft>,
+    pub running_job_count: usize,
+    /// Whether the parent is not executed, so that no job has started.
+    pub is_lagging: bool,
+}
+
+impl Task {
+    fn new(effects: &Effects, sources: Sources) -> Self {
+        let parent_hash = sources.chain.get_adopted_point().hash;
+        Self {
+            parent_hash,
+            start_time: effects.now,
+            draft: None,
+            running_job_count: 0,
+            is_lagging: sources.chain.view().tip().hash != parent_hash,
+        }
+    }
+
+    /// Spawns a selection of at most `max_count` transactions.
+    fn spawn_job(
+        &mut self,
+        effects: &mut Effects,
+        drafter: Drafter,
+        max_count: usize,
+        create_draft: impl FnOnce(&Drafter) -> Option<Draft> + Send + 'static,
+    ) {
+        let count = drafter.mempool.estimate_transaction_count(&drafter.config);
+        let cost = cost::SELECT_TRANSACTION * count.min(max_count) as u32;
+        let parent_hash = self.parent_hash;
+        self.running_job_count += 1;
+        effects.spawn(Job::new("draft", JobClass::Block, cost, move |_| {
+            ProductionJobResult {
+                slot: drafter.slot,
+                parent_hash,
+                draft: create_draft(&drafter).map(Box::new),
+            }
+        }));
+    }
+}
+
+impl Producer {
+    /// Returns `None` if the pool does not lead `slot` on the adopted chain.
+    pub(super) fn start_block(
+        &self,
+        effects: &mut Effects,
+        sources: Sources,
+        keys: &PoolKeys,
+        slot: Slot,
+    ) -> Option<Task> {
+        let Sources { chain, lane, .. } = sources;
+        let parent = chain.get_adopted_header();
+        if parent.is_some_and(|parent| parent.slot >= slot) {
+            return None;
+        }
+        let context = chain
+            .get_adopted_praos_state()
+            .get_epoch_context(&self.config, slot)?;
+        let leader_proof =
+            evaluate_leadership(&self.config, &context, &keys.pool_id, &keys.vrf, slot)?;
+        let mut task = Task::new(effects, sources);
+        if let Some(parent) = parent.filter(|_| task.is_lagging) {
+            let header = HeaderDraft {
+                slot,
+                height: parent.height + 1,
+                parent_hash: parent.hash(),
+                parent_state_hash: None,
+                eb_tip: lane.find_newest_announcement(parent),
+                proposal: None,
+            };
+            task.draft = Some(Draft::Block {
+                header,
+                body: BlockBody::default(),
+                leader_proof,
+                data: None,
+            });
+            return Some(task);
+        }
+
+        let plan = lane.plan_block(effects.now, &context.parameters, slot);
+        let body_count = (context.parameters.max_body_bytes / SMALL_TRANSACTION_BYTES) as usize;
+        let drafter = self.create_drafter(sources, context, slot);
+        task.draft = Some(drafter.draft_commits(&plan, leader_proof.clone()));
+        let Some(announcement) = &plan.announcement else {
+            return Some(task);
+        };
+        let stages = [(false, body_count)]
+            .into_iter()
+            .chain(announcement.is_due.then_some((true, usize::MAX)));
+        for (may_announce, max_count) in stages {
+            let (plan, leader_proof) = (plan.clone(), leader_proof.clone());
+            task.spawn_job(effects, drafter.clone(), max_count, move |drafter| {
+                Some(drafter.draft_block(plan, leader_proof, may_announce))
+            });
+        }
+        Some(task)
+    }
+
+    /// Returns `None` if no follow-up is due at `slot`.
+    pub(super) fn start_follow_up(
+        &self,
+        effects: &mut Effects,
+        sources: Sources,
+        keys: &PoolKeys,
+        slot: Slot,
+    ) -> Option<Task> {
+        let (mut task, tip) = (Task::new(effects, sources), sources.chain.view().tip());
+        // The plan would omit an announcement that is not on disk yet.
+        if self.config.chain_rule != ChainRule::Pipelined
+            || tip.header.as_ref()?.issuer() != keys.pool_id
+            || task.is_lagging
+            || !self.unwritten.is_empty()
+            || !self.tasks.is_empty()
+        {
+            return None;
+        }
+        let interval_slots = self
+            .config
+            .count_slots(self.config.lane.follow_up_interval_ms);
+        let index = u16::try_from(slot.checked_sub(tip.slot)? / interval_slots).ok()?;
+        if index == 0 || self.config.get_announcement_slot(tip.slot, index) != slot {
+            return None;
+        }
+        let context = tip.praos.context().clone();
+        let plan = sources
+            .lane
+            .plan_follow_up(effects.now, &context.parameters, slot, index)?;
+        let drafter = self.create_drafter(sources, context, slot);
+        task.spawn_job(effects, drafter, usize::MAX, move |drafter| {
+            drafter.draft_follow_up(plan, index)
+        });
+        Some(task)
+    }
+
+    fn create_drafter(&self, sources: Sources, context: Arc<EpochContext>, slot: Slot) -> Drafter {
+        Drafter {
+            config: self.config.clone(),
+            context,
+            tip: sources.chain.view().tip().clone(),
+            slot,
+            mempool: sources.mempool.get_snapshot(),
+        }
+    }
+}
