@@ -226,10 +226,7 @@ fn requests_for_the_tip_are_rate_limited() {
 }
 
 /// Sends a block that commits an EB whose data the peer withholds.
-fn send_commit_without_data(
-    harness: &mut Harness,
-    create_certificate: CreateCertificate,
-) -> ForgedBlock {
+fn send_commit_without_data(harness: &mut Harness) -> ForgedBlock {
     harness.edit_reply = |message| {
         let is_data = matches!(
             message,
@@ -237,7 +234,7 @@ fn send_commit_without_data(
         );
         (!is_data).then_some(message)
     };
-    let block = forge_commit(harness, 0..10, create_certificate);
+    let block = forge_commit(harness, 0..10, EXACT_QUORUM);
     harness.send_block(&block);
     block
 }
@@ -260,7 +257,7 @@ fn withheld_data_delays_adoption_only_if_execution_is_not_deferred() {
     ] {
         let mut harness =
             Harness::with_genesis(chain_rule, |genesis| genesis.reset_to_version(version));
-        let block = send_commit_without_data(&mut harness, EXACT_QUORUM);
+        let block = send_commit_without_data(&mut harness);
         assert_eq!(get_advertised_tip(&harness).height, adopted_height);
         assert_eq!(harness.get_tip().height, 1);
         harness.edit_reply = Some;
@@ -275,9 +272,10 @@ fn pool_forges_empty_blocks_on_an_unexecuted_parent() {
     let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
         genesis.ledger.pools[3].stake = 10_000_000
     });
-    let block = send_commit_without_data(&mut harness, |network, committee, subject| {
-        network.create_certificate(committee, subject, 0..3)
-    });
+    let data = harness.create_endorser_block(0..10);
+    let blocks = harness
+        .network
+        .commit_endorser_block(&harness.get_tip(), &data, &[]);
     let keys = harness.network.get_pool_keys(3);
     let (config, executed) = (harness.network.config.clone(), harness.get_tip());
     let is_leader = |slot: &u64| {
@@ -293,10 +291,13 @@ fn pool_forges_empty_blocks_on_an_unexecuted_parent() {
     let slot = (config.get_slot(harness.now) + 1..)
         .find(is_leader)
         .unwrap();
+    harness.run_until(config.get_slot_start(slot - 10));
+    harness.serve_blocks(&blocks);
+    harness.send_message(ChainMessage::Tip(ChainPoint::from(&*blocks[1])));
     harness.run_until(config.get_slot_start(slot + 1));
-    assert_eq!(get_advertised_tip(&harness).height, block.header.height + 1);
+    assert_eq!(get_advertised_tip(&harness).height, 3);
     assert_eq!(harness.get_metric("lag_empty_blocks_total", None), 1);
-    assert_eq!(harness.get_tip().hash, executed.hash);
+    assert_eq!(harness.get_tip().hash, blocks[0].hash);
 }
 
 #[test]
