@@ -1,18 +1,21 @@
 //! Bundles: signed, expiring batches of transactions, and the unit of diffusion and storage.
 
 pub mod compressed;
+mod packing;
+mod payload;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use minicbor::bytes::ByteSlice;
 use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
 use surge_crypto::{Hash32, codec, ed25519, impl_byte_string_codec};
 use surge_ledger::{
-    MAX_TRANSACTION_BYTES, Slot, TransactionError, VerifiedTransaction, verify_transactions,
+    MAX_TRANSACTION_BYTES, ProtocolVersion, Slot, TransactionError, VerifiedTransaction,
+    verify_transactions,
 };
 
+use self::payload::{Payload, pack_transactions, unpack_transactions};
 use crate::format::{
     borrow_transactions, check_canonical, check_size, saturate_size, slice_transactions,
 };
@@ -51,7 +54,7 @@ struct BundleFields<'a> {
     #[n(2)]
     is_urgent: bool,
     #[b(3)]
-    transactions: Vec<&'a ByteSlice>,
+    payload: Payload<'a>,
 }
 
 impl BundleFields<'_> {
@@ -64,7 +67,9 @@ impl BundleFields<'_> {
 #[derive(Debug)]
 struct BundleContent {
     size: u32,
-    /// The form in which peers exchange the bundle.
+    /// The signed payload, if it is packed.
+    packed_payload: Option<Box<[u8]>>,
+    /// The form in which peers exchange a bundle whose payload is not packed.
     compressed_bytes: Mutex<Option<Box<[u8]>>>,
     hash: BundleHash,
     origin: ed25519::PublicKey,
@@ -80,6 +85,9 @@ struct BundleContent {
 pub struct Bundle(Arc<BundleContent>);
 
 impl Bundle {
+    /// Most bytes of transactions per byte of [`Bundle::size`].
+    pub const MAX_EXPANSION: u32 = 2;
+
     /// Signs a bundle with a node key. Peers reject it if it exceeds [`MAX_BUNDLE_BYTES`].
     pub fn sign(
         config: &ChainConfig,
@@ -88,15 +96,46 @@ impl Bundle {
         is_urgent: bool,
         transactions: Vec<Bytes>,
     ) -> Self {
+        let payload = Payload::Plain(borrow_transactions(&transactions));
+        Self::sign_payload(config, key, slot, is_urgent, payload, &transactions)
+    }
+
+    /// Does what [`Bundle::sign`] does, in the smallest form that `version` permits.
+    pub fn sign_for_version(
+        config: &ChainConfig,
+        version: ProtocolVersion,
+        key: &ed25519::SecretKey,
+        slot: Slot,
+        is_urgent: bool,
+        transactions: Vec<Bytes>,
+    ) -> Self {
+        if version >= ProtocolVersion::V2
+            && let Some(frame) = pack_transactions(&transactions)
+            && frame.len() < count_transaction_bytes(&transactions)
+        {
+            let payload = Payload::Packed(&frame);
+            return Self::sign_payload(config, key, slot, is_urgent, payload, &transactions);
+        }
+        Self::sign(config, key, slot, is_urgent, transactions)
+    }
+
+    fn sign_payload(
+        config: &ChainConfig,
+        key: &ed25519::SecretKey,
+        slot: Slot,
+        is_urgent: bool,
+        payload: Payload,
+        transactions: &[Bytes],
+    ) -> Self {
         let fields = BundleFields {
             origin: key.public_key(),
             slot,
             is_urgent,
-            transactions: borrow_transactions(&transactions),
+            payload,
         };
         let signature = key.sign(fields.compute_signing_digest(config).as_ref());
         let bytes = codec::encode(&(&fields, signature));
-        Self::new(&bytes, &fields, transactions.clone(), signature)
+        Self::new(&bytes, &fields, transactions.to_vec(), signature)
     }
 
     /// Decodes the result of [`Bundle::to_bytes`].
@@ -106,7 +145,12 @@ impl Bundle {
         let decoded: (BundleFields, ed25519::Signature) = codec::decode(&bytes)?;
         check_canonical(&decoded, &bytes)?;
         let (fields, signature) = decoded;
-        let transactions = slice_transactions(&bytes, &fields.transactions);
+        let transactions = match &fields.payload {
+            Payload::Plain(transactions) => slice_transactions(&bytes, transactions),
+            Payload::Packed(frame) => unpack_transactions(frame)
+                .filter(|transactions| count_transaction_bytes(transactions) <= MAX_BUNDLE_BYTES)
+                .ok_or(FormatError::PackedPayload)?,
+        };
         Ok(Self::new(&bytes, &fields, transactions, signature))
     }
 
@@ -117,8 +161,14 @@ impl Bundle {
         transactions: Vec<Bytes>,
         signature: ed25519::Signature,
     ) -> Self {
+        let min_size =
+            saturate_size(count_transaction_bytes(&transactions)).div_ceil(Self::MAX_EXPANSION);
         Self(Arc::new(BundleContent {
-            size: saturate_size(bytes.len()),
+            size: saturate_size(bytes.len()).max(min_size),
+            packed_payload: match fields.payload {
+                Payload::Plain(_) => None,
+                Payload::Packed(frame) => Some(frame.into()),
+            },
             compressed_bytes: Mutex::default(),
             hash: BundleHash(Hash32::digest(bytes)),
             origin: fields.origin,
@@ -134,7 +184,10 @@ impl Bundle {
             origin: self.0.origin,
             slot: self.0.slot,
             is_urgent: self.0.is_urgent,
-            transactions: borrow_transactions(self.transactions()),
+            payload: match &self.0.packed_payload {
+                Some(frame) => Payload::Packed(frame),
+                None => Payload::Plain(borrow_transactions(self.transactions())),
+            },
         }
     }
 
@@ -148,7 +201,16 @@ impl Bundle {
         self.0.hash
     }
 
-    /// Returns the uncompressed size, which all limits and budgets count.
+    /// Returns the oldest version under which an endorser block may reference the bundle.
+    pub fn get_min_version(&self) -> ProtocolVersion {
+        match self.0.packed_payload {
+            Some(_) => ProtocolVersion::V2,
+            None => ProtocolVersion::V1,
+        }
+    }
+
+    /// Returns the size that all limits and budgets count: that of the signed encoding, but at least
+    /// that of the transactions divided by [`Self::MAX_EXPANSION`].
     pub fn size(&self) -> u32 {
         self.0.size
     }
@@ -192,6 +254,10 @@ impl Bundle {
             )
             .map_err(|_| BundleError::InvalidSignature)
     }
+}
+
+fn count_transaction_bytes(transactions: &[Bytes]) -> usize {
+    transactions.iter().map(Bytes::len).sum()
 }
 
 impl PartialEq for Bundle {

@@ -57,6 +57,8 @@ pub enum EbError {
     ExpiresTooSoon { actual: Slot, minimum: Slot },
     #[error("the origin of bundle {0} is not the node key of a pool")]
     UnregisteredOrigin(BundleHash),
+    #[error("bundle {0} is packed, which requires protocol version 2")]
+    PackedBundle(BundleHash),
     #[error("write_set_hashes differs from the hashes of the selected transactions")]
     WriteSetHashes,
     #[error(transparent)]
@@ -187,6 +189,10 @@ impl EbData {
                 && entry.selection.len() == verified.transactions.len();
             ensure!(is_consistent, EbError::EntryMismatch(index));
             ensure!(entry.selection.count_ones() > 0, EbError::EmptyEntry(index));
+            ensure!(
+                context.permits_format(bundle),
+                EbError::PackedBundle(entry.bundle)
+            );
             ensure!(
                 context.permits_origin(bundle.origin()),
                 EbError::UnregisteredOrigin(entry.bundle)

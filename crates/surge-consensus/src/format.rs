@@ -8,6 +8,8 @@ use surge_crypto::codec;
 /// Why bytes are not a well-formed consensus object.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FormatError {
+    #[error("the packed payload is malformed or exceeds the limits of a bundle")]
+    PackedPayload,
     #[error(transparent)]
     Cbor(#[from] codec::DecodeError),
     #[error("the CBOR encoding is not canonical")]

@@ -138,7 +138,7 @@ impl Manifest {
     }
 }
 
-/// Splits `entries` into the longest non-empty runs whose bundles total at most
+/// Splits `entries` into the longest non-empty runs whose bundles can expand to at most
 /// [`MAX_SEGMENT_TRANSACTION_BYTES`].
 pub(crate) fn split_segments(
     mut entries: &[ManifestEntry],
@@ -146,7 +146,7 @@ pub(crate) fn split_segments(
     iter::from_fn(move || {
         let mut total_bytes = 0;
         let fitting = entries.iter().take_while(|entry| {
-            total_bytes += u64::from(entry.bundle_bytes);
+            total_bytes += u64::from(entry.bundle_bytes) * u64::from(Bundle::MAX_EXPANSION);
             total_bytes <= MAX_SEGMENT_TRANSACTION_BYTES
         });
         let count = fitting.count().max(1);

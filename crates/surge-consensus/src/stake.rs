@@ -6,7 +6,7 @@ use std::sync::Arc;
 use surge_crypto::{Hash32, Sealed, ed25519};
 use surge_ledger::{Coin, Epoch, PoolId, PoolStake, ProtocolVersion};
 
-use crate::{ChainConfig, Committee, Parameters};
+use crate::{Bundle, ChainConfig, Committee, Parameters};
 
 /// The stored form of a stake distribution: its pools in ascending order of id.
 pub type StakeSnapshot = Sealed<Vec<PoolStake>>;
@@ -122,6 +122,11 @@ impl EpochContext {
     pub fn permits_origin(&self, origin: &ed25519::PublicKey) -> bool {
         self.parameters.protocol_version == ProtocolVersion::V1
             || self.stake.find_by_node_key(origin).is_some()
+    }
+
+    /// Returns whether the epoch's protocol version has the format of `bundle`.
+    pub fn permits_format(&self, bundle: &Bundle) -> bool {
+        bundle.get_min_version() <= self.parameters.protocol_version
     }
 
     pub(crate) fn get_validators(&self) -> ValidatorSet {

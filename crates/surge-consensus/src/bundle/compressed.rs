@@ -1,9 +1,10 @@
-//! Encodes a bundle in a peer message as a Zstandard frame, for `#[cbor(with = ...)]`.
+//! Encodes a bundle in a peer message, for `#[cbor(with = ...)]`.
 //!
-//! Hashes, keys and signatures do not compress, but the framing, addresses and asset names that
-//! transactions share do. The origin compresses, and a relay forwards the frame that it received.
+//! A bundle with a packed payload travels as it was signed. Any other travels as a Zstandard frame:
+//! the origin compresses, and a relay forwards the frame that it received.
 
 use minicbor::bytes::ByteSlice;
+use minicbor::data::Type;
 use minicbor::{CborLen, Decoder, Encoder};
 use minicbor::{
     decode::Error as DecodeError,
@@ -11,16 +12,18 @@ use minicbor::{
 };
 use parking_lot::{MappedMutexGuard, MutexGuard};
 
-use super::{Bundle, MAX_BUNDLE_BYTES};
+use super::{Bundle, MAX_BUNDLE_BYTES, payload::compress_bytes};
 
-const COMPRESSION_LEVEL: i32 = 6;
 /// Most bytes by which a frame exceeds its incompressible content.
 const MAX_FRAME_OVERHEAD_BYTES: usize = 32;
 
 impl Bundle {
     /// Returns the size in a peer message.
     pub fn compressed_size(&self) -> u64 {
-        self.get_compressed_bytes().len() as u64
+        match self.0.packed_payload {
+            Some(_) => self.size().into(),
+            None => self.get_compressed_bytes().len() as u64,
+        }
     }
 
     /// Frees the frame, which is nearly as large as the bundle. A later message compresses it again.
@@ -29,31 +32,39 @@ impl Bundle {
     }
 
     fn get_compressed_bytes(&self) -> MappedMutexGuard<'_, Box<[u8]>> {
-        let compress = || {
-            let frame = zstd::bulk::compress(&self.to_bytes(), COMPRESSION_LEVEL);
-            frame.expect("compression in memory does not fail").into()
-        };
         MutexGuard::map(self.0.compressed_bytes.lock(), |frame| {
-            frame.get_or_insert_with(compress)
+            frame.get_or_insert_with(|| compress_bytes(&self.to_bytes()))
         })
     }
 }
 
-/// Writes the frame as a byte string.
+/// Writes a packed bundle as an array, and the frame of any other as a byte string.
 pub fn encode<C, W: Write>(
     bundle: &Bundle,
     encoder: &mut Encoder<W>,
     _: &mut C,
 ) -> Result<(), EncodeError<W::Error>> {
+    if bundle.0.packed_payload.is_some() {
+        return encoder
+            .encode((bundle.get_fields(), bundle.0.signature))?
+            .ok();
+    }
     encoder.bytes(&bundle.get_compressed_bytes())?.ok()
 }
 
-/// Reads a frame whose content is a bundle of at most [`MAX_BUNDLE_BYTES`].
+/// Reads a bundle of at most [`MAX_BUNDLE_BYTES`].
 pub fn decode<C>(decoder: &mut Decoder, _: &mut C) -> Result<Bundle, DecodeError> {
+    let decode_bundle = |bytes| {
+        Bundle::from_bytes(bytes::Bytes::copy_from_slice(bytes)).map_err(DecodeError::custom)
+    };
+    if decoder.datatype()? == Type::Array {
+        let start = decoder.position();
+        decoder.skip()?;
+        return decode_bundle(&decoder.input()[start..decoder.position()]);
+    }
     let frame = decoder.bytes()?;
     let bytes = zstd::bulk::decompress(frame, MAX_BUNDLE_BYTES).map_err(DecodeError::custom)?;
-    let bundle =
-        Bundle::from_bytes(bytes::Bytes::copy_from_slice(&bytes)).map_err(DecodeError::custom)?;
+    let bundle = decode_bundle(&bytes)?;
     // Budgets count the content, so a padded frame must not be forwarded.
     if frame.len() <= bytes.len() + MAX_FRAME_OVERHEAD_BYTES {
         *bundle.0.compressed_bytes.lock() = Some(frame.into());
@@ -68,5 +79,14 @@ pub fn decode<C>(decoder: &mut Decoder, _: &mut C) -> Result<Bundle, DecodeError
 
 /// Returns the length of the result of [`encode`].
 pub fn cbor_len<C>(bundle: &Bundle, context: &mut C) -> usize {
+    if let Some(frame) = &bundle.0.packed_payload {
+        let fields = (
+            bundle.origin(),
+            bundle.slot(),
+            bundle.is_urgent(),
+            <&ByteSlice>::from(&frame[..]),
+        );
+        return (fields, bundle.0.signature).cbor_len(context);
+    }
     <&ByteSlice>::from(&bundle.get_compressed_bytes()[..]).cbor_len(context)
 }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use minicbor::{CborLen, Decode, Encode};
 use surge_consensus::{Bundle, BundleHash, EbHash, MAX_BUNDLE_BYTES};
 use surge_crypto::{Hash32, ed25519};
-use surge_ledger::WriteSetForm;
+use surge_ledger::{ProtocolVersion, WriteSetForm};
 
 use super::SnapshotMessage;
 use crate::{ObjectKey, Priority};
@@ -154,7 +154,14 @@ pub enum DiffusionMessage {
     Snapshot(#[n(0)] SnapshotMessage),
 }
 
-impl crate::VersionedMessage for DiffusionMessage {}
+impl crate::VersionedMessage for DiffusionMessage {
+    fn get_min_version(&self) -> ProtocolVersion {
+        match self {
+            Self::Bundle(bundle) => bundle.get_min_version(),
+            _ => ProtocolVersion::V1,
+        }
+    }
+}
 
 /// A message about the chunks of one object.
 #[derive(Clone, Debug, Encode, Decode, CborLen)]

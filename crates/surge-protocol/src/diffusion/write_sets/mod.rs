@@ -247,7 +247,8 @@ impl Diffusion {
         let is_expected = |segment: &&mut Segment| {
             segment.key == key
                 && form == segment.select_form(peer_form)
-                && size <= 2 * segment.bundle_bytes
+                && size
+                    <= 2 * u64::from(surge_consensus::Bundle::MAX_EXPANSION) * segment.bundle_bytes
         };
         let Some(segment) = segments.iter_mut().find(is_expected) else {
             return self.discard_reply(now, key.into(), peer, size);

@@ -42,7 +42,9 @@ impl MempoolSnapshot {
         let mut candidates = self.collect_unselected(context, pending);
         candidates.retain(|candidate| {
             let bundle = &candidate.bundle.bundle;
-            !bundle.is_expired(config, slot) && context.permits_origin(bundle.origin())
+            !bundle.is_expired(config, slot)
+                && context.permits_origin(bundle.origin())
+                && context.permits_format(bundle)
         });
         let batch = begin_batch(&pending.ledger, context, slot, Lane::Endorser);
         if self.is_lane_stalled && config.chain_rule == ChainRule::Pipelined {

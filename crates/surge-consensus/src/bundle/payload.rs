@@ -1,0 +1,72 @@
+//! The two forms in which an origin signs a bundle's transactions.
+
+use bytes::Bytes;
+use minicbor::bytes::ByteSlice;
+use minicbor::data::Type;
+use minicbor::{Decode, Decoder, Encode, Encoder, decode, encode};
+use surge_crypto::codec;
+
+use super::packing::Streams;
+use super::{MAX_BUNDLE_BYTES, MAX_BUNDLE_TRANSACTIONS};
+
+const COMPRESSION_LEVEL: i32 = 6;
+
+pub(super) enum Payload<'a> {
+    Plain(Vec<&'a ByteSlice>),
+    /// The result of [`pack_transactions`]. It requires protocol version 2.
+    Packed(&'a [u8]),
+}
+
+impl<C> Encode<C> for Payload<'_> {
+    fn encode<W: encode::Write>(
+        &self,
+        encoder: &mut Encoder<W>,
+        _: &mut C,
+    ) -> Result<(), encode::Error<W::Error>> {
+        match self {
+            Self::Plain(transactions) => encoder.encode(transactions)?.ok(),
+            Self::Packed(frame) => encoder.bytes(frame)?.ok(),
+        }
+    }
+}
+
+impl<'a, 'input: 'a, C> Decode<'input, C> for Payload<'a> {
+    fn decode(decoder: &mut Decoder<'input>, _: &mut C) -> Result<Self, decode::Error> {
+        Ok(match decoder.datatype()? {
+            Type::Bytes => Self::Packed(decoder.bytes()?),
+            _ => Self::Plain(decoder.decode()?),
+        })
+    }
+}
+
+/// Returns `bytes` as a Zstandard frame.
+pub(super) fn compress_bytes(bytes: &[u8]) -> Box<[u8]> {
+    let frame = zstd::bulk::compress(bytes, COMPRESSION_LEVEL);
+    frame.expect("compression in memory does not fail").into()
+}
+
+/// Returns `None` if one of `transactions` is malformed.
+pub(super) fn pack_transactions(transactions: &[Bytes]) -> Option<Box<[u8]>> {
+    let mut streams = Streams::<Vec<u8>>::default();
+    for transaction in transactions {
+        streams.pack_transaction(transaction)?;
+    }
+    let mut content = codec::encode::<ByteSlice>(streams.structure[..].into());
+    content.extend(streams.strings);
+    Some(compress_bytes(&content))
+}
+
+/// Inverts [`pack_transactions`]. Returns `None` if `frame` is malformed or its content too large.
+pub(super) fn unpack_transactions(frame: &[u8]) -> Option<Vec<Bytes>> {
+    let content = zstd::bulk::decompress(frame, 2 * MAX_BUNDLE_BYTES).ok()?;
+    let mut decoder = Decoder::new(&content);
+    let mut streams = Streams {
+        structure: decoder.bytes().ok()?,
+        strings: &content[decoder.position()..],
+    };
+    let mut transactions = Vec::new();
+    while !streams.structure.is_empty() && transactions.len() < MAX_BUNDLE_TRANSACTIONS {
+        transactions.push(streams.unpack_transaction()?.into());
+    }
+    (streams.structure.is_empty() && streams.strings.is_empty()).then_some(transactions)
+}
