@@ -4,7 +4,7 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use surge_consensus::{Height, Timestamp};
 use surge_crypto::ed25519;
-use surge_ledger::{ProtocolVersion, TransactionError, VerifiedTransaction};
+use surge_ledger::{ProtocolVersion, Slot, TransactionError, VerifiedTransaction};
 
 use crate::{
     Job, JobResult, Message, Metric, Notification, Priority, Problem, Record, WriteTicket,
@@ -60,6 +60,14 @@ pub enum SubmitError {
     NotSynced,
     #[error("{0}, unless the transaction is in a block that this node has not fetched yet")]
     HistoryIncomplete(TransactionError),
+    #[error("{0}, but this node has no recent evidence that a majority of stake shares its chain")]
+    ChainUnverified(TransactionError),
+    #[error("the TTL is slot {ttl}; at the current load it must be slot {min_ttl} or later, {} s from now", min_lifetime.as_secs())]
+    TtlTooShort {
+        ttl: Slot,
+        min_ttl: Slot,
+        min_lifetime: Duration,
+    },
     #[error(transparent)]
     Unavailable(Problem),
 }

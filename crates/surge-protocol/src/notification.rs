@@ -5,7 +5,7 @@ use std::sync::Arc;
 use surge_consensus::{AnnouncementId, EbReference, Header};
 use surge_ledger::{Coin, PoolId, Slot};
 
-use crate::{BranchView, ChainView, Problem};
+use crate::{BranchView, ChainView, Problem, mempool::PendingChange};
 
 /// A change that clients or operators can observe.
 #[derive(Clone, Debug)]
@@ -14,6 +14,8 @@ pub enum Notification {
     ChainChanged(Arc<ChainView>),
     /// The live branch changed. The lane is active while the branch holds an EB.
     BranchChanged(Arc<BranchView>),
+    /// The node's own pending transactions changed.
+    PendingChanged(PendingChange),
     /// The node caught up or fell behind. It starts unsynced.
     SyncChanged { is_synced: bool },
     /// The number of applied blocks that may lack bundles changed. It starts at 0.

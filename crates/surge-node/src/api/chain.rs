@@ -8,9 +8,8 @@ use surge_consensus::{
     AppliedBlock, BlockBody, BlockHash, Bundle, BundleHash, EbHash, Height, Manifest, ManifestEntry,
 };
 use surge_ledger::{Output, TransactionId, VerifiedTransaction, verify_transaction};
-use surge_protocol::{
-    AdmissionStatus, ChainView, Expiry, HistoryGap, Object, ObjectKey, TransactionLocation,
-};
+use surge_protocol::mempool::{TransactionState, get_transaction_state};
+use surge_protocol::{ChainView, Expiry, HistoryGap, Object, ObjectKey, TransactionLocation};
 use surge_storage::{BlockRecord, Reader};
 
 use super::ApiState;
@@ -185,18 +184,13 @@ impl<'a> Chain<'a> {
     }
 
     pub fn locate_transaction(&self, id: &TransactionId) -> ApiResult<Option<TransactionLocation>> {
-        for block in self.view.unconfirmed.iter().rev() {
-            let mut offset = 0;
-            for ids in block.diffs().map(|diff| diff.transaction_ids()) {
-                if let Some(index) = ids.get_index_of(id) {
-                    return Ok(Some(TransactionLocation {
-                        height: block.height,
-                        index: (offset + index) as u32,
-                    }));
-                }
-                offset += ids.len();
-            }
+        if let Some(location) = self.view.locate_transaction(id) {
+            return Ok(Some(location));
         }
+        self.locate_confirmed(id)
+    }
+
+    fn locate_confirmed(&self, id: &TransactionId) -> ApiResult<Option<TransactionLocation>> {
         match self.store.get_transaction_location(id)? {
             // The confirmation has deleted the admission, so `None` would report the transaction unknown.
             Some(location) if location.height > self.view.confirmed.height => {
@@ -207,30 +201,35 @@ impl<'a> Chain<'a> {
     }
 
     pub fn get_transaction_status(&self, id: &TransactionId) -> ApiResult<TransactionStatus> {
-        let Some(TransactionLocation { height, index }) = self.locate_transaction(id)? else {
-            let admission = self.store.get_admission(id)?;
-            if self.gap.may_include(admission.as_ref()) {
-                return Ok(TransactionStatus::Unavailable);
+        let state = get_transaction_state(
+            &self.view,
+            &self.gap,
+            id,
+            || self.locate_confirmed(id),
+            || Ok(self.store.get_admission(id)?),
+        )?;
+        let create_inclusion = |TransactionLocation { height, index }| {
+            ApiResult::Ok(Inclusion {
+                block_height: height,
+                block_hash: self.get_block_hash(height)?,
+                index,
+                depth: self.view.tip().height - height,
+            })
+        };
+        Ok(match state {
+            TransactionState::Unknown => TransactionStatus::Unknown,
+            TransactionState::Unavailable => TransactionStatus::Unavailable,
+            TransactionState::Pending => TransactionStatus::Pending,
+            TransactionState::Included(location) => {
+                TransactionStatus::Included(create_inclusion(location)?)
             }
-            return Ok(match admission.map(|admission| admission.status) {
-                Some(AdmissionStatus::Pending) => TransactionStatus::Pending,
-                Some(AdmissionStatus::Expired(Expiry { reason, is_final })) => {
-                    let is_final = is_final && self.state.database.is_expiry_durable(id);
-                    TransactionStatus::Expired { reason, is_final }
-                }
-                None => TransactionStatus::Unknown,
-            });
-        };
-        let depth = self.view.tip().height - height;
-        let create_inclusion = |block_hash| Inclusion {
-            block_height: height,
-            block_hash,
-            index,
-            depth,
-        };
-        Ok(match self.get_unconfirmed_block(height) {
-            Some(block) => TransactionStatus::Included(create_inclusion(block.hash)),
-            None => TransactionStatus::Confirmed(create_inclusion(self.get_block_hash(height)?)),
+            TransactionState::Confirmed(location) => {
+                TransactionStatus::Confirmed(create_inclusion(location)?)
+            }
+            TransactionState::Expired(Expiry { reason, is_final }) => {
+                let is_final = is_final && self.state.database.is_expiry_durable(id);
+                TransactionStatus::Expired { reason, is_final }
+            }
         })
     }
 

@@ -80,8 +80,12 @@ impl From<SubmitError> for ApiError {
             SubmitError::Overloaded { retry_after } => {
                 Self::new(StatusCode::TOO_EARLY, error).with_retry_after(retry_after)
             }
+            SubmitError::TtlTooShort { .. } => {
+                Self::new(StatusCode::TOO_EARLY, error).with_retry_after(Duration::from_secs(1))
+            }
             SubmitError::NotSynced
             | SubmitError::HistoryIncomplete(_)
+            | SubmitError::ChainUnverified(_)
             | SubmitError::Unavailable(_) => Self::unavailable(error),
         }
     }

@@ -1,6 +1,5 @@
 //! Lists the unspent outputs of an address or a payment credential, one page at a time.
 
-use std::cell::LazyCell;
 use std::num::NonZeroU32;
 use std::sync::Arc;
 
@@ -8,14 +7,14 @@ use foldhash::HashMap;
 use serde::Deserialize;
 use surge_crypto::Hash28;
 use surge_ledger::{Address, AssetId, Credential, Output, OutputReference, TransactionId};
-use surge_protocol::{BranchView, HistoryGap};
+use surge_protocol::BranchView;
 use utoipa::{IntoParams, ToSchema};
 
 use super::ApiState;
 use super::address_index::{AddressIndex, Entry, Position};
 use super::chain::Chain;
 use super::error::{ApiResult, check_count};
-use super::pending::find_pending_admission;
+use super::types::TransactionStatus;
 
 const DEFAULT_PAGE_SIZE: usize = 100;
 
@@ -217,14 +216,14 @@ fn apply_pending(
     references: impl Iterator<Item = OutputReference>,
 ) -> ApiResult<(Vec<OutputReference>, CreatedOutputs)> {
     let diffs = || branch.endorser_blocks.iter().map(|(_, eb)| &eb.diff);
-    let transactions = chain.state.pending.get_transactions(chain)?;
-    let excluded_ids =
-        LazyCell::new(|| HistoryGap::collect_excluded(transactions.iter(), &[&branch.ledger]));
+    let transactions = chain.state.pending.get_transactions()?;
+    // The mempool lists none that a skipped block may include.
     let is_pending = |id: &TransactionId| {
-        let admission = find_pending_admission(chain, id)?;
-        ApiResult::Ok(admission.is_some_and(|admission| {
-            !chain.gap.may_include(Some(&admission)) || excluded_ids.contains(id)
-        }))
+        let status = chain.get_transaction_status(id)?;
+        ApiResult::Ok(matches!(
+            status,
+            TransactionStatus::Pending | TransactionStatus::Unavailable
+        ))
     };
     let mut created = CreatedOutputs::new();
     let credential = owner.credential();
@@ -255,7 +254,6 @@ fn apply_pending(
             created.insert(reference, output.clone());
         }
     }
-    // Of two rivals, the later one has replaced the earlier.
     let spenders: HashMap<&OutputReference, TransactionId> = transactions
         .iter()
         .flat_map(|transaction| {
@@ -276,7 +274,7 @@ fn apply_pending(
     Ok((unspent, created))
 }
 
-/// Updates the address index and the pending transactions at every block, so that queries rarely have to.
+/// Updates the address index at every block, so that queries rarely have to.
 pub async fn maintain_indexes(state: Arc<ApiState>) {
     let mut receiver = state.view.subscribe();
     receiver.mark_changed();
@@ -289,14 +287,12 @@ pub async fn maintain_indexes(state: Arc<ApiState>) {
                 .get_synced_view()
                 .inspect_err(|_| {
                     *index = AddressIndex::default();
-                    state.pending.release_view();
                 })?
                 .chain;
             if index.is_built() {
                 index.follow_chain(&view);
             }
-            drop(index);
-            state.pending.follow_chain(&Chain::new(&state, view)?)
+            ApiResult::Ok(())
         });
         // After a failure, the next query or change of the view repeats the update.
         drop(update.await);

@@ -115,6 +115,7 @@ impl ApiState {
             Notification::BranchChanged(branch) => {
                 self.view.send_modify(|view| view.branch = branch)
             }
+            Notification::PendingChanged(change) => self.pending.apply_change(&change),
             Notification::BackfillChanged { block_count } => self
                 .view
                 .send_modify(|view| view.backfill_block_count = block_count),

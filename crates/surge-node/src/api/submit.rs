@@ -17,9 +17,6 @@ use super::error::{ApiError, ApiResult, check_count};
 /// Most transactions that wait for verification: about 0.2 s of work.
 const QUEUE_LENGTH: usize = 4_096;
 const MAX_BATCH_COUNT: usize = 128;
-/// Time after a batch in which the next one fills. A large batch halves the cost of a signature and
-/// saves thread switches, and the answers wait for a group commit anyway.
-const BATCH_INTERVAL: Duration = Duration::from_millis(50);
 /// Time for which a submission waits for space in the queue before it is refused.
 const QUEUE_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -113,6 +110,7 @@ async fn wait_for_result(receiver: ApiResult<ResultReceiver>) -> ApiResult<Trans
         .map_err(|_| ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, message))?
 }
 
+/// A batch is whatever arrived while the previous one was verified, so an idle node adds no delay.
 async fn run_verifier(state: Arc<ApiState>, mut queue: mpsc::Receiver<Request>) {
     while let Some(first) = queue.recv().await {
         let requests = std::iter::once(first).chain(std::iter::from_fn(|| queue.try_recv().ok()));
@@ -130,9 +128,6 @@ async fn run_verifier(state: Arc<ApiState>, mut queue: mpsc::Receiver<Request>) 
                 Err(error) => drop(reply.send(Err(ApiError::bad_request(error)))),
             }
         }
-        if queue.len() < MAX_BATCH_COUNT {
-            tokio::time::sleep(BATCH_INTERVAL).await;
-        }
     }
 }
 
@@ -141,27 +136,14 @@ async fn forward_transaction(
     transaction: Arc<VerifiedTransaction>,
     client: oneshot::Sender<ApiResult<TransactionId>>,
 ) {
-    let (reply, receiver) = oneshot::channel();
-    if state
-        .submissions
-        .send(Submission {
-            transaction: transaction.clone(),
-            reply,
-        })
-        .await
-        .is_err()
-    {
+    let (id, (reply, receiver)) = (transaction.id(), oneshot::channel());
+    let submission = Submission { transaction, reply };
+    if state.submissions.send(submission).await.is_err() {
         return drop(client.send(Err(ApiError::unavailable("the node is stopping"))));
     }
-    let (state, id) = (state.clone(), transaction.id());
-    // A task of its own, so that the transaction is listed as pending even if its client disconnects.
     tokio::spawn(async move {
-        let Ok(result) = receiver.await else { return };
-        if result.is_ok() {
-            state
-                .pending
-                .insert_transaction(transaction, Some(Instant::now()));
+        if let Ok(result) = receiver.await {
+            drop(client.send(result.map(|()| id).map_err(ApiError::from)));
         }
-        drop(client.send(result.map(|()| id).map_err(ApiError::from)));
     });
 }

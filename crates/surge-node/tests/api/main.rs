@@ -15,6 +15,7 @@ use surge_consensus::testing::{BlockContent, TestNetwork};
 use surge_consensus::{AppliedBlock, ChainRule, Timestamp};
 use surge_ledger::VerifiedTransaction;
 use surge_node::api::{ApiConfig, ApiState, Submission, serve};
+use surge_protocol::mempool::PendingChange;
 use surge_protocol::{Admission, AdmissionStatus, ChainView, Expiry, Notification, Object, Record};
 use surge_storage::Database;
 use tokio::{net::TcpListener, sync::mpsc};
@@ -27,6 +28,7 @@ struct Fixture {
     state: Arc<ApiState>,
     submissions: mpsc::Receiver<Submission>,
     view: ChainView,
+    admitted_count: u64,
     client: reqwest::Client,
     url: String,
     _directory: tempfile::TempDir,
@@ -83,6 +85,7 @@ impl Fixture {
             state,
             submissions,
             view,
+            admitted_count: 0,
             client,
             url,
             _directory: directory,
@@ -171,6 +174,12 @@ impl Fixture {
         let response = tokio::spawn(send_request(self.begin_submission(transaction.bytes())));
         let submission = self.submissions.recv().await.unwrap();
         self.write_admission(&submission.transaction, AdmissionStatus::Pending);
+        self.admitted_count += 1;
+        self.notify(Notification::PendingChanged(PendingChange {
+            changes: vec![(self.admitted_count, Some(submission.transaction))],
+            is_complete: true,
+            inclusion_latencies: Vec::new(),
+        }));
         submission.reply.send(Ok(())).unwrap();
         assert_eq!(response.await.unwrap(), (200, json!(transaction.id())));
     }

@@ -1,21 +1,17 @@
 //! Decides whether a submitted transaction becomes pending.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use indexmap::IndexSet;
 use surge_consensus::Timestamp;
-use surge_ledger::{
-    BatchContext, Coin, Epoch, Lane, LedgerState, TransactionError, TransactionId,
-    VerifiedTransaction,
-};
+use surge_ledger::{Coin, TransactionError, VerifiedTransaction};
 
 use super::{
     JobOutput, Mempool, MempoolJobResult,
     fees::{self, FeeLevel},
-    local::{Admitted, Entry, Rank, Stage},
-    speculation::BundledParents,
+    local::{Rank, Stage},
+    validation::Ancestors,
 };
-use crate::{AdmissionStatus, Effects, Job, JobClass, Output, SubmissionId, SubmitError, cost};
+use crate::{Effects, Job, JobClass, Output, SubmissionId, SubmitError, cost};
 
 /// Size of all tracked transactions above which ordinary ones are refused.
 const MAX_ORDINARY_BYTES: u64 = 56_000_000;
@@ -35,151 +31,88 @@ impl Mempool {
         id: SubmissionId,
         transaction: Arc<VerifiedTransaction>,
     ) {
-        let transaction_id = transaction.id();
-        let result = if self.unanswered.len() < MAX_UNANSWERED_SUBMISSIONS {
-            self.admit_transaction(effects, transaction)
-        } else {
-            Err(OVERLOADED)
-        };
-        match result {
-            Ok(()) => {
-                self.unanswered.push_back((self.admission_ticket, id));
-                self.handle_written(effects);
-            }
-            // The parent may be a pending transaction that is only on disk.
-            Err(SubmitError::Invalid(TransactionError::MissingInput(_)))
-                if self.load_job_count > 0 =>
-            {
-                let result = Err(SubmitError::NotSynced);
-                effects.emit(Output::SubmitResult { id, result });
+        if self.unanswered.len() >= MAX_UNANSWERED_SUBMISSIONS {
+            let result = Err(OVERLOADED);
+            return effects.emit(Output::SubmitResult { id, result });
+        }
+        match self.admit_transaction(effects, transaction.clone()) {
+            // The transaction or its parent may be pending, but only on disk.
+            Err(_) if self.stored.is_loading() => {
+                self.answer_submission(effects, id, Err(SubmitError::NotSynced))
             }
             // The transaction itself may have spent the input, in a confirmed block.
             Err(SubmitError::Invalid(
                 error @ (TransactionError::MissingInput(_) | TransactionError::Expired { .. }),
             )) => {
-                let error = match self.deferred.has_gap {
-                    true => SubmitError::HistoryIncomplete(error),
-                    false => SubmitError::Invalid(error),
+                let error = if self.stored.has_gap {
+                    SubmitError::HistoryIncomplete(error)
+                } else if self.has_chain_evidence {
+                    SubmitError::Invalid(error)
+                } else {
+                    SubmitError::ChainUnverified(error)
                 };
                 effects.spawn(Job::new(
                     "find_submission",
                     JobClass::Lane,
                     cost::READ_RECORD,
                     move |context| {
-                        let location = context.store.get_transaction_location(&transaction_id);
+                        let location = context.store.get_transaction_location(&transaction.id());
                         MempoolJobResult(JobOutput::Submission(id, location.map(drop).ok_or(error)))
                     },
                 ));
             }
-            result => effects.emit(Output::SubmitResult { id, result }),
+            // Stake actions depend on the chain in other ways than through their inputs.
+            Err(SubmitError::Invalid(error))
+                if transaction.is_ranking_block_only() && !self.has_chain_evidence =>
+            {
+                self.answer_submission(effects, id, Err(SubmitError::ChainUnverified(error)))
+            }
+            result => self.answer_submission(effects, id, result),
+        }
+    }
+
+    /// Sends `result` once every earlier status is on disk, so that no later query contradicts it.
+    pub(super) fn answer_submission(
+        &mut self,
+        effects: &mut Effects,
+        id: SubmissionId,
+        result: Result<(), SubmitError>,
+    ) {
+        self.write_statuses(effects);
+        self.unanswered.push_back((self.status_ticket, id, result));
+        if self.status_ticket <= effects.written_ticket {
+            self.handle_written(effects);
         }
     }
 
     /// Makes `transaction` pending, unless it already is. On error nothing has changed.
     pub(super) fn admit_transaction(
         &mut self,
-        effects: &mut Effects,
+        effects: &Effects,
         transaction: Arc<VerifiedTransaction>,
     ) -> Result<(), SubmitError> {
         let id = transaction.id();
-        if self.local.get_entry(&id).is_some_and(Entry::is_pending) {
+        let entry = self.local.get_entry(&id);
+        if entry.is_some_and(|entry| entry.is_recorded && !entry.stage.is_expired()) {
             return Ok(());
         }
-        let validity = self.validate_transaction(effects, &transaction);
-        let admitted = Admitted {
-            transaction,
-            slot: self.get_slot(effects),
-            was_selected: false,
-            bundle_time: None,
-        };
-        let record = admitted.create_record(AdmissionStatus::Pending);
-        match validity {
-            Ok(parents) => self.enqueue_transaction(effects, admitted, parents)?,
-            Err(error) => {
-                // It is recorded even if a block has it, because that block may be rolled back.
-                let segment = self
-                    .views
-                    .iter_unconfirmed()
-                    .rfind(|segment| segment.contains(&id))
-                    .ok_or(error)?;
-                self.settlements.add_included(segment.id, admitted);
+        let mut ancestors = Ancestors::default();
+        if let Err(error) = self.validate_transaction(effects, &transaction, &ancestors) {
+            // It is recorded even if a block has it, because that block may be rolled back.
+            if let Some(segment) = self.views.find_segment(&id) {
+                let rank = self.rank_transaction(&transaction);
+                self.track_transaction(effects, transaction, rank, Stage::Selected(segment));
+                self.local.set_bundle_time(&id, effects.now);
+                return Ok(());
             }
-        }
-        self.admission_ticket = effects.write(vec![record]);
-        Ok(())
-    }
-
-    /// Checks `transaction` on the live branch, plus the outputs of pending transactions.
-    pub(super) fn validate_transaction(
-        &mut self,
-        effects: &Effects,
-        transaction: &VerifiedTransaction,
-    ) -> Result<BundledParents, TransactionError> {
-        // The epoch may have begun since the last tick.
-        self.update_parameters(effects);
-        let slot = self.get_slot(effects);
-        let context = BatchContext {
-            slot,
-            epoch: self.config.get_epoch(slot),
-            lane: Lane::Ranking,
-            protocol_version: self.get_parameters().protocol_version,
-        };
-        let batch = self
-            .select_ledger(transaction, context.epoch)
-            .begin_batch(&self.get_parameters().ledger, context);
-        let mut pending_input = None;
-        let mut bundled_parents = BTreeMap::new();
-        batch.check_transaction(transaction, |reference| {
-            if let Some(output) = self.local.get_output(reference) {
-                pending_input = Some(*reference);
-                return Some(output);
+            if !matches!(error, TransactionError::MissingInput(_)) {
+                return Err(error.into());
             }
-            batch.get_output(reference).or_else(|| {
-                pending_input = Some(*reference);
-                // A loose bundle may hold a copy of a transaction that has landed, with its output spent.
-                // In a skipped block, nothing would reveal that `transaction` is the spender.
-                if self.deferred.has_gap {
-                    return None;
-                }
-                let parent = self.pool.find_transaction(&reference.transaction_id)?;
-                let output = parent.get_output(reference.index)?;
-                bundled_parents.insert(parent.id(), parent.clone());
-                let mut segments = self.views.iter_unconfirmed();
-                segments
-                    .all(|segment| segment.diff.get_spender(reference).is_none())
-                    .then_some(output)
-            })
-        })?;
-        // That spend may be `transaction` itself, confirmed. As pending, it could expire valid children.
-        let has_landed = || {
-            transaction
-                .iter_outputs()
-                .any(|(reference, _)| batch.get_output(&reference).is_some())
-        };
-        match pending_input {
-            Some(input) if has_landed() => Err(TransactionError::MissingInput(input)),
-            _ => {
-                let parents = bundled_parents.values().map(Arc::as_ref);
-                Ok(self.classify_parents(effects.now, &batch, parents))
-            }
+            let candidates = self.collect_untracked_ancestors(&transaction);
+            ancestors = self.filter_valid(effects, candidates.ok_or(OVERLOADED)?);
+            self.validate_transaction(effects, &transaction, &ancestors)?;
         }
-    }
-
-    /// Returns the live branch's state. Rewards and pools change at an epoch transition, so for
-    /// stake actions it includes one that is due but that no block has applied yet.
-    fn select_ledger(&mut self, transaction: &VerifiedTransaction, epoch: Epoch) -> LedgerState {
-        let branch = &self.views.branch;
-        if !transaction.is_ranking_block_only()
-            || epoch <= self.views.chain.tip().praos.context().epoch
-        {
-            return branch.ledger.clone();
-        }
-        self.transitioned_ledger
-            .take_if(|(cached_epoch, _)| *cached_epoch != epoch);
-        self.transitioned_ledger
-            .get_or_insert_with(|| (epoch, branch.ledger.begin_epoch(epoch)))
-            .1
-            .clone()
+        self.enqueue_transaction(effects, transaction, ancestors)
     }
 
     /// Ranks `transaction` no higher than its queued parents, so that it is released after them.
@@ -193,7 +126,7 @@ impl Mempool {
         let queued_parents = self
             .local
             .iter_parents(transaction)
-            .filter(|parent| parent.stage() == Stage::Queued);
+            .filter(|parent| parent.stage == Stage::Queued);
         queued_parents.fold(own_rank, |rank, parent| Rank {
             level: rank.level.min(parent.rank.level),
             is_urgent: rank.is_urgent && parent.rank.is_urgent,
@@ -209,21 +142,20 @@ impl Mempool {
 
     fn enqueue_transaction(
         &mut self,
-        effects: &mut Effects,
-        admitted: Admitted,
-        bundled_parents: BundledParents,
+        effects: &Effects,
+        transaction: Arc<VerifiedTransaction>,
+        ancestors: Ancestors,
     ) -> Result<(), SubmitError> {
-        let transaction = &admitted.transaction;
-        let replaced_ids = self.collect_replaced(transaction)?;
-        let rank = match self.find_speculative_root(effects.now, transaction, bundled_parents) {
-            None => self.rank_transaction(transaction),
+        let (now, id) = (effects.now, transaction.id());
+        let replaced_count = self.count_replaced(&transaction)?;
+        let rank = match self.find_speculative_root(now, &transaction, &ancestors) {
+            None => self.rank_transaction(&transaction),
             speculative_root => Rank {
-                level: FeeLevel::default(),
-                is_urgent: false,
                 speculative_root,
+                ..Rank::default()
             },
         };
-        if self.exceeds_unpaid_limit(effects.now, transaction, rank, !replaced_ids.is_empty()) {
+        if self.exceeds_unpaid_limit(now, &transaction, rank, replaced_count > 0) {
             self.counters.refused += 1;
             return Err(OVERLOADED);
         }
@@ -232,58 +164,55 @@ impl Mempool {
         } else {
             MAX_ORDINARY_BYTES
         };
-        let has_pending_parent = self.local.iter_parents(transaction).any(Entry::is_pending);
+        let has_pending_parent = self.local.iter_parents(&transaction).next().is_some();
+        let sizes = self.local.sizes();
         let queue_limit = self
             .flow
-            .get_queue_limit(self.local.in_flight(), has_pending_parent);
-        if self.local.total_bytes() >= memory_limit
-            || self.local.count_bytes_ahead(rank.level) >= queue_limit
-        {
+            .get_queue_limit(sizes.in_flight, has_pending_parent);
+        if sizes.total_bytes >= memory_limit || sizes.count_bytes_ahead(rank.level) >= queue_limit {
             self.counters.refused += 1;
             self.flow.record_refusal();
             return Err(OVERLOADED);
         }
-        for id in &replaced_ids {
-            let reason = format!(
-                "it or an ancestor was replaced by transaction {}, which pays a higher fee",
-                transaction.id()
-            );
-            self.expire_transaction(effects, id, reason);
+        for conflicting_id in Vec::from_iter(self.local.iter_conflicts(&transaction)) {
+            let reason = format!("it was replaced by transaction {id}, which pays a higher fee");
+            self.expire_transaction(now, conflicting_id, &reason);
         }
-        self.counters.replaced += replaced_ids.len() as u64;
+        self.counters.replaced += replaced_count as u64;
         self.counters.admitted += 1;
-        self.flow
-            .record_admission(effects.now, transaction.size() as u64);
-        let deadline = self.get_queue_deadline(transaction);
-        self.local
-            .insert_entry(admitted, rank, Stage::Queued, deadline);
+        self.flow.record_admission(now, transaction.size() as u64);
+        if ancestors.is_empty() && !self.has_suspended_parent(&transaction) {
+            self.track_transaction(effects, transaction, rank, Stage::Queued);
+        } else {
+            let mut ids = self.track_ancestors(effects, ancestors.into_values().collect());
+            ids.push(id);
+            self.track_transaction(effects, transaction, rank, Stage::Suspended(now));
+            self.revalidate_transactions(effects, ids);
+        }
         Ok(())
     }
 
-    /// Returns the pending rivals of `transaction` and their descendants, if it may replace them.
-    fn collect_replaced(
-        &self,
-        transaction: &VerifiedTransaction,
-    ) -> Result<IndexSet<TransactionId>, SubmitError> {
-        let rivals = transaction
-            .inputs()
-            .iter()
-            .filter_map(|input| self.local.get_spender(input));
-        let ids = self.local.collect_descendants(rivals);
-        let Some(rival) = ids.first() else {
-            return Ok(ids);
+    /// Counts the active transactions that conflict with `transaction`, and their descendants.
+    /// Fails if it may not replace them.
+    fn count_replaced(&self, transaction: &VerifiedTransaction) -> Result<usize, SubmitError> {
+        let conflicts = self.local.iter_conflicts(transaction);
+        let ids = self
+            .local
+            .collect_descendants(conflicts, Stage::is_unselected);
+        let Some(conflicting_id) = ids.first() else {
+            return Ok(0);
         };
         let mut entries = ids.iter().filter_map(|id| self.local.get_entry(id));
         let replaced_fee = entries
             .clone()
-            .map(|entry| entry.transaction().fee())
+            .map(|entry| entry.transaction.fee())
             .fold(0, Coin::saturating_add);
         let (fee, minimum_fee) = (
             transaction.fee(),
             fees::compute_replacement_fee(replaced_fee),
         );
         let obstacle = if entries
-            .any(|entry| matches!(entry.stage(), Stage::Forwarded(_) | Stage::Bundled(_)))
+            .any(|entry| matches!(entry.stage, Stage::Forwarded(_) | Stage::Bundled(_)))
         {
             "it has already been sent to the network".to_owned()
         } else if transaction
@@ -294,10 +223,10 @@ impl Mempool {
         } else if fee < minimum_fee {
             format!("the fee is {fee} lovelace, and a replacement needs at least {minimum_fee}")
         } else {
-            return Ok(ids);
+            return Ok(ids.len());
         };
         Err(SubmitError::Conflict(format!(
-            "pending transaction {rival} spends the same input: {obstacle}"
+            "pending transaction {conflicting_id} spends the same input: {obstacle}"
         )))
     }
 }

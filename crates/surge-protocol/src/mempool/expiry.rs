@@ -1,34 +1,24 @@
-//! Handles transactions that no block has decided by their deadline: retries them, expires them,
-//! and determines when an expiry is final.
+//! Reports transactions as expired, and determines when an expiry is final.
 
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use surge_consensus::{AppliedBlock, ChainConfig, ChainRule, Timestamp};
-use surge_ledger::{OutputReference, TransactionError, TransactionId, VerifiedTransaction};
+use surge_consensus::{AppliedBlock, ChainConfig, Timestamp};
+use surge_ledger::{OutputReference, TransactionId, VerifiedTransaction};
 
 use super::{
     JobOutput, Mempool, MempoolJobResult,
-    local::{Admitted, SELECTION_TIMEOUT, Stage},
-    settlement::write_records,
+    lifecycle::RECHECK_INTERVAL,
+    local::{Entry, Stage},
+    segments::Segment,
 };
 use crate::{Admission, AdmissionStatus, Effects, Expiry, Job, JobClass, Record, Store, cost};
 
-/// Period at which an overdue, orphaned or expired transaction is examined again.
-const RECHECK_INTERVAL: Duration = Duration::from_secs(5);
-/// Wait for a producer that signals congestion. Until then, release continues: the links have little
-/// spare capacity, so a surge would need minutes to make up for an idle period.
-const STALL_TIMEOUT: Duration = Duration::from_secs(35);
-/// A bundle counts as lost once producers select bundles that arrived this much later.
-const REBUNDLE_LAG: Duration = Duration::from_secs(20);
-/// Wait for a missing parent to land again, before its child is reported as expired.
-const ORPHAN_TIMEOUT: Duration = Duration::from_secs(60);
-/// Time for which an expiry that is not final stays in memory. It is examined again after a restart.
+/// Span of confirmed history after which an expiry that is still not final leaves memory. It is
+/// examined again after a restart.
 const EXPIRED_RETENTION: Duration = Duration::from_secs(3_600);
-/// Most deadlines handled per service interval, which bounds the pause of the state machine.
-const MAX_DEADLINES_PER_SERVICE: usize = 2_000;
 
-impl Admitted {
+impl Entry {
     pub fn create_record(&self, status: AdmissionStatus) -> Record {
         let is_final = matches!(
             status,
@@ -41,14 +31,25 @@ impl Admitted {
         };
         Record::Admission(Admission {
             id: self.transaction.id(),
-            admitted_slot: self.slot,
+            admitted_slot: self.admitted_slot,
             status,
             bytes,
         })
     }
 
-    pub fn create_expiry_record(&self, reason: String, is_final: bool) -> Record {
-        self.create_record(AdmissionStatus::Expired(Expiry { reason, is_final }))
+    /// `reason` describes `root`, which is this transaction or an ancestor.
+    fn create_expiry_record(
+        &self,
+        root: TransactionId,
+        reason: &str,
+        is_final: bool,
+    ) -> Option<Record> {
+        let reason = match root == self.transaction.id() {
+            true => reason.to_owned(),
+            false => format!("its ancestor {root} has expired: {reason}"),
+        };
+        let status = AdmissionStatus::Expired(Expiry { reason, is_final });
+        self.is_recorded.then(|| self.create_record(status))
     }
 }
 
@@ -59,6 +60,9 @@ pub(super) enum FinalOutcome {
     Expired(String),
 }
 
+/// The checked transactions, each with its outcome if that is final.
+pub(super) type Outcomes = Vec<(TransactionId, Option<FinalOutcome>)>;
+
 /// Decides from confirmed history whether any chain can still include a transaction.
 pub(super) struct FinalityCheck {
     confirmed: Arc<AppliedBlock>,
@@ -66,7 +70,17 @@ pub(super) struct FinalityCheck {
 }
 
 impl FinalityCheck {
-    pub fn find_outcome(
+    pub fn collect_outcomes<'a>(
+        &self,
+        store: &dyn Store,
+        transactions: impl Iterator<Item = &'a Arc<VerifiedTransaction>>,
+    ) -> Outcomes {
+        transactions
+            .map(|transaction| (transaction.id(), self.find_outcome(store, transaction)))
+            .collect()
+    }
+
+    fn find_outcome(
         &self,
         store: &dyn Store,
         transaction: &VerifiedTransaction,
@@ -116,85 +130,67 @@ impl FinalityCheck {
 }
 
 impl Mempool {
-    pub(super) fn handle_deadlines(&mut self, effects: &mut Effects) {
-        let now = effects.now;
-        let mut expired = Vec::new();
-        let mut is_stalled = false;
-        // In an overload, a longer wait would only move the queue to where fees no longer order it.
-        let stall_timeout = match self.config.chain_rule {
-            ChainRule::Pipelined if !self.flow.is_overloaded() => STALL_TIMEOUT,
-            _ => SELECTION_TIMEOUT,
-        };
-        for _ in 0..MAX_DEADLINES_PER_SERVICE {
-            let Some(entry) = self.local.peek_due(now) else {
-                break;
-            };
-            let (transaction, stage) = (entry.transaction().clone(), entry.stage());
-            let bundle_time = entry.admitted.bundle_time;
+    /// Reports `root` and its descendants as expired, although a chain may still include them.
+    pub(super) fn expire_transaction(&mut self, now: Timestamp, root: TransactionId, reason: &str) {
+        for id in self.local.collect_descendants([root], Stage::is_unselected) {
             self.local
-                .set_stage(&transaction.id(), stage, now + RECHECK_INTERVAL);
-            match stage {
-                Stage::Expired(time) if time + EXPIRED_RETENTION <= now => {
-                    drop(self.local.remove_entry(&transaction.id()))
+                .set_stage(&id, Stage::Expired(now), now + RECHECK_INTERVAL);
+            let entry = self.local.get_entry(&id);
+            self.unwritten
+                .extend(entry.and_then(|entry| entry.create_expiry_record(root, reason, false)));
+        }
+    }
+
+    pub(super) fn apply_outcomes(&mut self, outcomes: Outcomes) {
+        for (id, outcome) in outcomes {
+            let unrecorded = self.local.get_entry(&id).filter(|entry| !entry.is_recorded);
+            // An unrecorded ancestor without an outcome has no final status to overwrite, and its
+            // descendants need it after a restart.
+            match (outcome, unrecorded.map(|entry| entry.stage)) {
+                (Some(outcome), _) => self.apply_outcome(id, outcome),
+                (None, Some(Stage::Expired(_))) => {
+                    let entry = self.local.set_recorded(&id, true);
+                    let reason = "it is not valid on the selected chain";
+                    self.unwritten.extend(
+                        entry.and_then(|entry| entry.create_expiry_record(id, reason, false)),
+                    );
                 }
-                Stage::Expired(_) => expired.push(transaction),
-                Stage::Bundled(time) => {
-                    let bundle_time = bundle_time.unwrap_or(time);
-                    is_stalled |= bundle_time + stall_timeout <= now;
-                    self.handle_overdue(effects, &transaction, time, bundle_time)
-                }
-                Stage::Forwarded(peer) => {
-                    self.forwarder.record_timeout(now, peer);
-                    self.retry_transaction(effects, &transaction, now);
-                }
-                Stage::Orphaned(time) => self.retry_transaction(effects, &transaction, time),
-                Stage::Queued | Stage::Staged | Stage::Held => {
-                    self.retry_transaction(effects, &transaction, now)
-                }
+                (None, Some(_)) => self.record_pending(&id),
+                (None, None) => {}
             }
         }
-        // Under CIP-164, only a ranking block selects, so a long wait is normal. Throttling
-        // before the backlog can fill the next EBs would leave them short.
-        if is_stalled
-            && (self.config.chain_rule == ChainRule::Pipelined
-                || self.pool.count_loose_bytes() > 2 * self.get_parameters().max_eb_bytes)
+    }
+
+    /// Stops tracking `root`. If it has expired, so have its descendants.
+    fn apply_outcome(&mut self, root: TransactionId, outcome: FinalOutcome) {
+        let FinalOutcome::Expired(reason) = outcome else {
+            return drop(self.local.remove_entry(&root));
+        };
+        for id in self
+            .local
+            .collect_descendants([root], |stage| !stage.is_selected())
         {
-            self.flow.record_congestion();
-        }
-        self.check_finality(effects, expired);
-    }
-
-    /// Reports a transaction as expired, although a chain may still include it.
-    pub(super) fn expire_transaction(
-        &mut self,
-        effects: &mut Effects,
-        id: &TransactionId,
-        reason: String,
-    ) {
-        if let Some(entry) = self.local.get_entry(id) {
-            effects.write(vec![entry.admitted.create_expiry_record(reason, false)]);
-            self.local.set_stage(
-                id,
-                Stage::Expired(effects.now),
-                effects.now + RECHECK_INTERVAL,
-            );
+            let entry = self.local.remove_entry(&id);
+            self.unwritten
+                .extend(entry.and_then(|entry| entry.create_expiry_record(root, &reason, true)));
         }
     }
 
-    pub(super) fn apply_outcomes(
-        &mut self,
-        effects: &mut Effects,
-        outcomes: Vec<(TransactionId, FinalOutcome)>,
-    ) {
-        let records = outcomes.into_iter().filter_map(|(id, outcome)| {
-            match (self.local.remove_entry(&id)?, outcome) {
-                (admitted, FinalOutcome::Expired(reason)) => {
-                    Some(admitted.create_expiry_record(reason, true))
+    /// Applies the outcomes that the newly confirmed `segment` makes final.
+    pub(super) fn finalize_segment(&mut self, segment: Segment) {
+        let outcomes = self.local.iter_entries().filter_map(|entry| {
+            let outcome = match entry.stage {
+                Stage::Selected(id) if id == segment.id => FinalOutcome::Confirmed,
+                Stage::Expired(_) => {
+                    FinalOutcome::Expired(segment.describe_conflict(&entry.transaction)?)
                 }
-                (_, FinalOutcome::Confirmed) => None,
-            }
+                _ => return None,
+            };
+            Some((entry.transaction.id(), outcome))
         });
-        write_records(effects, records.collect());
+        for (id, outcome) in Vec::from_iter(outcomes) {
+            self.apply_outcome(id, outcome);
+        }
     }
 
     pub(super) fn create_finality_check(&self) -> FinalityCheck {
@@ -204,66 +200,22 @@ impl Mempool {
         }
     }
 
-    /// Leaves a bundled transaction to the producers for as long as they may still select it.
-    fn handle_overdue(
-        &mut self,
-        effects: &mut Effects,
-        transaction: &VerifiedTransaction,
-        selectable_time: Timestamp,
-        bundle_time: Timestamp,
-    ) {
-        let (now, lane) = (effects.now, &self.config.lane);
-        let is_lost = selectable_time + REBUNDLE_LAG < self.pool.selection_horizon()
-            || bundle_time + Duration::from_millis(lane.bundle_lifetime_ms) < now;
-        // An EB announced just before the TTL may arrive until its vote deadline.
-        let is_past_ttl = self.get_queue_deadline(transaction)
-            + Duration::from_millis(lane.vote_deadline_ms)
-            < now;
-        if is_lost || is_past_ttl {
-            self.retry_transaction(effects, transaction, now);
-            self.counters.rebundled +=
-                u64::from(self.local.get_stage(&transaction.id()) == Some(Stage::Queued));
-        }
-    }
-
-    /// Queues `transaction` again if it is valid. An input has been missing since `orphan_time`, if any is.
-    fn retry_transaction(
-        &mut self,
-        effects: &mut Effects,
-        transaction: &VerifiedTransaction,
-        orphan_time: Timestamp,
-    ) {
-        let id = transaction.id();
-        let error = match self.validate_transaction(effects, transaction) {
-            Ok(_) => {
-                return self.local.set_stage(
-                    &id,
-                    Stage::Queued,
-                    self.get_queue_deadline(transaction),
-                );
+    /// Starts a search of the confirmed history for the outcomes of `ids`.
+    pub(super) fn check_finality(&mut self, effects: &mut Effects, ids: &[TransactionId]) {
+        let confirmed_time = self.config.get_slot_start(self.views.chain.confirmed.slot);
+        let mut transactions = Vec::new();
+        for id in ids {
+            match self.local.get_stage(id) {
+                Some(Stage::Expired(time)) if time + EXPIRED_RETENTION <= confirmed_time => {
+                    drop(self.local.remove_entry(id))
+                }
+                _ => transactions.extend(
+                    self.local
+                        .get_entry(id)
+                        .map(|entry| entry.transaction.clone()),
+                ),
             }
-            Err(TransactionError::MissingInput(_))
-                if effects.now < orphan_time + ORPHAN_TIMEOUT =>
-            {
-                return self.local.set_stage(
-                    &id,
-                    Stage::Orphaned(orphan_time),
-                    effects.now + RECHECK_INTERVAL,
-                );
-            }
-            Err(error) => error,
-        };
-        for invalid_id in self.local.collect_descendants([id]) {
-            let reason = if invalid_id == id {
-                error.to_string()
-            } else {
-                format!("its ancestor {id} has expired: {error}")
-            };
-            self.expire_transaction(effects, &invalid_id, reason);
         }
-    }
-
-    fn check_finality(&self, effects: &mut Effects, transactions: Vec<Arc<VerifiedTransaction>>) {
         if transactions.is_empty() {
             return;
         }
@@ -274,13 +226,8 @@ impl Mempool {
             JobClass::Background,
             cost,
             move |context| {
-                let outcomes = transactions.iter().filter_map(|transaction| {
-                    Some((
-                        transaction.id(),
-                        check.find_outcome(context.store, transaction)?,
-                    ))
-                });
-                MempoolJobResult(JobOutput::Outcomes(outcomes.collect()))
+                let outcomes = check.collect_outcomes(context.store, transactions.iter());
+                MempoolJobResult(JobOutput::Outcomes(outcomes))
             },
         ));
     }

@@ -184,7 +184,7 @@ impl Mempool {
         let has_known_parents =
             self.local
                 .iter_parents(transaction)
-                .all(|parent| match parent.stage() {
+                .all(|parent| match parent.stage {
                     Stage::Bundled(_) => true,
                     Stage::Forwarded(peer) => *required_peer.get_or_insert(peer) == peer,
                     _ => false,

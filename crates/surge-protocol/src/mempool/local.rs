@@ -1,4 +1,4 @@
-//! The admitted transactions that no block or live EB has decided, indexed by input, fee and deadline.
+//! The table of the transactions that this node is responsible for, indexed by input, fee and deadline.
 
 use std::{
     cmp::Reverse,
@@ -12,13 +12,15 @@ use indexmap::{IndexMap, IndexSet};
 use surge_consensus::Timestamp;
 use surge_ledger::{Output, OutputReference, Slot, TransactionId, VerifiedTransaction};
 
-use super::fees::FeeLevel;
+use super::{fees::FeeLevel, segments::SegmentId, status::ListingChange};
 use crate::PeerId;
 
 /// Time after which a bundled transaction is overdue. A working lane selects it within 8 s.
 pub(super) const SELECTION_TIMEOUT: Duration = Duration::from_secs(12);
+pub(super) const NO_DEADLINE: Timestamp = Timestamp(u64::MAX);
 
-/// How far an admitted transaction has come.
+/// The state of a tracked transaction. The first five are *active*: the transaction is valid on the
+/// live branch plus the other active transactions, and no two of them spend the same input.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Stage {
     /// Waits in the fee queue.
@@ -29,27 +31,46 @@ pub(super) enum Stage {
     Held,
     /// Sent to a pool.
     Forwarded(PeerId),
-    /// In a bundle, of any origin, that arrived at this time.
+    /// In a bundle, of any origin, from which producers can select it since this time.
     Bundled(Timestamp),
-    /// Has lacked an input since this time. A rollback or a cut removed its parent.
-    Orphaned(Timestamp),
+    /// In an EB of the live branch, or in an unconfirmed block.
+    Selected(SegmentId),
+    /// Pending but not valid since this time, for a reason that no block has decided.
+    Suspended(Timestamp),
     /// Reported as expired at this time. Tracked until that is final.
     Expired(Timestamp),
 }
 
-/// A transaction with the slot of its admission.
-#[derive(Clone, Debug)]
-pub(super) struct Admitted {
-    pub transaction: Arc<VerifiedTransaction>,
-    pub slot: Slot,
-    /// Whether it has counted toward the release window. A cut EB must not count twice.
-    pub was_selected: bool,
-    /// When the newest bundle with it arrived. A lost EB can outlive that bundle.
-    pub bundle_time: Option<Timestamp>,
+impl Stage {
+    pub fn is_active(self) -> bool {
+        self.is_unselected() && !self.is_suspended()
+    }
+
+    /// Whether the transaction is pending and in no block or EB.
+    pub fn is_unselected(self) -> bool {
+        !self.is_selected() && !self.is_expired()
+    }
+
+    pub fn is_selected(self) -> bool {
+        matches!(self, Self::Selected(_))
+    }
+
+    pub fn is_suspended(self) -> bool {
+        matches!(self, Self::Suspended(_))
+    }
+
+    pub fn is_expired(self) -> bool {
+        matches!(self, Self::Expired(_))
+    }
+
+    /// Whether lists of pending outputs apply the transaction.
+    fn is_listed(self) -> bool {
+        self.is_active() || self.is_selected()
+    }
 }
 
 /// Determines when a transaction is released.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Rank {
     pub level: FeeLevel,
     pub is_urgent: bool,
@@ -59,31 +80,17 @@ pub(super) struct Rank {
 
 #[derive(Debug)]
 pub(super) struct Entry {
-    pub admitted: Admitted,
+    pub transaction: Arc<VerifiedTransaction>,
+    pub admitted_slot: Slot,
     pub rank: Rank,
+    /// When the newest bundle with it arrived. A lost EB can outlive that bundle.
+    pub bundle_time: Option<Timestamp>,
+    pub stage: Stage,
+    /// `false` for another node's transaction that has not been valid here. It has no status.
+    pub is_recorded: bool,
     sequence: u64,
-    stage: Stage,
     deadline: Timestamp,
     was_denied: bool,
-}
-
-impl Entry {
-    pub fn transaction(&self) -> &Arc<VerifiedTransaction> {
-        &self.admitted.transaction
-    }
-
-    pub fn stage(&self) -> Stage {
-        self.stage
-    }
-
-    pub fn is_pending(&self) -> bool {
-        !matches!(self.stage, Stage::Expired(_))
-    }
-
-    fn count_speculative_bytes(&self) -> u64 {
-        let root = self.rank.speculative_root.filter(|_| self.is_pending());
-        root.map_or(0, |_| self.transaction().size() as u64)
-    }
 }
 
 /// One value for ordinary transactions and one for urgent ones.
@@ -117,19 +124,103 @@ impl ByUrgency<u64> {
     }
 }
 
+/// Sizes of the tracked transactions that no block or EB has.
+#[derive(Debug, Default)]
+pub(super) struct Sizes {
+    pub total_bytes: u64,
+    /// Those whose expiry is not final yet.
+    pub expired_bytes: u64,
+    /// Those that are pending and were admitted as speculative.
+    pub speculative_bytes: u64,
+    /// Those that have left the queue and wait for a producer.
+    pub in_flight: ByUrgency<u64>,
+    queued_bytes_by_level: BTreeMap<FeeLevel, u64>,
+}
+
+impl Sizes {
+    /// Returns the queued bytes that precede a new transaction at `level`.
+    pub fn count_bytes_ahead(&self, level: FeeLevel) -> u64 {
+        let levels = self.queued_bytes_by_level.range(level..);
+        levels.map(|(_, bytes)| bytes).sum()
+    }
+
+    /// Returns the highest level at which `limit_bytes` or more precede a new transaction.
+    pub fn find_full_level(&self, limit_bytes: u64) -> Option<FeeLevel> {
+        let mut levels = self.queued_bytes_by_level.keys().copied();
+        levels.rfind(|level| self.count_bytes_ahead(*level) >= limit_bytes)
+    }
+
+    pub fn count_queued_bytes(&self) -> u64 {
+        self.count_bytes_ahead(FeeLevel::default())
+    }
+
+    fn update_counters(&mut self, entry: &Entry, operation: fn(u64, u64) -> u64) {
+        let update = |bytes: &mut u64| *bytes = operation(*bytes, entry.transaction.size() as u64);
+        match entry.stage {
+            Stage::Selected(_) => return,
+            Stage::Expired(_) => update(&mut self.expired_bytes),
+            Stage::Suspended(_) => {}
+            Stage::Queued => update(
+                self.queued_bytes_by_level
+                    .entry(entry.rank.level)
+                    .or_default(),
+            ),
+            _ => update(self.in_flight.get_mut(entry.rank.is_urgent)),
+        }
+        update(&mut self.total_bytes);
+        if entry.rank.speculative_root.is_some() && !entry.stage.is_expired() {
+            update(&mut self.speculative_bytes);
+        }
+    }
+}
+
+/// The indexes that depend on an entry's stage.
+#[derive(Debug, Default)]
+struct StageIndex {
+    /// The active transaction that spends each input.
+    spenders: HashMap<OutputReference, TransactionId>,
+    queues: ByUrgency<BTreeMap<(Reverse<FeeLevel>, u64), TransactionId>>,
+    deadlines: BTreeMap<(Timestamp, u64), TransactionId>,
+    sizes: Sizes,
+}
+
+impl StageIndex {
+    fn insert_entry(&mut self, entry: &Entry) {
+        let (id, rank) = (entry.transaction.id(), entry.rank);
+        self.sizes.update_counters(entry, u64::saturating_add);
+        if entry.deadline != NO_DEADLINE {
+            self.deadlines.insert((entry.deadline, entry.sequence), id);
+        }
+        if entry.stage == Stage::Queued {
+            let queue = self.queues.get_mut(rank.is_urgent);
+            queue.insert((Reverse(rank.level), entry.sequence), id);
+        }
+        if entry.stage.is_active() {
+            let inputs = entry.transaction.inputs().iter();
+            self.spenders.extend(inputs.map(|input| (*input, id)));
+        }
+    }
+
+    fn remove_entry(&mut self, entry: &Entry) {
+        self.sizes.update_counters(entry, u64::saturating_sub);
+        self.deadlines.remove(&(entry.deadline, entry.sequence));
+        let queue = self.queues.get_mut(entry.rank.is_urgent);
+        queue.remove(&(Reverse(entry.rank.level), entry.sequence));
+        if entry.stage.is_active() {
+            for input in entry.transaction.inputs() {
+                self.spenders.remove(input);
+            }
+        }
+    }
+}
+
 #[derive(Debug, Default)]
 pub(super) struct LocalTransactions {
     entries: IndexMap<TransactionId, Entry, RandomState>,
-    /// The pending transaction that spends each input.
-    spenders: HashMap<OutputReference, TransactionId>,
-    queues: ByUrgency<BTreeMap<(Reverse<FeeLevel>, u64), TransactionId>>,
-    queued_bytes_by_level: BTreeMap<FeeLevel, u64>,
-    deadlines: BTreeSet<(Timestamp, u64, TransactionId)>,
-    in_flight: ByUrgency<u64>,
-    total_bytes: u64,
-    expired_count: usize,
-    expired_bytes: u64,
-    speculative_bytes: u64,
+    /// Pairs of a parent, tracked or not, and a tracked transaction that spends or reads its output.
+    children: BTreeSet<(TransactionId, Option<TransactionId>)>,
+    index: StageIndex,
+    listing_changes: Vec<ListingChange>,
     next_sequence: u64,
 }
 
@@ -139,22 +230,32 @@ impl LocalTransactions {
     }
 
     pub fn get_stage(&self, id: &TransactionId) -> Option<Stage> {
-        self.get_entry(id).map(Entry::stage)
+        self.get_entry(id).map(|entry| entry.stage)
     }
 
-    /// Returns an output of a pending transaction.
+    pub fn iter_entries(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.values()
+    }
+
+    /// Returns an output of a pending transaction that the live branch lacks.
     pub fn get_output(&self, reference: &OutputReference) -> Option<Output> {
-        let entry = self
-            .get_entry(&reference.transaction_id)
-            .filter(|entry| entry.is_pending())?;
-        entry.transaction().get_output(reference.index)
+        let entry = self.get_entry(&reference.transaction_id);
+        let parent = entry.filter(|entry| entry.is_recorded && entry.stage.is_unselected())?;
+        parent.transaction.get_output(reference.index)
     }
 
-    pub fn get_spender(&self, reference: &OutputReference) -> Option<TransactionId> {
-        self.spenders.get(reference).copied()
+    /// Iterates over the other active transactions that spend an input of `transaction`.
+    pub fn iter_conflicts(
+        &self,
+        transaction: &VerifiedTransaction,
+    ) -> impl Iterator<Item = TransactionId> {
+        let inputs = transaction.inputs().iter();
+        let spenders = inputs.filter_map(|input| self.index.spenders.get(input).copied());
+        spenders.filter(|id| *id != transaction.id())
     }
 
-    /// Iterates over the tracked transactions whose outputs `transaction` spends or reads.
+    /// Iterates over the tracked transactions whose outputs `transaction` spends or reads, and that
+    /// the live branch lacks.
     pub fn iter_parents<'a>(
         &'a self,
         transaction: &'a VerifiedTransaction,
@@ -162,21 +263,26 @@ impl LocalTransactions {
         transaction
             .iter_dependencies()
             .filter_map(|input| self.get_entry(&input.transaction_id))
+            .filter(|parent| !parent.stage.is_selected())
     }
 
-    /// Returns `roots`, followed by the pending transactions that descend from them.
+    /// Iterates over the tracked transactions that spend or read an output of `parent`.
+    pub fn iter_children(&self, parent: TransactionId) -> impl Iterator<Item = TransactionId> {
+        let pairs = self.children.range((parent, None)..);
+        pairs.map_while(move |(id, child)| child.filter(|_| *id == parent))
+    }
+
+    /// Returns `roots`, followed by their descendants through the stages that match.
     pub fn collect_descendants(
         &self,
         roots: impl IntoIterator<Item = TransactionId>,
+        is_match: fn(Stage) -> bool,
     ) -> IndexSet<TransactionId> {
         let mut ids: IndexSet<_> = roots.into_iter().collect();
         let mut index = 0;
-        while let Some(id) = ids.get_index(index) {
-            let outputs = self
-                .get_entry(id)
-                .into_iter()
-                .flat_map(|entry| entry.transaction().iter_outputs());
-            ids.extend(outputs.filter_map(|(reference, _)| self.get_spender(&reference)));
+        while let Some(&id) = ids.get_index(index) {
+            let children = self.iter_children(id);
+            ids.extend(children.filter(|child| self.get_stage(child).is_some_and(is_match)));
             index += 1;
         }
         ids
@@ -185,109 +291,107 @@ impl LocalTransactions {
     /// Returns the matching transactions in order of admission.
     pub fn collect_ids(&self, is_match: impl Fn(&Entry) -> bool) -> Vec<TransactionId> {
         let mut matches: Vec<_> = self
-            .entries
-            .iter()
-            .filter(|(_, entry)| is_match(entry))
+            .iter_entries()
+            .filter(|entry| is_match(entry))
             .collect();
-        matches.sort_unstable_by_key(|(_, entry)| entry.sequence);
-        matches.into_iter().map(|(id, _)| *id).collect()
+        matches.sort_unstable_by_key(|entry| entry.sequence);
+        matches.iter().map(|entry| entry.transaction.id()).collect()
     }
 
     /// Returns the oldest queued transaction of the highest fee level, or first its queued ancestors.
-    /// A parent that returns from a lost EB is queued behind its children, which no producer can
-    /// select, and which would otherwise fill the release window until they expire.
+    /// A parent that returns from a lost EB can be queued behind its children, which no producer can
+    /// select without it.
     pub fn peek_queue(&self, is_urgent: bool) -> Option<&Arc<VerifiedTransaction>> {
-        let (_, id) = self.queues.get(is_urgent).first_key_value()?;
+        let (_, id) = self.index.queues.get(is_urgent).first_key_value()?;
         let ancestry = std::iter::successors(self.get_entry(id), |entry| {
-            self.iter_parents(entry.transaction())
+            self.iter_parents(&entry.transaction)
                 .find(|parent| parent.stage == Stage::Queued)
         });
-        ancestry.last().map(Entry::transaction)
+        ancestry.last().map(|entry| &entry.transaction)
     }
 
     /// Returns a transaction whose deadline has passed.
     pub fn peek_due(&self, now: Timestamp) -> Option<&Entry> {
-        let (_, _, id) = self
-            .deadlines
-            .first()
-            .filter(|(deadline, ..)| *deadline <= now)?;
-        self.get_entry(id)
+        let ((deadline, _), id) = self.index.deadlines.first_key_value()?;
+        self.get_entry(id).filter(|_| *deadline <= now)
     }
 
-    /// Returns the queued bytes that precede a new transaction at `level`.
-    pub fn count_bytes_ahead(&self, level: FeeLevel) -> u64 {
-        self.queued_bytes_by_level
-            .range(level..)
-            .map(|(_, bytes)| bytes)
-            .sum()
+    pub fn sizes(&self) -> &Sizes {
+        &self.index.sizes
     }
 
-    /// Returns the highest level at which `limit_bytes` or more precede a new transaction.
-    pub fn find_full_level(&self, limit_bytes: u64) -> Option<FeeLevel> {
-        let mut levels = self.queued_bytes_by_level.keys().copied();
-        levels.rfind(|level| self.count_bytes_ahead(*level) >= limit_bytes)
-    }
-
-    pub fn queued_bytes(&self) -> u64 {
-        self.count_bytes_ahead(FeeLevel::default())
-    }
-
-    /// Bytes that have left the queue and wait for a producer.
-    pub fn in_flight(&self) -> ByUrgency<u64> {
-        self.in_flight
-    }
-
-    pub fn total_bytes(&self) -> u64 {
-        self.total_bytes
-    }
-
-    /// The part of [`Self::total_bytes`] whose expiry is not final yet.
-    pub fn expired_bytes(&self) -> u64 {
-        self.expired_bytes
-    }
-
-    /// The part of [`Self::total_bytes`] that is pending and was admitted as speculative.
-    pub fn speculative_bytes(&self) -> u64 {
-        self.speculative_bytes
-    }
-
-    pub fn pending_count(&self) -> usize {
-        self.entries.len() - self.expired_count
+    pub fn take_listing_changes(&mut self) -> Vec<ListingChange> {
+        std::mem::take(&mut self.listing_changes)
     }
 
     /// Tracks a transaction, replacing any entry with its id.
     pub fn insert_entry(
         &mut self,
-        admitted: Admitted,
+        transaction: Arc<VerifiedTransaction>,
+        admitted_slot: Slot,
         rank: Rank,
         stage: Stage,
         deadline: Timestamp,
     ) {
-        let id = admitted.transaction.id();
+        let (id, sequence) = (transaction.id(), self.next_sequence);
+        self.next_sequence += 1;
         self.remove_entry(&id);
+        let inputs = transaction.iter_dependencies();
+        self.children
+            .extend(inputs.map(|input| (input.transaction_id, Some(id))));
+        if stage.is_listed() {
+            self.listing_changes
+                .push((sequence, Some(transaction.clone())));
+        }
         let entry = Entry {
-            admitted,
+            transaction,
+            admitted_slot,
             rank,
-            sequence: self.next_sequence,
+            bundle_time: None,
             stage,
+            is_recorded: true,
+            sequence,
             deadline,
             was_denied: false,
         };
-        self.next_sequence += 1;
-        self.attach_entry(entry);
+        self.index.insert_entry(&entry);
+        self.entries.insert(id, entry);
     }
 
-    pub fn remove_entry(&mut self, id: &TransactionId) -> Option<Admitted> {
-        self.detach_entry(id).map(|entry| entry.admitted)
+    pub fn remove_entry(&mut self, id: &TransactionId) -> Option<Entry> {
+        let entry = self.entries.swap_remove(id)?;
+        self.index.remove_entry(&entry);
+        for input in entry.transaction.iter_dependencies() {
+            self.children.remove(&(input.transaction_id, Some(*id)));
+        }
+        if entry.stage.is_listed() {
+            self.listing_changes.push((entry.sequence, None));
+        }
+        Some(entry)
     }
 
     pub fn set_stage(&mut self, id: &TransactionId, stage: Stage, deadline: Timestamp) {
-        if let Some(entry) = self.detach_entry(id) {
-            self.attach_entry(Entry {
-                stage,
-                deadline,
-                ..entry
-            });
+        let Some(entry) = self.entries.get_mut(id) else {
+            return;
+        };
+        if entry.stage.is_listed() != stage.is_listed() {
+            let listed = stage.is_listed().then(|| entry.transaction.clone());
+            self.listing_changes.push((entry.sequence, listed));
+        }
+        self.index.remove_entry(entry);
+        (entry.stage, entry.deadline) = (stage, deadline);
+        self.index.insert_entry(entry);
+    }
+
+    pub fn set_recorded(&mut self, id: &TransactionId, is_recorded: bool) -> Option<&Entry> {
+        let entry = self.entries.get_mut(id)?;
+        entry.is_recorded = is_recorded;
+        Some(entry)
+    }
+
+    pub fn set_bundle_time(&mut self, id: &TransactionId, time: Timestamp) {
+        if let Some(entry) = self.entries.get_mut(id) {
+            entry.bundle_time = Some(time);
         }
     }
 
@@ -300,80 +404,18 @@ impl LocalTransactions {
 
     /// Notes that a bundle carries `transactions`, so that this node does not bundle them again.
     pub fn mark_bundled(&mut self, now: Timestamp, transactions: &[Arc<VerifiedTransaction>]) {
-        if self.entries.is_empty() {
-            return;
-        }
         for transaction in transactions {
+            let id = transaction.id();
             // A copy with the same id and other witnesses may be invalid.
             let is_first_copy = |entry: &Entry| {
-                !matches!(entry.stage, Stage::Bundled(_) | Stage::Expired(_))
-                    && entry.transaction().bytes() == transaction.bytes()
+                entry.stage.is_active()
+                    && !matches!(entry.stage, Stage::Bundled(_))
+                    && entry.transaction.bytes() == transaction.bytes()
             };
-            if self.get_entry(&transaction.id()).is_some_and(is_first_copy) {
-                self.entries[&transaction.id()].admitted.bundle_time = Some(now);
-                self.set_stage(
-                    &transaction.id(),
-                    Stage::Bundled(now),
-                    now + SELECTION_TIMEOUT,
-                );
+            if self.get_entry(&id).is_some_and(is_first_copy) {
+                self.set_bundle_time(&id, now);
+                self.set_stage(&id, Stage::Bundled(now), now + SELECTION_TIMEOUT);
             }
         }
-    }
-
-    fn attach_entry(&mut self, entry: Entry) {
-        let Entry { rank, sequence, .. } = entry;
-        let (id, size) = (entry.transaction().id(), entry.transaction().size() as u64);
-        self.total_bytes += size;
-        self.speculative_bytes += entry.count_speculative_bytes();
-        self.deadlines.insert((entry.deadline, sequence, id));
-        match entry.stage {
-            Stage::Queued => {
-                self.queues
-                    .get_mut(rank.is_urgent)
-                    .insert((Reverse(rank.level), sequence), id);
-                *self.queued_bytes_by_level.entry(rank.level).or_default() += size;
-            }
-            Stage::Expired(_) => {
-                self.expired_count += 1;
-                self.expired_bytes += size;
-            }
-            Stage::Orphaned(_) => {}
-            _ => *self.in_flight.get_mut(rank.is_urgent) += size,
-        }
-        if entry.is_pending() {
-            for input in entry.transaction().inputs() {
-                self.spenders.entry(*input).or_insert(id);
-            }
-        }
-        self.entries.insert(id, entry);
-    }
-
-    fn detach_entry(&mut self, id: &TransactionId) -> Option<Entry> {
-        let entry = self.entries.swap_remove(id)?;
-        let Entry { rank, sequence, .. } = entry;
-        let size = entry.transaction().size() as u64;
-        self.total_bytes -= size;
-        self.speculative_bytes -= entry.count_speculative_bytes();
-        self.deadlines.remove(&(entry.deadline, sequence, *id));
-        match entry.stage {
-            Stage::Queued => {
-                self.queues
-                    .get_mut(rank.is_urgent)
-                    .remove(&(Reverse(rank.level), sequence));
-                *self.queued_bytes_by_level.entry(rank.level).or_default() -= size;
-            }
-            Stage::Expired(_) => {
-                self.expired_count -= 1;
-                self.expired_bytes -= size;
-            }
-            Stage::Orphaned(_) => {}
-            _ => *self.in_flight.get_mut(rank.is_urgent) -= size,
-        }
-        for input in entry.transaction().inputs() {
-            if self.spenders.get(input) == Some(id) {
-                self.spenders.remove(input);
-            }
-        }
-        Some(entry)
     }
 }

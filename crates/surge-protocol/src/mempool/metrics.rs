@@ -1,15 +1,24 @@
 //! The counters and gauges of [`Mempool`].
 
-use super::Mempool;
+use foldhash::HashSet;
+
+use super::{Mempool, local::Stage};
 use crate::Metric;
 
 impl Mempool {
     pub fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
-        let Self {
-            local, counters, ..
-        } = self;
-        let pending_count = local.pending_count() + self.settlements.count_uncommitted(&self.views);
-        let queue_limit = self.flow.get_queue_limit(local.in_flight(), false);
+        let (local, counters) = (self.local.sizes(), &self.counters);
+        let uncommitted: HashSet<_> = self
+            .views
+            .iter_uncommitted()
+            .map(|segment| segment.id)
+            .collect();
+        let pending = self.local.iter_entries().filter(|entry| match entry.stage {
+            Stage::Selected(segment) => uncommitted.contains(&segment),
+            stage => !stage.is_expired(),
+        });
+        let pending_count = pending.count();
+        let queue_limit = self.flow.get_queue_limit(local.in_flight, false);
         let refused_level = local.find_full_level(queue_limit);
         let fee_per_byte = self.get_parameters().ledger.fee_per_byte
             + refused_level.map_or(0, |level| level.get_outbidding_surplus());
@@ -27,7 +36,7 @@ impl Mempool {
             (
                 "mempool_queued_bytes",
                 "Admitted transactions that wait for release",
-                local.queued_bytes(),
+                local.count_queued_bytes(),
             ),
             (
                 "mempool_queue_limit_bytes",
@@ -37,12 +46,12 @@ impl Mempool {
             (
                 "mempool_window_bytes",
                 "Limit on the ordinary bytes in flight, enforced only under congestion",
-                self.flow.get_window(false, local.in_flight()),
+                self.flow.get_window(false, local.in_flight),
             ),
             (
                 "mempool_in_flight_bytes",
                 "Released transactions that no block has selected",
-                local.in_flight().get_total(),
+                local.in_flight.get_total(),
             ),
             (
                 "mempool_loose_bytes",

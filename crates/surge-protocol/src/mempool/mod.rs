@@ -7,26 +7,29 @@
 //! 2. `release` takes it from the fee queue when `flow` permits, and `claims` checks that no other
 //!    node is about to bundle it. A node without stake hands it to a pool in `forwarding`.
 //! 3. Its bundle reaches the `pool` of every node, from which a producer's `selection` reads.
-//! 4. `settlement` follows it through commits, rollbacks and confirmation, and `expiry` handles
-//!    every other outcome.
+//! 4. `lifecycle` follows it through conflicts, commits and rollbacks, until it is confirmed or its
+//!    `expiry` is final. Clients read the result through `status`.
 //!
-//! A node keeps state per transaction only for those that it admitted, and per bundle otherwise.
+//! A node keeps state per transaction only for those that it admitted and their ancestors, and per
+//! bundle otherwise.
 
 mod admission;
 mod claims;
-mod deferral;
 mod expiry;
 mod fees;
 mod flow;
 mod forwarding;
+mod lifecycle;
 mod local;
 mod metrics;
 mod pool;
+mod recovery;
 mod release;
 mod segments;
 mod selection;
-mod settlement;
 mod speculation;
+mod status;
+mod validation;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
@@ -41,20 +44,21 @@ pub use self::{
     claims::ClaimKey,
     forwarding::EncodedTransaction,
     selection::{MAX_EB_TRANSACTIONS, MempoolSnapshot},
+    status::{PendingChange, TransactionState, get_transaction_state},
 };
 use self::{
     claims::ClaimTree,
-    expiry::FinalOutcome,
+    expiry::Outcomes,
     flow::FlowControl,
     forwarding::Forwarder,
     local::{LocalTransactions, Stage},
     pool::BundlePool,
+    recovery::{LoadedAdmissions, StoredAdmissions},
     release::Staging,
-    segments::Views,
-    settlement::{RecoveredIds, Settlements},
+    segments::{Views, iter_block_segments},
 };
 use crate::{
-    Admission, BranchView, ChainView, Effects, NodeSettings, Output, PeerId, PeerInfo,
+    Admission, BranchView, ChainView, Effects, NodeSettings, Output, PeerId, PeerInfo, Record,
     SubmissionId, SubmitError, WriteTicket,
 };
 
@@ -102,15 +106,11 @@ enum JobOutput {
     ),
     /// The bundles of a lost EB were read back.
     Bundles(Vec<Arc<VerifiedBundle>>),
-    /// Admissions were read back after a restart or a deep rollback. The ids are those to defer.
-    Admissions(
-        Vec<(Admission, Arc<VerifiedTransaction>, Option<FinalOutcome>)>,
-        Vec<surge_ledger::TransactionId>,
-    ),
+    Admissions(LoadedAdmissions),
     IndexChecked {
         is_complete: bool,
     },
-    Outcomes(Vec<(TransactionId, FinalOutcome)>),
+    Outcomes(Outcomes),
 }
 
 #[derive(Debug, Default)]
@@ -132,19 +132,19 @@ pub struct Mempool {
     /// Those of a block forged now, which differ from the tip's until an epoch's first block.
     parameters: Arc<Parameters>,
     is_synced: bool,
+    has_chain_evidence: bool,
     /// Whether peers accept bundles that `node_key` signs.
     has_stake: bool,
     local: LocalTransactions,
-    settlements: Settlements,
-    /// Admissions from before the start, until the node has caught up.
-    recovered_ids: Option<RecoveredIds>,
-    /// Running jobs that read admissions back, whose outputs `local` still lacks.
-    load_job_count: usize,
-    deferred: deferral::DeferredAdmissions,
-    /// Submissions that are answered once their write is durable, in ticket order.
-    unanswered: VecDeque<(WriteTicket, SubmissionId)>,
-    /// The newest write of a pending admission.
-    admission_ticket: WriteTicket,
+    stored: StoredAdmissions,
+    /// The changes of status that the current event has made.
+    unwritten: Vec<Record>,
+    /// The `is_complete` of the last [`PendingChange`].
+    is_listing_complete: bool,
+    /// The newest write of a status.
+    status_ticket: WriteTicket,
+    /// Submissions that are answered once a write is durable, in ticket order.
+    unanswered: VecDeque<(WriteTicket, SubmissionId, Result<(), SubmitError>)>,
     /// The live branch after a due epoch transition, which is too slow to repeat per submission.
     transitioned_ledger: Option<(Epoch, LedgerState)>,
     flow: FlowControl,
@@ -173,12 +173,12 @@ impl Mempool {
             is_synced: false,
             has_stake: false,
             local: LocalTransactions::default(),
-            settlements: Settlements::default(),
-            recovered_ids: Some(admissions.iter().map(|admission| admission.id).collect()),
-            load_job_count: 0,
-            deferred: Default::default(),
+            has_chain_evidence: true,
+            stored: StoredAdmissions::new(&admissions),
+            unwritten: Vec::new(),
+            is_listing_complete: true,
+            status_ticket: WriteTicket::default(),
             unanswered: VecDeque::new(),
-            admission_ticket: WriteTicket::default(),
             transitioned_ledger: None,
             flow: FlowControl::new(settings.link_bytes_per_s),
             claims: ClaimTree::default(),
@@ -193,6 +193,7 @@ impl Mempool {
             config,
         };
         mempool.update_role(effects);
+        mempool.publish_pending(effects, Vec::new());
         mempool
     }
 
@@ -206,7 +207,7 @@ impl Mempool {
         self.forwarder.remove_peer(peer);
         let ids = self
             .local
-            .collect_ids(|entry| entry.stage() == Stage::Forwarded(peer));
+            .collect_ids(|entry| entry.stage == Stage::Forwarded(peer));
         self.retry_forwarding(effects, peer, &ids);
     }
 
@@ -228,20 +229,21 @@ impl Mempool {
 
     pub fn handle_job_result(&mut self, effects: &mut Effects, result: MempoolJobResult) {
         match result.0 {
-            JobOutput::Submission(id, result) => effects.emit(Output::SubmitResult { id, result }),
+            JobOutput::Submission(id, result) => {
+                return self.answer_submission(effects, id, result);
+            }
             JobOutput::Forwarded(peer, result) => self.admit_forwarded(effects, peer, result),
             JobOutput::Bundles(bundles) => {
-                self.pool.restore_bundles(effects.now, bundles, &self.views)
+                self.pool.restore_bundles(effects.now, bundles, &self.views);
+                let suspended_ids = self.local.collect_ids(|entry| entry.stage.is_suspended());
+                self.revalidate_transactions(effects, suspended_ids);
             }
-            JobOutput::Admissions(admissions, deferred_ids) => {
-                self.deferred.has_gap |= !deferred_ids.is_empty();
-                self.deferred.ids.extend(deferred_ids);
-                self.resume_admissions(effects, admissions)
-            }
-            JobOutput::IndexChecked { is_complete: true } => self.resume_deferred(effects),
+            JobOutput::Admissions(loaded) => self.resume_admissions(effects, loaded),
+            JobOutput::IndexChecked { is_complete: true } => self.close_history_gap(effects),
             JobOutput::IndexChecked { is_complete: false } => {}
-            JobOutput::Outcomes(outcomes) => self.apply_outcomes(effects, outcomes),
+            JobOutput::Outcomes(outcomes) => self.apply_outcomes(outcomes),
         }
+        self.publish_pending(effects, Vec::new());
     }
 
     pub fn handle_tick(&mut self, effects: &mut Effects) {
@@ -252,7 +254,7 @@ impl Mempool {
         self.next_service_time = effects.now + (SERVICE_INTERVAL - crate::TICK_INTERVAL / 2);
         self.update_parameters(effects);
         self.flow
-            .advance_time(effects.now, self.local.queued_bytes());
+            .advance_time(effects.now, self.local.sizes().count_queued_bytes());
         self.pool.check_bundles(effects.now, &self.views);
         if self.pool.is_near_limit() {
             self.flow.record_congestion();
@@ -264,25 +266,31 @@ impl Mempool {
             self.seal_bundles(effects);
         }
         self.claims.flush_claims(effects);
+        self.publish_pending(effects, Vec::new());
     }
 
     /// Answers the submissions whose admissions have become durable.
     pub fn handle_written(&mut self, effects: &mut Effects) {
+        self.publish_pending(effects, Vec::new());
         let written_ticket = effects.written_ticket;
-        while let Some((_, id)) = self
+        while let Some((_, id, result)) = self
             .unanswered
-            .pop_front_if(|(ticket, _)| *ticket <= written_ticket)
+            .pop_front_if(|(ticket, ..)| *ticket <= written_ticket)
         {
-            effects.emit(Output::SubmitResult { id, result: Ok(()) });
+            effects.emit(Output::SubmitResult { id, result });
         }
+    }
+
+    /// Sets whether a majority of stake has recently signed for the node's chain. Without that
+    /// evidence, the node does not assert that an input is missing or spent.
+    pub fn set_chain_evidence(&mut self, has_evidence: bool) {
+        self.has_chain_evidence = has_evidence;
     }
 
     /// Pauses or resumes bundling and expiry, which need a current ledger state.
     pub fn set_synced(&mut self, effects: &mut Effects, is_synced: bool) {
         self.is_synced = is_synced;
-        if let Some(recovered_ids) = self.recovered_ids.take_if(|_| is_synced) {
-            self.recover_admissions(effects, recovered_ids);
-        }
+        self.load_admissions(effects);
     }
 
     /// Follows a change of the selected chain or of the live branch.
@@ -297,10 +305,16 @@ impl Mempool {
         self.update_parameters(effects);
         let change = self.views.compute_change(&previous);
         self.pool.apply_change(effects, &change, &self.views);
-        self.settle_transactions(effects, &change);
         if self.views.chain.confirmed.height > previous.chain.tip().height {
             self.open_history_gap();
         }
+        self.follow_change(effects, &change);
+        for segment in iter_block_segments(&change.confirmed) {
+            self.finalize_segment(segment);
+        }
+        let latencies = self.measure_latencies(effects.now, &change);
+        self.update_stored(effects, &change);
+        self.publish_pending(effects, latencies);
         self.update_role(effects);
     }
 

@@ -8,7 +8,7 @@ use surge_consensus::{
     AppliedBlock, BundleHash, ChainConfig, MAX_BUNDLE_TRANSACTIONS, Manifest, ManifestEntry,
     Timestamp, VerifiedBundle,
 };
-use surge_ledger::{Slot, TransactionId, VerifiedTransaction};
+use surge_ledger::{Slot, TransactionId, VerifiedTransaction, restore_transaction};
 
 use super::{
     JobOutput, MempoolJobResult,
@@ -112,7 +112,9 @@ pub(super) struct BundlePool {
     /// Producers have taken what they could of the bundles that arrived before this time.
     selection_horizon: Timestamp,
     is_lane_stalled: bool,
-    /// Open transactions by id. Built on the first lookup after a change of the chain, so that
+    /// The transactions of recently rolled-back bodies, with the time of the rollback.
+    rolled_back: VecDeque<(Timestamp, Arc<VerifiedTransaction>)>,
+    /// Those and the open transactions by id. Built on the first lookup after a change of the chain, so that
     /// only a node whose clients spend other nodes' pending outputs pays for it.
     transaction_index: Option<foldhash::HashMap<TransactionId, Arc<VerifiedTransaction>>>,
 }
@@ -127,6 +129,7 @@ impl BundlePool {
             next_sequence: 0,
             selection_horizon: Timestamp::default(),
             is_lane_stalled: false,
+            rolled_back: VecDeque::new(),
             transaction_index: None,
         }
     }
@@ -197,6 +200,16 @@ impl BundlePool {
 
     pub fn apply_change(&mut self, effects: &mut Effects, change: &Change, views: &Views) {
         self.transaction_index = None;
+        let encodings = change
+            .old
+            .blocks
+            .iter()
+            .flat_map(|block| block.body.transactions());
+        let transactions = encodings.filter_map(|bytes| restore_transaction(bytes).ok());
+        self.rolled_back
+            .retain(|(time, _)| effects.now < *time + LOST_EB_RETENTION);
+        self.rolled_back
+            .extend(transactions.map(|transaction| (effects.now, transaction)));
         self.update_entries(iter_block_segments(&change.old.blocks), |entry, mask| {
             entry.uncommitted |= mask
         });
@@ -247,14 +260,17 @@ impl BundlePool {
         }
     }
 
-    /// Returns a transaction of a loose bundle.
+    /// Returns a transaction of an unreferenced bundle or of a rolled-back body.
     pub fn find_transaction(&mut self, id: &TransactionId) -> Option<&Arc<VerifiedTransaction>> {
         let index = self.transaction_index.get_or_insert_with(|| {
             let open = self
                 .entries
                 .values()
                 .flat_map(|entry| iter_masked(&entry.bundle, entry.get_open_mask()));
-            open.map(|(_, transaction)| (transaction.id(), transaction.clone()))
+            let rolled_back = self.rolled_back.iter().map(|(_, transaction)| transaction);
+            open.map(|(_, transaction)| transaction)
+                .chain(rolled_back)
+                .map(|transaction| (transaction.id(), transaction.clone()))
                 .collect()
         });
         index.get(id)
@@ -338,6 +354,7 @@ impl BundlePool {
         }
     }
 
+    /// Also loads expired bundles, because tracked transactions may have ancestors in them.
     fn load_dropped_bundles(&self, effects: &mut Effects, manifest: &Manifest) {
         let dropped = manifest
             .entries()
@@ -348,7 +365,6 @@ impl BundlePool {
         if hashes.is_empty() {
             return;
         }
-        let (config, slot) = (self.config.clone(), self.config.get_slot(effects.now));
         let cost = (cost::READ_RECORD + cost::RESTORE_BUNDLE) * hashes.len() as u32;
         effects.spawn(Job::new(
             "load_lost_bundles",
@@ -358,11 +374,7 @@ impl BundlePool {
                 let bundles = hashes
                     .iter()
                     .filter_map(|&hash| restore_bundle(context.store, hash));
-                MempoolJobResult(JobOutput::Bundles(
-                    bundles
-                        .filter(|verified| !verified.bundle.is_expired(&config, slot))
-                        .collect(),
-                ))
+                MempoolJobResult(JobOutput::Bundles(bundles.collect()))
             },
         ));
     }

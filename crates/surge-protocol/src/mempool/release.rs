@@ -35,7 +35,9 @@ impl Mempool {
         }
         for is_urgent in [true, false] {
             while let Some(transaction) = self.local.peek_queue(is_urgent).cloned()
-                && self.flow.can_release(is_urgent, self.local.in_flight())
+                && self
+                    .flow
+                    .can_release(is_urgent, self.local.sizes().in_flight)
             {
                 if self.has_stake {
                     self.stage_transaction(effects, transaction, is_urgent);

@@ -51,6 +51,19 @@ impl<'a> Segment<'a> {
             .iter_dependencies()
             .find_map(|input| Some((*input, self.diff.get_spender(input)?)))
     }
+
+    /// Returns why the segment invalidates `transaction`, which it does not contain, if it does.
+    pub fn describe_conflict(&self, transaction: &VerifiedTransaction) -> Option<String> {
+        let (input, spender) = self.find_spent_input(transaction)?;
+        Some(format!("input {input} was spent by transaction {spender}"))
+    }
+
+    /// Returns whether the segment creates or spends an input of `transaction`.
+    pub fn affects(&self, transaction: &VerifiedTransaction) -> bool {
+        transaction.iter_dependencies().any(|input| {
+            self.diff.get_spender(input).is_some() || self.contains(&input.transaction_id)
+        })
+    }
 }
 
 /// Iterates over the non-empty segments of `blocks` in ledger order.
@@ -105,6 +118,22 @@ impl Views {
     /// Iterates over all unconfirmed segments in ledger order.
     pub fn iter_unconfirmed(&self) -> impl DoubleEndedIterator<Item = Segment<'_>> {
         iter_segments(&self.chain.unconfirmed, &self.branch)
+    }
+
+    /// Returns the unconfirmed segment that contains transaction `id`.
+    pub fn find_segment(&self, id: &TransactionId) -> Option<SegmentId> {
+        Some(
+            self.iter_unconfirmed()
+                .rfind(|segment| segment.contains(id))?
+                .id,
+        )
+    }
+
+    /// Returns whether an unconfirmed segment or a confirmed output shows that `transaction` has landed.
+    pub fn has_applied(&self, transaction: &VerifiedTransaction) -> bool {
+        let mut outputs = transaction.iter_outputs();
+        outputs.any(|(reference, _)| self.chain.confirmed.ledger.get_output(&reference).is_some())
+            || self.find_segment(&transaction.id()).is_some()
     }
 
     /// Iterates over the segments of the newest `block_count` blocks and of the live branch.

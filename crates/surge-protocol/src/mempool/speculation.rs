@@ -1,17 +1,18 @@
 //! Limits the transactions that are likely to expire, and so to pay no fee.
 //!
 //! A transaction is *speculative* if its TTL is about to pass, or if it descends from a pending
-//! transaction that has a short TTL or that this node cannot validate. Its sender can declare any
+//! transaction that has a short TTL or is suspended. Its sender can declare any
 //! fee at no cost, so it ranks as if it paid the minimum, and has its own memory limit.
 
 use std::time::Duration;
 
 use surge_consensus::Timestamp;
-use surge_ledger::{LedgerBatch, TransactionId, VerifiedTransaction};
+use surge_ledger::{TransactionId, VerifiedTransaction};
 
 use super::{
     Mempool,
-    local::{Entry, Rank, Stage},
+    local::{Rank, Stage},
+    validation::Ancestors,
 };
 
 /// Size of the pending speculative transactions above which further ones are refused.
@@ -24,51 +25,27 @@ const SHORT_TTL: Duration = Duration::from_secs(30);
 /// Remaining lifetime below which a transaction is unlikely to be selected even at the highest fee.
 const SPECULATIVE_TTL: Duration = Duration::from_secs(5);
 
-/// What a node knows about the parents that a valid transaction has in other nodes' bundles.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum BundledParents {
-    /// Each is valid on the live branch and has no short TTL, or there is none.
-    Selectable,
-    Uncertain,
-}
-
 impl Mempool {
-    /// Checks `parents` on `batch`, which is the state of the live branch.
-    pub(super) fn classify_parents<'a>(
-        &self,
-        now: Timestamp,
-        batch: &LedgerBatch,
-        mut parents: impl Iterator<Item = &'a VerifiedTransaction>,
-    ) -> BundledParents {
-        let is_selectable = |parent: &VerifiedTransaction| {
-            let result = batch.check_transaction(parent, |input| batch.get_output(input));
-            result.is_ok() && !self.has_short_ttl(now, parent)
-        };
-        if parents.all(is_selectable) {
-            BundledParents::Selectable
-        } else {
-            BundledParents::Uncertain
-        }
-    }
-
     /// Returns the pending transaction that makes `transaction` speculative: itself or an ancestor.
     /// Once a producer has selected that one, new descendants are ordinary again.
     pub(super) fn find_speculative_root(
         &self,
         now: Timestamp,
         transaction: &VerifiedTransaction,
-        bundled_parents: BundledParents,
+        ancestors: &Ancestors,
     ) -> Option<TransactionId> {
-        if bundled_parents == BundledParents::Uncertain
+        if ancestors
+            .values()
+            .any(|ancestor| self.has_short_ttl(now, ancestor))
             || self.get_queue_deadline(transaction) < now + SPECULATIVE_TTL
         {
             return Some(transaction.id());
         }
-        let is_pending = |id: &_| self.local.get_entry(id).is_some_and(Entry::is_pending);
+        let is_pending = |id: &_| self.local.get_stage(id).is_some_and(Stage::is_unselected);
         self.local.iter_parents(transaction).find_map(|parent| {
-            let is_root = matches!(parent.stage(), Stage::Orphaned(_))
-                || self.has_short_ttl(now, parent.transaction());
-            let parent_root = is_root.then(|| parent.transaction().id());
+            let is_root =
+                parent.stage.is_suspended() || self.has_short_ttl(now, &parent.transaction);
+            let parent_root = is_root.then(|| parent.transaction.id());
             (parent_root.or(parent.rank.speculative_root)).filter(is_pending)
         })
     }
@@ -84,8 +61,8 @@ impl Mempool {
     ) -> bool {
         let is_speculative = rank.speculative_root.is_some();
         let may_expire = is_speculative || is_replacement || self.has_short_ttl(now, transaction);
-        is_speculative && self.local.speculative_bytes() >= MAX_SPECULATIVE_BYTES
-            || may_expire && self.local.expired_bytes() >= MAX_EXPIRED_BYTES
+        is_speculative && self.local.sizes().speculative_bytes >= MAX_SPECULATIVE_BYTES
+            || may_expire && self.local.sizes().expired_bytes >= MAX_EXPIRED_BYTES
     }
 
     fn has_short_ttl(&self, now: Timestamp, transaction: &VerifiedTransaction) -> bool {

@@ -1,6 +1,6 @@
 //! One mempool with an in-memory store, and a chain that the test controls.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
 use surge_consensus::{
     AppliedBlock, ChainRule, EbData, EbInput, VerifiedBundle, budget,
@@ -10,7 +10,7 @@ use surge_consensus::{
 use surge_crypto::ed25519;
 use surge_ledger::{Slot, TransactionId, VerifiedTransaction};
 use surge_protocol::{
-    mempool::{Mempool, MempoolMessage},
+    mempool::{Mempool, MempoolMessage, TransactionState, get_transaction_state},
     testing::MemoryStore,
     *,
 };
@@ -42,6 +42,7 @@ pub struct TestNode {
     pub sealed: Vec<Arc<VerifiedBundle>>,
     pub sent: Vec<(PeerId, MempoolMessage)>,
     pub answers: Vec<Result<(), SubmitError>>,
+    pub listed: BTreeMap<u64, Transaction>,
     pub is_disk_paused: bool,
     store: MemoryStore,
     last_ticket: WriteTicket,
@@ -93,6 +94,7 @@ impl TestNode {
             sealed: Vec::new(),
             sent: Vec::new(),
             answers: Vec::new(),
+            listed: BTreeMap::new(),
             is_disk_paused: false,
             store: MemoryStore::default(),
             last_ticket: WriteTicket::default(),
@@ -117,6 +119,7 @@ impl TestNode {
             &self.chain,
         );
         self.sealed.clear();
+        self.listed.clear();
     }
 
     /// Runs jobs and writes, and collects the other outputs, until there is none left.
@@ -149,6 +152,9 @@ impl TestNode {
                     message: Message::Mempool(message),
                     ..
                 }) => self.sent.push((peer, message)),
+                Some(Output::Notify(Notification::PendingChanged(change))) => {
+                    change.apply_to(&mut self.listed)
+                }
                 Some(output) => panic!("unexpected output {output:?}"),
                 None => return,
             }
@@ -202,6 +208,18 @@ impl TestNode {
             AdmissionStatus::Pending => None,
             AdmissionStatus::Expired(expiry) => Some(expiry),
         }
+    }
+
+    pub fn get_state(&self, transaction: &Transaction) -> TransactionState {
+        let (id, store) = (&transaction.id(), &self.store);
+        let Ok(state) = get_transaction_state::<Infallible>(
+            &self.chain,
+            &store.history_gap,
+            id,
+            || Ok(store.get_transaction_location(id)),
+            || Ok(store.get_admission(id)),
+        );
+        state
     }
 
     pub fn has_admission(&self, transaction: &Transaction) -> bool {

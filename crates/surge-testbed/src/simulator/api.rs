@@ -2,12 +2,16 @@
 
 use std::{
     collections::{BTreeMap, HashMap},
+    convert::Infallible,
     sync::Arc,
 };
 
 use surge_consensus::{AppliedBlock, BlockHash, Timestamp};
 use surge_ledger::TransactionId;
-use surge_protocol::{AdmissionStatus, ChainView, Store, SubmissionId};
+use surge_protocol::{
+    ChainView, Expiry, Store, SubmissionId, TransactionLocation,
+    mempool::{TransactionState, get_transaction_state},
+};
 
 use super::{
     chain::SimulatedBlock,
@@ -306,46 +310,30 @@ impl<'a> Api<'a> {
 }
 
 fn get_status(view: &ChainView, store: &dyn Store, id: &TransactionId) -> ReportedStatus {
-    // A confirmed block is durable before the view reports it, so the store may be ahead.
-    if let Some(location) = store
-        .get_transaction_location(id)
-        .filter(|location| location.height <= view.confirmed.height)
-    {
-        return ReportedStatus::Confirmed(Position {
-            height: location.height as u32,
-            index: location.index,
-        });
-    }
-    if let Some(block) = view.find_transaction(id) {
-        return ReportedStatus::Included(Position {
-            height: block.height as u32,
-            index: find_index(block, id) as u32,
-        });
-    }
-    let admission = store.get_admission(id);
-    if store
-        .get_history_gap()
-        .is_none_or(|gap| gap.may_include(admission.as_ref()))
-    {
+    let Some(gap) = store.get_history_gap() else {
         return ReportedStatus::Unavailable;
-    }
-    match admission.map(|admission| admission.status) {
-        Some(AdmissionStatus::Pending) => ReportedStatus::Pending,
-        Some(AdmissionStatus::Expired(expiry)) => ReportedStatus::Expired {
-            is_final: expiry.is_final,
-        },
-        None => ReportedStatus::Unknown,
-    }
-}
-
-/// Returns the number of transactions that `block` applies before `id`.
-fn find_index(block: &AppliedBlock, id: &TransactionId) -> usize {
-    let mut preceding_count = 0;
-    for ids in block.diffs().map(|diff| diff.transaction_ids()) {
-        match ids.get_index_of(id) {
-            Some(index) => return preceding_count + index,
-            None => preceding_count += ids.len(),
+    };
+    let Ok(state) = get_transaction_state::<Infallible>(
+        view,
+        &gap,
+        id,
+        || Ok(store.get_transaction_location(id)),
+        || Ok(store.get_admission(id)),
+    );
+    let convert_location = |TransactionLocation { height, index }| Position {
+        height: height as u32,
+        index,
+    };
+    match state {
+        TransactionState::Unknown => ReportedStatus::Unknown,
+        TransactionState::Unavailable => ReportedStatus::Unavailable,
+        TransactionState::Pending => ReportedStatus::Pending,
+        TransactionState::Included(location) => {
+            ReportedStatus::Included(convert_location(location))
         }
+        TransactionState::Confirmed(location) => {
+            ReportedStatus::Confirmed(convert_location(location))
+        }
+        TransactionState::Expired(Expiry { is_final, .. }) => ReportedStatus::Expired { is_final },
     }
-    preceding_count
 }

@@ -246,7 +246,9 @@ impl Host<'_> {
             Notification::SyncChanged { is_synced } => self
                 .observations
                 .push((self.now, Observation::SyncChanged(is_synced))),
-            Notification::BranchChanged(_) | Notification::BlockForged(_) => {}
+            Notification::BranchChanged(_)
+            | Notification::PendingChanged(_)
+            | Notification::BlockForged(_) => {}
             other => tracing::debug!("{other:?}"),
         }
     }
@@ -302,10 +304,13 @@ impl Host<'_> {
             match result.inspect_err(|error| tracing::trace!(%error, "refused a transaction")) {
                 Ok(()) => Answer::Admitted,
                 Err(SubmitError::Invalid(_) | SubmitError::Conflict(_)) => Answer::Invalid,
-                Err(SubmitError::Overloaded { .. }) => Answer::Overloaded,
+                Err(SubmitError::Overloaded { .. } | SubmitError::TtlTooShort { .. }) => {
+                    Answer::Overloaded
+                }
                 Err(
                     SubmitError::NotSynced
                     | SubmitError::HistoryIncomplete(_)
+                    | SubmitError::ChainUnverified(_)
                     | SubmitError::Unavailable(_),
                 ) => Answer::Unavailable,
             };

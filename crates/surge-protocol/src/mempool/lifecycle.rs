@@ -1,0 +1,287 @@
+//! The state machine of a tracked transaction. Submission, status and pending outputs all follow its
+//! [`Stage`]:
+//!
+//! | Stage | Status | Resubmission | Outputs |
+//! |---|---|---|---|
+//! | Active | `pending` | Accepted | Listed |
+//! | `Selected` | `pending` or `included` | Accepted | Listed |
+//! | `Suspended` | `pending` | Accepted | Not listed; a child is suspended too |
+//! | `Expired` | `expired` | Validated as new | Not listed; a child is refused |
+//!
+//! One function, [`Mempool::revalidate_transactions`], derives the stage from the chain, the live
+//! branch and the stages of the parents. Events only choose the transactions to which it is applied.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use surge_consensus::{ChainRule, Timestamp};
+use surge_ledger::{TransactionError, TransactionId, VerifiedTransaction};
+
+use super::{
+    Mempool,
+    local::{NO_DEADLINE, Rank, SELECTION_TIMEOUT, Stage},
+    segments::{Change, Segment, iter_block_segments},
+};
+use crate::{AdmissionStatus, Effects};
+
+/// Period at which an overdue, suspended or expired transaction is examined again.
+pub(super) const RECHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// Wait for a producer that signals congestion. Until then, release continues: the links have little
+/// spare capacity, so a surge would need minutes to make up for an idle period.
+const STALL_TIMEOUT: Duration = Duration::from_secs(35);
+/// A bundle counts as lost once producers select bundles that arrived this much later.
+const REBUNDLE_LAG: Duration = Duration::from_secs(20);
+/// Wait for an unknown parent to land again, before its child is reported as expired.
+const ORPHAN_TIMEOUT: Duration = Duration::from_secs(60);
+/// Most deadlines handled per service interval, which bounds the pause of the state machine.
+const MAX_DEADLINES_PER_SERVICE: usize = 2_000;
+
+/// Whether a transaction that no block or EB has can land.
+enum Validity {
+    Valid,
+    /// It conflicts with an uncommitted EB or an active transaction, or its parent is suspended.
+    Undecided,
+    Invalid(String),
+}
+
+impl Mempool {
+    /// Takes responsibility for `transaction`, and records it as pending.
+    pub(super) fn track_transaction(
+        &mut self,
+        effects: &Effects,
+        transaction: Arc<VerifiedTransaction>,
+        rank: Rank,
+        stage: Stage,
+    ) {
+        let deadline = match stage {
+            Stage::Queued => self.get_queue_deadline(&transaction),
+            _ => NO_DEADLINE,
+        };
+        let (id, slot) = (transaction.id(), self.get_slot(effects));
+        self.local
+            .insert_entry(transaction, slot, rank, stage, deadline);
+        self.record_pending(&id);
+    }
+
+    pub(super) fn record_pending(&mut self, id: &TransactionId) {
+        let entry = self.local.set_recorded(id, true);
+        self.unwritten
+            .extend(entry.map(|entry| entry.create_record(AdmissionStatus::Pending)));
+    }
+
+    /// Tracks `ancestors`, which other nodes admitted, so that their descendants share their outcome.
+    /// Returns their ids, which the caller must revalidate.
+    pub(super) fn track_ancestors(
+        &mut self,
+        effects: &Effects,
+        ancestors: Vec<Arc<VerifiedTransaction>>,
+    ) -> Vec<TransactionId> {
+        let ids = ancestors.into_iter().map(|ancestor| {
+            let (id, rank) = (ancestor.id(), self.rank_transaction(&ancestor));
+            let (slot, stage) = (self.get_slot(effects), Stage::Suspended(effects.now));
+            self.local
+                .insert_entry(ancestor, slot, rank, stage, effects.now);
+            self.local.set_recorded(&id, false);
+            self.local.set_bundle_time(&id, effects.now);
+            id
+        });
+        ids.collect()
+    }
+
+    /// Updates the transactions that the added and the removed segments of `change` affect.
+    pub(super) fn follow_change(&mut self, effects: &mut Effects, change: &Change) {
+        let now = effects.now;
+        for segment in change.iter_removed() {
+            let removed_stage = Stage::Selected(segment.id);
+            for id in self.local.collect_ids(|entry| entry.stage == removed_stage) {
+                self.local.set_stage(&id, Stage::Suspended(now), now);
+            }
+        }
+        for segment in change.iter_added() {
+            self.mark_selected(now, segment);
+        }
+        let segments: Vec<_> = change.iter_removed().chain(change.iter_added()).collect();
+        let affected_ids = self.local.collect_ids(|entry| match entry.stage {
+            Stage::Selected(_) => false,
+            // A commit decides a conflict without adding a segment.
+            Stage::Suspended(_) if !change.new.blocks.is_empty() => true,
+            _ => segments
+                .iter()
+                .any(|segment| segment.affects(&entry.transaction)),
+        });
+        self.revalidate_transactions(effects, affected_ids);
+    }
+
+    pub(super) fn mark_selected(&mut self, now: Timestamp, segment: Segment) {
+        let ids = self.local.collect_ids(|entry| {
+            !entry.stage.is_selected() && segment.contains(&entry.transaction.id())
+        });
+        for id in ids {
+            if let Some(entry) = self.local.get_entry(&id) {
+                let size = entry.transaction.size() as u64;
+                self.flow.record_selection(now, entry.rank.is_urgent, size);
+                if entry.stage.is_expired() || !entry.is_recorded {
+                    self.record_pending(&id);
+                }
+            }
+            self.local
+                .set_stage(&id, Stage::Selected(segment.id), NO_DEADLINE);
+        }
+    }
+
+    /// Derives the stage of each of `ids` again, and of the children of those that change.
+    pub(super) fn revalidate_transactions(&mut self, effects: &Effects, ids: Vec<TransactionId>) {
+        let now = effects.now;
+        let mut queue = VecDeque::from(ids);
+        while let Some(id) = queue.pop_front() {
+            let Some(entry) = self
+                .local
+                .get_entry(&id)
+                .filter(|entry| !entry.stage.is_selected())
+            else {
+                continue;
+            };
+            let (transaction, stage) = (entry.transaction.clone(), entry.stage);
+            let is_pending = entry.is_recorded && !stage.is_expired();
+            let (active_stage, deadline) = match entry.bundle_time {
+                // Producers may still hold that bundle.
+                Some(_) => (Stage::Bundled(now), now + SELECTION_TIMEOUT),
+                None => (Stage::Queued, self.get_queue_deadline(&transaction)),
+            };
+            if !stage.is_expired() && !self.stored.has_gap && !self.stored.is_loading() {
+                // A rollback or a cut can remove a parent that another node admitted.
+                let ancestors = self.collect_untracked_ancestors(&transaction);
+                queue.extend(self.track_ancestors(effects, ancestors.unwrap_or_default()));
+            }
+            match self.check_validity(effects, &transaction, stage) {
+                Validity::Valid if stage.is_active() => {}
+                Validity::Valid => {
+                    self.local.set_stage(&id, active_stage, deadline);
+                    if !is_pending {
+                        self.record_pending(&id);
+                    }
+                    queue.extend(self.local.iter_children(id));
+                }
+                _ if stage.is_expired() => {}
+                Validity::Invalid(reason) => self.expire_transaction(now, id, &reason),
+                Validity::Undecided if stage.is_suspended() => {
+                    self.local.set_stage(&id, stage, now + RECHECK_INTERVAL)
+                }
+                Validity::Undecided => {
+                    self.local
+                        .set_stage(&id, Stage::Suspended(now), now + RECHECK_INTERVAL);
+                    queue.extend(self.local.iter_children(id));
+                }
+            }
+        }
+    }
+
+    fn check_validity(
+        &mut self,
+        effects: &Effects,
+        transaction: &VerifiedTransaction,
+        stage: Stage,
+    ) -> Validity {
+        let error = match self.validate_transaction(effects, transaction, &Default::default()) {
+            Ok(())
+                if self.has_suspended_parent(transaction)
+                    || self.local.iter_conflicts(transaction).next().is_some() =>
+            {
+                return Validity::Undecided;
+            }
+            Ok(()) => return Validity::Valid,
+            Err(error @ TransactionError::MissingInput(_)) => error,
+            Err(error) => return Validity::Invalid(error.to_string()),
+        };
+        let mut blocks = iter_block_segments(&self.views.chain.unconfirmed).rev();
+        if let Some(reason) = blocks.find_map(|segment| segment.describe_conflict(transaction)) {
+            return Validity::Invalid(reason);
+        }
+        let mut parents = self.local.iter_parents(transaction);
+        if let Some(parent) = parents.find(|parent| parent.stage.is_expired()) {
+            return Validity::Invalid(format!(
+                "its parent {} has expired",
+                parent.transaction.id()
+            ));
+        }
+        // An uncommitted EB is cut more easily than a block is rolled back, so it expires nothing.
+        let mut uncommitted = self.views.iter_uncommitted();
+        let is_orphan = uncommitted.all(|segment| segment.find_spent_input(transaction).is_none());
+        match stage {
+            Stage::Suspended(time) if is_orphan && time + ORPHAN_TIMEOUT <= effects.now => {
+                Validity::Invalid(error.to_string())
+            }
+            _ => Validity::Undecided,
+        }
+    }
+
+    pub(super) fn has_suspended_parent(&self, transaction: &VerifiedTransaction) -> bool {
+        let mut parents = self.local.iter_parents(transaction);
+        parents.any(|parent| parent.stage.is_suspended())
+    }
+
+    /// Revalidates the transactions whose deadline has passed, and queues the active ones again.
+    pub(super) fn handle_deadlines(&mut self, effects: &mut Effects) {
+        let now = effects.now;
+        let mut unresolved_ids = Vec::new();
+        let mut is_stalled = false;
+        // In an overload, a longer wait would only move the queue to where fees no longer order it.
+        let stall_timeout = match self.config.chain_rule {
+            ChainRule::Pipelined if !self.flow.is_overloaded() => STALL_TIMEOUT,
+            _ => SELECTION_TIMEOUT,
+        };
+        for _ in 0..MAX_DEADLINES_PER_SERVICE {
+            let Some(entry) = self.local.peek_due(now) else {
+                break;
+            };
+            let (id, stage, bundle_time) = (entry.transaction.id(), entry.stage, entry.bundle_time);
+            let ttl_time = self.get_queue_deadline(&entry.transaction);
+            self.local.set_stage(&id, stage, now + RECHECK_INTERVAL);
+            match stage {
+                Stage::Forwarded(peer) => self.forwarder.record_timeout(now, peer),
+                Stage::Bundled(time) => {
+                    let bundle_time = bundle_time.unwrap_or(time);
+                    is_stalled |= bundle_time + stall_timeout <= now;
+                    if self.is_selectable(now, time, bundle_time, ttl_time) {
+                        continue;
+                    }
+                }
+                _ => {}
+            }
+            self.revalidate_transactions(effects, vec![id]);
+            match self.local.get_entry(&id) {
+                Some(entry) if entry.stage.is_expired() || !entry.is_recorded => {
+                    unresolved_ids.push(id)
+                }
+                Some(entry) if entry.stage.is_active() && stage.is_active() => {
+                    self.counters.rebundled += u64::from(matches!(stage, Stage::Bundled(_)));
+                    self.local.set_stage(&id, Stage::Queued, ttl_time);
+                }
+                _ => {}
+            }
+        }
+        // Under CIP-164, only a ranking block selects, so a long wait is normal. Throttling
+        // before the backlog can fill the next EBs would leave them short.
+        if is_stalled
+            && (self.config.chain_rule == ChainRule::Pipelined
+                || self.pool.count_loose_bytes() > 2 * self.get_parameters().max_eb_bytes)
+        {
+            self.flow.record_congestion();
+        }
+        self.check_finality(effects, &unresolved_ids);
+    }
+
+    /// Returns whether producers may still select a transaction from the bundle that has it.
+    fn is_selectable(
+        &self,
+        now: Timestamp,
+        selectable_time: Timestamp,
+        bundle_time: Timestamp,
+        ttl_time: Timestamp,
+    ) -> bool {
+        let lane = &self.config.lane;
+        self.pool.selection_horizon() <= selectable_time + REBUNDLE_LAG
+            && now <= bundle_time + Duration::from_millis(lane.bundle_lifetime_ms)
+            // An EB announced just before the TTL may arrive until its vote deadline.
+            && now <= ttl_time + Duration::from_millis(lane.vote_deadline_ms)
+    }
+}

@@ -1,0 +1,257 @@
+//! Tracks the admissions that are only on disk, and reads them back: after a restart, a snapshot
+//! sync or a deep rollback.
+//!
+//! One that a skipped block may include is deferred until the store has indexed that block. It looks
+//! invalid, because its inputs are spent, so tracking it would expire it and its valid descendants.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    sync::Arc,
+    time::Duration,
+};
+
+use foldhash::{HashMap, fast::RandomState};
+use indexmap::IndexSet;
+use surge_consensus::Timestamp;
+use surge_ledger::{TransactionId, VerifiedTransaction, verify_transactions};
+
+use super::{
+    JobOutput, Mempool, MempoolJobResult,
+    expiry::{FinalOutcome, Outcomes},
+    lifecycle::RECHECK_INTERVAL,
+    local::Stage,
+    segments::{Change, SegmentId, Views, iter_block_segments},
+};
+use crate::{Admission, AdmissionStatus, Effects, HistoryGap, Job, JobClass, cost};
+
+/// Depth below which included transactions stay in memory. A deeper rollback reads them from disk.
+const RETAINED_BLOCK_COUNT: usize = 2;
+/// Period at which the store is asked whether its index is complete.
+const INDEX_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The admissions that are only on disk.
+#[derive(Debug, Default)]
+pub(super) struct StoredAdmissions {
+    /// Those from before the start or a snapshot sync, until the node has caught up.
+    recovered_ids: IndexSet<TransactionId, RandomState>,
+    /// Those that an unconfirmed block includes, by their index in the segment.
+    included_indexes: BTreeMap<SegmentId, BTreeSet<u32>>,
+    deferred_ids: Vec<TransactionId>,
+    /// Set from a snapshot sync until the store has indexed the skipped blocks.
+    pub has_gap: bool,
+    next_check_time: Timestamp,
+    load_job_count: usize,
+}
+
+impl StoredAdmissions {
+    pub fn new(admissions: &[Admission]) -> Self {
+        Self {
+            recovered_ids: admissions.iter().map(|admission| admission.id).collect(),
+            ..Self::default()
+        }
+    }
+
+    /// Whether a pending transaction may be missing from memory.
+    pub fn is_loading(&self) -> bool {
+        self.load_job_count > 0 || !self.recovered_ids.is_empty()
+    }
+}
+
+/// The result of reading admissions back.
+#[derive(Clone, Debug)]
+pub(super) struct LoadedAdmissions {
+    admissions: Vec<(Admission, Arc<VerifiedTransaction>)>,
+    outcomes: Outcomes,
+    deferred_ids: Vec<TransactionId>,
+}
+
+/// Removes the `admissions` that a block of `gap` may include, and returns their ids. `gap` is
+/// `None` if it could not be read.
+fn extract_undecided(
+    admissions: &mut Vec<(Admission, Arc<VerifiedTransaction>)>,
+    gap: Option<HistoryGap>,
+    Views { chain, branch }: &Views,
+) -> Vec<TransactionId> {
+    if gap.as_ref().is_some_and(HistoryGap::is_empty) {
+        return Vec::new();
+    }
+    let transactions = admissions.iter().map(|(_, transaction)| transaction);
+    let ledgers = [&chain.confirmed.ledger, &branch.ledger];
+    let excluded_ids = HistoryGap::collect_excluded(transactions, &ledgers);
+    let undecided = admissions.extract_if(.., |(admission, _)| {
+        !excluded_ids.contains(&admission.id)
+            && gap
+                .as_ref()
+                .is_none_or(|gap| gap.may_include(Some(admission)))
+    });
+    undecided.map(|(admission, _)| admission.id).collect()
+}
+
+impl Mempool {
+    /// Records that the store lacks the transactions of skipped blocks. It leaves every admission to
+    /// the disk, from which it is read again as after a restart.
+    pub fn open_history_gap(&mut self) {
+        self.stored.has_gap = true;
+        for id in self.local.collect_ids(|_| true) {
+            self.local.remove_entry(&id);
+            self.stored.recovered_ids.insert(id);
+        }
+    }
+
+    pub(super) fn check_index(&mut self, effects: &mut Effects) {
+        if self.stored.has_gap && self.stored.next_check_time <= effects.now {
+            self.stored.next_check_time = effects.now + INDEX_CHECK_INTERVAL;
+            effects.spawn(Job::new(
+                "check_index",
+                JobClass::Background,
+                cost::READ_RECORD,
+                |context| {
+                    let is_complete = context.store.has_complete_index();
+                    MempoolJobResult(JobOutput::IndexChecked { is_complete })
+                },
+            ));
+        }
+    }
+
+    pub(super) fn close_history_gap(&mut self, effects: &mut Effects) {
+        let stored = &mut self.stored;
+        stored.has_gap = false;
+        stored.recovered_ids.extend(stored.deferred_ids.drain(..));
+        self.load_admissions(effects);
+    }
+
+    /// Evicts the transactions of deep blocks from memory, and reads back those of removed segments.
+    pub(super) fn update_stored(&mut self, effects: &mut Effects, change: &Change) {
+        let stored = &mut self.stored;
+        for segment in iter_block_segments(&change.confirmed) {
+            stored.included_indexes.remove(&segment.id);
+        }
+        for segment in change.iter_removed() {
+            let indexes = stored
+                .included_indexes
+                .remove(&segment.id)
+                .unwrap_or_default();
+            let ids = segment.diff.transaction_ids();
+            stored
+                .recovered_ids
+                .extend(indexes.iter().map(|index| ids[*index as usize]));
+        }
+        let blocks = &self.views.chain.unconfirmed;
+        let deep_blocks = &blocks[..blocks.len().saturating_sub(RETAINED_BLOCK_COUNT)];
+        let deep_ids: HashMap<_, _> = iter_block_segments(deep_blocks)
+            .map(|segment| (segment.id, segment.diff.transaction_ids()))
+            .collect();
+        let evicted = self.local.iter_entries().filter_map(|entry| {
+            let Stage::Selected(segment) = entry.stage else {
+                return None;
+            };
+            let index = deep_ids
+                .get(&segment)?
+                .get_index_of(&entry.transaction.id())?;
+            Some((entry.transaction.id(), segment, index as u32))
+        });
+        for (id, segment, index) in Vec::from_iter(evicted) {
+            self.local.remove_entry(&id);
+            stored
+                .included_indexes
+                .entry(segment)
+                .or_default()
+                .insert(index);
+        }
+        self.load_admissions(effects);
+    }
+
+    /// Starts to read back the recovered admissions that no block includes, once the node is synced.
+    pub(super) fn load_admissions(&mut self, effects: &mut Effects) {
+        if !self.is_synced || self.stored.recovered_ids.is_empty() {
+            return;
+        }
+        let mut ids = mem::take(&mut self.stored.recovered_ids);
+        for segment in iter_block_segments(&self.views.chain.unconfirmed) {
+            for (index, id) in (0..).zip(segment.diff.transaction_ids()) {
+                if ids.swap_remove(id) {
+                    self.stored
+                        .included_indexes
+                        .entry(segment.id)
+                        .or_default()
+                        .insert(index);
+                }
+            }
+        }
+        self.stored.load_job_count += 1;
+        let (check, views) = (self.create_finality_check(), self.views.clone());
+        let cost = (cost::READ_RECORD + cost::VERIFY_TRANSACTION) * ids.len() as u32;
+        effects.spawn(Job::new(
+            "load_admissions",
+            JobClass::Lane,
+            cost,
+            move |context| {
+                let gap = context.store.get_history_gap();
+                // The store deletes the admission of a confirmed transaction.
+                let mut records: Vec<_> = ids
+                    .iter()
+                    .filter_map(|id| context.store.get_admission(id))
+                    .collect();
+                records.sort_by_key(|admission| admission.admitted_slot);
+                let encodings = Vec::from_iter(records.iter().map(|record| record.bytes.clone()));
+                let results = records.into_iter().zip(verify_transactions(&encodings));
+                let mut admissions = results
+                    .filter_map(|(admission, result)| Some((admission, result.ok()?)))
+                    .collect();
+                let deferred_ids = extract_undecided(&mut admissions, gap, &views);
+                let transactions = admissions.iter().map(|(_, transaction)| transaction);
+                MempoolJobResult(JobOutput::Admissions(LoadedAdmissions {
+                    outcomes: check.collect_outcomes(context.store, transactions),
+                    admissions,
+                    deferred_ids,
+                }))
+            },
+        ));
+    }
+
+    /// Tracks admissions that were read from disk.
+    pub(super) fn resume_admissions(&mut self, effects: &Effects, loaded: LoadedAdmissions) {
+        let (now, deadline) = (effects.now, effects.now + RECHECK_INTERVAL);
+        self.stored.load_job_count -= 1;
+        self.stored.has_gap |= !loaded.deferred_ids.is_empty();
+        self.stored.deferred_ids.extend(loaded.deferred_ids);
+        let mut ids = Vec::new();
+        for (admission, transaction) in loaded.admissions {
+            if self
+                .local
+                .get_entry(&admission.id)
+                .is_none_or(|entry| !entry.is_recorded)
+            {
+                let stage = match admission.status {
+                    AdmissionStatus::Pending => Stage::Suspended(now),
+                    AdmissionStatus::Expired(_) => Stage::Expired(now),
+                };
+                let rank = self.rank_transaction(&transaction);
+                self.local.insert_entry(
+                    transaction,
+                    admission.admitted_slot,
+                    rank,
+                    stage,
+                    deadline,
+                );
+                ids.push(admission.id);
+            }
+        }
+        for segment in self.views.clone().iter_unconfirmed() {
+            self.mark_selected(now, segment);
+        }
+        // A confirmed transaction must not be revalidated. An expired one must, to find its descendants.
+        let (confirmed, other): (Outcomes, Outcomes) = (loaded.outcomes.into_iter())
+            .partition(|(_, outcome)| matches!(outcome, Some(FinalOutcome::Confirmed)));
+        self.apply_outcomes(confirmed);
+        self.revalidate_transactions(effects, ids.clone());
+        self.apply_outcomes(other);
+        // Their bundles may still be in the pools of other nodes.
+        for id in ids {
+            if self.local.get_stage(&id) == Some(Stage::Queued) {
+                self.local.set_stage(&id, Stage::Held, deadline);
+            }
+        }
+    }
+}

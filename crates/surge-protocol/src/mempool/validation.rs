@@ -1,0 +1,118 @@
+//! Validates a transaction on the live branch plus the outputs of pending transactions.
+
+use std::sync::Arc;
+
+use foldhash::{HashSet, fast::RandomState};
+use indexmap::IndexMap;
+use surge_ledger::{
+    BatchContext, Epoch, Lane, LedgerState, TransactionError, TransactionId, VerifiedTransaction,
+};
+
+use super::Mempool;
+use crate::Effects;
+
+/// Most ancestors that one transaction may have in the bundles of other nodes.
+const MAX_UNTRACKED_ANCESTORS: usize = 2_048;
+
+/// Untracked transactions by id, parents first.
+pub(super) type Ancestors = IndexMap<TransactionId, Arc<VerifiedTransaction>, RandomState>;
+
+impl Mempool {
+    /// Checks `transaction` against the ledger rules. It may also spend outputs of `ancestors`.
+    pub(super) fn validate_transaction(
+        &mut self,
+        effects: &Effects,
+        transaction: &VerifiedTransaction,
+        ancestors: &Ancestors,
+    ) -> Result<(), TransactionError> {
+        // The epoch may have begun since the last tick.
+        self.update_parameters(effects);
+        let slot = self.get_slot(effects);
+        let context = BatchContext {
+            slot,
+            epoch: self.config.get_epoch(slot),
+            lane: Lane::Ranking,
+            protocol_version: self.get_parameters().protocol_version,
+        };
+        let batch = self
+            .select_ledger(transaction, context.epoch)
+            .begin_batch(&self.get_parameters().ledger, context);
+        batch
+            .check_transaction(transaction, |reference| {
+                (self.local.get_output(reference))
+                    .or_else(|| batch.get_output(reference))
+                    .or_else(|| {
+                        ancestors
+                            .get(&reference.transaction_id)?
+                            .get_output(reference.index)
+                    })
+            })
+            .map(drop)
+    }
+
+    /// Returns the ancestors of `transaction` that only the pool has, parents first, or `None` if
+    /// there are more than [`MAX_UNTRACKED_ANCESTORS`]. They may be invalid.
+    pub(super) fn collect_untracked_ancestors(
+        &mut self,
+        transaction: &Arc<VerifiedTransaction>,
+    ) -> Option<Vec<Arc<VerifiedTransaction>>> {
+        let mut ancestors = Vec::new();
+        let mut visited_ids = HashSet::default();
+        let mut stack = vec![(transaction.clone(), false)];
+        while let Some((current, is_expanded)) = stack.pop() {
+            if is_expanded {
+                ancestors.push(current);
+            } else if visited_ids.len() > MAX_UNTRACKED_ANCESTORS {
+                return None;
+            } else if visited_ids.insert(current.id()) {
+                stack.push((current.clone(), true));
+                for input in current.iter_dependencies() {
+                    if self.local.get_entry(&input.transaction_id).is_none()
+                        && self.views.branch.ledger.get_output(input).is_none()
+                        && let Some(parent) = self.pool.find_transaction(&input.transaction_id)
+                        && !self.views.has_applied(parent)
+                    {
+                        stack.push((parent.clone(), false));
+                    }
+                }
+            }
+        }
+        ancestors.pop();
+        Some(ancestors)
+    }
+
+    /// Returns those of `candidates`, which are ordered parents first, that are valid.
+    pub(super) fn filter_valid(
+        &mut self,
+        effects: &Effects,
+        candidates: Vec<Arc<VerifiedTransaction>>,
+    ) -> Ancestors {
+        let mut valid = Ancestors::default();
+        for candidate in candidates {
+            if self
+                .validate_transaction(effects, &candidate, &valid)
+                .is_ok()
+            {
+                valid.insert(candidate.id(), candidate);
+            }
+        }
+        valid
+    }
+
+    /// Returns the live branch's state. Rewards and pools change at an epoch transition, so for
+    /// stake actions it includes one that is due but that no block has applied yet.
+    fn select_ledger(&mut self, transaction: &VerifiedTransaction, epoch: Epoch) -> LedgerState {
+        let branch = &self.views.branch;
+        if !transaction.is_ranking_block_only()
+            || epoch <= self.views.chain.tip().praos.context().epoch
+        {
+            return branch.ledger.clone();
+        }
+        self.transitioned_ledger
+            .take_if(|(cached_epoch, _)| *cached_epoch != epoch);
+        self.transitioned_ledger
+            .get_or_insert_with(|| (epoch, branch.ledger.begin_epoch(epoch)))
+            .1
+            .clone()
+    }
+}
