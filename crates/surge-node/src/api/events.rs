@@ -1,203 +1,185 @@
-//! The event stream of one client.
-//!
-//! There is no event log. An event's id is the client's position on the chain, and the next events
-//! are computed from that position and the current chain. A client can therefore resume after any
-//! delay, across restarts and on another node, and a slow client costs no memory.
+//! Serves the steps of one client's [`Cursor`] as server-sent events.
 
-use std::{fmt, str::FromStr, sync::Arc};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use futures_util::{Stream, StreamExt, stream};
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::sse::{Event, KeepAlive, Sse};
+use axum::response::{IntoResponse, Response};
+use futures_util::{StreamExt, stream};
+use serde_json::{Value, json};
 use surge_consensus::{BlockHash, Height};
+use surge_protocol::ChainView;
 use tokio::sync::watch;
 
 use super::chain::Chain;
+use super::cursor::{Cursor, CursorSource, CursorStep};
 use super::error::{ApiError, ApiResult};
 use super::state::{ApiState, NodeView, QueryClass, to_unix_ms};
-use super::types::{BlockEvent, BlockPoint, ChainEvent, PointEvent};
+use super::types::{BlockPoint, ChainEvent};
 use crate::get_time;
 
-/// Most events that are computed at once for one client.
-const MAX_BATCH_COUNT: usize = 256;
+/// Time for which one client's events are computed before other clients get a turn.
+const BATCH_DURATION: Duration = Duration::from_millis(5);
+/// Most events of one client that are in memory.
+const MAX_BATCH_COUNT: usize = 64;
 
-/// The tip and the confirmed height that a client knows.
-#[derive(Clone, Copy)]
-pub struct Cursor {
-    confirmed_height: Height,
-    height: Height,
-    hash: BlockHash,
-}
+impl CursorSource for Chain<'_> {
+    type Error = ApiError;
 
-impl From<BlockPoint> for Cursor {
-    /// Starts after the confirmed block `point`.
-    fn from(point: BlockPoint) -> Self {
-        Self {
-            confirmed_height: point.height,
-            height: point.height,
-            hash: point.hash,
-        }
+    fn view(&self) -> &ChainView {
+        &self.view
+    }
+
+    fn get_stored_point(&self, height: Height) -> ApiResult<BlockPoint> {
+        Ok(BlockPoint::from(&self.get_block(height)?))
+    }
+
+    fn find_parent_hash(&self, hash: &BlockHash) -> Option<BlockHash> {
+        Some(self.state.activity.lock().get_adoption(hash)?.parent_hash)
     }
 }
 
-impl fmt::Display for Cursor {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(
-            formatter,
-            "{}-{}-{}",
-            self.confirmed_height, self.height, self.hash
-        )
-    }
-}
+/// What distinguishes one kind of stream.
+pub trait EventFormat: Send + Sync + 'static {
+    const QUERY_CLASS: QueryClass;
 
-impl FromStr for Cursor {
-    type Err = ApiError;
-
-    fn from_str(text: &str) -> ApiResult<Self> {
-        let parse_parts = |mut parts: std::str::SplitN<'_, char>| {
-            let cursor = Self {
-                confirmed_height: parts.next()?.parse().ok()?,
-                height: parts.next()?.parse().ok()?,
-                hash: parts.next()?.parse().ok()?,
-            };
-            (cursor.confirmed_height <= cursor.height).then_some(cursor)
-        };
-        parse_parts(text.splitn(3, '-')).ok_or_else(|| {
-            ApiError::bad_request(format!("Last-Event-ID `{text}` is not the id of an event"))
-        })
-    }
-}
-
-impl Cursor {
-    /// Moves one step toward the state of `chain`, and returns the event for that step.
-    fn advance(&mut self, chain: &Chain, is_synced: bool) -> ApiResult<Option<ChainEvent>> {
-        let tip_height = chain.view.tip().height;
-        let describe_point = |point| PointEvent {
-            point,
-            at_ms: to_unix_ms(get_time()),
-        };
-        if tip_height < self.confirmed_height || (tip_height < self.height && !is_synced) {
-            // The client is ahead of this node, which is no evidence of a rollback.
-            return Ok(None);
-        }
-        if !contains_block(chain, self.height, self.hash)? {
-            return Ok(self
-                .roll_back(chain)?
-                .map(describe_point)
-                .map(ChainEvent::Rollback));
-        }
-        if self.confirmed_height < self.height.min(chain.view.confirmed.height) {
-            self.confirmed_height += 1;
-            let point = BlockPoint::from(&chain.get_block(self.confirmed_height)?);
-            return Ok(Some(ChainEvent::Confirmation(describe_point(point))));
-        }
-        if self.height == tip_height {
-            return Ok(None);
-        }
-        let record = chain.get_block(self.height + 1)?;
-        let adoption = chain.state.activity.lock().get_adoption(&record.block.hash);
-        let event = BlockEvent {
-            point: BlockPoint::from(&record),
-            parent_hash: self.hash,
-            transaction_count: (!chain.gap.contains(record.height()))
-                .then_some(record.block.transaction_count),
-            adopted_at_ms: adoption.map(|adoption| adoption.adopted_at_ms),
-        };
-        (self.height, self.hash) = (event.point.height, event.point.hash);
-        Ok(Some(ChainEvent::Block(event)))
+    /// Fails if the node can never describe the block at `height`.
+    fn check_start(&self, _chain: &Chain, _height: Height) -> ApiResult<()> {
+        Ok(())
     }
 
-    /// Moves to the fork point if this node has seen the client's fork, and otherwise to the
-    /// client's confirmed block, once this node has confirmed it too.
-    fn roll_back(&mut self, chain: &Chain) -> ApiResult<Option<BlockPoint>> {
-        let (mut height, mut hash) = (self.height, self.hash);
-        while !contains_block(chain, height, hash)? {
-            let adoption = chain.state.activity.lock().get_adoption(&hash);
-            match adoption.filter(|_| height > self.confirmed_height) {
-                Some(adoption) => (height, hash) = (height - 1, adoption.parent_hash),
-                None if chain.view.confirmed.height < self.confirmed_height => return Ok(None),
-                None => {
-                    height = self.confirmed_height;
-                    break;
-                }
-            }
-        }
-        let point = BlockPoint::from(&chain.get_block(height)?);
-        (self.height, self.hash) = (point.height, point.hash);
-        Ok(Some(point))
-    }
+    /// Returns the event's data, whose `type` becomes its name, or `None` to omit the step.
+    fn describe_step(&self, chain: &Chain, step: CursorStep) -> ApiResult<Option<Value>>;
 }
 
-fn contains_block(chain: &Chain, height: Height, hash: BlockHash) -> ApiResult<bool> {
-    Ok(height <= chain.view.tip().height && chain.get_block(height)?.block.hash == hash)
-}
-
-struct Subscription {
+struct Subscription<F> {
     state: Arc<ApiState>,
+    format: Arc<F>,
     receiver: watch::Receiver<NodeView>,
     cursor: Cursor,
     /// The last value sent.
     is_synced: Option<bool>,
 }
 
-impl Subscription {
-    /// Waits for the next events. Returns `None` when the node stops or cannot read its store.
-    async fn wait_for_events(&mut self) -> Option<Vec<(Cursor, ChainEvent)>> {
-        loop {
-            let view =
-                Some(self.receiver.borrow_and_update().clone()).filter(|view| !view.is_stopping)?;
-            let (is_synced, is_first) = (view.is_synced, self.is_synced.is_none());
-            let mut events = if is_first {
-                Vec::new()
-            } else {
-                self.compute_events(view).await.ok()?
-            };
-            if events.is_empty() && self.is_synced.replace(is_synced) != Some(is_synced) {
-                events.push((
-                    self.cursor,
-                    ChainEvent::Sync {
-                        synced: is_synced,
-                        at_ms: to_unix_ms(get_time()),
-                    },
-                ));
+struct Batch {
+    events: Vec<Event>,
+    cursor: Cursor,
+    /// Whether a further step is possible without a change of the chain.
+    has_more: ApiResult<bool>,
+}
+
+fn create_event(cursor: Cursor, data: &Value) -> Event {
+    let event = Event::default().event(data["type"].as_str().unwrap_or_default());
+    event.id(cursor.to_string()).data(data.to_string())
+}
+
+impl Batch {
+    /// A step that fails leaves the cursor unchanged, so that it can be repeated.
+    fn fill(
+        &mut self,
+        chain: &Chain,
+        is_synced: bool,
+        format: &impl EventFormat,
+    ) -> ApiResult<bool> {
+        let (start, mut cursor) = (Instant::now(), self.cursor);
+        while let Some(step) = cursor.advance(chain, is_synced)? {
+            let data = format.describe_step(chain, step)?;
+            self.events
+                .extend(data.map(|data| create_event(cursor, &data)));
+            self.cursor = cursor;
+            if self.events.len() == MAX_BATCH_COUNT || start.elapsed() > BATCH_DURATION {
+                return Ok(true);
             }
-            if let Some((cursor, _)) = events.last() {
-                self.cursor = *cursor;
-                return Some(events);
+        }
+        self.cursor = cursor;
+        Ok(false)
+    }
+}
+
+impl<F: EventFormat> Subscription<F> {
+    /// Waits for the next events. Returns `None` when the node stops or can never compute them.
+    async fn wait_for_events(&mut self) -> Option<Vec<Event>> {
+        loop {
+            self.receiver.mark_unchanged();
+            let view = Some(self.state.get_view()).filter(|view| !view.is_stopping)?;
+            let is_synced = view.is_synced;
+            if self.is_synced.is_some() {
+                let batch = self.compute_batch(view).await.ok()?;
+                self.cursor = batch.cursor;
+                match batch.has_more {
+                    _ if !batch.events.is_empty() => return Some(batch.events),
+                    Ok(true) => continue,
+                    Err(error) if error.status != StatusCode::SERVICE_UNAVAILABLE => return None,
+                    Ok(false) | Err(_) => {}
+                }
+            }
+            if self.is_synced.replace(is_synced) != Some(is_synced) {
+                let event = ChainEvent::Sync {
+                    synced: is_synced,
+                    at_ms: to_unix_ms(get_time()),
+                };
+                return Some(vec![create_event(self.cursor, &json!(event))]);
             }
             self.receiver.changed().await.ok()?;
         }
     }
 
-    async fn compute_events(&self, view: NodeView) -> ApiResult<Vec<(Cursor, ChainEvent)>> {
-        let mut cursor = self.cursor;
+    async fn compute_batch(&self, view: NodeView) -> ApiResult<Batch> {
+        let (cursor, format) = (self.cursor, self.format.clone());
         let compute = move |state: &ApiState| {
-            let (chain, mut events) = (Chain::new(state, view.chain)?, Vec::new());
-            while events.len() < MAX_BATCH_COUNT
-                && let Some(event) = cursor.advance(&chain, view.is_synced)?
-            {
-                events.push((cursor, event));
-            }
-            Ok(events)
+            let mut batch = Batch {
+                events: Vec::new(),
+                cursor,
+                has_more: Ok(false),
+            };
+            batch.has_more = batch.fill(&Chain::new(state, view.chain)?, view.is_synced, &*format);
+            Ok(batch)
         };
         self.state
             .clone()
-            .run_blocking(QueryClass::Lookup, compute)
+            .run_blocking(F::QUERY_CLASS, compute)
             .await
     }
 }
 
-/// Returns the events after `cursor`, each with the position that follows it.
-pub fn subscribe(state: Arc<ApiState>, cursor: Cursor) -> impl Stream<Item = (Cursor, ChainEvent)> {
+/// Starts after the event that `Last-Event-ID` names, else at `from_height`, else after the
+/// confirmed block.
+pub async fn stream_events<F: EventFormat>(
+    state: Arc<ApiState>,
+    headers: &HeaderMap,
+    from_height: Option<Height>,
+    format: F,
+) -> ApiResult<Response> {
+    let last_id = headers.get("last-event-id").filter(|id| !id.is_empty());
+    let resumed = last_id.map(|id| String::from_utf8_lossy(id.as_bytes()).parse::<Cursor>());
+    let resumed = resumed.transpose().map_err(ApiError::bad_request)?;
+    let find_start = move |state: &ApiState| {
+        let chain = Chain::new(state, state.get_view().chain)?;
+        let previous_height = from_height.unwrap_or(Height::MAX).saturating_sub(1);
+        let start = chain.get_point(previous_height.min(chain.view.confirmed.height))?;
+        let cursor = resumed.unwrap_or(Cursor::new(start, from_height.unwrap_or(0)));
+        format.check_start(&chain, cursor.next_height())?;
+        Ok((cursor, Arc::new(format)))
+    };
+    let (cursor, format) = state
+        .clone()
+        .run_blocking(F::QUERY_CLASS, find_start)
+        .await?;
     let subscription = Subscription {
         receiver: state.view.subscribe(),
         state,
+        format,
         cursor,
         is_synced: None,
     };
     let batches = stream::unfold(subscription, |mut subscription| async move {
-        Some((
-            stream::iter(subscription.wait_for_events().await?),
-            subscription,
-        ))
+        let events = subscription.wait_for_events().await?;
+        Some((stream::iter(events), subscription))
     });
-    batches.flatten()
+    let events = Sse::new(batches.flatten().map(Ok::<_, Infallible>));
+    // nginx otherwise holds events back until its buffer is full.
+    let headers = [("x-accel-buffering", "no")];
+    Ok((headers, events.keep_alive(KeepAlive::default())).into_response())
 }

@@ -11,7 +11,7 @@ use axum::middleware::Next;
 use axum::response::Response;
 use bytes::Bytes;
 use foldhash::HashMap;
-use futures_util::StreamExt;
+use futures_util::{StreamExt, TryFutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use surge_ledger::MAX_TRANSACTION_BYTES;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -155,19 +155,35 @@ async fn read_body(body: Body, quotas: &[Arc<Quota>]) -> ApiResult<Bytes> {
     }
 }
 
-/// Makes a large response hold buffer quota until the client has read it.
-async fn meter_response(response: Response, quotas: &[Arc<Quota>]) -> ApiResult<Response> {
-    if response.body().size_hint().exact() <= Some(UNMETERED_BODY_BYTES as u64) {
-        return Ok(response);
+async fn meter_bytes(bytes: Bytes, quotas: Vec<Arc<Quota>>) -> ApiResult<Bytes> {
+    if bytes.len() <= UNMETERED_BODY_BYTES {
+        return Ok(bytes);
     }
-    let (parts, body) = response.into_parts();
-    let bytes = axum::body::to_bytes(body, usize::MAX).await;
-    let mut buffer = MeteredBuffer::new(bytes.map_err(ApiError::unavailable)?.into(), quotas);
+    let mut buffer = MeteredBuffer::new(bytes.into(), &quotas);
     buffer.acquire_quota().await?;
-    Ok(Response::from_parts(
-        parts,
-        Bytes::from_owner(buffer).into(),
-    ))
+    Ok(Bytes::from_owner(buffer))
+}
+
+/// Makes a large response hold buffer quota until the client has read it. A stream also holds the
+/// quota of `request_body`, whose decoded form it retains.
+async fn meter_response(
+    response: Response,
+    request_body: Bytes,
+    quotas: Vec<Arc<Quota>>,
+) -> ApiResult<Response> {
+    let (parts, body) = response.into_parts();
+    let body = if body.size_hint().exact().is_some() {
+        let bytes = axum::body::to_bytes(body, usize::MAX).await;
+        meter_bytes(bytes.map_err(ApiError::unavailable)?, quotas)
+            .await?
+            .into()
+    } else {
+        Body::from_stream(body.into_data_stream().and_then(move |chunk| {
+            let _retained = &request_body;
+            meter_bytes(chunk, quotas.clone()).map_err(|error| axum::Error::new(error.message))
+        }))
+    };
+    Ok(Response::from_parts(parts, body))
 }
 
 /// Reads the whole body before the handler runs, so a slow upload holds nothing but its own bytes.
@@ -190,7 +206,7 @@ pub async fn enforce_limits(
         for quota in &quotas {
             query_permits.push(quota.queries.acquire().await);
         }
-        meter_response(next.run(request).await, &quotas).await
+        meter_response(next.run(request).await, body, quotas.clone()).await
     };
     // Not 503, which tells a client that its submission was refused.
     timeout(REQUEST_TIMEOUT, response).await.map_err(|_| {
@@ -227,7 +243,8 @@ mod tests {
         for client in (0..ANONYMOUS_CLIENT_COUNT as u8).map(create_client) {
             assert!(can_upload(client, MAX_REQUEST_BYTES).await);
             let response = Response::new(vec![0; 40 << 20].into());
-            responses.push(meter_response(response, &quotas.list_quotas(client)).await);
+            responses
+                .push(meter_response(response, Bytes::new(), quotas.list_quotas(client)).await);
             assert!(!can_upload(client, MAX_REQUEST_BYTES).await);
             assert!(can_upload(client, MAX_TRANSACTION_BYTES).await);
         }

@@ -4,6 +4,7 @@
 //! store on blocking threads, so they never delay consensus. Only a [`Submission`] travels back,
 //! after its signatures have been verified here.
 
+pub mod cursor;
 pub mod types;
 
 mod access;
@@ -23,6 +24,7 @@ mod openapi;
 mod outputs;
 mod paths;
 mod pending;
+mod quantity;
 mod routes;
 mod server;
 mod state;

@@ -1,16 +1,16 @@
 //! The JSON bodies of the `/v1` routes. Hashes, keys and CBOR are hexadecimal strings.
 
-use std::collections::BTreeSet;
-
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use surge_consensus::{
     AnnouncementId, BlockBody, BlockHash, Bundle, BundleHash, ChainRule, EbHash, Header, Manifest,
 };
 use surge_crypto::{Hash32, bls};
-use surge_ledger::{PoolId, TransactionId};
+use surge_ledger::{PoolId, ProtocolVersion, TransactionId};
 use utoipa::ToSchema;
+
+use super::quantity::{self, Quantity};
 
 /// Maximum number of transactions in a [`SubmitBatchRequest`].
 pub const MAX_SUBMIT_BATCH_COUNT: usize = 1_000;
@@ -62,6 +62,21 @@ pub struct NodeStatus {
     pub start_time_ms: u64,
     pub slot_length_ms: u64,
     pub confirmation_depth: u64,
+    #[serde(default)]
+    pub software_version: String,
+    /// The version of the rules at the tip.
+    #[schema(value_type = u32)]
+    pub protocol_version: Option<ProtocolVersion>,
+    #[serde(default)]
+    pub problems: Vec<ProblemReport>,
+}
+
+/// A condition that needs the operator's attention.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ProblemReport {
+    /// A stable name, which also labels the problem's metric.
+    pub cause: String,
+    pub message: String,
 }
 
 /// A ranking block of the selected chain.
@@ -83,6 +98,9 @@ pub struct Block {
     /// Includes the transactions of `endorser_blocks`.
     pub transaction_count: u64,
     pub endorser_blocks: Vec<EndorserBlock>,
+    /// Whether the body failed execution, so that the block applies nothing.
+    #[serde(default)]
+    pub void: bool,
 }
 
 /// A committed endorser block with its certificate.
@@ -93,7 +111,11 @@ pub struct EndorserBlock {
     #[schema(value_type = String)]
     pub hash: EbHash,
     pub transaction_count: u64,
+    #[serde(with = "quantity")]
+    #[schema(value_type = Quantity)]
     pub signer_stake: u64,
+    #[serde(with = "quantity")]
+    #[schema(value_type = Quantity)]
     pub total_stake: u64,
     /// The announcement's slot.
     pub slot: u64,
@@ -229,6 +251,8 @@ pub struct PointEvent {
 pub struct CommitteeReport {
     pub snapshot_index: u64,
     /// All active stake, including that of pools without a seat.
+    #[serde(with = "quantity")]
+    #[schema(value_type = Quantity)]
     pub total_stake: u64,
     pub seats: Vec<CommitteeSeat>,
 }
@@ -238,6 +262,8 @@ pub struct CommitteeReport {
 pub struct CommitteeSeat {
     #[schema(value_type = String)]
     pub pool_id: PoolId,
+    #[serde(with = "quantity")]
+    #[schema(value_type = Quantity)]
     pub stake: u64,
     /// Null if the pool has registered none, and so cannot vote.
     #[schema(value_type = Option<String>)]
@@ -261,8 +287,12 @@ pub struct UnspentOutput {
     pub transaction_id: TransactionId,
     pub index: u16,
     pub address: String,
+    #[serde(with = "quantity")]
+    #[schema(value_type = Quantity)]
     pub lovelace: u64,
     /// Quantities by unit: the policy id followed by the asset name.
+    #[serde(with = "quantity::map")]
+    #[schema(value_type = BTreeMap<String, Quantity>)]
     pub assets: BTreeMap<String, u64>,
     /// The output's exact encoding.
     #[schema(value_type = String)]
@@ -272,18 +302,33 @@ pub struct UnspentOutput {
 }
 
 /// A registered pool at the tip.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Pool {
     #[schema(value_type = String)]
     pub id: PoolId,
     /// The stake that the next snapshot would record.
+    #[serde(with = "quantity")]
+    #[schema(value_type = Quantity)]
     pub live_stake: u64,
     /// The stake that elects leaders and votes in this epoch.
+    #[serde(with = "quantity")]
+    #[schema(value_type = Quantity)]
     pub active_stake: u64,
     /// The registered key, which the next snapshot records.
     #[schema(value_type = Option<String>)]
     pub voting_key: Option<bls::PublicKey>,
     pub reward_address: String,
+    #[serde(with = "quantity")]
+    #[schema(value_type = Quantity)]
+    pub pledge: u64,
+    /// The operator's fixed part of each epoch's reward.
+    #[serde(with = "quantity")]
+    #[schema(value_type = Quantity)]
+    pub cost: u64,
+    /// The operator's share, from 0 to 1, of the reward above `cost`.
+    pub margin: f64,
+    /// The lowest counter with which the pool may forge.
+    pub operational_certificate_counter: u64,
     pub delegator_count: u64,
     /// Blocks forged in this epoch.
     pub block_count: u64,
@@ -294,8 +339,12 @@ pub struct Pool {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Account {
     pub deposit: u64,
+    #[serde(with = "quantity")]
+    #[schema(value_type = Quantity)]
     pub stake: u64,
     /// The amount that a withdrawal must take.
+    #[serde(with = "quantity")]
+    #[schema(value_type = Quantity)]
     pub rewards: u64,
     #[schema(value_type = Option<String>)]
     pub pool_id: Option<PoolId>,

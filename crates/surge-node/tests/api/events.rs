@@ -115,3 +115,23 @@ async fn history_replays_from_a_height() {
         400
     );
 }
+
+#[tokio::test]
+async fn a_node_that_catches_up_sends_nothing_below_from_height() {
+    let mut fixture = Fixture::start().await;
+    let live = EventReader::connect(&fixture, "from_height=3", "").await;
+    let resumed = EventReader::connect(&fixture, "", &live.last_id).await;
+    fixture.include_transactions(&[]);
+    fixture.include_transactions(&[&fixture.network.create_payment(0)]);
+    let on_fork = EventReader::connect(&fixture, "from_height=3", "").await;
+    fixture.view.unconfirmed.pop();
+    fixture.include_transactions(&[]);
+    fixture.include_transactions(&[]);
+    let at_tip = EventReader::connect(&fixture, "from_height=3", "").await;
+    fixture.confirm_blocks(3);
+    for mut reader in [live, resumed, on_fork, at_tip] {
+        reader
+            .expect_events(&[("block", 3), ("confirmation", 3)])
+            .await;
+    }
+}

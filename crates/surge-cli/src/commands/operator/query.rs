@@ -27,6 +27,8 @@ enum Subject {
     Fees,
     /// The pools that vote in the current epoch.
     Committee,
+    /// The connected peers.
+    Peers,
     /// A block, by height or hash.
     Block { height_or_hash: String },
     /// The status of a transaction.
@@ -48,6 +50,7 @@ impl QueryCommand {
             }
             Subject::Status => "status".to_owned(),
             Subject::Parameters => "parameters".to_owned(),
+            Subject::Peers => "peers".to_owned(),
             Subject::Fees => "fees".to_owned(),
             Subject::Committee => "committee".to_owned(),
             Subject::Block { height_or_hash } => format!("blocks/{height_or_hash}"),

@@ -188,6 +188,7 @@ pub async fn get_pool(State(state): SharedState, Path(id): Path<PoolId>) -> ApiR
         let pool = get_current_ledger(chain).get_pool(&id);
         let pool =
             pool.ok_or_else(|| ApiError::not_found(format!("pool {id} is not registered")))?;
+        let margin = pool.parameters.margin;
         Ok(Json(Pool {
             id,
             live_stake: pool.live.stake,
@@ -199,6 +200,10 @@ pub async fn get_pool(State(state): SharedState, Path(id): Path<PoolId>) -> ApiR
                 .map_or(0, |active| active.stake),
             voting_key: pool.live.voting_key,
             reward_address: pool.parameters.reward_address.to_string(),
+            pledge: pool.parameters.pledge,
+            cost: pool.parameters.cost,
+            margin: margin.numerator as f64 / margin.denominator as f64,
+            operational_certificate_counter: chain.view.tip().praos.get_counter(&id),
             delegator_count: pool.delegator_count,
             block_count: pool.block_count,
             retirement_epoch: pool.retirement_epoch,

@@ -2,6 +2,7 @@
 
 mod admin;
 mod blocks;
+mod events;
 mod ledger;
 mod node;
 mod transactions;
@@ -13,7 +14,8 @@ use super::routes::RouterState;
 pub fn create_router() -> OpenApiRouter<RouterState> {
     OpenApiRouter::new()
         .routes(routes!(node::get_status))
-        .routes(routes!(node::get_events))
+        .routes(routes!(events::get_events))
+        .routes(routes!(node::get_peers))
         .routes(routes!(node::get_activity))
         .routes(routes!(blocks::get_block))
         .routes(routes!(blocks::get_block_transactions))

@@ -1,0 +1,73 @@
+//! The stream of all blocks, rollbacks and confirmations.
+
+use axum::extract::{Query, State};
+use axum::http::HeaderMap;
+use axum::response::Response;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use utoipa::IntoParams;
+
+use crate::api::chain::Chain;
+use crate::api::cursor::CursorStep;
+use crate::api::error::ApiResult;
+use crate::api::events::{EventFormat, stream_events};
+use crate::api::routes::SharedState;
+use crate::api::state::{QueryClass, to_unix_ms};
+use crate::api::types::{BlockEvent, BlockPoint, ChainEvent, PointEvent};
+use crate::get_time;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct EventQuery {
+    /// The first block of the stream, even a future one. By default, the oldest unconfirmed block.
+    from_height: Option<u64>,
+}
+
+/// Streams blocks, rollbacks and confirmations as server-sent events.
+#[utoipa::path(
+    get,
+    path = "/v1/events",
+    params(EventQuery, ("Last-Event-ID" = Option<String>, Header, description = "Resumes after this event of any node")),
+    responses((status = 200, body = ChainEvent, content_type = "text/event-stream"))
+)]
+pub async fn get_events(
+    State(state): SharedState,
+    Query(query): Query<EventQuery>,
+    headers: HeaderMap,
+) -> ApiResult<Response> {
+    stream_events(state, &headers, query.from_height, AllBlocks).await
+}
+
+impl From<BlockPoint> for PointEvent {
+    fn from(point: BlockPoint) -> Self {
+        Self {
+            point,
+            at_ms: to_unix_ms(get_time()),
+        }
+    }
+}
+
+struct AllBlocks;
+
+impl EventFormat for AllBlocks {
+    const QUERY_CLASS: QueryClass = QueryClass::Lookup;
+
+    fn describe_step(&self, chain: &Chain, step: CursorStep) -> ApiResult<Option<Value>> {
+        let event = match step {
+            CursorStep::Rollback(point) => ChainEvent::Rollback(point.into()),
+            CursorStep::Confirmation(point) => ChainEvent::Confirmation(point.into()),
+            CursorStep::Block { point, parent_hash } => {
+                let transaction_count = chain.get_block(point.height)?.block.transaction_count;
+                let adoption = chain.state.activity.lock().get_adoption(&point.hash);
+                ChainEvent::Block(BlockEvent {
+                    point,
+                    parent_hash,
+                    transaction_count: (!chain.gap.contains(point.height))
+                        .then_some(transaction_count),
+                    adopted_at_ms: adoption.map(|adoption| adoption.adopted_at_ms),
+                })
+            }
+        };
+        Ok(Some(json!(event)))
+    }
+}
