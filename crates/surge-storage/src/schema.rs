@@ -181,7 +181,7 @@ fn create_generation_options() -> KeyspaceCreateOptions {
 }
 
 /// Compaction does not rewrite the large values of such a keyspace.
-fn create_blob_options() -> KeyspaceCreateOptions {
+pub fn create_blob_options() -> KeyspaceCreateOptions {
     create_options().with_kv_separation(Some(KvSeparationOptions::default()))
 }
 

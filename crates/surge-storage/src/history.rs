@@ -1,0 +1,266 @@
+//! An inverted index of the confirmed transactions, for queries by address, asset, script or datum.
+//!
+//! It is derived from the blocks and has its own engine, so it never delays or damages the store.
+//! Nothing is synced: after a crash it resumes from an earlier block.
+
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+
+use fjall::{Keyspace, OwnedWriteBatch};
+use itertools::Itertools;
+use minicbor::{Decode, Encode};
+use surge_consensus::Height;
+use surge_crypto::{Hash28, codec};
+use surge_ledger::{Address, OutputReference};
+
+use crate::directory::remove_directory;
+use crate::engine::Engine;
+use crate::error::Result;
+use crate::reader::require;
+use crate::schema::create_blob_options;
+
+const CACHE_BYTES: u64 = 32 << 20;
+const SEED_BATCH_COUNT: usize = 10_000;
+
+/// The first byte of a key. One keyspace holds all records, so a crash keeps a prefix of the batches.
+#[derive(Clone, Copy)]
+enum Table {
+    Range,
+    /// The address of each unspent output, which its spender does not name.
+    Owner,
+    PostingsByTerm,
+    PostingsByHeight,
+    Totals,
+}
+
+impl Table {
+    fn join(self, name: &[u8], number: u64) -> Vec<u8> {
+        [&[self as u8], name, &number.to_be_bytes()].concat()
+    }
+}
+
+fn get_owner_key(reference: &OutputReference) -> Vec<u8> {
+    Table::Owner.join(reference.transaction_id.as_ref(), reference.index.into())
+}
+
+/// States that a transaction of a block matches the search term with hash `term`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+pub struct Posting {
+    #[n(0)]
+    pub term: Hash28,
+    #[n(1)]
+    pub transaction_index: u32,
+    #[n(2)]
+    pub amount: Option<Box<PostingAmount>>,
+}
+
+/// A minted or withdrawn amount, so that a sum needs to read no transaction.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+pub struct PostingAmount {
+    #[n(0)]
+    pub quantity: i64,
+    #[cbor(n(1), with = "minicbor::bytes")]
+    pub asset_name: Vec<u8>,
+}
+
+/// Sums over the transactions of some blocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Totals {
+    pub transaction_count: u128,
+    pub fees: u128,
+    pub output_lovelace: u128,
+}
+
+impl Totals {
+    /// Applies `operation` to each pair of fields.
+    pub fn combine(self, other: Self, operation: fn(u128, u128) -> u128) -> Self {
+        Self {
+            transaction_count: operation(self.transaction_count, other.transaction_count),
+            fees: operation(self.fees, other.fees),
+            output_lovelace: operation(self.output_lovelace, other.output_lovelace),
+        }
+    }
+
+    fn to_bytes(self) -> Vec<u8> {
+        [self.transaction_count, self.fees, self.output_lovelace]
+            .map(u128::to_be_bytes)
+            .concat()
+    }
+
+    fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let fields = bytes.as_chunks().0.iter().copied().map(u128::from_be_bytes);
+        let (transaction_count, fees, output_lovelace) = fields.collect_tuple()?;
+        Some(Self {
+            transaction_count,
+            fees,
+            output_lovelace,
+        })
+    }
+}
+
+/// What one block adds to the index.
+#[derive(Default)]
+pub struct IndexedBlock {
+    /// Sorted and distinct.
+    pub postings: Vec<Posting>,
+    /// The address of each output that the block leaves, and `None` for each older one that it spends.
+    pub owners: Vec<(OutputReference, Option<Address>)>,
+    pub totals: Totals,
+}
+
+/// The blocks that the index covers: those above `base_height`, up to `height`.
+#[derive(Clone, Copy, Debug, Encode, Decode)]
+pub struct IndexedRange {
+    #[n(0)]
+    pub base_height: Height,
+    #[n(1)]
+    pub height: Height,
+}
+
+/// It has one writer at a time. Readers ignore the heights above [`Self::get_range`].
+pub struct HistoryIndex {
+    keyspace: Keyspace,
+    engine: Engine,
+}
+
+impl crate::Database {
+    /// The directory of the node's [`HistoryIndex`].
+    pub fn get_history_path(&self) -> PathBuf {
+        self.opener.directory.root.join("history")
+    }
+}
+
+impl HistoryIndex {
+    /// Opens the index at `path`, or creates an empty one.
+    pub fn open(path: &Path) -> Result<Self> {
+        let engine = Engine::open(path, CACHE_BYTES)?;
+        let keyspace = engine.keyspace("history", create_blob_options)?;
+        Ok(Self { keyspace, engine })
+    }
+
+    /// Deletes the closed index at `path`.
+    pub fn delete(path: &Path) -> Result<()> {
+        Ok(remove_directory(path)?)
+    }
+
+    /// Returns `None` before [`Self::set_base`] has completed.
+    pub fn get_range(&self) -> Result<Option<IndexedRange>> {
+        let bytes = self.keyspace.get(Table::Range.join(&[], 0))?;
+        Ok(bytes.as_deref().map(codec::decode).transpose()?)
+    }
+
+    /// Starts the index after the block at `height`, whose unspent outputs have `owners`.
+    pub fn set_base(
+        &self,
+        height: Height,
+        owners: impl Iterator<Item = (OutputReference, Address)>,
+    ) -> Result<()> {
+        for chunk in &owners.chunks(SEED_BATCH_COUNT) {
+            let mut batch = self.engine.batch();
+            for (reference, address) in chunk {
+                batch.insert(&self.keyspace, get_owner_key(&reference), address.bytes());
+            }
+            self.commit_batch(batch)?;
+        }
+        let range = IndexedRange {
+            base_height: height,
+            height,
+        };
+        self.commit_block(self.engine.batch(), range, Totals::default())
+    }
+
+    /// Adds the block after the indexed range.
+    pub fn append_block(&self, block: &IndexedBlock) -> Result<()> {
+        let mut range = require(self.get_range()?, "the range of the history index")?;
+        let totals = self
+            .get_totals(range.height)?
+            .combine(block.totals, u128::strict_add);
+        range.height += 1;
+        let (mut batch, keyspace) = (self.engine.batch(), &self.keyspace);
+        for (reference, address) in &block.owners {
+            match address {
+                Some(address) => batch.insert(keyspace, get_owner_key(reference), address.bytes()),
+                None => batch.remove(keyspace, get_owner_key(reference)),
+            }
+        }
+        for postings in block
+            .postings
+            .chunk_by(|left, right| left.term == right.term)
+        {
+            let key = Table::PostingsByTerm.join(&postings[0].term.0, range.height);
+            batch.insert(keyspace, key, codec::encode(postings));
+        }
+        let key = Table::PostingsByHeight.join(&[], range.height);
+        batch.insert(keyspace, key, codec::encode(&block.postings));
+        self.commit_block(batch, range, totals)
+    }
+
+    /// Returns the address of an output that is unspent at the end of the indexed range.
+    pub fn get_owner(&self, reference: &OutputReference) -> Result<Address> {
+        let bytes = self.keyspace.get(get_owner_key(reference))?;
+        let address = bytes.and_then(|bytes| Address::from_bytes(&bytes).ok());
+        require(address, format_args!("the owner of {reference}"))
+    }
+
+    /// Returns the sums over the indexed blocks up to `height`.
+    pub fn get_totals(&self, height: Height) -> Result<Totals> {
+        let bytes = self.keyspace.get(Table::Totals.join(&[], height))?;
+        require(
+            bytes.and_then(|bytes| Totals::from_bytes(&bytes)),
+            "a block's totals",
+        )
+    }
+
+    /// Returns the sorted postings of the indexed block at `height`.
+    pub fn get_block_postings(&self, height: Height) -> Result<Vec<Posting>> {
+        let bytes = self
+            .keyspace
+            .get(Table::PostingsByHeight.join(&[], height))?;
+        Ok(codec::decode(&require(bytes, "a block's postings")?)?)
+    }
+
+    /// Iterates over the postings of `term` in chain order.
+    pub fn iter_postings(
+        &self,
+        term: Hash28,
+        heights: RangeInclusive<Height>,
+    ) -> impl DoubleEndedIterator<Item = Result<(Height, Posting)>> + use<> {
+        let get_key = |height: &Height| Table::PostingsByTerm.join(&term.0, *height);
+        let keys = (!heights.is_empty()).then(|| get_key(heights.start())..=get_key(heights.end()));
+        let entries = keys
+            .map(|keys| self.keyspace.range(keys))
+            .into_iter()
+            .flatten();
+        let blocks = entries.map(|entry| {
+            let (key, value) = entry.into_inner()?;
+            let height = Height::from_be_bytes(*require(key.last_chunk(), "a posting's height")?);
+            let postings: Vec<Posting> = codec::decode(&value)?;
+            Ok(postings.into_iter().map(move |posting| (height, posting)))
+        });
+        blocks.flatten_ok()
+    }
+
+    fn commit_block(
+        &self,
+        mut batch: OwnedWriteBatch,
+        range: IndexedRange,
+        totals: Totals,
+    ) -> Result<()> {
+        batch.insert(
+            &self.keyspace,
+            Table::Totals.join(&[], range.height),
+            totals.to_bytes(),
+        );
+        batch.insert(
+            &self.keyspace,
+            Table::Range.join(&[], 0),
+            codec::encode(&range),
+        );
+        self.commit_batch(batch)
+    }
+
+    fn commit_batch(&self, batch: OwnedWriteBatch) -> Result<()> {
+        batch.commit()?;
+        self.engine.maintain_keyspace(&self.keyspace)
+    }
+}
