@@ -17,6 +17,48 @@ use crate::client::TARGET_LATENCY_MS;
 
 /// The link plot shows this many message kinds: those with the most bytes.
 const PLOTTED_KIND_COUNT: usize = 7;
+/// The class and the width in pixels of each copy of a plot. Scaling one copy would shrink its labels.
+const PLOT_LAYOUTS: [(&str, u32); 2] = [("wide", 960), ("narrow", 380)];
+const TERMS: [(&str, &str); 11] = [
+    ("offered", "Scheduled for submission by the load."),
+    ("landed", "Included in a block of the winning chain."),
+    (
+        "latency",
+        "From the scheduled submission until the client's node reports the transaction in the block that wins.",
+    ),
+    (
+        "p50, p99",
+        "The value that 50% or 99% of all transactions did not exceed. Misses count as slowest.",
+    ),
+    (
+        "miss",
+        "A transaction that was refused, that expired, or that had not landed when the run ended (unresolved).",
+    ),
+    (
+        "refused",
+        "No node admitted it, usually because of overload.",
+    ),
+    (
+        "expired",
+        "A node admitted it, and it became invalid before it landed.",
+    ),
+    (
+        "confirmed",
+        "Final: deep enough, and covered by a finalized checkpoint.",
+    ),
+    (
+        "RB, EB",
+        "A ranking block extends the chain. An endorser block carries the load of a surge, and needs the votes of 75% of stake.",
+    ),
+    (
+        "Δ",
+        "The time from a block's slot until 95% of honest stake would forge on it.",
+    ),
+    (
+        "PASSED",
+        "No promise was broken and the scenario's thresholds were met. The promises allow a node to refuse or expire transactions.",
+    ),
+];
 
 pub(super) fn render_page(report: &Report) -> Result<String> {
     let load = &report.load;
@@ -44,7 +86,7 @@ pub(super) fn render_page(report: &Report) -> Result<String> {
             body {
                 h1 { "surge report" }
                 p { (report.format_title()) }
-                div.verdict.failed[!report.has_passed()] {
+                div.verdict.warning[report.has_many_misses()].failed[!report.has_passed()] {
                     strong { (report.format_verdict()) }
                     @for failure in report.list_failures() { p { (failure) } }
                 }
@@ -62,6 +104,8 @@ pub(super) fn render_page(report: &Report) -> Result<String> {
                         tr { th { (kind) } td { (latency) } }
                     }
                 }
+                h2 { "Terms" }
+                table { @for (term, meaning) in TERMS { tr { th { (term) } td { (meaning) } } } }
             }
         }
     };
@@ -83,7 +127,11 @@ fn render_plot(report: &Report, plot: &Plot) -> Result<Markup> {
                 }
             }
         }
-        (PreEscaped(plot.render_svg(end_s.max(1.0), &report.chain.faults)?))
+        @for (class, width_px) in PLOT_LAYOUTS {
+            div class=(class) {
+                (PreEscaped(plot.render_svg(width_px, end_s.max(1.0), &report.chain.faults)?))
+            }
+        }
     })
 }
 

@@ -3,9 +3,9 @@
 use anyhow::Result;
 use plotters::prelude::*;
 
-use super::FaultFigures;
+use super::{FaultFigures, load::INTERVAL_MS, statistics::convert_to_seconds};
 
-const SIZE: (u32, u32) = (960, 280);
+const HEIGHT_PX: u32 = 280;
 /// Colours of the series, in order. They repeat in a plot with more series.
 const COLORS: [RGBColor; 8] = [
     RGBColor(0, 114, 178),
@@ -21,7 +21,7 @@ const COLORS: [RGBColor; 8] = [
 /// One line of a plot.
 pub(super) struct Series {
     pub label: String,
-    /// Seconds from the start of the load, and values.
+    /// Seconds from the start of the load, and values. An interval without data has no point.
     pub points: Vec<(f64, f64)>,
 }
 
@@ -38,9 +38,13 @@ impl Plot {
         self.series.iter().zip(COLORS.into_iter().cycle())
     }
 
-    pub fn render_svg(&self, end_s: f64, faults: &[FaultFigures]) -> Result<String> {
+    pub fn render_svg(&self, width_px: u32, end_s: f64, faults: &[FaultFigures]) -> Result<String> {
         let mut svg = String::new();
-        self.draw_chart(SVGBackend::with_string(&mut svg, SIZE), end_s, faults)?;
+        self.draw_chart(
+            SVGBackend::with_string(&mut svg, (width_px, HEIGHT_PX)),
+            end_s,
+            faults,
+        )?;
         Ok(svg)
     }
 
@@ -63,6 +67,7 @@ impl Plot {
             .configure_mesh()
             .max_light_lines(0)
             .bold_line_style(BLACK.mix(0.07))
+            .x_labels(area.dim_in_pixel().0 as usize / 80)
             .y_labels(6)
             .label_style(font)
             .x_label_formatter(&format_label)
@@ -88,11 +93,42 @@ impl Plot {
             ))?;
         }
         for (series, color) in self.iter_colored_series() {
-            chart.draw_series(LineSeries::new(
-                series.points.iter().copied(),
-                color.stroke_width(2),
-            ))?;
+            let max_step_s = 1.5 * convert_to_seconds(INTERVAL_MS);
+            for segment in series
+                .points
+                .chunk_by(|left, right| right.0 - left.0 < max_step_s)
+            {
+                let line = LineSeries::new(segment.iter().copied(), color.filled().stroke_width(2));
+                chart.draw_series(line.point_size(if segment.len() == 1 { 2 } else { 0 }))?;
+            }
         }
         Ok(area.present()?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_line_has_a_gap_where_an_interval_has_no_data() {
+        let interval_s = convert_to_seconds(INTERVAL_MS);
+        let points = [0.0, 1.0, 3.0, 4.0]
+            .map(|index| (index * interval_s, 1.0))
+            .into();
+        let plot = Plot {
+            title: "",
+            unit: "",
+            series: vec![Series {
+                label: String::new(),
+                points,
+            }],
+            limit: None,
+        };
+        let svg = plot.render_svg(960, 5.0 * interval_s, &[]).unwrap();
+        let lines = svg
+            .lines()
+            .filter(|line| line.starts_with("<polyline") && line.contains("#0072B2"));
+        assert_eq!(lines.count(), 2);
     }
 }
