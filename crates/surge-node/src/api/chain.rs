@@ -9,7 +9,9 @@ use surge_consensus::{
 };
 use surge_ledger::{Output, TransactionId, VerifiedTransaction, verify_transaction};
 use surge_protocol::mempool::{TransactionState, get_transaction_state};
-use surge_protocol::{ChainView, Expiry, HistoryGap, Object, ObjectKey, TransactionLocation};
+use surge_protocol::{
+    ChainView, ConfirmedBlock, Expiry, HistoryGap, Object, ObjectKey, TransactionLocation,
+};
 use surge_storage::{BlockRecord, Reader};
 
 use super::ApiState;
@@ -61,13 +63,15 @@ impl From<&AppliedBlock> for BlockPoint {
     }
 }
 
-impl From<&BlockRecord> for BlockPoint {
-    fn from(record: &BlockRecord) -> Self {
+impl From<&ConfirmedBlock> for BlockPoint {
+    fn from(block: &ConfirmedBlock) -> Self {
+        let header = block.header.as_ref();
+        let (height, slot) = header.map_or((0, 0), |header| (header.height, header.slot));
         Self {
-            height: record.height(),
-            slot: record.slot(),
-            hash: record.block.hash,
-            state_hash: record.block.state_hash,
+            height,
+            slot,
+            hash: block.hash,
+            state_hash: block.state_hash,
         }
     }
 }
@@ -297,15 +301,23 @@ impl<'a> Chain<'a> {
         Ok(spenders)
     }
 
+    /// Returns the body that the block applies, which is empty if the block is void.
     pub fn get_body(&self, record: &BlockRecord) -> ApiResult<BlockBody> {
+        match record.block.is_void() {
+            true => Ok(BlockBody::default()),
+            false => self.get_signed_body(record),
+        }
+    }
+
+    pub fn get_signed_body(&self, record: &BlockRecord) -> ApiResult<BlockBody> {
         if let Some(block) = self.view.get_block(record.height()) {
-            return Ok(block.body.clone());
+            return Ok(block.get_signed_body().clone());
         }
         let Some(header) = record
             .block
             .header
             .as_ref()
-            .filter(|header| header.body_bytes > 0 && !record.block.is_void())
+            .filter(|header| header.body_bytes > 0)
         else {
             return Ok(BlockBody::default());
         };
@@ -372,11 +384,11 @@ impl<'a> Chain<'a> {
         let header = record.block.header.clone();
         let header =
             header.ok_or_else(|| ApiError::not_found("the genesis block has no objects"))?;
-        let endorser_blocks = record.block.endorser_blocks.iter();
+        let endorser_blocks = record.block.iter_eb_hashes();
         let manifests = endorser_blocks
-            .map(|eb| self.get_manifest(record, eb.hash))
+            .map(|hash| self.get_manifest(record, hash))
             .collect::<ApiResult<_>>()?;
-        BlockObjects::collect(header, self.get_body(record)?, manifests, |hash| {
+        BlockObjects::collect(header, self.get_signed_body(record)?, manifests, |hash| {
             self.get_bundle(record, hash)
         })
     }

@@ -33,7 +33,7 @@ impl CursorSource for Chain<'_> {
     }
 
     fn get_stored_point(&self, height: Height) -> ApiResult<BlockPoint> {
-        Ok(BlockPoint::from(&self.get_block(height)?))
+        Ok(BlockPoint::from(&self.get_block(height)?.block))
     }
 
     fn find_parent_hash(&self, hash: &BlockHash) -> Option<BlockHash> {

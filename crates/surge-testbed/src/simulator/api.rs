@@ -8,12 +8,14 @@ use std::{
 
 use surge_consensus::{AppliedBlock, BlockHash, Timestamp};
 use surge_ledger::TransactionId;
+use surge_node::api::cursor::{Cursor, CursorSource, CursorStep};
 use surge_protocol::{
     ChainView, Expiry, Store, SubmissionId, TransactionLocation,
     mempool::{TransactionState, get_transaction_state},
 };
 
 use super::{
+    archive::Archive,
     chain::SimulatedBlock,
     host::{Host, Observation},
     process::Task,
@@ -35,9 +37,36 @@ struct OpenRequest {
 #[derive(Clone, Default)]
 struct EventStream {
     view: Option<Arc<ChainView>>,
+    /// `None` until the first event: a client replays the chain from genesis when it connects.
+    cursor: Option<Cursor>,
     is_synced: bool,
     /// When the clients notice that the node is paused.
     pause_deadline: Option<Timestamp>,
+}
+
+/// The chain of one node.
+struct NodeChain<'a> {
+    view: &'a ChainView,
+    archive: &'a Archive,
+    blocks: &'a HashMap<BlockHash, SimulatedBlock>,
+}
+
+impl CursorSource for NodeChain<'_> {
+    type Error = ();
+
+    fn view(&self) -> &ChainView {
+        self.view
+    }
+
+    fn get_stored_point(&self, height: u64) -> Result<BlockPoint, ()> {
+        Ok(BlockPoint::from(
+            &self.archive.get_confirmed_block(height).ok_or(())?,
+        ))
+    }
+
+    fn find_parent_hash(&self, hash: &BlockHash) -> Option<BlockHash> {
+        Some(self.blocks.get(hash)?.header.parent_hash)
+    }
 }
 
 /// The clients of a simulation and their connections to the nodes.
@@ -151,9 +180,13 @@ impl<'a> Api<'a> {
             Observation::Paused => self.streams[node].pause_deadline = Some(time + REQUEST_TIMEOUT),
             Observation::Resumed if self.streams[node].pause_deadline.take().is_some() => {}
             Observation::Resumed => self.emit_event(node, time, NodeEventKind::Reachable),
-            Observation::ChainChanged(view) => self.handle_chain_change(node, time, view),
+            Observation::ChainChanged(view) => {
+                self.streams[node].view = Some(view);
+                self.emit_chain_events(node, time);
+            }
             Observation::SyncChanged(is_synced) => {
                 self.streams[node].is_synced = is_synced;
+                self.emit_chain_events(node, time);
                 self.emit_event(node, time, NodeEventKind::Sync { is_synced });
             }
             Observation::BackfillChanged(block_count) => {
@@ -188,87 +221,45 @@ impl<'a> Api<'a> {
             .handle_answers(self.world.get_run_time(time), open.request, &open.answers);
     }
 
-    fn handle_chain_change(&mut self, node: usize, time: Timestamp, view: Arc<ChainView>) {
-        let previous = self.streams[node].view.replace(view.clone());
-        let known_height = previous
-            .as_ref()
-            .map_or(0, |previous| previous.tip().height);
-        // After a start or a skip, the stream first catches up with the store.
-        let previous = previous
-            .filter(|_| known_height >= view.confirmed.height)
-            .unwrap_or_else(|| {
-                self.replay_confirmed_chain(node, time, known_height, &view.confirmed);
-                Arc::new(ChainView {
-                    confirmed: view.confirmed.clone(),
-                    unconfirmed: Vec::new(),
-                })
-            });
-        let is_known = |block: &&Arc<AppliedBlock>| {
-            previous
-                .get_block(block.height)
-                .is_some_and(|known| known.hash == block.hash)
+    fn emit_chain_events(&mut self, node: usize, time: Timestamp) {
+        let Some(view) = self.streams[node].view.clone() else {
+            return;
         };
-        let common_block = view
-            .unconfirmed
-            .iter()
-            .rfind(is_known)
-            .unwrap_or(&view.confirmed);
-        if common_block.height < previous.tip().height {
-            self.emit_event(
-                node,
-                time,
-                NodeEventKind::Rollback(common_block.as_ref().into()),
-            );
-        }
-        for block in view
-            .unconfirmed
-            .iter()
-            .filter(|block| block.height > common_block.height)
-        {
-            self.emit_block(node, time, block);
-        }
-        if view.confirmed.hash != previous.confirmed.hash {
-            self.emit_event(
-                node,
-                time,
-                NodeEventKind::Confirmation(view.confirmed.as_ref().into()),
-            );
-        }
-    }
-
-    fn replay_confirmed_chain(
-        &mut self,
-        node: usize,
-        time: Timestamp,
-        known_height: u64,
-        confirmed: &AppliedBlock,
-    ) {
-        let archive = &self.world.archive;
-        for block in (known_height + 1..=confirmed.height)
-            .filter_map(|height| archive.get_confirmed_block(height))
-        {
-            let Some(header) = block.header else { continue };
-            let point = BlockPoint {
-                height: header.height,
-                slot: header.slot,
-                hash: block.hash,
-                state_hash: block.state_hash,
+        while let Some(step) = self.advance_cursor(node, &view) {
+            let kind = match step {
+                CursorStep::Block { point, parent_hash } => {
+                    // A confirmed block may come from a snapshot, without its transactions.
+                    let is_unconfirmed = point.height > view.confirmed.height;
+                    if let Some(block) = view.get_block(point.height).filter(|_| is_unconfirmed) {
+                        self.record_block(block);
+                    }
+                    NodeEventKind::Block { point, parent_hash }
+                }
+                CursorStep::Rollback(point) => NodeEventKind::Rollback(point),
+                CursorStep::Confirmation(point) => NodeEventKind::Confirmation(point),
             };
-            self.emit_event(
-                node,
-                time,
-                NodeEventKind::Block {
-                    point,
-                    parent_hash: header.parent_hash,
-                },
-            );
-        }
-        if confirmed.height > 0 {
-            self.emit_event(node, time, NodeEventKind::Confirmation(confirmed.into()));
+            self.emit_event(node, time, kind);
         }
     }
 
-    fn emit_block(&mut self, node: usize, time: Timestamp, block: &Arc<AppliedBlock>) {
+    fn advance_cursor(&mut self, node: usize, view: &ChainView) -> Option<CursorStep> {
+        let chain = NodeChain {
+            view,
+            archive: &self.world.archive,
+            blocks: &self.blocks,
+        };
+        let stream = &mut self.streams[node];
+        if stream.cursor.is_none() {
+            stream.cursor = Some(Cursor::new(chain.get_point(0).ok()?, 0));
+        }
+        stream
+            .cursor
+            .as_mut()?
+            .advance(&chain, stream.is_synced)
+            .ok()?
+    }
+
+    fn record_block(&mut self, block: &Arc<AppliedBlock>) {
         let Some(header) = &block.header else { return };
         if !self.client.has_block_contents(&block.hash) {
             let transaction_ids: Vec<_> = block
@@ -288,14 +279,6 @@ impl<'a> Api<'a> {
             self.blocks
                 .insert(block.hash, SimulatedBlock::new(header.clone(), block));
         }
-        self.emit_event(
-            node,
-            time,
-            NodeEventKind::Block {
-                point: block.as_ref().into(),
-                parent_hash: header.parent_hash,
-            },
-        );
     }
 
     fn emit_event(&mut self, node: usize, time: Timestamp, kind: NodeEventKind) {

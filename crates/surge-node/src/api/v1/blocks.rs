@@ -83,7 +83,7 @@ pub async fn get_raw_block(
     let encode_block = move |chain: &Chain| {
         let record = chain.select_block(path.block)?;
         let (body, transactions) = (
-            chain.get_body(&record)?,
+            chain.get_signed_body(&record)?,
             chain.get_block_transactions(&record)?,
         );
         let header_bytes = record
