@@ -1,7 +1,8 @@
-//! The byte budget: a token bucket that runs along the endorser block chain and limits how fast
-//! certified data can outgrow the links. Voters enforce it; blocks only record its level.
+//! The byte and work budgets: token buckets that run along the endorser block chain, and limit how
+//! fast certified data can outgrow the links and the CPUs. Voters enforce them; blocks only record
+//! their levels.
 
-use surge_ledger::Slot;
+use surge_ledger::{Slot, Work};
 
 use crate::{BundleHash, ChainConfig, ChainRule, EbData, Parameters};
 
@@ -32,16 +33,56 @@ pub fn get_available_bytes(
     if config.chain_rule == ChainRule::Cip164 {
         return parameters.max_eb_bytes;
     }
-    let Some((parent_slot, level)) = parent else {
-        return parameters.budget_depth_bytes;
-    };
-    let elapsed_ms = slot
-        .saturating_sub(parent_slot)
-        .saturating_mul(config.consensus.slot_length_ms);
-    let refill_bytes = elapsed_ms.saturating_mul(parameters.budget_rate_bytes_s) / 1_000;
-    level
-        .saturating_add(refill_bytes)
-        .min(parameters.budget_depth_bytes)
+    refill_bucket(
+        config,
+        parameters.budget_rate_bytes_s,
+        parameters.budget_depth_bytes,
+        parent,
+        slot,
+    )
+}
+
+/// Returns the level of the work bucket from which an endorser block announced at `slot` pays, or
+/// `None` if there is no such bucket. `parent` is the slot and work level of its parent.
+pub fn get_available_work(
+    config: &ChainConfig,
+    parameters: &Parameters,
+    parent: Option<(Slot, Work)>,
+    slot: Slot,
+) -> Option<Work> {
+    let limits = parameters
+        .work
+        .filter(|_| config.chain_rule == ChainRule::Pipelined)?;
+    Some(refill_bucket(
+        config,
+        limits.budget_rate_ns_s,
+        limits.budget_depth_ns,
+        parent,
+        slot,
+    ))
+}
+
+/// Returns the most that an endorser block of `work` may declare to pay. The allowance is an eighth
+/// of a second's refill, so declarations alone cannot drain the bucket.
+pub fn compute_max_work_charge(parameters: &Parameters, work: Work) -> Work {
+    work.saturating_add(parameters.get_work_limits().budget_rate_ns_s / 8)
+}
+
+fn refill_bucket(
+    config: &ChainConfig,
+    rate_per_s: u64,
+    depth: u64,
+    parent: Option<(Slot, u64)>,
+    slot: Slot,
+) -> u64 {
+    parent.map_or(depth, |(parent_slot, level)| {
+        let elapsed_ms = slot
+            .saturating_sub(parent_slot)
+            .saturating_mul(config.consensus.slot_length_ms);
+        level
+            .saturating_add(elapsed_ms.saturating_mul(rate_per_s) / 1_000)
+            .min(depth)
+    })
 }
 
 /// Returns what an endorser block pays: its manifest, and once each bundle that is not yet paid for.

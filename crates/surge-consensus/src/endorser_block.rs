@@ -316,6 +316,7 @@ pub(crate) fn apply_endorser_block(
     let batch_context =
         config.create_batch_context(&context.parameters, slot, context.epoch, Lane::Endorser);
     let mut batch = ledger.begin_batch(&context.parameters.ledger, batch_context);
+    batch.set_work_limit(context.parameters.get_work_limits().max_eb_ns);
     for transaction in data.iter_transactions() {
         batch
             .apply(transaction)

@@ -18,6 +18,9 @@ use crate::{
 pub const GENESIS_VERSION: u32 = 1;
 /// Upper bound of durations and counts, low enough that a product of two cannot overflow.
 const MAX_PARAMETER: u64 = 1 << 30;
+/// A lower work limit could exclude the transactions that raise it again.
+const MIN_BATCH_WORK: u64 = 40_000_000;
+const MAX_WORK: u64 = 1 << 44;
 
 /// Why a genesis cannot start a chain.
 #[derive(Debug, thiserror::Error)]
@@ -35,6 +38,10 @@ pub enum GenesisError {
         minimum: u64,
         maximum: u64,
     },
+    #[error(
+        "`parameters.work` must be present exactly if `parameters.protocol_version` is at least 2"
+    )]
+    WorkLimitsPresence,
     #[error("no pool has stake")]
     NoStake,
     #[error(transparent)]
@@ -239,5 +246,15 @@ pub(crate) fn check_parameters(parameters: &Parameters) -> Result<(), GenesisErr
     check_field!(parameters.budget_rate_bytes_s, at least 1);
     check_field!(parameters.budget_allowance_bytes, at least 0);
     check_field!(parameters.budget_burst_bytes, at least 2 * max_bundle_bytes);
+    ensure!(
+        parameters.work.is_some() == (parameters.protocol_version >= ProtocolVersion::V2),
+        GenesisError::WorkLimitsPresence
+    );
+    if let Some(work) = parameters.work {
+        check_field!(work.max_body_ns, MIN_BATCH_WORK..=MAX_WORK);
+        check_field!(work.max_eb_ns, MIN_BATCH_WORK..=MAX_WORK);
+        check_field!(work.budget_depth_ns, work.max_eb_ns..=MAX_WORK);
+        check_field!(work.budget_rate_ns_s, 1..=MAX_WORK);
+    }
     Ok(())
 }

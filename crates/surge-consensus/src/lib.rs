@@ -74,7 +74,7 @@ pub use keys::{GeneratedPool, KEY_FILE_VERSION, NodeKeys, PoolKeys, generate_poo
 pub use manifest::{MAX_MANIFEST_BYTES, Manifest, ManifestEntry};
 pub use operational_certificate::{KesError, OperationalCertificate};
 pub use parameter_update::ProposalError;
-pub use parameters::{ChainRule, ConsensusParameters, LaneTiming, Parameters};
+pub use parameters::{ChainRule, ConsensusParameters, LaneTiming, Parameters, WorkLimits};
 pub use praos::{
     HeaderError, LeaderProof, PraosState, evaluate_leadership, is_preferred, verify_issuer,
 };

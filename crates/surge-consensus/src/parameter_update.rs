@@ -34,6 +34,7 @@ impl Parameters {
     pub fn with_version(self, version: ProtocolVersion) -> Self {
         Self {
             protocol_version: version,
+            work: (version >= ProtocolVersion::V2).then(|| self.work.unwrap_or_default()),
             ..self
         }
     }

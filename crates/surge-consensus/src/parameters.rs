@@ -6,7 +6,7 @@ use std::str::FromStr;
 use minicbor::{CborLen, Decode, Encode};
 use serde::de::IntoDeserializer;
 use serde::{Deserialize, Serialize};
-use surge_ledger::{LedgerParameters, ProtocolVersion};
+use surge_ledger::{LedgerParameters, ProtocolVersion, Work};
 
 /// Selects which endorser blocks a ranking block may commit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -170,6 +170,39 @@ pub struct Parameters {
         skip_serializing_if = "ProtocolVersion::is_implicit"
     )]
     pub protocol_version: ProtocolVersion,
+    /// Limits on CPU time. Absent exactly under protocol version 1.
+    #[n(9)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub work: Option<WorkLimits>,
+}
+
+/// Limits on the [`Work`] of transactions, which bytes do not bound.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, CborLen)]
+#[serde(deny_unknown_fields)]
+pub struct WorkLimits {
+    /// Maximum work of a ranking block's own transactions.
+    #[n(0)]
+    pub max_body_ns: Work,
+    /// Maximum work of one endorser block.
+    #[n(1)]
+    pub max_eb_ns: Work,
+    /// Capacity of the work bucket that runs along the endorser block chain.
+    #[n(2)]
+    pub budget_depth_ns: Work,
+    /// Refill rate of that bucket. 10⁹ occupies one core.
+    #[n(3)]
+    pub budget_rate_ns_s: Work,
+}
+
+impl Default for WorkLimits {
+    fn default() -> Self {
+        Self {
+            max_body_ns: 50_000_000,
+            max_eb_ns: 4_000_000_000,
+            budget_depth_ns: 32_000_000_000,
+            budget_rate_ns_s: 1_900_000_000,
+        }
+    }
 }
 
 /// Encodes a [`ProtocolVersion`] as an optional field.
@@ -206,6 +239,16 @@ mod implicit_version {
 }
 
 impl Parameters {
+    /// Returns the work limits, which are unbounded under protocol version 1.
+    pub fn get_work_limits(&self) -> WorkLimits {
+        self.work.unwrap_or(WorkLimits {
+            max_body_ns: Work::MAX,
+            max_eb_ns: Work::MAX,
+            budget_depth_ns: Work::MAX,
+            budget_rate_ns_s: Work::MAX,
+        })
+    }
+
     /// Returns the defaults of `chain_rule`.
     pub fn new(chain_rule: ChainRule) -> Self {
         let max_eb_bytes = match chain_rule {
@@ -222,6 +265,7 @@ impl Parameters {
             budget_allowance_bytes: 256_000,
             budget_burst_bytes: 12_000_000,
             protocol_version: ProtocolVersion::LATEST,
+            work: Some(WorkLimits::default()),
         }
     }
 }

@@ -348,10 +348,16 @@ pub fn create_proposal(data: &EbData) -> EbProposal {
 
 fn create_proposal_under(parameters: &crate::Parameters, data: &EbData) -> EbProposal {
     let eb = data.get_reference();
+    let min_work = data
+        .iter_transactions()
+        .map(|transaction| transaction.get_stateless_work())
+        .sum();
     EbProposal {
         eb,
         valid_until: data.compute_valid_until(parameters),
-        work_level: None,
+        work_level: (parameters.work).map(|limits| {
+            limits.budget_depth_ns - crate::budget::compute_max_work_charge(parameters, min_work)
+        }),
         budget_level: parameters.budget_depth_bytes - eb.referenced_bytes(),
         replaces: None,
     }

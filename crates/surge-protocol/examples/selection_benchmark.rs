@@ -105,14 +105,16 @@ fn time_selection(network: &TestNetwork, mempool: &Mempool, pending: &BranchView
         context.parameters.max_body_bytes,
     );
     assert!(snapshot.should_announce(config, context, pending));
-    let data = snapshot.select_endorser_block(
-        config,
-        context,
-        1,
-        pending,
-        context.parameters.budget_depth_bytes,
-        &Default::default(),
-    );
+    let data = snapshot
+        .select_endorser_block(
+            config,
+            context,
+            1,
+            pending,
+            (context.parameters.budget_depth_bytes, u64::MAX),
+            &Default::default(),
+        )
+        .map(|(data, _)| data);
     Sample {
         selected_count: data.map_or(0, |data| data.manifest.count_transactions()),
         read_count: snapshot.read_count(),

@@ -286,6 +286,7 @@ fn apply_transactions(
     let batch_context =
         config.create_batch_context(&context.parameters, slot, context.epoch, Lane::Ranking);
     let mut batch = ledger.begin_batch(&context.parameters.ledger, batch_context);
+    batch.set_work_limit(context.parameters.get_work_limits().max_body_ns);
     for (index, result) in verify_transactions(body.transactions())
         .into_iter()
         .enumerate()

@@ -358,7 +358,12 @@ fn live_and_restarted_nodes_agree_on_committed_and_skipped_blocks() {
     });
     let mut tip = restore_from_disk(&network, &network.genesis_block);
     for fund_index in 0..20 {
-        let announced = Announced::new(&network, &tip, fund_index, BlockContent::default());
+        let announced = Announced::new(
+            &network,
+            &tip,
+            fund_index,
+            create_empty_content(60 * fund_index as u64),
+        );
         let is_committed = fund_index % 3 != 0;
         let content = if is_committed {
             announced.create_content(&network)

@@ -159,3 +159,22 @@ fn a_state_authenticates_the_outcome_of_every_ancestor() {
         assert!(!verify(&wrong_flag) && !verify(&wrong_hash));
     }
 }
+
+#[test]
+fn a_body_above_the_work_limit_is_void() {
+    let network = create_network();
+    let content = BlockContent {
+        transactions: vec![network.create_payment(0), network.create_payment(1)],
+        ..BlockContent::default()
+    };
+    let block = network.extend_chain(&network.genesis_block, content);
+    let work = block.body_diff.work().unwrap();
+    for (max_body_ns, is_void) in [(work, false), (work - 1, true)] {
+        let mut anchor = block.anchors()[0].clone();
+        let parameters = Arc::make_mut(&mut Arc::make_mut(&mut anchor.context).parameters);
+        parameters.work.as_mut().unwrap().max_body_ns = max_body_ns;
+        let adopted = adopt_block(&network.config, &[], anchor, block.body.clone()).unwrap();
+        let executed = execute_block(&network.config, &network.genesis_block, &adopted, &[]);
+        assert_eq!(executed.unwrap().is_void(), is_void);
+    }
+}

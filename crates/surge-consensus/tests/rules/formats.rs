@@ -34,7 +34,7 @@ fn create_samples() -> Samples {
         proposal: Some(EbProposal {
             replaces,
             budget_level: 0,
-            ..create_proposal(&announced.data)
+            ..network.create_proposal(&announced.data)
         }),
         ..announced.create_content(&network)
     };

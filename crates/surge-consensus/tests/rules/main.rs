@@ -19,7 +19,7 @@ mod write_sets;
 
 use std::sync::Arc;
 
-use surge_consensus::testing::{BlockContent, TestNetwork, create_proposal};
+use surge_consensus::testing::{BlockContent, TestNetwork};
 use surge_consensus::{AppliedBlock, ChainRule, EbCommit, EbData, EbInput, EbProposal};
 use surge_ledger::ProtocolVersion;
 
@@ -73,7 +73,7 @@ impl Announced {
             BlockContent {
                 proposal: Some(EbProposal {
                     budget_level: 0,
-                    ..create_proposal(&data)
+                    ..network.create_proposal(&data)
                 }),
                 ..content
             },

@@ -2,13 +2,10 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use surge_consensus::{ChainRule, Timestamp};
+use surge_consensus::{AnnouncementId, ChainRule, Timestamp};
 
 use super::{Lane, LaneEvent, graph::MissingAncestor, validation::update_conflict};
 use crate::{BranchView, ChainView, Effects};
-
-/// A node trails the lane if it has not validated a certified EB of this age.
-const TRAILING_AGE: Duration = Duration::from_secs(14);
 
 impl Lane {
     pub fn set_chain(&mut self, effects: &mut Effects, view: Arc<ChainView>) {
@@ -70,6 +67,14 @@ impl Lane {
             .flatten()
             .take_while(|entry| entry.is_viable(&self.config, tip, now));
         self.live_branch = viable.map(|entry| entry.id).collect();
+        let equivocation_wait = Duration::from_millis(self.config.lane.get_equivocation_wait_ms());
+        for id in &self.live_branch {
+            self.graph.entries.entry(*id).and_modify(|entry| {
+                let voting_period =
+                    entry.time + equivocation_wait..=entry.get_vote_deadline(&self.config);
+                entry.was_votable |= voting_period.contains(&now);
+            });
+        }
 
         let selected = self.select_branch(now, self.config.get_slot(now));
         let validated: Vec<_> = selected
@@ -78,13 +83,31 @@ impl Lane {
             .collect();
         self.is_trailing = selected
             .get(validated.len())
-            .is_some_and(|entry| entry.time + TRAILING_AGE <= now);
+            .is_some_and(|entry| entry.time + self.limits.lagging_age <= now);
         let ids = Some(validated.iter().map(|(id, _)| *id).collect());
         if self.reported_branch != ids {
             self.reported_branch = ids;
             let branch = Arc::new(BranchView::new(&tip.ledger, validated));
             self.events
                 .push_back(LaneEvent::BranchChanged(self.view.clone(), branch));
+        }
+    }
+
+    /// Marks the ancestors of the certified EB `id` that have probably missed their quorum. A voter
+    /// validates a parent before its child, so their votes were cast long before.
+    pub(super) fn mark_overtaken_ancestors(&mut self, id: AnnouncementId) {
+        let time = self.graph.entries[&id].time - self.limits.validation_timeout;
+        let ancestry = self.graph.iter_ancestry(Some(id));
+        let ids = Vec::from_iter(
+            ancestry
+                .filter(|entry| entry.time <= time)
+                .map(|entry| entry.id),
+        );
+        for id in ids {
+            self.graph
+                .entries
+                .entry(id)
+                .and_modify(|entry| entry.is_overtaken = true);
         }
     }
 

@@ -1,12 +1,13 @@
 //! The token bucket of a branch as voters and producers apply it, with reuse credit.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::RangeInclusive};
 
 use foldhash::HashSet;
 use surge_consensus::{
-    AnnouncementId, BundleHash, ChainConfig, ChainRule, EbData, Manifest, Timestamp, budget,
+    AnnouncementId, BundleHash, ChainConfig, ChainRule, EbData, Manifest, Parameters, Timestamp,
+    budget,
 };
-use surge_ledger::Slot;
+use surge_ledger::{Slot, Work};
 
 use super::{
     Lane,
@@ -94,31 +95,76 @@ pub(crate) fn collect_bundles(manifests: &[Manifest]) -> HashSet<BundleHash> {
         .collect()
 }
 
+/// The levels of the token buckets after an EB.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct BudgetState {
+    pub slot: Slot,
+    pub byte_level: u64,
+    pub work_level: Option<Work>,
+}
+
+impl BudgetState {
+    /// Returns the levels from which a child of `parent` that is announced at `slot` pays.
+    pub fn refill(
+        config: &ChainConfig,
+        parameters: &Parameters,
+        parent: Option<Self>,
+        slot: Slot,
+    ) -> Self {
+        let bytes = parent.map(|parent| (parent.slot, parent.byte_level));
+        let work = parent.and_then(|parent| Some((parent.slot, parent.work_level?)));
+        Self {
+            slot,
+            byte_level: budget::get_available_bytes(config, parameters, bytes, slot),
+            work_level: budget::get_available_work(config, parameters, work, slot),
+        }
+    }
+}
+
 impl PendingEb {
     /// Returns whether the EB declares no higher bucket level than it has left after paying. Nor
     /// may it declare a payment that its transactions do not justify, which would drain the bucket.
-    /// `parent` is the slot and level of its parent.
     pub fn is_within_budget(
         &self,
         config: &ChainConfig,
         data: &EbData,
-        parent: Option<(Slot, u64)>,
+        parent: Option<BudgetState>,
         paid: &HashSet<BundleHash>,
     ) -> bool {
         let parameters = &self.anchor.context.parameters;
-        let available_bytes = budget::get_available_bytes(config, parameters, parent, self.slot);
+        let available = BudgetState::refill(config, parameters, parent, self.slot);
         let Ok(charge) = budget::compute_charge(parameters, data, |hash| paid.contains(hash))
         else {
             return false;
         };
         // That rule has no bucket, so nothing reads the declared level.
         if config.chain_rule == ChainRule::Cip164 {
-            return charge <= available_bytes;
+            return charge <= available.byte_level;
         }
         let proposal = &self.announcement.proposal;
         let max_charge =
             budget::compute_max_charge(parameters, proposal.eb.transaction_bytes.into());
-        (available_bytes.checked_sub(proposal.budget_level))
-            .is_some_and(|declared_charge| (charge..=max_charge).contains(&declared_charge))
+        let is_work_paid = |level| {
+            let work = self.validated().and_then(|eb| eb.diff.work());
+            work.zip(proposal.work_level)
+                .is_some_and(|(work, declared_level)| {
+                    is_payment_within(
+                        level,
+                        declared_level,
+                        work..=budget::compute_max_work_charge(parameters, work),
+                    )
+                })
+        };
+        is_payment_within(
+            available.byte_level,
+            proposal.budget_level,
+            charge..=max_charge,
+        ) && available.work_level.is_none_or(is_work_paid)
     }
+}
+
+fn is_payment_within(level: u64, declared_level: u64, range: RangeInclusive<u64>) -> bool {
+    level
+        .checked_sub(declared_level)
+        .is_some_and(|payment| range.contains(&payment))
 }

@@ -134,22 +134,28 @@ impl Lane {
 
     /// Returns whether a follow-up can still earn votes or prove an equivocation.
     fn is_floodable(&self, effects: &Effects, entry: &PendingEb) -> bool {
-        effects.now <= entry.get_vote_deadline(&self.config)
-            && self
-                .equivocations
-                .has_capacity(&entry.anchor.header, entry.announcement.index)
+        effects.now <= entry.get_vote_deadline(&self.config) && self.is_within_election_limit(entry)
+    }
+
+    /// An election permits two follow-ups per index, for as long as its block may be the tip.
+    fn is_within_election_limit(&self, entry: &PendingEb) -> bool {
+        self.equivocations
+            .has_capacity(&entry.anchor.header, entry.announcement.index)
             && !self.is_superseded(&entry.anchor, entry.slot)
     }
 
-    /// Returns whether `entry` fills the gap in the live branch. It must precede its child, which
-    /// bounds the ancestry that one announcement makes the node fetch.
+    /// Returns whether `entry` fills the gap in the live branch. Beyond the limit of its election,
+    /// the tip or a certified child must name it, because a producer cannot multiply those.
     fn is_requested_ancestor(&self, entry: &PendingEb) -> bool {
         let id = Some(entry.id);
         let eb_tip = self.view.tip().header.as_ref().and_then(|tip| tip.eb_tip);
-        let is_later_child =
-            |child: &PendingEb| child.announcement.parent == id && entry.precedes(child);
+        let is_named_by = |child: &PendingEb| {
+            child.announcement.parent == id
+                && entry.precedes(child)
+                && (child.certificate.is_some() || self.is_within_election_limit(entry))
+        };
         self.missing_ancestor == id
-            && (eb_tip == id || self.graph.entries.values().any(is_later_child))
+            && (eb_tip == id || self.graph.entries.values().any(is_named_by))
     }
 
     /// Returns whether the anchor's producer must have seen a longer chain by `slot`.

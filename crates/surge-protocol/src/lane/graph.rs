@@ -51,8 +51,12 @@ pub(super) struct PendingEb {
     pub vote: VoteState,
     /// The data of the branch up to this EB. Empty until the EB is validated.
     pub link_queue: LinkQueue,
-    /// Whether the EB exceeds a byte budget, even if the node had already abstained.
+    /// Whether the EB exceeds a budget, even if the node had already abstained.
     pub exceeds_budget: bool,
+    /// Whether the EB was on the live branch in its voting period, so a certificate may exist.
+    pub was_votable: bool,
+    /// Whether a much later descendant is certified.
+    pub is_overtaken: bool,
     /// Whether a job is verifying the certificate in `replaces`, which the budget check needs.
     pub is_verifying_replacement: bool,
 }
@@ -79,6 +83,8 @@ impl PendingEb {
             vote: VoteState::Undecided,
             link_queue: LinkQueue::default(),
             exceeds_budget: false,
+            was_votable: false,
+            is_overtaken: false,
             is_verifying_replacement: false,
         }
     }

@@ -30,6 +30,11 @@ impl Lane {
                 self.certified_count,
             ),
             Metric::new(
+                "eb_certification_ms_total",
+                "Sum of the ages at which EBs were certified",
+                self.certification_time.as_millis() as u64,
+            ),
+            Metric::new(
                 "invalid_ebs_total",
                 "EBs that failed validation",
                 self.invalid_count,

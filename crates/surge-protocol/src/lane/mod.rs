@@ -42,6 +42,7 @@ pub use self::{gossip::LaneMessage, validation::LaneJobResult};
 use crate::{
     BranchView, ChainView, Effects, Notification, PeerId,
     diffusion::{Diffusion, EbDemand},
+    limits::EndorsementLimits,
 };
 
 /// How often branches are recomputed without an event, to notice deadlines.
@@ -68,6 +69,7 @@ pub(crate) enum LaneEvent {
 #[derive(Debug)]
 pub(crate) struct Lane {
     config: Arc<ChainConfig>,
+    limits: EndorsementLimits,
     view: Arc<ChainView>,
     is_synced: bool,
     is_trailing: bool,
@@ -90,14 +92,22 @@ pub(crate) struct Lane {
     announced_count: u64,
     approved_count: u64,
     certified_count: u64,
+    /// The sum of the ages at which EBs were certified.
+    certification_time: Duration,
     invalid_count: u64,
     abstention_counts: BTreeMap<Abstention, u64>,
     conflicting_block_counts: BTreeMap<PoolId, u64>,
 }
 
 impl Lane {
-    pub fn new(config: Arc<ChainConfig>, view: Arc<ChainView>, signing_floor: Timestamp) -> Self {
+    pub fn new(
+        effects: &Effects,
+        config: Arc<ChainConfig>,
+        view: Arc<ChainView>,
+        signing_floor: Timestamp,
+    ) -> Self {
         Self {
+            limits: effects.limits.endorsement,
             signing_floor,
             config,
             view,
@@ -117,6 +127,7 @@ impl Lane {
             announced_count: 0,
             approved_count: 0,
             certified_count: 0,
+            certification_time: Duration::ZERO,
             invalid_count: 0,
             abstention_counts: BTreeMap::new(),
             conflicting_block_counts: BTreeMap::new(),
@@ -204,11 +215,14 @@ impl Lane {
             signer_stake,
             total_stake,
         });
+        self.certification_time += effects.now.duration_since(entry.time);
         self.certified_count += 1;
+        self.mark_overtaken_ancestors(id);
         self.is_dirty = true;
     }
 
     pub fn handle_tick(&mut self, effects: &mut Effects) {
+        self.limits = effects.limits.endorsement;
         if effects.now >= self.next_refresh_time && !self.graph.entries.is_empty() {
             self.next_refresh_time = effects.now + REFRESH_INTERVAL;
             self.prune_entries(effects.now);

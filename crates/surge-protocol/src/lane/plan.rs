@@ -3,21 +3,16 @@
 #[cfg(test)]
 mod tests;
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use surge_consensus::{
     AnnouncementId, BlockBody, ChainRule, EbCommit, Header, Manifest, Parameters, Replacement,
-    Timestamp, ValidatedEb, budget, count_committable,
+    Timestamp, ValidatedEb, count_committable,
 };
-use surge_ledger::Slot;
+use surge_ledger::{Slot, Work};
 
-use super::{Lane, graph::PendingEb, voting::VoteState};
+use super::{Lane, budget::BudgetState, graph::PendingEb, voting::VoteState};
 use crate::mempool::MAX_EB_TRANSACTIONS;
-
-/// Time from an EB that is not full to the next. Each EB costs one vote of every pool.
-const ANNOUNCEMENT_SPACING: Duration = Duration::from_millis(2_500);
-/// Age up to which a producer waits for the data of an EB instead of bypassing it.
-const VALIDATION_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// Everything that a producer needs from the lane to announce an EB.
 #[derive(Clone, Debug)]
@@ -32,6 +27,8 @@ pub(crate) struct AnnouncementPlan {
     pub budget_level: u64,
     /// The most that the EB may pay, under both token buckets.
     pub available_bytes: u64,
+    /// Level of the branch's work bucket, if it has one.
+    pub work_level: Option<Work>,
     pub replaces: Option<Replacement>,
     /// Manifests whose bundles the EB need not pay for.
     pub paid_manifests: Vec<Manifest>,
@@ -119,13 +116,20 @@ impl Lane {
     }
 
     /// Returns the unvalidated EB that a block at `slot` names as its `eb_tip`. Such a block has no
-    /// transactions, so it waits for an EB only while the lane reaches quorums.
-    pub fn find_awaited_tip(&self, now: Timestamp, slot: Slot) -> Option<AnnouncementId> {
+    /// transactions, so it waits for an EB only while the lane reaches quorums. It bypasses an EB
+    /// that is younger than one follow-up interval, because its own EB then replaces that one sooner
+    /// than a follow-up could extend it.
+    fn find_awaited_tip(&self, now: Timestamp, slot: Slot) -> Option<AnnouncementId> {
         let branch = self.select_branch(now, slot);
         let is_lane_working = self.config.chain_rule == ChainRule::Pipelined
             && branch.iter().any(|entry| entry.certificate.is_some());
+        let oldest = self
+            .graph
+            .entries
+            .get(self.live_branch.get(branch.len())?)?;
+        let is_replaceable = slot < self.config.get_announcement_slot(oldest.slot, 1);
         self.find_awaited_end(now, slot, &branch)
-            .filter(|_| is_lane_working)
+            .filter(|_| is_lane_working && !is_replaceable)
     }
 
     /// Returns the last of the live EBs that extend `branch` and are too new to be validated.
@@ -140,7 +144,7 @@ impl Lane {
             .map_while(|id| self.graph.entries.get(id))
             .take_while(|entry| {
                 entry.slot <= slot
-                    && now < entry.time + VALIDATION_TIMEOUT
+                    && now < entry.time + self.limits.validation_timeout
                     && self.may_reach_quorum(now, entry)
             })
             .last()
@@ -178,14 +182,23 @@ impl Lane {
             .unwrap_or_default()
     }
 
-    /// Returns the slot and bucket level of a pending EB or of the last committed one.
-    pub(super) fn get_budget_state(&self, id: Option<AnnouncementId>) -> Option<(Slot, u64)> {
+    /// Returns the bucket levels after a pending EB or of the last committed one.
+    pub(super) fn get_budget_state(&self, id: Option<AnnouncementId>) -> Option<BudgetState> {
         let id = id?;
         if let Some(entry) = self.graph.entries.get(&id) {
-            return Some((entry.slot, entry.announcement.proposal.budget_level));
+            let proposal = &entry.announcement.proposal;
+            return Some(BudgetState {
+                slot: entry.slot,
+                byte_level: proposal.budget_level,
+                work_level: proposal.work_level,
+            });
         }
         let committed = self.view.tip().last_committed_eb.filter(|eb| eb.id == id)?;
-        Some((committed.slot, committed.budget_level))
+        Some(BudgetState {
+            slot: committed.slot,
+            byte_level: committed.budget_level,
+            work_level: committed.work_level,
+        })
     }
 
     fn get_branch_end(&self, branch: &[&PendingEb]) -> Option<AnnouncementId> {
@@ -208,8 +221,7 @@ impl Lane {
             .map(|entry| Some((entry.id, entry.validated()?.clone())));
         let parent = self.get_branch_end(branch);
         let parent_state = self.get_budget_state(parent);
-        let budget_level =
-            budget::get_available_bytes(&self.config, parameters, parent_state, slot);
+        let available = BudgetState::refill(&self.config, parameters, parent_state, slot);
         let (is_due, burst_bytes) = match self.config.chain_rule {
             ChainRule::Cip164 => (true, u64::MAX),
             ChainRule::Pipelined => (
@@ -231,8 +243,9 @@ impl Lane {
         Some(AnnouncementPlan {
             parent,
             pending: pending.collect::<Option<_>>()?,
-            budget_level,
-            available_bytes: budget_level.min(burst_bytes),
+            budget_level: available.byte_level,
+            work_level: available.work_level,
+            available_bytes: available.byte_level.min(burst_bytes),
             is_due,
             replaces,
             paid_manifests: self.graph.collect_paid_manifests(roots, min_slot),
@@ -243,8 +256,11 @@ impl Lane {
         let is_full =
             |eb: &Arc<ValidatedEb>| eb.diff.transaction_ids().len() >= MAX_EB_TRANSACTIONS;
         let time = self.config.get_slot_start(slot);
-        parent.time + ANNOUNCEMENT_SPACING <= time
-            || parent.validated().is_some_and(is_full) && !self.is_quorum_lost(time)
+        if self.is_quorum_lost(time) {
+            return parent.time + self.limits.retry_spacing <= time;
+        }
+        parent.time + self.limits.announcement_spacing <= time
+            || parent.validated().is_some_and(is_full)
     }
 
     /// Returns whether an EB with this node's vote has failed since the last certified one. Draining

@@ -50,6 +50,8 @@ impl Lane {
             let eb = entry.announcement.proposal.eb;
             let priority = if entry.certificate.is_some() {
                 Priority::Certified
+            } else if entry.has_missed_quorum(&self.config, effects.now) {
+                Priority::Loose
             } else {
                 Priority::Uncertified
             };
@@ -162,8 +164,8 @@ impl Lane {
         }
     }
 
-    /// Returns the uncommitted ancestors of `entry`, if its data is worth the bandwidth: it is
-    /// certified or on the live branch, and its whole branch can be validated and committed.
+    /// Returns the uncommitted ancestors of `entry`, if its data is worth the bandwidth: it has or
+    /// may have a certificate, and its whole branch can be validated and committed.
     fn collect_needed_ancestors(
         &self,
         effects: &Effects,
@@ -173,7 +175,9 @@ impl Lane {
         let header_deadline =
             entry.time + Duration::from_millis(self.config.lane.header_diffusion_ms);
         let detection_time = self.equivocations.get_detection_time(&entry.anchor.header);
-        let may_earn_votes = self.live_branch.contains(&entry.id)
+        // Its producer may withhold the certificate until a block commits it.
+        let may_be_certified = entry.was_votable && entry.validated().is_none();
+        let may_earn_votes = (may_be_certified || self.live_branch.contains(&entry.id))
             && detection_time.is_none_or(|time| time > header_deadline);
         if entry.certificate.is_none() && !may_earn_votes {
             return None;
@@ -183,6 +187,7 @@ impl Lane {
         let is_usable = |other: &&PendingEb| {
             other.is_viable(&self.config, tip, effects.now)
                 && (other.validated().is_some()
+                    || other.was_votable
                     || !other.has_missed_quorum(&self.config, effects.now))
         };
         (branch.iter().all(is_usable) && branch.pop()?.id == entry.id).then_some(branch)
@@ -223,7 +228,7 @@ impl Lane {
         let (config, context) = (self.config.clone(), entry.anchor.context.clone());
         let (id, slot, proposal) = (entry.id, entry.slot, entry.announcement.proposal.clone());
         let base_height = entry.anchor.header.height.max(self.view.confirmed.height);
-        let cost = cost::APPLY_TRANSACTION * data.manifest.count_transactions() as u32;
+        let cost = Duration::from_nanos(data.estimate_application_work());
         Job::new("validate_eb", JobClass::Lane, cost, move |_| {
             let result = proposal
                 .check_valid_until(&context.parameters, &data)
@@ -238,7 +243,7 @@ impl Lane {
         .with_key(&[id.as_ref(), &base_height.to_le_bytes()])
     }
 
-    /// Charges a validated EB to the byte budgets. Returns the one that it exceeds, if any.
+    /// Charges a validated EB to the budgets. Returns the one that it exceeds, if any.
     /// Without `data`, the EB is certified and counts only toward the burst limit of later ones.
     fn charge_budgets(&mut self, id: AnnouncementId, data: Option<&EbData>) -> Option<Abstention> {
         let (config, entry) = (&self.config, self.graph.entries.get(&id)?);

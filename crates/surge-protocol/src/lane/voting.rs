@@ -116,7 +116,7 @@ fn decide_vote(
     conditions: Conditions,
 ) -> VoteState {
     let age = now.duration_since(slot_start);
-    let equivocation_wait = Duration::from_millis(3 * timing.header_diffusion_ms);
+    let equivocation_wait = Duration::from_millis(timing.get_equivocation_wait_ms());
     let unmet_condition = conditions.find_unmet();
     if age > Duration::from_millis(timing.vote_deadline_ms) {
         VoteState::Abstained(unmet_condition.unwrap_or(Abstention::DeadlinePassed))

@@ -1,18 +1,43 @@
-//! Limits of EB validation and voting.
+//! Limits of announcing, validating and voting for EBs.
+
+use std::time::Duration;
 
 use surge_consensus::{ChainConfig, Parameters};
 
 use super::BaseQuantities;
 
 #[derive(Clone, Copy, Debug)]
-pub struct EndorsementLimits {}
+pub struct EndorsementLimits {
+    /// Least time from an EB that is not full to the next.
+    pub announcement_spacing: Duration,
+    /// The same while EBs miss their quorum, because each then costs a whole period of vote polling.
+    pub retry_spacing: Duration,
+    /// Age up to which a producer waits for the data of an EB instead of bypassing it.
+    pub validation_timeout: Duration,
+    /// A node lags if it has not validated a certified EB of this age.
+    pub lagging_age: Duration,
+    /// How long votes may take to reach the announcer, and its certificate to come back.
+    pub aggregation_timeout: Duration,
+}
 
 impl EndorsementLimits {
     pub(super) fn new(
         _base: &BaseQuantities,
-        _config: &ChainConfig,
-        _parameters: &Parameters,
+        config: &ChainConfig,
+        parameters: &Parameters,
     ) -> Self {
-        Self {}
+        let header_diffusion = Duration::from_millis(config.lane.header_diffusion_ms);
+        let equivocation_wait = Duration::from_millis(config.lane.get_equivocation_wait_ms());
+        let vote_deadline = Duration::from_millis(config.lane.vote_deadline_ms);
+        // Each EB costs one vote of every pool, which is wasted if it barely shortens the wait.
+        let announcement_spacing =
+            Duration::from_millis(config.get_min_commit_age_ms(parameters) / 8);
+        Self {
+            announcement_spacing,
+            retry_spacing: announcement_spacing.max(vote_deadline / 5),
+            validation_timeout: equivocation_wait + header_diffusion,
+            lagging_age: vote_deadline + equivocation_wait,
+            aggregation_timeout: header_diffusion * 3 / 4,
+        }
     }
 }

@@ -106,7 +106,7 @@ impl Node {
                 recovered.backfill_heights,
                 recovered.history_gap,
             ),
-            lane: Lane::new(config.clone(), view, signing_floor),
+            lane: Lane::new(&effects, config.clone(), view, signing_floor),
             mempool,
             votes: VotePool::new(config.clone()),
             producer: Producer::new(config.clone(), signing_floor),

@@ -6,7 +6,7 @@ use surge_consensus::{
     Announcement, AnnouncementId, AppliedBlock, BlockBody, ChainConfig, ChainRule, EbData,
     EbProposal, EpochContext, Header, HeaderDraft, LeaderProof, budget,
 };
-use surge_ledger::{Lane, LedgerState, Slot};
+use surge_ledger::{Lane, LedgerState, Slot, Work};
 
 use crate::{
     BranchView,
@@ -131,6 +131,7 @@ impl Drafter {
         let batch_context =
             config.create_batch_context(&context.parameters, *slot, context.epoch, Lane::Ranking);
         let mut batch = ledger.begin_batch(&context.parameters.ledger, batch_context);
+        batch.set_work_limit(context.parameters.get_work_limits().max_body_ns);
         transactions.retain(|transaction| batch.apply(transaction).is_ok());
         let encodings = transactions
             .iter()
@@ -157,12 +158,12 @@ impl Drafter {
             return None;
         }
         let paid = collect_bundles(&plan.paid_manifests);
-        let data = mempool.select_endorser_block(
+        let (data, work) = mempool.select_endorser_block(
             config,
             context,
             *slot,
             &pending,
-            plan.available_bytes,
+            (plan.available_bytes, plan.work_level.unwrap_or(Work::MAX)),
             &paid,
         )?;
         let charge =
@@ -174,7 +175,7 @@ impl Drafter {
                 budget_level,
                 replaces: plan.replaces,
                 valid_until: data.compute_valid_until(&context.parameters),
-                work_level: None,
+                work_level: plan.work_level.map(|level| level - work),
             },
             Arc::new(data),
         ))

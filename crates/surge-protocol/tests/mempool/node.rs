@@ -372,12 +372,12 @@ impl TestNode {
             self.chain.tip().praos.context(),
             self.get_slot(),
         );
-        let data = self.mempool.get_snapshot().select_endorser_block(
+        let (data, _) = self.mempool.get_snapshot().select_endorser_block(
             config,
             context,
             slot,
             &self.branch,
-            available_bytes,
+            (available_bytes, u64::MAX),
             &Default::default(),
         )?;
         validate_endorser_block(

@@ -182,14 +182,16 @@ fn forging_reads_no_more_transactions_from_a_larger_mempool() {
         let body = snapshot.select_body(config, context, 1, &pending.ledger, pending, 90_000);
         assert_eq!(body.len(), 178);
         assert!(snapshot.should_announce(config, context, pending));
-        let data = snapshot.select_endorser_block(
-            config,
-            context,
-            1,
-            pending,
-            u64::MAX,
-            &Default::default(),
-        );
+        let data = snapshot
+            .select_endorser_block(
+                config,
+                context,
+                1,
+                pending,
+                (u64::MAX, u64::MAX),
+                &Default::default(),
+            )
+            .map(|(data, _)| data);
         assert_eq!(
             data.unwrap().manifest.count_transactions(),
             MAX_EB_TRANSACTIONS

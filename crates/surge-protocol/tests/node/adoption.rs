@@ -2,11 +2,7 @@
 
 use surge_consensus::{testing::*, *};
 use surge_ledger::ProtocolVersion;
-use surge_protocol::{
-    Message,
-    chain::{ChainMessage, ChainPoint},
-    diffusion::DiffusionMessage,
-};
+use surge_protocol::chain::{ChainMessage, ChainPoint};
 
 use crate::harness::Harness;
 
@@ -225,20 +221,6 @@ fn requests_for_the_tip_are_rate_limited() {
     }
 }
 
-/// Sends a block that commits an EB whose data the peer withholds.
-fn send_commit_without_data(harness: &mut Harness) -> ForgedBlock {
-    harness.edit_reply = |message| {
-        let is_data = matches!(
-            message,
-            Message::Diffusion(DiffusionMessage::Bundle(_) | DiffusionMessage::Segment { .. })
-        );
-        (!is_data).then_some(message)
-    };
-    let block = forge_commit(harness, 0..10, EXACT_QUORUM);
-    harness.send_block(&block);
-    block
-}
-
 fn get_advertised_tip(harness: &Harness) -> ChainPoint {
     let mut messages = harness.chain_messages.iter().rev();
     let tip = messages.find_map(|(_, message)| match message {
@@ -257,13 +239,19 @@ fn withheld_data_delays_adoption_only_if_execution_is_not_deferred() {
     ] {
         let mut harness =
             Harness::with_genesis(chain_rule, |genesis| genesis.reset_to_version(version));
-        let block = send_commit_without_data(&mut harness);
+        let data = harness.create_endorser_block(0..10);
+        let blocks = harness
+            .network
+            .commit_endorser_block(&harness.get_tip(), &data, &[]);
+        harness.run_until(harness.network.config.get_slot_start(blocks[1].slot));
+        harness.serve_blocks(&blocks);
+        harness.send_message(ChainMessage::Tip(ChainPoint::from(&*blocks[1])));
+        harness.run_for_ms(1_500);
         assert_eq!(get_advertised_tip(&harness).height, adopted_height);
         assert_eq!(harness.get_tip().height, 1);
-        harness.edit_reply = Some;
-        harness.restart_node(true, ChainPoint::from(&block.header));
-        harness.run_for_ms(10_000);
-        assert_eq!(harness.get_tip().hash, block.header.hash());
+        harness.serve_endorser_block(&data);
+        harness.run_for_ms(5_000);
+        assert_eq!(harness.get_tip().hash, blocks[1].hash);
     }
 }
 

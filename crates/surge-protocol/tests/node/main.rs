@@ -1,6 +1,7 @@
 //! A whole `Node` against one scripted peer that holds the keys of every producer.
 
 mod adoption;
+mod announcements;
 mod catch_up;
 mod confirmation;
 mod equivocation;

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use surge_consensus::{
     ChainRule, VoteSubject,
     testing::{BlockContent, TestNetwork, create_proposal},
@@ -21,9 +23,10 @@ impl Fixture {
             confirmed: network.genesis_block.clone(),
             unconfirmed: Vec::new(),
         };
+        let effects = crate::testing::create_effects(&network.config, now, [0; 32]);
         Self {
-            lane: Lane::new(network.config.clone(), Arc::new(view), now),
-            effects: crate::testing::create_effects(&network.config, now, [0; 32]),
+            lane: Lane::new(&effects, network.config.clone(), Arc::new(view), now),
+            effects,
             network,
         }
     }
@@ -74,8 +77,15 @@ fn block_waits_for_a_new_eb_until_the_timeout_and_only_while_the_lane_certifies(
     let child = fixture.announce_eb(Some(parent));
     assert_eq!(fixture.plan_eb_tip(Duration::from_secs(1)), None);
     fixture.certify_eb(parent);
+    assert_eq!(
+        fixture.plan_eb_tip(Duration::from_millis(750)),
+        Some(parent)
+    );
     assert_eq!(fixture.plan_eb_tip(Duration::from_secs(1)), Some(child));
-    assert_eq!(fixture.plan_eb_tip(VALIDATION_TIMEOUT), Some(parent));
+    assert_eq!(
+        fixture.plan_eb_tip(fixture.lane.limits.validation_timeout),
+        Some(parent)
+    );
 }
 
 #[test]

@@ -56,6 +56,7 @@ impl MempoolSnapshot {
         let mut stack = Vec::new();
         let mut oversized_count = 0;
         let mut batch = begin_batch(ledger, context, slot, Lane::Ranking);
+        batch.set_work_limit(context.parameters.get_work_limits().max_body_ns);
         let mut children: HashMap<TransactionId, Vec<Bundled>> = HashMap::default();
         let mut attempts = AttemptBudget::default();
         let mut selected = Vec::new();

@@ -8,7 +8,7 @@ use surge_consensus::{
     BundleHash, ChainConfig, ChainRule, EbData, EpochContext, MAX_MANIFEST_BYTES, ManifestEntry,
     Parameters, budget,
 };
-use surge_ledger::{Lane, LedgerBatch, Slot, TransactionError, TransactionId};
+use surge_ledger::{Lane, LedgerBatch, Slot, TransactionError, TransactionId, Work};
 
 use super::{AttemptBudget, MempoolSnapshot, begin_batch, get_max_transaction_count};
 use crate::{
@@ -28,17 +28,17 @@ const MAX_FIRST_ENTRY_BYTES: u64 = MAX_ENTRY_BYTES + 48;
 const RESERVED_BODY_COUNT: u64 = 2;
 
 impl MempoolSnapshot {
-    /// Returns an EB that is valid on `pending.ledger` and is charged at most `available_bytes`,
-    /// or `None` if it would be empty. The bundles in `paid` are free.
+    /// Returns an EB that is valid on `pending.ledger` and is within both budgets, with its
+    /// work, or `None` if it would be empty. The bundles in `paid` are free.
     pub fn select_endorser_block(
         &self,
         config: &ChainConfig,
         context: &EpochContext,
         slot: Slot,
         pending: &BranchView,
-        available_bytes: u64,
+        (available_bytes, available_work): (u64, Work),
         paid: &HashSet<BundleHash>,
-    ) -> Option<EbData> {
+    ) -> Option<(EbData, Work)> {
         let mut candidates = self.collect_unselected(context, pending);
         candidates.retain(|candidate| {
             let bundle = &candidate.bundle.bundle;
@@ -46,7 +46,8 @@ impl MempoolSnapshot {
                 && context.permits_origin(bundle.origin())
                 && context.permits_format(bundle)
         });
-        let batch = begin_batch(&pending.ledger, context, slot, Lane::Endorser);
+        let mut batch = begin_batch(&pending.ledger, context, slot, Lane::Endorser);
+        batch.set_work_limit(available_work.min(context.parameters.get_work_limits().max_eb_ns));
         if self.is_lane_stalled && config.chain_rule == ChainRule::Pipelined {
             self.reserve_for_bodies(&context.parameters, &batch, &mut candidates);
         }
@@ -73,7 +74,8 @@ impl MempoolSnapshot {
             }
             builder.add_candidate(index);
         }
-        builder.build_data()
+        let work = builder.batch.applied_work();
+        Some((builder.build_data()?, work))
     }
 
     /// Removes the best urgent transactions from `candidates`. A body cannot take what a pending EB
