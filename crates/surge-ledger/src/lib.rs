@@ -41,7 +41,7 @@ pub use stake::{
 };
 pub use state::{
     AddressDictionary, BatchContext, CreatedOutput, IndexedSet, Lane, LedgerBatch, LedgerDiff,
-    LedgerState, LedgerSummary, OutputChunk, TransactionIdSet,
+    LedgerState, LedgerSummary, OutputChunk, OutputKey, OutputSet, OutputTable, TransactionIdSet,
 };
 pub use transaction::{
     MAX_TRANSACTION_BYTES, TransactionContents, VerifiedTransaction, compute_transaction_id,

@@ -1,8 +1,8 @@
 //! Measures the store's cost per transaction, and its restart time, as history grows.
 //!
-//! A second thread builds valid blocks of 10,000 transactions of 500 B, with two inputs and two
+//! Two threads build valid blocks of 10,000 transactions of 500 B, with two inputs and two
 //! outputs each, on a UTxO set of 300,000 outputs. They spend from a script that needs no signature.
-//! The store writes them as fast as it can. Linux only.
+//! The store writes them as fast as it can, or at `--tx-per-s`. Linux only.
 
 use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
@@ -17,9 +17,9 @@ use surge_consensus::{AppliedBlock, ChainRule, EbData};
 use surge_crypto::Hash32;
 use surge_ledger::{
     Address, Credential, GenesisOutput, NativeScript, Output, ScriptExpression, TEST_NETWORK_ID,
-    TransactionBuilder, TransactionId, Value, verify_transaction,
+    TransactionBuilder, TransactionId, Value, VerifiedTransaction, verify_transaction,
 };
-use surge_protocol::{Object, Record, Store};
+use surge_protocol::{Admission, AdmissionStatus, Object, Record, Store};
 use surge_storage::Database;
 
 #[global_allocator]
@@ -36,6 +36,12 @@ struct Arguments {
     /// Prunes old transaction data. Without it, each surge takes about 2.5 GB.
     #[arg(long)]
     retained_block_count: Option<u64>,
+    /// Limits the average rate.
+    #[arg(long, default_value_t = u32::MAX)]
+    tx_per_s: u32,
+    /// The share of the transactions that are first stored as admissions, in synced groups of 100.
+    #[arg(long, default_value_t = 0)]
+    admitted_percent: usize,
     /// Only opens this data directory. The benchmark uses it to measure a fresh process.
     #[arg(long)]
     restart: Option<PathBuf>,
@@ -71,18 +77,16 @@ fn read_written_bytes() -> u64 {
     read_counter("/proc/self/io", "wchar:")
 }
 
-fn generate_steps(
+/// The transactions of one block, and the CPU time that they took.
+type TransactionBatch = (Vec<Arc<VerifiedTransaction>>, Duration);
+
+fn generate_transactions(
     network: &TestNetwork,
     script: &NativeScript,
-    sender: &mpsc::SyncSender<Arc<Step>>,
+    sender: &mpsc::SyncSender<TransactionBatch>,
 ) {
-    let (mut tip, mut unspent) = (
-        network.genesis_block.clone(),
-        VecDeque::from(network.funds.clone()),
-    );
+    let mut unspent = VecDeque::from(network.funds.clone());
     let address = unspent[0].1.address();
-    // Keeps the last reference to each step, so that freeing it counts as the generator's time.
-    let mut sent_steps = VecDeque::new();
     loop {
         let start_time = get_cpu_time(ClockId::ThreadCPUTime);
         let create_transaction = |_| {
@@ -102,6 +106,23 @@ fn generate_steps(
         let transactions: Vec<_> = (0..TRANSACTIONS_PER_BLOCK)
             .map(create_transaction)
             .collect();
+        let cpu_time = get_cpu_time(ClockId::ThreadCPUTime) - start_time;
+        if sender.send((transactions, cpu_time)).is_err() {
+            return;
+        }
+    }
+}
+
+fn generate_steps(
+    network: &TestNetwork,
+    batches: mpsc::Receiver<TransactionBatch>,
+    sender: &mpsc::SyncSender<Arc<Step>>,
+) {
+    let mut tip = network.genesis_block.clone();
+    // Keeps the last reference to each step, so that freeing it counts as the generator's time.
+    let mut sent_steps = VecDeque::new();
+    for (transactions, cpu_time) in batches {
+        let start_time = get_cpu_time(ClockId::ThreadCPUTime);
         let data = select_bundles(
             transactions
                 .chunks(32)
@@ -110,9 +131,8 @@ fn generate_steps(
         );
         let blocks = network.commit_endorser_block(&tip, &data, &[]);
         tip = blocks[1].clone();
-        tip.ledger.flatten();
         sent_steps.truncate(2);
-        let generator_time = get_cpu_time(ClockId::ThreadCPUTime) - start_time;
+        let generator_time = cpu_time + get_cpu_time(ClockId::ThreadCPUTime) - start_time;
         sent_steps.push_front(Arc::new(Step {
             data,
             blocks,
@@ -120,6 +140,25 @@ fn generate_steps(
         }));
         if sender.send(sent_steps[0].clone()).is_err() {
             return;
+        }
+    }
+}
+
+fn write_admissions(database: &Database, step: &Step, percent: usize) {
+    let transactions = step
+        .data
+        .iter_transactions()
+        .take(TRANSACTIONS_PER_BLOCK * percent / 100);
+    for (transaction, number) in transactions.zip(1usize..) {
+        let admission = Admission {
+            id: transaction.id(),
+            admitted_slot: step.blocks[0].slot,
+            status: AdmissionStatus::Pending,
+            bytes: transaction.bytes().clone(),
+        };
+        database.write(&[Record::Admission(admission)]).unwrap();
+        if number.is_multiple_of(100) {
+            database.sync().unwrap();
         }
     }
 }
@@ -175,7 +214,12 @@ fn write_surge(
     let (mut generator_time, mut durations) = (Duration::ZERO, Vec::new());
     let (start_bytes, writer_start_time) =
         (read_written_bytes(), get_cpu_time(ClockId::ThreadCPUTime));
-    for step in steps.iter().take(BLOCKS_PER_SURGE) {
+    let started_at = Instant::now();
+    for (index, step) in steps.iter().take(BLOCKS_PER_SURGE).enumerate() {
+        let offset =
+            Duration::from_secs((index * TRANSACTIONS_PER_BLOCK) as u64) / arguments.tx_per_s;
+        std::thread::sleep(offset.saturating_sub(started_at.elapsed()));
+        write_admissions(database, &step, arguments.admitted_percent);
         generator_time += step.generator_time;
         durations.push(write_step(database, &step));
         sample_ids.extend(
@@ -189,6 +233,10 @@ fn write_surge(
         }
     }
     let transaction_count = (BLOCKS_PER_SURGE * TRANSACTIONS_PER_BLOCK) as u32;
+    println!(
+        "  {:.0} tx/s",
+        f64::from(transaction_count) / started_at.elapsed().as_secs_f64()
+    );
     let cpu_time =
         (get_cpu_time(ClockId::ProcessCPUTime) - start_time - generator_time) / transaction_count;
     let writer_time =
@@ -247,7 +295,9 @@ fn main() {
     std::thread::scope(|scope| {
         let ((sender, steps), network, mut sample_ids) =
             (mpsc::sync_channel(0), &network, Vec::new());
-        scope.spawn(move || generate_steps(network, &script, &sender));
+        let (batch_sender, batches) = mpsc::sync_channel(0);
+        scope.spawn(move || generate_transactions(network, &script, &batch_sender));
+        scope.spawn(move || generate_steps(network, batches, &sender));
         for surge_number in 1..=arguments.surge_count {
             println!("surge {surge_number}");
             let (database, _) =

@@ -5,6 +5,7 @@ use std::io::{Read, Write};
 use std::path::Path;
 
 use fjall::PersistMode;
+use itertools::Itertools;
 use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
 use surge_consensus::{ChainConfig, Height};
@@ -13,17 +14,19 @@ use crate::Database;
 use crate::directory::{Directory, Format};
 use crate::error::{Result, StorageError};
 use crate::frame::{read_frame, write_frame};
+use crate::migration::get_snapshot_path;
+use crate::outputs::{Entry, OutputFiles, Progress};
 use crate::reader::require;
 use crate::recovery::Opener;
 use crate::schema::Tables;
-use crate::utxo::get_snapshot_path;
 
-const SNAPSHOT_PART_BYTES: u64 = 1 << 20;
+/// Most entries of the UTxO set in a frame. An entry has at most 64 kB.
+const ENTRIES_PER_FRAME: usize = 1_024;
 
 /// The frames that follow the [`Format`].
 #[derive(Encode, Decode)]
 enum Frame {
-    /// The next bytes of the UTxO snapshot.
+    /// The next bytes of the UTxO snapshot. Only format 2 has it.
     #[n(0)]
     SnapshotPart(#[n(0)] ByteVec),
     /// An index into [`Tables::iter_with_merged`], a key and its value.
@@ -31,27 +34,29 @@ enum Frame {
     Entry(#[n(0)] usize, #[n(1)] ByteVec, #[n(2)] ByteVec),
     #[n(2)]
     End,
+    /// The UTxO set. Frames with lists of its entries follow, up to an empty one.
+    #[n(3)]
+    Outputs(#[n(0)] Progress),
 }
 
 impl Database {
     /// Writes the store as of this call to `sink`. Writes continue meanwhile.
     pub fn write_backup(&self, mut sink: impl Write) -> Result<()> {
-        // Only the writer deletes deltas, so under its lock the tables have all that the file lacks.
-        let snapshot_path = get_snapshot_path(&self.opener.directory.store);
-        let (snapshot, reader) = self
-            .run_writer(|writer, _, _| Ok((File::open(snapshot_path)?, writer.create_reader())))?;
+        // Only the writer deletes deltas, so under its lock the tables have all that the runs lack.
+        let (version, reader) = self.run_writer(|writer, _, _| {
+            Ok((writer.outputs.get_version(), writer.create_reader()))
+        })?;
         write_frame(&mut sink, &Format::new(self.opener.config.genesis_hash))?;
-        let mut part = Vec::new();
-        while (&snapshot)
-            .take(SNAPSHOT_PART_BYTES)
-            .read_to_end(&mut part)?
-            > 0
+        write_frame(&mut sink, &Frame::Outputs(version.progress))?;
+        for entries in &version
+            .table
+            .scan_prefix(&[], false)
+            .chunks(ENTRIES_PER_FRAME)
         {
-            write_frame(
-                &mut sink,
-                &Frame::SnapshotPart(std::mem::take(&mut part).into()),
-            )?;
+            let entries: Vec<Entry> = reader.corruption.observe(entries.collect())?;
+            write_frame(&mut sink, &entries)?;
         }
+        write_frame(&mut sink, &Vec::<Entry>::new())?;
         for (index, keyspace) in reader.tables.iter_with_merged().enumerate() {
             for entry in reader.scan_prefix(keyspace, []) {
                 let (key, value) = entry.into_inner()?;
@@ -80,8 +85,14 @@ pub fn restore_backup(mut source: impl Read, path: &Path, config: &ChainConfig) 
     }
     let result = opener.directory.create_store(|store_path| {
         format.check(&read_frame(&mut source)?)?;
-        copy_frames(&mut source, store_path)?;
-        Ok(opener.load_store(store_path)?.1.confirmed.height)
+        let files = OutputFiles::new(store_path, opener.create_corruption_flag())?;
+        copy_frames(&mut source, store_path, &files)?;
+        let confirmed = opener.load_store(store_path)?.1.confirmed;
+        let is_intact = confirmed.ledger.verify_outputs();
+        require(
+            is_intact.then_some(confirmed.height),
+            "a UTxO set that matches the state hash",
+        )
     });
     result.map_err(|error| match error {
         StorageError::Corrupt(cause) => StorageError::InvalidBackup(cause),
@@ -89,12 +100,21 @@ pub fn restore_backup(mut source: impl Read, path: &Path, config: &ChainConfig) 
     })
 }
 
-fn copy_frames(source: &mut impl Read, store_path: &Path) -> Result<()> {
+fn copy_frames(source: &mut impl Read, store_path: &Path, files: &OutputFiles) -> Result<()> {
     let tables = Tables::open(store_path)?;
-    let mut snapshot = File::create(get_snapshot_path(store_path))?;
     loop {
         match read_frame(source)? {
-            Frame::SnapshotPart(bytes) => snapshot.write_all(&bytes)?,
+            // It needs no sync, because its migration ends before the store gets its name.
+            Frame::SnapshotPart(bytes) => File::options()
+                .create(true)
+                .append(true)
+                .open(get_snapshot_path(store_path))?
+                .write_all(&bytes)?,
+            Frame::Outputs(progress) => {
+                let lists = std::iter::repeat_with(|| read_frame::<Vec<Entry>>(source));
+                let lists = lists.take_while(|list| !list.as_ref().is_ok_and(Vec::is_empty));
+                files.commit_version(&files.import_entries(progress, lists.flatten_ok())?)?;
+            }
             Frame::Entry(index, key, value) => {
                 let keyspace = require(
                     tables.iter_with_merged().nth(index),
@@ -105,6 +125,5 @@ fn copy_frames(source: &mut impl Read, store_path: &Path) -> Result<()> {
             Frame::End => break,
         }
     }
-    snapshot.sync_all()?;
     Ok(tables.engine.persist(PersistMode::SyncAll)?)
 }

@@ -112,24 +112,24 @@ impl Database {
     /// Makes every earlier write durable.
     pub fn sync(&self) -> Result<()> {
         self.run_writer(|writer, replica, unsynced| {
+            writer.outputs.check_tasks()?;
             writer.sync(replica)?;
             self.unsynced_expiries.lock().clear();
-            let mut newest_block = None;
             for record in unsynced.drain(..).flatten() {
                 match record {
-                    Record::Confirm(block) => newest_block = Some(block),
+                    Record::Confirm(block) => {
+                        writer.outputs.add_block(&block);
+                        writer
+                            .committed_ebs
+                            .queue_change(FileChange::RemoveConfirmed(block.height));
+                    }
+                    Record::IndexSkipped(_) => writer.outputs.request_update(),
                     // Only now, so that the file cannot survive a crash that loses its bundles.
                     Record::CommittedEb { height, id, eb } => writer
                         .committed_ebs
                         .queue_change(FileChange::Write(height, id, eb)),
                     _ => {}
                 }
-            }
-            writer.snapshotter.handle_sync(newest_block.clone());
-            if let Some(block) = newest_block {
-                writer
-                    .committed_ebs
-                    .queue_change(FileChange::RemoveConfirmed(block.height));
             }
             Ok(())
         })

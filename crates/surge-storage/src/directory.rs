@@ -9,7 +9,9 @@ use surge_crypto::{Hash32, codec};
 
 use crate::error::{Result, StorageError};
 
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
+/// The oldest version that a start migrates.
+const MIN_FORMAT_VERSION: u32 = 2;
 
 /// Binds a data directory or a backup to a format version and a chain.
 #[derive(Clone, Copy, Encode, Decode)]
@@ -32,13 +34,13 @@ impl Format {
         }
     }
 
-    /// Checks that the stored format `actual` equals this one.
+    /// Checks that the stored format `actual` is this one, or can be migrated to it.
     pub fn check(&self, actual: &Self) -> Result<()> {
         if actual.checksum != compute_checksum(actual.version, actual.genesis_hash) {
             Err(StorageError::Corrupt(
                 "the format record has a wrong checksum".into(),
             ))
-        } else if actual.version != self.version {
+        } else if !(MIN_FORMAT_VERSION..=self.version).contains(&actual.version) {
             Err(StorageError::UnsupportedVersion {
                 actual: actual.version,
                 expected: self.version,
@@ -85,11 +87,13 @@ impl Directory {
         let path = self.root.join("format");
         if path.try_exists()? {
             let actual = codec::decode(&fs::read(&path)?).map_err(StorageError::from);
-            match actual.and_then(|actual| format.check(&actual)) {
+            match actual.and_then(|actual| format.check(&actual).map(|()| actual.version)) {
                 Err(StorageError::Corrupt(cause)) => {
                     tracing::warn!(cause, "replacing a damaged format file")
                 }
-                result => return result.map(|()| lock),
+                // From here on, an older program refuses the directory.
+                Ok(version) if version < format.version => {}
+                result => return result.map(|_| lock),
             }
         }
         replace_file(&path, |file| Ok(file.write_all(&codec::encode(format))?))?;
@@ -147,7 +151,7 @@ pub fn replace_file(
 ) -> Result<()> {
     // A fixed name, so that the next attempt overwrites what a crash leaves behind.
     let temporary_path = tempfile::TempPath::try_from_path(path.with_extension("tmp"))?;
-    let mut file = BufWriter::new(File::create(&temporary_path)?);
+    let mut file = BufWriter::with_capacity(128 << 10, File::create(&temporary_path)?);
     write_content(&mut file)?;
     file.flush()?;
     file.get_ref().sync_all()?;

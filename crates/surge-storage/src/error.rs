@@ -20,7 +20,7 @@ pub enum StorageError {
     Closed,
     #[error("another process uses data directory {0}")]
     Locked(PathBuf),
-    #[error("the data has format version {actual}; this program reads version {expected}")]
+    #[error("the data has format version {actual}; this program reads versions 2 to {expected}")]
     UnsupportedVersion { actual: u32, expected: u32 },
     #[error("the data belongs to genesis {actual}, but the configured genesis is {expected}")]
     GenesisMismatch { actual: Hash32, expected: Hash32 },
@@ -60,6 +60,12 @@ impl From<fjall::Error> for StorageError {
             Error::Locked => Self::Io(io::ErrorKind::ResourceBusy.into()),
             error => Self::Corrupt(error.to_string()),
         }
+    }
+}
+
+impl From<minicbor::decode::Error> for StorageError {
+    fn from(error: minicbor::decode::Error) -> Self {
+        Self::Corrupt(error.to_string())
     }
 }
 

@@ -6,13 +6,13 @@
 //! |---|---|
 //! | `format` | The format version and the genesis hash |
 //! | `store/tables` | An LSM tree with every [`Record`](surge_protocol::Record) and the indexes |
-//! | `store/utxo` | A recent snapshot of the UTxO set; `tables` has the changes since |
+//! | `store/outputs` | The UTxO set of a recent confirmed block and its indexes; `tables` has the changes since |
 //! | `store/committed` | The effects of the EBs that unconfirmed blocks commit, which shorten a restart |
 //! | `replica` | A second copy of what no peer can supply: admissions and the signing record |
 //!
 //! One write is one atomic batch, so a block and its effects become visible together. Objects are
-//! checked against their hashes, the ledger state against the state hash, and all else against the
-//! LSM tree's checksums.
+//! checked against their hashes, the ledger's summary against the state hash, and all else against
+//! checksums.
 
 mod backup;
 mod committed_ebs;
@@ -24,13 +24,14 @@ mod frame;
 mod history;
 mod indexing;
 mod locations;
+mod migration;
+mod outputs;
 mod prune;
 mod reader;
 mod recovery;
 mod replica;
 mod schema;
 mod spenders;
-mod utxo;
 mod worker;
 mod writer;
 

@@ -7,7 +7,7 @@ use fjall::PersistMode;
 use minicbor::bytes::ByteVec;
 use surge_consensus::{AppliedBlock, BlockSummary, ChainConfig, ChainSummary, Height};
 use surge_crypto::codec;
-use surge_ledger::Slot;
+use surge_ledger::{OutputSet, Slot};
 use surge_protocol::RecoveredState;
 
 use crate::committed_ebs::CommittedEbFiles;
@@ -15,10 +15,11 @@ use crate::directory::Directory;
 use crate::error::{Result, StorageError};
 use crate::indexing::index_block;
 use crate::locations::LocationIndex;
+use crate::migration::migrate_outputs;
+use crate::outputs::{OutputFiles, OutputStore, get_position};
 use crate::reader::{CorruptionFlag, Reader, require};
 use crate::replica::Replica;
 use crate::schema::{MARKER_PREFIX, Prefix, Tables, get_header_key, get_marker_key};
-use crate::utxo::{Snapshotter, get_snapshot_path, write_snapshot};
 use crate::writer::{Writer, store_summary};
 
 /// What is needed to open, or reopen, a data directory.
@@ -71,8 +72,6 @@ impl Opener {
     }
 
     fn update_replica(&self, mut replica: Replica, writer: &Writer) -> Result<Replica> {
-        // After a process crash, the journal's tail is readable but not yet durable.
-        writer.tables.engine.persist(PersistMode::SyncData)?;
         match replica.catch_up(&writer.tables.local) {
             Err(StorageError::Corrupt(cause)) => {
                 drop(replica);
@@ -107,7 +106,8 @@ impl Opener {
             index_block(&mut batch, &tables, genesis);
             store_summary(&mut batch, &tables, genesis, &mut 0);
             batch.commit()?;
-            write_snapshot(&get_snapshot_path(path), genesis.clone())
+            let files = OutputFiles::new(path, self.create_corruption_flag())?;
+            files.commit_version(&files.import_block(genesis, 0..0, |_| Ok(get_position(0, 0)))?)
         })
     }
 
@@ -126,22 +126,34 @@ impl Opener {
         Ok((writer, state))
     }
 
+    pub fn create_corruption_flag(&self) -> Arc<CorruptionFlag> {
+        CorruptionFlag::new(self.directory.get_corruption_flag())
+    }
+
     /// Reads and checks the store at `store_path`.
     pub fn load_store(&self, store_path: &Path) -> Result<(Writer, RecoveredState)> {
         let tables = Arc::new(Tables::open(store_path)?);
-        let corruption = CorruptionFlag::new(self.directory.get_corruption_flag());
+        // After a process crash, the journal's tail is readable but not yet durable.
+        tables.engine.persist(PersistMode::SyncData)?;
+        let corruption = self.create_corruption_flag();
         let reader = Reader::new(tables.clone(), corruption.clone());
         let summary = read_summary(&reader)?;
-        let confirmed_height = summary.block.header().map_or(0, |header| header.height);
+        let confirmed_height = get_summary_height(&summary);
         let next_snapshot_index = summary
             .snapshots
             .keys()
             .next_back()
             .map_or(0, |index| index + 1);
         check_markers(&reader, confirmed_height)?;
-        let (snapshotter, outputs) = Snapshotter::load(&reader, store_path, confirmed_height)?;
-        let confirmed = AppliedBlock::restore(&self.config, summary, outputs.into_iter())
-            .map_err(|error| StorageError::Corrupt(error.to_string()))?;
+        migrate_outputs(&self.config, store_path, &reader, &summary)?;
+        // The first reader does not see what the migration wrote.
+        let reader = Reader::new(tables.clone(), corruption.clone());
+        let outputs = OutputStore::open(store_path, &reader, confirmed_height)?;
+        let hash = reader.get_value(&tables.ledger, Prefix::UtxoHash.to_key())?;
+        let table = Arc::new(outputs.get_version().table);
+        let output_set = OutputSet::from_table(table, require(hash, "the hash of the UTxO set")?);
+        let confirmed = restore_block(&self.config, summary, output_set)?;
+        outputs.add_block(&confirmed);
         let state = read_node_state(&reader, confirmed)?;
         let headers = state
             .headers
@@ -167,13 +179,26 @@ impl Opener {
             last_signed_slot: state.last_signed_slot.unwrap_or(0),
             local_sequence: tables.local.get_sequence()?,
             local_changes: Vec::new(),
-            snapshotter,
+            outputs,
             committed_ebs: CommittedEbFiles::open(store_path)?,
             corruption,
             tables,
         };
         Ok((writer, state))
     }
+}
+
+pub fn get_summary_height(summary: &ChainSummary) -> Height {
+    summary.block.header().map_or(0, |header| header.height)
+}
+
+pub fn restore_block(
+    config: &ChainConfig,
+    summary: ChainSummary,
+    outputs: OutputSet,
+) -> Result<Arc<AppliedBlock>> {
+    AppliedBlock::restore(config, summary, outputs)
+        .map_err(|error| StorageError::Corrupt(error.to_string()))
 }
 
 fn read_summary(reader: &Reader) -> Result<ChainSummary> {

@@ -112,6 +112,8 @@ pub enum Prefix {
     LocationCatalog = 19,
     /// `chain`: the next height whose body pruning deletes.
     BodyPruneCursor = 20,
+    /// `ledger`: the hash of the UTxO set at the confirmed block.
+    UtxoHash = 21,
 }
 
 impl Prefix {

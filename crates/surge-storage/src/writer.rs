@@ -19,16 +19,16 @@ use crate::committed_ebs::CommittedEbFiles;
 use crate::error::{Result, StorageError};
 use crate::indexing::{index_block, iter_ids};
 use crate::locations::LocationIndex;
+use crate::outputs::{OutputStore, store_delta};
 use crate::reader::{CorruptionFlag, Reader};
 use crate::replica::{LocalChange, Replica};
 use crate::schema::{Prefix, Tables, get_header_key, get_signed_key};
-use crate::utxo::{Snapshotter, encode_delta};
 
 /// The only mutator of the store. After any error, drop it and recover another from the disk.
 pub struct Writer {
     pub tables: Arc<Tables>,
     pub corruption: Arc<CorruptionFlag>,
-    pub snapshotter: Snapshotter,
+    pub outputs: OutputStore,
     pub committed_ebs: CommittedEbFiles,
     pub locations: LocationIndex,
     pub confirmed_height: Height,
@@ -64,6 +64,7 @@ impl Writer {
             reader: self.create_reader(),
             confirmed_blocks: Vec::new(),
             confirmed_objects: HashSet::new(),
+            skip_target: None,
             writer: self,
         };
         records
@@ -75,7 +76,11 @@ impl Writer {
             builder.insert_live(Prefix::LocalSequence.to_key().into(), sequence);
         }
         builder.batch.commit()?;
-        self.snapshotter.commit_replacement(&self.tables)?;
+        if let Some(block) = builder.skip_target {
+            self.tables.engine.persist(PersistMode::SyncData)?;
+            self.outputs
+                .commit_replacement(&self.create_reader(), &block)?;
+        }
         let mut keyspaces = self.tables.all().into_iter();
         keyspaces.try_for_each(|keyspace| self.tables.engine.maintain_keyspace(keyspace))
     }
@@ -106,6 +111,8 @@ pub fn store_summary(
         Prefix::Summary.to_key(),
         codec::encode(&summary.block),
     );
+    let hash = codec::encode(block.ledger.utxo_hash());
+    batch.insert(&tables.ledger, Prefix::UtxoHash.to_key(), hash);
     for (index, snapshot) in summary.snapshots.range(*next_snapshot_index..) {
         batch.insert(
             &tables.objects,
@@ -123,6 +130,8 @@ struct BatchBuilder<'a> {
     reader: Reader,
     confirmed_blocks: Vec<&'a AppliedBlock>,
     confirmed_objects: HashSet<ObjectKey>,
+    /// The block whose UTxO set is staged.
+    skip_target: Option<Arc<AppliedBlock>>,
 }
 
 impl<'a> BatchBuilder<'a> {
@@ -297,16 +306,9 @@ impl<'a> BatchBuilder<'a> {
             block,
             &mut writer.next_snapshot_index,
         );
-        let prefix = Prefix::Delta.join_number(block.height);
-        for (index, part) in (0u32..).zip(encode_delta(block)) {
-            writer.snapshotter.add_delta_bytes(part.len());
-            self.batch.insert(
-                &tables.ledger,
-                [&prefix[..], &index.to_be_bytes()].concat(),
-                part,
-            );
-        }
-        while writer.first_delta_height <= writer.snapshotter.height() {
+        store_delta(&mut self.batch, tables, block);
+        let table_height = writer.outputs.get_version().progress.height;
+        while writer.first_delta_height <= table_height {
             let prefix = Prefix::Delta.join_number(writer.first_delta_height);
             for part in self.reader.scan_prefix(&tables.ledger, prefix) {
                 self.batch.remove(&tables.ledger, part.key()?);

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use minicbor::{CborLen, Decode, Encode};
 use surge_crypto::{Hash32, codec};
-use surge_ledger::{LedgerState, LedgerSummary, Output, OutputReference, PoolId};
+use surge_ledger::{LedgerState, LedgerSummary, OutputSet, PoolId};
 
 use crate::praos::Nonces;
 use crate::stake::ValidatorSet;
@@ -202,7 +202,7 @@ impl AppliedBlock {
     pub fn restore(
         config: &ChainConfig,
         summary: ChainSummary,
-        outputs: impl Iterator<Item = (OutputReference, Output)>,
+        outputs: impl Into<OutputSet>,
     ) -> Result<Arc<Self>, RestoreError> {
         let sets = ValidatorSets::new(config, &summary);
         let summary = summary.block;

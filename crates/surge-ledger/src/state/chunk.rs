@@ -6,6 +6,7 @@
 #[cfg(test)]
 mod tests;
 
+use std::borrow::Cow;
 use std::fmt;
 
 use foldhash::HashMap;
@@ -13,7 +14,8 @@ use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
 use surge_crypto::{Hash32, codec};
 
-use super::output_map::{OutputMap, sort_updates};
+use super::flat::FlatUtxo;
+use super::output_map::sort_updates;
 use super::{AddressDictionary, LedgerState};
 use crate::{EncodedOutput, Output, OutputReference, TransactionId};
 
@@ -32,7 +34,7 @@ type Fingerprint = [u8; 4];
 #[derive(Clone, Default)]
 pub struct OutputChunk {
     /// May also have outputs outside the range.
-    outputs: OutputMap,
+    outputs: FlatUtxo,
     start: OutputReference,
     /// Exclusive. `None` is unbounded.
     end: Option<OutputReference>,
@@ -56,7 +58,7 @@ impl LedgerState {
     pub fn to_output_chunk(&self) -> OutputChunk {
         self.flatten();
         OutputChunk {
-            outputs: self.utxo.get_view().into_flat(drop).outputs,
+            outputs: self.utxo.get_view().into_flat(drop),
             ..OutputChunk::default()
         }
     }
@@ -86,7 +88,7 @@ impl OutputChunk {
                 chunks.push(self.select_range(start, Some(reference)));
                 (start, size) = (reference, 0);
             }
-            size += REFERENCE_BYTES + output.0.len();
+            size += REFERENCE_BYTES + output.len();
         }
         chunks.push(self.select_range(start, self.end));
         chunks
@@ -99,14 +101,15 @@ impl OutputChunk {
 
     /// Commits to the references and outputs in the range.
     pub fn compute_hash(&self) -> Hash32 {
-        let entries = codec::encode(&Vec::from_iter(self.iter_entries()));
+        let entries = Vec::from_iter(self.iter_entries());
+        let entries = codec::encode(&Vec::from_iter(entries.iter().map(borrow_entry)));
         Hash32::digest_parts("surge/output-chunk", &[&entries])
     }
 
     /// Iterates in ascending order of reference.
     pub fn iter_outputs(&self) -> impl Iterator<Item = (OutputReference, Output)> {
         self.iter_entries()
-            .map(|(reference, output)| (reference, output.to_output()))
+            .map(|(reference, output)| (reference, Output::from_stored_bytes(&output)))
     }
 
     /// Describes this chunk to the holder of a newer one.
@@ -141,7 +144,9 @@ impl OutputChunk {
                 packed
                     .ids
                     .extend_from_slice(reference.transaction_id.as_ref());
-                packed.outputs.push((reference.index, output.to_output()));
+                packed
+                    .outputs
+                    .push((reference.index, Output::from_stored_bytes(&output)));
             }
         }
         dictionary.compress(&codec::encode(&packed))
@@ -157,7 +162,8 @@ impl OutputChunk {
     ) -> Option<(Self, usize)> {
         let bytes = dictionary.decompress(bytes, MAX_PACKED_BYTES)?;
         let packed: PackedChunk = codec::decode(&bytes).ok()?;
-        let kept = (self.iter_entries().zip(packed.is_unspent))
+        let own = Vec::from_iter(self.iter_entries().take(packed.is_unspent.len()));
+        let kept = (own.iter().map(borrow_entry).zip(packed.is_unspent))
             .filter_map(|(entry, is_unspent)| is_unspent.then_some(entry));
         let ids = packed
             .ids
@@ -173,7 +179,7 @@ impl OutputChunk {
         let mut updates = Vec::from_iter(entries.map(|(key, output)| (key, Some(output))));
         sort_updates(&mut updates);
         let mut chunk = Self::default().select_range(self.start, self.end);
-        chunk.outputs.apply_updates(&updates);
+        chunk.outputs.map.apply_updates(&updates);
         // A larger chunk could not be passed on, and its receiver would blame this node.
         let is_bounded = chunk.split_by_size().len() == 1;
         (is_bounded && chunk.compute_hash() == expected_hash).then_some((chunk, bytes.len()))
@@ -183,7 +189,7 @@ impl OutputChunk {
         self.start <= *reference && self.end.is_none_or(|end| *reference < end)
     }
 
-    fn iter_entries(&self) -> impl Iterator<Item = (OutputReference, EncodedOutput<'_>)> {
+    fn iter_entries(&self) -> impl Iterator<Item = (OutputReference, Cow<'_, [u8]>)> {
         let entries = self.outputs.iter_from(self.start);
         entries.take_while(|(reference, _)| self.contains(reference))
     }
@@ -193,6 +199,12 @@ impl fmt::Debug for OutputChunk {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "OutputChunk({}..{:?})", self.start, self.end)
     }
+}
+
+fn borrow_entry<'a>(
+    (reference, bytes): &'a (OutputReference, Cow<[u8]>),
+) -> (OutputReference, EncodedOutput<'a>) {
+    (*reference, EncodedOutput(bytes))
 }
 
 /// Uses the end of the id, because the ids of one chunk share their beginning.

@@ -2,6 +2,7 @@
 //!
 //! Chunks are in order of transaction id, so an address hardly ever repeats within one.
 
+use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::fmt;
 use std::sync::OnceLock;
@@ -14,6 +15,8 @@ use crate::EncodedOutput;
 
 /// About 65,000 addresses without a stake part. Further bytes are ignored.
 const MAX_DICTIONARY_BYTES: usize = 1_900_000;
+/// Bounds the memory of the count. Ids are random, so a frequent address is among the first.
+const MAX_COUNTED_ADDRESS_COUNT: usize = 400_000;
 /// The tables of lower levels are too small to index the whole dictionary.
 const COMPRESSION_LEVEL: i32 = 9;
 
@@ -36,14 +39,21 @@ impl AddressDictionary {
     }
 
     /// Selects the most frequent addresses among those that several `outputs` have.
-    pub(super) fn from_outputs<'a>(outputs: impl Iterator<Item = EncodedOutput<'a>>) -> Self {
-        let mut counts: HashMap<&[u8], u32> = HashMap::default();
+    pub(super) fn from_outputs<'a>(outputs: impl Iterator<Item = Cow<'a, [u8]>>) -> Self {
+        let mut counts: HashMap<Box<[u8]>, u32> = HashMap::default();
         for output in outputs {
-            *counts.entry(output.address_bytes()).or_default() += 1;
+            let address = EncodedOutput(&output).address_bytes();
+            if let Some(count) = counts.get_mut(address) {
+                *count += 1;
+            } else if counts.len() < MAX_COUNTED_ADDRESS_COUNT {
+                counts.insert(address.into(), 1);
+            }
         }
         let mut entries = Vec::from_iter(counts.into_iter().filter(|(_, count)| *count > 1));
-        entries.sort_unstable_by_key(|&(address, count)| (Reverse(count), address));
-        let bytes = entries.iter().flat_map(|(address, _)| *address).copied();
+        entries.sort_unstable_by(|left, right| {
+            (Reverse(left.1), &left.0).cmp(&(Reverse(right.1), &right.0))
+        });
+        let bytes = entries.iter().flat_map(|(address, _)| address).copied();
         Self::from_bytes(&Vec::from_iter(bytes.take(MAX_DICTIONARY_BYTES)))
     }
 

@@ -10,6 +10,7 @@ use surge_crypto::LatticeHash;
 use super::compressed_outputs::{CompressedOutputs, CreatedOutput};
 use super::filter::ReferenceFilter;
 use super::indexed_set::{IndexedSet, release_capacity};
+use super::output_key::{KeyIndex, OutputKey};
 use super::output_list::get_range;
 use crate::write_set::TransactionWrites;
 use crate::{Coin, Credential, Output, OutputReference, TransactionId, Work};
@@ -53,6 +54,8 @@ pub struct LedgerDiff {
     pub(super) totals: OutputTotals,
     #[cbor(skip)]
     filter: OnceLock<ReferenceFilter>,
+    #[cbor(skip)]
+    key_index: OnceLock<KeyIndex>,
     /// For an endorser-lane diff, the hash of the UTxO set on which it was validated.
     #[n(9)]
     pub(super) base_hash: Option<LatticeHash>,
@@ -156,6 +159,30 @@ impl LedgerDiff {
             let references = self.iter_updates().map(|(reference, _)| reference);
             ReferenceFilter::new(self.count_updates(), references)
         })
+    }
+
+    /// The diff must be sealed.
+    pub(super) fn get_key_index(&self) -> &KeyIndex {
+        self.key_index
+            .get_or_init(|| KeyIndex::new(self.iter_outputs().map(|(_, output)| output)))
+    }
+
+    /// Returns those of [`Self::created`] that have `key`.
+    pub(super) fn find_created(&self, key: &OutputKey) -> Vec<OutputReference> {
+        let candidates = self.get_key_index().iter_candidates(&key.to_prefix());
+        let resolve_candidate = |index| {
+            let transaction_index = self
+                .output_ends
+                .partition_point(|&end| end as usize <= index);
+            let id = self.transaction_ids[transaction_index];
+            let offset = index - get_range(&self.output_ends, transaction_index).start;
+            let reference =
+                id.get_output_reference(self.get_first_output_index(&id) + offset as u16);
+            let is_match = !self.inputs.contains(&reference)
+                && key.matches_output(&self.outputs.get(index).to_output());
+            is_match.then_some(reference)
+        };
+        candidates.filter_map(resolve_candidate).collect()
     }
 
     /// Appends a valid `transaction`, whose inputs resolve to `spent`.
@@ -262,7 +289,7 @@ impl OutputTotals {
     }
 }
 
-fn encode_entry(reference: &OutputReference, output: &Output) -> Vec<u8> {
+pub(super) fn encode_entry(reference: &OutputReference, output: &Output) -> Vec<u8> {
     [
         reference.transaction_id.0.as_ref(),
         &reference.index.to_be_bytes(),

@@ -12,7 +12,7 @@ const REFERENCES_PER_WORD: usize = 4;
 const BITS_PER_REFERENCE: u32 = 4;
 
 /// One hasher serves every filter, so that a lookup hashes once for all layers.
-static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::default);
+pub(super) static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::default);
 
 /// The word and the bits that stand for one reference in any filter.
 #[derive(Clone, Copy)]

@@ -7,11 +7,14 @@ mod compressed_outputs;
 mod dictionary;
 mod diff;
 mod filter;
+mod flat;
 mod indexed_set;
+mod output_key;
 mod output_list;
 mod output_map;
 mod prefetch;
 mod summary;
+mod table;
 mod utxo;
 
 use std::fmt;
@@ -21,12 +24,13 @@ pub use batch::{BatchContext, Lane, LedgerBatch};
 pub use chunk::OutputChunk;
 pub use compressed_outputs::CreatedOutput;
 pub use dictionary::AddressDictionary;
-use diff::OutputTotals;
 pub use diff::{LedgerDiff, TransactionIdSet};
 pub use indexed_set::IndexedSet;
-pub use summary::LedgerSummary;
+pub use output_key::OutputKey;
+pub use summary::{LedgerSummary, OutputSet};
 use surge_crypto::{Hash32, LatticeHash};
-use utxo::{FlatUtxo, UPDATES_PER_STEP, UtxoSet};
+pub use table::OutputTable;
+use utxo::UtxoSet;
 
 use crate::stake::StakeState;
 use crate::{
@@ -73,31 +77,7 @@ impl LedgerState {
     fn from_outputs(outputs: impl IntoIterator<Item = (OutputReference, Output)>) -> Self {
         let mut outputs = Vec::from_iter(outputs);
         outputs.sort_by_key(|(reference, _)| *reference);
-        Self::from_sorted_outputs(outputs)
-    }
-
-    /// Any other order has the same result, but copies the whole map in each step.
-    fn from_sorted_outputs(outputs: impl IntoIterator<Item = (OutputReference, Output)>) -> Self {
-        let mut flat = FlatUtxo::default();
-        let mut totals = OutputTotals::default();
-        let mut outputs = outputs.into_iter().peekable();
-        while outputs.peek().is_some() {
-            let step = Vec::from_iter(outputs.by_ref().take(UPDATES_PER_STEP));
-            let mut updates = Vec::new();
-            for (reference, output) in &step {
-                totals.insert(reference, output);
-                updates.push((*reference, Some(output.into())));
-            }
-            output_map::sort_updates(&mut updates);
-            flat.outputs.apply_updates(&updates);
-        }
-        flat.add_stake(&totals);
-        Self {
-            utxo: UtxoSet::new(flat),
-            utxo_hash: Arc::new(totals.hash),
-            fees: 0,
-            stake: Arc::default(),
-        }
+        Self::from_output_set(outputs.into_iter().into())
     }
 
     /// A commitment to the whole state, independent of the history that led to it.
@@ -114,18 +94,9 @@ impl LedgerState {
         self.utxo.get_view().get_output(reference)
     }
 
-    /// Returns those of `references` that are unspent, with their outputs.
-    pub fn find_outputs(
-        &self,
-        references: impl Iterator<Item = OutputReference>,
-    ) -> impl Iterator<Item = (OutputReference, Output)> {
-        let view = self.utxo.get_view();
-        references.filter_map(move |key| Some((key, view.get_output(&key)?)))
-    }
-
     /// Returns all unspent outputs in ascending order of reference.
     pub fn iter_outputs(&self) -> impl Iterator<Item = (OutputReference, Output)> + use<> {
-        self.utxo.get_view().into_flat(drop).outputs.into_outputs()
+        self.utxo.get_view().into_flat(drop).into_outputs()
     }
 
     /// Applies an endorser-lane diff that was made on another state, with the same result as
@@ -192,24 +163,10 @@ impl LedgerState {
     }
 
     /// Merges this state's layers into one map and releases its ancestors, which also shortens
-    /// lookups in its descendants. Readers are blocked only while a pointer is replaced.
+    /// lookups in its descendants. Readers are blocked only while a pointer is replaced. It does
+    /// nothing to a state on an [`OutputTable`], whose store merges the layers on disk.
     pub fn flatten(&self) {
         self.utxo.flatten();
-    }
-
-    /// Returns whether the state has no layers, as after [`Self::flatten`].
-    pub fn is_flat(&self) -> bool {
-        self.utxo.get_view().diffs.is_empty()
-    }
-
-    /// Returns the unspent outputs in a range that begins at `start`, and the start of the next range.
-    /// A range has `count` outputs, plus what this state's layers change. It copies no map.
-    pub fn list_output_range(
-        &self,
-        start: OutputReference,
-        count: usize,
-    ) -> (Vec<(OutputReference, Output)>, Option<OutputReference>) {
-        self.utxo.get_view().list_range(start, count)
     }
 
     /// Counts a ranking block toward the reward of the pool that forged it.
@@ -230,6 +187,11 @@ impl LedgerState {
     /// Returns the current stake and keys of every registered pool, in ascending order of id.
     pub fn get_pool_stakes(&self) -> Vec<PoolStake> {
         self.stake.get_pool_stakes()
+    }
+
+    /// Returns the lovelace in all outputs whose address has the stake `credential`, registered or not.
+    pub fn get_utxo_stake(&self, credential: &Credential) -> Coin {
+        self.utxo.get_view().get_stake(credential)
     }
 
     /// Returns the pool with `pool_id` if it is registered.

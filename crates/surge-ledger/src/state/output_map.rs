@@ -10,7 +10,7 @@ use std::sync::Arc;
 use imbl::OrdMap;
 
 use super::output_list::OutputList;
-use crate::{EncodedOutput, Output, OutputReference};
+use crate::{EncodedOutput, OutputReference};
 
 /// Most entries of a page. An update copies its whole page.
 const MAX_PAGE_LENGTH: usize = 64;
@@ -88,14 +88,6 @@ impl OutputMap {
             (_, reference, _) => self.get(reference),
         });
         outputs.collect()
-    }
-
-    /// Iterates in ascending order of reference.
-    pub fn into_outputs(self) -> impl Iterator<Item = (OutputReference, Output)> {
-        self.pages.into_iter().flat_map(|(_, page)| {
-            (0..page.references.len())
-                .map(move |index| (page.references[index], page.outputs.get(index).to_output()))
-        })
     }
 
     /// Applies the result of [`sort_updates`], or a part of it.

@@ -3,9 +3,13 @@
 use std::sync::Arc;
 
 use minicbor::{CborLen, Decode, Encode};
-use surge_crypto::Hash32;
+use surge_crypto::{Hash32, LatticeHash};
 
-use super::LedgerState;
+use super::diff::{OutputTotals, encode_entry};
+use super::flat::FlatUtxo;
+use super::output_map::sort_updates;
+use super::utxo::{UPDATES_PER_STEP, UtxoSet};
+use super::{LedgerState, OutputTable};
 use crate::stake::StakeState;
 use crate::{Coin, Output, OutputReference, StateError};
 
@@ -24,7 +28,70 @@ pub struct LedgerSummary {
     stake: StakeState,
 }
 
+/// The UTxO set from which [`LedgerState::restore`] rebuilds a state.
+pub struct OutputSet {
+    flat: FlatUtxo,
+    hash: LatticeHash,
+}
+
+impl OutputSet {
+    /// Reads no output. `hash` is what [`LedgerState::utxo_hash`] returned for the stored state.
+    pub fn from_table(table: Arc<dyn OutputTable>, hash: LatticeHash) -> Self {
+        Self {
+            flat: FlatUtxo::from_table(table),
+            hash,
+        }
+    }
+}
+
+impl<I: Iterator<Item = (OutputReference, Output)>> From<I> for OutputSet {
+    /// Hashes `outputs` and keeps them in memory. It is slow unless they are in ascending order.
+    fn from(outputs: I) -> Self {
+        let mut flat = FlatUtxo::default();
+        let mut totals = OutputTotals::default();
+        let mut outputs = outputs.peekable();
+        while outputs.peek().is_some() {
+            let step = Vec::from_iter(outputs.by_ref().take(UPDATES_PER_STEP));
+            let mut updates = Vec::new();
+            for (reference, output) in &step {
+                totals.insert(reference, output);
+                updates.push((*reference, Some(output.into())));
+            }
+            sort_updates(&mut updates);
+            flat.map.apply_updates(&updates);
+        }
+        flat.add_stake(&totals);
+        Self {
+            flat,
+            hash: totals.hash,
+        }
+    }
+}
+
 impl LedgerState {
+    pub(super) fn from_output_set(outputs: OutputSet) -> Self {
+        Self {
+            utxo: UtxoSet::new(outputs.flat),
+            utxo_hash: Arc::new(outputs.hash),
+            fees: 0,
+            stake: Arc::default(),
+        }
+    }
+
+    /// The part of the state hash that covers the UTxO set.
+    pub fn utxo_hash(&self) -> &LatticeHash {
+        &self.utxo_hash
+    }
+
+    /// Reads every output, and returns whether they have [`Self::utxo_hash`].
+    pub fn verify_outputs(&self) -> bool {
+        let mut hash = LatticeHash::default();
+        for (reference, output) in self.iter_outputs() {
+            hash.insert(&encode_entry(&reference, &output));
+        }
+        hash == *self.utxo_hash
+    }
+
     /// Returns the summary, in constant time.
     pub fn get_summary(&self) -> LedgerSummary {
         LedgerSummary {
@@ -35,11 +102,10 @@ impl LedgerState {
         }
     }
 
-    /// Rebuilds a state from its summary and its unspent outputs, and checks its hash. It is slow
-    /// unless `outputs` is in ascending order of reference.
+    /// Rebuilds a state from its summary and its unspent outputs, and checks its hash.
     pub fn restore(
         summary: LedgerSummary,
-        outputs: impl Iterator<Item = (OutputReference, Output)>,
+        outputs: impl Into<OutputSet>,
     ) -> Result<Self, StateError> {
         if summary.version != SUMMARY_VERSION {
             return Err(StateError::UnsupportedVersion {
@@ -50,7 +116,7 @@ impl LedgerState {
         let state = Self {
             fees: summary.fees,
             stake: Arc::new(summary.stake),
-            ..Self::from_sorted_outputs(outputs)
+            ..Self::from_output_set(outputs.into())
         };
         match state.state_hash() {
             actual if actual == summary.state_hash => Ok(state),

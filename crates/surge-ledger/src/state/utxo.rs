@@ -1,4 +1,4 @@
-//! The UTxO set as a persistent map below a chain of shared diffs.
+//! The UTxO set as a flat set below a chain of shared diffs.
 
 #[cfg(test)]
 mod tests;
@@ -6,55 +6,19 @@ mod tests;
 use std::iter;
 use std::sync::Arc;
 
-use imbl::OrdMap;
 use parking_lot::{Mutex, RwLock};
 
-use super::diff::OutputTotals;
 use super::filter::FilterKey;
-use super::output_map::{OutputMap, sort_updates};
-use super::prefetch::prefetch_output;
+use super::flat::FlatUtxo;
+use super::output_map::sort_updates;
 use super::{CreatedOutput, LedgerDiff};
-use crate::{Coin, Credential, EncodedOutput, Output, OutputReference, TransactionId};
+use crate::{Coin, Credential, Output, OutputReference, TransactionId};
 
 /// Most updates that are sorted and applied together, unless one layer has more. Each takes about
 /// 100 bytes meanwhile, and each pass copies most pages of the map.
 const MAX_UPDATES_PER_PASS: usize = if cfg!(test) { 16 } else { 131_072 };
 /// Updates after which the pages that they replace are released.
 pub(super) const UPDATES_PER_STEP: usize = 2_048;
-
-/// A UTxO set without layers. Clones share structure.
-#[derive(Clone, Default)]
-pub(super) struct FlatUtxo {
-    pub outputs: OutputMap,
-    /// The lovelace in `outputs` by stake credential, registered or not. No entry is zero.
-    stake: OrdMap<Credential, Coin>,
-}
-
-impl FlatUtxo {
-    fn apply_updates(&mut self, updates: &[(OutputReference, Option<CreatedOutput>)]) {
-        let decompressed: Vec<_> = updates
-            .iter()
-            .map(|(reference, output)| (*reference, output.map(CreatedOutput::decompress)))
-            .collect();
-        let updates = decompressed
-            .iter()
-            .map(|(reference, bytes)| (*reference, bytes.as_deref().map(EncodedOutput)));
-        self.outputs.apply_updates(&Vec::from_iter(updates));
-    }
-
-    pub fn add_stake(&mut self, totals: &OutputTotals) {
-        for (credential, &delta) in &totals.stake {
-            match self.get_stake(credential).wrapping_add_signed(delta) {
-                0 => self.stake.remove(credential),
-                stake => self.stake.insert(*credential, stake),
-            };
-        }
-    }
-
-    fn get_stake(&self, credential: &Credential) -> Coin {
-        self.stake.get(credential).copied().unwrap_or(0)
-    }
-}
 
 #[derive(Clone)]
 enum Representation {
@@ -66,7 +30,7 @@ enum Representation {
     },
 }
 
-/// An immutable set of outputs. Only its representation changes, in [`Self::flatten`].
+/// An immutable set of outputs. Only its representation changes.
 pub(super) struct UtxoSet {
     representation: RwLock<Representation>,
     /// Makes concurrent callers of [`Self::flatten`] share one result.
@@ -117,17 +81,28 @@ impl UtxoSet {
         }
     }
 
+    /// Does nothing to a set on a table, whose store calls [`Self::replace_base`] instead.
     pub fn flatten(&self) {
         let _guard = self.flatten_lock.lock();
-        let publish_view = |view| {
-            // The old layers and pages are freed after the lock is released.
-            let _old = std::mem::replace(
-                &mut *self.representation.write(),
-                Representation::Root(view),
-            );
-        };
-        // Publishing each step avoids two copies of the whole map.
-        publish_view(self.get_view().into_flat(publish_view).into());
+        let view = self.get_view();
+        if view.base.table.is_none() {
+            // Publishing each step avoids two copies of the whole map.
+            self.publish_view(view.into_flat(|step| self.publish_view(step)).into());
+        }
+    }
+
+    /// `base` must have the same outputs as this set.
+    pub fn replace_base(&self, base: FlatUtxo) {
+        let _guard = self.flatten_lock.lock();
+        self.publish_view(base.into());
+    }
+
+    fn publish_view(&self, view: UtxoView) {
+        // The old layers and pages are freed after the lock is released.
+        let _old = std::mem::replace(
+            &mut *self.representation.write(),
+            Representation::Root(view),
+        );
     }
 
     fn take_parent(&mut self) -> Option<Arc<Self>> {
@@ -156,7 +131,7 @@ impl Drop for UtxoSet {
 pub(super) struct UtxoView {
     /// Newest first.
     pub diffs: Vec<Arc<LedgerDiff>>,
-    base: FlatUtxo,
+    pub base: FlatUtxo,
 }
 
 impl From<FlatUtxo> for UtxoView {
@@ -172,15 +147,19 @@ impl UtxoView {
     pub fn get_output(&self, reference: &OutputReference) -> Option<Output> {
         match self.find_effect(reference) {
             Some(effect) => effect.map(CreatedOutput::to_output),
-            None => Some(self.base.outputs.get(reference)?.to_output()),
+            None => self.base.get_output(reference),
         }
     }
 
     pub fn contains(&self, reference: &OutputReference) -> bool {
         match self.find_effect(reference) {
             Some(effect) => effect.is_some(),
-            None => self.base.outputs.get(reference).is_some(),
+            None => self.base.get_output(reference).is_some(),
         }
+    }
+
+    pub fn is_spent_by_layer(&self, reference: &OutputReference) -> bool {
+        matches!(self.find_effect(reference), Some(None))
     }
 
     /// Returns the effect of the newest layer that affects `reference`.
@@ -209,21 +188,14 @@ impl UtxoView {
             effects[index] = effects[index].or_else(|| diff.get_effect(&references[index]));
         }
         let unaffected = iter::zip(references, &effects).filter(|(_, effect)| effect.is_none());
-        let base_outputs = self
+        let mut base_outputs = self
             .base
-            .outputs
-            .get_many(unaffected.map(|(reference, _)| reference));
-        base_outputs
-            .iter()
-            .flatten()
-            .copied()
-            .for_each(prefetch_output);
-        let mut base_outputs = base_outputs.into_iter();
+            .get_outputs(unaffected.map(|(reference, _)| reference));
         let get_output = |effect: Option<Option<_>>| match effect {
             Some(effect) => effect.map(CreatedOutput::to_output),
-            None => Some(base_outputs.next()??.to_output()),
+            None => base_outputs.next()?,
         };
-        effects.into_iter().map(get_output).collect()
+        effects.iter().copied().map(get_output).collect()
     }
 
     /// Returns the output at `reference` if it is unspent after a further, unsealed `diff`.
@@ -238,31 +210,11 @@ impl UtxoView {
         }
     }
 
-    /// See [`LedgerState::list_output_range`](super::LedgerState::list_output_range).
-    pub fn list_range(
-        &self,
-        start: OutputReference,
-        count: usize,
-    ) -> (Vec<(OutputReference, Output)>, Option<OutputReference>) {
-        let iter_base = || self.base.outputs.iter_from(start);
-        let end = iter_base().nth(count).map(|(reference, _)| reference);
-        let layered = (self.diffs.iter().flat_map(|diff| diff.iter_updates()))
-            .filter(|(reference, _)| start <= *reference && end.is_none_or(|end| *reference < end))
-            .map(|(reference, output)| (reference, output.map(CreatedOutput::to_output)));
-        let base = (iter_base().take(count))
-            .map(|(reference, output)| (reference, Some(output.to_output())));
-        let mut updates = Vec::from_iter(layered.chain(base));
-        sort_updates(&mut updates);
-        let outputs =
-            (updates.into_iter()).filter_map(|(reference, output)| Some((reference, output?)));
-        (outputs.collect(), end)
-    }
-
     /// Iterates, from `start` upward, over the transactions that have an output below all layers.
     pub fn iter_base_ids(&self, start: TransactionId) -> impl Iterator<Item = TransactionId> {
         let find_next_id = |id: TransactionId| {
             let start = id.get_output_reference(0);
-            let (reference, _) = self.base.outputs.iter_from(start).next()?;
+            let (reference, _) = self.base.iter_from(start).next()?;
             Some(reference.transaction_id)
         };
         iter::successors(find_next_id(start), move |id| {

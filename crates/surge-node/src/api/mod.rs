@@ -9,7 +9,6 @@ pub mod types;
 
 mod access;
 mod activity;
-mod address_index;
 mod base_url;
 mod blockfrost;
 mod chain;

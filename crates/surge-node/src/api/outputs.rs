@@ -6,12 +6,13 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use serde::Deserialize;
 use surge_crypto::Hash28;
-use surge_ledger::{Address, AssetId, Credential, Output, OutputReference, TransactionId};
+use surge_ledger::{
+    Address, AssetId, Credential, Output, OutputKey, OutputReference, TransactionId,
+};
 use surge_protocol::BranchView;
 use utoipa::{IntoParams, ToSchema};
 
 use super::ApiState;
-use super::address_index::{AddressIndex, Entry, Position};
 use super::chain::Chain;
 use super::error::{ApiResult, check_count};
 use super::types::TransactionStatus;
@@ -48,9 +49,11 @@ impl Owner {
         }
     }
 
-    /// Returns whether an address that has this owner's credential belongs to it.
-    pub fn allows_address(&self, address_bytes: &[u8]) -> bool {
-        !matches!(self, Self::Address(address) if address.bytes() != address_bytes)
+    pub fn to_key(&self) -> OutputKey {
+        match self {
+            Self::Address(address) => OutputKey::Address(address.clone()),
+            Self::Credential(credential) => OutputKey::Payment(*credential),
+        }
     }
 
     fn owns_output(&self, output: &Output) -> bool {
@@ -91,13 +94,22 @@ impl Paging {
 
     /// Returns the page of `items`, which are in chain order.
     pub fn select_page<T>(&self, items: impl DoubleEndedIterator<Item = T>) -> Vec<T> {
+        match self.is_reversed() {
+            false => self.select_ordered_page(items),
+            true => self.select_ordered_page(items.rev()),
+        }
+    }
+
+    /// Returns the page of `items`, which are in the order that [`Self::is_reversed`] gives.
+    pub fn select_ordered_page<T>(&self, items: impl Iterator<Item = T>) -> Vec<T> {
         let offset = self.page.map_or(0, |page| {
             (page.get() as usize - 1).saturating_mul(self.size())
         });
-        match self.order.unwrap_or_default() {
-            Order::Asc => items.skip(offset).take(self.size()).collect(),
-            Order::Desc => items.rev().skip(offset).take(self.size()).collect(),
-        }
+        items.skip(offset).take(self.size()).collect()
+    }
+
+    pub fn is_reversed(&self) -> bool {
+        self.order == Some(Order::Desc)
     }
 
     fn size(&self) -> usize {
@@ -129,13 +141,8 @@ pub fn list_outputs(
     filter: &OutputFilter,
     paging: Paging,
 ) -> ApiResult<Vec<ListedOutput>> {
-    let (chain, branch, references) = read_index(state, owner, |entries| {
-        let entries = match filter {
-            OutputFilter::All => paging.select_page(entries.iter()),
-            _ => entries.iter().collect(),
-        };
-        entries.into_iter().map(|entry| entry.reference).collect()
-    })?;
+    let view = state.get_synced_view()?;
+    let (chain, key) = (Chain::new(state, view.chain)?, owner.to_key());
     let ledger = &chain.view.tip().ledger;
     let resolve_output = |reference| {
         Some(ListedOutput {
@@ -144,16 +151,21 @@ pub fn list_outputs(
             is_pending: false,
         })
     };
-    let references = references.into_iter();
+    let iter_references = || ledger.iter_references(&key, paging.is_reversed());
     Ok(match filter {
-        OutputFilter::All => references.filter_map(resolve_output).collect(),
+        OutputFilter::All => {
+            let page = paging.select_ordered_page(iter_references());
+            page.into_iter().filter_map(resolve_output).collect()
+        }
         OutputFilter::Asset(asset) => {
-            let outputs = references.filter_map(resolve_output);
-            paging
-                .select_page(outputs.filter(|listed| listed.output.value().get_quantity(asset) > 0))
+            let outputs = iter_references().filter_map(resolve_output);
+            paging.select_ordered_page(
+                outputs.filter(|listed| listed.output.value().get_quantity(asset) > 0),
+            )
         }
         OutputFilter::WithPending => {
-            let (references, mut created) = apply_pending(&chain, &branch, owner, references)?;
+            let references = ledger.iter_references(&key, false);
+            let (references, mut created) = apply_pending(&chain, &view.branch, owner, references)?;
             let page = paging.select_page(references.into_iter()).into_iter();
             page.filter_map(|reference| match created.swap_remove(&reference) {
                 Some(output) => Some(ListedOutput {
@@ -166,44 +178,6 @@ pub fn list_outputs(
             .collect()
         }
     })
-}
-
-/// Brings the index to the current tip, so that a client that saw a transaction included also sees
-/// its outputs, and applies `select` to the entries of `owner`.
-fn read_index<'a>(
-    state: &'a ApiState,
-    owner: &Owner,
-    select: impl Fn(&[Entry]) -> Vec<OutputReference>,
-) -> ApiResult<(Chain<'a>, Arc<BranchView>, Vec<OutputReference>)> {
-    loop {
-        let mut index = state.address_index.lock();
-        let view = state.get_synced_view()?;
-        let chain = Chain::new(state, view.chain)?;
-        if index.has_provisional_positions && chain.gap.is_empty() {
-            *index = AddressIndex::default();
-        }
-        index.follow_chain(&chain.view);
-        let unknown_ids = match index.get_entries(owner) {
-            Ok(entries) => return Ok((chain, view.branch, select(&entries))),
-            Err(ids) => ids,
-        };
-        drop(index);
-        let find_position = |id| {
-            Ok((
-                id,
-                chain
-                    .locate_transaction(&id)?
-                    .map_or(Position::GENESIS, Position::from),
-            ))
-        };
-        let positions = unknown_ids
-            .into_iter()
-            .map(find_position)
-            .collect::<ApiResult<_>>()?;
-        let mut index = state.address_index.lock();
-        index.has_provisional_positions |= !chain.gap.is_empty();
-        index.set_positions(owner, &positions);
-    }
 }
 
 type CreatedOutputs = indexmap::IndexMap<OutputReference, Output>;
@@ -274,27 +248,12 @@ fn apply_pending(
     Ok((unspent, created))
 }
 
-/// Updates the address index at every block, so that queries rarely have to.
+/// Indexes the outputs of each new block, so that queries rarely have to.
 pub async fn maintain_indexes(state: Arc<ApiState>) {
     let mut receiver = state.view.subscribe();
-    receiver.mark_changed();
     while receiver.changed().await.is_ok() {
-        let state = state.clone();
-        let update = tokio::task::spawn_blocking(move || {
-            let mut index = state.address_index.lock();
-            // While the node catches up, an old view would keep a second UTxO set in memory.
-            let view = state
-                .get_synced_view()
-                .inspect_err(|_| {
-                    *index = AddressIndex::default();
-                })?
-                .chain;
-            if index.is_built() {
-                index.follow_chain(&view);
-            }
-            ApiResult::Ok(())
-        });
-        // After a failure, the next query or change of the view repeats the update.
-        drop(update.await);
+        let ledger = state.get_view().chain.tip().ledger.clone();
+        // After a failure, the next query builds the index.
+        drop(tokio::task::spawn_blocking(move || ledger.index_layers()).await);
     }
 }

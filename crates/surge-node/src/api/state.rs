@@ -13,7 +13,6 @@ use tokio::sync::{Semaphore, mpsc, watch};
 
 use super::Submission;
 use super::activity::Activity;
-use super::address_index::AddressIndex;
 use super::chain::Chain;
 use super::error::ApiResult;
 use super::genesis_outputs::GenesisOutputs;
@@ -53,7 +52,6 @@ pub struct ApiState {
     pub(super) view: watch::Sender<NodeView>,
     pub(super) damaged_height: watch::Sender<Height>,
     pub(super) activity: Mutex<Activity>,
-    pub(super) address_index: Mutex<AddressIndex>,
     pub(super) pending: PendingTransactions,
 
     last_tick_time: Mutex<Option<Timestamp>>,
@@ -92,7 +90,6 @@ impl ApiState {
             damaged_height: watch::Sender::default(),
             last_tick_time: Mutex::default(),
             activity: Mutex::default(),
-            address_index: Mutex::default(),
             pending: PendingTransactions::default(),
 
             query_permits: std::array::from_fn(|_| Arc::new(Semaphore::new(QUERY_THREAD_COUNT))),

@@ -10,7 +10,7 @@ use surge_consensus::{
     AppliedBlock, ChainConfig, EbData, EbHash, EbInput, Genesis, Header, Height, apply_block,
     verify_bundles,
 };
-use surge_ledger::TransactionId;
+use surge_ledger::{OutputKey, TransactionId};
 use surge_node::{NodeConfig, read_json, read_keys};
 use surge_protocol::{AdmissionStatus, Object, ObjectKey, RecoveredState, Store};
 use surge_storage::{Database, restore_backup};
@@ -67,6 +67,11 @@ impl ReleasedNode {
         check_block(&replayed, CONFIRMED);
         let stored_outputs = state.confirmed.ledger.iter_outputs();
         assert!(stored_outputs.eq(replayed.ledger.iter_outputs()));
+        for (_, output) in replayed.ledger.iter_outputs() {
+            let key = OutputKey::Address(output.address());
+            let indexed = state.confirmed.ledger.iter_references(&key, false);
+            assert!(indexed.eq(replayed.ledger.iter_references(&key, false)));
+        }
 
         let mut blocks = vec![state.confirmed.clone()];
         for header in &state.headers {
@@ -158,6 +163,19 @@ fn released_data_directory_opens_whole_and_replays_from_genesis() {
         pool.evolve_kes_key(&node.chain, state.confirmed.slot)
             .unwrap();
     }
+}
+
+#[test]
+fn interrupted_migration_is_repeated() {
+    let node = ReleasedNode::unpack();
+    let path = &node.config.data_directory;
+    let snapshot = std::fs::read(path.join("store/utxo")).unwrap();
+    drop(Database::open(path, &node.chain, &node.genesis).unwrap());
+    // The snapshot is deleted last, so any other new file may be incomplete.
+    std::fs::write(path.join("store/utxo"), snapshot).unwrap();
+    std::fs::write(path.join("store/outputs/0.run"), b"incomplete").unwrap();
+    node.check_store(path);
+    assert!(!path.join("store/utxo").exists());
 }
 
 #[test]

@@ -34,6 +34,12 @@ fn check_store(
 ) -> Result<(), StorageError> {
     let (database, state) = open_database(&fixture.network, path);
     let reader = database.read()?;
+    // This reads every block of the UTxO set, and fails instead of panicking.
+    database.run_writer(|writer, _, _| {
+        let mut entries = writer.outputs.get_version().table.scan_prefix(&[], false);
+        entries.try_for_each(|entry| entry.map(drop))
+    })?;
+    assert!(state.confirmed.ledger.verify_outputs());
     for (payment, height) in payments.iter().zip([2, 2, 2, 3]) {
         let actual = reader
             .get_transaction_location(&payment.id())?
@@ -118,12 +124,19 @@ fn torn_confirmation_is_absent_as_a_whole() {
             .len()
     };
     let synced_length = get_length(&fixture);
+    // The runs advance only after a confirmation is durable.
+    let (outputs, synced_outputs) = (
+        fixture.directory.path().join("store/outputs"),
+        TempDir::new().unwrap(),
+    );
+    copy_directory(&outputs, synced_outputs.path());
     fixture.restart();
     let payment = fixture.network.create_payment(9);
     fixture.confirm_transactions(0, std::slice::from_ref(&payment));
     fixture.restart();
     fixture.database.close();
 
+    copy_directory(synced_outputs.path(), &outputs);
     let full_length = get_length(&fixture);
     for step in 0..=8 {
         let copy = TempDir::new().unwrap();

@@ -3,6 +3,7 @@
 mod damage;
 mod indexes;
 mod maintenance;
+mod outputs;
 mod records;
 mod skipping;
 
@@ -29,7 +30,10 @@ struct Fixture {
 
 impl Fixture {
     fn new() -> Self {
-        let network = TestNetwork::new(ChainRule::Pipelined, &[1_000]);
+        Self::with_network(TestNetwork::new(ChainRule::Pipelined, &[1_000]))
+    }
+
+    fn with_network(network: TestNetwork) -> Self {
         let directory = TempDir::new().unwrap();
         let (database, state) = open_database(&network, directory.path());
         Self {
@@ -110,13 +114,18 @@ impl Fixture {
         data
     }
 
-    fn write_snapshot(&self) {
-        let result = self.database.run_writer(|writer, _, _| {
-            writer.snapshotter.start_task(self.tip.clone());
-            writer.snapshotter.join_task();
-            Ok(())
-        });
-        result.unwrap();
+    /// Waits until the runs have every confirmed block and every known position.
+    fn wait_for_outputs(&self) {
+        let gap = self.database.read().unwrap().get_history_gap().unwrap();
+        let is_complete = |writer: &mut crate::writer::Writer, _: &_, _: &mut _| {
+            writer.outputs.check_tasks()?;
+            let progress = writer.outputs.get_version().progress;
+            Ok(progress.height == writer.confirmed_height
+                && progress.unpositioned_heights.min() == gap.first_height())
+        };
+        while !self.database.run_writer(is_complete).unwrap() {
+            std::thread::sleep(std::time::Duration::from_millis(1));
+        }
     }
 
     fn get_pruned_height(&self) -> u64 {

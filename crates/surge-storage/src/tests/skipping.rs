@@ -82,6 +82,14 @@ fn skip_and_backfill_yield_the_indexes_of_a_replay_across_restarts_and_repeated_
         describe_indexes(&fixture, &transactions),
         describe_indexes(&replayed, &transactions)
     );
+    let [actual, expected] = [fixture, replayed].map(|mut fixture| {
+        fixture.wait_for_outputs();
+        let ledger = fixture.restart().confirmed.ledger.clone();
+        assert!(ledger.verify_outputs());
+        let key = surge_ledger::OutputKey::Address(fixture.network.funds[0].1.address());
+        Vec::from_iter(ledger.iter_references(&key, false))
+    });
+    assert_eq!(actual, expected);
 }
 
 #[test]
@@ -94,14 +102,16 @@ fn crash_during_a_skip_leaves_the_old_or_the_new_state() {
     fixture.write_durably(&records[..1]);
     fixture.database.close();
 
+    // Both copies get the files as they are just before the batch is written.
     let after = fixture.directory.path();
-    let [old_set, new_set] =
-        [before.path(), after].map(|path| std::fs::read(path.join("store/utxo")).unwrap());
+    let [old_files, new_files] = [before.path(), after].map(|path| path.join("store/outputs"));
+    std::fs::rename(new_files.join("manifest"), new_files.join("next-manifest")).unwrap();
+    copy_directory(&new_files, &old_files);
+    copy_directory(&old_files, &new_files);
     for (path, expected) in [(before.path(), &fixture.tip), (after, &replayed.tip)] {
-        std::fs::write(path.join("store/utxo"), &old_set).unwrap();
-        std::fs::write(path.join("store/next-utxo"), &new_set).unwrap();
         let (_, state) = open_database(&fixture.network, path);
         assert_eq!(state.confirmed.state_hash, expected.state_hash);
-        assert!(!path.join("store/next-utxo").exists());
+        assert!(state.confirmed.ledger.verify_outputs());
+        assert!(!path.join("store/outputs/next-manifest").exists());
     }
 }

@@ -15,9 +15,8 @@ impl BatchBuilder<'_> {
             return Ok(());
         }
         let (tables, target) = (&self.reader.tables.clone(), &skip.target);
-        self.writer
-            .snapshotter
-            .prepare_replacement(target.clone())?;
+        self.writer.outputs.stage_replacement(target)?;
+        self.skip_target = Some(target.clone());
         for (skipped, block) in skip.iter_entries() {
             self.keep_object(ObjectKey::Body(block.hash));
             let commits = skipped.commits.iter().zip(skipped.body.commits());

@@ -33,5 +33,5 @@ fn flatten_applies_layers_in_order_across_passes() {
     expected.sort_by_key(|(reference, _)| *reference);
     let view = set.get_view();
     assert!(view.diffs.is_empty());
-    assert_eq!(Vec::from_iter(view.base.outputs.into_outputs()), expected);
+    assert_eq!(Vec::from_iter(view.base.into_outputs()), expected);
 }

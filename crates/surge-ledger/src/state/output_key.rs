@@ -1,0 +1,163 @@
+//! Finds the unspent outputs of an address, a credential, an asset or a reference script.
+
+use std::hash::BuildHasher;
+
+use itertools::Either;
+
+use super::filter::HASHER;
+use super::{CreatedOutput, LedgerState};
+use crate::{Address, AssetId, Credential, Output, OutputReference};
+use surge_crypto::Hash28;
+
+// The first byte of a prefix. Stores keep these values.
+const PAYMENT_TAG: u8 = 0;
+const STAKE_TAG: u8 = 2;
+const ASSET_TAG: u8 = 4;
+const REFERENCE_SCRIPT_TAG: u8 = 5;
+
+/// Selects outputs.
+#[derive(Clone, Debug)]
+pub enum OutputKey {
+    Address(Address),
+    Payment(Credential),
+    Stake(Credential),
+    Asset(AssetId),
+    ReferenceScript(Hash28),
+}
+
+impl OutputKey {
+    /// Returns the prefix under which [`Output::visit_index_entries`] lists the key's outputs. No
+    /// prefix starts with another. An address has the prefix of its payment credential.
+    pub fn to_prefix(&self) -> Vec<u8> {
+        match self {
+            Self::Address(address) => Self::Payment(address.payment_credential()).to_prefix(),
+            Self::Payment(credential) => encode_credential(PAYMENT_TAG, credential),
+            Self::Stake(credential) => encode_credential(STAKE_TAG, credential),
+            Self::Asset(asset) => encode_asset((asset.policy, &asset.name)),
+            Self::ReferenceScript(hash) => [&[REFERENCE_SCRIPT_TAG], &hash.0[..]].concat(),
+        }
+    }
+
+    /// Returns whether the index entry with this key's prefix and `qualifier` belongs to the key.
+    pub fn allows_qualifier(&self, qualifier: &[u8]) -> bool {
+        !matches!(self, Self::Address(address) if encode_qualifier(address.bytes()) != qualifier)
+    }
+
+    pub fn matches_output(&self, output: &Output) -> bool {
+        let (expected, mut is_match) = (self.to_prefix(), false);
+        output.visit_index_entries(|prefix, qualifier| {
+            is_match |= prefix == expected && self.allows_qualifier(qualifier);
+        });
+        is_match
+    }
+}
+
+impl Output {
+    /// Calls `visit` with the prefix and the qualifier of each index entry of the output.
+    pub fn visit_index_entries(&self, mut visit: impl FnMut(&[u8], &[u8])) {
+        let prefix = encode_credential(PAYMENT_TAG, &self.payment_credential());
+        visit(&prefix, &encode_qualifier(self.address_bytes()));
+        let stake = self.stake_credential().map(OutputKey::Stake);
+        let script = self.reference_script_hash().map(OutputKey::ReferenceScript);
+        for key in stake.into_iter().chain(script) {
+            visit(&key.to_prefix(), &[]);
+        }
+        self.visit_assets(|entry| {
+            if entry.quantity > 0 {
+                visit(&encode_asset(entry.key), &[]);
+            }
+        });
+    }
+}
+
+fn encode_credential(tag: u8, credential: &Credential) -> Vec<u8> {
+    let is_script = matches!(credential, Credential::Script(_));
+    [&[tag + u8::from(is_script)], &credential.hash().0[..]].concat()
+}
+
+fn encode_asset((policy, name): (Hash28, &[u8])) -> Vec<u8> {
+    [&[ASSET_TAG], &policy.0[..], &[name.len() as u8], name].concat()
+}
+
+/// Returns an address without its payment credential.
+fn encode_qualifier(address_bytes: &[u8]) -> Vec<u8> {
+    [
+        &address_bytes[..1],
+        &address_bytes[1 + size_of::<Hash28>()..],
+    ]
+    .concat()
+}
+
+/// The hash of each prefix of a diff's outputs, with the index of that output, in ascending order.
+#[derive(Clone, Debug)]
+pub(super) struct KeyIndex(Box<[(u32, u32)]>);
+
+impl KeyIndex {
+    pub fn new<'a>(outputs: impl Iterator<Item = CreatedOutput<'a>>) -> Self {
+        let mut entries = Vec::new();
+        for (output, index) in outputs.zip(0..) {
+            let add_entry = |prefix: &[u8], _: &[u8]| entries.push((hash_prefix(prefix), index));
+            output.to_output().visit_index_entries(add_entry);
+        }
+        entries.sort_unstable();
+        entries.dedup();
+        Self(entries[..].into())
+    }
+
+    /// Iterates in ascending order over the indexes of the outputs that may have `prefix`.
+    pub fn iter_candidates(&self, prefix: &[u8]) -> impl Iterator<Item = usize> + use<'_> {
+        let hash = hash_prefix(prefix);
+        let entries = self.0[self.0.partition_point(|entry| entry.0 < hash)..].iter();
+        entries.map_while(move |entry| (entry.0 == hash).then_some(entry.1 as usize))
+    }
+}
+
+fn hash_prefix(prefix: &[u8]) -> u32 {
+    HASHER.hash_one(prefix) as u32
+}
+
+impl LedgerState {
+    /// Iterates lazily over the unspent outputs that have `key`, in chain order or its reverse.
+    ///
+    /// Outputs that are flattened in memory have no index and no recorded order. They are scanned,
+    /// and ordered by reference. A node with a store has none.
+    pub fn iter_references(
+        &self,
+        key: &OutputKey,
+        is_reversed: bool,
+    ) -> impl Iterator<Item = OutputReference> {
+        let view = self.utxo.get_view();
+        let base = match &view.base.table {
+            Some(table) => table.iter_references(key, is_reversed),
+            None => {
+                let outputs = view.base.clone().into_outputs();
+                let matching = outputs.filter(|(_, output)| key.matches_output(output));
+                Box::new(iter_in_direction(
+                    matching.map(|(reference, _)| reference).collect(),
+                    is_reversed,
+                ))
+            }
+        };
+        let layered = iter_in_direction(view.diffs.clone(), !is_reversed)
+            .flat_map(move |diff| iter_in_direction(diff.find_created(key), is_reversed));
+        let references = match is_reversed {
+            false => Either::Left(base.chain(layered)),
+            true => Either::Right(layered.chain(base)),
+        };
+        references.filter(move |reference| !view.is_spent_by_layer(reference))
+    }
+
+    /// Indexes the state's layers now, so that the next [`Self::iter_references`] need not.
+    pub fn index_layers(&self) {
+        for diff in self.utxo.get_view().diffs {
+            diff.get_key_index();
+        }
+    }
+}
+
+fn iter_in_direction<T>(mut items: Vec<T>, is_reversed: bool) -> impl Iterator<Item = T> {
+    if is_reversed {
+        items.reverse();
+    }
+    items.into_iter()
+}

@@ -1,0 +1,46 @@
+//! The interface to a UTxO set that a store keeps on disk.
+
+use std::sync::Arc;
+
+use super::flat::FlatUtxo;
+use super::{LedgerState, OutputKey};
+use crate::{Coin, Credential, EncodedOutput, Output, OutputReference};
+
+/// An immutable UTxO set. Outputs are their CBOR, exactly as it was stored.
+///
+/// An implementation that cannot read its data must panic. `None` is the verdict "spent" on a
+/// transaction or a block, so it must never stand for a failure.
+pub trait OutputTable: Send + Sync {
+    fn get_output(&self, reference: &OutputReference) -> Option<Output>;
+
+    /// Iterates in ascending order over the outputs that are not below `start`.
+    fn iter_outputs(
+        &self,
+        start: OutputReference,
+    ) -> Box<dyn Iterator<Item = (OutputReference, Vec<u8>)> + Send>;
+
+    /// Iterates over the outputs that have `key`, in chain order or its reverse.
+    fn iter_references(
+        &self,
+        key: &OutputKey,
+        is_reversed: bool,
+    ) -> Box<dyn Iterator<Item = OutputReference> + Send>;
+
+    /// Returns the lovelace in all outputs whose address has the stake `credential`.
+    fn get_stake(&self, credential: &Credential) -> Coin;
+}
+
+impl Output {
+    /// Copies `bytes`, which must be those of an output, without validating them again.
+    pub fn from_stored_bytes(bytes: &[u8]) -> Self {
+        EncodedOutput(bytes).to_output()
+    }
+}
+
+impl LedgerState {
+    /// Makes this state and its descendants read from `table`, which must hold exactly this state's
+    /// outputs, and releases its layers and its ancestors.
+    pub fn attach_table(&self, table: Arc<dyn OutputTable>) {
+        self.utxo.replace_base(FlatUtxo::from_table(table));
+    }
+}

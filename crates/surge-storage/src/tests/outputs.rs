@@ -1,0 +1,217 @@
+//! The UTxO set on disk, against a list in memory.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use surge_crypto::{Hash28, Hash32};
+use surge_ledger::{
+    Address, AssetId, Credential, GenesisOutput, LedgerState, NativeScript, Output, OutputKey,
+    OutputReference, ScriptExpression, TransactionBuilder, Value, verify_transaction,
+};
+
+use super::*;
+use crate::schema::Prefix;
+
+/// A chain whose outputs anyone can spend.
+struct Model {
+    fixture: Fixture,
+    script: NativeScript,
+    /// With one payment credential. All but the first have a stake credential.
+    addresses: Vec<Address>,
+    asset: AssetId,
+    /// In chain order.
+    unspent: Vec<(OutputReference, Output)>,
+}
+
+impl Model {
+    fn new() -> Self {
+        let script = NativeScript::new(ScriptExpression::ScriptAll(Vec::new()));
+        let hash = Hash28([u8::MAX; 28]);
+        let addresses = [
+            None,
+            Some(Credential::Key(hash)),
+            Some(Credential::Script(hash)),
+        ]
+        .map(|stake| Address::new(0, Credential::Script(script.hash()), stake));
+        let asset = AssetId {
+            policy: hash,
+            name: b"token".into(),
+        };
+        let fixture = Fixture::with_network(TestNetwork::with_genesis(
+            ChainRule::Pipelined,
+            &[1_000],
+            |genesis| {
+                let value = Value::from_coin(1 << 40);
+                genesis.ledger.outputs = vec![
+                    GenesisOutput::new(addresses[0].clone(), value.clone(), 30),
+                    GenesisOutput::new(addresses[1].clone(), value.with_asset(asset.clone(), 5), 5),
+                ];
+            },
+        ));
+        Self {
+            unspent: fixture
+                .network
+                .genesis_block
+                .ledger
+                .iter_outputs()
+                .collect(),
+            addresses: addresses.into(),
+            fixture,
+            script,
+            asset,
+        }
+    }
+
+    /// Returns a block whose transactions each split a pseudorandom output.
+    fn extend_chain(&mut self, parent: &AppliedBlock) -> Arc<AppliedBlock> {
+        let network = &self.fixture.network;
+        let create_transaction = |byte: &u8| {
+            let index = usize::from(*byte);
+            let (reference, output) = self.unspent.remove(index % self.unspent.len());
+            let built = TransactionBuilder::new()
+                .add_input(reference, &output)
+                .add_output(Output::new(
+                    &self.addresses[index % 3],
+                    &Value::from_coin(output.coin() / 2),
+                ))
+                .add_script(self.script.clone())
+                .build(
+                    &network.genesis.parameters.ledger,
+                    &self.addresses[index / 3 % 3],
+                    &[],
+                )
+                .unwrap();
+            self.unspent.extend(built.outputs);
+            verify_transaction(&built.bytes).unwrap()
+        };
+        let seed = Hash32::digest(&parent.height.to_be_bytes());
+        let transactions = seed.0[..6].iter().map(create_transaction).collect();
+        network.extend_chain(
+            parent,
+            BlockContent {
+                transactions,
+                ..Default::default()
+            },
+        )
+    }
+
+    fn check_state(&self, ledger: &LedgerState, unspent: &[(OutputReference, Output)]) {
+        let mut sorted = unspent.to_vec();
+        sorted.sort_by_key(|(reference, _)| *reference);
+        assert_eq!(Vec::from_iter(ledger.iter_outputs()), sorted);
+        assert_eq!(
+            Vec::from_iter(ledger.to_output_chunk().iter_outputs()),
+            sorted
+        );
+        for (reference, _) in self.unspent.iter().chain(&self.fixture.network.funds) {
+            let expected = unspent.iter().find(|entry| entry.0 == *reference);
+            assert_eq!(
+                ledger.get_output(reference),
+                expected.map(|entry| entry.1.clone())
+            );
+        }
+        let check_key = |key: OutputKey, is_selected: &dyn Fn(&Output) -> bool| {
+            let expected = unspent.iter().filter(|entry| is_selected(&entry.1));
+            let references = expected.clone().map(|entry| entry.0);
+            assert!(
+                ledger.iter_references(&key, false).eq(references.clone()),
+                "{key:?}"
+            );
+            assert!(
+                ledger.iter_references(&key, true).eq(references.rev()),
+                "{key:?}"
+            );
+            expected.map(|entry| entry.1.coin()).sum::<u64>()
+        };
+        check_key(
+            OutputKey::Payment(self.addresses[0].payment_credential()),
+            &|_| true,
+        );
+        check_key(OutputKey::Asset(self.asset.clone()), &|output| {
+            !output.value().assets.is_empty()
+        });
+        for address in &self.addresses {
+            let has_address = |output: &Output| output.address() == *address;
+            check_key(OutputKey::Address(address.clone()), &has_address);
+            if let Some(credential) = address.stake_credential() {
+                let stake = check_key(OutputKey::Stake(credential), &has_address);
+                assert_eq!(ledger.get_utxo_stake(&credential), stake);
+            }
+        }
+    }
+}
+
+#[test]
+fn every_state_keeps_its_outputs_through_confirmations_merges_and_restarts() {
+    let mut model = Model::new();
+    let mut history = Vec::new();
+    for round in 1..=12 {
+        let parent = model.extend_chain(&model.fixture.tip.clone());
+        history.push((parent.ledger.clone(), model.unspent.clone()));
+        let child = model.extend_chain(&parent);
+        model.check_state(&child.ledger, &model.unspent);
+        model.fixture.confirm_block(parent);
+        model.fixture.wait_for_outputs();
+        model.check_state(&child.ledger, &model.unspent);
+        if round % 4 == 0 {
+            // Without a sync, only the restart applies the delta.
+            model
+                .fixture
+                .database
+                .write(&[Record::Confirm(child)])
+                .unwrap();
+            model.fixture.tip = model.fixture.restart().confirmed;
+        } else {
+            model.fixture.confirm_block(child);
+        }
+        model.check_state(&model.fixture.tip.ledger, &model.unspent);
+    }
+    for (ledger, unspent) in history {
+        model.check_state(&ledger, &unspent);
+    }
+    let reader = model.fixture.database.read().unwrap();
+    assert_eq!(
+        reader
+            .scan_prefix(&reader.tables.ledger, Prefix::Delta.join_number(23))
+            .count(),
+        0
+    );
+}
+
+#[test]
+fn confirmed_state_releases_its_layers() {
+    let mut fixture = Fixture::new();
+    fixture.confirm_transactions(0, &fixture.create_payments(0..1));
+    let diff = Arc::downgrade(&fixture.tip.body_diff);
+    fixture.confirm_transactions(0, &fixture.create_payments(1..2));
+    fixture.wait_for_outputs();
+    fixture.database.close();
+    assert_eq!(diff.strong_count(), 0);
+}
+
+#[test]
+fn damaged_output_is_never_reported_as_absent() {
+    let mut fixture = Fixture::new();
+    let path = fixture.directory.path().join("store/outputs/0.run");
+    let mut bytes = std::fs::read(&path).unwrap();
+    bytes[10] ^= 1;
+    std::fs::write(path, bytes).unwrap();
+    let (reference, output) = fixture
+        .network
+        .genesis_block
+        .ledger
+        .iter_outputs()
+        .next()
+        .unwrap();
+    assert!(
+        catch_unwind(AssertUnwindSafe(|| fixture
+            .tip
+            .ledger
+            .get_output(&reference)))
+        .is_err()
+    );
+    assert_eq!(
+        fixture.restart().confirmed.ledger.get_output(&reference),
+        Some(output)
+    );
+    assert!(fixture.directory.path().join("store.corrupt").exists());
+}
