@@ -18,6 +18,7 @@ protocol_version: ProtocolVersion::LATEST,
         slot: 1,
         epoch: 0,
         lane: Lane::Ranking,
+        slot_schedule: Default::default(),
     };
     let mut batch = network
         .genesis_block

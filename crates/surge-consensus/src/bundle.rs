@@ -111,7 +111,6 @@ impl Bundle {
     ) -> Self {
         if version >= ProtocolVersion::V2
             && let Some(frame) = pack_transactions(&transactions)
-            && frame.len() < count_transaction_bytes(&transactions)
         {
             let payload = Payload::Packed(&frame);
             return Self::sign_payload(config, key, slot, is_urgent, payload, &transactions);
@@ -303,11 +302,20 @@ pub fn verify_bundles(
         let bundle = bundle?.clone();
         // Collected first, so that an early error cannot leave results for the next bundle.
         let own_results: Vec<_> = results.by_ref().take(bundle.transactions().len()).collect();
+        // The format of version 1 keeps its verdicts, because nodes of that version relay it.
+        let check_version = |transaction: Arc<VerifiedTransaction>| match bundle.get_min_version() {
+            ProtocolVersion::V1 => transaction
+                .check_version(ProtocolVersion::V1)
+                .map(|()| transaction),
+            _ => Ok(transaction),
+        };
         let transactions = own_results
             .into_iter()
             .enumerate()
             .map(|(index, result)| {
-                result.map_err(|error| BundleError::InvalidTransaction { index, error })
+                result
+                    .and_then(check_version)
+                    .map_err(|error| BundleError::InvalidTransaction { index, error })
             })
             .collect::<Result<_, _>>()?;
         Ok(Arc::new(VerifiedBundle {

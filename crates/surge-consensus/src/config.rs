@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use surge_crypto::Hash32;
-use surge_ledger::{BatchContext, Epoch, Lane, ProtocolVersion, Slot, TransactionId};
+use surge_ledger::{BatchContext, Epoch, Lane, ProtocolVersion, Slot, SlotSchedule, TransactionId};
 
 use crate::{ChainRule, ConsensusParameters, EbProposal, LaneTiming, Parameters, Round, Timestamp};
 
@@ -44,6 +44,14 @@ impl ChainConfig {
     /// Returns the time at which `slot` begins.
     pub fn get_slot_start(&self, slot: Slot) -> Timestamp {
         self.start_time + Duration::from_millis(slot.saturating_mul(self.consensus.slot_length_ms))
+    }
+
+    /// Returns the mapping from slots to the times that Plutus scripts see.
+    pub fn get_slot_schedule(&self) -> SlotSchedule {
+        SlotSchedule {
+            start_time_ms: self.start_time.0 / 1_000,
+            slot_length_ms: self.consensus.slot_length_ms,
+        }
     }
 
     /// Returns the epoch that contains `slot`.
@@ -131,6 +139,7 @@ impl ChainConfig {
             slot,
             epoch,
             lane,
+            slot_schedule: self.get_slot_schedule(),
         }
     }
 

@@ -234,7 +234,7 @@ pub(crate) fn check_parameters(parameters: &Parameters) -> Result<(), GenesisErr
         parameters.protocol_version.0.into(),
         ProtocolVersion::V1.0.into()..=ProtocolVersion::LATEST.0.into(),
     )?;
-    parameters.ledger.validate()?;
+    parameters.ledger.validate(parameters.protocol_version)?;
     // Each lane must be able to carry the largest transaction.
     check_field!(
         parameters.max_body_bytes,

@@ -35,6 +35,7 @@ impl Parameters {
         Self {
             protocol_version: version,
             work: (version >= ProtocolVersion::V2).then(|| self.work.unwrap_or_default()),
+            ledger: self.ledger.with_version(version),
             ..self
         }
     }

@@ -84,3 +84,20 @@ fn changed_content_is_rejected_or_fails_verification() {
         }
     }
 }
+
+#[test]
+fn only_the_format_of_version_2_carries_a_transaction_that_version_1_cannot_decode() {
+    let network = TestNetwork::new(ChainRule::Pipelined, &[1]);
+    let payment = network.create_payment(0);
+    let builder = surge_ledger::TransactionBuilder::new()
+        .add_input(payment.inputs()[0], &payment.get_output(0).unwrap())
+        .add_collateral(payment.id().get_output_reference(0));
+    for size in [0, surge_ledger::MAX_TRANSACTION_BYTES] {
+        let transactions = [builder.clone().pad_to(size).build_with_fee(0, &[]).bytes];
+        let bundles = [ProtocolVersion::V1, ProtocolVersion::V2].map(|version| {
+            Bundle::from_bytes(sign_bundle(&network, version, &transactions).to_bytes()).unwrap()
+        });
+        let results = surge_consensus::verify_bundles(&network.config, &bundles);
+        assert!(matches!(results[..], [Err(_), Ok(_)]), "{results:?}");
+    }
+}

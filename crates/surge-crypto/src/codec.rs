@@ -9,12 +9,17 @@ use crate::CryptoError;
 pub enum DecodeError {
     #[error("invalid CBOR: {0}")]
     Malformed(String),
+    #[error("CBOR nesting exceeds the maximum depth of {MAX_NESTING_DEPTH}")]
+    TooDeep,
     #[error("CBOR value ends after {value_bytes} bytes, but the input has {input_bytes}")]
     TrailingBytes {
         value_bytes: usize,
         input_bytes: usize,
     },
 }
+
+/// Bound on nested arrays, maps and tags, and so on every recursion over decoded values.
+pub const MAX_NESTING_DEPTH: usize = 256;
 
 impl From<minicbor::decode::Error> for DecodeError {
     fn from(error: minicbor::decode::Error) -> Self {
@@ -38,6 +43,52 @@ pub fn decode<'b, T: Decode<'b, ()>>(bytes: &'b [u8]) -> Result<T, DecodeError> 
         });
     }
     Ok(value)
+}
+
+/// Returns a decoding failure with `message`.
+pub fn reject<T>(message: impl ToString) -> Result<T, DecodeError> {
+    Err(DecodeError::Malformed(message.to_string()))
+}
+
+/// Calls `visit` for each entry of a container whose header, with `length`, has just been read.
+pub fn visit_entries<'b>(
+    decoder: &mut Decoder<'b>,
+    length: Option<u64>,
+    mut visit: impl FnMut(&mut Decoder<'b>) -> Result<(), DecodeError>,
+) -> Result<(), DecodeError> {
+    if let Some(length) = length {
+        return (0..length).try_for_each(|_| visit(decoder));
+    }
+    while decoder.datatype()? != minicbor::data::Type::Break {
+        visit(decoder)?;
+    }
+    decoder.set_position(decoder.position() + 1);
+    Ok(())
+}
+
+/// Checks that the array `name`, whose header stated `length`, ends after the `count` elements read.
+pub fn read_array_end(
+    decoder: &mut Decoder<'_>,
+    name: &str,
+    length: Option<u64>,
+    count: u64,
+) -> Result<(), DecodeError> {
+    visit_entries(decoder, length.map(|length| length.abs_diff(count)), |_| {
+        reject(format!("{name} must have {count} elements"))
+    })
+}
+
+/// Runs `read` on `bytes`, all of which it must consume.
+pub fn read_exact<'b, T>(
+    bytes: &'b [u8],
+    read: impl FnOnce(&mut Decoder<'b>) -> Result<T, DecodeError>,
+) -> Result<T, DecodeError> {
+    let mut decoder = Decoder::new(bytes);
+    let value = read(&mut decoder)?;
+    match bytes.len() - decoder.position() {
+        0 => Ok(value),
+        count => reject(format!("{count} trailing bytes follow the value")),
+    }
 }
 
 pub(crate) fn check_length<'b, const N: usize>(

@@ -1,7 +1,13 @@
 //! Ed25519 signatures under the ZIP-215 validity rules, with which batch verification and single
 //! verification accept exactly the same signatures.
 
+use std::sync::LazyLock;
+
+use curve25519_dalek::Scalar;
+use curve25519_dalek::constants::EIGHT_TORSION;
+use curve25519_dalek::edwards::{CompressedEdwardsY, EdwardsPoint};
 use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes, batch};
+use sha2::{Digest, Sha512};
 use zeroize::Zeroizing;
 
 use crate::macros::{define_byte_array, impl_secret_formats};
@@ -57,10 +63,62 @@ impl PublicKey {
             .map_err(|_| CryptoError::InvalidSignature)
     }
 
+    /// Checks the encodings as libsodium does, and ZIP-215 does not: the key and the signature's
+    /// point are canonical and not of small order. Anyone can sign for a key of small order.
+    pub fn check_points(&self, signature: &Signature) -> Result<(), CryptoError> {
+        match [&self.0, signature.split_halves().0]
+            .into_iter()
+            .any(is_weak_point)
+        {
+            true => Err(CryptoError::InvalidSignature),
+            false => Ok(()),
+        }
+    }
+
+    /// Accepts exactly what libsodium accepts. Its equation has no cofactor, so it has no batch form.
+    pub fn verify_strict(&self, message: &[u8], signature: &Signature) -> Result<(), CryptoError> {
+        self.check_points(signature)?;
+        let (commitment, response) = signature.split_halves();
+        let hasher = Sha512::new()
+            .chain_update(commitment)
+            .chain_update(self.0)
+            .chain_update(message);
+        let challenge = Scalar::from_bytes_mod_order_wide(&hasher.finalize().into());
+        let key = CompressedEdwardsY(self.0).decompress();
+        key.zip(Scalar::from_canonical_bytes(*response).into_option())
+            .map(|(key, response)| {
+                EdwardsPoint::vartime_double_scalar_mul_basepoint(&challenge, &-key, &response)
+            })
+            .filter(|point| point.compress().0 == *commitment)
+            .map(drop)
+            .ok_or(CryptoError::InvalidSignature)
+    }
+
     /// The key hash that addresses and pool ids contain.
     pub fn hash(&self) -> Hash28 {
         Hash28::digest(&self.0)
     }
+}
+
+impl Signature {
+    /// Returns the point R and the scalar S.
+    fn split_halves(&self) -> (&[u8; 32], &[u8; 32]) {
+        let (halves, _) = self.0.as_chunks();
+        (&halves[0], &halves[1])
+    }
+}
+
+/// Returns whether `encoding` has a y coordinate that is not reduced, or that of a small-order point.
+fn is_weak_point(encoding: &[u8; 32]) -> bool {
+    fn clear_sign(mut encoding: [u8; 32]) -> [u8; 32] {
+        encoding[31] &= 0x7f;
+        encoding
+    }
+    static SMALL_ORDER_COORDINATES: LazyLock<[[u8; 32]; 8]> =
+        LazyLock::new(|| EIGHT_TORSION.map(|point| clear_sign(point.compress().0)));
+    let y = clear_sign(*encoding);
+    let is_unreduced = y[0] >= 0xed && y[1..31] == [0xff; 30] && y[31] == 0x7f;
+    is_unreduced || SMALL_ORDER_COORDINATES.contains(&y)
 }
 
 /// Checks that every (key, message, signature) is valid, at about half the cost of checking each.

@@ -26,6 +26,10 @@ const CONTEXT: BatchContext = BatchContext {
     slot: 1,
     epoch: 0,
     lane: Lane::Endorser,
+    slot_schedule: SlotSchedule {
+        start_time_ms: 0,
+        slot_length_ms: 250,
+    },
 };
 
 fn main() {

@@ -1,15 +1,13 @@
-//! Strict CBOR framing around pallas's decoders.
+//! Splits CBOR containers strictly: no unknown or duplicate key, and no surplus element.
 //!
-//! Pallas ignores unknown and duplicate map keys and surplus array elements, and builds trees of
-//! any depth. A ledger must reject those, so containers are split here and only their items go to
-//! pallas.
+//! Untrusted bytes pass [`check_container`] once. Splitting then only locates items.
 
 use minicbor::data::{IanaTag, Tag, Type};
 use minicbor::{Decode, Decoder, Encode};
-use surge_crypto::codec::{self, DecodeError};
+use surge_crypto::codec::{self, DecodeError, MAX_NESTING_DEPTH};
+pub(crate) use surge_crypto::codec::{read_exact, reject, visit_entries};
 
-/// Bound on nested arrays, maps and tags, and so on every recursion over decoded values.
-const MAX_NESTING_DEPTH: usize = 256;
+use crate::ProtocolVersion;
 
 /// Bound on a string in metadata, and on a chunk of a byte string in a datum.
 pub(crate) const MAX_CHUNK_BYTES: usize = 64;
@@ -19,34 +17,9 @@ const SET_TAG: Tag = Tag::new(258);
 
 pub(crate) type Result<T> = std::result::Result<T, DecodeError>;
 
-/// Returns a decoding failure with `message`.
-pub(crate) fn reject<T>(message: impl ToString) -> Result<T> {
-    Err(DecodeError::Malformed(message.to_string()))
-}
-
-/// Calls `visit` for each entry of a container whose header, with `length`, has just been read.
-pub(crate) fn visit_entries<'b>(
-    decoder: &mut Decoder<'b>,
-    length: Option<u64>,
-    mut visit: impl FnMut(&mut Decoder<'b>) -> Result<()>,
-) -> Result<()> {
-    if let Some(length) = length {
-        return (0..length).try_for_each(|_| visit(decoder));
-    }
-    while decoder.datatype()? != Type::Break {
-        visit(decoder)?;
-    }
-    decoder.set_position(decoder.position() + 1);
-    Ok(())
-}
-
-fn skip_item(decoder: &mut Decoder<'_>, depth: usize, max_chunk_bytes: usize) -> Result<()> {
-    if depth > MAX_NESTING_DEPTH {
-        return reject(format!(
-            "nesting exceeds the maximum depth of {MAX_NESTING_DEPTH}"
-        ));
-    }
-    let skip_child = |decoder: &mut Decoder<'_>| skip_item(decoder, depth + 1, max_chunk_bytes);
+fn check_item(decoder: &mut Decoder<'_>, level_count: usize, max_chunk_bytes: usize) -> Result<()> {
+    let level_count = level_count.checked_sub(1).ok_or(DecodeError::TooDeep)?;
+    let skip_child = |decoder: &mut Decoder<'_>| check_item(decoder, level_count, max_chunk_bytes);
     match decoder.datatype()? {
         Type::Array | Type::ArrayIndef => {
             let length = decoder.array()?;
@@ -76,30 +49,70 @@ fn skip_item(decoder: &mut Decoder<'_>, depth: usize, max_chunk_bytes: usize) ->
     }
 }
 
-/// Returns the bytes of the next item, which must be well formed and of bounded depth.
-pub(crate) fn read_item<'b>(decoder: &mut Decoder<'b>) -> Result<&'b [u8]> {
-    let start = decoder.position();
-    skip_item(decoder, 0, usize::MAX)?;
-    Ok(&decoder.input()[start..decoder.position()])
+/// Checks that `bytes` are one well-formed item, whose children have a bounded depth.
+pub(crate) fn check_container(bytes: &[u8]) -> Result<()> {
+    read_exact(bytes, |decoder| {
+        check_item(decoder, MAX_NESTING_DEPTH + 2, usize::MAX)
+    })
 }
 
-/// Runs `read` on `bytes`, all of which it must consume.
-fn read_exact<'b, T>(
-    bytes: &'b [u8],
-    read: impl FnOnce(&mut Decoder<'b>) -> Result<T>,
-) -> Result<T> {
-    let mut decoder = Decoder::new(bytes);
-    let value = read(&mut decoder)?;
-    match bytes.len() - decoder.position() {
-        0 => Ok(value),
-        count => reject(format!("{count} trailing bytes follow the value")),
+/// Returns what follows the first item of `bytes`. It reads only headers.
+fn skip_item(mut bytes: &[u8], level_count: usize) -> Option<&[u8]> {
+    const BREAK: u8 = 0xff;
+    let mut pending_count = 1u64;
+    while pending_count > 0 {
+        pending_count -= 1;
+        let header = *bytes.split_off_first()?;
+        let argument = match header & 0x1f {
+            value @ 0..24 => value.into(),
+            code @ 24..28 => {
+                let digits = bytes.split_off(..1 << (code - 24))?.iter();
+                digits.fold(0, |value, &digit| value << 8 | u64::from(digit))
+            }
+            _ => {
+                while *bytes.first()? != BREAK {
+                    bytes = skip_item(bytes, level_count.checked_sub(1)?)?;
+                }
+                bytes = &bytes[1..];
+                0
+            }
+        };
+        // The major types of strings, arrays, maps and tags.
+        match header >> 5 {
+            2 | 3 => bytes = bytes.get(argument.try_into().ok()?..)?,
+            4 => pending_count = pending_count.checked_add(argument)?,
+            5 => pending_count = pending_count.checked_add(argument.checked_mul(2)?)?,
+            6 => pending_count += 1,
+            _ => {}
+        }
     }
+    Some(bytes)
+}
+
+/// Returns the bytes of the next item, without validating its contents.
+pub(crate) fn read_item<'b>(decoder: &mut Decoder<'b>) -> Result<&'b [u8]> {
+    let bytes = &decoder.input()[decoder.position()..];
+    let Some(remaining) = skip_item(bytes, MAX_NESTING_DEPTH + 2) else {
+        return reject("an item is truncated or exceeds the maximum depth");
+    };
+    decoder.set_position(decoder.input().len() - remaining.len());
+    Ok(&bytes[..bytes.len() - remaining.len()])
 }
 
 /// Checks that `bytes` are one Plutus data value.
-pub(crate) fn check_datum(bytes: &[u8]) -> Result<()> {
-    read_exact(bytes, |decoder| skip_item(decoder, 0, MAX_CHUNK_BYTES))?;
+pub(crate) fn check_datum(bytes: &[u8], version: ProtocolVersion) -> Result<()> {
+    if version >= ProtocolVersion::V2 {
+        return surge_plutus::Arena::default().decode_data(bytes).map(drop);
+    }
+    read_exact(bytes, |decoder| {
+        check_item(decoder, MAX_NESTING_DEPTH + 1, MAX_CHUNK_BYTES)
+    })?;
     codec::decode::<pallas_primitives::PlutusData>(bytes).map(drop)
+}
+
+/// Returns the contents of a byte string of definite length.
+pub(crate) fn read_bytes(item: &[u8]) -> Result<&[u8]> {
+    read_exact(item, |decoder| Ok(decoder.bytes()?))
 }
 
 /// Returns the contents of a byte string with tag 24 (embedded CBOR).
@@ -229,6 +242,14 @@ impl<'b, const N: usize> Fields<'b, N> {
             .or_else(|error| add_context(&format!("{} field {key}", self.name), error))
     }
 
+    /// Checks that an array has no more than `count` elements.
+    pub fn check_max_count(&self, count: usize) -> Result<()> {
+        match self.items.get(count) {
+            Some(Some(_)) => reject(format!("{}: field {count} is unknown", self.name)),
+            _ => Ok(()),
+        }
+    }
+
     /// Decodes an optional field.
     pub fn decode_optional<T: Decode<'b, ()>>(&self, key: usize) -> Result<Option<T>> {
         self.get(key).map(|_| self.decode(key)).transpose()
@@ -259,6 +280,15 @@ pub(crate) fn strip_set_tag(bytes: &[u8]) -> &[u8] {
         return &bytes[decoder.position()..];
     }
     bytes
+}
+
+/// Returns the item that follows the tag `expected`. `name` appears in errors.
+pub(crate) fn strip_tag<'b>(name: &str, bytes: &'b [u8], expected: u64) -> Result<&'b [u8]> {
+    let mut decoder = Decoder::new(bytes);
+    match decoder.tag()?.as_u64() {
+        tag if tag == expected => Ok(&bytes[decoder.position()..]),
+        tag => reject(format!("{name} has tag {tag}, expected {expected}")),
+    }
 }
 
 /// Returns the type of the item that `bytes` start with.

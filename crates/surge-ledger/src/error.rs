@@ -5,17 +5,33 @@ use std::ops::RangeInclusive;
 use surge_crypto::codec::DecodeError;
 use surge_crypto::{Hash28, Hash32};
 
-use crate::{AddressError, AssetId, Coin, Credential, Epoch, OutputReference, PoolId, Slot, Work};
+use crate::{
+    AddressError, AssetId, Coin, Credential, Epoch, OutputReference, PlutusError, PoolId,
+    ProtocolVersion, Slot, Work,
+};
 
 /// A part of the Conway format that this ledger refuses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum UnsupportedFeature {
-    #[error("Plutus (scripts, redeemers and collateral) is not supported; use native scripts")]
+    #[error("Plutus (scripts, redeemers and collateral) needs protocol version 2")]
     Plutus,
+    #[error("Plutus V1 is not supported; use Plutus V2 or V3")]
+    PlutusV1,
     #[error("Conway governance (votes, proposals, DReps, committee and treasury) is not supported")]
     Governance,
-    #[error("Byron bootstrap witnesses are not supported")]
+    #[error("Byron bootstrap witnesses need protocol version 2")]
     BootstrapWitness,
+}
+
+impl UnsupportedFeature {
+    /// Refuses this feature under protocol version 1.
+    pub(crate) fn require_version_2(self, version: ProtocolVersion) -> Result<(), Self> {
+        if version < ProtocolVersion::V2 {
+            Err(self)
+        } else {
+            Ok(())
+        }
+    }
 }
 
 /// Why a transaction is invalid.
@@ -32,6 +48,8 @@ pub enum TransactionError {
     /// Validation stops at the limit, so `actual` is a lower bound.
     #[error("transaction needs at least {actual} work units, the batch has {remaining} left")]
     BatchWorkExceeded { actual: Work, remaining: Work },
+    #[error("transaction needs at least {actual} work units, the maximum is {maximum}")]
+    WorkTooLarge { actual: Work, maximum: Work },
     #[error("transaction has no inputs")]
     NoInputs,
     #[error("input {0} does not exist or is already spent")]
@@ -72,8 +90,14 @@ pub enum TransactionError {
     InvalidSignature(Hash28),
     #[error("signature of key {0} is missing")]
     MissingSignature(Hash28),
-    #[error("native script {0} is missing")]
+    #[error("script {0} is missing")]
     MissingScript(Hash28),
+    #[error("{field} {hash} is not a Plutus program: {cause}")]
+    MalformedScript {
+        field: &'static str,
+        hash: Hash28,
+        cause: DecodeError,
+    },
     #[error("script witness {0} is not needed")]
     ExtraneousScript(Hash28),
     #[error("native script {0} is not satisfied by the signatures and validity interval")]
@@ -100,6 +124,8 @@ pub enum TransactionError {
     RankingBlockOnly,
     #[error(transparent)]
     Stake(#[from] StakeError),
+    #[error(transparent)]
+    Plutus(#[from] PlutusError),
 }
 
 fn format_hash(hash: &Option<Hash32>) -> String {
@@ -158,6 +184,10 @@ pub enum StateError {
         actual: u64,
         permitted: RangeInclusive<u64>,
     },
+    #[error(
+        "parameters.ledger.execution must be present from protocol version 2 and absent before; the version is {0}"
+    )]
+    ExecutionParametersMismatch(ProtocolVersion),
     #[error("genesis output {index} is invalid: {cause}")]
     InvalidOutput {
         index: usize,

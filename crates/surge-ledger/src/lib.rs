@@ -2,7 +2,8 @@
 //!
 //! A transaction passes two stages. [`verify_transactions`] decodes it and checks everything that
 //! needs no state, including signatures, once. [`LedgerBatch::apply`] checks the resulting
-//! [`VerifiedTransaction`] against a [`LedgerState`] and is cheap enough to repeat. A finished
+//! [`VerifiedTransaction`] against a [`LedgerState`] and is cheap enough to repeat. Plutus scripts run in that stage, and
+//! the process remembers their result. A finished
 //! batch yields a new state and a [`LedgerDiff`], which can be applied to another state without
 //! its transactions.
 //!
@@ -12,9 +13,11 @@ mod address;
 mod builder;
 mod cbor;
 mod error;
+mod execution_parameters;
 mod genesis;
 mod output;
 mod parameters;
+mod plutus;
 mod protocol_version;
 mod rules;
 mod script;
@@ -29,20 +32,23 @@ mod write_set;
 pub use address::{Address, AddressError, Credential, RewardAddress};
 pub use builder::{BuildError, BuiltTransaction, TransactionBuilder, UnsignedTransaction};
 pub use error::{StakeError, StateError, TransactionError, UnsupportedFeature};
+pub use execution_parameters::{CostModels, EX_UNIT_PRICE_DENOMINATOR, ExecutionParameters};
 pub use genesis::{GenesisOutput, GenesisPool, LedgerGenesis};
 pub use output::{Datum, EncodedOutput, Output};
 pub use pallas_primitives::Metadatum;
 pub use parameters::{LedgerParameters, TEST_NETWORK_ID};
+pub use plutus::{PlutusError, RedeemerPointer, RedeemerTag, ScriptFailure, evaluate_transaction};
 pub use protocol_version::ProtocolVersion;
-pub use script::{NativeScript, ScriptExpression};
+pub use script::{NativeScript, Script, ScriptExpression};
 pub use stake::{
-    AccountStatus, Margin, POOL_METADATA_LABEL, ParameterProposal, PoolKeyRegistration,
-    PoolParameters, PoolStake, PoolStatus, PoolUpdate, Pots, StakeAction,
+    AccountStatus, JOINT_ENDORSEMENT_LABEL, Margin, POOL_METADATA_LABEL, ParameterProposal,
+    PoolKeyRegistration, PoolParameters, PoolStake, PoolStatus, PoolUpdate, Pots, StakeAction,
 };
 pub use state::{
     AddressDictionary, BatchContext, CreatedOutput, IndexedSet, Lane, LedgerBatch, LedgerDiff,
     LedgerState, LedgerSummary, OutputChunk, OutputKey, OutputSet, OutputTable, TransactionIdSet,
 };
+pub use surge_plutus::{CostModel, ExUnits, Language};
 pub use transaction::{
     MAX_TRANSACTION_BYTES, TransactionContents, VerifiedTransaction, compute_transaction_id,
     restore_transaction, verify_transaction, verify_transactions,

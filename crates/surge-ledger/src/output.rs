@@ -10,10 +10,10 @@ use surge_crypto::{Hash28, Hash32, codec};
 use triomphe::ThinArc;
 
 use crate::cbor::{self, Fields, Raw};
-use crate::script::{self, NATIVE_LANGUAGE};
 use crate::value::{self, AssetEntry};
 use crate::{
-    Address, Coin, Credential, NativeScript, TransactionError, UnsupportedFeature, Value, address,
+    Address, Coin, Credential, Language, NativeScript, ProtocolVersion, Script, TransactionError,
+    Value, address,
 };
 
 const DATUM_HASH_VARIANT: u8 = 0;
@@ -89,6 +89,9 @@ struct Layout {
     script: Span,
     value_bytes: u16,
     is_datum_inline: bool,
+    /// The `[language tag, script]` around `script`.
+    tagged_script: Span,
+    script_language: Option<Language>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -125,7 +128,7 @@ impl Layout {
                     layout.parse_datum_option(bytes, datum)?;
                 }
                 if let Some(script) = fields.get(3) {
-                    layout.script = Span::locate(bytes, parse_reference_script(script)?);
+                    layout.parse_reference_script(bytes, cbor::unwrap_embedded(script)?)?;
                 }
                 (fields.decode(0)?, fields.require(1)?)
             } else {
@@ -150,6 +153,14 @@ impl Layout {
         } else {
             self.coin = codec::decode(value)?;
         }
+        Ok(())
+    }
+
+    fn parse_reference_script(&mut self, output: &[u8], tagged_script: &[u8]) -> cbor::Result<()> {
+        let script = Script::from_tagged(tagged_script)?;
+        self.tagged_script = Span::locate(output, tagged_script);
+        self.script = Span::locate(output, script.bytes);
+        self.script_language = script.language;
         Ok(())
     }
 
@@ -178,14 +189,6 @@ fn parse_datum_hash(item: &[u8]) -> cbor::Result<&[u8]> {
     Ok(codec::decode::<&ByteSlice>(item)?)
 }
 
-fn parse_reference_script(item: &[u8]) -> Result<&[u8], TransactionError> {
-    let fields = Fields::<2>::from_array("reference script", cbor::unwrap_embedded(item)?)?;
-    if fields.decode::<u8>(0)? != NATIVE_LANGUAGE {
-        return Err(UnsupportedFeature::Plutus.into());
-    }
-    Ok(fields.require(1)?)
-}
-
 impl Output {
     /// Creates an output without datum or script.
     ///
@@ -203,6 +206,16 @@ impl Output {
         datum: Option<Datum<'_>>,
         script: Option<&NativeScript>,
     ) -> Result<Self, TransactionError> {
+        Self::with_script(address, value, datum, script.map(Script::from))
+    }
+
+    /// Like [`Self::with_attachments`], for a reference script of any language.
+    pub fn with_script(
+        address: &Address,
+        value: &Value,
+        datum: Option<Datum<'_>>,
+        script: Option<Script<'_>>,
+    ) -> Result<Self, TransactionError> {
         let address = Raw(codec::encode::<ByteSlice>(address.bytes().into()));
         let value = Raw(value.to_cbor());
         if datum.is_none() && script.is_none() {
@@ -219,25 +232,48 @@ impl Output {
             fields.insert(2, Raw(option));
         }
         if let Some(script) = script {
-            let tagged_script = codec::encode(&(NATIVE_LANGUAGE, Raw(script.bytes())));
-            fields.insert(3, Raw(cbor::wrap_embedded(&tagged_script)));
+            fields.insert(3, Raw(cbor::wrap_embedded(&script.to_tagged())));
         }
         Self::from_bytes(&codec::encode(&fields))
     }
 
-    /// Validates and copies the CBOR of an output, in the array or the map format.
+    /// Validates and copies the CBOR of an output, in the array or the map format. The UTxO set
+    /// holds outputs of every protocol version, so it may be valid under any of them.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, TransactionError> {
+        cbor::check_container(bytes)?;
+        ProtocolVersion::try_each(|version| Self::validate_item(bytes, version))
+    }
+
+    /// Validates an output of a transaction, including the program of a Plutus reference script.
+    pub(crate) fn validate_created(
+        item: &[u8],
+        version: ProtocolVersion,
+    ) -> Result<Self, TransactionError> {
+        let output = Self::validate_item(item, version)?;
+        if let Some(script) = output
+            .reference_script()
+            .filter(|script| script.language.is_some())
+        {
+            script.check_encoding("reference script", version)?;
+        }
+        Ok(output)
+    }
+
+    /// Validates and copies a well-formed CBOR item.
+    fn validate_item(bytes: &[u8], version: ProtocolVersion) -> Result<Self, TransactionError> {
         let output = Self::locate_parts(bytes)?;
         if let Some(Datum::Inline(datum)) = output.datum() {
-            cbor::check_datum(datum)?;
+            cbor::check_datum(datum, version)?;
         }
         if let Some(script) = output.reference_script() {
-            NativeScript::from_bytes(script)?;
+            cbor::check_container(output.get_part(output.layout().tagged_script))?;
+            if script.language.is_none() {
+                NativeScript::decode(script.bytes, version)?;
+            }
         }
-        address::check_payment_address(output.address_bytes())?;
-        let assets = output.get_part(output.layout().assets);
-        if !assets.is_empty() {
-            value::check_assets::<u64>(assets)?;
+        address::check_payment_address(output.address_bytes(), version)?;
+        if !output.asset_bytes().is_empty() {
+            value::check_assets::<u64>(output.asset_bytes())?;
         }
         Ok(output)
     }
@@ -299,14 +335,23 @@ impl Output {
         bytes.first_chunk().map(|hash| Datum::Hash(Hash32(*hash)))
     }
 
-    /// The CBOR of the native reference script.
-    pub fn reference_script(&self) -> Option<&[u8]> {
-        Some(self.get_part(self.layout().script)).filter(|script| !script.is_empty())
+    /// The script that other transactions may use by referencing this output.
+    pub fn reference_script(&self) -> Option<Script<'_>> {
+        let layout = self.layout();
+        (layout.tagged_script.end > 0).then(|| Script {
+            language: layout.script_language,
+            bytes: self.get_part(layout.script),
+        })
     }
 
-    /// The hash of the native reference script.
+    /// The hash of the reference script.
     pub fn reference_script_hash(&self) -> Option<Hash28> {
-        self.reference_script().map(script::hash_script)
+        self.reference_script().map(Script::hash)
+    }
+
+    /// The encoded multi-asset map, or no bytes.
+    pub(crate) fn asset_bytes(&self) -> &[u8] {
+        self.get_part(self.layout().assets)
     }
 
     pub(crate) fn value_size(&self) -> u64 {
@@ -314,7 +359,7 @@ impl Output {
     }
 
     pub(crate) fn visit_assets<'a>(&'a self, visit: impl FnMut(AssetEntry<'a>)) {
-        value::visit_assets(self.get_part(self.layout().assets), visit);
+        value::visit_assets(self.asset_bytes(), visit);
     }
 
     fn layout(&self) -> &Layout {

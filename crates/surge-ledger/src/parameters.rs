@@ -4,13 +4,22 @@ use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::stake::MIN_KEY_REGISTRATION_BYTES;
-use crate::{Coin, MAX_TRANSACTION_BYTES, StateError};
+use crate::{
+    Coin, ExecutionParameters, MAX_TRANSACTION_BYTES, ProtocolVersion, StateError,
+    UnsupportedFeature,
+};
 
 /// The network id of addresses that start with `addr_test`.
 pub const TEST_NETWORK_ID: u8 = 0;
 
 /// Upper bound of every price and deposit, which keeps fee arithmetic within 64 bits.
-const MAX_PRICE: Coin = 1_000_000_000_000;
+pub(crate) const MAX_PRICE: Coin = 1_000_000_000_000;
+/// Cardano's limit. Protocol version 1 has no work limit, and so a lower default.
+const MAX_REFERENCE_SCRIPT_BYTES: u64 = 204_800;
+
+fn get_v1_reference_script_limit() -> u64 {
+    4_096
+}
 
 /// The parameters of the transaction rules. Default prices are those of Cardano mainnet.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen, Serialize, Deserialize)]
@@ -34,6 +43,7 @@ pub struct LedgerParameters {
     pub max_value_bytes: u64,
     /// Limit on the scripts in all the outputs that one transaction spends or references.
     #[n(6)]
+    #[serde(default = "get_v1_reference_script_limit")]
     pub max_reference_script_bytes: u64,
     #[n(7)]
     pub coins_per_utxo_byte: Coin,
@@ -49,6 +59,10 @@ pub struct LedgerParameters {
     /// The major version of the Cardano protocol whose transaction rules apply.
     #[n(12)]
     pub protocol_version: u64,
+    /// Absent under [`ProtocolVersion::V1`].
+    #[n(13)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub execution: Option<ExecutionParameters>,
 }
 
 impl Default for LedgerParameters {
@@ -60,23 +74,49 @@ impl Default for LedgerParameters {
             fee_per_reference_script_byte: 15,
             max_transaction_bytes: 16_384,
             max_value_bytes: 5_000,
-            // Cardano allows 200 KiB, for Plutus. An endorser block has no script budget of its
-            // own, so this limit bounds the work that one small transaction can cause.
-            max_reference_script_bytes: 4_096,
+            max_reference_script_bytes: MAX_REFERENCE_SCRIPT_BYTES,
             coins_per_utxo_byte: 4_310,
             key_deposit: 2_000_000,
             pool_deposit: 500_000_000,
             min_pool_cost: 170_000_000,
             max_retirement_epochs: 18,
             protocol_version: 10,
+            execution: Some(ExecutionParameters::default()),
         }
     }
 }
 
 impl LedgerParameters {
+    /// Adds the defaults of the parameters that `version` introduces, or removes those it lacks.
+    pub fn with_version(self, version: ProtocolVersion) -> Self {
+        let (execution, max_reference_script_bytes) =
+            match (version >= ProtocolVersion::V2, &self.execution) {
+                (true, None) => (
+                    Some(ExecutionParameters::default()),
+                    MAX_REFERENCE_SCRIPT_BYTES,
+                ),
+                (false, Some(_)) => (None, get_v1_reference_script_limit()),
+                _ => return self,
+            };
+        Self {
+            execution,
+            max_reference_script_bytes,
+            ..self
+        }
+    }
+
+    pub(crate) fn require_execution(&self) -> Result<&ExecutionParameters, UnsupportedFeature> {
+        self.execution.as_ref().ok_or(UnsupportedFeature::Plutus)
+    }
+
     /// Checks that every parameter is in the range in which the chain stays usable.
-    pub fn validate(&self) -> Result<(), StateError> {
+    pub fn validate(&self, version: ProtocolVersion) -> Result<(), StateError> {
+        if self.execution.is_some() != (version >= ProtocolVersion::V2) {
+            return Err(StateError::ExecutionParametersMismatch(version));
+        }
         let max_size = MAX_TRANSACTION_BYTES as u64 - 1;
+        // Below the size of a transaction, an output could hold a script that makes it unspendable.
+        let min_script_limit = self.execution.as_ref().map_or(0, |_| max_size);
         let limits = [
             ("network_id", u64::from(self.network_id), 0..=1),
             ("fee_per_byte", self.fee_per_byte, 0..=MAX_PRICE),
@@ -95,7 +135,7 @@ impl LedgerParameters {
             (
                 "max_reference_script_bytes",
                 self.max_reference_script_bytes,
-                0..=204_800,
+                min_script_limit..=MAX_REFERENCE_SCRIPT_BYTES,
             ),
             (
                 "coins_per_utxo_byte",
@@ -114,6 +154,11 @@ impl LedgerParameters {
         ];
         match limits
             .into_iter()
+            .chain(
+                self.execution
+                    .iter()
+                    .flat_map(ExecutionParameters::list_limits),
+            )
             .find(|(_, actual, permitted)| !permitted.contains(actual))
         {
             Some((name, actual, permitted)) => Err(StateError::ParameterOutOfRange {

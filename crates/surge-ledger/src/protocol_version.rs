@@ -40,6 +40,12 @@ impl ProtocolVersion {
         (Self::V1.0..=Self::LATEST.0).map(Self)
     }
 
+    /// Returns the result of the newest version under which `attempt` succeeds, or else the error
+    /// under the newest version.
+    pub(crate) fn try_each<T, E>(attempt: impl Fn(Self) -> Result<T, E>) -> Result<T, E> {
+        attempt(Self::V2).or_else(|error| attempt(Self::V1).or(Err(error)))
+    }
+
     pub fn is_supported(self) -> bool {
         (Self::V1..=Self::LATEST).contains(&self)
     }

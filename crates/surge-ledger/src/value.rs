@@ -199,3 +199,20 @@ pub(crate) fn visit_assets<'b>(bytes: &'b [u8], mut visit: impl FnMut(AssetEntry
         visit_policies(&mut Decoder::new(bytes)).expect("check_assets accepted these bytes");
     }
 }
+
+/// Returns the entries of a map that passed [`check_assets`], in ascending order.
+pub(crate) fn list_assets(bytes: &[u8]) -> Vec<AssetEntry<'_>> {
+    let mut entries = Vec::new();
+    visit_assets(bytes, |entry| entries.push(entry));
+    entries.sort_unstable();
+    entries
+}
+
+/// Returns the policies of a map that passed [`check_assets`], in ascending order.
+pub(crate) fn list_policies(bytes: &[u8]) -> Vec<Hash28> {
+    let mut policies = Vec::new();
+    visit_assets(bytes, |entry| policies.push(entry.key.0));
+    policies.dedup();
+    policies.sort_unstable();
+    policies
+}

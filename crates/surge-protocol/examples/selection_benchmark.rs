@@ -37,6 +37,7 @@ fn create_layered_ledger(
         slot: 0,
         epoch: 0,
         lane: Lane::Endorser,
+        slot_schedule: Default::default(),
     };
     let layers = transactions.chunks(LAYER_TRANSACTION_COUNT);
     layers.fold(network.genesis_block.ledger.clone(), |ledger, layer| {

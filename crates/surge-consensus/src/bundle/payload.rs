@@ -10,6 +10,8 @@ use super::packing::Streams;
 use super::{MAX_BUNDLE_BYTES, MAX_BUNDLE_TRANSACTIONS};
 
 const COMPRESSION_LEVEL: i32 = 6;
+/// The start of a Zstandard frame, and of no transaction.
+const FRAME_MAGIC: [u8; 4] = zstd::zstd_safe::MAGICNUMBER.to_le_bytes();
 
 pub(super) enum Payload<'a> {
     Plain(Vec<&'a ByteSlice>),
@@ -45,6 +47,7 @@ pub(super) fn compress_bytes(bytes: &[u8]) -> Box<[u8]> {
     frame.expect("compression in memory does not fail").into()
 }
 
+/// Returns a compressed frame, or the concatenated `transactions` if that is no longer.
 /// Returns `None` if one of `transactions` is malformed.
 pub(super) fn pack_transactions(transactions: &[Bytes]) -> Option<Box<[u8]>> {
     let mut streams = Streams::<Vec<u8>>::default();
@@ -53,11 +56,19 @@ pub(super) fn pack_transactions(transactions: &[Bytes]) -> Option<Box<[u8]>> {
     }
     let mut content = codec::encode::<ByteSlice>(streams.structure[..].into());
     content.extend(streams.strings);
-    Some(compress_bytes(&content))
+    let (frame, concatenation) = (compress_bytes(&content), transactions.concat());
+    Some(if frame.len() < concatenation.len() {
+        frame
+    } else {
+        concatenation.into()
+    })
 }
 
 /// Inverts [`pack_transactions`]. Returns `None` if `frame` is malformed or its content too large.
 pub(super) fn unpack_transactions(frame: &[u8]) -> Option<Vec<Bytes>> {
+    if !frame.starts_with(&FRAME_MAGIC) {
+        return split_transactions(frame);
+    }
     let content = zstd::bulk::decompress(frame, 2 * MAX_BUNDLE_BYTES).ok()?;
     let mut decoder = Decoder::new(&content);
     let mut streams = Streams {
@@ -69,4 +80,16 @@ pub(super) fn unpack_transactions(frame: &[u8]) -> Option<Vec<Bytes>> {
         transactions.push(streams.unpack_transaction()?.into());
     }
     (streams.structure.is_empty() && streams.strings.is_empty()).then_some(transactions)
+}
+
+fn split_transactions(concatenation: &[u8]) -> Option<Vec<Bytes>> {
+    let (mut decoder, mut transactions) = (Decoder::new(concatenation), Vec::new());
+    while decoder.position() < concatenation.len() && transactions.len() < MAX_BUNDLE_TRANSACTIONS {
+        let start = decoder.position();
+        decoder.skip().ok()?;
+        transactions.push(Bytes::copy_from_slice(
+            &concatenation[start..decoder.position()],
+        ));
+    }
+    (decoder.position() == concatenation.len()).then_some(transactions)
 }

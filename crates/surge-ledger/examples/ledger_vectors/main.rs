@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use surge_ledger::{AddressError, TransactionError};
+use surge_ledger::TransactionError;
 use vector::Vector;
 
 enum Outcome {
@@ -68,10 +68,7 @@ fn run_case(directory: &Path, path: &Path) -> Result<Outcome> {
     let vector: Vector = vector::read_json(path)?;
     let expected = vector.expected.get_predicate();
     Ok(match vector.apply(directory)? {
-        Err(
-            error @ (TransactionError::Unsupported(_)
-            | TransactionError::InvalidAddress(AddressError::Byron)),
-        ) => Outcome::Skipped(error.to_string()),
+        Err(TransactionError::Unsupported(error)) => Outcome::Skipped(error.to_string()),
         Ok(()) if expected == Some(verdict::DREP_DELEGATION_REQUIRED) => Outcome::Skipped(
             "withdrawals need no DRep delegation, because there are no DReps".to_owned(),
         ),

@@ -8,10 +8,14 @@ use serde::de::DeserializeOwned;
 use serde_json::{Map, Value};
 use surge_crypto::codec;
 use surge_ledger::{
-    AccountStatus, BatchContext, Coin, Credential, Lane, LedgerParameters, LedgerState, Output,
-    OutputReference, PoolId, ProtocolVersion, Slot, TEST_NETWORK_ID, TransactionError,
-    verify_transaction,
+    AccountStatus, BatchContext, Coin, CostModel, CostModels, Credential,
+    EX_UNIT_PRICE_DENOMINATOR, ExecutionParameters, Lane, Language, LedgerParameters, LedgerState,
+    Output, OutputReference, PoolId, ProtocolVersion, Slot, SlotSchedule, TEST_NETWORK_ID,
+    TransactionError, verify_transaction,
 };
+
+/// The start of the network that the vectors use.
+const PREPROD_START_TIME_MS: u64 = 1_654_041_600_000;
 
 #[derive(Deserialize)]
 pub struct Vector {
@@ -96,11 +100,15 @@ impl Expected {
 }
 
 impl SharedDocument {
-    /// Reads the document and returns a function that looks up an integer by JSON pointer.
-    fn load(&self, directory: &Path) -> Result<impl Fn(&str) -> Result<u64>> {
+    fn read_value(&self, directory: &Path) -> Result<Value> {
         let mut fields: Map<String, Value> = read_json(&directory.join(&self.path))?;
         fields.extend(self.overrides.clone());
-        let document = Value::Object(fields);
+        Ok(Value::Object(fields))
+    }
+
+    /// Reads the document and returns a function that looks up an integer by JSON pointer.
+    fn load(&self, directory: &Path) -> Result<impl Fn(&str) -> Result<u64>> {
+        let document = self.read_value(directory)?;
         Ok(move |pointer: &str| {
             document
                 .pointer(pointer)
@@ -146,14 +154,22 @@ impl Vector {
             .map(Account::decode)
             .collect::<Result<_>>()?;
         let state = LedgerState::from_fixture(outputs, &self.initial_state.pools, &accounts)?;
-        let epoch_length = self.era_history.load(directory)?("/eras/0/params/epoch_size_slots")?;
+        let get = self.era_history.load(directory)?;
+        let epoch_length = get("/eras/0/params/epoch_size_slots")?;
+        let horizon =
+            (self.point.slot + get("/stability_window")? + 1).next_multiple_of(epoch_length);
         let context = BatchContext {
             protocol_version: ProtocolVersion::LATEST,
             slot: self.point.slot,
             epoch: self.point.slot / epoch_length,
             lane: Lane::Ranking,
+            slot_schedule: SlotSchedule {
+                start_time_ms: PREPROD_START_TIME_MS,
+                slot_length_ms: get("/eras/0/params/slot_length")?,
+            },
         };
-        let mut batch = state.begin_batch(&self.read_parameters(directory)?, context);
+        let parameters = self.read_parameters(directory, horizon - self.point.slot)?;
+        let mut batch = state.begin_batch(&parameters, context);
         let verdict = verify_transaction(&self.transaction.clone().into())
             .and_then(|transaction| batch.apply(&transaction));
         Ok(verdict.map_err(|error| {
@@ -164,9 +180,39 @@ impl Vector {
         }))
     }
 
-    fn read_parameters(&self, directory: &Path) -> Result<LedgerParameters> {
+    fn read_cost_models(&self, directory: &Path) -> Result<CostModels> {
+        let document = self.protocol_parameters.read_value(directory)?;
+        let mut models = std::collections::BTreeMap::new();
+        for (name, language) in [("plutus_v2", Language::V2), ("plutus_v3", Language::V3)] {
+            let parameters =
+                Option::<Vec<i64>>::deserialize(&document["plutus_cost_models"][name])?;
+            models.extend(
+                parameters.map(|parameters| (language, CostModel::new(language, &parameters))),
+            );
+        }
+        Ok(CostModels(models.into()))
+    }
+
+    fn read_parameters(&self, directory: &Path, forecast_slots: u64) -> Result<LedgerParameters> {
         let get = self.protocol_parameters.load(directory)?;
+        let get_price = |name: &str| -> Result<u64> {
+            let [numerator, denominator] = ["numerator", "denominator"]
+                .map(|part| get(&format!("/script_execution_prices/{name}/{part}")));
+            Ok(numerator? * EX_UNIT_PRICE_DENOMINATOR / denominator?)
+        };
+        let execution = ExecutionParameters {
+            max_memory_units: get("/max_execution_units_per_transaction/mem")?,
+            max_step_units: get("/max_execution_units_per_transaction/steps")?,
+            memory_price: get_price("mem_price")?,
+            step_price: get_price("step_price")?,
+            collateral_percent: get("/collateral_percentage")?,
+            max_collateral_inputs: get("/max_collateral_inputs")?,
+            forecast_slots,
+            cost_models: self.read_cost_models(directory)?,
+            ..ExecutionParameters::default()
+        };
         Ok(LedgerParameters {
+            execution: Some(execution),
             network_id: TEST_NETWORK_ID,
             protocol_version: get("/version/major")?,
             fee_per_byte: get("/min_fee_coefficient")?,

@@ -1,6 +1,6 @@
 //! The Cardano predicate failure that corresponds to each ledger error.
 
-use surge_ledger::{StakeError, TransactionError};
+use surge_ledger::{AddressError, PlutusError, StakeError, TransactionError};
 
 pub const DECODING_FAILURE: &str = "DecodingFailure";
 pub const DREP_DELEGATION_REQUIRED: &str = "ConwayWdrlNotDelegatedToDRep";
@@ -9,6 +9,13 @@ pub const DREP_DELEGATION_REQUIRED: &str = "ConwayWdrlNotDelegatedToDRep";
 pub fn get_predicates(error: &TransactionError) -> &'static [&'static str] {
     use TransactionError::*;
     match error {
+        InvalidAddress(AddressError::ByronAttributesTooLarge(_)) => &["OutputTooBigUTxO"],
+        MalformedScript { field, .. } => match *field {
+            "reference script" => &["MalformedReferenceScripts"],
+            "script witness" => &["MalformedScriptWitnesses"],
+            _ => &["InvalidMetadata"],
+        },
+        Plutus(error) => get_plutus_predicates(error),
         Malformed(_) | InvalidAddress(_) => &[DECODING_FAILURE],
         TooLarge { .. } => &["MaxTxSizeUTxO"],
         NoInputs => &["InputSetEmptyUTxO"],
@@ -38,7 +45,7 @@ pub fn get_predicates(error: &TransactionError) -> &'static [&'static str] {
         AuxiliaryDataHashMismatch { .. } => &["ConflictingMetadataHash"],
         MetadataStringTooLong { .. } => &["InvalidMetadata"],
         Stake(error) => get_stake_predicates(error),
-        Unsupported(_) | RankingBlockOnly | BatchWorkExceeded { .. } => &[],
+        Unsupported(_) | RankingBlockOnly | WorkTooLarge { .. } | BatchWorkExceeded { .. } => &[],
     }
 }
 
@@ -62,5 +69,33 @@ fn get_stake_predicates(error: &StakeError) -> &'static [&'static str] {
         PoolMetadataHashTooLong(_) => &["PoolMetadataHashTooBig"],
         WrongRetirementEpoch { .. } => &["StakePoolRetirementWrongEpochPOOL"],
         DuplicateKey { .. } | KeyRegistrationTooSmall { .. } | InvalidPossessionProof { .. } => &[],
+    }
+}
+
+fn get_plutus_predicates(error: &PlutusError) -> &'static [&'static str] {
+    use PlutusError::*;
+    match error {
+        ScriptFailed(_) | NoScriptFailed => &["ValidationTagMismatch"],
+        MissingRedeemer(_) => &["MissingRedeemers"],
+        ExtraneousRedeemer(_) => &["ExtraRedeemers"],
+        MissingDatum(_) => &["MissingRequiredDatums"],
+        InputWithoutDatum(_) => &["UnspendableUTxONoDatumHash"],
+        MissingCostModel(_) => &["MissingCostModel"],
+        // No fee covers such units, and Cardano checks the fee first.
+        UnitsTooLarge { actual, .. } if i64::try_from(actual.steps.max(actual.memory)).is_err() => {
+            &["FeeTooSmallUTxO"]
+        }
+        UnitsTooLarge { .. } => &["ExUnitsTooBigUTxO"],
+        TtlBeyondForecast { .. } => &["OutsideForecast"],
+        ByronAddressInContext => &["ByronTxOutInContext"],
+        CertificateNotInContext => &["CertificateNotSupported"],
+        SpentReferenceInput(_) => &["ReferenceInputsNotDisjointFromInputs"],
+        NoCollateral => &["NoCollateralInputs"],
+        TooManyCollateralInputs { .. } => &["TooManyCollateralInputs"],
+        CollateralLockedByScript(_) => &["ScriptsNotPaidUTxO"],
+        CollateralAssetsNotReturned => &["CollateralContainsNonADA"],
+        InsufficientCollateral { actual: ..0, .. } => &["ValueNotConservedUTxO"],
+        InsufficientCollateral { .. } => &["InsufficientCollateral"],
+        TotalCollateralMismatch { .. } => &["IncorrectTotalCollateralField"],
     }
 }

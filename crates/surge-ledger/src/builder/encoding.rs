@@ -17,7 +17,9 @@ use crate::{Coin, Output, OutputReference, StakeAction, TransactionId, value};
 #[derive(Clone, Debug)]
 pub struct UnsignedTransaction {
     body: Vec<u8>,
-    scripts: Vec<Raw<Vec<u8>>>,
+    /// The witness set without signatures.
+    witnesses: FieldMap,
+    is_valid: bool,
     auxiliary_data: Option<Vec<u8>>,
     fee: Coin,
     outputs: Vec<Output>,
@@ -56,36 +58,43 @@ impl UnsignedTransaction {
     }
 
     fn encode(&self, signatures: &[KeyWitness]) -> Vec<u8> {
-        let mut witnesses = FieldMap::default();
+        let mut witnesses = self.witnesses.clone();
         witnesses.insert_list(witness_set::SIGNATURES, signatures);
-        witnesses.insert_list(witness_set::NATIVE_SCRIPTS, &self.scripts);
         codec::encode(&(
             Raw(&self.body),
             witnesses.0,
-            true,
+            self.is_valid,
             self.auxiliary_data.as_ref().map(Raw),
         ))
     }
 }
 
 /// A map with integer keys that omits absent and empty fields.
-#[derive(Default)]
-struct FieldMap(BTreeMap<usize, Raw<Vec<u8>>>);
+#[derive(Clone, Debug, Default)]
+pub(super) struct FieldMap(BTreeMap<usize, Raw<Vec<u8>>>);
 
 impl FieldMap {
-    fn insert(&mut self, key: usize, value: Option<impl Encode<()>>) {
+    pub fn get(&self, key: usize) -> Option<&[u8]> {
+        self.0.get(&key).map(|field| &field.0[..])
+    }
+
+    pub fn insert(&mut self, key: usize, value: Option<impl Encode<()>>) {
         self.0
             .extend(value.map(|value| (key, Raw(codec::encode(&value)))));
     }
 
-    fn insert_list(&mut self, key: usize, elements: impl IntoIterator<Item: Encode<()>>) {
+    pub fn insert_list(&mut self, key: usize, elements: impl IntoIterator<Item: Encode<()>>) {
         self.insert(
             key,
             Some(Vec::from_iter(elements)).filter(|list| !list.is_empty()),
         );
     }
 
-    fn insert_map(&mut self, key: usize, map: BTreeMap<impl Encode<()> + Ord, impl Encode<()>>) {
+    pub fn insert_map(
+        &mut self,
+        key: usize,
+        map: BTreeMap<impl Encode<()> + Ord, impl Encode<()>>,
+    ) {
         self.insert(key, Some(map).filter(|map| !map.is_empty()));
     }
 }
@@ -121,13 +130,13 @@ impl TransactionBuilder {
             body::AUXILIARY_DATA_HASH,
             auxiliary_data.as_deref().map(Hash32::digest),
         );
+        let mut witnesses = self.plutus.encode_witness_fields();
+        let scripts = self.scripts.iter().map(|script| Raw(script.bytes()));
+        witnesses.insert_list(witness_set::NATIVE_SCRIPTS, scripts);
         UnsignedTransaction {
             body: codec::encode(&fields.0),
-            scripts: self
-                .scripts
-                .iter()
-                .map(|script| Raw(script.bytes().to_vec()))
-                .collect(),
+            witnesses,
+            is_valid: !self.plutus.forfeits_collateral,
             auxiliary_data,
             fee,
             outputs: self.outputs.clone(),
@@ -158,6 +167,7 @@ impl TransactionBuilder {
         fields.insert_map(body::MINT, value::group_by_policy(&self.mint));
         fields.insert_list(body::REQUIRED_SIGNERS, &self.required_signers);
         fields.insert_list(body::REFERENCE_INPUTS, self.reference_inputs.keys());
+        self.encode_plutus_fields(&mut fields);
         fields
     }
 }

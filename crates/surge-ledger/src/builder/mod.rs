@@ -2,8 +2,9 @@
 
 mod encoding;
 mod padding;
+mod plutus;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 pub use encoding::UnsignedTransaction;
@@ -12,7 +13,7 @@ use surge_crypto::{Hash28, codec, ed25519};
 use crate::cbor::Raw;
 use crate::{
     Address, AssetId, Coin, LedgerParameters, Metadatum, NativeScript, Output, OutputReference,
-    POOL_METADATA_LABEL, PoolUpdate, Slot, StakeAction, TransactionId, Value, stake,
+    POOL_METADATA_LABEL, PoolUpdate, Slot, StakeAction, TransactionId, Value, stake, work,
 };
 
 /// Why a transaction cannot be balanced.
@@ -55,13 +56,14 @@ pub struct TransactionBuilder {
     ttl: Option<Slot>,
     mint: BTreeMap<AssetId, i64>,
     scripts: Vec<NativeScript>,
-    required_signers: Vec<Hash28>,
+    required_signers: BTreeSet<Hash28>,
     metadata: BTreeMap<u64, Raw<Vec<u8>>>,
     stake_actions: Vec<StakeAction>,
     implicit_deposit: Coin,
     fee_percent: u64,
     target_size: usize,
     padding_seed: u64,
+    plutus: plutus::PlutusContents,
 }
 
 impl TransactionBuilder {
@@ -120,7 +122,7 @@ impl TransactionBuilder {
 
     /// Makes the transaction invalid without a signature by the key with `key_hash`.
     pub fn add_required_signer(mut self, key_hash: Hash28) -> Self {
-        self.required_signers.push(key_hash);
+        self.required_signers.insert(key_hash);
         self
     }
 
@@ -199,16 +201,12 @@ impl TransactionBuilder {
         }
         let (consumed, produced) = self.sum_values().ok_or(BuildError::Overflow)?;
         let mut change = subtract_assets(&consumed, &produced)?;
-        let scripts = self
-            .inputs
-            .values()
-            .chain(self.reference_inputs.values())
-            .filter_map(Output::reference_script);
-        let script_bytes = scripts.map(|script| script.len() as u64).sum();
+        let surcharge = self.compute_surcharge(parameters);
         let fee_percent = self.fee_percent.max(100);
         let compute_fee = |size| {
             parameters
-                .compute_min_fee(size, script_bytes)
+                .compute_min_fee(size, 0)
+                .saturating_add(surcharge)
                 .saturating_mul(fee_percent)
                 .div_ceil(100)
         };
@@ -239,6 +237,25 @@ impl TransactionBuilder {
             self.outputs.pop();
             fee = required_fee;
         }
+    }
+
+    /// Returns what scripts and the work on resolved outputs add to the fee for the size. That fee
+    /// covers all other work, even without its constant.
+    fn compute_surcharge(&self, parameters: &LedgerParameters) -> Coin {
+        let units = self.plutus.sum_units();
+        let (mut script_bytes, mut input_work) = (0, 0);
+        for (reference, output) in self.inputs.iter().chain(&self.reference_inputs) {
+            script_bytes += output
+                .reference_script()
+                .map_or(0, |script| script.bytes.len() as u64);
+            input_work += work::compute_input_work(output, self.inputs.contains_key(reference));
+            input_work += units.map_or(0, |_| work::compute_context_work(output));
+        }
+        let fee = parameters
+            .compute_min_fee(0, script_bytes)
+            .max(parameters.compute_work_fee(input_work));
+        (fee - parameters.fee_constant)
+            .saturating_add(parameters.compute_execution_fee(units.unwrap_or_default()))
     }
 
     /// Returns what the transaction consumes and what it produces, without fee and change.

@@ -13,27 +13,26 @@ pub fn check_balance(
     flows: StakeFlows,
 ) -> Result<(), TransactionError> {
     let transaction = resolved.transaction;
-    let consumed = sum_coins(resolved.spent) + flows.released;
+    let consumed = sum_coins(&resolved.spent) + flows.released;
     let produced = sum_coins(created) + u128::from(transaction.fee()) + flows.deposited;
     if consumed != produced {
         return Err(TransactionError::CoinNotConserved { consumed, produced });
     }
-    check_asset_balance(resolved, created)
+    check_asset_balance(&resolved.spent, &transaction.extras().mint, created)
 }
 
-fn sum_coins(outputs: &[Output]) -> u128 {
+pub fn sum_coins(outputs: &[Output]) -> u128 {
     outputs.iter().map(|output| u128::from(output.coin())).sum()
 }
 
-fn check_asset_balance(
-    resolved: &ResolvedTransaction<'_>,
+pub fn check_asset_balance(
+    spent: &[Output],
+    mint: &[u8],
     created: &[Output],
 ) -> Result<(), TransactionError> {
     let mut entries = Vec::new();
-    value::visit_assets(&resolved.transaction.extras().mint, |entry| {
-        entries.push(entry)
-    });
-    for output in resolved.spent {
+    value::visit_assets(mint, |entry| entries.push(entry));
+    for output in spent {
         output.visit_assets(|entry| entries.push(entry));
     }
     for output in created {

@@ -8,13 +8,9 @@ pub fn check_disjoint_inputs(
     transaction: &VerifiedTransaction,
     parameters: &LedgerParameters,
 ) -> Result<(), TransactionError> {
-    match transaction
-        .reference_inputs()
-        .iter()
-        .find(|reference| transaction.spends(reference))
-    {
+    match transaction.find_spent_reference_input() {
         Some(reference) if parameters.protocol_version < FIRST_VERSION_WITH_OVERLAP => {
-            Err(TransactionError::SpentReferenceInput(*reference))
+            Err(TransactionError::SpentReferenceInput(reference))
         }
         _ => Ok(()),
     }

@@ -15,7 +15,8 @@ pub fn check_network_ids(
         )
     });
     let in_actions = transaction
-        .stake_actions()
+        .extras()
+        .stake_actions
         .iter()
         .filter_map(|action| match action {
             StakeAction::Withdraw { address, .. } => {

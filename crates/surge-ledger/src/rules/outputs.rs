@@ -1,6 +1,8 @@
 //! Each output pays for the space that it occupies in the UTxO set.
 
-use crate::{Coin, LedgerParameters, Output, TransactionError};
+use minicbor::bytes::ByteSlice;
+
+use crate::{Coin, LedgerParameters, Output, ProtocolVersion, TransactionError, value};
 
 /// What Cardano charges for an entry of the UTxO set beyond the output's own encoding.
 const UTXO_ENTRY_OVERHEAD_BYTES: u64 = 160;
@@ -16,9 +18,13 @@ impl LedgerParameters {
 pub fn check_outputs(
     outputs: &[Output],
     parameters: &LedgerParameters,
+    version: ProtocolVersion,
 ) -> Result<(), TransactionError> {
     for (index, output) in outputs.iter().enumerate() {
-        let (actual, maximum) = (output.value_size(), parameters.max_value_bytes);
+        let (mut actual, maximum) = (output.value_size(), parameters.max_value_bytes);
+        if actual > maximum && version >= ProtocolVersion::V2 {
+            actual = compute_min_value_size(output);
+        }
         if actual > maximum {
             return Err(TransactionError::ValueTooLarge {
                 index,
@@ -36,4 +42,24 @@ pub fn check_outputs(
         }
     }
     Ok(())
+}
+
+/// Returns the size of the shortest encoding of the value, which is the one that Cardano limits.
+fn compute_min_value_size(output: &Output) -> u64 {
+    // A longer map has indefinite length.
+    let get_map_overhead = |length: usize| if length < 24 { 1 } else { 2 };
+    let assets = value::list_assets(output.asset_bytes());
+    let policies = assets.chunk_by(|left, right| left.key.0 == right.key.0);
+    let mut size = minicbor::len(output.coin());
+    if !assets.is_empty() {
+        size += 1 + get_map_overhead(policies.clone().count());
+    }
+    for entries in policies {
+        size += minicbor::len(entries[0].key.0) + get_map_overhead(entries.len());
+        for entry in entries {
+            size += minicbor::len(<&ByteSlice>::from(entry.key.1))
+                + minicbor::len(entry.quantity as u64);
+        }
+    }
+    size as u64
 }

@@ -1,15 +1,23 @@
 //! Every credential that a transaction uses authorizes it, and no script or datum is superfluous.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use surge_crypto::Hash28;
 
 use super::ResolvedTransaction;
-use crate::{Credential, Datum, NativeScript, Output, TransactionError, script};
+use crate::plutus::Invocation;
+use crate::{Credential, Datum, NativeScript, Output, Script, TransactionError};
 
-pub fn check_witnesses(resolved: &ResolvedTransaction<'_>) -> Result<(), TransactionError> {
+pub fn check_witnesses(
+    resolved: &ResolvedTransaction<'_>,
+    reference_scripts: &BTreeMap<Hash28, Script<'_>>,
+) -> Result<(), TransactionError> {
     let transaction = resolved.transaction;
     let owners = resolved.spent.iter().map(Output::payment_credential);
+    // Collateral under a script needs no witness; it is refused if the transaction has redeemers.
+    let collateral_owners = resolved.collateral.iter().map(Output::payment_credential);
+    let owners =
+        owners.chain(collateral_owners.filter(|owner| matches!(owner, Credential::Key(_))));
     let mut needed_scripts = Vec::new();
     for credential in owners.chain(transaction.extras().authorizers.iter().copied()) {
         match credential {
@@ -20,23 +28,22 @@ pub fn check_witnesses(resolved: &ResolvedTransaction<'_>) -> Result<(), Transac
     }
     needed_scripts.sort_unstable();
     needed_scripts.dedup();
-    check_scripts(resolved, &needed_scripts)?;
-    check_datums(resolved)
+    check_scripts(resolved, reference_scripts, &needed_scripts)
 }
 
-/// Witness scripts were evaluated during verification; reference scripts are evaluated here.
+/// Native witness scripts were evaluated during verification; referenced ones are evaluated here.
 fn check_scripts(
     resolved: &ResolvedTransaction<'_>,
+    referenced: &BTreeMap<Hash28, Script<'_>>,
     needed: &[Hash28],
 ) -> Result<(), TransactionError> {
     let transaction = resolved.transaction;
-    let referenced: BTreeMap<_, _> = resolved
-        .iter_reference_scripts()
-        .map(|bytes| (script::hash_script(bytes), bytes))
-        .collect();
     for hash in needed {
-        if let Some(bytes) = referenced.get(hash) {
-            if !NativeScript::from_bytes(bytes)?.is_satisfied(&transaction.script_context()) {
+        if let Some(script) = referenced.get(hash) {
+            if script.language.is_none()
+                && !NativeScript::from_bytes(script.bytes)?
+                    .is_satisfied(&transaction.script_context())
+            {
                 return Err(TransactionError::ScriptFailed(*hash));
             }
         } else if transaction.scripts().binary_search(hash).is_err() {
@@ -54,15 +61,21 @@ fn check_scripts(
     }
 }
 
-fn check_datums(resolved: &ResolvedTransaction<'_>) -> Result<(), TransactionError> {
-    for &hash in &resolved.transaction.extras().unmatched_datums {
-        if !resolved
-            .referenced
-            .iter()
-            .any(|output| output.datum() == Some(Datum::Hash(hash)))
-        {
-            return Err(TransactionError::ExtraneousDatum(hash));
+/// Checks that a reference input names, or a script receives, each datum that no output names.
+pub fn check_datums(
+    resolved: &ResolvedTransaction<'_>,
+    invocations: &[Invocation<'_>],
+) -> Result<(), TransactionError> {
+    let mut unmatched = BTreeSet::from_iter(&resolved.transaction.extras().unmatched_datums);
+    let script_inputs = invocations
+        .iter()
+        .filter_map(|invocation| invocation.purpose.get_spent_output());
+    for output in resolved.referenced.iter().chain(script_inputs) {
+        if let Some(Datum::Hash(hash)) = output.datum() {
+            unmatched.remove(&hash);
         }
     }
-    Ok(())
+    unmatched.first().map_or(Ok(()), |hash| {
+        Err(TransactionError::ExtraneousDatum(**hash))
+    })
 }

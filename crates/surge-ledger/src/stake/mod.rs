@@ -9,6 +9,8 @@ mod epoch;
 mod fixed_point;
 mod fixture;
 mod hashed_map;
+mod joint_endorsement;
+mod nominal_flows;
 mod pool_update;
 mod pools;
 
@@ -16,6 +18,8 @@ use accounts::Account;
 pub use accounts::AccountStatus;
 pub use action::{Margin, PoolParameters, StakeAction};
 use hashed_map::HashedMap;
+pub use joint_endorsement::JOINT_ENDORSEMENT_LABEL;
+pub(crate) use joint_endorsement::decode_joint_endorsement;
 use minicbor::{CborLen, Decode, Encode};
 pub(crate) use pool_update::{MIN_KEY_REGISTRATION_BYTES, decode_pool_update, encode_pool_update};
 pub use pool_update::{POOL_METADATA_LABEL, ParameterProposal, PoolKeyRegistration, PoolUpdate};

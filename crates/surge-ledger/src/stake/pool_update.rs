@@ -116,16 +116,14 @@ pub(crate) fn encode_pool_update(pool_id: PoolId, update: &PoolUpdate) -> Vec<u8
 
 /// Decodes the metadatum at [`POOL_METADATA_LABEL`].
 pub(crate) fn decode_pool_update(metadatum: &[u8]) -> cbor::Result<StakeAction> {
-    let payload = cbor::read_array(metadatum, |chunk| {
-        codec::decode::<&ByteSlice>(chunk).map(|chunk| &chunk[..])
-    })?
-    .concat();
+    let payload = cbor::read_array(metadatum, cbor::read_bytes)?.concat();
     if payload.len() > MAX_POOL_UPDATE_BYTES {
         let size = payload.len();
         return cbor::reject(format!(
             "pool update has {size} bytes, the maximum is {MAX_POOL_UPDATE_BYTES}"
         ));
     }
+    cbor::check_container(&payload)?;
     let fields = cbor::Fields::<2>::from_array("pool update", &payload)?;
     Ok(StakeAction::UpdatePool {
         pool_id: fields.decode(0)?,

@@ -59,7 +59,7 @@ pub(super) struct Pool {
     #[n(7)]
     pub retirement_epoch: Option<Epoch>,
     #[n(8)]
-    endorsement: Option<ParameterProposal>,
+    pub(super) endorsement: Option<ParameterProposal>,
 }
 
 impl Pool {

@@ -11,8 +11,8 @@ use super::{LedgerDiff, LedgerState};
 use crate::rules::{self, ResolvedTransaction};
 use crate::stake::{StakeEnvironment, StakeFlows, StakeState};
 use crate::{
-    Epoch, LedgerParameters, Output, OutputReference, ProtocolVersion, Slot, TransactionError,
-    VerifiedTransaction, Work, work,
+    Epoch, LedgerParameters, Output, OutputReference, ProtocolVersion, Slot, SlotSchedule,
+    TransactionError, VerifiedTransaction, Work, plutus, work,
 };
 
 /// The kind of block that carries a transaction.
@@ -30,6 +30,7 @@ pub struct BatchContext {
     pub lane: Lane,
     /// The version of `epoch`.
     pub protocol_version: ProtocolVersion,
+    pub slot_schedule: SlotSchedule,
 }
 
 /// A state under construction; see [`LedgerState::begin_batch`].
@@ -46,6 +47,7 @@ pub struct LedgerBatch {
     applied_work: Work,
     work_limit: Work,
     consumed_work: Cell<Work>,
+    runs_scripts: bool,
 }
 
 /// What a valid transaction does to a batch.
@@ -69,15 +71,18 @@ impl LedgerState {
             applied_work: 0,
             work_limit: Work::MAX,
             consumed_work: Cell::new(0),
+            runs_scripts: true,
         }
     }
 }
 
 impl LedgerBatch {
-    /// Checks `transaction` and applies it. On error the batch is unchanged.
+    /// Checks `transaction`, with its Plutus scripts, and applies it. On error the batch is unchanged.
     pub fn apply(&mut self, transaction: &VerifiedTransaction) -> Result<(), TransactionError> {
         let Evaluation { spent, stake, work } =
-            self.evaluate_transaction(transaction, |reference| self.get_output(reference))?;
+            self.evaluate_transaction(transaction, self.runs_scripts, |reference| {
+                self.get_output(reference)
+            })?;
         if let Some(stake) = stake {
             self.state.stake = stake;
             self.diff.has_stake_actions = true;
@@ -85,6 +90,12 @@ impl LedgerBatch {
         self.diff.push(transaction.into(), spent);
         self.applied_work += work;
         Ok(())
+    }
+
+    /// Makes [`Self::apply`] run no Plutus script. The caller must apply only transactions that
+    /// have passed [`Self::check_with_scripts`]; that result holds on every state.
+    pub fn assume_scripts_checked(&mut self) {
+        self.runs_scripts = false;
     }
 
     /// Makes a transaction fail with [`TransactionError::BatchWorkExceeded`] if it would raise
@@ -99,7 +110,7 @@ impl LedgerBatch {
     }
 
     /// The work that this batch has done in checks and applications, including failed ones. It
-    /// excludes verification, which happened before.
+    /// excludes verification and Plutus scripts, which a node runs only once.
     pub fn consumed_work(&self) -> Work {
         self.consumed_work.get()
     }
@@ -108,15 +119,26 @@ impl LedgerBatch {
         self.consumed_work.update(|consumed| consumed + work);
     }
 
-    /// Checks `transaction` without applying it, and returns its total work. `resolve_input` takes
-    /// the role of [`Self::get_output`], so that a mempool can add the outputs of pending transactions.
+    /// Checks `transaction` without applying it or running its Plutus scripts, and returns its total
+    /// work. `resolve_input` takes the role of [`Self::get_output`], so
+    /// that a mempool can add the outputs of pending transactions.
     pub fn check_transaction(
         &self,
         transaction: &VerifiedTransaction,
         resolve_input: impl FnMut(&OutputReference) -> Option<Output>,
     ) -> Result<Work, TransactionError> {
-        self.evaluate_transaction(transaction, resolve_input)
+        self.evaluate_transaction(transaction, false, resolve_input)
             .map(|evaluation| evaluation.work)
+    }
+
+    /// Like [`Self::check_transaction`], but also runs the Plutus scripts.
+    pub fn check_with_scripts(
+        &self,
+        transaction: &VerifiedTransaction,
+        resolve_input: impl FnMut(&OutputReference) -> Option<Output>,
+    ) -> Result<(), TransactionError> {
+        self.evaluate_transaction(transaction, true, resolve_input)
+            .map(drop)
     }
 
     /// Returns the output at `reference` if it is unspent after the transactions applied so far.
@@ -142,45 +164,50 @@ impl LedgerBatch {
     fn evaluate_transaction(
         &self,
         transaction: &VerifiedTransaction,
+        runs_scripts: bool,
         mut resolve_input: impl FnMut(&OutputReference) -> Option<Output>,
     ) -> Result<Evaluation, TransactionError> {
         self.consume_work(transaction.get_lookup_work());
+        transaction.check_version(self.context.protocol_version)?;
         rules::check_validity_interval(transaction, self.context.slot)?;
+        if let Some(execution) = &self.parameters.execution {
+            execution.check_units(transaction)?;
+        }
         let mut work = transaction.get_stateless_work();
         self.check_work(work)?;
-        let mut resolve_inputs = |references: &[OutputReference], is_spent| {
-            let resolve_and_charge = |reference: &OutputReference| {
-                let output =
-                    resolve_input(reference).ok_or(TransactionError::MissingInput(*reference))?;
-                let input_work = work::compute_input_work(&output, is_spent);
-                self.consume_work(input_work);
-                work += input_work;
-                self.check_work(work).map(|()| output)
-            };
-            references
-                .iter()
-                .map(resolve_and_charge)
-                .collect::<Result<Vec<_>, _>>()
-        };
-        let spent = resolve_inputs(transaction.inputs(), true)?;
-        let referenced = resolve_inputs(transaction.reference_inputs(), false)?;
+        let resolved = ResolvedTransaction::resolve(transaction, |reference, is_spent| {
+            let output =
+                resolve_input(reference).ok_or(TransactionError::MissingInput(*reference))?;
+            let input_work = work::compute_input_work(&output, is_spent);
+            self.consume_work(input_work);
+            work += input_work;
+            if transaction.has_plutus_scripts() {
+                work += work::compute_context_work(&output);
+            }
+            self.check_work(work).map(|()| output)
+        })?;
         self.consume_work(transaction.get_application_work() - transaction.get_lookup_work());
-        let resolved = ResolvedTransaction {
-            transaction,
-            spent: &spent,
-            referenced: &referenced,
-        };
         let (stake, flows) = if transaction.is_ranking_block_only() {
-            let (stake, flows) = self.run_stake_actions(transaction)?;
-            (Some(Arc::new(stake)), flows)
+            self.run_stake_actions(transaction)?
         } else {
             (None, StakeFlows::default())
         };
-        resolved.check_rules(&self.parameters, flows)?;
+        let invocations = resolved.check_rules(&self.parameters, &self.context, flows, work)?;
+        if runs_scripts && !invocations.is_empty() {
+            let (execution, schedule) = (
+                self.parameters.require_execution()?,
+                self.context.slot_schedule,
+            );
+            plutus::check_validity_flag(&resolved, &invocations, execution, schedule)?;
+        }
+        let spent = resolved.into_consumed();
         Ok(Evaluation { spent, stake, work })
     }
 
     fn check_work(&self, actual: Work) -> Result<(), TransactionError> {
+        if let Some(execution) = &self.parameters.execution {
+            execution.check_work(actual)?;
+        }
         let remaining = self.work_limit.saturating_sub(self.applied_work);
         if actual > remaining {
             return Err(TransactionError::BatchWorkExceeded { actual, remaining });
@@ -192,9 +219,17 @@ impl LedgerBatch {
     fn run_stake_actions(
         &self,
         transaction: &VerifiedTransaction,
-    ) -> Result<(StakeState, StakeFlows), TransactionError> {
+    ) -> Result<(Option<Arc<StakeState>>, StakeFlows), TransactionError> {
         if self.context.lane == Lane::Endorser {
             return Err(TransactionError::RankingBlockOnly);
+        }
+        let extras = transaction.extras();
+        if !transaction.is_valid() {
+            let flows = self
+                .state
+                .stake
+                .compute_nominal_flows(&extras.stake_actions, &self.parameters);
+            return Ok((None, flows));
         }
         let environment = StakeEnvironment {
             parameters: &self.parameters,
@@ -204,7 +239,12 @@ impl LedgerBatch {
         };
         let mut stake = StakeState::clone(&self.state.stake);
         let flows = stake.apply_actions(transaction.stake_actions(), &environment)?;
-        Ok((stake, flows))
+        if let (Some(epoch), ProtocolVersion::V1) =
+            (extras.joint_endorsement, self.context.protocol_version)
+        {
+            stake.endorse_jointly(transaction.signers(), epoch);
+        }
+        Ok((Some(Arc::new(stake)), flows))
     }
 }
 

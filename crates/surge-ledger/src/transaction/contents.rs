@@ -3,12 +3,10 @@
 use super::witness_set::{DATUMS, NATIVE_SCRIPTS};
 use super::{VerifiedTransaction, body, metadata};
 use crate::cbor::{self, Fields};
-use crate::{AssetId, OutputReference, TransactionError, value};
+use crate::{AssetId, OutputReference, ProtocolVersion, TransactionError, value};
 
 /// The witness set's field for the scripts of each language, by language tag.
 const SCRIPT_FIELDS: [usize; 4] = [NATIVE_SCRIPTS, 3, 6, 7];
-const REDEEMERS: usize = 5;
-const COLLATERAL: usize = 13;
 
 /// What a transaction declares, whether or not its scripts succeed. Each slice is exact CBOR.
 pub struct TransactionContents<'a> {
@@ -27,13 +25,13 @@ pub struct TransactionContents<'a> {
 impl VerifiedTransaction {
     /// Decodes what [`VerifiedTransaction`] does not retain.
     pub fn decode_contents(&self) -> TransactionContents<'_> {
-        TransactionContents::decode(self.bytes()).expect("the transaction has been verified")
+        TransactionContents::decode(self).expect("the transaction has been verified")
     }
 }
 
 impl<'a> TransactionContents<'a> {
-    fn decode(bytes: &'a [u8]) -> Result<Self, TransactionError> {
-        let parts = Fields::<4>::from_array("transaction", bytes)?;
+    fn decode(transaction: &'a VerifiedTransaction) -> Result<Self, TransactionError> {
+        let parts = Fields::<4>::from_array("transaction", transaction.bytes())?;
         let body = body::Body::from_map("transaction body", parts.require(0)?)?;
         let witnesses = Fields::<8>::from_map("witness set", parts.require(1)?)?;
         let list_witnesses = |field| witnesses.read_optional_set(field, cbor::Result::Ok);
@@ -48,23 +46,19 @@ impl<'a> TransactionContents<'a> {
                     .map(|script| (language, script)),
             );
         }
-        let metadata = metadata::find_metadata(parts.require(3)?)?;
+        let metadata = ProtocolVersion::try_each(|version| {
+            metadata::find_metadata(parts.require(3)?, version)
+        })?;
         Ok(Self {
             inputs: body.read_optional_set(body::INPUTS, body::decode_reference)?,
-            collateral: body.read_optional_set(COLLATERAL, body::decode_reference)?,
+            collateral: body.read_optional_set(body::COLLATERAL, body::decode_reference)?,
             mints,
             scripts,
             datums: list_witnesses(DATUMS)?,
-            redeemer_count: witnesses.get(REDEEMERS).map_or(Ok(0), count_redeemers)?,
+            redeemer_count: transaction
+                .plutus()
+                .map_or(0, |plutus| plutus.redeemers.len()),
             metadata: metadata.map_or(Ok(Vec::new()), |map| cbor::read_map("metadata", map))?,
         })
     }
-}
-
-fn count_redeemers(bytes: &[u8]) -> cbor::Result<usize> {
-    use pallas_primitives::conway::Redeemers;
-    Ok(match surge_crypto::codec::decode(bytes)? {
-        Redeemers::List(redeemers) => redeemers.len(),
-        Redeemers::Map(redeemers) => redeemers.len(),
-    })
 }

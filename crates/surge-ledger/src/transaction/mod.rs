@@ -3,20 +3,24 @@
 pub(crate) mod body;
 pub(crate) mod certificate;
 mod contents;
+pub(crate) mod decoding;
 mod metadata;
 mod verify;
 pub(crate) mod witness_set;
 
+use std::sync::OnceLock;
+
 use bytes::Bytes;
 pub use contents::TransactionContents;
+pub use decoding::compute_transaction_id;
 use surge_crypto::{Hash28, Hash32};
-pub use verify::{
-    compute_transaction_id, restore_transaction, verify_transaction, verify_transactions,
-};
+pub use verify::{restore_transaction, verify_transaction, verify_transactions};
 
+use crate::plutus::PlutusFields;
 use crate::script::ScriptContext;
 use crate::{
-    Coin, Credential, EncodedOutput, Output, OutputReference, Slot, StakeAction, TransactionId,
+    Coin, Credential, EncodedOutput, Output, OutputReference, Slot, StakeAction, TransactionError,
+    TransactionId,
 };
 
 /// Bound on an encoded transaction under any parameters: 16 KiB plus the `is_valid` flag.
@@ -25,6 +29,9 @@ pub const MAX_TRANSACTION_BYTES: usize = 16_385;
 /// A decoded transaction whose signatures and stateless rules have been checked.
 ///
 /// A node holds about 100,000 in a surge, so outputs are decoded from `bytes` when they are needed.
+///
+/// The public methods describe its effect. If it declares that a script fails, its inputs are its
+/// collateral, its only output is its collateral return, and it has no stake action.
 #[derive(Clone, Debug)]
 pub struct VerifiedTransaction {
     id: TransactionId,
@@ -40,8 +47,12 @@ pub struct VerifiedTransaction {
     signer_count: u16,
     /// Includes repeated signatures of one key.
     pub(crate) signature_count: u16,
+    /// The size of the body, the witness set and the auxiliary data.
+    pub(crate) content_bytes: u16,
     pub(crate) network_id: Option<u8>,
     extras: Option<Box<Extras>>,
+    /// Why protocol version 1 does not decode it. Only a chain at that version computes this.
+    v1_error: OnceLock<Option<Box<TransactionError>>>,
 }
 
 /// Fields that most transactions lack, kept apart so that they cost those only a pointer.
@@ -52,12 +63,17 @@ pub(crate) struct Extras {
     pub mint: Vec<u8>,
     /// Credentials that must authorize minting and stake actions, and the required signers.
     pub authorizers: Vec<Credential>,
-    /// Hashes of witness datums that no output names, so that a reference input must.
+    /// Hashes of witness datums that no output names, so that an input or reference input must.
     pub unmatched_datums: Vec<Hash32>,
     /// A witness script that is not satisfied. The error depends on whether it is needed.
     pub failed_script: Option<Hash28>,
     /// In order of application: withdrawals, certificates, pool updates.
     pub stake_actions: Vec<StakeAction>,
+    /// The epoch of a joint endorsement.
+    pub joint_endorsement: Option<crate::Epoch>,
+    pub plutus: Option<Box<PlutusFields>>,
+    /// Why it is valid only under protocol version 1.
+    pub v2_error: Option<Box<TransactionError>>,
 }
 
 static NO_EXTRAS: Extras = Extras {
@@ -67,6 +83,9 @@ static NO_EXTRAS: Extras = Extras {
     unmatched_datums: Vec::new(),
     failed_script: None,
     stake_actions: Vec::new(),
+    joint_endorsement: None,
+    plutus: None,
+    v2_error: None,
 };
 
 impl VerifiedTransaction {
@@ -92,12 +111,14 @@ impl VerifiedTransaction {
 
     /// The outputs that the transaction spends: at least one, distinct and sorted.
     pub fn inputs(&self) -> &[OutputReference] {
-        &self.inputs
+        self.get_forfeiture()
+            .map_or(&self.inputs, |plutus| &plutus.collateral)
     }
 
-    /// The outputs that must exist but are not spent.
+    /// The outputs that must exist but are not spent, which may include collateral.
     pub fn reference_inputs(&self) -> &[OutputReference] {
-        &self.extras().reference_inputs
+        self.plutus()
+            .map_or(&self.extras().reference_inputs, |plutus| &plutus.reads)
     }
 
     /// The outputs that must exist for the transaction to apply: inputs, then reference inputs.
@@ -107,7 +128,17 @@ impl VerifiedTransaction {
 
     /// The outputs that the transaction creates.
     pub fn encoded_outputs(&self) -> impl ExactSizeIterator<Item = EncodedOutput<'_>> {
-        let ranges = self.output_offsets.array_windows();
+        let forfeiture = self.get_forfeiture();
+        self.iter_outputs_at(forfeiture.map_or(&self.output_offsets, |plutus| {
+            &plutus.collateral_return_offsets
+        }))
+    }
+
+    fn iter_outputs_at<'a>(
+        &'a self,
+        offsets: &'a [u16],
+    ) -> impl ExactSizeIterator<Item = EncodedOutput<'a>> {
+        let ranges = offsets.array_windows();
         ranges.map(|&[start, end]| EncodedOutput(&self.bytes[start.into()..end.into()]))
     }
 
@@ -120,12 +151,15 @@ impl VerifiedTransaction {
 
     /// Returns a copy of the output at `index`.
     pub fn get_output(&self, index: u16) -> Option<Output> {
-        Some(self.encoded_outputs().nth(index.into())?.to_output())
+        let offset = index.checked_sub(self.get_collateral_return_index().unwrap_or(0))?;
+        Some(self.encoded_outputs().nth(offset.into())?.to_output())
     }
 
     /// The outputs that the transaction creates, with their references.
     pub fn iter_outputs(&self) -> impl Iterator<Item = (OutputReference, EncodedOutput<'_>)> {
-        self.id.enumerate_outputs(self.encoded_outputs())
+        let first_index = self.get_collateral_return_index().unwrap_or(0);
+        self.id
+            .enumerate_outputs_from(first_index, self.encoded_outputs())
     }
 
     /// The first slot in which the transaction is valid.
@@ -140,12 +174,52 @@ impl VerifiedTransaction {
 
     /// Whether the transaction changes accounts or pools, which an endorser block may not do.
     pub fn is_ranking_block_only(&self) -> bool {
-        !self.stake_actions().is_empty()
+        !self.extras().stake_actions.is_empty()
     }
 
     /// Withdrawals, certificates and pool updates, in order of application.
     pub fn stake_actions(&self) -> &[StakeAction] {
-        &self.extras().stake_actions
+        if self.is_valid() {
+            &self.extras().stake_actions
+        } else {
+            &[]
+        }
+    }
+
+    /// Whether the transaction declares that its Plutus scripts succeed.
+    pub fn is_valid(&self) -> bool {
+        self.get_forfeiture().is_none()
+    }
+
+    /// Whether validating the transaction runs Plutus scripts.
+    pub fn has_plutus_scripts(&self) -> bool {
+        self.plutus()
+            .is_some_and(|plutus| !plutus.redeemers.is_empty())
+    }
+
+    pub(crate) fn plutus(&self) -> Option<&PlutusFields> {
+        self.extras.as_ref()?.plutus.as_deref()
+    }
+
+    /// Returns the Plutus fields if the transaction forfeits its collateral.
+    fn get_forfeiture(&self) -> Option<&PlutusFields> {
+        self.plutus().filter(|plutus| !plutus.is_valid)
+    }
+
+    /// Returns the index after the body's outputs, if the transaction forfeits its collateral.
+    pub(crate) fn get_collateral_return_index(&self) -> Option<u16> {
+        self.get_forfeiture()
+            .map(|_| self.output_offsets.len().saturating_sub(1) as u16)
+    }
+
+    /// The inputs in the body, whatever [`Self::is_valid`] says.
+    pub(crate) fn body_inputs(&self) -> &[OutputReference] {
+        &self.inputs
+    }
+
+    /// Returns the outputs in the body, whatever [`Self::is_valid`] says.
+    pub(crate) fn iter_body_outputs(&self) -> impl Iterator<Item = EncodedOutput<'_>> {
+        self.iter_outputs_at(&self.output_offsets)
     }
 
     /// Sorted hashes of the keys that signed.
@@ -160,6 +234,14 @@ impl VerifiedTransaction {
 
     pub(crate) fn spends(&self, reference: &OutputReference) -> bool {
         self.inputs.binary_search(reference).is_ok()
+    }
+
+    pub(crate) fn find_spent_reference_input(&self) -> Option<OutputReference> {
+        self.extras()
+            .reference_inputs
+            .iter()
+            .copied()
+            .find(|reference| self.spends(reference))
     }
 
     pub(crate) fn extras(&self) -> &Extras {

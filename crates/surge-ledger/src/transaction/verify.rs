@@ -3,14 +3,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use surge_crypto::{Hash32, codec, ed25519};
+use surge_crypto::ed25519;
 
-use super::body::{self, Body};
-use super::witness_set::{KeyWitness, WitnessSet};
-use super::{Extras, MAX_TRANSACTION_BYTES, NO_EXTRAS, VerifiedTransaction, metadata};
-use crate::cbor::{self, Fields};
-use crate::script::ScriptContext;
-use crate::{Credential, Datum, Output, StakeAction, TransactionError, TransactionId, value};
+use super::decoding::decode_transaction;
+use super::witness_set::KeyWitness;
+use super::{NO_EXTRAS, VerifiedTransaction};
+use crate::{ProtocolVersion, TransactionError};
 
 /// Decodes each transaction and checks its stateless rules and signatures. All signatures are
 /// verified in one batch; if that fails, each is verified alone to attribute the failure.
@@ -40,39 +38,18 @@ pub fn restore_transaction(bytes: &Bytes) -> Result<Arc<VerifiedTransaction>, Tr
     Candidate::decode(bytes)?.verify(true)
 }
 
-/// Hashes the body of an encoded transaction without validating its contents.
-pub fn compute_transaction_id(bytes: &[u8]) -> Result<TransactionId, TransactionError> {
-    Ok(Envelope::split(bytes)?.compute_id())
-}
-
-/// The four undecoded elements of a transaction.
-struct Envelope<'b> {
-    body: &'b [u8],
-    witness_set: &'b [u8],
-    /// False if the transaction declares that one of its Plutus scripts fails.
-    is_valid: bool,
-    auxiliary_data: &'b [u8],
-}
-
-impl<'b> Envelope<'b> {
-    fn split(bytes: &'b [u8]) -> Result<Self, TransactionError> {
-        if bytes.len() > MAX_TRANSACTION_BYTES {
-            return Err(TransactionError::TooLarge {
-                actual: bytes.len() as u64,
-                maximum: MAX_TRANSACTION_BYTES as u64,
-            });
-        }
-        let fields = Fields::<4>::from_array("transaction", bytes)?;
-        Ok(Self {
-            body: fields.require(0)?,
-            witness_set: fields.require(1)?,
-            is_valid: fields.decode(2)?,
-            auxiliary_data: fields.require(3)?,
-        })
-    }
-
-    fn compute_id(&self) -> TransactionId {
-        TransactionId(Hash32::digest(self.body))
+impl VerifiedTransaction {
+    /// Checks the stateless rules of `version`. Verification requires only those of some version,
+    /// because a transaction may be in flight while the chain changes its version.
+    pub fn check_version(&self, version: ProtocolVersion) -> Result<(), TransactionError> {
+        let error = match version >= ProtocolVersion::V2 {
+            true => &self.extras().v2_error,
+            // Version 1 accepts every signature that version 2 does.
+            false => self
+                .v1_error
+                .get_or_init(|| decode_transaction(&self.bytes, version).err().map(Box::new)),
+        };
+        error.as_deref().cloned().map_or(Ok(()), Err)
     }
 }
 
@@ -84,55 +61,29 @@ struct Candidate {
 
 impl Candidate {
     fn decode(bytes: &Bytes) -> Result<Self, TransactionError> {
-        let envelope = Envelope::split(bytes)?;
-        if !envelope.is_valid {
-            return Err(crate::UnsupportedFeature::Plutus.into());
+        Self::decode_version(bytes, ProtocolVersion::V2).or_else(|error| {
+            let Ok(mut candidate) = Self::decode_version(bytes, ProtocolVersion::V1) else {
+                return Err(error);
+            };
+            let extras = &mut candidate.transaction.extras;
+            extras
+                .get_or_insert_with(|| NO_EXTRAS.clone().into())
+                .v2_error = Some(error.into());
+            Ok(candidate)
+        })
+    }
+
+    fn decode_version(bytes: &Bytes, version: ProtocolVersion) -> Result<Self, TransactionError> {
+        let (transaction, signatures) = decode_transaction(bytes, version)?;
+        if version >= ProtocolVersion::V2 {
+            for (key, signature) in &signatures {
+                key.check_points(signature)
+                    .map_err(|_| TransactionError::InvalidSignature(key.hash()))?;
+            }
         }
-        let body = body::split_body(envelope.body)?;
-        let witnesses = WitnessSet::decode(envelope.witness_set)?;
-        let (outputs, output_offsets) = read_outputs(bytes, &body)?;
-        let mut stake_actions = body::read_stake_actions(&body)?;
-        let (inputs, reference_inputs) = body::read_inputs(&body)?;
-        let auxiliary_data_hash = body.decode_optional(body::AUXILIARY_DATA_HASH)?;
-        stake_actions.extend(metadata::check_auxiliary_data(
-            envelope.auxiliary_data,
-            auxiliary_data_hash,
-        )?);
-        let mint = body::read_mint(&body)?;
-        let signers = witnesses.get_signers();
-        let (valid_from, ttl) = (
-            body.decode_optional(body::VALID_FROM)?,
-            body.decode_optional(body::TTL)?,
-        );
-        let extras = Extras {
-            failed_script: witnesses.find_failed_script(&ScriptContext {
-                signers: &signers,
-                valid_from,
-                ttl,
-            }),
-            reference_inputs,
-            mint: mint.to_vec(),
-            authorizers: collect_authorizers(&body, mint, &stake_actions)?,
-            unmatched_datums: find_unmatched_datums(&body, &witnesses, &outputs)?,
-            stake_actions,
-        };
-        let transaction = VerifiedTransaction {
-            id: envelope.compute_id(),
-            bytes: bytes.clone(),
-            fee: body.decode(body::FEE)?,
-            valid_from,
-            ttl,
-            inputs: inputs.into(),
-            output_offsets,
-            signer_count: signers.len() as u16,
-            signature_count: witnesses.signatures.len() as u16,
-            witness_hashes: [signers, witnesses.get_script_hashes()].concat().into(),
-            network_id: body.decode_optional(body::NETWORK_ID)?,
-            extras: (extras != NO_EXTRAS).then(|| Box::new(extras)),
-        };
         Ok(Self {
             transaction,
-            signatures: witnesses.signatures,
+            signatures,
         })
     }
 
@@ -161,61 +112,4 @@ impl Candidate {
             .try_for_each(|action| action.verify_proofs(self.transaction.size()))?;
         Ok(Arc::new(self.transaction))
     }
-}
-
-/// Returns the outputs of `body`, and their boundaries in the `transaction` that contains it.
-fn read_outputs(
-    transaction: &[u8],
-    body: &Body<'_>,
-) -> Result<(Vec<Output>, Box<[u16]>), TransactionError> {
-    const _: () = assert!(MAX_TRANSACTION_BYTES <= u16::MAX as usize);
-    let mut offsets = Vec::new();
-    let outputs = cbor::read_array(body.require(body::OUTPUTS)?, |output| {
-        let start = output.as_ptr().addr() - transaction.as_ptr().addr();
-        // The end of the previous array element is the start of this one.
-        offsets.pop();
-        offsets.extend([start as u16, (start + output.len()) as u16]);
-        Output::from_bytes(output)
-    })?;
-    Ok((outputs, offsets[..].into()))
-}
-
-fn collect_authorizers(
-    body: &Body<'_>,
-    mint: &[u8],
-    stake_actions: &[StakeAction],
-) -> cbor::Result<Vec<Credential>> {
-    let mut authorizers = body.read_optional_set(body::REQUIRED_SIGNERS, |bytes| {
-        codec::decode(bytes).map(Credential::Key)
-    })?;
-    value::visit_assets(mint, |entry| {
-        authorizers.push(Credential::Script(entry.key.0))
-    });
-    authorizers.extend(stake_actions.iter().flat_map(StakeAction::get_authorizers));
-    authorizers.sort_unstable();
-    authorizers.dedup();
-    authorizers.shrink_to_fit();
-    Ok(authorizers)
-}
-
-/// Checks the script data hash and returns the hashes of witness datums that no output names.
-fn find_unmatched_datums(
-    body: &Body<'_>,
-    witnesses: &WitnessSet,
-    outputs: &[Output],
-) -> Result<Vec<Hash32>, TransactionError> {
-    let declared = body.decode_optional(body::SCRIPT_DATA_HASH)?;
-    if declared != witnesses.script_data_hash {
-        return Err(TransactionError::ScriptDataHashMismatch {
-            declared,
-            computed: witnesses.script_data_hash,
-        });
-    }
-    let mut hashes = std::collections::BTreeSet::from_iter(witnesses.datum_hashes.iter().copied());
-    for output in outputs {
-        if let Some(Datum::Hash(hash)) = output.datum() {
-            hashes.remove(&hash);
-        }
-    }
-    Ok(hashes.into_iter().collect())
 }

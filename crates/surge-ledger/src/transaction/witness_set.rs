@@ -1,58 +1,75 @@
-//! The witness set: signatures, native scripts and datums.
+//! The witness set: signatures, scripts, datums and redeemers.
+
+use std::collections::BTreeMap;
 
 use surge_crypto::{Hash28, Hash32, ed25519};
 
+use crate::address::byron;
 use crate::cbor::{self, Fields};
 use crate::script::ScriptContext;
-use crate::{NativeScript, TransactionError, UnsupportedFeature};
+use crate::{
+    Language, NativeScript, ProtocolVersion, Script, TransactionError, UnsupportedFeature,
+};
 
 pub const SIGNATURES: usize = 0;
 pub const NATIVE_SCRIPTS: usize = 1;
 const BOOTSTRAP_WITNESSES: usize = 2;
+const PLUTUS_V1_SCRIPTS: usize = 3;
 pub const DATUMS: usize = 4;
-const PLUTUS_FIELDS: [usize; 4] = [3, 5, 6, 7];
-
-/// The encoding of no redeemers, and of no cost models, in the script data hash.
-const EMPTY_MAP: &[u8] = &[0xa0];
+pub const REDEEMERS: usize = 5;
+pub const PLUTUS_SCRIPT_FIELDS: [(usize, Language); 2] = [(6, Language::V2), (7, Language::V3)];
 
 pub type KeyWitness = (ed25519::PublicKey, ed25519::Signature);
 
-pub struct WitnessSet {
+pub struct WitnessSet<'b> {
+    /// Those of key witnesses and of bootstrap witnesses.
     pub signatures: Vec<KeyWitness>,
-    pub scripts: Vec<NativeScript>,
-    pub datum_hashes: Vec<Hash32>,
-    /// The value that the body must declare, which protects the datums from modification.
-    pub script_data_hash: Option<Hash32>,
+    /// The sorted, distinct key hashes and Byron address roots that `signatures` authorize.
+    pub signers: Box<[Hash28]>,
+    pub native_scripts: Vec<NativeScript>,
+    pub plutus_scripts: BTreeMap<Hash28, (Language, &'b [u8])>,
+    pub datums: BTreeMap<Hash32, &'b [u8]>,
+    /// The encoded fields, which the script data hash covers.
+    pub datum_field: Option<&'b [u8]>,
+    pub redeemer_field: Option<&'b [u8]>,
 }
 
-impl WitnessSet {
-    pub fn decode(bytes: &[u8]) -> Result<Self, TransactionError> {
+impl<'b> WitnessSet<'b> {
+    pub fn decode(bytes: &'b [u8], version: ProtocolVersion) -> Result<Self, TransactionError> {
         let fields = Fields::<8>::from_map("witness set", bytes)?;
-        if fields.contains_any(&PLUTUS_FIELDS) {
-            return Err(UnsupportedFeature::Plutus.into());
+        if fields.get(PLUTUS_V1_SCRIPTS).is_some() {
+            return Err(UnsupportedFeature::PlutusV1.into());
         }
-        if fields.get(BOOTSTRAP_WITNESSES).is_some() {
-            return Err(UnsupportedFeature::BootstrapWitness.into());
+        let mut signatures = fields.read_optional_set(SIGNATURES, decode_key_witness)?;
+        let mut signers = Vec::from_iter(signatures.iter().map(|(key, _)| key.hash()));
+        for (signature, root) in
+            fields.read_optional_set(BOOTSTRAP_WITNESSES, decode_bootstrap_witness)?
+        {
+            UnsupportedFeature::BootstrapWitness.require_version_2(version)?;
+            signatures.push(signature);
+            signers.push(root);
         }
-        let hash_datum = |datum| cbor::check_datum(datum).map(|()| Hash32::digest(datum));
+        let hash_datum =
+            |datum| cbor::check_datum(datum, version).map(|()| (Hash32::digest(datum), datum));
         Ok(Self {
-            signatures: fields.read_optional_set(SIGNATURES, decode_key_witness)?,
-            scripts: fields.read_optional_set(NATIVE_SCRIPTS, NativeScript::from_bytes)?,
-            datum_hashes: fields.read_optional_set(DATUMS, hash_datum)?,
-            script_data_hash: fields
-                .get(DATUMS)
-                .map(|datums| Hash32::digest(&[EMPTY_MAP, datums, EMPTY_MAP].concat())),
+            signatures,
+            signers: collect_sorted(signers.into_iter()),
+            native_scripts: fields.read_optional_set(NATIVE_SCRIPTS, |script| {
+                NativeScript::decode(script, version)
+            })?,
+            plutus_scripts: read_plutus_scripts(&fields, version)?,
+            datums: fields
+                .read_optional_set(DATUMS, hash_datum)?
+                .into_iter()
+                .collect(),
+            datum_field: fields.get(DATUMS),
+            redeemer_field: fields.get(REDEEMERS),
         })
     }
 
-    /// Returns the sorted, distinct hashes of the signing keys.
-    pub fn get_signers(&self) -> Box<[Hash28]> {
-        collect_sorted(self.signatures.iter().map(|(key, _)| key.hash()))
-    }
-
-    /// Returns the hash of a script that `context` does not satisfy.
+    /// Returns the hash of a native script that `context` does not satisfy.
     pub fn find_failed_script(&self, context: &ScriptContext<'_>) -> Option<Hash28> {
-        self.scripts
+        self.native_scripts
             .iter()
             .find(|script| !script.is_satisfied(context))
             .map(NativeScript::hash)
@@ -60,13 +77,42 @@ impl WitnessSet {
 
     /// Returns the sorted, distinct hashes of the scripts.
     pub fn get_script_hashes(&self) -> Box<[Hash28]> {
-        collect_sorted(self.scripts.iter().map(NativeScript::hash))
+        let native_hashes = self.native_scripts.iter().map(NativeScript::hash);
+        collect_sorted(native_hashes.chain(self.plutus_scripts.keys().copied()))
     }
 }
 
 fn decode_key_witness(bytes: &[u8]) -> cbor::Result<KeyWitness> {
     let fields = Fields::<2>::from_array("key witness", bytes)?;
     Ok((fields.decode(0)?, fields.decode(1)?))
+}
+
+/// Returns the signature, and the root of the Byron address that it authorizes.
+fn decode_bootstrap_witness(bytes: &[u8]) -> cbor::Result<(KeyWitness, Hash28)> {
+    let fields = Fields::<4>::from_array("bootstrap witness", bytes)?;
+    let [chain_code, attributes] = [2, 3].map(|key| cbor::read_bytes(fields.require(key)?));
+    let key = fields.decode(0)?;
+    Ok((
+        (key, fields.decode(1)?),
+        byron::compute_root(&key, chain_code?, attributes?),
+    ))
+}
+
+fn read_plutus_scripts<'b>(
+    fields: &Fields<'b, 8>,
+    version: ProtocolVersion,
+) -> Result<BTreeMap<Hash28, (Language, &'b [u8])>, TransactionError> {
+    let mut scripts = BTreeMap::new();
+    for (key, language) in PLUTUS_SCRIPT_FIELDS {
+        for bytes in fields.read_optional_set(key, cbor::read_bytes)? {
+            let script = Script::from_plutus(language, bytes);
+            script.check_encoding("script witness", version)?;
+            if scripts.insert(script.hash(), (language, bytes)).is_some() {
+                cbor::reject::<()>("duplicate element in Plutus scripts")?;
+            }
+        }
+    }
+    Ok(scripts)
 }
 
 fn collect_sorted(hashes: impl Iterator<Item = Hash28>) -> Box<[Hash28]> {

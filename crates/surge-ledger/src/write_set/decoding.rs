@@ -82,6 +82,7 @@ pub(crate) struct ExpandedTransaction {
     inputs: Vec<OutputReference>,
     reference_inputs: Vec<OutputReference>,
     outputs: Vec<Output>,
+    collateral_return_index: Option<u16>,
 }
 
 impl ExpandedTransaction {
@@ -92,7 +93,7 @@ impl ExpandedTransaction {
             inputs: &self.inputs,
             reference_inputs: &self.reference_inputs,
             outputs: self.outputs.iter().map(Into::into).collect(),
-            collateral_return_index: None,
+            collateral_return_index: self.collateral_return_index,
         }
     }
 }
@@ -156,13 +157,15 @@ impl PackedSegment {
                 .map(|output| output.payment_credential());
             let outputs = packed.outputs.iter().map(|output| output.expand(owner));
             let outputs: Vec<_> = outputs.collect::<Option<_>>()?;
-            created.extend(id.enumerate_outputs(outputs.iter().cloned()));
+            let first_index = packed.collateral_return_index.unwrap_or(0);
+            created.extend(id.enumerate_outputs_from(first_index, outputs.iter().cloned()));
             transactions.push(ExpandedTransaction {
                 id,
                 fee: packed.fee,
                 inputs,
                 reference_inputs,
                 outputs,
+                collateral_return_index: packed.collateral_return_index,
             });
         }
         let hash = hash_writes(transactions.iter().map(ExpandedTransaction::as_writes));

@@ -57,6 +57,8 @@ pub(super) struct PackedTransaction {
     pub reference_input_indexes: Vec<u16>,
     #[n(3)]
     pub outputs: Vec<PackedOutput>,
+    #[n(4)]
+    pub collateral_return_index: Option<u16>,
 }
 
 /// The encoding of an output is `head`, or `head`, the key hash of the first input and `tail`.
@@ -94,6 +96,7 @@ pub fn encode_write_set<'a>(
             input_indexes: list_indexes(transaction.inputs()),
             reference_input_indexes: list_indexes(transaction.reference_inputs()),
             outputs: outputs.map(|output| pack_output(output, owner)).collect(),
+            collateral_return_index: transaction.get_collateral_return_index(),
         });
     }
     zstd::bulk::compress(&codec::encode(&segment), COMPRESSION_LEVEL)

@@ -62,7 +62,7 @@ impl<'a> From<&'a VerifiedTransaction> for TransactionWrites<'a> {
             inputs: transaction.inputs(),
             reference_inputs: transaction.reference_inputs(),
             outputs: transaction.encoded_outputs().collect(),
-            collateral_return_index: None,
+            collateral_return_index: transaction.get_collateral_return_index(),
         }
     }
 }

@@ -6,8 +6,8 @@ use surge_crypto::{Hash32, codec};
 
 use crate::fixture::*;
 
-const INPUT: &str = "825820111111111111111111111111111111111111111111111111111111111111111100";
-const HASH: &str = "22222222222222222222222222222222222222222222222222222222";
+pub const INPUT: &str = "825820111111111111111111111111111111111111111111111111111111111111111100";
+pub const HASH: &str = "22222222222222222222222222222222222222222222222222222222";
 
 /// Verifies a transaction with one input, no signature and the given hexadecimal parts.
 fn verify_parts(
@@ -74,25 +74,15 @@ fn ambiguous_encodings_are_rejected_with_their_cause() {
 }
 
 #[test]
-fn plutus_and_governance_are_refused_by_name() {
+fn plutus_v1_and_governance_are_refused_by_name() {
     use UnsupportedFeature::*;
     for (result, feature) in [
-        (verify_parts("", &format!("0d81{INPUT}"), "a0"), Plutus),
-        (verify_parts("", "", "a1078140"), Plutus),
-        (
-            verify_parts(&format!("a300581d60{HASH}010003d81843820340"), "", "a0"),
-            Plutus,
-        ),
-        (
-            verify_hex(&format!("84a30081{INPUT}01800200a0f4f6")),
-            Plutus,
-        ),
+        (verify_parts("", "", "a1038140"), PlutusV1),
         (verify_parts("", "1601", "a0"), Governance),
         (
             verify_parts("", &format!("048183098200581c{HASH}8102"), "a0"),
             Governance,
         ),
-        (verify_parts("", "", "a10280"), BootstrapWitness),
     ] {
         assert_eq!(result, Err(feature.into()));
     }
@@ -136,6 +126,48 @@ fn addresses_round_trip_through_bech32() {
         get_reward_address(1).to_string().parse(),
         Ok(get_reward_address(1))
     );
+}
+
+#[test]
+fn an_address_needs_the_bech32_prefix_of_its_header() {
+    let parse_with_prefix = |prefix, bytes: &[u8]| {
+        let text = bech32::encode::<bech32::Bech32>(bech32::Hrp::parse(prefix).unwrap(), bytes);
+        text.unwrap().parse::<Address>()
+    };
+    let address = get_address(None);
+    assert_error!(
+        parse_with_prefix("addr_vk", address.bytes()),
+        AddressError::UnknownPrefix(_)
+    );
+    for prefix in ["addr", "stake_test"] {
+        assert_error!(
+            parse_with_prefix(prefix, address.bytes()),
+            AddressError::WrongPrefix {
+                expected: "addr_test",
+                ..
+            }
+        );
+    }
+    assert_error!(
+        parse_with_prefix("addr_test", &[address.bytes(), &[0; 3]].concat()),
+        AddressError::Invalid { .. }
+    );
+    assert_error!(
+        parse_with_prefix("addr_test", &[]),
+        AddressError::Invalid { .. }
+    );
+    assert_error!("".parse::<Address>(), AddressError::Bech32(_));
+}
+
+#[test]
+fn a_byron_address_round_trips_through_base58() {
+    let text = "Ae2tdPwUPEZLs4HtbuNey7tK4hTKrwNwYtGqp7bDfCy2WdR3P6735W5Yfpe";
+    let address: Address = text.parse().unwrap();
+    assert_eq!(
+        (address.to_string().as_str(), address.network_id()),
+        (text, 1)
+    );
+    assert!(text.replace("Ney", "Nex").parse::<Address>().is_err());
 }
 
 fn create_corpus(chain: &Chain) -> [BuiltTransaction; 3] {

@@ -11,6 +11,10 @@ pub const GENESIS_POOL_STAKE: Coin = 1_000 * ADA;
 pub const WALLET: u8 = 0;
 pub const GENESIS_POOLS: [u8; 2] = [101, 102];
 pub const SLOT: Slot = 100;
+pub const SLOT_SCHEDULE: SlotSchedule = SlotSchedule {
+    start_time_ms: 1_800_000_000_000,
+    slot_length_ms: 125,
+};
 
 pub fn create_key(seed: u8) -> ed25519::SecretKey {
     ed25519::SecretKey::from_seed(&[seed; 32])
@@ -81,6 +85,7 @@ pub struct Chain {
     pub state: LedgerState,
     pub parameters: LedgerParameters,
     pub epoch: Epoch,
+    pub version: ProtocolVersion,
 }
 
 impl Chain {
@@ -93,6 +98,15 @@ impl Chain {
             state: LedgerState::from_genesis(&create_genesis()).unwrap(),
             parameters,
             epoch: 0,
+            version: ProtocolVersion::LATEST,
+        }
+    }
+
+    pub fn with_version(self, version: ProtocolVersion) -> Self {
+        Self {
+            parameters: self.parameters.with_version(version),
+            version,
+            ..self
         }
     }
 
@@ -125,10 +139,11 @@ impl Chain {
         self.state.begin_batch(
             &self.parameters,
             BatchContext {
-                protocol_version: ProtocolVersion::LATEST,
+                protocol_version: self.version,
                 slot: SLOT,
                 epoch: self.epoch,
                 lane,
+                slot_schedule: SLOT_SCHEDULE,
             },
         )
     }

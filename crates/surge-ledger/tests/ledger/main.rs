@@ -16,3 +16,5 @@ mod properties;
 mod rules;
 mod stake;
 mod state;
+mod versions;
+mod work;

@@ -32,6 +32,7 @@ impl Mempool {
             slot,
             epoch: self.config.get_epoch(slot),
             lane: Lane::Ranking,
+            slot_schedule: self.config.get_slot_schedule(),
             protocol_version: self.get_parameters().protocol_version,
         };
         let batch = self

@@ -86,6 +86,7 @@ impl ConflictingBlocks {
                 slot,
                 epoch,
                 lane: Lane::Ranking,
+                slot_schedule: config.get_slot_schedule(),
                 protocol_version: parameters.protocol_version,
             },
         );

@@ -40,6 +40,7 @@ fn apply_load(
         slot: 1,
         epoch: 0,
         lane: Lane::Endorser,
+        slot_schedule: config.get_slot_schedule(),
     };
     let mut batch = block
         .ledger

@@ -3,9 +3,11 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
+use surge_consensus::NodeKeys;
+use surge_crypto::{codec, ed25519};
 use surge_ledger::{
-    Coin, Epoch, Margin, ParameterProposal, PoolParameters, PoolUpdate, StakeAction,
-    TransactionBuilder,
+    Coin, Credential, Epoch, JOINT_ENDORSEMENT_LABEL, Margin, ParameterProposal, PoolParameters,
+    PoolUpdate, ProtocolVersion, StakeAction, TransactionBuilder,
 };
 use surge_node::api::types::Pool;
 use surge_node::read_json;
@@ -59,6 +61,19 @@ pub enum PoolCommand {
         changes: Vec<(String, u64)>,
         #[command(flatten)]
         signers: Signers,
+    },
+    /// Endorses protocol version 2 without cold keys, for pools that together have 75% of stake.
+    EndorseVersion {
+        #[arg(long, value_parser = clap::value_parser!(u16).range(2..=2))]
+        version: u16,
+        /// The first epoch with the new version: at least two after the current one.
+        #[arg(long)]
+        epoch: Epoch,
+        /// The key file of each pool's node.
+        #[arg(required = true, value_name = "KEYS_FILE")]
+        key_files: Vec<PathBuf>,
+        #[command(flatten)]
+        wallet: WalletOptions,
     },
 }
 
@@ -115,6 +130,14 @@ impl PoolCommand {
                     "Restart the node with the new {NODE_KEYS_FILE} before epoch {}.",
                     wallet.status.epoch + 2
                 );
+            }
+            Self::EndorseVersion {
+                version,
+                epoch,
+                key_files,
+                wallet,
+            } => {
+                endorse_jointly(version, epoch, &key_files, &wallet.open().await?).await?;
             }
             Self::Endorse {
                 epoch,
@@ -189,16 +212,79 @@ async fn register_pool(terms: PoolTerms, signers: Signers) -> Result<()> {
 
 async fn endorse_proposal(proposal: ParameterProposal, signers: Signers) -> Result<()> {
     let (secrets, wallet) = signers.open().await?;
-    let min_epoch = wallet.status.epoch + 2;
-    ensure!(
-        proposal.epoch >= min_epoch,
-        "--epoch is {}; the earliest epoch whose parameters can still change is {min_epoch}",
-        proposal.epoch
-    );
+    check_proposal_epoch(proposal.epoch, &wallet)?;
     wallet.parameters.apply_changes(&proposal.changes)?;
     let action = StakeAction::UpdatePool {
         pool_id: secrets.keys.pool_id,
         update: PoolUpdate::Endorsement(proposal),
     };
     send_action(&secrets, &wallet, action).await
+}
+
+async fn endorse_jointly(
+    version: u16,
+    epoch: Epoch,
+    key_files: &[PathBuf],
+    wallet: &Wallet,
+) -> Result<()> {
+    let active_version = wallet.parameters.protocol_version;
+    ensure!(
+        active_version == ProtocolVersion::V1,
+        "the chain is already at protocol version {active_version}"
+    );
+    check_proposal_epoch(epoch, wallet)?;
+    let nodes: Vec<NodeKeys> = key_files
+        .iter()
+        .map(|path| read_json(path))
+        .collect::<Result<_, _>>()?;
+    check_quorum(&nodes, wallet).await?;
+    // The metadatum takes effect only beside a stake action. These two cancel out.
+    let stake_key = ed25519::SecretKey::from_seed(&rand::random());
+    let credential = Credential::Key(stake_key.public_key().hash());
+    let builder = TransactionBuilder::new()
+        .add_stake_action(StakeAction::Register {
+            credential,
+            deposit: None,
+        })
+        .add_stake_action(StakeAction::Deregister {
+            credential,
+            refund: None,
+        })
+        .set_metadata(
+            JOINT_ENDORSEMENT_LABEL,
+            &codec::decode(&codec::encode(&(version, epoch)))?,
+        );
+    let keys = nodes.iter().map(|node| &node.node_key).chain([&stake_key]);
+    wallet
+        .send_transaction(builder, &Vec::from_iter(keys))
+        .await
+}
+
+/// The ledger ignores a joint endorsement without a quorum, so this reports it beforehand.
+async fn check_quorum(nodes: &[NodeKeys], wallet: &Wallet) -> Result<()> {
+    let (mut signer_stake, mut total_stake) = (0, 0);
+    for pool in wallet.api.get_json::<Vec<Pool>>("/v1/pools").await? {
+        total_stake += u128::from(pool.live_stake);
+        if nodes
+            .iter()
+            .flat_map(|node| &node.pool)
+            .any(|keys| keys.pool_id == pool.id)
+        {
+            signer_stake += u128::from(pool.live_stake);
+        }
+    }
+    ensure!(
+        4 * signer_stake >= 3 * total_stake,
+        "the pools of the key files have {signer_stake} of {total_stake} lovelace of stake; 75% is required"
+    );
+    Ok(())
+}
+
+fn check_proposal_epoch(epoch: Epoch, wallet: &Wallet) -> Result<()> {
+    let min_epoch = wallet.status.epoch + 2;
+    ensure!(
+        epoch >= min_epoch,
+        "--epoch is {epoch}; the earliest epoch whose parameters can still change is {min_epoch}"
+    );
+    Ok(())
 }

@@ -9,6 +9,7 @@ use crate::write_set::encoding::PackedTransaction;
 fn create_segment(id_count: usize, transaction_count: usize, input_count: usize) -> PackedSegment {
     let create_id = |index: u64| [[0; 8], [0; 8], [0; 8], index.to_be_bytes()].concat();
     let create_transaction = |_| PackedTransaction {
+        collateral_return_index: None,
         fee: 0,
         input_indexes: vec![0; input_count],
         reference_input_indexes: Vec::new(),

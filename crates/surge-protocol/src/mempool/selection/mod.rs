@@ -210,6 +210,8 @@ fn begin_batch(
             slot,
             epoch: context.epoch,
             lane,
+            // Selection runs no scripts.
+            slot_schedule: Default::default(),
         },
     )
 }

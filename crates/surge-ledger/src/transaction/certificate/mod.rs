@@ -1,20 +1,36 @@
 //! Conversion between Conway certificates and stake actions.
 
+mod decoding;
+
 use pallas_primitives::conway::Certificate;
 use pallas_primitives::{RationalNumber, StakeCredential};
 use surge_crypto::{Hash28, Hash32, codec};
 
+use super::body::{self, Body};
 use crate::{
-    Credential, Margin, PoolId, PoolParameters, RewardAddress, StakeAction, StakeError,
-    TransactionError, UnsupportedFeature, cbor,
+    Credential, Margin, PoolId, PoolParameters, ProtocolVersion, RewardAddress, StakeAction,
+    StakeError, TransactionError, UnsupportedFeature, cbor,
 };
 
-/// Appends the actions of one certificate to `actions`.
-pub fn decode_certificate(
-    bytes: &[u8],
-    actions: &mut Vec<StakeAction>,
-) -> Result<(), TransactionError> {
-    let action = match codec::decode(bytes)? {
+/// Returns the actions of each certificate of `body`.
+pub fn read_certificates(
+    body: &Body<'_>,
+    version: ProtocolVersion,
+) -> Result<Vec<Vec<StakeAction>>, TransactionError> {
+    if version < ProtocolVersion::V2 {
+        return body.read_optional_set(body::CERTIFICATES, |bytes| {
+            to_actions(codec::decode(bytes)?)
+        });
+    }
+    let certificates = body.read_optional_set(body::CERTIFICATES, decoding::decode_certificate)?;
+    let mut encodings = Vec::from_iter(certificates.iter().map(codec::encode));
+    cbor::sort_set("certificates", &mut encodings)?;
+    certificates.into_iter().map(to_actions).collect()
+}
+
+fn to_actions(certificate: Certificate) -> Result<Vec<StakeAction>, TransactionError> {
+    let mut actions = Vec::with_capacity(1);
+    let action = match certificate {
         Certificate::StakeRegistration(credential) => StakeAction::Register {
             credential: credential.into(),
             deposit: None,
@@ -53,7 +69,7 @@ pub fn decode_certificate(
         certificate => convert_pool_registration(certificate)?,
     };
     actions.push(action);
-    Ok(())
+    Ok(actions)
 }
 
 /// Converts a pool registration. Every other remaining certificate belongs to governance.

@@ -4,10 +4,9 @@ pub use pallas_primitives::conway::NativeScript as ScriptExpression;
 use surge_crypto::Hash28;
 use surge_crypto::codec::{self, DecodeError};
 
-use crate::{Slot, cbor};
+use minicbor::Decoder;
 
-/// The language tag of native scripts, in script hashes and reference scripts.
-pub(crate) const NATIVE_LANGUAGE: u8 = 0;
+use crate::{ProtocolVersion, Script, Slot, cbor};
 
 /// A native script with its exact encoding, which determines its hash.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -41,11 +40,21 @@ impl NativeScript {
         Self::new(ScriptExpression::ScriptAny(keys.collect()))
     }
 
-    /// Decodes a script and keeps its encoding.
+    /// Decodes a script that is valid under any protocol version, and keeps its encoding.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
-        cbor::Fields::<3>::from_array("native script", bytes)?;
+        ProtocolVersion::try_each(|version| Self::decode(bytes, version))
+    }
+
+    pub(crate) fn decode(bytes: &[u8], version: ProtocolVersion) -> Result<Self, DecodeError> {
+        cbor::check_container(bytes)?;
+        let expression = if version >= ProtocolVersion::V2 {
+            cbor::read_exact(bytes, read_expression)?
+        } else {
+            cbor::Fields::<3>::from_array("native script", bytes)?;
+            codec::decode(bytes)?
+        };
         Ok(Self {
-            expression: codec::decode(bytes)?,
+            expression,
             bytes: bytes.to_vec(),
         })
     }
@@ -57,7 +66,7 @@ impl NativeScript {
 
     /// The hash that serves as credential and as minting policy.
     pub fn hash(&self) -> Hash28 {
-        hash_script(&self.bytes)
+        Script::from(self).hash()
     }
 
     pub(crate) fn is_satisfied(&self, context: &ScriptContext<'_>) -> bool {
@@ -65,8 +74,32 @@ impl NativeScript {
     }
 }
 
-pub(crate) fn hash_script(bytes: &[u8]) -> Hash28 {
-    Hash28::digest(&[&[NATIVE_LANGUAGE], bytes].concat())
+/// Reads an expression whose depth has been checked.
+fn read_expression(decoder: &mut Decoder<'_>) -> cbor::Result<ScriptExpression> {
+    use ScriptExpression::*;
+    let length = decoder.array()?;
+    let (field_count, expression) = match decoder.u64()? {
+        0 => (2, ScriptPubkey(decoder.decode::<Hash28>()?.0.into())),
+        1 => (2, ScriptAll(read_children(decoder)?)),
+        2 => (2, ScriptAny(read_children(decoder)?)),
+        3 => (3, ScriptNOfK(decoder.i64()?, read_children(decoder)?)),
+        4 => (2, InvalidBefore(decoder.u64()?)),
+        5 => (2, InvalidHereafter(decoder.u64()?)),
+        variant => {
+            return cbor::reject(format!(
+                "native script has variant {variant}, expected 0 to 5"
+            ));
+        }
+    };
+    codec::read_array_end(decoder, "native script", length, field_count).map(|()| expression)
+}
+
+fn read_children(decoder: &mut Decoder<'_>) -> cbor::Result<Vec<ScriptExpression>> {
+    let (length, mut children) = (decoder.array()?, Vec::new());
+    cbor::visit_entries(decoder, length, |decoder| {
+        read_expression(decoder).map(|child| children.push(child))
+    })?;
+    Ok(children)
 }
 
 impl ScriptContext<'_> {

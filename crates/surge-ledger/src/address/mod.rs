@@ -1,4 +1,7 @@
-//! Shelley payment and reward addresses (CIP-19).
+//! Payment and reward addresses (CIP-19).
+
+pub(crate) mod byron;
+mod text;
 
 use std::fmt;
 use std::str::FromStr;
@@ -6,6 +9,10 @@ use std::str::FromStr;
 use minicbor::{CborLen, Decode, Encode};
 use serde::{Deserialize, Serialize};
 use surge_crypto::{Hash28, ed25519};
+
+use self::byron::ByronAddress;
+use self::text::{format_address, parse_address};
+use crate::ProtocolVersion;
 
 const HASH_BYTES: usize = 28;
 /// The size of an address that has a header and one credential.
@@ -17,8 +24,19 @@ const REWARD_TYPE: u8 = 14;
 /// Why bytes or text are not an address of the expected kind.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum AddressError {
-    #[error("Byron addresses are not supported")]
+    #[error("Byron addresses need protocol version 2")]
     Byron,
+    #[error("attributes of a Byron address have {0} bytes, the maximum is 64")]
+    ByronAttributesTooLarge(usize),
+    #[error("address has the bech32 prefix `{actual}`, expected `{expected}`")]
+    WrongPrefix {
+        actual: String,
+        expected: &'static str,
+    },
+    #[error(
+        "bech32 prefix `{0}` is not that of an address: `addr`, `addr_test`, `stake` or `stake_test`"
+    )]
+    UnknownPrefix(String),
     #[error("{address_hex} is not a valid {expected} address")]
     Invalid {
         address_hex: String,
@@ -35,7 +53,7 @@ pub enum Credential {
     /// The hash of a verification key.
     #[n(0)]
     Key(#[n(0)] Hash28),
-    /// The hash of a native script.
+    /// The hash of a script.
     #[n(1)]
     Script(#[n(0)] Hash28),
 }
@@ -77,7 +95,7 @@ impl fmt::Display for Credential {
     }
 }
 
-/// A base, pointer or enterprise address. Text and serde forms are bech32.
+/// A base, pointer, enterprise or Byron address. Text and serde forms are bech32, or Byron's base58.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct Address(pub(crate) Box<[u8]>);
@@ -98,7 +116,8 @@ impl Address {
 
     /// Parses the binary form.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, AddressError> {
-        check_payment_address(bytes).map(|()| Self(bytes.into()))
+        ProtocolVersion::try_each(|version| check_payment_address(bytes, version))
+            .map(|()| Self(bytes.into()))
     }
 
     /// The binary form.
@@ -132,7 +151,7 @@ impl FromStr for Address {
     type Err = AddressError;
 
     fn from_str(text: &str) -> Result<Self, AddressError> {
-        Self::from_bytes(&decode_bech32(text)?)
+        Self::from_bytes(&parse_address(text)?)
     }
 }
 
@@ -190,7 +209,7 @@ impl FromStr for RewardAddress {
     type Err = AddressError;
 
     fn from_str(text: &str) -> Result<Self, AddressError> {
-        Self::from_bytes(&decode_bech32(text)?)
+        Self::from_bytes(&parse_address(text)?)
     }
 }
 
@@ -199,28 +218,23 @@ fn encode_prefix(address_type: u8, network_id: u8, credential: Credential) -> Ve
     [&[header], &credential.hash().0[..]].concat()
 }
 
-/// Returns bech32, or hex for a network id that has no bech32 prefix.
-fn format_address(bytes: &[u8]) -> String {
-    pallas_addresses::Address::from_bytes(bytes)
-        .and_then(|address| address.to_bech32())
-        .unwrap_or_else(|_| hex::encode(bytes))
-}
-
-fn decode_bech32(text: &str) -> Result<Vec<u8>, AddressError> {
-    pallas_addresses::Address::from_bech32(text)
-        .map(|address| address.to_vec())
-        .map_err(|error| AddressError::Bech32(error.to_string()))
-}
-
-/// Checks the type and the exact length; pallas would accept trailing bytes.
-pub(crate) fn check_payment_address(bytes: &[u8]) -> Result<(), AddressError> {
+/// Checks the type and the exact length.
+pub(crate) fn check_payment_address(
+    bytes: &[u8],
+    version: ProtocolVersion,
+) -> Result<(), AddressError> {
     let is_valid = match bytes.first().map(|header| header >> 4) {
         Some(0..=3) => bytes.len() == SHORT_ADDRESS_BYTES + HASH_BYTES,
+        Some(4 | 5) if version >= ProtocolVersion::V2 => parse_pointer(bytes).is_some(),
         Some(4 | 5) => bytes
             .get(SHORT_ADDRESS_BYTES..)
             .is_some_and(|pointer| pallas_addresses::Pointer::parse_strict(pointer).is_ok()),
         Some(6 | 7) => bytes.len() == SHORT_ADDRESS_BYTES,
-        Some(BYRON_TYPE) => return Err(AddressError::Byron),
+        Some(BYRON_TYPE) if version < ProtocolVersion::V2 => return Err(AddressError::Byron),
+        Some(BYRON_TYPE) => match ByronAddress::parse(bytes) {
+            Some(address) => return address.check_attribute_size(),
+            None => false,
+        },
         _ => false,
     };
     if !is_valid {
@@ -232,12 +246,42 @@ pub(crate) fn check_payment_address(bytes: &[u8]) -> Result<(), AddressError> {
     Ok(())
 }
 
+/// Reads the slot, transaction index and certificate index, which have 32, 16 and 16 bits.
+fn parse_pointer(address: &[u8]) -> Option<[u64; 3]> {
+    let mut numbers = address
+        .get(SHORT_ADDRESS_BYTES..)?
+        .split_inclusive(|group| *group < 0x80);
+    let mut read_number = |bit_count: usize| {
+        let groups = numbers
+            .next()
+            .filter(|groups| groups.len() <= bit_count.div_ceil(7))?;
+        let number = groups
+            .iter()
+            .fold(0, |number, group| number << 7 | u64::from(group & 0x7f));
+        (*groups.last()? < 0x80 && number >> bit_count == 0).then_some(number)
+    };
+    let pointer = [read_number(32)?, read_number(16)?, read_number(16)?];
+    numbers.next().is_none().then_some(pointer)
+}
+
+/// Returns the pointer of a pointer address. One that is out of range is zero, as on Cardano.
+pub(crate) fn get_pointer(address: &[u8]) -> Option<[u64; 3]> {
+    matches!(address[0] >> 4, 4 | 5).then(|| parse_pointer(address).unwrap_or_default())
+}
+
+pub(crate) fn is_byron(address: &[u8]) -> bool {
+    address[0] >> 4 == BYRON_TYPE
+}
+
 pub(crate) fn get_network_id(address: &[u8]) -> u8 {
-    address[0] & 0x0f
+    ByronAddress::parse(address).map_or(address[0] & 0x0f, |byron| byron.network_id)
 }
 
 pub(crate) fn get_payment_credential(address: &[u8]) -> Credential {
-    Credential::from_address(address, 0)
+    match ByronAddress::parse(address) {
+        Some(byron) => Credential::Key(byron.root),
+        None => Credential::from_address(address, 0),
+    }
 }
 
 pub(crate) fn get_stake_credential(address: &[u8]) -> Option<Credential> {
