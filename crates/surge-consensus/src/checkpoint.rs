@@ -4,15 +4,27 @@
 //! its chain. A certificate on a link justifies the target, and finalizes the source if the two
 //! rounds are consecutive.
 //!
+//! A justified block overrides chain length, and over 25% of stake can complete a certificate in
+//! private and release it at any time. Since protocol version 2, a new target must therefore be the
+//! *nominee* of the previous round's certificate. That certificate is public once an honest pool
+//! uses it, and gives its nominee [`NOMINEE_WEIGHT`], so no fork can displace a hidden target.
+//!
 //! Two quorums share 50% of the stake. While less than that is faulty, every certificate has an
 //! honest signer, who checked that the source is justified and that the target descends from it.
 //! One certificate therefore proves its conclusion without the chain of links before it.
 
+use std::cmp;
+
 use minicbor::{CborLen, Decode, Encode};
 use surge_crypto::Hash32;
-use surge_ledger::Coin;
+use surge_ledger::{Coin, ProtocolVersion};
 
-use crate::{BlockHash, Certificate, CertificateError, Committee, Height, Round, VoteSubject};
+use crate::{
+    AppliedBlock, BlockHash, Certificate, CertificateError, Committee, Height, Round, VoteSubject,
+};
+
+/// The blocks by which a chain must be longer to displace one that contains the newest nominee.
+pub const NOMINEE_WEIGHT: Height = 128;
 
 /// A block as a candidate for finality in one round.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode, CborLen)]
@@ -29,6 +41,9 @@ pub struct Checkpoint {
     /// The stake snapshot of the block's epoch, whose committee votes on this checkpoint.
     #[n(3)]
     pub snapshot_index: u64,
+    /// The state hash after the block. Absent for a block of protocol version 1.
+    #[n(4)]
+    pub state_hash: Option<Hash32>,
 }
 
 impl Checkpoint {
@@ -39,6 +54,20 @@ impl Checkpoint {
             block: BlockHash(genesis_hash),
             height: 0,
             snapshot_index: 0,
+            state_hash: None,
+        }
+    }
+
+    /// The checkpoint of `block` in `round`.
+    pub fn from_block(block: &AppliedBlock, round: Round) -> Self {
+        let context = block.praos.context();
+        let has_state_hash = context.parameters.protocol_version >= ProtocolVersion::V2;
+        Self {
+            round,
+            block: block.hash,
+            height: block.height,
+            snapshot_index: context.snapshot_index,
+            state_hash: has_state_hash.then_some(block.state_hash),
         }
     }
 }
@@ -52,6 +81,9 @@ pub struct CheckpointLink {
     /// A checkpoint of a later round, whose block equals or descends from the source's.
     #[n(1)]
     pub target: Checkpoint,
+    /// The block that the next round may justify. It equals or descends from the target's.
+    #[n(2)]
+    pub nominee: Option<BlockHash>,
 }
 
 impl CheckpointLink {
@@ -62,7 +94,7 @@ impl CheckpointLink {
 
     /// Whether the target can descend from the source, judging by the fields alone.
     pub fn is_well_formed(&self) -> bool {
-        let Self { source, target } = self;
+        let Self { source, target, .. } = self;
         source.round < target.round
             && source.height <= target.height
             && source.snapshot_index <= target.snapshot_index
@@ -100,6 +132,8 @@ pub struct FinalityState {
     pub justified: Checkpoint,
     /// The first finalized checkpoint of the highest block, which is never rolled back.
     pub finalized: Checkpoint,
+    /// The round and the nominee of the newest certificate that has one.
+    pub nomination: Option<(Round, BlockHash)>,
 }
 
 impl FinalityState {
@@ -109,19 +143,58 @@ impl FinalityState {
         Self {
             justified: genesis,
             finalized: genesis,
+            nomination: None,
         }
     }
 
     /// Returns the state after a certificate on `link`. The order of links does not matter.
+    ///
+    /// A target below the finalized block is ignored, whatever its round. Only a quorum that lost
+    /// its history signs one, and no pool with that history could vote from it.
     #[must_use]
     pub fn apply_link(mut self, link: &CheckpointLink) -> Self {
-        if link.target.round > self.justified.round {
-            self.justified = link.target;
-        }
         if link.is_finalizing() && link.source.height > self.finalized.height {
             self.finalized = link.source;
         }
+        let get_rank = |target: Checkpoint| (target.height >= self.finalized.height, target.round);
+        if get_rank(link.target) > get_rank(self.justified) {
+            self.justified = link.target;
+        }
+        let nomination = link.nominee.map(|block| (link.target.round, block));
+        self.nomination = self.nomination.max(nomination);
         self
+    }
+
+    /// Selects the link to vote for, or `None` if the voter's chain lacks the justified block.
+    ///
+    /// `chain` lists the voter's chain from the tip downwards, as checkpoints of the current round.
+    /// The newest block that `is_eligible` becomes the nominee, or under protocol version 1 the
+    /// target. After a round without a certificate, a link only justifies its source's block again,
+    /// so pools agree on it even if their chains differ.
+    pub fn select_link(
+        &self,
+        chain: impl Iterator<Item = Checkpoint> + Clone,
+        is_eligible: impl Fn(&Checkpoint) -> bool,
+    ) -> Option<CheckpointLink> {
+        let source = self.justified;
+        let chain = chain.take_while(|checkpoint| checkpoint.height >= source.height);
+        let find_block = |block| chain.clone().find(|checkpoint| checkpoint.block == block);
+        let mut link = CheckpointLink {
+            source,
+            target: find_block(source.block)?,
+            nominee: None,
+        };
+        let newest = chain.clone().find(is_eligible).unwrap_or(link.target);
+        if link.target.state_hash.is_none() {
+            link.target = newest;
+        } else if link.is_finalizing() {
+            let nomination = self.nomination.filter(|(round, _)| *round == source.round);
+            let target = nomination.and_then(|(_, block)| find_block(block));
+            link.target = target.unwrap_or(link.target);
+            let nominee = cmp::max_by_key(newest, link.target, |checkpoint| checkpoint.height);
+            link.nominee = Some(nominee.block);
+        }
+        Some(link)
     }
 }
 
@@ -153,34 +226,4 @@ impl CheckpointVoter {
         }
         is_permitted
     }
-}
-
-/// Selects the link to vote for, or `None` if the voter's chain lacks the `source` block.
-///
-/// `chain` lists the voter's chain from the tip downwards, as checkpoints of the current round.
-/// The target is the newest block that is `confirmation_depth` deep and whose committee the
-/// confirmed block determines, or the source's block if that is newer. The confirmed block holds
-/// the snapshots up to `confirmed_snapshot_index + 1`; forks can disagree about later ones.
-pub fn select_link(
-    source: Checkpoint,
-    chain: impl IntoIterator<Item = Checkpoint>,
-    confirmation_depth: u64,
-    confirmed_snapshot_index: u64,
-) -> Option<CheckpointLink> {
-    let mut target = None;
-    let candidates = chain
-        .into_iter()
-        .take_while(|candidate| candidate.height >= source.height);
-    for (depth, candidate) in (0..).zip(candidates) {
-        if candidate.block == source.block {
-            return Some(CheckpointLink {
-                source,
-                target: target.unwrap_or(candidate),
-            });
-        }
-        if depth >= confirmation_depth && candidate.snapshot_index <= confirmed_snapshot_index + 1 {
-            target.get_or_insert(candidate);
-        }
-    }
-    None
 }

@@ -6,7 +6,9 @@ use std::time::Duration;
 use surge_crypto::Hash32;
 use surge_ledger::{BatchContext, Epoch, Lane, ProtocolVersion, Slot, SlotSchedule, TransactionId};
 
-use crate::{ChainRule, ConsensusParameters, EbProposal, LaneTiming, Parameters, Round, Timestamp};
+use crate::{
+    ChainRule, ConsensusParameters, EbProposal, Height, LaneTiming, Parameters, Round, Timestamp,
+};
 
 /// Mean block intervals for which an endorser block stays committable after its vote deadline.
 /// A longer gap between blocks has a probability of 6 × 10⁻⁶.
@@ -67,6 +69,12 @@ impl ChainConfig {
     /// Returns the checkpoint round that contains `time`, or 0 before the chain starts.
     pub fn get_round(&self, time: Timestamp) -> Round {
         self.count_elapsed_ms(time) / self.consensus.checkpoint_round_ms
+    }
+
+    /// Returns whether the block at `height` has the confirmation depth under `tip_height`. The
+    /// genesis block always has it.
+    pub fn is_deep(&self, height: Height, tip_height: Height) -> bool {
+        height <= tip_height.saturating_sub(self.consensus.confirmation_depth)
     }
 
     /// Returns the time at which `round` begins.

@@ -61,7 +61,8 @@ pub use chain::{
     verify_skipped_blocks,
 };
 pub use checkpoint::{
-    Checkpoint, CheckpointCertificate, CheckpointLink, CheckpointVoter, FinalityState, select_link,
+    Checkpoint, CheckpointCertificate, CheckpointLink, CheckpointVoter, FinalityState,
+    NOMINEE_WEIGHT,
 };
 pub use committee::{Committee, Seat};
 pub use config::ChainConfig;

@@ -3,11 +3,13 @@
 use std::{
     fs, io,
     net::SocketAddr,
+    num::NonZeroU64,
     ops::RangeInclusive,
     path::{Path, PathBuf},
 };
 
 use serde::{Deserialize, Serialize};
+use surge_consensus::BlockHash;
 
 use crate::api::ApiConfig;
 
@@ -42,17 +44,29 @@ pub struct NodeConfig {
     /// JSON of [`NodeKeys`](surge_consensus::NodeKeys), accessible to its owner only.
     pub keys_file: PathBuf,
     pub data_directory: PathBuf,
+    /// Replaces the default path beside `keys_file`. It must survive the loss of `data_directory`.
+    pub signing_record_file: Option<PathBuf>,
     /// Deletes the transaction data below this many confirmed blocks, which is most of the disk use.
     /// Off by default, because a new node needs a peer with all history; set it where the disk is
     /// small and other nodes keep the history. See `journal/storage.md`.
     pub retained_block_count: Option<u64>,
     /// Memory from which the capacities of caches are derived. The default grows with the byte budget.
     pub memory_budget_mb: Option<u32>,
+    pub trusted_checkpoint: Option<TrustedCheckpoint>,
     pub peers: PeerConfig,
     #[serde(default)]
     pub api: ApiConfig,
     /// For test networks on one machine. It only slows a node down, so it is off by default.
     pub link_emulation: Option<LinkEmulation>,
+}
+
+/// A confirmed block that the operator obtained from a trusted source. The node follows no chain
+/// without it, so leaked voting keys of old epochs cannot mislead a new node.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TrustedCheckpoint {
+    pub height: NonZeroU64,
+    pub hash: BlockHash,
 }
 
 /// The node's link to its peers.
@@ -188,7 +202,11 @@ impl NodeConfig {
         ];
         let link = self.link_emulation.as_mut();
         let partition_file = link.and_then(|link| link.partition_file.as_mut());
-        for path in paths.into_iter().chain(partition_file) {
+        for path in paths
+            .into_iter()
+            .chain(partition_file)
+            .chain(&mut self.signing_record_file)
+        {
             *path = directory.join(&path);
         }
     }

@@ -35,16 +35,19 @@ pub fn read_keys(path: &Path) -> Result<NodeKeys, NodeError> {
 
 /// Creates or replaces a key file, atomically and with mode 0600.
 pub fn write_keys(path: &Path, keys: &NodeKeys) -> Result<(), NodeError> {
-    let replace_file = || -> io::Result<()> {
-        let path = path::absolute(path)?;
-        let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
-        let mut file = tempfile::NamedTempFile::new_in(directory)?;
-        file.write_all(&serde_json::to_vec_pretty(keys)?)?;
-        file.as_file().sync_all()?;
-        file.persist(&path)?;
-        File::open(directory)?.sync_all()
-    };
-    replace_file().map_err(|error| NodeError::in_file(path, error))
+    let bytes = serde_json::to_vec_pretty(keys).map_err(|error| NodeError::in_file(path, error))?;
+    replace_file(path, &bytes).map_err(|error| NodeError::in_file(path, error))
+}
+
+/// Creates or replaces a file, atomically, durably and with mode 0600.
+pub(crate) fn replace_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let path = path::absolute(path)?;
+    let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
+    let mut file = tempfile::NamedTempFile::new_in(directory)?;
+    file.write_all(bytes)?;
+    file.as_file().sync_all()?;
+    file.persist(&path)?;
+    File::open(directory)?.sync_all()
 }
 
 /// Erases the KES periods before that of `slot` from the key file, so that a stolen file cannot

@@ -10,12 +10,16 @@ mod driver;
 mod error;
 mod files;
 mod network;
+mod signing_record;
 
 pub use clock::get_time;
-pub use config::{ConfigError, DelayGroup, LinkEmulation, NodeConfig, PeerConfig};
+pub use config::{
+    ConfigError, DelayGroup, LinkEmulation, NodeConfig, PeerConfig, TrustedCheckpoint,
+};
 pub use driver::{DriverHooks, NodeWrapper, run_node};
 pub use error::NodeError;
 pub use files::{read_json, read_keys, write_keys};
+pub use signing_record::SigningRecordFile;
 
 #[cfg(test)]
 mod tests;

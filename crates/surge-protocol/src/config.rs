@@ -2,6 +2,8 @@
 
 use std::{net::SocketAddr, time::Duration};
 
+use crate::chain::ChainPoint;
+
 /// Reached by an outage of about four minutes in a surge, which replay repays in 50 s.
 pub const DEFAULT_SNAPSHOT_THRESHOLD: Duration = Duration::from_secs(15);
 
@@ -23,6 +25,8 @@ pub struct NodeSettings {
     pub snapshot_threshold: Duration,
     /// Memory from which the capacities of caches are derived. The default grows with the byte budget.
     pub memory_budget_bytes: Option<u64>,
+    /// A block that every chain must contain.
+    pub trusted_checkpoint: Option<ChainPoint>,
     /// Seed of every random choice. Production drivers draw it from the operating system.
     pub random_seed: [u8; 32],
 }
@@ -38,6 +42,7 @@ impl Default for NodeSettings {
             relay_addresses: Vec::new(),
             snapshot_threshold: DEFAULT_SNAPSHOT_THRESHOLD,
             memory_budget_bytes: None,
+            trusted_checkpoint: None,
             random_seed: [0; 32],
         }
     }

@@ -8,6 +8,7 @@ use surge_ledger::{ProtocolVersion, Slot, TransactionError, VerifiedTransaction}
 
 use crate::{
     Job, JobResult, Message, Metric, Notification, Priority, Problem, Record, WriteTicket,
+    finality::SigningRecord,
 };
 
 /// Period of [`Event::Tick`]. It divides every slot length, so forging starts on time.
@@ -118,6 +119,10 @@ pub enum Event {
 
 /// An action for the driver.
 #[derive(Debug)]
+#[allow(
+    clippy::large_enum_variant,
+    reason = "a box would allocate for every vote"
+)]
 pub enum Output {
     /// Messages to one peer at one priority arrive in order, or the connection ends. The uplink
     /// serves priorities strictly, across all peers.
@@ -142,6 +147,8 @@ pub enum Output {
         /// Whether a consensus message waits for this write. Others may wait for a group commit.
         is_urgent: bool,
     },
+    /// Replaces the signing record. It must be durable before the next [`Output::Write`] is.
+    WriteSigningRecord(SigningRecord),
     /// `Ok` means that the transaction is on disk as pending, or already on the chain.
     SubmitResult {
         id: SubmissionId,

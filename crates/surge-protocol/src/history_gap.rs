@@ -4,7 +4,7 @@ use std::{ops::Range, sync::Arc};
 
 use foldhash::{HashMap, HashSet};
 use minicbor::{Decode, Encode};
-use surge_consensus::{AppliedBlock, BlockBody, EbData, Height, SkippedBlock};
+use surge_consensus::{AppliedBlock, BlockBody, BlockOutcome, EbData, Height, SkippedBlock};
 use surge_ledger::{LedgerState, Slot, TransactionId, VerifiedTransaction, restore_transaction};
 
 use crate::{Admission, AdmissionStatus, ConfirmedBlock, ConfirmedEb};
@@ -94,7 +94,7 @@ impl HistoryGap {
 #[derive(Debug)]
 pub struct Skip {
     /// Ends with `target`.
-    pub blocks: Vec<SkippedBlock>,
+    pub blocks: Vec<(SkippedBlock, BlockOutcome)>,
     /// Restored from a snapshot, so it has no diffs.
     pub target: Arc<AppliedBlock>,
     /// The current slot.
@@ -109,13 +109,7 @@ impl Skip {
 
     /// Iterates over the blocks with their index entries, whose transaction counts are 0.
     pub fn iter_entries(&self) -> impl Iterator<Item = (&SkippedBlock, ConfirmedBlock)> {
-        let children = self.blocks.iter().skip(1);
-        let state_hashes = children.map(|child| child.header.parent_state_hash.unwrap_or_default());
-        let pairs = self
-            .blocks
-            .iter()
-            .zip(state_hashes.chain([self.target.state_hash]));
-        pairs.map(|(block, state_hash)| {
+        self.blocks.iter().map(|(block, outcome)| {
             let commits = block.commits.iter().zip(block.body.commits());
             let endorser_blocks = commits.map(|(verified, commit)| ConfirmedEb {
                 announcement_id: verified.id,
@@ -127,9 +121,11 @@ impl Skip {
             let entry = ConfirmedBlock {
                 hash: block.header.hash(),
                 header: Some(block.header.clone()),
-                state_hash,
-                endorser_blocks: endorser_blocks.collect(),
-                void_ebs: None,
+                state_hash: outcome.state_hash,
+                void_ebs: outcome
+                    .is_void
+                    .then(|| endorser_blocks.clone().map(|eb| eb.hash).collect()),
+                endorser_blocks: endorser_blocks.filter(|_| !outcome.is_void).collect(),
                 transaction_count: 0,
             };
             (block, entry)

@@ -2,10 +2,9 @@
 
 use std::{fmt, time::Duration};
 
-use surge_consensus::Header;
 use surge_crypto::Hash32;
 
-use crate::{Store, chain, diffusion, finality, lane, mempool, production, votes};
+use crate::{Store, chain, diffusion, finality, lane, mempool, production, sync, votes};
 
 /// CPU time of unit operations on one core. The simulator charges these for each job.
 /// `journal/node-performance.md` has the measured job times.
@@ -65,10 +64,7 @@ pub enum JobResult {
     Mempool(mempool::MempoolJobResult),
     Votes(votes::VoteJobResult),
     Finality(finality::FinalityJobResult),
-    #[from(skip)]
-    RepairHeader(Option<Header>),
-    #[from(skip)]
-    BackfillHeader(Option<Header>),
+    Sync(sync::SyncJobResult),
     /// The job has no result.
     Done(()),
 }

@@ -14,7 +14,6 @@
 //! 6. [`finality`] finalizes a checkpoint over that block, which confirms the transaction.
 #![deny(clippy::iter_over_hash_type)]
 
-pub mod backfill;
 pub mod chain;
 pub mod clock;
 pub mod diffusion;
@@ -24,7 +23,7 @@ pub mod limits;
 pub mod mempool;
 pub mod peers;
 pub mod production;
-pub mod repair;
+pub mod sync;
 pub mod testing;
 pub mod votes;
 

@@ -3,7 +3,7 @@
 use minicbor::{CborLen, Decode, Encode};
 use surge_ledger::ProtocolVersion;
 
-use crate::{chain, clock, diffusion, finality, lane, mempool, peers, votes};
+use crate::{chain, clock, diffusion, finality, lane, mempool, peers, sync, votes};
 
 /// Returns the version of the wire format that carries the messages of `version`. Peers agree on
 /// it, and on the genesis hash, in the handshake. Each wire version extends the previous one.
@@ -57,6 +57,10 @@ impl Priority {
 
 /// A message between two peers.
 #[derive(Clone, Debug, Encode, Decode, CborLen, derive_more::From)]
+#[allow(
+    clippy::large_enum_variant,
+    reason = "a box would allocate for every vote"
+)]
 pub enum Message {
     #[n(0)]
     Peers(#[n(0)] peers::PeerMessage),
@@ -74,6 +78,8 @@ pub enum Message {
     Mempool(#[n(0)] mempool::MempoolMessage),
     #[n(7)]
     Clock(#[n(0)] clock::ClockMessage),
+    #[n(8)]
+    Sync(#[n(0)] sync::SyncMessage),
 }
 
 /// The messages of one component.
@@ -94,6 +100,7 @@ impl VersionedMessage for Message {
             Self::Diffusion(message) => message.get_min_version(),
             Self::Votes(message) => message.get_min_version(),
             Self::Finality(message) => message.get_min_version(),
+            Self::Sync(message) => message.get_min_version(),
             Self::Mempool(message) => message.get_min_version(),
         }
     }
@@ -104,7 +111,7 @@ impl Message {
     pub fn kind(&self) -> &'static str {
         match self {
             Self::Peers(_) | Self::Clock(_) => "peers",
-            Self::Chain(_) => "header",
+            Self::Chain(_) | Self::Sync(_) => "header",
             Self::Lane(_) => "announcement",
             Self::Diffusion(message) => message.kind(),
             Self::Votes(_) => "vote",

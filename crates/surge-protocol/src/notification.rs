@@ -18,6 +18,9 @@ pub enum Notification {
     PendingChanged(PendingChange),
     /// The node caught up or fell behind. It starts unsynced.
     SyncChanged { is_synced: bool },
+    /// Whether the node is synced, and a majority of stake has recently voted for its chain. Only
+    /// then may it report anything as absent. It starts without that evidence.
+    MajorityEvidenceChanged { has_evidence: bool },
     /// The number of applied blocks that may lack bundles changed. It starts at 0.
     BackfillChanged { block_count: u64 },
     /// The causes for which the node does not do its job changed. It starts with none.

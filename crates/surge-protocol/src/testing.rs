@@ -116,8 +116,11 @@ pub fn create_skip(
     let pairs = blocks
         .iter()
         .filter_map(|block| Some((block.anchors().last()?.clone(), block.body.clone())));
+    let skipped =
+        verify_skipped_blocks(config, base, pairs.collect()).expect("the blocks are valid");
+    let outcomes = blocks.iter().map(|block| block.get_outcome());
     Arc::new(Skip {
-        blocks: verify_skipped_blocks(config, base, pairs.collect()).expect("the blocks are valid"),
+        blocks: skipped.into_iter().zip(outcomes).collect(),
         target: target.expect("the summary is that of the outputs"),
         slot: 5,
     })

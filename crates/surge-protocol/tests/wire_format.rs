@@ -6,7 +6,7 @@ use minicbor::{Decode, Encode};
 use surge_consensus::testing::{BlockContent, TestNetwork, create_proposal, select_bundles};
 use surge_consensus::*;
 use surge_crypto::{Hash32, codec};
-use surge_protocol::chain::ChainMessage;
+use surge_protocol::chain::{ChainMessage, ChainPoint};
 use surge_protocol::clock::ClockMessage;
 use surge_protocol::diffusion::{
     BundleOffer, ChunkMessage, DiffusionMessage, PartKey, SegmentKey, SnapshotDescriptor,
@@ -16,6 +16,7 @@ use surge_protocol::finality::FinalityMessage;
 use surge_protocol::lane::LaneMessage;
 use surge_protocol::mempool::{EncodedTransaction, MempoolMessage};
 use surge_protocol::peers::{Advertisement, Endpoint, PeerMessage};
+use surge_protocol::sync::SyncMessage;
 use surge_protocol::votes::VoteMessage;
 use surge_protocol::{Message, ObjectKey, Priority};
 
@@ -57,7 +58,7 @@ where
 }
 
 fn create_snapshot_messages() -> Vec<SnapshotMessage> {
-    let block = surge_protocol::chain::ChainPoint {
+    let block = ChainPoint {
         height: 7,
         hash: BlockHash::default(),
     };
@@ -306,8 +307,10 @@ fn vote_and_finality_messages_match_the_schema() {
         block: announcement.anchor,
         height: 1,
         snapshot_index: 0,
+        state_hash: Some(Hash32::default()),
     };
     let link = CheckpointLink {
+        nominee: Some(checkpoint.block),
         source: checkpoint,
         target: checkpoint,
     };
@@ -349,8 +352,31 @@ fn vote_and_finality_messages_match_the_schema() {
                 finalized: proof.clone(),
             },
             FinalityMessage::ProofRequest { max_height: 1 },
+            FinalityMessage::Nomination(proof.clone().unwrap()),
             FinalityMessage::Proof(None),
             FinalityMessage::Proof(proof),
+        ],
+        Message::from,
+    );
+}
+
+#[test]
+fn sync_messages_match_the_schema() {
+    let target = ChainPoint {
+        height: 7,
+        hash: BlockHash::default(),
+    };
+    let outcomes = vec![BlockOutcome {
+        state_hash: Hash32::default(),
+        is_void: true,
+    }];
+    check_variants(
+        vec![
+            SyncMessage::GetOutcomes {
+                from_height: 7,
+                target,
+            },
+            SyncMessage::Outcomes { target, outcomes },
         ],
         Message::from,
     );

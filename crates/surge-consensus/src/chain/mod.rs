@@ -160,8 +160,9 @@ impl AppliedBlock {
     }
 
     /// Returns the `parent_state_hash` in the header of a child at `slot`.
-    pub fn get_header_state_hash(&self, _config: &ChainConfig, _slot: Slot) -> Option<Hash32> {
-        Some(self.state_hash)
+    pub fn get_header_state_hash(&self, config: &ChainConfig, slot: Slot) -> Option<Hash32> {
+        let parameters = self.praos.get_parameters(config, slot);
+        (!config.is_execution_deferred(parameters)).then_some(self.state_hash)
     }
 
     /// Returns the recent blocks of this chain, oldest first, ending with this one.

@@ -287,7 +287,7 @@ fn check_declarations(
         HeaderError::ChunkCount { actual, expected }
     );
     ensure!(
-        header.parent_state_hash.is_some() || config.is_execution_deferred(parameters),
+        header.parent_state_hash.is_none() == config.is_execution_deferred(parameters),
         HeaderError::StateHashPresence
     );
     if let Some(proposal) = &header.proposal {

@@ -9,10 +9,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use surge_protocol::{Event, Record, WriteTicket, get_sync_interval};
+use surge_protocol::{Event, Record, WriteTicket, finality::SigningRecord, get_sync_interval};
 use surge_storage::{Database, StorageError};
 
-use crate::metrics::Metrics;
+use crate::{SigningRecordFile, metrics::Metrics};
 
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
@@ -24,6 +24,8 @@ pub struct WriteRequest {
     pub ticket: WriteTicket,
     pub records: Vec<Record>,
     pub is_urgent: bool,
+    /// The newest signing record that the state machine emitted since the previous request.
+    pub signing_record: Option<SigningRecord>,
 }
 
 /// The writes since the last sync.
@@ -35,6 +37,7 @@ struct Group {
 /// Applies write requests in order, and reports [`Event::Written`] and [`Event::HostProblem`].
 pub struct DiskWriter<'a> {
     database: &'a Database,
+    signing_record_file: &'a SigningRecordFile,
     metrics: &'a Metrics,
     is_stopping: &'a AtomicBool,
     deliver_event: &'a dyn Fn(Event),
@@ -46,12 +49,14 @@ pub struct DiskWriter<'a> {
 impl<'a> DiskWriter<'a> {
     pub fn new(
         database: &'a Database,
+        signing_record_file: &'a SigningRecordFile,
         metrics: &'a Metrics,
         is_stopping: &'a AtomicBool,
         deliver_event: &'a dyn Fn(Event),
     ) -> Self {
         Self {
             database,
+            signing_record_file,
             metrics,
             is_stopping,
             deliver_event,
@@ -106,6 +111,12 @@ impl<'a> DiskWriter<'a> {
         if is_confirmation && self.group.as_ref().is_some_and(|group| group.is_urgent) {
             // Indexing a block is slow, and an earlier urgent write must not wait for it.
             self.sync_group()?;
+        }
+        if let Some(record) = &request.signing_record {
+            let file = self.signing_record_file;
+            self.retry_operation("signing_record", |_| {
+                file.write_record(record).map_err(StorageError::Io)
+            })?;
         }
         let name = if is_confirmation { "confirm" } else { "write" };
         self.retry_operation(name, |database| database.write(&request.records))?;

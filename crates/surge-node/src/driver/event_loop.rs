@@ -13,7 +13,7 @@ use std::{
 use surge_crypto::codec;
 use surge_protocol::{
     Event, JobClass, MAX_MESSAGE_BYTES, Message, Notification, Output, PeerId, Priority, Problem,
-    StateMachine, SubmissionId, SubmitError, TICK_INTERVAL,
+    StateMachine, SubmissionId, SubmitError, TICK_INTERVAL, finality::SigningRecord,
 };
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
@@ -30,6 +30,10 @@ const METRICS_INTERVAL: Duration = Duration::from_millis(250);
 const STALL_THRESHOLD: Duration = Duration::from_secs(5);
 
 /// What other threads send to the event loop. Each source bounds its own share of the channel.
+#[allow(
+    clippy::large_enum_variant,
+    reason = "a box would allocate for every vote"
+)]
 pub enum Input {
     Network(Vec<NetworkEvent>),
     /// A permit counts its submission as outstanding until it is answered.
@@ -51,6 +55,8 @@ pub struct EventLoop<'a> {
     api: &'a ApiState,
     network: Network,
     disk: Sender<WriteRequest>,
+    /// Goes to the disk thread with the next write.
+    signing_record: Option<SigningRecord>,
     commands: Vec<Command>,
     replies: HashMap<SubmissionId, Reply>,
     last_submission: SubmissionId,
@@ -76,6 +82,7 @@ impl<'a> EventLoop<'a> {
             api,
             network,
             disk,
+            signing_record: None,
             commands: Vec::new(),
             replies: HashMap::new(),
             last_submission: SubmissionId(0),
@@ -276,8 +283,10 @@ impl<'a> EventLoop<'a> {
                     ticket,
                     records,
                     is_urgent,
+                    signing_record: self.signing_record.take(),
                 });
             }
+            Output::WriteSigningRecord(record) => self.signing_record = Some(record),
             Output::SubmitResult { id, result } => {
                 if let Some((reply, _permit)) = self.replies.remove(&id) {
                     // The client may have disconnected.

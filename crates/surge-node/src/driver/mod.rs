@@ -41,7 +41,7 @@ use self::{
     workers::JobQueue,
 };
 use crate::{
-    NodeConfig, NodeError,
+    NodeConfig, NodeError, SigningRecordFile,
     api::{self, ApiState},
     clock::MonotonicClock,
     files,
@@ -110,6 +110,7 @@ enum Exit {
 struct Shared {
     inputs: mpsc::Sender<Input>,
     database: Arc<Database>,
+    signing_record_file: SigningRecordFile,
     metrics: Arc<Metrics>,
     vote_cache: VoteCache,
     block_jobs: JobQueue,
@@ -152,6 +153,7 @@ impl Shared {
         let deliver_event = |event| self.send_input(Input::Event(event));
         let result = DiskWriter::new(
             &self.database,
+            &self.signing_record_file,
             &self.metrics,
             &self.is_stopping,
             &deliver_event,
@@ -197,6 +199,8 @@ impl Instance {
             .build_config()
             .map_err(|error| NodeError::in_file(&config.genesis_file, error))?;
         ProtocolLimits::from_genesis(&chain, &settings).check_consistency()?;
+        let signing_record_file = SigningRecordFile::new(config, &chain);
+        let signing_record = signing_record_file.open_record()?;
         let (database, recovered) = Database::open(&config.data_directory, &chain, &genesis)
             .map_err(|error| match error {
                 StorageError::InvalidGenesis(error) => {
@@ -210,6 +214,7 @@ impl Instance {
         let shared = Arc::new(Shared {
             inputs: input_sender,
             database: Arc::new(database),
+            signing_record_file,
             metrics: Arc::default(),
             vote_cache: VoteCache::default(),
             block_jobs: JobQueue::default(),
@@ -268,6 +273,7 @@ impl Instance {
             settings,
             keys.clone(),
             recovered,
+            signing_record,
             clock.get_time(),
         );
         let machine = (hooks.wrap_node)(node, &chain, &keys);

@@ -5,7 +5,7 @@ use std::{
     net::{SocketAddr, ToSocketAddrs},
 };
 
-use surge_protocol::NodeSettings;
+use surge_protocol::{NodeSettings, chain::ChainPoint};
 
 use crate::{NodeConfig, NodeError, config::convert_to_bytes_per_s};
 
@@ -43,6 +43,10 @@ pub fn build_settings(
             .map(|address| resolve_address(address, local_address))
             .collect::<Result<_, _>>()?,
         snapshot_threshold: std::time::Duration::from_secs(config.snapshot_threshold_s),
+        trusted_checkpoint: (node_config.trusted_checkpoint).map(|trusted| ChainPoint {
+            height: trusted.height.get(),
+            hash: trusted.hash,
+        }),
         memory_budget_bytes: node_config
             .memory_budget_mb
             .map(|megabytes| u64::from(megabytes) * 1_000_000),

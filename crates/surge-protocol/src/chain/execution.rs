@@ -130,9 +130,6 @@ impl Chain {
         if !self.tree.insert_applied(block.clone()) {
             return;
         }
-        if !self.is_recent(effects, block.slot) {
-            self.sync_status.record_progress(effects.now);
-        }
         if let (Some(void), Some(header)) = (&block.void_body, &block.header) {
             let pool = header.issuer();
             tracing::warn!(hash = %block.hash, %pool, reason = void.reason, "a block has a void body");

@@ -2,6 +2,7 @@
 
 use std::{mem, sync::Arc};
 
+use surge_consensus::{BlockHash, Header, NOMINEE_WEIGHT};
 use tracing::debug;
 
 use super::{Chain, ChainEvent, Checkpoints, confirmation::Confirmation};
@@ -14,9 +15,43 @@ impl Chain {
         }
     }
 
-    pub(super) fn has_justified_block(&self) -> bool {
+    pub fn has_justified_block(&self) -> bool {
         let justified = self.checkpoints.justified;
         justified.block == self.base || justified.height <= self.view.confirmed.height
+    }
+
+    /// Lists a nominee that the selected chain omits, after its descendants.
+    pub(super) fn list_nominee_targets(&self) -> Vec<BlockHash> {
+        let descendants = (self.missing_nominee.iter())
+            .flat_map(|&nominee| self.tree.collect_descendants(nominee));
+        descendants
+            .rev()
+            .map(Header::hash)
+            .chain(self.missing_nominee)
+            .collect()
+    }
+
+    fn is_ancestor(&self, ancestor: BlockHash, block: BlockHash) -> bool {
+        ancestor == block
+            || (self.tree.iter_ancestry(&block)).any(|header| header.parent_hash == ancestor)
+    }
+
+    fn select_heaviest_tip(&self) -> BlockHash {
+        let longest = self.tree.select_tip(self.base, self.adopted_tip);
+        let get_height = |hash| {
+            self.tree
+                .get_header(&hash)
+                .map_or(0, |header| header.height)
+        };
+        (self.checkpoints.nominee)
+            .filter(|&nominee| {
+                !self.is_ancestor(nominee, longest)
+                    && self.tree.is_adopted(&nominee)
+                    && self.is_ancestor(self.base, nominee)
+            })
+            .map(|nominee| self.tree.select_tip(nominee, self.adopted_tip))
+            .filter(|&tip| get_height(tip) + NOMINEE_WEIGHT >= get_height(longest))
+            .unwrap_or(longest)
     }
 
     pub(super) fn select_chain(&mut self, effects: &mut Effects) {
@@ -25,6 +60,7 @@ impl Chain {
             justified,
             finalized,
             older_finalized,
+            nominee,
         } = self.checkpoints;
         let mut bases = [justified.block, finalized.block, self.base].into_iter();
         self.base = bases
@@ -33,15 +69,12 @@ impl Chain {
 
         // A snapshot must extend the confirmed block, so a node that skips first leaves every fork
         // that finality has ruled out. What remains is final, and deep on the voters' chain.
-        let final_prefix = (self.skipping.get_target().is_some()
-            && self.tree.contains(&finalized.block))
-        .then(|| self.tree.create_view(finalized.block));
+        let final_prefix = (self.is_awaiting_snapshot() && self.tree.contains(&finalized.block))
+            .then(|| self.tree.create_view(finalized.block));
         let final_height = final_prefix.as_ref().map(|view| view.tip().height);
-        let tip = final_prefix.map_or_else(
-            || self.tree.select_tip(self.base, self.adopted_tip),
-            |view| view.tip().hash,
-        );
+        let tip = final_prefix.map_or_else(|| self.select_heaviest_tip(), |view| view.tip().hash);
         self.set_adopted_tip(effects, tip);
+        self.missing_nominee = nominee.filter(|&nominee| !self.is_ancestor(nominee, tip));
         let view = self.tree.create_view(tip);
         if view.tip().hash != self.view.tip().hash
             || view.confirmed.hash != self.view.confirmed.hash

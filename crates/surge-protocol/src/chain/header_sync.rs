@@ -92,21 +92,8 @@ impl HeaderSync {
         mem::take(&mut self.new_headers)
     }
 
-    pub fn iter_peer_tips(&self) -> impl Iterator<Item = ChainPoint> {
-        self.peers.values().filter_map(|state| state.tip)
-    }
-
-    pub fn handle_live(&mut self, peer: PeerId) {
-        self.peers
-            .entry(peer)
-            .and_modify(|state| state.is_live = true);
-    }
-
-    /// Returns whether a peer that follows the live network has selected the block `hash`.
-    pub fn is_tip_of_live_peer(&self, hash: BlockHash) -> bool {
-        self.peers
-            .values()
-            .any(|state| state.is_live && state.tip.is_some_and(|tip| tip.hash == hash))
+    pub fn iter_peer_tips(&self) -> impl Iterator<Item = (PeerId, ChainPoint)> {
+        (self.peers.iter()).filter_map(|(&peer, state)| Some((peer, state.tip?)))
     }
 
     /// Iterates over the blocks that must be applied before more of a peer's headers verify.

@@ -58,7 +58,7 @@ pub enum ChainMessage {
     /// Answers [`ChainMessage::GetHeaders`] with consecutive headers, oldest first.
     #[n(4)]
     Headers(#[n(0)] Vec<Header>),
-    /// Since its start, the sender has had evidence that it follows the live network.
+    /// The sender is ready. Only software of protocol version 1 relies on that claim.
     #[n(5)]
     Live,
 }

@@ -7,11 +7,6 @@ impl Chain {
     pub fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
         metrics.extend([
             Metric::new(
-                "synced",
-                "Whether the node has caught up",
-                self.is_serving().into(),
-            ),
-            Metric::new(
                 "tip_height",
                 "Height of the selected tip",
                 self.view.tip().height,
@@ -35,16 +30,6 @@ impl Chain {
                 "invalid_blocks_total",
                 "Blocks with a valid header that failed validation",
                 self.invalid_count,
-            ),
-            Metric::new(
-                "skipped_blocks_total",
-                "Blocks confirmed through a snapshot",
-                self.skipping.skipped_block_count,
-            ),
-            Metric::new(
-                "snapshot_failures_total",
-                "Snapshots that were false or did not arrive",
-                self.skipping.failure_count,
             ),
         ]);
         metrics.extend(

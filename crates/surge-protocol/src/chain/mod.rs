@@ -1,10 +1,11 @@
 //! The chain of ranking blocks: header sync, block adoption, fork choice and confirmation.
 //!
-//! Fork choice is the longest adopted chain through the newest justified checkpoint. A block is
-//! confirmed once it is `confirmation_depth` deep, a finalized checkpoint covers it, and its
+//! Fork choice is the longest adopted chain through the newest justified checkpoint, with a bonus
+//! for the newest nominee. A block is confirmed once it is `confirmation_depth` deep, a finalized checkpoint covers it, and its
 //! effects are on disk. It then becomes the root of the block tree and can never be rolled back.
 
 mod adoption;
+mod catch_up;
 mod confirmation;
 mod execution;
 mod fork_choice;
@@ -13,8 +14,6 @@ mod header_sync;
 mod message;
 mod metrics;
 mod peer_chain;
-mod skipping;
-mod sync_status;
 mod tree;
 
 use std::{
@@ -26,28 +25,25 @@ use std::{
 
 use surge_consensus::{
     AdoptedBlock, Anchor, AppliedBlock, BlockError, BlockHash, ChainConfig, Checkpoint, Header,
-    Height, Round, SkippedBlock, Timestamp, is_preferred,
+    Height, Timestamp, is_preferred,
 };
-use surge_ledger::{PoolId, WriteSetSegment};
+use surge_ledger::WriteSetSegment;
 use tracing::{error, warn};
 
+pub(crate) use self::catch_up::ReplayMode;
 pub use self::message::{ChainMessage, ChainPoint, MAX_HEADER_BATCH_COUNT};
 use self::{
     confirmation::Confirmation, execution::Execution, header_server::HeaderServer,
-    header_sync::HeaderSync, skipping::Skipping, sync_status::SyncStatus, tree::BlockTree,
+    header_sync::HeaderSync, tree::BlockTree,
 };
 use crate::{
-    ChainView, Effects, NodeSettings, PeerId, Priority, RecoveredState, Skip,
+    ChainView, Effects, PeerId, Priority, RecoveredState,
     diffusion::{Demand, Diffusion},
     lane::Lane,
 };
 
 /// How often headers that nothing refers to are removed from the tree.
 const PRUNE_INTERVAL: Duration = Duration::from_secs(5);
-
-/// Finalizing a block takes this many rounds. If the disk's justified checkpoint, or genesis, is
-/// more recent, the node has missed no confirmed block.
-const FINALIZATION_ROUND_COUNT: Round = 2;
 
 /// The result of a job of the chain component.
 #[derive(Clone, Debug)]
@@ -64,10 +60,6 @@ pub enum ChainJobResult {
         hash: BlockHash,
         result: Result<Arc<AppliedBlock>, Box<BlockError>>,
     },
-    SkippedBlocksVerified {
-        target: ChainPoint,
-        result: Result<Vec<SkippedBlock>, Box<BlockError>>,
-    },
 }
 
 /// What the chain reports to the other components.
@@ -76,12 +68,8 @@ pub(crate) enum ChainEvent {
     /// A verified header entered the tree. Its block may still be invalid.
     HeaderVerified(Anchor),
     ViewChanged(Arc<ChainView>),
-    /// [`Chain::is_synced`] or [`Chain::is_serving`] changed.
-    SyncChanged,
     /// The block at this height is being applied without all its bundles.
     BundlesPostponed(Height),
-    /// The blocks are ready for [`Chain::write_skip`].
-    SkipVerified(Arc<Skip>),
     SegmentMismatch(WriteSetSegment),
 }
 
@@ -92,12 +80,12 @@ pub(crate) struct Checkpoints {
     pub finalized: Checkpoint,
     /// Confirms blocks until the chain reaches `finalized`.
     pub older_finalized: Checkpoint,
+    pub nominee: Option<BlockHash>,
 }
 
 #[derive(Debug)]
 pub(crate) struct Chain {
     config: Arc<ChainConfig>,
-    pool_id: Option<PoolId>,
     tree: BlockTree,
     /// The end of the selected chain. A producer extends it.
     adopted_tip: BlockHash,
@@ -111,13 +99,11 @@ pub(crate) struct Chain {
     /// The blocks with a running job.
     busy_blocks: BTreeSet<BlockHash>,
     execution: Execution,
-    skipping: Skipping,
-    sync_status: SyncStatus,
-    /// The round in which the node started, until it has evidence that it follows the live network:
-    /// a checkpoint justified in a later round, or the same tip as a peer that has such evidence.
-    unproven_start_round: Option<Round>,
-    /// Set until the node has applied `confirmation_depth` blocks after the one that it skipped to.
-    has_shallow_confirmation: bool,
+    replay_mode: ReplayMode,
+    /// The blocks of the signing record and of the trusted checkpoint.
+    required_blocks: Vec<ChainPoint>,
+    /// The nominee, while the selected chain omits it.
+    missing_nominee: Option<BlockHash>,
     confirmation: Option<Confirmation>,
     next_prune_time: Timestamp,
     is_dirty: bool,
@@ -129,19 +115,16 @@ pub(crate) struct Chain {
 impl Chain {
     pub fn new(
         config: Arc<ChainConfig>,
-        settings: &NodeSettings,
-        pool_id: Option<PoolId>,
+        required_blocks: Vec<ChainPoint>,
         recovered: &RecoveredState,
         checkpoints: Checkpoints,
         now: Timestamp,
     ) -> Self {
         let confirmed = recovered.confirmed.clone();
-        let active_round = checkpoints.justified.round;
         let mut tree = BlockTree::new(config.clone(), confirmed.clone());
         let mut header_sync = HeaderSync::new(config.clone());
         header_sync.restore_headers(&mut tree, recovered.headers.clone());
         Self {
-            pool_id,
             tree,
             checkpoints,
             base: confirmed.hash,
@@ -154,11 +137,9 @@ impl Chain {
             header_server: HeaderServer::default(),
             busy_blocks: BTreeSet::new(),
             execution: Execution::new(recovered),
-            skipping: Skipping::new(settings.snapshot_threshold),
-            sync_status: SyncStatus::new(now),
-            unproven_start_round: Some(config.get_round(now))
-                .filter(|&round| round >= active_round + FINALIZATION_ROUND_COUNT),
-            has_shallow_confirmation: false,
+            replay_mode: ReplayMode::Running,
+            required_blocks,
+            missing_nominee: None,
             confirmation: None,
             next_prune_time: now,
             is_dirty: true,
@@ -171,17 +152,6 @@ impl Chain {
 
     pub fn view(&self) -> &Arc<ChainView> {
         &self.view
-    }
-
-    /// Returns whether the node may answer clients. Agreeing with its peers is not enough, because
-    /// they may all have restarted on old or empty disks too.
-    pub fn is_serving(&self) -> bool {
-        self.is_synced() && self.unproven_start_round.is_none() && !self.has_shallow_confirmation
-    }
-
-    /// Returns whether the node has caught up with its peers, and so may sign.
-    pub fn is_synced(&self) -> bool {
-        self.sync_status.is_synced()
     }
 
     /// Looks up a verified header on any fork, or a recent confirmed one.
@@ -201,6 +171,7 @@ impl Chain {
 
     pub fn poll_event(&mut self) -> Option<ChainEvent> {
         for header in self.header_sync.take_new_headers() {
+            self.check_required_blocks(&header);
             self.events.extend(
                 self.get_anchor(&header.hash())
                     .map(ChainEvent::HeaderVerified),
@@ -213,9 +184,6 @@ impl Chain {
     pub fn add_peer(&mut self, effects: &mut Effects, peer: PeerId) {
         self.header_sync.add_peer(peer);
         effects.send(peer, Priority::Control, self.create_tip_message());
-        if self.unproven_start_round.is_none() {
-            effects.send(peer, Priority::Control, ChainMessage::Live);
-        }
     }
 
     pub fn remove_peer(&mut self, peer: PeerId) {
@@ -230,7 +198,7 @@ impl Chain {
                 self.header_sync.handle_header(effects, tree, peer, header)
             }
             ChainMessage::Tip(tip) => self.header_sync.handle_tip(effects, tree, peer, tip),
-            ChainMessage::Live => self.header_sync.handle_live(peer),
+            ChainMessage::Live => {}
             ChainMessage::GetTip => {
                 if self.header_server.admit_tip_request(effects.now, peer) {
                     effects.send(peer, Priority::Vote, self.create_tip_message());
@@ -273,12 +241,6 @@ impl Chain {
             ChainJobResult::HeadersRead { peer, headers } => {
                 return effects.send(peer, Priority::Vote, ChainMessage::Headers(headers));
             }
-            ChainJobResult::SkippedBlocksVerified { target, result } => {
-                self.is_dirty = true;
-                return self
-                    .skipping
-                    .handle_verification(effects.now, target, result);
-            }
             ChainJobResult::BodyChecked { hash, result } => (
                 hash,
                 result.map(|block| self.insert_checked(effects, block)),
@@ -314,12 +276,11 @@ impl Chain {
         }
     }
 
-    /// `has_peer_checkpoints` tells whether the node has the checkpoints that most peers claim.
-    pub fn handle_tick(&mut self, effects: &mut Effects, has_peer_checkpoints: bool) {
+    pub fn handle_tick(&mut self, effects: &mut Effects) {
         self.header_sync.handle_tick(effects, &mut self.tree);
         let justified = self.checkpoints.justified;
-        // The chain through a missing justified block wins even if it is shorter.
-        let min_height = if self.has_justified_block() {
+        // The chain through a missing justified block or nominee can win even if it is shorter.
+        let min_height = if self.has_justified_block() && self.missing_nominee.is_none() {
             self.get_adopted_point().height
         } else {
             justified.height
@@ -331,20 +292,16 @@ impl Chain {
             self.tree.prune_unapplied(
                 self.header_sync
                     .iter_referenced_blocks()
-                    .chain([justified.block]),
+                    .chain([justified.block])
+                    .chain(self.missing_nominee),
             );
             self.is_dirty = true;
         }
-        self.is_dirty |= self
-            .skipping
-            .is_awaiting_offers(effects.now - 2 * crate::TICK_INTERVAL);
-        self.update_sync_status(effects, has_peer_checkpoints);
     }
 
     /// Discards what the node believed about its peers before it was suspended.
     pub fn handle_resume(&mut self, effects: &mut Effects) {
         self.header_sync.refresh_tips(effects);
-        self.update_sync_status(effects, false);
     }
 
     /// Tells the chain that a body or an EB has arrived or been validated.
@@ -373,10 +330,14 @@ impl Chain {
         if !self.tree.contains(&self.adopted_tip) {
             self.select_chain(effects);
         }
-        let skip_demand = self.advance_skipping(effects, diffusion);
-        if self.skipping.is_awaiting_offers(effects.now) {
-            return Some(skip_demand);
-        }
+        let skipped_height = match self.replay_mode {
+            ReplayMode::Paused => return Some(Demand::default()),
+            ReplayMode::AwaitingSnapshot {
+                height,
+                replays_earlier_blocks: false,
+            } => height,
+            _ => 0,
+        };
         let justified = self.checkpoints.justified.block;
         let (base, tip) = match self.tree.get_header(&justified) {
             Some(_) if justified != self.base => (justified, None),
@@ -388,16 +349,14 @@ impl Chain {
         let targets = adopted_tip
             .chain(preferred.map(Header::hash))
             .chain([base])
+            .chain(self.list_nominee_targets())
             .chain(self.header_sync.iter_horizon_blocks());
-        // The blocks after a snapshot cannot be applied yet, but their data can arrive meanwhile.
-        let skipped_height = self.get_skipped_height(effects.now);
         let candidates = adoption::list_candidates(&self.tree, targets, skipped_height);
-        let mut bodies = self.advance_adoption(effects, diffusion, &candidates);
-        bodies.extend(skip_demand.bodies);
+        let bodies = self.advance_adoption(effects, diffusion, &candidates);
         Some(Demand {
             bodies,
             endorser_blocks: self.advance_execution(effects, diffusion, lane, &candidates),
-            snapshot: skip_demand.snapshot,
+            snapshot: None,
         })
     }
 

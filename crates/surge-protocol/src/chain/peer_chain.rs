@@ -18,8 +18,6 @@ const SHALLOW_FORK_DEPTH: Height = 2;
 pub(super) struct PeerChain {
     /// The tip that the peer claims to have applied.
     pub tip: Option<ChainPoint>,
-    /// Whether the peer has sent [`ChainMessage::Live`].
-    pub is_live: bool,
     /// The newest block that the peer named, in a tip or a header.
     pub target: Option<ChainPoint>,
     /// The last verified header of the peer's previous response, from which the next continues.

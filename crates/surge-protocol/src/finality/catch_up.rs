@@ -8,7 +8,7 @@ use std::time::Duration;
 use rand::seq::IteratorRandom;
 use surge_consensus::{CheckpointCertificate, Height, Timestamp};
 
-use super::FinalityMessage;
+use super::{FinalityMessage, get_max_snapshot_index};
 use crate::{ChainView, Effects, PeerId, Priority};
 
 /// Minimum time between a reply and the next request.
@@ -23,41 +23,18 @@ pub(super) struct CatchUp {
     awaited_peer: Option<PeerId>,
 }
 
-/// What a peer's last reply showed about its stored proofs.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct ProofLimit {
-    /// The peer's proofs from this height on need the committee of `snapshot_index` or a later one.
-    source_height: Height,
-    snapshot_index: u64,
-}
-
-impl From<&CheckpointCertificate> for ProofLimit {
-    fn from(proof: &CheckpointCertificate) -> Self {
-        Self {
-            source_height: proof.link.source.height,
-            snapshot_index: proof.link.target.snapshot_index,
-        }
-    }
-}
-
 impl CatchUp {
-    /// Asks one of `peers_ahead` for a proof above `finalized_height`, if a request is due.
+    /// Sends one of `requests`, which pair a peer with a `max_height`, if a request is due.
     pub fn request_proof(
         &mut self,
         effects: &mut Effects,
-        view: &ChainView,
-        finalized_height: Height,
-        peers_ahead: impl Iterator<Item = (PeerId, Option<ProofLimit>)>,
+        requests: impl Iterator<Item = (PeerId, Height)>,
     ) {
         if effects.now < self.next_request_time {
             return;
         }
         self.next_request_time = effects.now + REQUEST_INTERVAL;
-        let Some((peer, limit)) = peers_ahead.choose(&mut effects.rng) else {
-            return;
-        };
-        let max_height = find_max_provable_height(view, limit);
-        if max_height > finalized_height {
+        if let Some((peer, max_height)) = requests.choose(&mut effects.rng) {
             self.awaited_peer = Some(peer);
             self.next_request_time = effects.now + REQUEST_TIMEOUT;
             effects.send(
@@ -79,16 +56,20 @@ impl CatchUp {
     }
 }
 
-/// Returns the height of the newest applied block whose proof may have a known committee.
-fn find_max_provable_height(view: &ChainView, limit: Option<ProofLimit>) -> Height {
-    let max_snapshot_index = view.confirmed.praos.context().snapshot_index + 1;
+/// Returns the height of the newest applied block whose proof may have a known committee, at a
+/// peer whose last reply was `last_proof`.
+pub(super) fn find_max_provable_height(
+    view: &ChainView,
+    last_proof: Option<&CheckpointCertificate>,
+) -> Height {
+    let max_snapshot_index = get_max_snapshot_index(view);
     let block_count = view
         .unconfirmed
         .partition_point(|block| block.praos.context().snapshot_index <= max_snapshot_index);
     let height = view.confirmed.height + block_count as u64;
-    match limit {
-        Some(limit) if limit.snapshot_index > max_snapshot_index => {
-            height.min(limit.source_height.saturating_sub(1))
+    match last_proof.map(|proof| proof.link) {
+        Some(link) if link.target.snapshot_index > max_snapshot_index => {
+            height.min(link.source.height.saturating_sub(1))
         }
         _ => height,
     }

@@ -2,6 +2,7 @@
 
 use minicbor::{CborLen, Decode, Encode};
 use surge_consensus::{CheckpointCertificate, Height};
+use surge_ledger::ProtocolVersion;
 
 /// A node sends only certificates that it has verified and stored.
 #[derive(Clone, Debug, Encode, Decode, CborLen)]
@@ -24,6 +25,16 @@ pub enum FinalityMessage {
     /// The reply to a `ProofRequest`.
     #[n(2)]
     Proof(#[n(0)] Option<Box<CheckpointCertificate>>),
+    /// The newest certificate with a nominee. It follows a `Status` that lacks it.
+    #[n(3)]
+    Nomination(#[n(0)] Box<CheckpointCertificate>),
 }
 
-impl crate::VersionedMessage for FinalityMessage {}
+impl crate::VersionedMessage for FinalityMessage {
+    fn get_min_version(&self) -> ProtocolVersion {
+        match self {
+            Self::Nomination(_) => ProtocolVersion::V2,
+            _ => ProtocolVersion::V1,
+        }
+    }
+}

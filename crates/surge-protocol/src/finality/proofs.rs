@@ -1,18 +1,21 @@
 //! The newest justified and finalized checkpoints, with the certificates that prove them.
 
+use std::array;
+
 use surge_consensus::{Checkpoint, CheckpointCertificate, CheckpointLink, FinalityState};
 use surge_crypto::Hash32;
 
 use super::FinalityMessage;
-use crate::Record;
+use crate::{Effects, PeerId, Priority, Record};
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub(super) struct Proofs {
     pub state: FinalityState,
     /// The highest checkpoint that was proved final after a higher one had been.
     pub older_finalized: Checkpoint,
     justified: Option<CheckpointCertificate>,
     finalized: Option<CheckpointCertificate>,
+    nominated: Option<CheckpointCertificate>,
 }
 
 impl Proofs {
@@ -22,6 +25,7 @@ impl Proofs {
             older_finalized: Checkpoint::genesis(genesis_hash),
             justified: None,
             finalized: None,
+            nominated: None,
         }
     }
 
@@ -36,7 +40,8 @@ impl Proofs {
         link.is_finalizing() && heights.contains(&link.source.height)
     }
 
-    /// Applies a verified `certificate` and returns the records that store the change.
+    /// Applies a verified `certificate` and returns the records for the store. A nomination is
+    /// kept only in the signing record.
     ///
     /// The first proof of a finalized height is never replaced: a later one can be signed by a
     /// committee that a node learns only by confirming that same height.
@@ -48,6 +53,9 @@ impl Proofs {
             self.justified = Some(certificate.clone());
             records.push(Record::Justified(certificate.clone()));
         }
+        if self.state.nomination != previous.nomination {
+            self.nominated = Some(certificate.clone());
+        }
         if self.state.finalized != previous.finalized {
             self.finalized = Some(certificate.clone());
             records.push(Record::Finalized(certificate.clone()));
@@ -58,14 +66,31 @@ impl Proofs {
         records
     }
 
-    pub fn to_status(&self) -> FinalityMessage {
-        FinalityMessage::Status {
-            justified: self.justified.clone().map(Box::new),
-            finalized: self
-                .finalized
-                .clone()
-                .filter(|_| self.finalized != self.justified)
-                .map(Box::new),
+    pub fn send_status(&self, effects: &mut Effects, peer: PeerId) {
+        let [justified, finalized, nominated] =
+            self.list_distinct().map(|proof| proof.map(Box::new));
+        let status = FinalityMessage::Status {
+            justified,
+            finalized,
+        };
+        for message in [status]
+            .into_iter()
+            .chain(nominated.map(FinalityMessage::Nomination))
+        {
+            effects.send(peer, Priority::Control, message);
         }
+    }
+
+    pub fn list_certificates(&self) -> Vec<CheckpointCertificate> {
+        self.list_distinct().into_iter().flatten().collect()
+    }
+
+    fn list_distinct(&self) -> [Option<CheckpointCertificate>; 3] {
+        let all = [&self.justified, &self.finalized, &self.nominated];
+        array::from_fn(|index| {
+            all[index]
+                .clone()
+                .filter(|_| !all[..index].contains(&all[index]))
+        })
     }
 }

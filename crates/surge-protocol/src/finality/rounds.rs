@@ -1,12 +1,14 @@
-//! Opens each round's link for voting, and casts the pool's vote on it.
+//! Opens each round's link for voting, casts the pool's vote on it, and watches for a majority.
 
-use std::iter;
+use std::{iter, sync::Arc};
 
 use surge_consensus::{
-    ChainConfig, Checkpoint, CheckpointLink, CheckpointVoter, PoolKeys, Round, VoteSubject,
-    select_link,
+    ChainConfig, Checkpoint, CheckpointCertificate, CheckpointLink, CheckpointVoter, FinalityState,
+    Height, PoolKeys, Round, Timestamp, VoteSubject,
 };
+use surge_ledger::{PoolId, Slot};
 
+use super::{get_committee, get_max_snapshot_index};
 use crate::votes::VotePool;
 use crate::{ChainView, Effects};
 
@@ -16,83 +18,153 @@ const CUTOFF_DELTA_COUNT: u64 = 2;
 
 #[derive(Debug)]
 pub(super) struct Rounds {
+    config: Arc<ChainConfig>,
     voter: CheckpointVoter,
-    /// The round, the source round and the presence of keys when a link was last opened.
-    last_inputs: Option<(Round, Round, bool)>,
+    /// The link that was opened last, and the pool if it could vote then.
+    open_link: Option<(CheckpointLink, Option<PoolId>)>,
+    /// The newest round in which a majority of stake voted for a checkpoint on this node's chain.
+    pub evidence_round: Option<Round>,
+    pub cool_down_end_round: Round,
 }
 
 impl Rounds {
-    pub fn new(start_round: Round) -> Self {
+    pub fn new(
+        config: Arc<ChainConfig>,
+        signing_floor: Timestamp,
+        cool_down_end_round: Round,
+    ) -> Self {
         Self {
-            voter: CheckpointVoter::new(start_round),
-            last_inputs: None,
+            voter: CheckpointVoter::new(config.get_round(signing_floor)),
+            config,
+            open_link: None,
+            evidence_round: None,
+            cool_down_end_round,
         }
     }
 
-    /// Opens the link from `source` to the current round. A node that does not vote for the link
-    /// opens it too, in order to relay the votes of others.
+    /// Opens the link from the justified checkpoint to the current round. A node that does not vote
+    /// for the link opens it too, in order to count and relay the votes of others.
     pub fn handle_tick(
         &mut self,
         effects: &mut Effects,
-        config: &ChainConfig,
-        source: Checkpoint,
+        state: &FinalityState,
         view: &ChainView,
+        unexecuted_slots: &[Slot],
         votes: &mut VotePool,
         keys: Option<&PoolKeys>,
     ) {
-        let round = config.get_round(effects.now);
-        let inputs = Some((round, source.round, keys.is_some()));
-        if round <= source.round || inputs == self.last_inputs {
-            return;
+        let open_link = self.open_link.map(|(link, _)| link);
+        let majority = open_link.filter(|&link| votes.has_majority(&VoteSubject::Checkpoint(link)));
+        for checkpoint in iter::once(state.justified).chain(majority.map(|link| link.target)) {
+            self.record_evidence(checkpoint, view, unexecuted_slots.len() as Height);
         }
-        let Some(link) = select_round_link(config, source, round, view) else {
-            return;
-        };
-        let Some(committee) = view
-            .confirmed
-            .praos
-            .get_committee(link.target.snapshot_index)
-        else {
-            return;
-        };
-        self.last_inputs = inputs;
-        let subject = VoteSubject::Checkpoint(link);
-        let round_end = config.get_round_start(round + 1);
-        votes.open_subject(effects, subject, committee, round_end, round_end);
-        if let Some(keys) = keys
-            && self.voter.try_record_vote(&link)
+
+        let (round, pool_id) = (
+            self.config.get_round(effects.now),
+            keys.map(|keys| keys.pool_id),
+        );
+        let is_open = self.open_link.is_some_and(|(link, voter)| {
+            (link.source, link.target.round, voter) == (state.justified, round, pool_id)
+        });
+        if round > state.justified.round
+            && !is_open
+            && let Some(link) = self.select_link(state, round, view, unexecuted_slots)
+            && let Some(committee) = get_committee(view, &link)
         {
-            votes.cast_vote(effects, subject, keys);
+            self.open_link = Some((link, pool_id));
+            let subject = VoteSubject::Checkpoint(link);
+            let round_end = self.config.get_round_start(round + 1);
+            votes.open_subject(effects, subject, committee, round_end, round_end);
+            if let Some(keys) = keys
+                && self.voter.try_record_vote(&link)
+            {
+                votes.cast_vote(effects, subject, keys);
+            }
         }
     }
-}
 
-fn select_round_link(
-    config: &ChainConfig,
-    source: Checkpoint,
-    round: Round,
-    view: &ChainView,
-) -> Option<CheckpointLink> {
-    let round_slot = config.get_slot(config.get_round_start(round));
-    let cutoff_slot = round_slot.saturating_sub(CUTOFF_DELTA_COUNT * config.consensus.delta_slots);
-    let blocks = view
-        .unconfirmed
-        .iter()
-        .rev()
-        .chain(iter::once(&view.confirmed));
-    let chain = blocks
-        .skip_while(|block| block.slot > cutoff_slot)
-        .map(|block| Checkpoint {
-            round,
-            block: block.hash,
-            height: block.height,
-            snapshot_index: block.praos.context().snapshot_index,
-        });
-    let confirmed_snapshot_index = view.confirmed.praos.context().snapshot_index;
-    select_link(
-        source,
-        chain,
-        config.consensus.confirmation_depth,
-        confirmed_snapshot_index,
-    )
+    /// Starts a cool-down if the pool voted for the newest nomination, `certificate`, and left its
+    /// nominee for a longer fork before the certificate arrived.
+    ///
+    /// Returning to that nominee discards honest blocks, which helps the withholder win the next
+    /// fork. Without new nominees it cannot repeat that until the honest chain has regained its lead.
+    /// A timely nomination from a later round shows that a quorum is in no cool-down, and so ends it.
+    pub fn check_nomination(
+        &mut self,
+        now: Timestamp,
+        view: &ChainView,
+        certificate: &CheckpointCertificate,
+    ) {
+        let (link, round) = (certificate.link, self.config.get_round(now));
+        let slot_count =
+            self.config.consensus.security_parameter * self.config.consensus.slots_per_block;
+        let round_count = self
+            .config
+            .get_round(self.config.get_slot_start(slot_count));
+        if round <= link.target.round + 1 {
+            if link.target.round + round_count > self.cool_down_end_round {
+                self.cool_down_end_round = 0;
+            }
+            return;
+        }
+        let seat = (self.open_link.and_then(|(_, voter)| voter))
+            .and_then(|pool_id| get_committee(view, &link)?.find_seat(&pool_id));
+        let mut blocks = iter::once(&view.confirmed).chain(&view.unconfirmed);
+        if seat.is_some_and(|seat| certificate.certificate.signers.contains(seat.into()))
+            && link.target.height >= view.confirmed.height
+            && !blocks.any(|block| Some(block.hash) == link.nominee)
+        {
+            self.cool_down_end_round = round + round_count;
+            tracing::warn!(
+                link.target.round,
+                self.cool_down_end_round,
+                "a checkpoint certificate was withheld during a deep fork; this pool nominates no block before cool_down_end_round"
+            );
+        }
+    }
+
+    /// Counts the round of `checkpoint`, for which a majority voted, if its block is as deep here
+    /// as it was for those voters, and has the state that they computed.
+    fn record_evidence(
+        &mut self,
+        checkpoint: Checkpoint,
+        view: &ChainView,
+        unexecuted_count: Height,
+    ) {
+        if let Some(block) = view.get_block(checkpoint.height)
+            && block.hash == checkpoint.block
+            && checkpoint
+                .state_hash
+                .is_none_or(|hash| hash == block.state_hash)
+            && self
+                .config
+                .is_deep(block.height, view.tip().height + unexecuted_count)
+        {
+            self.evidence_round = self.evidence_round.max(Some(checkpoint.round));
+        }
+    }
+
+    fn select_link(
+        &self,
+        state: &FinalityState,
+        round: Round,
+        view: &ChainView,
+        unexecuted_slots: &[Slot],
+    ) -> Option<CheckpointLink> {
+        let config = &self.config;
+        let round_slot = config.get_slot(config.get_round_start(round));
+        let cutoff_slot =
+            round_slot.saturating_sub(CUTOFF_DELTA_COUNT * config.consensus.delta_slots);
+        let slots = (view.unconfirmed.iter().map(|block| &block.slot)).chain(unexecuted_slots);
+        let cutoff_height =
+            view.confirmed.height + slots.filter(|&&slot| slot <= cutoff_slot).count() as Height;
+        let blocks = iter::once(&view.confirmed).chain(&view.unconfirmed).rev();
+        let chain = blocks.map(|block| Checkpoint::from_block(block, round));
+        let mut link = state.select_link(chain, |checkpoint| {
+            config.is_deep(checkpoint.height, cutoff_height)
+                && checkpoint.snapshot_index <= get_max_snapshot_index(view)
+        })?;
+        link.nominee.take_if(|_| round < self.cool_down_end_round);
+        Some(link)
+    }
 }

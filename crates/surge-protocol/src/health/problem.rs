@@ -1,5 +1,6 @@
 //! The causes for which a node does not do its job.
 
+use surge_consensus::Height;
 use surge_ledger::ProtocolVersion;
 
 /// Why a node does not do its job. Logs, the status and the metric `problem` name each one.
@@ -22,6 +23,18 @@ pub enum Problem {
         "validation and block production have stalled, because a worker thread does not finish its job"
     )]
     WorkerStalled,
+    #[error(
+        "no majority of stake has recently voted for this node's chain, so it reports nothing as absent"
+    )]
+    NoMajorityEvidence,
+    #[error(
+        "the signing record or trusted_checkpoint names the block at height {0}, which the node has not fetched yet; if the recorded history is lost on every node, run `surge reset-signing-record`"
+    )]
+    HistoryMissing(Height),
+    #[error(
+        "a checkpoint certificate signs another state hash than this node computed; delete data_directory and sync again"
+    )]
+    StateHashMismatch,
     #[error("the pool is not in this epoch's stake distribution")]
     PoolInactive,
     #[error("the VRF key in keys_file is not the registered one, so the pool cannot forge")]

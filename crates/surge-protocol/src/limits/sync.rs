@@ -1,18 +1,57 @@
 //! Limits of the sync status, checkpoints, snapshot sync and backfill.
 
-use surge_consensus::{ChainConfig, Parameters};
+use std::time::Duration;
+
+use surge_consensus::{ChainConfig, Height, Parameters};
 
 use super::BaseQuantities;
 
+/// A synced node may lag by the blocks of this time. Blocks in consecutive slots make lags routine.
+const MAX_LAG: Duration = Duration::from_secs(15);
+const MIN_LAG_BLOCK_COUNT: Height = 3;
+/// The span of blocks, up to the justified one, of which peers may offer a snapshot.
+const SNAPSHOT_CANDIDATE_SPAN: Duration = Duration::from_secs(40);
+const MIN_SNAPSHOT_CANDIDATE_COUNT: usize = 8;
+/// Covers the timeouts of requests to a few unresponsive peers, which no chain's timing shortens.
+const RETRY_ALLOWANCE: Duration = Duration::from_secs(6);
+
 #[derive(Clone, Copy, Debug)]
-pub struct SyncLimits {}
+pub struct SyncLimits {
+    pub max_lag_block_count: Height,
+    /// Without progress for this long, a minority's claim of a longer chain is disregarded.
+    pub minority_claim_timeout: Duration,
+    /// Without progress for this long, so is a majority's. The largest block arrives sooner.
+    pub majority_claim_timeout: Duration,
+    /// Time from the start of a round until its votes are no longer evidence. One round may fail.
+    pub evidence_lifetime: Duration,
+    /// A node whose replay of justified blocks makes no progress for this long asks for a snapshot.
+    pub replay_stall_timeout: Duration,
+    /// Snapshot sync may take as long as the replay that it saves, plus this time for finality.
+    pub checkpoint_timeout: Duration,
+    pub snapshot_candidate_count: usize,
+    /// Ends a repair for which no peer has the data, so that another can start.
+    pub repair_timeout: Duration,
+}
 
 impl SyncLimits {
     pub(super) fn new(
-        _base: &BaseQuantities,
+        base: &BaseQuantities,
         _config: &ChainConfig,
-        _parameters: &Parameters,
+        parameters: &Parameters,
     ) -> Self {
-        Self {}
+        let count_blocks = |span: Duration| span.div_duration_f64(base.block_interval) as u64;
+        let block_timeout =
+            base.compute_transfer_time(parameters.max_commit_bytes) + RETRY_ALLOWANCE;
+        Self {
+            max_lag_block_count: count_blocks(MAX_LAG).max(MIN_LAG_BLOCK_COUNT),
+            minority_claim_timeout: RETRY_ALLOWANCE + 2 * base.delta,
+            majority_claim_timeout: block_timeout + RETRY_ALLOWANCE,
+            evidence_lifetime: base.checkpoint_round * 5 / 2,
+            replay_stall_timeout: block_timeout / 2,
+            checkpoint_timeout: 4 * base.checkpoint_round + RETRY_ALLOWANCE,
+            snapshot_candidate_count: (count_blocks(SNAPSHOT_CANDIDATE_SPAN) as usize)
+                .max(MIN_SNAPSHOT_CANDIDATE_COUNT),
+            repair_timeout: 2 * block_timeout,
+        }
     }
 }

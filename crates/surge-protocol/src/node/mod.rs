@@ -10,17 +10,16 @@ use surge_ledger::VerifiedTransaction;
 use crate::{
     Effects, Event, JobResult, Message, Metric, NodeSettings, Notification, Output, PeerId,
     ProtocolLimits, RecoveredState, StateMachine, SubmissionId, SubmitError,
-    backfill::Backfill,
-    chain::{Chain, Checkpoints},
+    chain::{Chain, ChainPoint},
     clock::Clock,
     diffusion::{Demand, Diffusion},
-    finality::Finality,
+    finality::{Finality, SigningRecord},
     health::Health,
     lane::Lane,
     mempool::Mempool,
     peers::PeerManager,
     production::{Producer, Sources},
-    repair::Repair,
+    sync::Synchronizer,
     votes::VotePool,
 };
 
@@ -44,19 +43,19 @@ pub struct Node {
     votes: VotePool,
     finality: Finality,
     producer: Producer,
-    repair: Repair,
-    backfill: Backfill,
-    /// What the chain, the lane, the repair and the backfill need, in that order of urgency.
+    sync: Synchronizer,
+    /// What the chain, snapshot sync, the lane and the backfill need, in that order of urgency.
     demands: [Demand; 4],
 }
 
 impl Node {
-    /// Creates an unsynced node from what its store held at `now`.
+    /// Creates an unsynced node from what its store and its signing record held at `now`.
     pub fn new(
         config: Arc<ChainConfig>,
         settings: NodeSettings,
         keys: NodeKeys,
         recovered: RecoveredState,
+        signing_record: SigningRecord,
         now: Timestamp,
     ) -> Self {
         // The start time protects a node that lost its disk, and the disk one whose clock stepped back.
@@ -66,17 +65,32 @@ impl Node {
         let parameters = &recovered.confirmed.praos.context().parameters;
         let limits = ProtocolLimits::new(&config, parameters, &settings);
         let mut effects = Effects::new(now, settings.random_seed, limits);
-        let finality = Finality::new(config.clone(), &recovered, signing_floor);
-        let pool_id = keys.pool.as_ref().map(|pool| pool.pool_id);
+        let recorded_block = (signing_record.find_finalized()).map(|checkpoint| ChainPoint {
+            height: checkpoint.height,
+            hash: checkpoint.block,
+        });
+        let required_blocks = recorded_block
+            .into_iter()
+            .chain(settings.trusted_checkpoint)
+            .collect();
+        let finality = Finality::new(config.clone(), &recovered, signing_record, signing_floor);
         let chain = Chain::new(
+            config.clone(),
+            required_blocks,
+            &recovered,
+            finality.get_checkpoints(),
+            now,
+        );
+        let view = chain.view().clone();
+        let pool_id = keys.pool.as_ref().map(|pool| pool.pool_id);
+        let sync = Synchronizer::new(
+            &effects,
             config.clone(),
             &settings,
             pool_id,
             &recovered,
-            get_checkpoints(&finality),
-            now,
+            view.clone(),
         );
-        let view = chain.view().clone();
         effects.notify(Notification::ChainChanged(view.clone()));
         let mut mempool = Mempool::new(
             &mut effects,
@@ -101,11 +115,7 @@ impl Node {
                 &recovered.peer_addresses,
             ),
             diffusion: Diffusion::new(config.clone(), &settings, view.clone()),
-            backfill: Backfill::new(
-                view.clone(),
-                recovered.backfill_heights,
-                recovered.history_gap,
-            ),
+            sync,
             lane: Lane::new(&effects, config.clone(), view, signing_floor),
             mempool,
             votes: VotePool::new(config.clone()),
@@ -116,14 +126,13 @@ impl Node {
             effects,
             chain,
             finality,
-            repair: Repair::default(),
             demands: Default::default(),
         }
     }
 
     /// Returns whether the node may sign headers, announcements and votes.
     fn may_sign(&self) -> bool {
-        self.chain.is_synced() && self.health.permits_signing()
+        self.sync.is_synced() && self.health.permits_signing()
     }
 
     fn update_health(&mut self) {
@@ -135,21 +144,33 @@ impl Node {
                 self.peers.get_weight(peer)
             });
         if let Some(keys) = &self.pool_keys
-            && self.chain.is_synced()
+            && self.sync.is_synced()
         {
             self.health.check_credentials(effects.now, praos, keys);
         }
+        let problems = [
+            self.clock.find_problem(),
+            self.sync.find_problem(),
+            self.chain.find_missing_history(),
+            self.finality.find_problem(self.chain.view()),
+        ];
         self.health
-            .update_problems(effects, praos, self.clock.find_problem());
+            .update_problems(effects, praos, problems.into_iter().flatten());
     }
 
     fn handle_tick(&mut self) {
         self.update_health();
         let effects = &mut self.effects;
         self.peers.handle_tick(effects);
-        self.repair.handle_tick(effects);
-        self.chain
-            .handle_tick(effects, self.finality.is_caught_up());
+        self.chain.handle_tick(effects);
+        if (self.sync).handle_tick(
+            effects,
+            &mut self.chain,
+            &mut self.finality,
+            &self.diffusion,
+        ) {
+            self.route_sync_state();
+        }
         // Signing decisions below must see the chain's newest view and sync status.
         self.route_internal_events();
         let (may_sign, effects) = (self.may_sign(), &mut self.effects);
@@ -165,6 +186,7 @@ impl Node {
         self.finality.handle_tick(
             effects,
             self.chain.view(),
+            &self.chain.list_unexecuted_slots(),
             &mut self.votes,
             self.pool_keys.as_ref().filter(|_| may_sign),
         );
@@ -199,6 +221,10 @@ impl Node {
                 self.finality
                     .handle_message(effects, peer, message, self.chain.view())
             }
+            Message::Sync(message) => {
+                self.sync
+                    .handle_message(effects, self.chain.view(), peer, message)
+            }
             Message::Mempool(message) => self.mempool.handle_message(effects, peer, message),
         }
     }
@@ -207,7 +233,7 @@ impl Node {
         // A trailing node would mistake its own backlog for overload of the network.
         let is_lagging = self.chain.get_execution_lag(self.effects.now)
             > self.effects.limits.chain.max_execution_lag;
-        let error = if !self.chain.is_serving() || is_lagging || self.lane.is_trailing() {
+        let error = if !self.sync.is_synced() || is_lagging || self.lane.is_trailing() {
             SubmitError::NotSynced
         } else if let Some(problem) = self.health.find_readiness_problem() {
             SubmitError::Unavailable(problem.clone())
@@ -240,9 +266,11 @@ impl Node {
             JobResult::Diffusion(result) => self.diffusion.handle_job_result(effects, result),
             JobResult::Mempool(result) => self.mempool.handle_job_result(effects, result),
             JobResult::Votes(result) => self.votes.handle_job_result(effects, result),
-            JobResult::Finality(result) => self.finality.handle_job_result(effects, result),
-            JobResult::RepairHeader(header) => self.repair.handle_header(effects, header),
-            JobResult::BackfillHeader(header) => self.backfill.handle_header(header),
+            JobResult::Finality(result) => {
+                self.finality
+                    .handle_job_result(effects, self.chain.view(), result)
+            }
+            JobResult::Sync(result) => self.sync.handle_job_result(effects, result),
             JobResult::Done(()) => {}
         }
     }
@@ -266,6 +294,8 @@ impl StateMachine for Node {
         self.effects.now = now;
         if was_suspended {
             self.chain.handle_resume(&mut self.effects);
+            self.sync.handle_resume(&self.effects);
+            self.route_sync_state();
             self.route_internal_events();
         }
         let effects = &mut self.effects;
@@ -290,7 +320,7 @@ impl StateMachine for Node {
                 effects.written_ticket = ticket;
                 self.handle_written();
             }
-            Event::BlockDamaged(height) => self.repair.start_repair(effects, height),
+            Event::BlockDamaged(height) => self.sync.backfill.handle_damage(effects, height),
             Event::HostProblem {
                 problem,
                 is_present,
@@ -314,19 +344,11 @@ impl StateMachine for Node {
         self.diffusion.collect_metrics(&mut metrics);
         self.mempool.collect_metrics(&mut metrics);
         self.chain.collect_metrics(&mut metrics);
-        self.backfill.collect_metrics(&mut metrics);
+        self.sync.collect_metrics(&mut metrics);
         self.lane.collect_metrics(&mut metrics);
         self.votes.collect_metrics(&mut metrics);
         self.finality.collect_metrics(&mut metrics);
         self.producer.collect_metrics(&mut metrics);
         metrics
-    }
-}
-
-fn get_checkpoints(finality: &Finality) -> Checkpoints {
-    Checkpoints {
-        justified: finality.justified(),
-        finalized: finality.finalized(),
-        older_finalized: finality.older_finalized(),
     }
 }

@@ -2,7 +2,7 @@
 
 use surge_consensus::{CheckpointCertificate, VoteSubject};
 
-use super::{Node, get_checkpoints};
+use super::Node;
 use crate::{
     Notification, ProtocolLimits,
     chain::ChainEvent,
@@ -10,6 +10,7 @@ use crate::{
     lane::LaneEvent,
     peers::PeerEvent,
     production::Product,
+    sync::SyncState,
     votes::VoteEvent,
 };
 
@@ -18,7 +19,7 @@ impl Node {
     pub(super) fn route_internal_events(&mut self) {
         loop {
             self.chain
-                .set_checkpoints(&mut self.effects, get_checkpoints(&self.finality));
+                .set_checkpoints(&mut self.effects, self.finality.get_checkpoints());
             if let Some((peer, reason)) = self.effects.poll_violation() {
                 self.peers.ban_peer(&mut self.effects, peer, reason);
             } else if let Some(event) = self.peers.poll_event() {
@@ -77,14 +78,14 @@ impl Node {
         let (effects, diffusion) = (&mut self.effects, &self.diffusion);
         let updates = [
             self.chain.advance(effects, diffusion, &self.lane),
+            self.sync.snapshot.poll_demand(),
             self.lane
                 .advance(effects, diffusion)
                 .map(|endorser_blocks| Demand {
                     endorser_blocks,
                     ..Demand::default()
                 }),
-            self.repair.advance(effects, diffusion),
-            self.backfill.advance(effects, diffusion),
+            self.sync.backfill.advance(effects, diffusion),
         ];
         if updates.iter().all(Option::is_none) {
             return false;
@@ -109,6 +110,7 @@ impl Node {
                 self.clock.add_peer(effects, peer);
                 self.finality.add_peer(effects, peer);
                 self.chain.add_peer(effects, peer);
+                self.sync.add_peer(effects, peer, &info);
                 self.lane.add_peer(effects, peer);
                 self.diffusion.add_peer(effects, peer, &info);
                 self.votes.add_peer(effects, peer, &info);
@@ -118,6 +120,7 @@ impl Node {
                 self.clock.remove_peer(peer);
                 self.finality.remove_peer(effects, peer);
                 self.chain.remove_peer(peer);
+                self.sync.remove_peer(peer);
                 self.lane.remove_peer(peer);
                 self.diffusion.remove_peer(effects, peer);
                 self.votes.remove_peer(effects, peer);
@@ -137,32 +140,26 @@ impl Node {
                 self.peers
                     .set_stake(effects, &view.confirmed.praos.context().stake);
                 self.diffusion.set_chain(effects, view.clone());
-                self.backfill.set_chain(effects, view.clone());
+                self.sync.backfill.set_chain(effects, view.clone());
                 self.lane.set_chain(effects, view);
             }
-            ChainEvent::BundlesPostponed(height) => self.backfill.add_height(effects, height),
-            ChainEvent::SkipVerified(skip) => {
-                self.backfill.add_skip(effects, &skip);
-                self.chain.write_skip(effects, skip);
-            }
+            ChainEvent::BundlesPostponed(height) => self.sync.backfill.add_height(effects, height),
             ChainEvent::SegmentMismatch(segment) => {
                 self.diffusion.reject_segment(effects, &segment)
             }
-            ChainEvent::SyncChanged => {
-                let (is_synced, is_serving) = (self.chain.is_synced(), self.chain.is_serving());
-                tracing::info!(
-                    is_synced,
-                    is_serving,
-                    height = self.chain.view().tip().height,
-                    "the sync status changed"
-                );
-                self.lane.set_synced(is_synced);
-                self.mempool.set_synced(effects, is_synced);
-                effects.notify(Notification::SyncChanged {
-                    is_synced: is_serving,
-                });
-            }
         }
+    }
+
+    pub(super) fn route_sync_state(&mut self) {
+        let (effects, state) = (&mut self.effects, self.sync.state());
+        let (is_synced, has_evidence) = (self.sync.is_synced(), state == SyncState::Ready);
+        let height = self.chain.view().tip().height;
+        tracing::info!(?state, height, "the sync status changed");
+        self.lane.set_synced(is_synced);
+        self.mempool.set_synced(effects, is_synced);
+        self.mempool.set_chain_evidence(has_evidence);
+        effects.notify(Notification::MajorityEvidenceChanged { has_evidence });
+        effects.notify(Notification::SyncChanged { is_synced });
     }
 
     fn route_lane_event(&mut self, event: LaneEvent) {
@@ -218,8 +215,11 @@ impl Node {
                     .handle_certificate(effects, id, certificate, signer_stake)
             }
             VoteSubject::Checkpoint(link) => {
-                self.finality
-                    .handle_certificate(effects, CheckpointCertificate { link, certificate });
+                self.finality.handle_certificate(
+                    effects,
+                    self.chain.view(),
+                    &CheckpointCertificate { link, certificate },
+                );
             }
         }
     }
@@ -233,7 +233,7 @@ impl Node {
             DiffusionEvent::Progress => {
                 self.chain.handle_data_progress();
                 self.lane.handle_data_progress();
-                self.backfill.handle_data_progress();
+                self.sync.backfill.handle_data_progress();
             }
             DiffusionEvent::InvalidBody(hash) => self
                 .chain

@@ -165,6 +165,10 @@ impl Collector {
         self.start_certification(effects);
     }
 
+    pub fn has_majority(&self) -> bool {
+        self.tally.as_ref().is_some_and(Tally::has_majority)
+    }
+
     pub fn has_certificate_from(&self, peer: &PeerId) -> bool {
         self.unverified_certificates.contains_key(peer)
     }

@@ -169,6 +169,13 @@ impl VotePool {
         self.certificates.get(subject)
     }
 
+    /// Returns whether over half of all stake has voted on a subject that is still uncertified.
+    pub fn has_majority(&self, subject: &VoteSubject) -> bool {
+        self.collectors
+            .get(subject)
+            .is_some_and(Collector::has_majority)
+    }
+
     /// Returns the next unreported event.
     pub fn poll_event(&mut self) -> Option<VoteEvent> {
         self.events.pop_front()

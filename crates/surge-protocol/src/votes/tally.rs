@@ -47,6 +47,10 @@ impl Tally {
         has_quorum.then_some((&self.verified_votes, self.verified_stake))
     }
 
+    pub fn has_majority(&self) -> bool {
+        self.verified_stake > self.committee.total_stake() / 2
+    }
+
     /// Queues the votes of seats without a verified vote. An unverified vote never displaces
     /// another peer's vote for the same seat, so a forged vote cannot suppress the valid one.
     pub fn add_unverified(&mut self, peer: PeerId, votes: &[Vote]) {

@@ -183,19 +183,6 @@ fn claim_of_a_longer_chain_without_headers_does_not_unsync_a_node() {
 }
 
 #[test]
-fn two_nodes_with_empty_disks_do_not_serve_clients() {
-    let mut harness = Harness::new(ChainRule::Pipelined);
-    harness.run_for_ms(30_000);
-    harness.is_peer_live = false;
-    harness.restart_node(false, ChainPoint::from(&*harness.get_tip()));
-    harness.run_for_ms(120_000);
-    assert!(!harness.is_synced);
-    harness.send_message(ChainMessage::Live);
-    harness.run_for_ms(100);
-    assert!(harness.is_synced);
-}
-
-#[test]
 fn restart_applies_a_stored_eb_without_its_bundles() {
     let mut harness = Harness::new(ChainRule::Pipelined);
     let committed = forge_commit(&mut harness, 0..10, EXACT_QUORUM);

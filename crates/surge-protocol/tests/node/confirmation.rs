@@ -1,5 +1,7 @@
 //! Confirmation while the node catches up.
 
+use std::ops::Range;
+
 use surge_consensus::{testing::*, *};
 use surge_protocol::finality::FinalityMessage;
 
@@ -11,21 +13,30 @@ pub fn create_proof(
     round: Round,
     signer_count: usize,
 ) -> CheckpointCertificate {
-    let source = Checkpoint {
-        round,
-        block: block.hash,
-        height: block.height,
-        snapshot_index: 0,
+    let link = CheckpointLink {
+        source: Checkpoint::from_block(block, round),
+        target: Checkpoint::from_block(block, round + 1),
+        nominee: None,
     };
-    let target = Checkpoint {
-        round: source.round + 1,
-        ..source
-    };
-    let link = CheckpointLink { source, target };
-    let committee = &block.praos.context().committee;
+    certify_link(network, link, 0..signer_count)
+}
+
+pub fn certify_link(
+    network: &TestNetwork,
+    link: CheckpointLink,
+    pool_indexes: Range<usize>,
+) -> CheckpointCertificate {
+    let committee = &network.genesis_block.praos.context().committee;
     let certificate =
-        network.create_certificate(committee, VoteSubject::Checkpoint(link), 0..signer_count);
+        network.create_certificate(committee, VoteSubject::Checkpoint(link), pool_indexes);
     CheckpointCertificate { link, certificate }
+}
+
+pub fn create_status(certificate: Option<CheckpointCertificate>) -> FinalityMessage {
+    FinalityMessage::Status {
+        justified: certificate.map(Box::new),
+        finalized: None,
+    }
 }
 
 #[test]
@@ -40,15 +51,8 @@ fn node_confirms_with_an_older_proof_before_it_reaches_the_newest_finalized_bloc
         }
         let older = create_proof(&harness.network, &chain[40], 40, signer_count);
         harness.server_disk.finalized.insert(40, older);
-        harness.send_message(FinalityMessage::Status {
-            justified: Some(Box::new(create_proof(
-                &harness.network,
-                &chain[100],
-                100,
-                2,
-            ))),
-            finalized: None,
-        });
+        let newest = create_proof(&harness.network, &chain[100], 100, 2);
+        harness.send_message(create_status(Some(newest)));
         forged[..64]
             .iter()
             .for_each(|block| harness.send_block(block));

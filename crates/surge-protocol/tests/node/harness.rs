@@ -8,9 +8,10 @@ use surge_ledger::Slot;
 use surge_protocol::{
     chain::{ChainMessage, ChainPoint},
     diffusion::Diffusion,
-    finality::FinalityMessage,
+    finality::{FinalityMessage, SigningRecord},
     lane::LaneMessage,
     peers::PeerMessage,
+    sync::SyncMessage,
     testing::MemoryStore,
     *,
 };
@@ -28,7 +29,11 @@ pub struct Harness {
     pub chain_messages: Vec<(PeerId, ChainMessage)>,
     pub job_names: Vec<&'static str>,
     pub is_synced: bool,
-    pub is_peer_live: bool,
+    pub is_ready: bool,
+    pub problems: Arc<[Problem]>,
+    pub signing_record: SigningRecord,
+    /// The links for which the node has voted.
+    pub voted_links: Vec<CheckpointLink>,
     pub now: Timestamp,
     /// Takes effect at the next restart.
     pub settings: NodeSettings,
@@ -45,6 +50,8 @@ pub struct Harness {
     server_effects: Effects,
     pub server_disk: MemoryStore,
     served_headers: BTreeMap<BlockHash, Header>,
+    /// From height 1.
+    pub served_outcomes: Vec<BlockOutcome>,
 }
 
 fn create_settings() -> NodeSettings {
@@ -59,6 +66,7 @@ fn create_node(
     network: &TestNetwork,
     settings: NodeSettings,
     disk: &MemoryStore,
+    signing_record: SigningRecord,
     now: Timestamp,
 ) -> Node {
     let recovered = RecoveredState {
@@ -73,6 +81,7 @@ fn create_node(
         settings,
         network.pools[VOTER_INDEX].keys.clone(),
         recovered,
+        signing_record,
         now,
     )
 }
@@ -90,7 +99,13 @@ impl Harness {
             unconfirmed: Vec::new(),
         });
         let mut harness = Self {
-            node: create_node(&network, create_settings(), &MemoryStore::default(), now),
+            node: create_node(
+                &network,
+                create_settings(),
+                &MemoryStore::default(),
+                SigningRecord::default(),
+                now,
+            ),
             server: Diffusion::new(network.config.clone(), &create_settings(), view.clone()),
             settings: create_settings(),
             server_effects: surge_protocol::testing::create_effects(&network.config, now, [8; 32]),
@@ -105,7 +120,11 @@ impl Harness {
             chain_messages: Vec::new(),
             job_names: Vec::new(),
             is_synced: false,
-            is_peer_live: true,
+            is_ready: false,
+            problems: Arc::default(),
+            signing_record: SigningRecord::default(),
+            voted_links: Vec::new(),
+            served_outcomes: Vec::new(),
             network,
             view,
             now,
@@ -125,8 +144,14 @@ impl Harness {
         if !keeps_disk {
             self.disk = MemoryStore::default();
         }
-        self.node = create_node(&self.network, self.settings.clone(), &self.disk, self.now);
-        self.is_synced = false;
+        self.node = create_node(
+            &self.network,
+            self.settings.clone(),
+            &self.disk,
+            self.signing_record.clone(),
+            self.now,
+        );
+        (self.is_synced, self.is_ready) = (false, false);
         self.connect_peer(tip);
     }
 
@@ -183,6 +208,7 @@ impl Harness {
     /// Lets the peer serve the headers, bodies and snapshots of `blocks`, which start at height 1.
     pub fn serve_chain(&mut self, blocks: &[Arc<AppliedBlock>]) {
         self.serve_blocks(blocks);
+        self.served_outcomes = blocks.iter().map(|block| block.get_outcome()).collect();
         let view = ChainView {
             confirmed: self.network.genesis_block.clone(),
             unconfirmed: blocks.to_vec(),
@@ -190,11 +216,20 @@ impl Harness {
         self.server.set_chain(&mut self.server_effects, view.into());
     }
 
+    /// Lets the peer create the snapshot of `block`, as if another node had asked for it.
+    pub fn create_snapshot(&mut self, block: &AppliedBlock) {
+        let query =
+            diffusion::DiffusionMessage::Snapshot(diffusion::SnapshotMessage::Query(block.into()));
+        self.server
+            .handle_message(&mut self.server_effects, self.peer, query);
+        self.run_for_ms(100);
+    }
+
     pub fn serve_blocks(&mut self, blocks: &[Arc<AppliedBlock>]) {
         for block in blocks {
             self.serve_block(&ForgedBlock {
                 header: block.header.clone().unwrap(),
-                body: block.body.clone(),
+                body: block.get_signed_body().clone(),
                 inputs: Vec::new(),
             });
         }
@@ -311,14 +346,8 @@ impl Harness {
         let info = self.join_mesh(self.peer, PRODUCER_INDEX);
         self.server
             .add_peer(&mut self.server_effects, self.peer, &info);
-        self.send_message(FinalityMessage::Status {
-            justified: None,
-            finalized: None,
-        });
+        self.send_message(crate::confirmation::create_status(None));
         self.send_message(ChainMessage::Tip(tip));
-        if self.is_peer_live {
-            self.send_message(ChainMessage::Live);
-        }
     }
 
     pub fn handle_event(&mut self, event: Event) {
@@ -397,6 +426,33 @@ impl Harness {
                 peer,
                 ..
             } => self.chain_messages.push((peer, message)),
+            Output::Send {
+                message:
+                    Message::Sync(SyncMessage::GetOutcomes {
+                        from_height,
+                        target,
+                    }),
+                peer,
+                ..
+            } => {
+                let outcomes =
+                    self.served_outcomes[from_height as usize - 1..target.height as usize].to_vec();
+                let message = SyncMessage::Outcomes { target, outcomes }.into();
+                return Some(Event::Message { peer, message });
+            }
+            Output::Send {
+                message:
+                    Message::Votes(votes::VoteMessage::OwnVote {
+                        subject: VoteSubject::Checkpoint(link),
+                        ..
+                    }),
+                ..
+            } => self.voted_links.push(link),
+            Output::WriteSigningRecord(record) => self.signing_record = record,
+            Output::Notify(Notification::MajorityEvidenceChanged { has_evidence }) => {
+                self.is_ready = has_evidence
+            }
+            Output::Notify(Notification::ProblemsChanged(problems)) => self.problems = problems,
             Output::Notify(Notification::ChainChanged(view)) => self.view = view,
             Output::Notify(Notification::SyncChanged { is_synced }) => self.is_synced = is_synced,
             Output::Notify(Notification::EbVoted { id }) => self.votes.push((id, self.now)),

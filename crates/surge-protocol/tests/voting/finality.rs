@@ -6,7 +6,7 @@ use surge_consensus::testing::TestNetwork;
 use surge_consensus::{ChainRule, Height};
 use surge_protocol::finality::FinalityMessage;
 use surge_protocol::testing::MemoryStore;
-use surge_protocol::{Store, cost};
+use surge_protocol::{PeerId, Store, cost};
 
 use crate::network::{Network, WRITE_LATENCY};
 
@@ -71,12 +71,15 @@ fn node_with_an_empty_disk_catches_up_across_epochs_and_skips_its_start_round() 
     network.restart_node(0);
     network.connect_nodes(0, 3);
     network.run_for(ROUND / 100);
-    assert!(!network.nodes[0].finality.is_caught_up());
+    assert_eq!(
+        network.nodes[0].finality.is_peer_ahead(PeerId(3)),
+        Some(true)
+    );
     network.run_for(ROUND / 4);
     let [node, .., peer] = &network.nodes[..] else {
         unreachable!()
     };
-    assert!(node.finality.is_caught_up());
+    assert_eq!(node.finality.is_peer_ahead(PeerId(3)), Some(false));
     assert_eq!(node.finality.justified(), peer.finality.justified());
     assert_eq!(
         node.finality.finalized().block,

@@ -64,6 +64,7 @@ impl TestNode {
         self.finality.handle_tick(
             &mut self.effects,
             &self.view,
+            &[],
             &mut self.votes,
             self.keys.pool.as_ref(),
         );
@@ -91,7 +92,7 @@ impl TestNode {
                 votes.handle_job_result(effects, result)
             }
             Event::JobFinished(JobResult::Finality(result)) => {
-                finality.handle_job_result(effects, result)
+                finality.handle_job_result(effects, view, result)
             }
             Event::Written(ticket) => {
                 effects.written_ticket = ticket;
@@ -107,7 +108,11 @@ impl TestNode {
         }) = votes.poll_event()
         {
             if let VoteSubject::Checkpoint(link) = subject {
-                finality.handle_certificate(effects, CheckpointCertificate { link, certificate });
+                finality.handle_certificate(
+                    effects,
+                    view,
+                    &CheckpointCertificate { link, certificate },
+                );
             }
         }
     }
@@ -156,7 +161,7 @@ impl Network {
                 Hash32::digest(&keys.node_key.public_key().0).0,
             ),
             votes: VotePool::new(config.clone()),
-            finality: Finality::new(config.clone(), &recovered, now),
+            finality: Finality::new(config.clone(), &recovered, Default::default(), now),
             view: ChainView {
                 confirmed: chain[0].clone(),
                 unconfirmed: Vec::new(),
@@ -228,7 +233,12 @@ impl Network {
             ..RecoveredState::from_genesis(self.chain[0].clone())
         };
         node.votes = VotePool::new(self.config.clone());
-        node.finality = Finality::new(self.config.clone(), &recovered, self.now);
+        node.finality = Finality::new(
+            self.config.clone(),
+            &recovered,
+            Default::default(),
+            self.now,
+        );
         node.run_finality(&self.config, &self.chain);
     }
 
@@ -305,6 +315,7 @@ impl Network {
                 node.store.write_records(records);
                 self.schedule_event(WRITE_LATENCY, index, Event::Written(ticket));
             }
+            Output::WriteSigningRecord(_) => {}
             output => panic!("unexpected output {output:?}"),
         }
     }

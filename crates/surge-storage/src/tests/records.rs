@@ -12,8 +12,10 @@ fn create_certificate(network: &TestNetwork, height: u64) -> CheckpointCertifica
         block: network.genesis_block.hash,
         height,
         snapshot_index: 0,
+        state_hash: None,
     };
     let link = CheckpointLink {
+        nominee: None,
         source,
         target: Checkpoint {
             round: height + 1,

@@ -161,6 +161,8 @@ impl NetworkLayout<'_> {
             data_directory: DATA_DIRECTORY.into(),
             retained_block_count: None,
             memory_budget_mb: None,
+            signing_record_file: None,
+            trusted_checkpoint: None,
             peers: PeerConfig {
                 relay_addresses: Vec::new(),
                 listen_address: get_listen_address(endpoint.address),

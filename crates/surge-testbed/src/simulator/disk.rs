@@ -159,11 +159,11 @@ impl Disk {
 
     fn skip_blocks(&mut self, skip: &Skip) {
         assert_eq!(
-            skip.blocks[0].header.parent_hash, self.confirmed.hash,
+            skip.blocks[0].0.header.parent_hash, self.confirmed.hash,
             "a skip must extend the confirmed block"
         );
         self.history_gap.add_skip(skip);
-        for block in &skip.blocks {
+        for (block, _) in &skip.blocks {
             self.archive.confirm_skipped_block(&block.header.hash());
             let key = ObjectKey::Body(block.header.hash());
             self.archive

@@ -6,7 +6,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use surge_consensus::Timestamp;
 use surge_crypto::Hash32;
-use surge_protocol::{ChainView, SubmissionId};
+use surge_protocol::{ChainView, SubmissionId, finality::SigningRecord};
 
 use super::{
     audit::SigningAudit,
@@ -52,6 +52,8 @@ pub struct Host<'a> {
     pub clock_offset: Duration,
     pub rng: ChaCha8Rng,
     pub disk: Disk,
+    /// No fault of the disk affects it.
+    pub signing_record: SigningRecord,
     pub transport: Transport<'a>,
     /// `None` while the node is killed.
     pub process: Option<Process>,
@@ -86,6 +88,7 @@ impl<'a> Host<'a> {
             transport: Transport::new(world, index, ChaCha8Rng::from_rng(&mut rng)),
             rng,
             disk: world.create_disk(),
+            signing_record: SigningRecord::default(),
             process: None,
             is_paused: false,
             audit: honest_pool.map(|keys| SigningAudit::new(index, keys.pool_id)),

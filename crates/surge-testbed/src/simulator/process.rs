@@ -66,6 +66,7 @@ impl Host<'_> {
                 .map(get_address)
                 .collect(),
             memory_budget_bytes: None,
+            trusted_checkpoint: None,
             snapshot_threshold: std::time::Duration::from_secs(
                 plan.scenario.network.snapshot_threshold_s,
             ),
@@ -77,6 +78,7 @@ impl Host<'_> {
             settings,
             keys.clone(),
             self.disk.recover_state(),
+            self.signing_record.clone(),
             self.read_clock(),
         );
         let mut tasks = EventQueue::default();
@@ -223,6 +225,7 @@ impl Host<'_> {
                     deadline,
                 });
             }
+            Output::WriteSigningRecord(record) => self.signing_record = record,
             Output::SubmitResult { id, result } => self.answer_submission(id, result),
             Output::Restart => process.tasks.push(self.now, Task::Restart),
             Output::Notify(notification) => self.handle_notification(notification),
@@ -243,9 +246,9 @@ impl Host<'_> {
             Notification::BackfillChanged { block_count } => self
                 .observations
                 .push((self.now, Observation::BackfillChanged(block_count))),
-            Notification::SyncChanged { is_synced } => self
+            Notification::MajorityEvidenceChanged { has_evidence } => self
                 .observations
-                .push((self.now, Observation::SyncChanged(is_synced))),
+                .push((self.now, Observation::SyncChanged(has_evidence))),
             Notification::BranchChanged(_)
             | Notification::PendingChanged(_)
             | Notification::BlockForged(_) => {}

@@ -99,6 +99,8 @@ impl ConfigCommand {
             data_directory: "data".into(),
             retained_block_count: None,
             memory_budget_mb: None,
+            signing_record_file: None,
+            trusted_checkpoint: None,
             peers: PeerConfig {
                 listen_address: self.listen_address,
                 public_address: self.public_address,

@@ -9,8 +9,10 @@ fn create_vote(source_round: Round, target_round: Round) -> VoteMessage {
         block: BlockHash::default(),
         height: 0,
         snapshot_index: 0,
+        state_hash: None,
     };
     let link = CheckpointLink {
+        nominee: None,
         source: create_checkpoint(source_round),
         target: create_checkpoint(target_round),
     };

@@ -3,15 +3,18 @@
 use std::{sync::Arc, time::Duration};
 
 use surge_consensus::{testing::*, *};
-use surge_ledger::VerifiedTransaction;
+use surge_ledger::{ProtocolVersion, VerifiedTransaction};
 use surge_protocol::{
     Admission, AdmissionStatus, Message, Store,
     chain::{ChainMessage, ChainPoint},
     diffusion::{DiffusionMessage, SnapshotMessage},
-    finality::FinalityMessage,
 };
 
-use crate::{catch_up::refuse_bundles, confirmation::create_proof, harness::Harness};
+use crate::{
+    catch_up::refuse_bundles,
+    confirmation::{certify_link, create_proof, create_status},
+    harness::Harness,
+};
 
 const SNAPSHOT_HEIGHT: usize = 3;
 
@@ -27,12 +30,13 @@ struct Fixture {
 impl Fixture {
     /// Creates a chain that the node cannot replay, because its peer sends no bundle.
     fn new() -> Self {
-        Self::with_confirmation_depth(1)
+        Self::with_chain(ProtocolVersion::LATEST, 1)
     }
 
-    fn with_confirmation_depth(depth: u64) -> Self {
+    fn with_chain(version: ProtocolVersion, confirmation_depth: u64) -> Self {
         let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
-            genesis.consensus.confirmation_depth = depth
+            genesis.reset_to_version(version);
+            genesis.consensus.confirmation_depth = confirmation_depth;
         });
         let data = harness.create_endorser_block(0..20);
         let mut blocks = harness
@@ -60,25 +64,30 @@ impl Fixture {
     }
 
     fn offer_snapshot(&mut self) {
-        self.harness.serve_chain(&self.blocks);
+        self.offer_chain(&self.blocks.clone());
+    }
+
+    /// Restarts the node, lets its peer serve `blocks`, and justifies the snapshot's block.
+    fn offer_chain(&mut self, blocks: &[Arc<AppliedBlock>]) {
+        self.harness.serve_chain(blocks);
         self.harness
             .restart_node(true, ChainPoint::from(&*self.blocks[SNAPSHOT_HEIGHT]));
-        self.finalize_height(SNAPSHOT_HEIGHT);
+        self.send_certificate(1, SNAPSHOT_HEIGHT);
     }
 
     fn finalize_height(&mut self, height: usize) {
-        let proof = create_proof(
-            &self.harness.network,
-            &self.blocks[height - 1],
-            self.round,
-            2,
-        );
+        self.send_certificate(height, height);
+    }
+
+    fn send_certificate(&mut self, source_height: usize, target_height: usize) {
+        let link = CheckpointLink {
+            source: Checkpoint::from_block(&self.blocks[source_height - 1], self.round),
+            target: Checkpoint::from_block(&self.blocks[target_height - 1], self.round + 1),
+            nominee: None,
+        };
         self.round += 1;
-        let justified = Some(Box::new(proof));
-        self.harness.send_message(FinalityMessage::Status {
-            justified,
-            finalized: None,
-        });
+        let certificate = certify_link(&self.harness.network, link, 0..2);
+        self.harness.send_message(create_status(Some(certificate)));
         self.harness.run_for_ms(5_000);
     }
 
@@ -95,10 +104,16 @@ impl Fixture {
 
 #[test]
 fn snapshot_is_adopted_once_a_checkpoint_covers_its_state_hash() {
-    let mut fixture = Fixture::new();
+    [ProtocolVersion::V1, ProtocolVersion::V2]
+        .into_iter()
+        .for_each(check_snapshot_adoption);
+}
+
+fn check_snapshot_adoption(version: ProtocolVersion) {
+    let mut fixture = Fixture::with_chain(version, 1);
     fixture.offer_snapshot();
     assert!(fixture.harness.job_names.contains(&"restore_snapshot"));
-    assert_eq!(fixture.harness.get_tip().height, 0);
+    assert!(fixture.harness.get_tip().height <= 1);
 
     fixture.finalize_height(SNAPSHOT_HEIGHT + 1);
     let Fixture {
@@ -115,6 +130,8 @@ fn snapshot_is_adopted_once_a_checkpoint_covers_its_state_hash() {
         harness.get_tip().state_hash,
         blocks[SNAPSHOT_HEIGHT].state_hash
     );
+    let child = harness.create_fork(&blocks[SNAPSHOT_HEIGHT], 1);
+    harness.announce_tip(&child[0]);
     assert!(harness.is_synced);
     assert_eq!(harness.disk.history_gap.first_height(), Some(2));
     assert_eq!(
@@ -131,18 +148,19 @@ fn snapshot_is_adopted_once_a_checkpoint_covers_its_state_hash() {
 
 #[test]
 fn peer_creates_no_snapshot_of_a_block_that_is_too_shallow_for_a_checkpoint() {
-    let mut fixture = Fixture::with_confirmation_depth(2);
+    let mut fixture = Fixture::with_chain(ProtocolVersion::LATEST, 2);
     fixture.offer_snapshot();
     assert!(!fixture.harness.job_names.contains(&"decode_snapshot_index"));
 }
 
 #[test]
 fn replay_resumes_during_an_attempt_once_a_round_has_no_checkpoint() {
-    let mut fixture = Fixture::new();
+    let mut fixture = Fixture::with_chain(ProtocolVersion::V1, 1);
     fixture.offer_snapshot();
+    fixture.finalize_height(SNAPSHOT_HEIGHT);
     let (harness, round) = (&mut fixture.harness, fixture.round);
     harness.edit_reply = Some;
-    while harness.get_tip().height == 0 {
+    while harness.get_tip().height <= 1 {
         harness.run_for_ms(1_000);
         assert_eq!(harness.get_metric("snapshot_failures_total", None), 0);
     }
@@ -156,14 +174,12 @@ fn replay_resumes_during_an_attempt_once_a_round_has_no_checkpoint() {
 
 #[test]
 fn node_answers_no_client_until_the_block_that_it_skipped_to_is_deep() {
-    let mut fixture = Fixture::with_confirmation_depth(2);
+    let mut fixture = Fixture::with_chain(ProtocolVersion::LATEST, 2);
     let (harness, mut blocks) = (&mut fixture.harness, fixture.blocks.clone());
     let last = (harness.network).extend_chain(&blocks[SNAPSHOT_HEIGHT], BlockContent::default());
     blocks.push(last.clone());
-    harness.serve_chain(&blocks);
-    harness.restart_node(true, ChainPoint::from(&*blocks[SNAPSHOT_HEIGHT]));
+    fixture.offer_chain(&blocks);
     fixture.finalize_height(SNAPSHOT_HEIGHT);
-    fixture.finalize_height(SNAPSHOT_HEIGHT + 1);
     let harness = &mut fixture.harness;
     assert_eq!(
         (harness.view.confirmed.height, harness.get_tip().height),
@@ -181,6 +197,7 @@ fn node_skips_to_an_older_block_while_no_quorum_votes() {
     let mut fixture = Fixture::new();
     fixture.round = 1;
     fixture.offer_snapshot();
+    fixture.send_certificate(SNAPSHOT_HEIGHT - 1, SNAPSHOT_HEIGHT);
     let gap = &fixture.harness.disk.history_gap;
     assert!(gap.contains(2) && !gap.contains(3));
     assert!(fixture.harness.is_synced);
@@ -232,9 +249,10 @@ fn admission_that_a_skipped_block_may_include_expires_only_after_the_backfill() 
 }
 
 #[test]
-fn consistent_snapshot_of_a_false_state_is_rejected() {
+fn consistent_snapshot_of_an_invalid_state_is_rejected() {
     let mut fixture = Fixture::new();
-    let block = Arc::make_mut(&mut fixture.blocks[SNAPSHOT_HEIGHT - 1]);
+    let mut blocks = fixture.blocks.clone();
+    let block = Arc::make_mut(&mut blocks[SNAPSHOT_HEIGHT - 1]);
     let network = &fixture.harness.network;
     block.ledger = network.genesis_block.ledger.clone();
     let result = AppliedBlock::restore(
@@ -246,10 +264,76 @@ fn consistent_snapshot_of_a_false_state_is_rejected() {
         panic!("the ledger is unchanged");
     };
     block.state_hash = actual;
-    fixture.offer_snapshot();
+    fixture.offer_chain(&blocks);
     fixture.finalize_height(SNAPSHOT_HEIGHT + 1);
     fixture.harness.edit_reply = Some;
     fixture.assert_replay_succeeds();
+}
+
+#[test]
+fn snapshot_of_an_earlier_checkpoint_is_authenticated_by_a_requested_proof() {
+    let mut fixture = Fixture::new();
+    let (harness, blocks) = (&mut fixture.harness, &fixture.blocks);
+    harness.serve_chain(blocks);
+    harness.create_snapshot(&blocks[1]);
+    let proof = create_proof(&harness.network, &blocks[1], 1, 2);
+    fixture.offer_snapshot();
+    fixture.finalize_height(SNAPSHOT_HEIGHT);
+    let harness = &mut fixture.harness;
+    assert!(harness.job_names.contains(&"restore_snapshot") && harness.disk.history_gap.is_empty());
+    harness.server_disk.finalized.insert(2, proof);
+    harness.run_for_ms(2_000);
+    assert!(harness.disk.history_gap.contains(2) && !harness.disk.history_gap.contains(3));
+}
+
+#[test]
+fn stalled_replay_falls_back_to_a_snapshot_below_the_threshold() {
+    let mut fixture = Fixture::new();
+    fixture.harness.settings.snapshot_threshold = Duration::from_secs(3_600);
+    fixture.offer_snapshot();
+    fixture.finalize_height(SNAPSHOT_HEIGHT);
+    fixture.harness.run_for_ms(20_000);
+    assert_eq!(
+        fixture.harness.get_tip().state_hash,
+        fixture.blocks[SNAPSHOT_HEIGHT].state_hash
+    );
+}
+
+#[test]
+fn void_body_is_backfilled_without_its_transactions_and_cannot_be_denied() {
+    for is_denied in [false, true] {
+        let mut fixture = Fixture::new();
+        let network = &fixture.harness.network;
+        let transactions = vec![network.create_payment(30), fixture.payments[0].clone()];
+        fixture.blocks[1] = network.extend_chain(
+            &fixture.blocks[0],
+            BlockContent {
+                transactions,
+                min_slot: fixture.blocks[1].slot,
+                commits: vec![(
+                    fixture.blocks[1].body.commits()[0].clone(),
+                    EbInput::Validated(fixture.blocks[1].endorser_blocks[0].eb.clone()),
+                )],
+                ..BlockContent::default()
+            },
+        );
+        for index in 2..4 {
+            fixture.blocks[index] =
+                network.extend_chain(&fixture.blocks[index - 1], BlockContent::default());
+        }
+        fixture.offer_snapshot();
+        fixture.harness.served_outcomes[1].is_void = !is_denied;
+        fixture.finalize_height(SNAPSHOT_HEIGHT);
+        let harness = &mut fixture.harness;
+        assert_eq!(
+            harness.get_metric("peer_bans_total", None),
+            u64::from(is_denied)
+        );
+        assert_eq!(harness.disk.history_gap.contains(2), !is_denied);
+        harness.edit_reply = Some;
+        harness.run_for_ms(20_000);
+        assert!(harness.disk.has_complete_index() && harness.disk.locations.is_empty());
+    }
 }
 
 #[test]
@@ -271,7 +355,7 @@ fn withheld_snapshot_only_delays_the_replay() {
 }
 
 #[test]
-fn false_page_or_chunk_bans_its_sender() {
+fn invalid_page_or_chunk_bans_its_sender() {
     fn corrupt_parts<const MIN_INDEX: u32>(mut message: Message) -> Option<Message> {
         if let Message::Diffusion(DiffusionMessage::Snapshot(SnapshotMessage::Part(key, bytes))) =
             &mut message

@@ -1,4 +1,4 @@
-//! Exhaustive model check of the checkpoint rules, on the production rule functions.
+//! Exhaustive model check of the Casper rules, with any descendant of the source as the target.
 //!
 //! Three honest pools share 51% of the stake. Byzantine pools hold the other 49% and sign every
 //! link. In each round an honest pool may follow any fork, may receive any existing certificate or
@@ -9,23 +9,20 @@ use std::collections::BTreeSet;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 use surge_consensus::{
     BlockHash, Checkpoint, CheckpointLink, CheckpointVoter, Committee, FinalityState, Round,
-    select_link,
 };
 use surge_crypto::Hash32;
-use surge_ledger::{PoolId, PoolStake};
+use surge_ledger::{PoolId, PoolStake, ProtocolVersion};
+
+use crate::{
+    CHAINS, GENESIS_HASH, PROGRESS, SAFETY, create_finality, create_link, get_block_hash,
+    is_on_one_chain, list_checkpoints,
+};
 
 const HONEST_POOL_COUNT: usize = 3;
 const HONEST_POOL_STAKE: u64 = 17;
 const BYZANTINE_STAKE: u64 = 49;
 /// Bounds the search when a removed rule lets a pool vote repeatedly.
 const MAX_VOTES_PER_ROUND: usize = 2;
-const GENESIS_HASH: Hash32 = Hash32([0; 32]);
-
-/// Block numbers from genesis to each tip. The tree forks at genesis and after block 1.
-const CHAINS: [&[u8]; 4] = [&[0, 1], &[0, 1, 2], &[0, 1, 3], &[0, 4]];
-
-const SAFETY: &str = "all finalized blocks lie on one chain";
-const PROGRESS: &str = "a block at height 2 is finalized";
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Rule {
@@ -71,24 +68,6 @@ struct CheckpointModel {
     removed_rule: Option<Rule>,
 }
 
-fn get_block_hash(number: u8) -> BlockHash {
-    BlockHash(Hash32([number; 32]))
-}
-
-/// Lists `chain` from its tip downwards.
-fn list_checkpoints(chain: &[u8], round: Round) -> impl Iterator<Item = Checkpoint> {
-    chain
-        .iter()
-        .enumerate()
-        .rev()
-        .map(move |(height, &number)| Checkpoint {
-            round,
-            block: get_block_hash(number),
-            height: height as u64,
-            snapshot_index: 0,
-        })
-}
-
 impl CheckpointModel {
     fn new(round_count: Round, removed_rule: Option<Rule>) -> Self {
         let all_stake = PoolStake {
@@ -117,20 +96,17 @@ impl CheckpointModel {
         let source = pool.justified;
         let mut links = Vec::new();
         for chain in CHAINS {
-            links.extend(select_link(source, list_checkpoints(chain, round), 0, 0));
+            let checkpoints = list_checkpoints(chain, round, ProtocolVersion::V1);
+            links.extend(create_finality(source).select_link(checkpoints.clone(), |_| true));
             if self.is_removed(Rule::SourceIsNewestJustified) {
-                links.extend(select_link(
-                    Checkpoint::genesis(GENESIS_HASH),
-                    list_checkpoints(chain, round),
-                    0,
-                    0,
-                ));
+                let finality = FinalityState::new(GENESIS_HASH);
+                links.extend(finality.select_link(checkpoints.clone(), |_| true));
             }
             if self.is_removed(Rule::TargetDescendsFromSource) {
                 links.extend(
-                    list_checkpoints(chain, round)
+                    checkpoints
                         .take(1)
-                        .map(|target| CheckpointLink { source, target }),
+                        .map(|target| create_link(source, target)),
                 );
             }
         }
@@ -224,14 +200,9 @@ impl Model for CheckpointModel {
         match action {
             Action::Vote(index, link) => self.cast_vote(&mut state, index, link),
             Action::ReceiveCertificate(index, target) => {
-                let source = Checkpoint::genesis(GENESIS_HASH);
-                let finality = FinalityState {
-                    justified: state.pools[index].justified,
-                    finalized: source,
-                };
-                state.pools[index].justified = finality
-                    .apply_link(&CheckpointLink { source, target })
-                    .justified;
+                let link = create_link(Checkpoint::genesis(GENESIS_HASH), target);
+                let justified = &mut state.pools[index].justified;
+                *justified = create_finality(*justified).apply_link(&link).justified;
             }
             Action::RestartWithEmptyDisk(index) => {
                 self.restart_pool(&mut state.pools[index], state.round)
@@ -252,11 +223,7 @@ impl Model for CheckpointModel {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::<Self>::always(SAFETY, |_, state| {
-                CHAINS.iter().any(|chain| {
-                    state
-                        .finalized
-                        .is_subset(&chain.iter().copied().map(get_block_hash).collect())
-                })
+                is_on_one_chain(state.finalized.iter().copied())
             }),
             Property::<Self>::sometimes(PROGRESS, |_, state| {
                 state.finalized.contains(&get_block_hash(2))
@@ -291,27 +258,6 @@ fn removing_any_rule_finalizes_conflicting_blocks() {
         assert!(
             checker.discovery(SAFETY).is_some(),
             "no violation without {rule:?}"
-        );
-    }
-}
-
-#[test]
-fn target_is_limited_by_depth_snapshot_and_source() {
-    let chain: Vec<_> = list_checkpoints(&[0, 1, 2, 3, 4, 5, 6], 9)
-        .map(|checkpoint| Checkpoint {
-            snapshot_index: checkpoint.height / 2,
-            ..checkpoint
-        })
-        .collect();
-    let source = Checkpoint {
-        round: 8,
-        ..chain[5]
-    };
-    for (depth, confirmed_snapshot_index, expected_height) in [(2, 1, 4), (2, 0, 3), (6, 1, 1)] {
-        let link = select_link(source, chain.clone(), depth, confirmed_snapshot_index).unwrap();
-        assert_eq!(
-            (link.target.round, link.target.height),
-            (9, expected_height)
         );
     }
 }

@@ -1,0 +1,263 @@
+//! Fetches the transaction data that the store lacks, with spare capacity: that of blocks from
+//! snapshot sync or write sets, and that of a damaged block.
+//!
+//! It only demands bodies and EBs. Diffusion reads what is intact from the disk, and fetches the rest.
+
+use std::{collections::VecDeque, mem, ops::Range, sync::Arc};
+
+use surge_consensus::{BlockBody, Header, Height, Timestamp};
+
+use super::SyncJobResult;
+use crate::diffusion::{Demand, Diffusion, EbDemand, EbStatus};
+use crate::{
+    BlockData, ChainView, ConfirmedBlock, Effects, HistoryGap, Job, JobClass, Metric,
+    NO_EXPIRY_SLOT, Notification, Object, Priority, Record, RecoveredState, Skip, cost,
+};
+
+/// Blocks that are demanded at once, so that the link stays busy between two of them.
+const WINDOW_BLOCK_COUNT: usize = 4;
+
+#[derive(Debug)]
+pub(crate) struct Backfill {
+    view: Arc<ChainView>,
+    /// The stored range of heights that may lack bundles. A height leaves it only when it is
+    /// confirmed, because another fork may commit other EBs there.
+    heights: Range<Height>,
+    /// The heights among them whose transactions the store must also index.
+    gap: HistoryGap,
+    /// The selected chain is complete below this height.
+    next_height: Height,
+    /// The headers from `next_height` on, and whether each one's body is void.
+    window: VecDeque<(Header, bool)>,
+    /// The damaged block under repair, and the deadline.
+    repair: Option<(Header, Timestamp)>,
+    is_reading_header: bool,
+    reported_block_count: u64,
+    needs_advance: bool,
+}
+
+impl Backfill {
+    pub(super) fn new(view: Arc<ChainView>, recovered: &RecoveredState) -> Self {
+        Self {
+            gap: recovered.history_gap.clone(),
+            view,
+            next_height: recovered.backfill_heights.start,
+            heights: recovered.backfill_heights.clone(),
+            repair: None,
+            window: VecDeque::new(),
+            is_reading_header: false,
+            reported_block_count: 0,
+            needs_advance: true,
+        }
+    }
+
+    /// Records that the block at `height` lacks bundles. This write precedes those of the block.
+    pub fn add_height(&mut self, effects: &mut Effects, height: Height) {
+        let Range { mut start, mut end } = self.heights;
+        if self.heights.is_empty() {
+            (start, end, self.next_height) = (height, height, height);
+        }
+        self.rewind_to(height);
+        self.store_heights(effects, start.min(height)..end.max(height + 1));
+    }
+
+    /// Records that the blocks of `skip` lack their transactions. This write precedes that of `skip`.
+    pub(super) fn add_skip(&mut self, effects: &mut Effects, skip: &Skip) {
+        self.add_height(effects, skip.heights().start);
+        self.add_height(effects, skip.target.height);
+        self.gap.add_skip(skip);
+    }
+
+    pub fn set_chain(&mut self, effects: &mut Effects, view: Arc<ChainView>) {
+        let previous = mem::replace(&mut self.view, view.clone());
+        if self.heights.is_empty() {
+            return;
+        }
+        let undone_block = view.get_undone_blocks(&previous).first();
+        if let Some(block) = undone_block.filter(|block| block.height < self.heights.end) {
+            self.add_height(effects, block.height);
+            self.add_height(effects, view.tip().height);
+        }
+        self.needs_advance = true;
+    }
+
+    /// Tells the backfill that a body or an EB has arrived.
+    pub fn handle_data_progress(&mut self) {
+        self.needs_advance |= !self.window.is_empty();
+    }
+
+    /// Reads the damaged block at `height` in order to repair it, unless another repair is running.
+    pub fn handle_damage(&self, effects: &mut Effects, height: Height) {
+        if self.repair.is_none() {
+            effects.spawn(create_read_job(height, SyncJobResult::DamagedBlockRead));
+        }
+    }
+
+    pub(super) fn start_repair(&mut self, effects: &Effects, block: Option<ConfirmedBlock>) {
+        if let Some(header) = block.and_then(|block| block.header) {
+            self.repair
+                .get_or_insert((header, effects.now + effects.limits.sync.repair_timeout));
+        }
+    }
+
+    pub(super) fn handle_tick(&mut self, effects: &Effects) {
+        self.needs_advance |= self.repair.is_some();
+        self.repair
+            .take_if(|(_, deadline)| *deadline <= effects.now);
+    }
+
+    /// A block that could not be read is read again at the next change of the chain.
+    pub(super) fn handle_stored_block(&mut self, block: Option<ConfirmedBlock>) {
+        self.is_reading_header = false;
+        self.needs_advance |= block.is_some();
+        let height = self.get_window_end();
+        let entry = block.and_then(|block| Some((block.header.clone()?, block.is_void())));
+        self.window
+            .extend(entry.filter(|(header, _)| header.height == height));
+    }
+
+    /// Returns the demand if it may have changed.
+    pub fn advance(&mut self, effects: &mut Effects, diffusion: &Diffusion) -> Option<Demand> {
+        if !mem::take(&mut self.needs_advance) {
+            return None;
+        }
+        if let Some((header, is_void)) = self.window.front()
+            && let Some(mut data) = store_complete_block(effects, header, diffusion)
+        {
+            if self.gap.remove_first(data.height) {
+                if *is_void {
+                    (data.body, data.endorser_blocks) = (BlockBody::default(), Vec::new());
+                }
+                effects.write(vec![Record::IndexSkipped(data)]);
+            }
+            self.window.pop_front();
+            self.next_height += 1;
+            self.needs_advance = true;
+        }
+        self.extend_window(effects);
+        let complete_height = self.next_height.min(self.view.confirmed.height + 1);
+        self.store_heights(
+            effects,
+            self.heights.start.max(complete_height)..self.heights.end,
+        );
+        let block_count = self.count_blocks();
+        if mem::replace(&mut self.reported_block_count, block_count) != block_count {
+            effects.notify(Notification::BackfillChanged { block_count });
+        }
+        self.repair
+            .take_if(|(header, _)| store_complete_block(effects, header, diffusion).is_some());
+        let damaged = self.repair.iter().map(|(header, _)| header);
+        let missing = self.window.iter().map(|(header, _)| header);
+        Some(create_demand(damaged.chain(missing), diffusion))
+    }
+
+    pub(super) fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
+        metrics.push(Metric::new(
+            "backfill_blocks",
+            "Applied blocks that may lack bundles",
+            self.count_blocks(),
+        ));
+    }
+
+    fn count_blocks(&self) -> u64 {
+        self.heights.end.saturating_sub(self.next_height)
+    }
+
+    fn get_window_end(&self) -> Height {
+        self.next_height + self.window.len() as Height
+    }
+
+    fn rewind_to(&mut self, height: Height) {
+        self.next_height = self.next_height.min(height);
+        self.window.retain(|(header, _)| header.height < height);
+        self.needs_advance = true;
+    }
+
+    fn store_heights(&mut self, effects: &mut Effects, heights: Range<Height>) {
+        if mem::replace(&mut self.heights, heights.clone()) != heights {
+            effects.write(vec![Record::BackfillHeights(heights)]);
+        }
+    }
+
+    fn extend_window(&mut self, effects: &mut Effects) {
+        let height = self.get_window_end();
+        if self.window.len() == WINDOW_BLOCK_COUNT || height >= self.heights.end {
+            return;
+        }
+        let block = self.view.get_block(height);
+        if let Some(entry) = block.and_then(|block| Some((block.header.clone()?, block.is_void())))
+        {
+            self.window.push_back(entry);
+            self.needs_advance = true;
+        } else if height < self.view.confirmed.height
+            && !mem::replace(&mut self.is_reading_header, true)
+        {
+            effects.spawn(create_read_job(height, SyncJobResult::BackfillBlockRead));
+        }
+    }
+}
+
+fn create_read_job(
+    height: Height,
+    wrap_result: fn(Option<ConfirmedBlock>) -> SyncJobResult,
+) -> Job {
+    Job::new(
+        "read_confirmed_header",
+        JobClass::Background,
+        cost::READ_RECORD,
+        move |context| wrap_result(context.store.get_confirmed_block(height)),
+    )
+}
+
+/// Demands the bodies of `headers`, and the EBs of those that have arrived, as history.
+fn create_demand<'a>(headers: impl Iterator<Item = &'a Header>, diffusion: &Diffusion) -> Demand {
+    let (mut demand, priority) = (Demand::default(), Priority::History);
+    for header in headers {
+        demand.bodies.push((header.clone(), priority));
+        let body = diffusion.get_body(&header.hash()).unwrap_or_default();
+        demand
+            .endorser_blocks
+            .extend(body.commits().iter().map(|commit| EbDemand {
+                eb: commit.announcement.proposal.eb,
+                slot: header.slot,
+                priority,
+            }));
+    }
+    demand
+}
+
+/// Stores the objects of a block for good once all have arrived, and then returns them.
+/// The store would otherwise delete those that arrived after the block's confirmation.
+fn store_complete_block(
+    effects: &mut Effects,
+    header: &Header,
+    diffusion: &Diffusion,
+) -> Option<BlockData> {
+    let body = diffusion.get_body(&header.hash())?;
+    let mut endorser_blocks = Vec::new();
+    let mut objects = vec![Object::Body(header.hash(), body.clone())];
+    for commit in body.commits() {
+        let EbStatus::Complete { data, .. } =
+            diffusion.get_endorser_block(&commit.announcement.proposal.eb)
+        else {
+            return None;
+        };
+        objects.push(Object::Manifest(data.manifest.clone()));
+        objects.extend(
+            data.bundles
+                .iter()
+                .map(|verified| Object::Bundle(verified.bundle.clone())),
+        );
+        endorser_blocks.push(data);
+    }
+    let records = objects.into_iter().map(|object| Record::Object {
+        object,
+        expiry_slot: NO_EXPIRY_SLOT,
+    });
+    effects.write(records.collect());
+    Some(BlockData {
+        height: header.height,
+        body,
+        endorser_blocks,
+    })
+}

@@ -1,0 +1,218 @@
+//! Brings a node that is behind to its peers' tip, and decides what it may sign and answer.
+//!
+//! [`status`] computes the [`SyncState`]. A node that would replay for too long uses [`snapshot`]
+//! sync instead, and [`backfill`] then fetches the transaction data that it went without.
+
+mod backfill;
+mod outcomes;
+mod snapshot;
+mod status;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use minicbor::{CborLen, Decode, Encode};
+use surge_consensus::{BlockError, BlockOutcome, ChainConfig, Height, SkippedBlock};
+use surge_ledger::PoolId;
+
+use self::{backfill::Backfill, snapshot::SnapshotSync, status::SyncStatus};
+use crate::{
+    ChainView, ConfirmedBlock, Effects, Metric, NodeSettings, PeerId, PeerInfo, Priority, Problem,
+    RecoveredState, VersionedMessage,
+    chain::{Chain, ChainMessage, ChainPoint},
+    diffusion::Diffusion,
+    finality::Finality,
+    token_bucket::TokenBucket,
+};
+
+/// What a node may sign and answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum SyncState {
+    /// It signs nothing and answers no query.
+    CatchingUp,
+    /// It signs, admits transactions and reports what its chain contains.
+    Synced,
+    /// It also reports what its chain lacks, because a majority of stake shares that chain.
+    Ready,
+}
+
+/// A peer message about the blocks that snapshot sync does not execute.
+#[derive(Clone, Debug, Encode, Decode, CborLen)]
+pub enum SyncMessage {
+    /// Asks for the outcomes of the blocks from `from_height` to `target`. A node whose chain lacks
+    /// `target` does not answer.
+    #[n(0)]
+    GetOutcomes {
+        #[n(0)]
+        from_height: Height,
+        #[n(1)]
+        target: ChainPoint,
+    },
+    /// The outcomes of consecutive blocks that end with `target`.
+    #[n(1)]
+    Outcomes {
+        #[n(0)]
+        target: ChainPoint,
+        #[n(1)]
+        outcomes: Vec<BlockOutcome>,
+    },
+}
+
+impl VersionedMessage for SyncMessage {
+    fn get_min_version(&self) -> surge_ledger::ProtocolVersion {
+        surge_ledger::ProtocolVersion::V2
+    }
+}
+
+/// The result of a job of this component.
+#[derive(Clone, Debug)]
+pub enum SyncJobResult {
+    BodiesVerified {
+        target: ChainPoint,
+        result: Result<Vec<SkippedBlock>, Box<BlockError>>,
+    },
+    OutcomesRead(PeerId, Option<SyncMessage>),
+    BackfillBlockRead(Option<ConfirmedBlock>),
+    DamagedBlockRead(Option<ConfirmedBlock>),
+}
+
+#[derive(Debug)]
+struct Peer {
+    is_outbound: bool,
+    outcome_allowance: TokenBucket,
+}
+
+#[derive(Debug)]
+pub(crate) struct Synchronizer {
+    peers: BTreeMap<PeerId, Peer>,
+    status: SyncStatus,
+    pub snapshot: SnapshotSync,
+    pub backfill: Backfill,
+}
+
+impl Synchronizer {
+    pub fn new(
+        effects: &Effects,
+        config: Arc<ChainConfig>,
+        settings: &NodeSettings,
+        pool_id: Option<PoolId>,
+        recovered: &RecoveredState,
+        view: Arc<ChainView>,
+    ) -> Self {
+        Self {
+            peers: BTreeMap::new(),
+            status: SyncStatus::new(config.clone(), pool_id, effects.now),
+            snapshot: SnapshotSync::new(config, settings.snapshot_threshold),
+            backfill: Backfill::new(view, recovered),
+        }
+    }
+
+    pub fn state(&self) -> SyncState {
+        self.status.state()
+    }
+
+    pub fn is_synced(&self) -> bool {
+        self.state() >= SyncState::Synced
+    }
+
+    pub fn find_problem(&self) -> Option<Problem> {
+        (self.state() == SyncState::Synced).then_some(Problem::NoMajorityEvidence)
+    }
+
+    pub fn add_peer(&mut self, effects: &mut Effects, peer: PeerId, info: &PeerInfo) {
+        let state = Peer {
+            is_outbound: info.is_outbound,
+            outcome_allowance: outcomes::create_allowance(),
+        };
+        self.peers.insert(peer, state);
+        self.announce_readiness(effects, peer);
+    }
+
+    pub fn remove_peer(&mut self, peer: PeerId) {
+        self.peers.remove(&peer);
+    }
+
+    pub fn handle_message(
+        &mut self,
+        effects: &mut Effects,
+        view: &Arc<ChainView>,
+        peer: PeerId,
+        message: SyncMessage,
+    ) {
+        match message {
+            SyncMessage::GetOutcomes {
+                from_height,
+                target,
+            } => {
+                if let Some(state) = self.peers.get_mut(&peer) {
+                    let allowance = &mut state.outcome_allowance;
+                    outcomes::serve_outcomes(effects, allowance, view, peer, from_height, target);
+                }
+            }
+            SyncMessage::Outcomes { target, outcomes } => {
+                self.snapshot.handle_outcomes(peer, target, outcomes)
+            }
+        }
+    }
+
+    pub fn handle_job_result(&mut self, effects: &mut Effects, result: SyncJobResult) {
+        match result {
+            SyncJobResult::BodiesVerified { target, result } => {
+                self.snapshot
+                    .handle_verification(effects.now, target, result)
+            }
+            SyncJobResult::OutcomesRead(peer, Some(reply)) => {
+                effects.send(peer, Priority::Committed, reply)
+            }
+            SyncJobResult::OutcomesRead(_, None) => {}
+            SyncJobResult::BackfillBlockRead(block) => self.backfill.handle_stored_block(block),
+            SyncJobResult::DamagedBlockRead(block) => self.backfill.start_repair(effects, block),
+        }
+    }
+
+    /// Advances snapshot sync and updates the state. Returns whether the state changed.
+    pub fn handle_tick(
+        &mut self,
+        effects: &mut Effects,
+        chain: &mut Chain,
+        finality: &mut Finality,
+        diffusion: &Diffusion,
+    ) -> bool {
+        self.backfill.handle_tick(effects);
+        if let Some(skip) = self
+            .snapshot
+            .handle_tick(effects, chain, finality, diffusion)
+        {
+            self.backfill.add_skip(effects, &skip);
+            chain.write_skip(effects, skip);
+        }
+        let previous = self.state();
+        self.status
+            .update_state(effects, &self.peers, chain, finality);
+        let has_changed = self.state() != previous;
+        for &peer in self.peers.keys().filter(|_| has_changed) {
+            self.announce_readiness(effects, peer);
+        }
+        has_changed
+    }
+
+    /// Distrusts everything that the node learned before it was suspended.
+    pub fn handle_resume(&mut self, effects: &Effects) {
+        self.status.reset_state(effects.now);
+    }
+
+    pub fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
+        metrics.push(Metric::new(
+            "synced",
+            "Whether the node has caught up and a majority of stake shares its chain",
+            (self.state() == SyncState::Ready).into(),
+        ));
+        self.snapshot.collect_metrics(metrics);
+        self.backfill.collect_metrics(metrics);
+    }
+
+    fn announce_readiness(&self, effects: &mut Effects, peer: PeerId) {
+        if self.state() == SyncState::Ready {
+            effects.send(peer, Priority::Control, ChainMessage::Live);
+        }
+    }
+}

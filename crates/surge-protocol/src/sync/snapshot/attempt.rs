@@ -1,0 +1,189 @@
+//! Authenticates one snapshot, and the blocks that lead to it.
+
+use std::{sync::Arc, time::Duration};
+
+use rand::seq::IteratorRandom;
+use surge_consensus::{
+    AppliedBlock, BlockOutcome, ChainConfig, Header, Height, SkippedBlock, Timestamp,
+    verify_skipped_blocks,
+};
+use surge_crypto::Hash32;
+
+use crate::{
+    Effects, Job, JobClass, PeerId, Priority, Skip,
+    chain::{Chain, ChainPoint},
+    cost,
+    diffusion::Diffusion,
+    finality::Finality,
+    sync::{SyncJobResult, SyncMessage},
+};
+
+/// Time after which the request for the outcomes is also sent to another peer.
+const OUTCOME_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Debug)]
+pub(super) struct Attempt {
+    pub target: ChainPoint,
+    pub start_time: Timestamp,
+    pub deadline: Timestamp,
+    /// The newest ancestor of `target` that the node had executed at `start_time`.
+    base: Arc<AppliedBlock>,
+    /// The blocks after `base`, up to `target`. Empty until their certificates are verified.
+    blocks: Vec<SkippedBlock>,
+    /// The state hash of `target`, once a quorum has vouched for it.
+    state_hash: Option<Hash32>,
+    asked_peers: Vec<PeerId>,
+    next_request_time: Timestamp,
+    /// The unverified outcomes of `blocks`, and their sender.
+    reply: Option<(PeerId, Vec<BlockOutcome>)>,
+}
+
+impl Attempt {
+    /// Spawns the verification of the bodies up to `target`. Returns `None` while one is missing.
+    pub fn start(
+        effects: &mut Effects,
+        config: &Arc<ChainConfig>,
+        chain: &Chain,
+        diffusion: &Diffusion,
+        target: ChainPoint,
+        timeout: Duration,
+    ) -> Option<Self> {
+        let (base, headers) = chain.split_ancestry(&target.hash)?;
+        let get_block = |hash| Some((chain.get_anchor(&hash)?, diffusion.get_body(&hash)?));
+        let blocks = headers.iter().map(Header::hash).map(get_block);
+        let blocks: Vec<_> = blocks.collect::<Option<_>>()?;
+        let commit_count: usize = blocks.iter().map(|(_, body)| body.commits().len()).sum();
+        let cost = cost::VERIFY_CERTIFICATE * commit_count as u32;
+        let (config, parent) = (config.clone(), base.clone());
+        let job = Job::new("verify_skipped_blocks", JobClass::Block, cost, move |_| {
+            let result = verify_skipped_blocks(&config, &parent, blocks).map_err(Box::new);
+            SyncJobResult::BodiesVerified { target, result }
+        });
+        effects.spawn(job.with_key(&[base.hash.as_ref(), target.hash.as_ref()]));
+        Some(Self {
+            target,
+            start_time: effects.now,
+            deadline: effects.now + timeout,
+            base,
+            blocks: Vec::new(),
+            state_hash: None,
+            asked_peers: Vec::new(),
+            next_request_time: effects.now,
+            reply: None,
+        })
+    }
+
+    pub fn set_blocks(&mut self, blocks: Vec<SkippedBlock>) {
+        self.blocks = blocks;
+    }
+
+    /// Returns the height of the target while no checkpoint has vouched for its state hash.
+    pub fn get_unproved_height(&self) -> Option<Height> {
+        self.state_hash.is_none().then_some(self.target.height)
+    }
+
+    pub fn handle_outcomes(&mut self, peer: PeerId, outcomes: Vec<BlockOutcome>) {
+        // A reply of another length may answer the request of an earlier attempt.
+        if self.asked_peers.contains(&peer) && outcomes.len() == self.blocks.len() {
+            self.reply.get_or_insert((peer, outcomes));
+        }
+    }
+
+    /// Returns the skip to `snapshot` once checkpoints vouch for it and all executed blocks are
+    /// confirmed. Fails if they vouch for another state.
+    pub fn verify_snapshot(
+        &mut self,
+        effects: &mut Effects,
+        config: &ChainConfig,
+        chain: &Chain,
+        finality: &Finality,
+        snapshot: Arc<AppliedBlock>,
+    ) -> Result<Option<Arc<Skip>>, String> {
+        self.state_hash = self
+            .state_hash
+            .or_else(|| self.find_state_hash(chain, finality));
+        let (actual, Some(expected)) = (snapshot.state_hash, self.state_hash) else {
+            return Ok(None);
+        };
+        if actual != expected {
+            return Err(format!("its state hash is {actual}; expected {expected}"));
+        }
+        let mut finalized = chain.iter_ancestry(&finality.finalized().block);
+        if !finalized.any(|header| header.hash() == snapshot.hash)
+            || !chain.view().unconfirmed.is_empty()
+            || self.blocks.is_empty()
+        {
+            return Ok(None);
+        }
+        Ok(self
+            .find_outcomes(effects, chain, &snapshot)
+            .map(|outcomes| {
+                // A block that was being executed when the attempt began is confirmed by now.
+                let confirmed_height = chain.view().confirmed.height;
+                let blocks = self.blocks.drain(..).zip(outcomes);
+                Arc::new(Skip {
+                    blocks: Vec::from_iter(
+                        blocks.filter(|(block, _)| block.header.height > confirmed_height),
+                    ),
+                    target: snapshot,
+                    slot: config.get_slot(effects.now),
+                })
+            }))
+    }
+
+    /// Under protocol version 1, the hash is in the next header, which the voters have verified.
+    fn find_state_hash(&self, chain: &Chain, finality: &Finality) -> Option<Hash32> {
+        finality.find_state_hash(self.target.hash).or_else(|| {
+            let mut justified = chain.iter_ancestry(&finality.justified().block);
+            justified
+                .find(|header| header.parent_hash == self.target.hash)?
+                .parent_state_hash
+        })
+    }
+
+    /// Reads the outcomes from the headers, or else gets them from a peer and checks them against
+    /// the authentic `snapshot`.
+    fn find_outcomes(
+        &mut self,
+        effects: &mut Effects,
+        chain: &Chain,
+        snapshot: &AppliedBlock,
+    ) -> Option<Vec<BlockOutcome>> {
+        let headers = self.blocks.iter().map(|block| &block.header);
+        let stated = headers.clone().skip(1).map(|child| {
+            Some(BlockOutcome {
+                state_hash: child.parent_state_hash?,
+                is_void: false,
+            })
+        });
+        if let Some(outcomes) = stated.chain([Some(snapshot.get_outcome())]).collect() {
+            return Some(outcomes);
+        }
+        if let Some((peer, outcomes)) = self.reply.take() {
+            if snapshot.verify_history(&self.base, headers.zip(outcomes.iter().copied())) {
+                return Some(outcomes);
+            }
+            effects.report_violation(
+                peer,
+                "sent block outcomes that contradict a finalized state",
+            );
+        }
+        let sources = (chain.iter_peer_tips()).filter(|(_, tip)| tip.height >= self.target.height);
+        if self.next_request_time <= effects.now
+            && let Some((peer, _)) = sources.choose(&mut effects.rng)
+        {
+            self.next_request_time = effects.now + OUTCOME_REQUEST_INTERVAL;
+            self.asked_peers.push(peer);
+            let (from_height, target) = (self.base.height + 1, self.target);
+            effects.send(
+                peer,
+                Priority::Control,
+                SyncMessage::GetOutcomes {
+                    from_height,
+                    target,
+                },
+            );
+        }
+        None
+    }
+}

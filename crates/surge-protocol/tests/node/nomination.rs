@@ -1,0 +1,64 @@
+//! Fork choice and the cool-down after a withheld checkpoint certificate.
+
+use surge_consensus::*;
+use surge_protocol::chain::ChainPoint;
+
+use crate::{
+    confirmation::{certify_link, create_status},
+    harness::Harness,
+};
+
+/// Completes the certificate of the node's last vote, and returns its vote in the next round.
+fn certify_last_vote(harness: &mut Harness) -> CheckpointLink {
+    let link = *harness.voted_links.last().unwrap();
+    harness.send_message(create_status(Some(certify_link(
+        &harness.network,
+        link,
+        0..4,
+    ))));
+    harness.run_rounds(1);
+    *harness.voted_links.last().unwrap()
+}
+
+#[test]
+fn withheld_certificate_reverts_no_chain_that_leads_by_more_than_the_nominee_weight() {
+    for (lead, is_reverted) in [(NOMINEE_WEIGHT, true), (NOMINEE_WEIGHT + 1, false)] {
+        let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
+            genesis.consensus.security_parameter = 100
+        });
+        let genesis = harness.get_tip();
+        let blocks = harness.create_fork(&genesis, 21);
+        harness.announce_tip(&blocks[20]);
+        let withheld = certify_last_vote(&mut harness);
+        assert_eq!(
+            (withheld.target.height, withheld.nominee),
+            (0, Some(blocks[0].hash))
+        );
+
+        let fork = harness.create_fork(&genesis, 21 + lead);
+        for batch in fork.chunks(25) {
+            harness.announce_tip(batch.last().unwrap());
+        }
+        assert_eq!(harness.get_tip().height, 21 + lead);
+        harness.send_message(create_status(Some(certify_link(
+            &harness.network,
+            withheld,
+            0..4,
+        ))));
+        let expected = if is_reverted {
+            blocks.last()
+        } else {
+            fork.last()
+        }
+        .unwrap();
+        assert_eq!(harness.get_tip().hash, expected.hash);
+
+        harness.restart_node(true, ChainPoint::from(&**expected));
+        harness.run_for_ms(60_000);
+        assert_eq!(harness.get_tip().hash, expected.hash);
+        assert_eq!(certify_last_vote(&mut harness).nominee, None);
+        let end_round = harness.signing_record.cool_down_end_round;
+        harness.run_until(harness.network.config.get_round_start(end_round));
+        assert!(certify_last_vote(&mut harness).nominee.is_some());
+    }
+}
