@@ -1,5 +1,7 @@
 //! Ranking block bodies: certificates of endorser blocks, then the block's own transactions.
 
+mod parity;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -116,9 +118,11 @@ impl BlockBody {
     /// Returns whether `header` commits to this body.
     pub fn matches(&self, header: &Header) -> bool {
         self.size() == header.body_bytes
-            && self
-                .iter_chunk_hashes()
-                .eq(header.body_chunk_hashes.iter().copied())
+            && self.iter_chunk_hashes().eq(header
+                .body_chunk_hashes
+                .iter()
+                .take(Self::count_data_chunks(self.size()))
+                .copied())
     }
 
     pub(crate) fn iter_chunk_hashes(&self) -> impl Iterator<Item = Hash32> {

@@ -56,6 +56,7 @@ pub struct HeaderFields {
     #[n(7)]
     pub body_bytes: u32,
     /// Hashes of the body's chunks, so that a node can relay a chunk before it has the rest.
+    /// If execution is deferred, those of its parity chunks may follow.
     #[n(8)]
     pub body_chunk_hashes: Vec<Hash32>,
     /// Identifies the issuer and its KES key.
@@ -90,6 +91,14 @@ impl Header {
         leader_proof: LeaderProof,
         keys: &mut PoolKeys,
     ) -> Result<Self, KesError> {
+        let mut body_chunk_hashes = Vec::from_iter(body.iter_chunk_hashes());
+        if draft.parent_state_hash.is_none() {
+            body_chunk_hashes.extend(
+                body.compute_parity_chunks()
+                    .iter()
+                    .map(|chunk| Hash32::digest(chunk)),
+            );
+        }
         let fields = HeaderFields {
             slot: draft.slot,
             height: draft.height,
@@ -99,7 +108,7 @@ impl Header {
             proposal: draft.proposal,
             leader_proof,
             body_bytes: body.size(),
-            body_chunk_hashes: body.iter_chunk_hashes().collect(),
+            body_chunk_hashes,
             operational_certificate: keys.operational_certificate.clone(),
         };
         Self::sign_fields(config, fields, keys)

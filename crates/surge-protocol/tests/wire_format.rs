@@ -270,6 +270,7 @@ fn diffusion_messages_and_their_objects_match_the_schema() {
                 bytes: vec![1].into(),
             },
             DiffusionMessage::Snapshot(create_snapshot_messages().remove(0)),
+            DiffusionMessage::SubscribeToStripes(5),
         ],
         Message::from,
     );
@@ -387,6 +388,29 @@ fn the_validator_checks_embedded_objects() {
     let bundle = codec::encode(&create_objects().bundle);
     assert_valid("bundle", &bundle);
     assert!(cddl_cat::validate_cbor_bytes("header", SCHEMA, &bundle).is_err());
+}
+
+#[test]
+fn packed_bundle_travels_as_it_was_signed() {
+    let network = TestNetwork::new(ChainRule::Pipelined, &[1]);
+    let transactions = vec![network.create_payment(0).bytes().clone()];
+    let version = surge_ledger::ProtocolVersion::V2;
+    let bundle = Bundle::sign_for_version(
+        &network.config,
+        version,
+        &network.wallet_key,
+        0,
+        false,
+        transactions,
+    );
+    let message = Message::from(DiffusionMessage::Bundle(bundle.clone()));
+    let bytes = codec::encode(&message);
+    assert_valid("message", &bytes);
+    assert!(bytes.ends_with(&bundle.to_bytes()) && bytes.len() == minicbor::len(&message));
+    assert!(matches!(
+        codec::decode(&bytes),
+        Ok(Message::Diffusion(DiffusionMessage::Bundle(decoded))) if decoded == bundle
+    ));
 }
 
 #[test]

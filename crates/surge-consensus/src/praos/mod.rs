@@ -13,8 +13,8 @@ use surge_ledger::{PoolId, Slot};
 pub use self::leader::{LeaderProof, evaluate_leadership};
 use crate::stake::ValidatorSet;
 use crate::{
-    BODY_CHUNK_BYTES, BlockHash, ChainConfig, ChainRule, Committee, EbProposalError, EpochContext,
-    Header, Height, KesError, Parameters,
+    BlockBody, BlockHash, ChainConfig, ChainRule, Committee, EbProposalError, EpochContext, Header,
+    Height, KesError, Parameters,
 };
 
 /// Why a header does not extend a chain.
@@ -281,9 +281,11 @@ fn check_declarations(
         HeaderError::BodyTooLarge { actual, maximum }
     );
     let actual = header.body_chunk_hashes.len();
-    let expected = (header.body_bytes as usize).div_ceil(BODY_CHUNK_BYTES);
+    let expected = BlockBody::count_data_chunks(header.body_bytes);
+    let has_parity = config.is_execution_deferred(parameters)
+        && actual == expected + BlockBody::count_parity_chunks(header.body_bytes);
     ensure!(
-        actual == expected,
+        actual == expected || has_parity,
         HeaderError::ChunkCount { actual, expected }
     );
     ensure!(

@@ -20,8 +20,9 @@ const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(1);
 pub const MAX_ACK_DELAY: Duration = Duration::from_millis(100);
 /// The peer acknowledges at once when it has more unacknowledged packets than this.
 const ACK_THRESHOLD_PACKETS: u32 = 24;
-/// Bound on a connection's received, unread bytes, and on its sent, unacknowledged bytes.
-const FLOW_WINDOW_BYTES: u32 = 2 << 20;
+/// A connection's received, unread bytes, and its sent, unacknowledged bytes, are each bounded by one
+/// second of the link, within this range.
+const FLOW_WINDOW_BYTES: (u64, u64) = (2 << 20, 16 << 20);
 /// Every packet carries a connection id, and four bytes distinguish far more than a node has.
 const CONNECTION_ID_BYTES: usize = 4;
 
@@ -71,15 +72,16 @@ fn build_transport_config(link_bytes_per_s: u64, is_ipv4: bool) -> TransportConf
         .ack_eliciting_threshold(ACK_THRESHOLD_PACKETS.into())
         .max_ack_delay(Some(MAX_ACK_DELAY));
 
+    let flow_window_bytes = link_bytes_per_s.clamp(FLOW_WINDOW_BYTES.0, FLOW_WINDOW_BYTES.1) as u32;
     let mut config = TransportConfig::default();
     config
         .max_concurrent_bidi_streams(0u32.into())
         .max_concurrent_uni_streams((Priority::ALL.len() as u32).into())
         .max_idle_timeout(Some(VarInt::from_u32(IDLE_TIMEOUT_MS).into()))
         .keep_alive_interval(Some(KEEP_ALIVE_INTERVAL))
-        .stream_receive_window((FLOW_WINDOW_BYTES / 2).into())
-        .receive_window(FLOW_WINDOW_BYTES.into())
-        .send_window(FLOW_WINDOW_BYTES.into())
+        .stream_receive_window((flow_window_bytes / 2).into())
+        .receive_window(flow_window_bytes.into())
+        .send_window(flow_window_bytes.into())
         .datagram_receive_buffer_size(Some(1024))
         .datagram_send_buffer_size(1024)
         .initial_mtu(max_payload_bytes)

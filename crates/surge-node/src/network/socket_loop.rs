@@ -12,6 +12,7 @@ use std::{
 
 use mio::{Events, Interest, Poll, Token, Waker};
 use prometheus::IntCounter;
+use surge_protocol::Priority;
 
 use super::{Command, Datagram, NetworkEvent, PeerSocket, Transport, emulation::EmulatedLink};
 use crate::{LinkEmulation, metrics::Metrics};
@@ -19,6 +20,10 @@ use crate::{LinkEmulation, metrics::Metrics};
 /// The thread wakes at most this often. A wakeup costs more CPU than a packet, and messages that
 /// are queued in the meantime share a packet.
 const MIN_WAKE_INTERVAL: Duration = Duration::from_millis(5);
+/// Replaces that interval for [`BLOCK_RELAY_DURATION`] after the node has sent part of a block body,
+/// because a body waits for several wakeups at each of its hops.
+const BLOCK_RELAY_WAKE_INTERVAL: Duration = Duration::from_millis(1);
+const BLOCK_RELAY_DURATION: Duration = Duration::from_millis(150);
 /// Period at which the connections' statistics are copied to the metrics.
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// Time for which a stopping node tries to tell its peers.
@@ -53,6 +58,7 @@ impl Network {
             transport,
             link: emulation.map(|config| EmulatedLink::new(config, rand::random(), Instant::now())),
             metrics,
+            block_relay_deadline: Instant::now(),
             sent: TrafficCounters::new(metrics, "sent"),
             received: TrafficCounters::new(metrics, "received"),
         };
@@ -110,6 +116,7 @@ struct SocketLoop<'a> {
     transport: Transport,
     link: Option<EmulatedLink>,
     metrics: &'a Metrics,
+    block_relay_deadline: Instant,
     sent: TrafficCounters,
     received: TrafficCounters,
 }
@@ -153,7 +160,12 @@ impl SocketLoop<'_> {
                 .into_iter()
                 .flatten()
                 .fold(next_sample, Instant::min);
-            thread::sleep(MIN_WAKE_INTERVAL.saturating_sub(now.elapsed()));
+            let wake_interval = if now < self.block_relay_deadline {
+                BLOCK_RELAY_WAKE_INTERVAL
+            } else {
+                MIN_WAKE_INTERVAL
+            };
+            thread::sleep(wake_interval.saturating_sub(now.elapsed()));
             if is_drained
                 && let Some(timeout) = deadline.checked_duration_since(Instant::now())
                 && let Err(error) = self.poll.poll(&mut readiness, Some(timeout))
@@ -172,9 +184,18 @@ impl SocketLoop<'_> {
     ) -> bool {
         loop {
             match commands.try_recv() {
-                Ok(Some(batch)) => batch
-                    .into_iter()
-                    .for_each(|command| self.transport.handle_command(now, command)),
+                Ok(Some(batch)) => {
+                    for command in batch {
+                        if let Command::Send {
+                            priority: Priority::Block,
+                            ..
+                        } = command
+                        {
+                            self.block_relay_deadline = now + BLOCK_RELAY_DURATION;
+                        }
+                        self.transport.handle_command(now, command);
+                    }
+                }
                 Err(TryRecvError::Empty) => return true,
                 Ok(None) | Err(TryRecvError::Disconnected) => return false,
             }

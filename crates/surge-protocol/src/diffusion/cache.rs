@@ -9,7 +9,11 @@ use std::{
 use foldhash::{HashMap, HashSet};
 use surge_consensus::{Bundle, BundleHash, Timestamp, VerifiedBundle};
 
-use super::{ShortId, origins::Origins};
+use super::{
+    ShortId,
+    origins::{Origins, compute_charge},
+};
+use crate::Effects;
 
 /// Time for which a bundle stays in memory after an EB references it, unless it is committed first.
 const REFERENCED_RETENTION: Duration = Duration::from_secs(30);
@@ -18,12 +22,18 @@ const FRAME_RETENTION: Duration = Duration::from_secs(10);
 /// Time for which a short id outlives its bundle, to cover clock skew.
 const KNOWN_ID_MARGIN: Duration = Duration::from_secs(10);
 
+/// An unreferenced bundle is overdue once one that arrived this much later has been certified.
+const OVERDUE_MARGIN: Duration = Duration::from_secs(3);
+
 #[derive(Debug)]
 struct Entry {
+    arrived_at: Timestamp,
+    charge: i64,
+    is_overdue: bool,
     bundle: Arc<VerifiedBundle>,
     evict_at: Timestamp,
     /// Whether no EB references the bundle, so that it is charged to its origin.
-    is_loose: bool,
+    is_unreferenced: bool,
     is_credited: bool,
 }
 
@@ -35,6 +45,10 @@ pub(super) struct BundleCache {
     /// Short ids by the second after their eviction time. An id may also appear under former times.
     evictions: BTreeMap<u64, Vec<ShortId>>,
     frame_expiries: VecDeque<(Timestamp, ShortId)>,
+    /// The bundles that are not overdue yet, in order of arrival.
+    arrivals: VecDeque<(Timestamp, ShortId)>,
+    /// The latest arrival of a bundle that has been certified.
+    certified_arrival: Timestamp,
     known_ids: HashSet<ShortId>,
     known_id_expiries: VecDeque<(Timestamp, ShortId)>,
     known_id_retention: Duration,
@@ -51,6 +65,8 @@ impl BundleCache {
             entries: HashMap::default(),
             evictions: BTreeMap::new(),
             frame_expiries: VecDeque::new(),
+            arrivals: VecDeque::new(),
+            certified_arrival: Timestamp::default(),
             known_ids: HashSet::default(),
             known_id_expiries: VecDeque::new(),
             known_id_retention: bundle_lifetime + KNOWN_ID_MARGIN,
@@ -69,6 +85,11 @@ impl BundleCache {
         }
     }
 
+    /// Reverts [`Self::mark_known`].
+    pub fn forget_id(&mut self, id: ShortId) {
+        self.known_ids.remove(&id);
+    }
+
     pub fn get_by_id(&self, id: ShortId) -> Option<&Arc<VerifiedBundle>> {
         self.entries.get(&id).map(|entry| &entry.bundle)
     }
@@ -78,7 +99,7 @@ impl BundleCache {
             .filter(|verified| verified.bundle.hash() == hash)
     }
 
-    /// Adds a loose bundle that expires at `evict_at`.
+    /// Adds an unreferenced bundle that expires at `evict_at`.
     pub fn insert_bundle(
         &mut self,
         now: Timestamp,
@@ -88,7 +109,9 @@ impl BundleCache {
         let id = bundle.bundle.hash().into();
         self.entries.entry(id).or_insert_with(|| {
             self.frame_expiries.push_back((now + FRAME_RETENTION, id));
-            self.origins.charge_bundle(&bundle.bundle);
+            self.arrivals.push_back((now, id));
+            let charge = compute_charge(&bundle);
+            self.origins.add_unreferenced_charge(&bundle.bundle, charge);
             self.evictions
                 .entry(round_up_to_second(evict_at))
                 .or_default()
@@ -96,7 +119,10 @@ impl BundleCache {
             Entry {
                 bundle,
                 evict_at,
-                is_loose: true,
+                arrived_at: now,
+                charge,
+                is_overdue: false,
+                is_unreferenced: true,
                 is_credited: false,
             }
         });
@@ -113,8 +139,9 @@ impl BundleCache {
             .entries
             .get_mut(&id)
             .filter(|entry| entry.bundle.bundle.hash() == hash)?;
-        if std::mem::take(&mut entry.is_loose) {
-            self.origins.refund_bundle(&entry.bundle.bundle);
+        if std::mem::take(&mut entry.is_unreferenced) {
+            self.origins
+                .add_unreferenced_charge(&entry.bundle.bundle, -entry.charge);
         }
         entry.evict_at = now + REFERENCED_RETENTION;
         self.evictions
@@ -131,18 +158,41 @@ impl BundleCache {
             && !std::mem::replace(&mut entry.is_credited, true)
         {
             self.origins.credit_bundle(&entry.bundle.bundle);
+            self.certified_arrival = self.certified_arrival.max(entry.arrived_at);
+            if std::mem::take(&mut entry.is_overdue) {
+                self.origins
+                    .add_overdue_charge(&entry.bundle.bundle, -entry.charge);
+            }
         }
     }
 
     pub fn remove_bundle(&mut self, id: ShortId) {
-        if let Some(entry) = self.entries.remove(&id)
-            && entry.is_loose
-        {
-            self.origins.refund_bundle(&entry.bundle.bundle);
+        if let Some(entry) = self.entries.remove(&id) {
+            let bundle = &entry.bundle.bundle;
+            self.origins
+                .add_unreferenced_charge(bundle, -entry.charge * i64::from(entry.is_unreferenced));
+            self.origins
+                .add_overdue_charge(bundle, -entry.charge * i64::from(entry.is_overdue));
         }
     }
 
-    pub fn remove_expired(&mut self, now: Timestamp) {
+    /// Charges the bundles that have become overdue, and evicts what has expired.
+    pub fn remove_expired(&mut self, effects: &Effects) {
+        let now = effects.now;
+        let overdue_arrival =
+            (self.certified_arrival - OVERDUE_MARGIN).max(now - self.known_id_retention);
+        while let Some((_, id)) = self
+            .arrivals
+            .pop_front_if(|(time, _)| *time <= overdue_arrival)
+        {
+            if let Some(entry) = self.entries.get_mut(&id)
+                && entry.is_unreferenced
+                && !std::mem::replace(&mut entry.is_overdue, true)
+            {
+                self.origins
+                    .add_overdue_charge(&entry.bundle.bundle, entry.charge);
+            }
+        }
         while let Some(due) = self
             .evictions
             .first_entry()
@@ -163,16 +213,15 @@ impl BundleCache {
                 verified.bundle.release_compressed_bytes();
             }
         }
-        while let Some((_, id)) = self
-            .known_id_expiries
-            .pop_front_if(|(expires_at, _)| *expires_at <= now)
-        {
+        while let Some((_, id)) = self.known_id_expiries.pop_front_if(|(expires_at, _)| {
+            *expires_at <= now || self.known_ids.len() > effects.limits.diffusion.max_known_id_count
+        }) {
             self.known_ids.remove(&id);
         }
     }
 
     /// Iterates over the bundles that no EB references, newest first.
-    pub fn iter_loose_bundles(&self) -> impl Iterator<Item = &Bundle> {
+    pub fn iter_unreferenced_bundles(&self) -> impl Iterator<Item = &Bundle> {
         let entries = self
             .evictions
             .values()
@@ -180,7 +229,7 @@ impl BundleCache {
             .flatten()
             .filter_map(|id| self.entries.get(id));
         entries
-            .filter(|entry| entry.is_loose)
+            .filter(|entry| entry.is_unreferenced)
             .map(|entry| &entry.bundle.bundle)
     }
 

@@ -1,4 +1,4 @@
-//! The peer table and the two directions of the link that all peers share.
+//! The peer table and the uplink that all peers share.
 
 use std::{
     ops::{Index, IndexMut},
@@ -10,18 +10,14 @@ use surge_consensus::Timestamp;
 
 use super::{
     DiffusionMessage,
-    peer::{Peer, PeerIndex, PeerSet},
+    peer::{Peer, PeerIndex, PeerSet, create_allowance},
 };
 use crate::{Effects, PeerId, PeerInfo, Priority, TICK_INTERVAL, token_bucket::TokenBucket};
 
 /// Share of the link that is left for objects after packet headers, ACKs, offers and votes.
 const GOODPUT_PERCENT: u64 = 92;
-/// Requests for this much link time may be sent at once. It bounds the queue in front of the
-/// downlink, which has no priorities and therefore delays blocks.
-const REQUEST_BURST: Duration = Duration::from_millis(75);
-/// Requests for this much link time may be outstanding at one peer, or at all peers if that is more.
-const PEER_WINDOW: Duration = Duration::from_millis(55);
-const TOTAL_WINDOW: Duration = Duration::from_millis(600);
+/// Share of the uplink, and its burst in seconds, for all peers that have neither stake nor credit.
+const UNEARNED_LINK_SHARE: (u64, u64) = (20, 4);
 const QUEUE_REPORT_LIFETIME: Duration = Duration::from_secs(2);
 /// Beyond this uplink queue, a peer that has used up its share is refused.
 const BUSY_QUEUE_DELAY: Duration = Duration::from_millis(700);
@@ -37,8 +33,7 @@ pub(super) struct Mesh {
     peers: Vec<Peer>,
     members: PeerSet,
     link_bytes_per_s: u64,
-    /// Paces requests to the rate of the downlink.
-    pub downlink: TokenBucket,
+    unearned_allowance: TokenBucket,
     /// Estimated bytes that wait for the uplink, above and at [`Priority::History`].
     uplink_queue_bytes: u64,
     history_queue_bytes: u64,
@@ -48,18 +43,13 @@ pub(super) struct Mesh {
     pub wasted_bytes: u64,
 }
 
-fn count_goodput_bytes(link_bytes_per_s: u64, duration: Duration) -> u64 {
-    link_bytes_per_s * GOODPUT_PERCENT / 100 * duration.as_millis() as u64 / 1_000
-}
-
 impl Mesh {
     pub fn new(link_bytes_per_s: u64) -> Self {
-        let rate = count_goodput_bytes(link_bytes_per_s, Duration::from_secs(1));
         Self {
             peers: Vec::new(),
             members: PeerSet::default(),
             link_bytes_per_s,
-            downlink: TokenBucket::new(rate, count_goodput_bytes(link_bytes_per_s, REQUEST_BURST)),
+            unearned_allowance: create_allowance(link_bytes_per_s, UNEARNED_LINK_SHARE),
             uplink_queue_bytes: 0,
             history_queue_bytes: 0,
             slow_peers: Vec::new(),
@@ -93,40 +83,25 @@ impl Mesh {
         self.members.iter().find(|&index| self[index].id == id)
     }
 
-    /// Returns the peers whose request window has room.
-    pub fn find_available_peers(&self, now: Timestamp) -> PeerSet {
-        let window = PEER_WINDOW.max(TOTAL_WINDOW / self.members.len().max(1));
-        let window_bytes = count_goodput_bytes(self.link_bytes_per_s, window);
-        self.members
-            .iter()
-            .filter(|&index| self[index].is_available(now, window_bytes))
-            .collect()
-    }
-
-    /// Returns the candidate that is expected to deliver a bundle first.
-    pub fn select_fastest_peer(&self, now: Timestamp, candidates: PeerSet) -> Option<PeerIndex> {
-        candidates.iter().min_by_key(|&index| {
-            let peer = &self[index];
-            let queue_delay = peer.queue_delay + self.get_transfer_time(peer.requested_bytes);
-            (peer.is_suspected(now), peer.round_trip_time + queue_delay)
-        })
-    }
-
-    /// Returns the candidates in random order, without the suspected ones unless all are.
+    /// Returns the candidates in random order, without the unreliable ones unless all are.
     pub fn shuffle_push_targets(
         &self,
         effects: &mut Effects,
         candidates: PeerSet,
     ) -> Vec<PeerIndex> {
-        let mut targets: Vec<_> = candidates
+        let reliable = candidates
             .iter()
-            .filter(|&index| !self[index].is_suspected(effects.now))
-            .collect();
+            .filter(|&index| self[index].is_reliable(effects.now));
+        let mut targets = Vec::from_iter(reliable);
         if targets.is_empty() {
             targets.extend(candidates.iter());
         }
         targets.shuffle(&mut effects.rng);
         targets
+    }
+
+    pub fn count_goodput_bytes(&self, duration: Duration) -> u64 {
+        self.link_bytes_per_s * GOODPUT_PERCENT / 100 * duration.as_millis() as u64 / 1_000
     }
 
     pub fn get_transfer_time(&self, bytes: u64) -> Duration {
@@ -140,7 +115,7 @@ impl Mesh {
     /// Updates the estimate of the uplink queue. The driver's figure alone would also count bytes
     /// that wait for a stalled peer, although they delay no other peer.
     pub fn drain_uplink_queue(&mut self, effects: &Effects) {
-        let sent_bytes = count_goodput_bytes(self.link_bytes_per_s, TICK_INTERVAL);
+        let sent_bytes = self.count_goodput_bytes(TICK_INTERVAL);
         let total_bytes = (self.uplink_queue_bytes + self.history_queue_bytes)
             .saturating_sub(sent_bytes)
             .min(effects.uplink_queue_bytes);
@@ -176,9 +151,33 @@ impl Mesh {
         effects.send(self[index].id, priority, message);
     }
 
+    /// Sends `message`, which the peer has asked for, unless the uplink is too busy.
+    pub fn try_send_reply(
+        &mut self,
+        effects: &mut Effects,
+        index: PeerIndex,
+        priority: Priority,
+        message: DiffusionMessage,
+    ) -> bool {
+        let priority =
+            self.admit_request(effects.now, index, priority, minicbor::len(&message) as u64);
+        self.refusal_count += u64::from(priority.is_none());
+        priority
+            .map(|priority| self.send_data(effects, index, priority, message))
+            .is_some()
+    }
+
+    /// Lets the peer `id` download twice the `bytes` that it has uploaded.
+    pub fn credit_upload(&mut self, id: PeerId, bytes: u64) {
+        if let Some(index) = self.find_peer(id) {
+            self[index].credit_bytes =
+                (self[index].credit_bytes + 2 * bytes).min(self.link_bytes_per_s);
+        }
+    }
+
     /// Charges `bytes` to the peer's share of the uplink, and returns the priority at which to send
     /// them, or `None` to refuse. The peer chooses `priority`, so it holds only within its share.
-    pub fn admit_request(
+    fn admit_request(
         &mut self,
         now: Timestamp,
         index: PeerIndex,
@@ -186,23 +185,23 @@ impl Mesh {
         bytes: u64,
     ) -> Option<Priority> {
         let queue_delay = self.get_uplink_queue_delay();
-        if priority == Priority::History {
-            let has_room = queue_delay + self.get_transfer_time(self.history_queue_bytes)
-                < MAX_HISTORY_QUEUE_DELAY;
-            self.refusal_count += u64::from(!has_room);
-            return has_room.then_some(Priority::History);
+        let total_delay = queue_delay + self.get_transfer_time(self.history_queue_bytes);
+        let peer = &mut self.peers[index];
+        if priority == Priority::History
+            || !peer.has_stake
+                && peer.credit_bytes == 0
+                && !self.unearned_allowance.try_take(now, bytes)
+        {
+            // Peers without stake cannot fill the queue that those with stake may use.
+            let max_delay = MAX_HISTORY_QUEUE_DELAY / if peer.has_stake { 1 } else { 2 };
+            return (total_delay < max_delay).then_some(Priority::History);
         }
-        let is_within_share = self[index]
-            .get_service_allowance(priority)
-            .try_take(now, bytes);
+        peer.credit_bytes = peer.credit_bytes.saturating_sub(bytes);
+        let is_within_share = peer.get_service_allowance(priority).try_take(now, bytes);
         if is_within_share && (priority == Priority::Block || queue_delay < MAX_QUEUE_DELAY) {
-            Some(priority)
-        } else if queue_delay < BUSY_QUEUE_DELAY {
-            Some(priority.max(Priority::Loose))
-        } else {
-            self.refusal_count += 1;
-            None
+            return Some(priority);
         }
+        (queue_delay < BUSY_QUEUE_DELAY).then(|| priority.max(Priority::Loose))
     }
 
     pub fn record_timeout(&mut self, now: Timestamp, index: PeerIndex, priority: Priority) {

@@ -29,7 +29,7 @@ impl From<BundleHash> for ShortId {
 }
 
 /// Names one segment of an EB's write set.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode, CborLen)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode, CborLen)]
 pub struct SegmentKey {
     #[n(0)]
     pub eb: EbHash,
@@ -97,13 +97,13 @@ impl BundleOffer {
 /// A message about bundles, bodies or manifests.
 #[derive(Clone, Debug, Encode, Decode, CborLen)]
 pub enum DiffusionMessage {
-    /// Asks for offers of the current and all later loose bundles. Sent once per connection.
+    /// Asks for offers of the current and all later unreferenced bundles. Sent once per connection.
     #[n(0)]
     Subscribe {
         #[n(0)]
         salt: u64,
     },
-    /// Coalesced offers and requests of loose bundles.
+    /// Coalesced offers and requests of unreferenced bundles.
     #[n(1)]
     Inventory {
         /// Time that the sender's uplink needs for the data that it has queued.
@@ -152,12 +152,17 @@ pub enum DiffusionMessage {
     },
     #[n(8)]
     Snapshot(#[n(0)] SnapshotMessage),
+    /// Asks the receiver to push chunk `i` of every new body if bit `i % 16` is set. It replaces the
+    /// previous mask.
+    #[n(9)]
+    SubscribeToStripes(#[n(0)] u16),
 }
 
 impl crate::VersionedMessage for DiffusionMessage {
     fn get_min_version(&self) -> ProtocolVersion {
         match self {
             Self::Bundle(bundle) => bundle.get_min_version(),
+            Self::SubscribeToStripes(_) => ProtocolVersion::V2,
             _ => ProtocolVersion::V1,
         }
     }
@@ -208,7 +213,7 @@ impl DiffusionMessage {
             Self::Chunks(_, ChunkMessage::Data { .. }) => "manifest",
             Self::GetSegment { .. } | Self::Segment { .. } => "write_set",
             Self::Snapshot(_) => "snapshot",
-            Self::Chunks(..) => "chunk_inventory",
+            Self::Chunks(..) | Self::SubscribeToStripes(_) => "chunk_inventory",
         }
     }
 }

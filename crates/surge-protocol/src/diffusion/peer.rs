@@ -3,29 +3,23 @@
 use std::time::Duration;
 
 use derive_more::{BitAnd, BitAndAssign, BitOr, BitOrAssign, Not};
-use surge_consensus::Timestamp;
-use surge_ledger::WriteSetForm;
+use surge_consensus::{MAX_BUNDLE_BYTES, Timestamp};
+use surge_ledger::{ProtocolVersion, WriteSetForm};
 
-use super::{BundleOffer, ShortId};
+use super::{BundleOffer, ShortId, scheduler::MAX_PENDING_REQUESTS};
 use crate::{PeerId, PeerInfo, Priority, peers::MAX_PEERS, token_bucket::TokenBucket};
 
-/// Most bundle requests outstanding at one peer, and most of its requests that wait for the disk.
-pub(super) const MAX_PENDING_REQUESTS: usize = 128;
-/// A peer that reports a longer uplink queue gets one request at a time.
-const CONGESTED_QUEUE_DELAY: Duration = Duration::from_millis(120);
 /// Time after a failed request for which a peer ranks last and gets one request at a time.
 const SUSPICION_DURATION: Duration = Duration::from_secs(3);
 /// A peer is replaced after this many timeouts in a burst, or one per [`TIMEOUT_COST_S`] for long.
 const MAX_TIMEOUT_BURST: u64 = 3;
 const TIMEOUT_COST_S: u64 = 15;
-/// Bytes that a peer may draw from each service allowance at once.
-const SERVICE_BURST_BYTES: u64 = 400_000;
-/// Bytes of offers, requests and useless data that a peer may send at once.
-const OVERHEAD_BURST_BYTES: u64 = 2_000_000;
-
-/// Write set segments and snapshot parts computed for a peer per second: over half a link, and a
-/// tenth of a core.
-const SEGMENTS_PER_S: u64 = 40;
+/// Shares of the link for each service allowance of a peer, and for its messages that are not useful
+/// data, each with its burst in seconds.
+const SERVICE_LINK_SHARE: (u64, u64) = (8, 2);
+const OVERHEAD_LINK_SHARE: (u64, u64) = (25, 40);
+/// One write set segment or snapshot part is computed for a peer per this many bytes of the link.
+const LINK_BYTES_PER_SEGMENT: u64 = 31_000;
 /// Snapshot offers sent to a peer per second.
 const OFFERS_PER_S: u64 = 3;
 
@@ -80,16 +74,46 @@ impl FromIterator<PeerIndex> for PeerSet {
     }
 }
 
+/// The requests that a peer has not answered.
+#[derive(Debug, Default)]
+pub(super) struct Window {
+    pub bytes: u64,
+    pub request_count: usize,
+}
+
+/// Returns a bucket for the link's rate divided by `divisor`, with a burst of `burst_s` seconds.
+pub(super) fn create_allowance(
+    link_bytes_per_s: u64,
+    (divisor, burst_s): (u64, u64),
+) -> TokenBucket {
+    let bytes_per_s = link_bytes_per_s / divisor;
+    TokenBucket::new(
+        bytes_per_s,
+        (bytes_per_s * burst_s).max(4 * MAX_BUNDLE_BYTES as u64),
+    )
+}
+
 #[derive(Debug)]
 pub(super) struct Peer {
     pub id: PeerId,
+    pub protocol_version: ProtocolVersion,
+    pub has_stake: bool,
+    /// Whether the peer has answered a request since its last timeout.
+    pub has_delivered: bool,
+    /// Uplink bytes that the peer has earned by uploading. Only a peer without stake needs them.
+    pub credit_bytes: u64,
     pub round_trip_time: Duration,
     /// The uplink queue that the peer reported last.
     pub queue_delay: Duration,
     pub queue_reported_at: Timestamp,
-    /// Size and number of the bundles that the peer was asked for and has not sent.
-    pub requested_bytes: u64,
-    pub request_count: usize,
+    /// For everything but chunks, and for chunks.
+    pub windows: [Window; 2],
+    /// A decaying count of the chunks of new bodies that the peer delivered first, less a penalty for
+    /// each body of which it delivered none despite a subscription.
+    pub relay_score: i32,
+    /// The stripes that the peer pushes to this node, and those that this node pushes to it.
+    pub subscribed_stripes: u16,
+    pub served_stripes: u16,
     /// Objects that are being read from disk for this peer.
     pub pending_read_count: usize,
     /// `None` until the peer subscribes.
@@ -113,20 +137,27 @@ pub(super) struct Peer {
 
 impl Peer {
     pub fn new(id: PeerId, info: &PeerInfo, link_bytes_per_s: u64) -> Self {
+        let segments_per_s = link_bytes_per_s.div_ceil(LINK_BYTES_PER_SEGMENT);
         Self {
             id,
             round_trip_time: info.round_trip_time,
             queue_delay: Duration::ZERO,
             queue_reported_at: Timestamp::default(),
-            requested_bytes: 0,
-            request_count: 0,
+            protocol_version: info.protocol_version,
+            has_stake: false,
+            has_delivered: false,
+            credit_bytes: 0,
+            windows: Default::default(),
+            relay_score: 0,
+            subscribed_stripes: 0,
+            served_stripes: 0,
             pending_read_count: 0,
             salt: None,
             unsent_offers: Vec::new(),
             unsent_requests: Vec::new(),
             inventory_sent_at: Timestamp::default(),
-            overhead_allowance: TokenBucket::new(link_bytes_per_s / 25, OVERHEAD_BURST_BYTES),
-            segment_allowance: TokenBucket::new(SEGMENTS_PER_S, SEGMENTS_PER_S),
+            overhead_allowance: create_allowance(link_bytes_per_s, OVERHEAD_LINK_SHARE),
+            segment_allowance: TokenBucket::new(segments_per_s, segments_per_s),
             query_allowance: TokenBucket::new(OFFERS_PER_S, OFFERS_PER_S),
             write_set_form: WriteSetForm::Compact,
             is_reported: false,
@@ -134,30 +165,31 @@ impl Peer {
             timed_out_at: Timestamp::default(),
             timeout_allowance: TokenBucket::new(1, MAX_TIMEOUT_BURST * TIMEOUT_COST_S),
             service_allowances: std::array::from_fn(|_| {
-                TokenBucket::new(link_bytes_per_s / 8, SERVICE_BURST_BYTES)
+                create_allowance(link_bytes_per_s, SERVICE_LINK_SHARE)
             }),
         }
     }
 
-    pub fn is_suspected(&self, now: Timestamp) -> bool {
-        now < self.suspected_until
+    /// Returns whether the peer has stake or has delivered, and has not just failed a request.
+    pub fn is_reliable(&self, now: Timestamp) -> bool {
+        (self.has_stake || self.has_delivered) && self.suspected_until <= now
     }
 
     pub fn mark_suspected(&mut self, now: Timestamp) {
         self.suspected_until = now + SUSPICION_DURATION;
     }
 
-    /// Returns whether the peer may be asked for another bundle.
-    pub fn is_available(&self, now: Timestamp, window_bytes: u64) -> bool {
-        if self.is_suspected(now) || self.queue_delay > CONGESTED_QUEUE_DELAY {
-            return self.request_count == 0;
-        }
-        self.requested_bytes < window_bytes && self.request_count < MAX_PENDING_REQUESTS
+    /// Counts a disk read for the peer, unless too many are pending.
+    pub fn try_begin_read(&mut self) -> bool {
+        let has_room = self.pending_read_count < MAX_PENDING_REQUESTS;
+        self.pending_read_count += usize::from(has_room);
+        has_room
     }
 
     /// Records a request that timed out. Returns whether the peer should be replaced.
     pub fn record_timeout(&mut self, now: Timestamp, priority: Priority) -> bool {
         self.mark_suspected(now);
+        self.has_delivered = false;
         // One stall fails all outstanding requests, and a busy honest peer may starve history.
         if now < self.timed_out_at + Duration::from_secs(1) || priority == Priority::History {
             return false;

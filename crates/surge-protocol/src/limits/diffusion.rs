@@ -1,18 +1,50 @@
 //! Limits of bundle gossip, block relay and downloads.
 
+use std::time::Duration;
+
 use surge_consensus::{ChainConfig, Parameters};
 
 use super::BaseQuantities;
 
 #[derive(Clone, Copy, Debug)]
-pub struct DiffusionLimits {}
+pub struct DiffusionLimits {
+    /// Unreferenced bytes that are divided among the pools by stake, for each urgency.
+    pub reserved_bytes: u64,
+    /// Unreferenced bytes that any origin may use beyond its share: of normal and of urgent bundles.
+    pub shared_bytes: [u64; 2],
+    /// Overdue bytes that are divided among the pools by stake. They stay charged for the lifetime of
+    /// a bundle, so a pool can sustain junk at only its stake's share of R.
+    pub overdue_bytes: u64,
+    /// Total credit for certified bundles above which every origin's is halved.
+    pub max_credit_bytes: u64,
+    /// Most offers that are remembered per peer, and most that a new peer is sent.
+    pub max_offer_count: usize,
+    /// Most short ids that are remembered as needing no download.
+    pub max_known_id_count: usize,
+    /// Most bundles that wait for verification before requests pause and pushed ones are dropped.
+    pub max_verification_count: usize,
+    /// Capacity of the cache of received write set segments.
+    pub max_segment_cache_bytes: usize,
+}
 
 impl DiffusionLimits {
     pub(super) fn new(
-        _base: &BaseQuantities,
-        _config: &ChainConfig,
+        base: &BaseQuantities,
+        config: &ChainConfig,
         _parameters: &Parameters,
     ) -> Self {
-        Self {}
+        let memory_bytes = base.memory_budget_bytes;
+        Self {
+            reserved_bytes: memory_bytes / 250,
+            shared_bytes: [memory_bytes / 36, memory_bytes / 160],
+            overdue_bytes: base
+                .count_budget_bytes(Duration::from_millis(config.lane.bundle_lifetime_ms)),
+            max_credit_bytes: memory_bytes / 62,
+            // An offer takes 9 bytes, and all must fit one message.
+            max_offer_count: (memory_bytes as usize / 480_000).min(crate::MAX_MESSAGE_BYTES / 32),
+            max_known_id_count: memory_bytes as usize / 8_000,
+            max_verification_count: memory_bytes as usize / 2_000_000,
+            max_segment_cache_bytes: memory_bytes as usize / 62,
+        }
     }
 }

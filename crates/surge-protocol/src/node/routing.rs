@@ -113,6 +113,8 @@ impl Node {
                 self.sync.add_peer(effects, peer, &info);
                 self.lane.add_peer(effects, peer);
                 self.diffusion.add_peer(effects, peer, &info);
+                self.diffusion
+                    .update_peer_stakes(|peer| self.peers.get_weight(peer).stake > 0);
                 self.votes.add_peer(effects, peer, &info);
                 self.mempool.add_peer(effects, peer, &info);
             }
@@ -140,6 +142,8 @@ impl Node {
                 self.peers
                     .set_stake(effects, &view.confirmed.praos.context().stake);
                 self.diffusion.set_chain(effects, view.clone());
+                self.diffusion
+                    .update_peer_stakes(|peer| self.peers.get_weight(peer).stake > 0);
                 self.sync.backfill.set_chain(effects, view.clone());
                 self.lane.set_chain(effects, view);
             }

@@ -2,13 +2,17 @@
 
 use std::time::Duration;
 
+use rand::seq::IteratorRandom;
 use surge_consensus::{Header, Timestamp};
 use surge_ledger::Slot;
 
-use super::{jobs::create_decode_job, transfer::Transfer};
+use super::{
+    jobs::create_decode_job,
+    transfer::{CHUNK_BYTES, Transfer},
+};
 use crate::{
     Effects, Object, ObjectKey, Priority,
-    diffusion::{mesh::Mesh, writer::ObjectWriter},
+    diffusion::{ChunkMessage, mesh::Mesh, scheduler::RequestScheduler, writer::ObjectWriter},
     token_bucket::TokenBucket,
 };
 
@@ -16,8 +20,6 @@ const QUERY_PEER_COUNT: usize = 3;
 /// Delay between queries for one object. It grows by this much with each query, up to the maximum.
 const QUERY_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(2);
-/// Most hops beyond the producer's peers over which a chunk is pushed.
-pub(super) const MAX_PUSH_HOP_COUNT: u8 = 3;
 
 /// A body or manifest that the node needs.
 #[derive(Clone, Debug)]
@@ -45,9 +47,9 @@ pub(super) enum State {
 }
 
 #[derive(Debug)]
-pub(super) struct Entry {
-    pub transfer: Transfer,
-    pub state: State,
+pub(in crate::diffusion) struct Entry {
+    pub(super) transfer: Transfer,
+    pub(super) state: State,
     pub demand: Option<ObjectDemand>,
     pub stored_expiry_slot: Option<Slot>,
     pub used_at: Timestamp,
@@ -77,15 +79,17 @@ impl Entry {
     pub fn request_unpaced(
         &mut self,
         effects: &mut Effects,
-        mesh: &mut Mesh,
+        scheduler: &mut RequestScheduler,
         allowance: &mut TokenBucket,
     ) {
         match self.get_fetch_priority() {
             Some(Priority::Block) => {
-                _ = self.transfer.request_chunks(effects, mesh, Priority::Block)
+                _ = self
+                    .transfer
+                    .request_chunks(effects, scheduler, Priority::Block)
             }
             Some(priority) if allowance.has_tokens(effects.now) => {
-                let bytes = self.transfer.request_chunks(effects, mesh, priority);
+                let bytes = self.transfer.request_chunks(effects, scheduler, priority);
                 allowance.take(effects.now, bytes);
             }
             _ => {}
@@ -117,7 +121,14 @@ impl Entry {
         {
             *query_interval = MAX_QUERY_INTERVAL.min(*query_interval + QUERY_INTERVAL);
             *query_at = now + *query_interval;
-            self.transfer.send_queries(effects, mesh, QUERY_PEER_COUNT);
+            for peer in mesh
+                .members()
+                .iter()
+                .choose_multiple(&mut effects.rng, QUERY_PEER_COUNT)
+            {
+                self.transfer
+                    .send_control(effects, mesh, peer, ChunkMessage::Query);
+            }
         }
     }
 
@@ -130,31 +141,43 @@ impl Entry {
         }
     }
 
-    /// Passes on a chunk that has just been accepted, and decodes the object if it was the last.
+    /// Pushes an object that this node has created, in a network of `pool_count` pools.
+    pub fn push_object(&mut self, effects: &mut Effects, mesh: &mut Mesh, pool_count: usize) {
+        let copy_count = self.transfer.push_object(effects, mesh, pool_count);
+        // Earlier offers would attract requests that compete with the first copies for the uplink.
+        self.transfer.offer_at =
+            Some(effects.now + mesh.get_transfer_time(copy_count as u64 * CHUNK_BYTES));
+    }
+
+    /// Passes on a chunk that has just been accepted, and decodes the object if that completes it.
     pub fn relay_chunk(
         &mut self,
         effects: &mut Effects,
         mesh: &mut Mesh,
-
-        key: ObjectKey,
         index: u16,
         push_hop_count: u8,
     ) {
-        if push_hop_count > 0
-            || self.transfer.is_flooded() && self.get_fetch_priority() == Some(Priority::Block)
-        {
-            let remaining_count = push_hop_count.min(MAX_PUSH_HOP_COUNT).saturating_sub(1);
-            self.transfer
-                .push_chunk(effects, mesh, index, remaining_count);
+        if !matches!(self.state, State::ReadingDisk | State::Fetching { .. }) {
+            return;
         }
-        if self.get_fetch_priority() != Some(Priority::History) {
+        let priority = self.get_fetch_priority();
+        let is_new_body = priority == Some(Priority::Block);
+        self.transfer
+            .push_chunk(effects, mesh, index, push_hop_count, is_new_body);
+        for index in self.transfer.recover_chunks() {
+            self.transfer
+                .push_chunk(effects, mesh, index, 0, is_new_body);
+        }
+        if priority != Some(Priority::History) {
             self.transfer.offer_at.get_or_insert(effects.now);
         }
-
-        if let Some(chunks) = self.transfer.collect_chunks() {
+        if let Some(chunks) = self.transfer.collect_data_chunks() {
             self.state = State::Decoding;
             self.send_due_messages(effects, mesh);
-            effects.spawn(create_decode_job(key, chunks));
+            effects.spawn(create_decode_job(self.transfer.key, chunks));
+            if is_new_body {
+                self.transfer.update_subscriptions(effects, mesh);
+            }
         }
     }
 }

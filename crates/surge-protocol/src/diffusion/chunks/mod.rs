@@ -1,4 +1,4 @@
-//! Chunk pull for bodies and manifests.
+//! Relays bodies and manifests in chunks: by push where that is faster, and otherwise by request.
 //!
 //! A header lists the hash of each chunk of its body, and an EB's hash covers the same list for its
 //! manifest. A node can therefore check and offer each chunk as it arrives, fetch the chunks of one
@@ -7,25 +7,26 @@
 mod early;
 mod entry;
 mod jobs;
+mod push;
 mod transfer;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use surge_consensus::{BODY_CHUNK_BYTES, EbHash, Timestamp};
-use surge_ledger::Slot;
+use surge_consensus::{BODY_CHUNK_BYTES, EbHash, Header, Timestamp};
 
-pub(super) use self::entry::ObjectDemand;
 use self::{
     early::EarlyMessages,
-    entry::{Entry, MAX_PUSH_HOP_COUNT, State},
+    entry::{Entry, State},
     jobs::{create_decode_job, create_read_job},
-    transfer::{CHUNK_BYTES, ChunkVerdict, MAX_REQUESTED_CHUNKS},
+    transfer::{ChunkVerdict, MAX_REQUESTED_CHUNKS},
 };
+pub(super) use self::{entry::ObjectDemand, push::subscribe_to_stripes};
 use super::{
     ChunkMessage, DiffusionMessage,
     mesh::Mesh,
-    peer::{MAX_PENDING_REQUESTS, PeerIndex},
-    serving::FAILED_READ_CHARGE_BYTES,
+    peer::{PeerIndex, create_allowance},
+    scheduler::{RequestKey, RequestScheduler},
+    server::FAILED_READ_CHARGE_BYTES,
     writer::ObjectWriter,
 };
 use crate::{Effects, Object, ObjectKey, PeerId, Priority, token_bucket::TokenBucket};
@@ -36,9 +37,8 @@ const RETENTION: Duration = Duration::from_secs(10);
 const MAX_UNDEMANDED_OBJECTS: usize = 128;
 /// Peers offer a new object unasked, so they are queried only once it is this old.
 const OFFER_WAIT: Duration = Duration::from_secs(1);
-/// Share of the downlink, and burst size, with which manifests may overtake bundles.
-const MANIFEST_LINK_DIVISOR: u64 = 10;
-const MANIFEST_BURST_BYTES: u64 = 256_000;
+/// Share of the downlink, and its burst in seconds, with which manifests may overtake bundles.
+const MANIFEST_LINK_SHARE: (u64, u64) = (10, 2);
 
 /// Fetches, caches and serves bodies and manifests.
 #[derive(Debug)]
@@ -53,10 +53,7 @@ impl ChunkExchange {
         Self {
             entries: BTreeMap::new(),
             early_messages: EarlyMessages::default(),
-            manifest_allowance: TokenBucket::new(
-                link_bytes_per_s / MANIFEST_LINK_DIVISOR,
-                MANIFEST_BURST_BYTES,
-            ),
+            manifest_allowance: create_allowance(link_bytes_per_s, MANIFEST_LINK_SHARE),
         }
     }
 
@@ -70,7 +67,7 @@ impl ChunkExchange {
     pub fn set_demand(
         &mut self,
         effects: &mut Effects,
-        mesh: &mut Mesh,
+        scheduler: &mut RequestScheduler,
         mut demands: BTreeMap<ObjectKey, ObjectDemand>,
     ) {
         for (key, entry) in &mut self.entries {
@@ -84,9 +81,9 @@ impl ChunkExchange {
                 .entry(key)
                 .or_insert(Entry::new(key, effects.now));
             if let Some(header) = &demand.header {
-                entry.transfer.set_hashes(&header.body_chunk_hashes, None);
+                entry.transfer.set_header(header);
             }
-            let job = if demand.header.is_some() && entry.transfer.count_chunks() == 0 {
+            let job = if demand.header.is_some() && entry.transfer.chunks.is_empty() {
                 entry.state = State::Decoding;
                 create_decode_job(key, Vec::new())
             } else {
@@ -95,9 +92,9 @@ impl ChunkExchange {
             effects.spawn(job);
             entry.demand = Some(demand);
             for (peer, message) in self.early_messages.take_messages(key) {
-                self.receive_message(effects, mesh, peer, key, message);
+                self.receive_message(effects, scheduler, peer, key, message);
             }
-            self.request_unpaced(effects, mesh, key);
+            self.request_unpaced(effects, scheduler, key);
         }
     }
 
@@ -110,42 +107,32 @@ impl ChunkExchange {
         }
     }
 
-    /// Stores and pushes an object that this node has created.
-    pub fn publish_object(
+    /// Adds an object that this node has created. A body comes with its `header`.
+    pub fn insert_own_object(
         &mut self,
-        effects: &mut Effects,
-        mesh: &mut Mesh,
-        writer: &mut ObjectWriter,
+        now: Timestamp,
         object: Object,
-        expiry_slot: Slot,
-        pool_count: usize,
-    ) {
-        // Each hop doubles the copies. Beyond a third of the network, many would be duplicates.
-        let push_hop_count = (pool_count / 12)
-            .max(1)
-            .ilog2()
-            .min(MAX_PUSH_HOP_COUNT.into()) as u8;
-        let entry = self.finish_entry(effects.now, object.key(), Ok(object));
-        entry.store_object(writer, expiry_slot);
-        let chunk_count = entry.transfer.count_chunks();
-        for index in (0..=u16::MAX).take(chunk_count) {
-            entry
-                .transfer
-                .push_chunk(effects, mesh, index, push_hop_count);
+        header: Option<&Header>,
+    ) -> &mut Entry {
+        let key = object.key();
+        if let Some(header) = header {
+            let entry = self.entries.entry(key).or_insert(Entry::new(key, now));
+            entry.transfer.set_header(header);
         }
-        // Earlier offers would attract requests that compete with the first copies for the uplink.
-        entry.transfer.offer_at =
-            Some(effects.now + mesh.get_transfer_time(2 * chunk_count as u64 * CHUNK_BYTES));
+        let entry = self.finish_entry(now, key, Ok(object));
+        entry.transfer.recover_chunks();
+        entry
     }
 
     pub fn handle_message(
         &mut self,
         effects: &mut Effects,
-        mesh: &mut Mesh,
+        scheduler: &mut RequestScheduler,
         peer: PeerIndex,
         key: ObjectKey,
         message: ChunkMessage,
     ) {
+        let mesh = &mut scheduler.mesh;
         match message {
             _ if matches!(key, ObjectKey::Bundle(_)) => {
                 effects.report_violation(mesh[peer].id, "chunk message about a bundle")
@@ -164,26 +151,39 @@ impl ChunkExchange {
                 }
             }
             message => {
-                self.receive_message(effects, mesh, peer, key, message);
-                self.request_unpaced(effects, mesh, key);
+                if let ChunkMessage::Data { index, bytes, .. } = &message {
+                    scheduler.finish_request(
+                        effects.now,
+                        RequestKey::Chunk(key, *index),
+                        peer,
+                        bytes.len() as u64,
+                    );
+                }
+                self.receive_message(effects, scheduler, peer, key, message);
+                self.request_unpaced(effects, scheduler, key);
             }
         }
     }
 
-    pub fn handle_tick(&mut self, effects: &mut Effects, mesh: &mut Mesh) {
+    pub fn handle_tick(&mut self, effects: &mut Effects, scheduler: &mut RequestScheduler) {
         for entry in self.entries.values_mut() {
-            entry.send_due_messages(effects, mesh);
-            entry.request_unpaced(effects, mesh, &mut self.manifest_allowance);
+            entry.send_due_messages(effects, &mut scheduler.mesh);
+            entry.request_unpaced(effects, scheduler, &mut self.manifest_allowance);
         }
     }
 
     /// Requests chunks of `key` in its turn in the order of demand.
-    pub fn request_paced(&mut self, effects: &mut Effects, mesh: &mut Mesh, key: ObjectKey) {
+    pub fn request_paced(
+        &mut self,
+        effects: &mut Effects,
+        scheduler: &mut RequestScheduler,
+        key: ObjectKey,
+    ) {
         if let Some(entry) = self.entries.get_mut(&key)
             && let Some(priority) = entry.get_fetch_priority()
-            && mesh.downlink.has_tokens(effects.now)
+            && scheduler.downlink.has_tokens(effects.now)
         {
-            entry.transfer.request_chunks(effects, mesh, priority);
+            entry.transfer.request_chunks(effects, scheduler, priority);
         }
     }
 
@@ -208,7 +208,7 @@ impl ChunkExchange {
                 mesh.record_overhead(
                     now,
                     peer,
-                    transfer.count_chunks() as u64 * FAILED_READ_CHARGE_BYTES,
+                    transfer.chunks.len() as u64 * FAILED_READ_CHARGE_BYTES,
                 );
                 transfer.send_offer(effects, mesh, peer);
             }
@@ -233,13 +233,11 @@ impl ChunkExchange {
         }
     }
 
-    pub fn finish_decoding(
-        &mut self,
-        now: Timestamp,
-        key: ObjectKey,
-        result: Result<Object, String>,
-    ) {
-        self.finish_entry(now, key, result);
+    /// Forgets that `peer` has offered chunks of `key`.
+    pub fn remove_holder(&mut self, key: ObjectKey, peer: PeerIndex) {
+        if let Some(entry) = self.entries.get_mut(&key) {
+            entry.transfer.reset_peer(peer);
+        }
     }
 
     pub fn remove_peer(&mut self, peer: PeerIndex) {
@@ -265,9 +263,14 @@ impl ChunkExchange {
         }
     }
 
-    fn request_unpaced(&mut self, effects: &mut Effects, mesh: &mut Mesh, key: ObjectKey) {
+    fn request_unpaced(
+        &mut self,
+        effects: &mut Effects,
+        scheduler: &mut RequestScheduler,
+        key: ObjectKey,
+    ) {
         if let Some(entry) = self.entries.get_mut(&key) {
-            entry.request_unpaced(effects, mesh, &mut self.manifest_allowance);
+            entry.request_unpaced(effects, scheduler, &mut self.manifest_allowance);
         }
     }
 
@@ -275,12 +278,12 @@ impl ChunkExchange {
     fn receive_message(
         &mut self,
         effects: &mut Effects,
-        mesh: &mut Mesh,
+        scheduler: &mut RequestScheduler,
         peer: PeerIndex,
         key: ObjectKey,
         message: ChunkMessage,
     ) {
-        let now = effects.now;
+        let (now, mesh) = (effects.now, &mut scheduler.mesh);
         let Some(entry) = self.entries.get_mut(&key) else {
             mesh.record_overhead(now, peer, minicbor::len(&message) as u64);
             return self.early_messages.insert_message(now, peer, key, message);
@@ -302,8 +305,10 @@ impl ChunkExchange {
             }
             ChunkMessage::Offer(indexes) => entry.transfer.record_offer(peer, &indexes),
             ChunkMessage::Unavailable => {
-                mesh.downlink
-                    .refund(entry.transfer.count_requested_bytes(peer));
+                scheduler.fail_requests(
+                    peer,
+                    |request| matches!(request, RequestKey::Chunk(other, _) if other == key),
+                );
                 entry.transfer.reset_peer(peer);
             }
             ChunkMessage::Data {
@@ -313,9 +318,7 @@ impl ChunkExchange {
             } => {
                 let size = bytes.len() as u64;
                 match entry.transfer.accept_chunk(peer, index, bytes) {
-                    ChunkVerdict::New => {
-                        entry.relay_chunk(effects, mesh, key, index, push_hop_count)
-                    }
+                    ChunkVerdict::New => entry.relay_chunk(effects, mesh, index, push_hop_count),
                     ChunkVerdict::Useless => mesh.record_waste(now, peer, size),
                     ChunkVerdict::Corrupt => {
                         effects.report_violation(
@@ -340,8 +343,7 @@ impl ChunkExchange {
             entry.used_at = effects.now;
             entry.transfer.forget_sent_offers(peer);
             entry.transfer.send_offer(effects, mesh, peer);
-        } else if mesh[peer].pending_read_count < MAX_PENDING_REQUESTS {
-            mesh[peer].pending_read_count += 1;
+        } else if mesh[peer].try_begin_read() {
             effects.spawn(create_read_job(key, Some(mesh[peer].id)));
         }
     }
@@ -364,15 +366,16 @@ impl ChunkExchange {
             Priority::Committed
         });
         for &index in indexes.iter().take(MAX_REQUESTED_CHUNKS) {
-            let priority = mesh.admit_request(effects.now, peer, priority, CHUNK_BYTES)?;
-            entry
+            let message = entry
                 .transfer
-                .send_chunk(effects, mesh, peer, priority, index, 0);
+                .prepare_chunk(effects, mesh, peer, index, 0)?;
+            mesh.try_send_reply(effects, peer, priority, message)
+                .then_some(())?;
         }
         Some(())
     }
 
-    fn finish_entry(
+    pub fn finish_entry(
         &mut self,
         now: Timestamp,
         key: ObjectKey,

@@ -1,10 +1,10 @@
 //! The chunks of one body or manifest: who holds each, and whom to ask for it.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use rand::seq::{IteratorRandom, SliceRandom};
-use surge_consensus::{BODY_CHUNK_BYTES, Timestamp};
+use rand::seq::SliceRandom;
+use surge_consensus::{BODY_CHUNK_BYTES, BlockBody, Header, Timestamp};
 use surge_crypto::Hash32;
 
 use crate::{
@@ -13,42 +13,23 @@ use crate::{
         ChunkMessage, DiffusionMessage,
         mesh::Mesh,
         peer::{PeerIndex, PeerSet},
+        scheduler::{Request, RequestKey, RequestScheduler},
     },
 };
 
 pub(super) const CHUNK_BYTES: u64 = BODY_CHUNK_BYTES as u64;
-/// Most chunks of one object that are requested from one peer at a time.
+/// Most chunks in one request.
 pub(super) const MAX_REQUESTED_CHUNKS: usize = 16;
-/// Assumed number of peers among which a holder divides its uplink.
-const UPLINK_SHARING_FACTOR: u64 = 3;
-/// Time past its expected arrival after which a chunk is also requested from another holder.
-const BODY_HEDGE_DELAY: Duration = Duration::from_millis(200);
-const HEDGE_DELAY: Duration = Duration::from_millis(700);
-/// A chunk of a new body is requested a second time if a new holder can deliver it this much sooner.
-const MIN_DUPLICATE_GAIN: Duration = Duration::from_millis(120);
-/// Time past its expected arrival after which a request counts as failed.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
-/// Peers to which a pushed chunk is pushed on.
-const PUSH_FANOUT: usize = 2;
-/// One of them is the farthest of this many, because a push saves most on a long round trip.
-const FAR_SAMPLE_COUNT: usize = 4;
-/// A body up to this size is pushed to every peer, which costs little more than offering it.
-const MAX_FLOODED_BYTES: usize = 1_400;
-
-#[derive(Clone, Copy, Debug)]
-struct ChunkRequest {
-    peer: PeerIndex,
-    expected_at: Timestamp,
-}
 
 #[derive(Debug, Default)]
-struct Chunk {
+pub(super) struct Chunk {
     hash: Hash32,
-    bytes: Option<Bytes>,
+    pub bytes: Option<Bytes>,
     holders: PeerSet,
     /// Peers that need no offer, because they have the chunk or have received one.
-    informed: PeerSet,
-    requests: Vec<ChunkRequest>,
+    pub informed: PeerSet,
+    /// The peer whose copy arrived first.
+    pub sender: Option<PeerIndex>,
 }
 
 /// The result of [`Transfer::accept_chunk`].
@@ -60,9 +41,12 @@ pub(super) enum ChunkVerdict {
 
 #[derive(Debug)]
 pub(super) struct Transfer {
-    key: ObjectKey,
-    /// Empty while the chunk hashes of a manifest are unknown.
-    chunks: Vec<Chunk>,
+    pub key: ObjectKey,
+    /// The data chunks, then the parity chunks. Empty while the hashes of a manifest are unknown.
+    pub chunks: Vec<Chunk>,
+    parity_count: usize,
+    /// The size that the header of a body declares.
+    body_bytes: u32,
     /// Peers that know the chunk hashes of a manifest.
     peers_with_hashes: PeerSet,
     /// When to offer the chunks that have arrived since the last offer.
@@ -74,6 +58,8 @@ impl Transfer {
         Self {
             key,
             chunks: Vec::new(),
+            parity_count: 0,
+            body_bytes: 0,
             peers_with_hashes: PeerSet::default(),
             offer_at: None,
         }
@@ -93,45 +79,62 @@ impl Transfer {
         }
     }
 
-    /// Makes every chunk a slice of the object's encoding.
+    pub fn set_header(&mut self, header: &Header) {
+        self.set_hashes(&header.body_chunk_hashes, None);
+        self.body_bytes = header.body_bytes;
+        self.parity_count = self
+            .chunks
+            .len()
+            .saturating_sub(BlockBody::count_data_chunks(header.body_bytes));
+    }
+
+    /// Makes every data chunk a slice of the object's encoding.
     pub fn set_content(&mut self, content: &Bytes) {
-        self.chunks
-            .resize_with(content.len().div_ceil(BODY_CHUNK_BYTES), Chunk::default);
+        let chunk_count = content.len().div_ceil(BODY_CHUNK_BYTES) + self.parity_count;
+        self.chunks.resize_with(chunk_count, Chunk::default);
         for (chunk, slice) in self.chunks.iter_mut().zip(content.chunks(BODY_CHUNK_BYTES)) {
             chunk.bytes = Some(content.slice_ref(slice));
         }
     }
 
-    pub fn count_chunks(&self) -> usize {
-        self.chunks.len()
-    }
-
-    pub fn count_requested_bytes(&self, peer: PeerIndex) -> u64 {
-        self.iter_requests()
-            .filter(|request| request.peer == peer)
-            .count() as u64
-            * CHUNK_BYTES
-    }
-
-    pub fn is_flooded(&self) -> bool {
-        matches!((self.key, &self.chunks[..]), (ObjectKey::Body(_), [Chunk { bytes: Some(bytes), .. }]) if bytes.len() <= MAX_FLOODED_BYTES)
-    }
-
-    /// Returns all chunks in order, or `None` if one is missing.
-    pub fn collect_chunks(&self) -> Option<Vec<Bytes>> {
-        self.chunks
+    /// Returns the data chunks in order, or `None` if one is missing.
+    pub fn collect_data_chunks(&self) -> Option<Vec<Bytes>> {
+        let data_chunks = &self.chunks[..self.chunks.len() - self.parity_count];
+        data_chunks
             .iter()
             .map(|chunk| chunk.bytes.clone())
             .collect()
     }
 
-    /// Returns whether some chunk is missing and no peer has offered it.
+    /// Computes the missing chunks of a body if enough have arrived, and returns
+    /// their indexes. If the producer's parity is wrong, the transfer continues without it.
+    pub fn recover_chunks(&mut self) -> Vec<u16> {
+        if self.count_needed_chunks(|_| true) > 0 || self.parity_count == 0 {
+            return Vec::new();
+        }
+        let present = Vec::from_iter(self.chunks.iter().map(|chunk| chunk.bytes.clone()));
+        let recovered = BlockBody::recover_chunks(self.body_bytes, &present).filter(|recovered| {
+            (self.chunks.iter().zip(recovered))
+                .all(|(chunk, bytes)| chunk.bytes.is_some() || Hash32::digest(bytes) == chunk.hash)
+        });
+        let Some(recovered) = recovered else {
+            self.chunks
+                .truncate(self.chunks.len() - std::mem::take(&mut self.parity_count));
+            return Vec::new();
+        };
+        let mut indexes = Vec::new();
+        for ((index, chunk), bytes) in (0..).zip(&mut self.chunks).zip(recovered) {
+            if chunk.bytes.is_none() {
+                chunk.bytes = Some(bytes);
+                indexes.push(index);
+            }
+        }
+        indexes
+    }
+
+    /// Returns whether the offered chunks cannot complete the object.
     pub fn lacks_source(&self) -> bool {
-        self.chunks.is_empty()
-            || self
-                .chunks
-                .iter()
-                .any(|chunk| chunk.bytes.is_none() && chunk.holders.is_empty())
+        self.chunks.is_empty() || self.count_needed_chunks(|chunk| chunk.holders.is_empty()) > 0
     }
 
     pub fn record_offer(&mut self, peer: PeerIndex, indexes: &[u16]) {
@@ -150,13 +153,12 @@ impl Transfer {
             .for_each(|chunk| chunk.informed.remove(peer));
     }
 
-    /// Forgets what `peer` holds, was told and was asked for.
+    /// Forgets what `peer` holds and was told.
     pub fn reset_peer(&mut self, peer: PeerIndex) {
         self.forget_sent_offers(peer);
-        for chunk in &mut self.chunks {
-            chunk.holders.remove(peer);
-            chunk.requests.retain(|request| request.peer != peer);
-        }
+        self.chunks
+            .iter_mut()
+            .for_each(|chunk| chunk.holders.remove(peer));
     }
 
     pub fn accept_chunk(&mut self, peer: PeerIndex, index: u16, bytes: Bytes) -> ChunkVerdict {
@@ -169,14 +171,13 @@ impl Transfer {
         } else if bytes.len() > BODY_CHUNK_BYTES || Hash32::digest(&bytes) != chunk.hash {
             ChunkVerdict::Corrupt
         } else {
-            chunk.bytes = Some(bytes);
-            chunk.requests = Vec::new();
+            (chunk.bytes, chunk.sender) = (Some(bytes), Some(peer));
             ChunkVerdict::New
         }
     }
 
     /// Offers `peer` every chunk that it has not been told about.
-    pub fn send_offer(&mut self, effects: &mut Effects, mesh: &mut Mesh, peer: PeerIndex) {
+    pub fn send_offer(&mut self, effects: &mut Effects, mesh: &Mesh, peer: PeerIndex) {
         let mut indexes = Vec::new();
         for (index, chunk) in (0..=u16::MAX).zip(&mut self.chunks) {
             if chunk.bytes.is_some() && !chunk.informed.contains(peer) {
@@ -186,161 +187,109 @@ impl Transfer {
         }
         if !indexes.is_empty() {
             self.send_hashes(effects, mesh, peer);
-            mesh.send_control(
-                effects,
-                peer,
-                DiffusionMessage::Chunks(self.key, ChunkMessage::Offer(indexes)),
-            );
+            self.send_control(effects, mesh, peer, ChunkMessage::Offer(indexes));
         }
     }
 
-    pub fn send_chunk(
+    /// Returns the message that carries a chunk to `peer`, if the node has that chunk.
+    pub fn prepare_chunk(
         &mut self,
         effects: &mut Effects,
-        mesh: &mut Mesh,
+        mesh: &Mesh,
         peer: PeerIndex,
-        priority: Priority,
         index: u16,
         push_hop_count: u8,
-    ) {
+    ) -> Option<DiffusionMessage> {
         self.send_hashes(effects, mesh, peer);
-        if let Some(Chunk {
-            bytes: Some(bytes),
-            informed,
-            ..
-        }) = self.chunks.get_mut(usize::from(index))
-        {
-            informed.insert(peer);
-            let message = ChunkMessage::Data {
+        let chunk = self.chunks.get_mut(usize::from(index))?;
+        let bytes = chunk.bytes.clone()?;
+        chunk.informed.insert(peer);
+        Some(DiffusionMessage::Chunks(
+            self.key,
+            ChunkMessage::Data {
                 index,
                 push_hop_count,
-                bytes: bytes.clone(),
-            };
-            mesh.send_data(
-                effects,
-                peer,
-                priority,
-                DiffusionMessage::Chunks(self.key, message),
-            );
-        }
+                bytes,
+            },
+        ))
     }
 
-    /// Sends a chunk to random peers without waiting for requests. So early in its diffusion almost
-    /// no peer has it, and each push saves a round trip.
-    pub fn push_chunk(
-        &mut self,
-        effects: &mut Effects,
-        mesh: &mut Mesh,
-        index: u16,
-        push_hop_count: u8,
-    ) {
-        let priority = match self.key {
-            ObjectKey::Body(_) => Priority::Block,
-            _ => Priority::Uncertified,
-        };
-        let fanout = if self.is_flooded() {
-            usize::MAX
-        } else {
-            PUSH_FANOUT
-        };
-        let candidates = mesh.members() & !self.chunks[usize::from(index)].informed;
-        let mut targets = mesh.shuffle_push_targets(effects, candidates);
-        let sample_count = targets.len().min(FAR_SAMPLE_COUNT);
-        targets[..sample_count].sort_by_key(|&peer| mesh[peer].round_trip_time);
-        targets.rotate_left(sample_count.saturating_sub(1));
-        for peer in targets.into_iter().take(fanout) {
-            self.send_chunk(effects, mesh, peer, priority, index, push_hop_count);
-        }
-    }
-
-    pub fn send_queries(&self, effects: &mut Effects, mesh: &Mesh, peer_count: usize) {
-        for peer in mesh
-            .members()
-            .iter()
-            .choose_multiple(&mut effects.rng, peer_count)
-        {
-            mesh.send_control(
-                effects,
-                peer,
-                DiffusionMessage::Chunks(self.key, ChunkMessage::Query),
-            );
-        }
-    }
-
-    /// Requests missing chunks, rarest first, each from the holder that is expected to deliver it
-    /// first. Returns the number of bytes requested.
+    /// Requests as many chunks as complete the object, rarest first. Returns their size.
     pub fn request_chunks(
-        &mut self,
+        &self,
         effects: &mut Effects,
-        mesh: &mut Mesh,
+        scheduler: &mut RequestScheduler,
         priority: Priority,
     ) -> u64 {
         let now = effects.now;
-        for peer in self.find_late_peers(now, REQUEST_TIMEOUT).iter() {
-            mesh.record_timeout(now, peer, priority);
-            self.reset_peer(peer);
-        }
-        let hedge_delay = if priority == Priority::Block {
-            BODY_HEDGE_DELAY
-        } else {
-            HEDGE_DELAY
-        };
-        let late_peers = self.find_late_peers(now, hedge_delay);
-        let mut loads = [0; crate::peers::MAX_PEERS];
-        self.iter_requests()
-            .for_each(|request| loads[request.peer] += 1);
-        let mut missing: Vec<_> = (0..=u16::MAX)
-            .zip(&mut self.chunks)
-            .filter(|(_, chunk)| chunk.bytes.is_none() && !chunk.holders.is_empty())
-            .collect();
+        let missing = (0..=u16::MAX).zip(&self.chunks).filter(|(index, chunk)| {
+            chunk.bytes.is_none()
+                && !scheduler.is_imminent(now, RequestKey::Chunk(self.key, *index), priority)
+        });
+        let mut missing = Vec::from_iter(missing);
+        let needed_count = missing.len().saturating_sub(self.parity_count);
         missing.shuffle(&mut effects.rng);
         missing.sort_by_key(|(_, chunk)| chunk.holders.len());
-
-        let mut batches: BTreeMap<PeerIndex, Vec<u16>> = BTreeMap::new();
+        if self.parity_count > 0 {
+            // Any chunks will do, so those of the nearest holders come first.
+            missing.sort_by_key(|(_, chunk)| {
+                chunk
+                    .holders
+                    .iter()
+                    .map(|peer| scheduler.mesh[peer].round_trip_time)
+                    .min()
+            });
+        }
+        let (mut batches, mut request_count) = (BTreeMap::<PeerIndex, Vec<u16>>::new(), 0);
         for (index, chunk) in missing {
-            let asked: PeerSet = chunk.requests.iter().map(|request| request.peer).collect();
-            let candidates = (chunk.holders & !asked)
-                .iter()
-                .filter(|&peer| loads[peer] < MAX_REQUESTED_CHUNKS);
-            let estimate_request = |peer: PeerIndex| {
-                let transfer_time = mesh.get_transfer_time(
-                    (loads[peer] as u64 + 1) * CHUNK_BYTES * UPLINK_SHARING_FACTOR,
+            let key = RequestKey::Chunk(self.key, index);
+            if request_count < needed_count
+                && let Some(peer) = scheduler.select_peer(now, key, priority, chunk.holders)
+            {
+                scheduler.insert_request(
+                    now,
+                    Request {
+                        key,
+                        peer,
+                        bytes: CHUNK_BYTES,
+                        priority,
+                        eb: None,
+                    },
                 );
-                ChunkRequest {
-                    peer,
-                    expected_at: now + mesh[peer].round_trip_time + transfer_time,
-                }
-            };
-            let is_unreliable = |peer| late_peers.contains(peer) || mesh[peer].is_suspected(now);
-            let best = candidates
-                .map(estimate_request)
-                .min_by_key(|request| (is_unreliable(request.peer), request.expected_at));
-            let Some(best) = best else {
-                continue;
-            };
-            let is_superseded = |request: &ChunkRequest| {
-                request.expected_at + hedge_delay <= now
-                    || priority == Priority::Block
-                        && !is_unreliable(best.peer)
-                        && (is_unreliable(request.peer)
-                            || best.expected_at + MIN_DUPLICATE_GAIN <= request.expected_at)
-            };
-            if chunk.requests.iter().all(is_superseded) {
-                chunk.requests.push(best);
-                loads[best.peer] += 1;
-                batches.entry(best.peer).or_default().push(index);
+                batches.entry(peer).or_default().push(index);
+                request_count += 1;
             }
         }
-        let requested_bytes = batches.values().map(Vec::len).sum::<usize>() as u64 * CHUNK_BYTES;
-        mesh.downlink.take(now, requested_bytes);
         for (peer, indexes) in batches {
-            mesh.send_control(
-                effects,
-                peer,
-                DiffusionMessage::Chunks(self.key, ChunkMessage::Request { priority, indexes }),
-            );
+            for indexes in indexes.chunks(MAX_REQUESTED_CHUNKS).map(Vec::from) {
+                self.send_control(
+                    effects,
+                    &scheduler.mesh,
+                    peer,
+                    ChunkMessage::Request { priority, indexes },
+                );
+            }
         }
-        requested_bytes
+        request_count as u64 * CHUNK_BYTES
+    }
+
+    pub fn send_control(
+        &self,
+        effects: &mut Effects,
+        mesh: &Mesh,
+        peer: PeerIndex,
+        message: ChunkMessage,
+    ) {
+        mesh.send_control(effects, peer, DiffusionMessage::Chunks(self.key, message));
+    }
+
+    /// Returns how many of the missing chunks that satisfy `predicate` the parity cannot replace.
+    fn count_needed_chunks(&self, predicate: impl Fn(&Chunk) -> bool) -> usize {
+        let missing = self
+            .chunks
+            .iter()
+            .filter(|chunk| chunk.bytes.is_none() && predicate(chunk));
+        missing.count().saturating_sub(self.parity_count)
     }
 
     fn send_hashes(&mut self, effects: &mut Effects, mesh: &Mesh, peer: PeerIndex) {
@@ -350,22 +299,7 @@ impl Transfer {
         {
             self.peers_with_hashes.insert(peer);
             let hashes = self.chunks.iter().map(|chunk| chunk.hash).collect();
-            mesh.send_control(
-                effects,
-                peer,
-                DiffusionMessage::Chunks(self.key, ChunkMessage::Hashes(hashes)),
-            );
+            self.send_control(effects, mesh, peer, ChunkMessage::Hashes(hashes));
         }
-    }
-
-    fn iter_requests(&self) -> impl Iterator<Item = &ChunkRequest> {
-        self.chunks.iter().flat_map(|chunk| &chunk.requests)
-    }
-
-    fn find_late_peers(&self, now: Timestamp, delay: Duration) -> PeerSet {
-        self.iter_requests()
-            .filter(|request| request.expected_at + delay <= now)
-            .map(|request| request.peer)
-            .collect()
     }
 }

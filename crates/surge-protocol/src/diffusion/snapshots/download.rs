@@ -14,7 +14,7 @@ use super::{PartKey, SnapshotExchange, SnapshotJobResult, SnapshotMessage, Snaps
 use crate::diffusion::{
     Diffusion, DiffusionEvent, DiffusionMessage,
     peer::{PeerIndex, PeerSet},
-    requests::Request,
+    scheduler::{Request, RequestKey},
 };
 use crate::{Effects, Job, JobClass, PeerId, Priority, cost};
 
@@ -86,13 +86,8 @@ impl Diffusion {
         let offers: Vec<_> = (exchange.offers.iter())
             .filter(|(_, (descriptor, _))| *descriptor == snapshot.descriptor)
             .collect();
-        let sources: PeerSet = offers.iter().map(|(peer, _)| **peer).collect();
-        let mut available = sources & self.mesh.find_available_peers(now);
         for (&index, &sends_fingerprints) in &download.missing {
-            if available.is_empty()
-                || download.decoding.len() >= MAX_DECODING_COUNT
-                || !self.mesh.downlink.has_tokens(now)
-            {
+            if download.decoding.len() >= MAX_DECODING_COUNT || !self.scheduler.has_capacity(now) {
                 return;
             }
             let key = snapshot.get_key(index);
@@ -100,19 +95,21 @@ impl Diffusion {
                 .iter()
                 .filter(|(_, (_, held_parts))| held_parts.contains(index));
             let holders: PeerSet = holders.map(|(peer, _)| **peer).collect();
-            let peer = self.mesh.select_fastest_peer(now, holders & available);
-            let Some(peer) = peer.filter(|_| !self.requests.contains(key.into())) else {
+            let (request_key, priority) = (RequestKey::Part(key), Priority::Certified);
+            let Some(peer) = self
+                .scheduler
+                .select_peer(now, request_key, priority, holders)
+            else {
                 continue;
             };
             let request = Request {
+                key: request_key,
                 peer,
                 bytes: download.part_bytes,
-                priority: Priority::Certified,
+                priority,
                 eb: None,
-                sent_at: now,
             };
-            self.requests
-                .insert_request(&mut self.mesh, key.into(), request);
+            self.scheduler.insert_request(now, request);
             let base = download
                 .select_base(snapshot, index)
                 .filter(|_| sends_fingerprints);
@@ -120,9 +117,9 @@ impl Diffusion {
                 .map(|(base, _)| base.encode_fingerprints())
                 .unwrap_or_default();
             let message = SnapshotMessage::Request(key, fingerprints.into());
-            self.mesh
+            self.scheduler
+                .mesh
                 .send_control(effects, peer, DiffusionMessage::Snapshot(message));
-            available &= self.mesh.find_available_peers(now);
         }
     }
 
@@ -133,8 +130,15 @@ impl Diffusion {
         key: PartKey,
         bytes: Bytes,
     ) {
-        let (sender, index, size) = (self.mesh[peer].id, key.index as usize, bytes.len() as u64);
-        let is_requested = self.requests.get_request(key.into(), peer).is_some();
+        let (sender, index, size) = (
+            self.scheduler.mesh[peer].id,
+            key.index as usize,
+            bytes.len() as u64,
+        );
+        let is_requested = self
+            .scheduler
+            .get_request(RequestKey::Part(key), peer)
+            .is_some();
         let download = self
             .snapshots
             .find_download(key.snapshot_id)
@@ -144,7 +148,9 @@ impl Diffusion {
                 Some((download.missing.swap_remove(&index)?, download, snapshot))
             })
         else {
-            return self.discard_reply(effects.now, key.into(), peer, size);
+            return self
+                .scheduler
+                .discard_reply(effects.now, RequestKey::Part(key), peer, size);
         };
         download.part_bytes = size.clamp(PAGE_BYTES as u64 / 8, 2 * PAGE_BYTES as u64);
         if let Some((base, hash)) = download.select_base(snapshot, index) {
@@ -172,7 +178,8 @@ impl Diffusion {
                 format_args!("sent a false snapshot page at index {index}"),
             );
         }
-        self.finish_request(effects.now, key.into(), peer, size);
+        self.scheduler
+            .finish_request(effects.now, RequestKey::Part(key), peer, size);
     }
 
     pub(super) fn begin_chunks(
@@ -243,7 +250,7 @@ impl Diffusion {
         if let Some((download, _)) = self.snapshots.find_download(id) {
             (download.status, download.index) = (status, None);
             download.missing.clear();
-            self.events.push_back(DiffusionEvent::Progress);
+            self.downloader.events.push_back(DiffusionEvent::Progress);
         }
     }
 

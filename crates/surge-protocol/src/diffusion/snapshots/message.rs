@@ -25,7 +25,7 @@ impl SnapshotDescriptor {
 }
 
 /// Names one part of a snapshot. The pages of the index come first, then the chunks of outputs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode, CborLen)]
 pub struct PartKey {
     #[n(0)]
     pub snapshot_id: Hash32,

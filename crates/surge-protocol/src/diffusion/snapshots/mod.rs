@@ -203,12 +203,12 @@ impl Diffusion {
             return;
         };
         exchange.use_time = now;
-        let members = self.mesh.members();
+        let members = self.scheduler.mesh.members();
         if exchange.next_query_time <= now {
             exchange.next_query_time = now + QUERY_INTERVAL;
             for peer in members.iter() {
                 let query = DiffusionMessage::Snapshot(SnapshotMessage::Query(target));
-                self.mesh.send_control(effects, peer, query);
+                self.scheduler.mesh.send_control(effects, peer, query);
             }
         }
         if exchange.download.is_some() {
@@ -218,7 +218,7 @@ impl Diffusion {
             exchange.download = Some(Download::new(effects, descriptor.page_hashes.len()));
             exchange.snapshot = Some(Snapshot::from_descriptor(descriptor));
             exchange.start_time = now;
-            self.events.push_back(DiffusionEvent::Progress);
+            self.downloader.events.push_back(DiffusionEvent::Progress);
         }
     }
 }

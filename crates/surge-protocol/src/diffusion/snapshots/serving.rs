@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use super::{PartKey, Snapshot, SnapshotJobResult, SnapshotMessage, contents::Part};
 use crate::chain::ChainPoint;
-use crate::diffusion::{Diffusion, DiffusionMessage, peer::PeerIndex};
+use crate::diffusion::{Diffusion, DiffusionMessage, peer::PeerIndex, server::send_replies};
 use crate::{Effects, Job, JobClass, PeerId, Priority, cost};
 
 /// A query for another block replaces a snapshot of this age, so that no peer can pin an old one.
@@ -20,7 +20,7 @@ impl Diffusion {
         point: ChainPoint,
     ) {
         let (now, exchange) = (effects.now, &mut self.snapshots);
-        if !self.mesh[peer].query_allowance.try_take(now, 1) {
+        if !self.scheduler.mesh[peer].query_allowance.try_take(now, 1) {
             return;
         }
         exchange.use_time = now;
@@ -32,6 +32,7 @@ impl Diffusion {
         if let Some(snapshot) = &exchange.snapshot {
             let offer = DiffusionMessage::Snapshot(snapshot.create_offer());
             return self
+                .scheduler
                 .mesh
                 .send_data(effects, peer, Priority::Committed, offer);
         }
@@ -61,9 +62,11 @@ impl Diffusion {
         key: PartKey,
         fingerprints: Bytes,
     ) {
-        let is_allowed = self.mesh[peer].segment_allowance.try_take(effects.now, 1);
+        let is_allowed = self.scheduler.mesh[peer]
+            .segment_allowance
+            .try_take(effects.now, 1);
         let snapshot = self.snapshots.snapshot.as_ref().filter(|_| is_allowed);
-        let peer = self.mesh[peer].id;
+        let peer = self.scheduler.mesh[peer].id;
         match snapshot.and_then(|snapshot| {
             Some((snapshot.get_part(key)?.clone(), snapshot.dictionary.clone()))
         }) {
@@ -93,6 +96,12 @@ impl Diffusion {
     ) {
         let reply =
             bytes.map(|bytes| DiffusionMessage::Snapshot(SnapshotMessage::Part(key, bytes)));
-        self.send_replies(effects, peer, Priority::Certified, [(key.into(), reply)]);
+        send_replies(
+            effects,
+            &mut self.scheduler.mesh,
+            peer,
+            Priority::Certified,
+            [(key.into(), reply)],
+        );
     }
 }

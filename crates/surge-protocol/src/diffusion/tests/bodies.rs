@@ -1,5 +1,7 @@
 use bytes::Bytes;
 use surge_consensus::testing::{BlockContent, ForgedBlock};
+use surge_consensus::{Header, HeaderFields};
+use surge_crypto::Hash32;
 
 use super::{network::Network, withhold_data};
 use crate::{
@@ -9,17 +11,29 @@ use crate::{
 
 /// Publishes a block at node 0, and lets the others demand its body once its chunks are under way.
 fn publish_block(network: &mut Network, transaction_count: usize) -> ForgedBlock {
+    publish_edited_block(network, transaction_count, |_| {})
+}
+
+fn publish_edited_block(
+    network: &mut Network,
+    transaction_count: usize,
+    edit_header: fn(&mut HeaderFields),
+) -> ForgedBlock {
     let fixture = &network.fixture;
     let transactions = (0..transaction_count)
         .map(|index| fixture.create_payment(index))
         .collect();
-    let block = fixture.forge_block(
+    let mut block = fixture.forge_block(
         &fixture.genesis_block,
         BlockContent {
             transactions,
             ..BlockContent::default()
         },
     );
+    let mut fields = HeaderFields::clone(&block.header);
+    edit_header(&mut fields);
+    let mut keys = fixture.get_pool_keys(fixture.find_issuer(&block.header));
+    block.header = Header::sign_fields(&fixture.config, fields, &mut keys).unwrap();
     let producer = &mut network.nodes[0];
     producer
         .diffusion
@@ -49,7 +63,7 @@ fn assert_delivered(network: &Network, block: &ForgedBlock) {
 }
 
 #[test]
-fn full_body_crosses_the_mesh_with_few_duplicates() {
+fn full_body_crosses_the_mesh_with_bounded_duplicates() {
     let mut network = Network::create_ring(24, 3);
     let block = publish_block(&mut network, 175);
     network.run_for_ms(700);
@@ -59,8 +73,9 @@ fn full_body_crosses_the_mesh_with_few_duplicates() {
         .iter()
         .map(|node| node.get_received_bytes("body"))
         .sum();
+    // Two parents push each data and parity chunk.
     assert!(
-        received_bytes < 23 * block.body.bytes().len() * 5 / 4,
+        received_bytes < 23 * block.body.bytes().len() * 3,
         "{received_bytes} bytes were sent"
     );
 }
@@ -122,7 +137,12 @@ fn withdrawn_chunk_offers_do_not_use_up_the_request_budget() {
             node.receive_message(2, DiffusionMessage::Chunks(key, message));
         }
     }
-    assert!(node.diffusion.mesh.downlink.has_tokens(node.effects.now));
+    assert!(
+        node.diffusion
+            .scheduler
+            .downlink
+            .has_tokens(node.effects.now)
+    );
 }
 
 #[test]
@@ -139,4 +159,79 @@ fn late_node_fetches_a_body_from_a_peers_disk() {
     network.connect_nodes(0, 1);
     network.run_for_ms(500);
     assert_delivered(&network, &block);
+}
+
+#[test]
+fn body_arrives_without_any_request_although_each_link_loses_a_chunk() {
+    let mut network = Network::create_ring(4, 1);
+    for node in &mut network.nodes {
+        node.filter_message = |message| match message {
+            DiffusionMessage::Chunks(
+                _,
+                ChunkMessage::Request { .. } | ChunkMessage::Data { index: 10, .. },
+            ) => None,
+            other => Some(other),
+        };
+    }
+    let block = publish_block(&mut network, 88);
+    assert_eq!(block.header.body_chunk_hashes.len(), 11 + 4);
+    network.run_for_ms(100);
+    assert_delivered(&network, &block);
+}
+
+#[test]
+fn body_with_wrong_parity_arrives_through_its_data_chunks() {
+    const WRONG_PARITY: &[u8] = &[7; 4_096];
+    let mut network = Network::new(3);
+    let block = publish_edited_block(&mut network, 12, |fields| {
+        fields.body_chunk_hashes[2] = Hash32::digest(WRONG_PARITY)
+    });
+    network.connect_nodes(1, 2);
+    let key = ObjectKey::Body(block.header.hash());
+    for (index, bytes) in [
+        (2, WRONG_PARITY.into()),
+        (0, block.body.bytes().slice(..4_096)),
+    ] {
+        let data = ChunkMessage::Data {
+            index,
+            push_hop_count: 0,
+            bytes,
+        };
+        network.nodes[1].receive_message(2, DiffusionMessage::Chunks(key, data));
+    }
+    network.run_for_ms(100);
+    assert!(
+        network.nodes[1]
+            .diffusion
+            .get_body(&block.header.hash())
+            .is_none()
+    );
+    network.connect_nodes(0, 1);
+    network.run_for_ms(3_000);
+    assert_delivered(&network, &block);
+    assert!(
+        network
+            .nodes
+            .iter_mut()
+            .all(|node| node.effects.poll_violation().is_none())
+    );
+}
+
+#[test]
+fn subscriptions_leave_a_peer_that_withholds_chunks() {
+    let mut network = Network::create_ring(24, 6);
+    network.nodes[12].filter_message = withhold_data;
+    let count_subscribers = |network: &Network| {
+        let mesh = &network.nodes[12].diffusion.scheduler.mesh;
+        mesh.members()
+            .iter()
+            .filter(|&peer| mesh[peer].served_stripes != 0)
+            .count()
+    };
+    assert!(count_subscribers(&network) >= 3);
+    for transaction_count in 80..88 {
+        publish_block(&mut network, transaction_count);
+        network.run_for_ms(2_500);
+    }
+    assert_eq!(count_subscribers(&network), 0);
 }

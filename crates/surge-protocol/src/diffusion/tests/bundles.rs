@@ -6,10 +6,7 @@ use surge_consensus::{Bundle, VerifiedBundle};
 use super::{network::Network, withhold_data};
 use crate::{
     Output, PeerId, Priority,
-    diffusion::{
-        BundleOffer, DiffusionEvent, DiffusionMessage, offers::MAX_OFFERS_PER_PEER,
-        origins::Origins,
-    },
+    diffusion::{BundleOffer, DiffusionEvent, DiffusionMessage, origins::Origins},
 };
 
 fn create_inventory(offers: impl IntoIterator<Item = BundleOffer>) -> DiffusionMessage {
@@ -34,7 +31,7 @@ fn each_bundle_reaches_each_node_once() {
             (node.list_bundles().len(), node.store.objects.len()),
             (60, 60)
         );
-        assert_eq!(node.diffusion.mesh.wasted_bytes, 0);
+        assert_eq!(node.diffusion.scheduler.mesh.wasted_bytes, 0);
     }
 }
 
@@ -58,7 +55,7 @@ fn busy_origin_uploads_about_one_copy_and_recovers_lost_pushes() {
 }
 
 #[test]
-fn new_peer_is_offered_the_loose_bundles() {
+fn new_peer_is_offered_the_unreferenced_bundles() {
     let mut network = Network::new(2);
     let bundle = network.create_bundle(0, 1);
     network.nodes[0].publish_bundle(bundle.clone());
@@ -67,9 +64,17 @@ fn new_peer_is_offered_the_loose_bundles() {
     network.run_for_ms(300);
     assert_eq!(network.nodes[1].list_bundles(), [bundle.bundle.hash()]);
     network.run_for_ms(61_000);
-    assert_eq!(network.nodes[1].diffusion.cache.count_bundles(), 0);
     assert_eq!(
-        network.nodes[1].diffusion.cache.origins.count_loose_bytes(),
+        network.nodes[1].diffusion.downloader.cache.count_bundles(),
+        0
+    );
+    assert_eq!(
+        network.nodes[1]
+            .diffusion
+            .downloader
+            .cache
+            .origins
+            .count_unreferenced_bytes(),
         0
     );
 }
@@ -83,13 +88,13 @@ fn false_offer_from_a_silent_peer_does_not_block_the_bundle() {
     network.connect_nodes(0, 1);
     let offer = BundleOffer::new(
         &bundle.bundle,
-        network.nodes[0].diffusion.cache.origins.salt(),
+        network.nodes[0].diffusion.downloader.cache.origins.salt(),
     );
     network.nodes[0].receive_message(1, create_inventory([BundleOffer(offer.0 & !0xfe)]));
     network.run_for_ms(100);
     network.connect_nodes(0, 2);
     network.run_for_ms(2_500);
-    assert_eq!(network.nodes[0].diffusion.mesh.timeout_count, 1);
+    assert_eq!(network.nodes[0].diffusion.scheduler.mesh.timeout_count, 1);
     assert_eq!(network.nodes[0].list_bundles(), [bundle.bundle.hash()]);
 }
 
@@ -98,15 +103,18 @@ fn two_offers_with_one_short_id_cause_one_request() {
     let mut network = Network::create_ring(3, 1);
     let bundle = network.create_bundle(0, 20);
     let node = &mut network.nodes[0];
-    let offer = BundleOffer::new(&bundle.bundle, node.diffusion.cache.origins.salt());
+    let offer = BundleOffer::new(
+        &bundle.bundle,
+        node.diffusion.downloader.cache.origins.salt(),
+    );
     node.receive_message(1, create_inventory([offer]));
     node.receive_message(2, create_inventory([BundleOffer(offer.0 ^ 2)]));
     network.run_for_ms(5_000);
-    let mesh = &network.nodes[0].diffusion.mesh;
+    let mesh = &network.nodes[0].diffusion.scheduler.mesh;
     assert!(
         mesh.members()
             .iter()
-            .all(|peer| mesh[peer].request_count == 0)
+            .all(|peer| mesh[peer].windows[0].request_count == 0)
     );
 }
 
@@ -116,14 +124,14 @@ fn peers_that_refuse_their_own_offers_do_not_use_up_the_request_budget() {
     let bundles: Vec<_> = (0..30).map(|_| network.create_bundle(0, 30)).collect();
     let offer = BundleOffer::new(
         &bundles[0].bundle,
-        network.nodes[0].diffusion.cache.origins.salt(),
+        network.nodes[0].diffusion.downloader.cache.origins.salt(),
     );
     bundles
         .into_iter()
         .for_each(|bundle| network.nodes[9].publish_bundle(bundle));
     (1..10).for_each(|peer| network.connect_nodes(0, peer));
     // The honest peer is the farthest, so it is asked last.
-    network.nodes[0].diffusion.mesh[8].round_trip_time *= 4;
+    network.nodes[0].diffusion.scheduler.mesh[8].round_trip_time *= 4;
     let mut false_offers = (1..).map(|index| BundleOffer(offer.0 ^ index << 24));
     for _ in 0..60 {
         for peer in 1..9 {
@@ -199,7 +207,7 @@ fn expired_future_and_stakeless_bundles_are_dropped_without_a_ban() {
 
 #[test]
 fn origin_that_floods_ranks_last_and_is_limited() {
-    let mut network = Network::new(0);
+    let mut network = Network::new(1);
     let honest = network.create_bundle(0, 1).bundle.clone();
     let junk = network.create_bundle(1, 30).bundle.clone();
     let junk_key = &network.fixture.pools[1].keys.node_key;
@@ -210,13 +218,17 @@ fn origin_that_floods_ranks_last_and_is_limited() {
         true,
         junk.transactions().to_vec(),
     );
-    let mut origins = Origins::new(7, &network.fixture.genesis_block.praos.context().stake);
-    while origins.is_admissible(&junk) {
-        assert!(origins.count_loose_bytes() < 25_000_000);
-        origins.charge_bundle(&junk);
+    let mut origins = Origins::new(
+        7,
+        &network.fixture.genesis_block.praos.context().stake,
+        network.nodes[0].effects.limits.diffusion,
+    );
+    while origins.is_admissible(&junk, false) {
+        assert!(origins.count_unreferenced_bytes() < 25_000_000);
+        origins.add_unreferenced_charge(&junk, junk.size().into());
     }
-    assert!(origins.is_admissible(&honest) && origins.is_admissible(&urgent));
-    origins.refund_bundle(&junk);
+    assert!(origins.is_admissible(&honest, false) && origins.is_admissible(&urgent, false));
+    origins.add_unreferenced_charge(&junk, -i64::from(junk.size()));
     assert!(
         origins.get_rank(BundleOffer::new(&junk, 7))
             > origins.get_rank(BundleOffer::new(&honest, 7))
@@ -225,13 +237,17 @@ fn origin_that_floods_ranks_last_and_is_limited() {
 
 #[test]
 fn busy_origin_ranks_first_while_its_bundles_are_certified() {
-    let mut network = Network::new(0);
+    let mut network = Network::new(1);
     let other = network.create_bundle(0, 30).bundle.clone();
     let busy = network.create_bundle(1, 30).bundle.clone();
     let offer = BundleOffer::new(&busy, 7);
-    let mut origins = Origins::new(7, &network.fixture.genesis_block.praos.context().stake);
+    let mut origins = Origins::new(
+        7,
+        &network.fixture.genesis_block.praos.context().stake,
+        network.nodes[0].effects.limits.diffusion,
+    );
     let bundle_count = 18_000_000 / busy.size();
-    (0..bundle_count).for_each(|_| origins.charge_bundle(&busy));
+    (0..bundle_count).for_each(|_| origins.add_unreferenced_charge(&busy, busy.size().into()));
     assert!(origins.get_rank(offer) > Some(0) && origins.is_near_limit(busy.origin()));
 
     (0..bundle_count).for_each(|_| origins.credit_bundle(&busy));
@@ -250,7 +266,7 @@ fn offers_of_one_peer_use_bounded_memory() {
         network.nodes[0].receive_message(1, create_inventory(offers));
     }
     let diffusion = &mut network.nodes[0].diffusion;
-    assert_eq!(diffusion.offers.count_offers(), MAX_OFFERS_PER_PEER);
+    assert_eq!(diffusion.gossip.offers.count_offers(), 4_166);
     assert!(matches!(
         diffusion.poll_event(),
         Some(DiffusionEvent::SlowPeer(PeerId(1)))
@@ -283,9 +299,8 @@ fn requests_of_one_peer_queue_bounded_bytes() {
         {
             assert!(priority >= Priority::Committed);
             total_bytes += minicbor::len(&message);
-            // A peer's allowance counts bundles before compression.
             urgent_bytes += if priority < Priority::Loose {
-                bundle.bundle.size()
+                minicbor::len(&message)
             } else {
                 0
             };
@@ -293,7 +308,7 @@ fn requests_of_one_peer_queue_bounded_bytes() {
     }
     assert!(
         (1..=400_000).contains(&urgent_bytes),
-        "{urgent_bytes} bytes overtake loose bundles"
+        "{urgent_bytes} bytes overtake unreferenced bundles"
     );
     assert!(total_bytes <= 1_000_000, "{total_bytes} bytes are queued");
 }

@@ -147,7 +147,7 @@ fn bundle_that_is_offered_and_referenced_is_downloaded_once() {
     network.nodes[0].set_demand(create_demand([data.get_reference()], Priority::Committed));
     network.run_for_ms(1_000);
     assert!(network.nodes[0].has_endorser_block(&data));
-    assert_eq!(network.nodes[0].diffusion.mesh.wasted_bytes, 0);
+    assert_eq!(network.nodes[0].diffusion.scheduler.mesh.wasted_bytes, 0);
 }
 
 #[test]
@@ -233,7 +233,7 @@ fn false_sizes_invalidate_only_the_reference_that_declares_them() {
 }
 
 #[test]
-fn hundred_ebs_without_data_do_not_delay_loose_bundles() {
+fn hundred_ebs_without_data_do_not_delay_unreferenced_bundles() {
     let mut network = Network::create_ring(8, 2);
     let withheld: Vec<_> = (0..100)
         .map(|_| create_endorser_block(&mut network, 2, 15))
@@ -273,7 +273,7 @@ fn committed_bundles_leave_memory() {
         .for_each(|bundle| network.nodes[0].publish_bundle(bundle.clone()));
     network.run_for_ms(500);
     let (fixture, node) = (&network.fixture, &mut network.nodes[1]);
-    assert_eq!(node.diffusion.cache.count_bundles(), 5);
+    assert_eq!(node.diffusion.downloader.cache.count_bundles(), 5);
     let content = BlockContent {
         proposal: Some(create_proposal(&data)),
         ..BlockContent::default()
@@ -295,9 +295,12 @@ fn committed_bundles_leave_memory() {
     };
     node.diffusion.set_chain(&mut node.effects, Arc::new(view));
     network.run_for_ms(5_000);
-    let cache = &network.nodes[1].diffusion.cache;
+    let cache = &network.nodes[1].diffusion.downloader.cache;
     assert_eq!(
-        (cache.count_bundles(), cache.origins.count_loose_bytes()),
+        (
+            cache.count_bundles(),
+            cache.origins.count_unreferenced_bytes()
+        ),
         (0, 0)
     );
 }
@@ -334,7 +337,7 @@ fn rejected_segment_is_requested_in_full_from_a_new_peer() {
     network.nodes[1..]
         .iter_mut()
         .for_each(|node| node.publish_endorser_block(&data));
-    network.nodes[0].diffusion.catch_up_deadline.0 = u64::MAX;
+    network.nodes[0].diffusion.downloader.catch_up_deadline.0 = u64::MAX;
     network.nodes[0].set_demand(create_demand([data.get_reference()], Priority::Certified));
     for (peer, form) in [(1, WriteSetForm::Compact), (2, WriteSetForm::Full)] {
         network.connect_nodes(0, peer);

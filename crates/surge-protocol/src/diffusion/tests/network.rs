@@ -75,6 +75,8 @@ impl TestNode {
 pub struct Network {
     pub fixture: TestNetwork,
     pub nodes: Vec<TestNode>,
+    /// The nodes from this index on have no stake.
+    pub staked_node_count: u64,
     now: Timestamp,
     messages: Vec<(usize, usize, DiffusionMessage)>,
     used_fund_count: usize,
@@ -88,6 +90,7 @@ impl Network {
         let mut network = Self {
             fixture,
             nodes: Vec::new(),
+            staked_node_count: node_count as u64,
             now,
             messages: Vec::new(),
             used_fund_count: 0,
@@ -148,6 +151,8 @@ impl Network {
             let node = &mut self.nodes[index];
             node.diffusion
                 .add_peer(&mut node.effects, PeerId(remote as u64), &info);
+            node.diffusion
+                .update_peer_stakes(|peer| peer.0 < self.staked_node_count);
         }
     }
 

@@ -3,32 +3,31 @@
 //! In a surge the link has a tenth spare, so replaying a minute of bundles would take ten. Write
 //! sets arrive about six times faster than the chain grows. The bundles follow as history.
 
-mod relay;
-mod serving;
-
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use rand::seq::SliceRandom;
-use surge_consensus::{EbReference, EbWriteSet, Manifest, Timestamp};
+use surge_consensus::{Bundle, BundleHash, EbHash, EbReference, EbWriteSet, Manifest, Timestamp};
 use surge_ledger::{WriteSetForm, WriteSetSegment};
 
-pub(super) use self::relay::SegmentCache;
-pub use self::serving::SegmentReply;
 use super::{
-    Diffusion, DiffusionEvent, DiffusionMessage, SegmentKey,
+    Downloader,
     assembly::{Assembly, AssemblyState},
-    peer::PeerIndex,
-    requests::Request,
+};
+use crate::diffusion::{
+    DiffusionEvent, DiffusionMessage, SegmentKey,
+    mesh::Mesh,
+    peer::{PeerIndex, PeerSet},
+    scheduler::{Request, RequestKey, RequestScheduler},
 };
 use crate::{Effects, PeerId, Priority};
 
-/// A node is far behind once it lacks overdue certified bundles for this much link time.
+/// A node is far behind once it lacks certified bundles for this much link time.
 const MIN_BACKLOG: Duration = Duration::from_secs(2);
 /// It uses write sets until no certified EB has needed one for this long.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
 /// The usual ratio of the size of transactions to that of their write set.
-const SIZE_RATIO: u64 = 6;
+pub(in crate::diffusion) const WRITE_SET_SIZE_RATIO: u64 = 6;
 /// EBs whose segments are requested at once. It bounds the probes of peers that lack them.
 pub(super) const MAX_ACTIVE_DOWNLOAD_COUNT: usize = 4;
 
@@ -51,7 +50,7 @@ struct Segment {
 
 impl Segment {
     /// Returns the form to request from a peer that is usually asked for `peer_form`. After one
-    /// mismatch it is the full form, so that new connections cannot send false ones without a ban.
+    /// mismatch it is the full form, so that new connections cannot send invalid ones without a ban.
     fn select_form(&self, peer_form: WriteSetForm) -> WriteSetForm {
         if self.was_rejected {
             WriteSetForm::Full
@@ -86,6 +85,55 @@ impl WriteSetDownload {
 
     pub fn is_complete(&self) -> bool {
         self.0.iter().all(|segment| segment.received.is_some())
+    }
+
+    /// Requests the missing segments of `eb` from `sources`.
+    pub fn request_segments(
+        &self,
+        effects: &mut Effects,
+        scheduler: &mut RequestScheduler,
+        eb: EbReference,
+        priority: Priority,
+        sources: PeerSet,
+    ) {
+        let now = effects.now;
+        let mut missing =
+            Vec::from_iter(self.0.iter().filter(|segment| segment.received.is_none()));
+        // Nodes that catch up together fetch in different orders, so that they can serve each other.
+        missing.shuffle(&mut effects.rng);
+        for segment in missing {
+            let (key, bytes) = (
+                RequestKey::Segment(segment.key),
+                segment.bundle_bytes / WRITE_SET_SIZE_RATIO,
+            );
+            if scheduler.has_capacity(now)
+                && let Some(peer) = scheduler.select_peer(now, key, priority, sources)
+            {
+                scheduler.insert_request(
+                    now,
+                    Request {
+                        key,
+                        peer,
+                        bytes,
+                        priority,
+                        eb: Some(eb),
+                    },
+                );
+                let (key, form) = (
+                    segment.key,
+                    segment.select_form(scheduler.mesh[peer].write_set_form),
+                );
+                scheduler.mesh.send_control(
+                    effects,
+                    peer,
+                    DiffusionMessage::GetSegment {
+                        key,
+                        form,
+                        priority,
+                    },
+                );
+            }
+        }
     }
 
     /// Returns the write set once every segment has arrived.
@@ -126,40 +174,26 @@ impl Assembly {
     }
 }
 
-impl Diffusion {
-    /// Returns how many bytes the node downloads and holds for a demanded EB.
-    pub fn estimate_download_bytes(&self, eb: &EbReference) -> u64 {
-        if self
+impl Downloader {
+    /// Returns whether the node fetches the write set of the EB `hash` instead of its bundles.
+    pub fn uses_write_set(&self, hash: EbHash) -> bool {
+        (self.assemblies.iter()).any(|(eb, assembly)| eb.hash == hash && assembly.uses_write_set())
+    }
+
+    /// Switches certified EBs to their write sets while the node is far behind. Returns the bundles
+    /// whose download that postpones.
+    pub fn select_write_sets(&mut self, now: Timestamp, mesh: &Mesh) -> Vec<BundleHash> {
+        let backlog_bytes = self
             .assemblies
-            .get(eb)
-            .is_some_and(Assembly::uses_write_set)
-        {
-            eb.referenced_bytes() / SIZE_RATIO
-        } else {
-            eb.referenced_bytes()
-        }
-    }
-
-    /// Returns the link time of the write sets of EBs that reference `referenced_bytes`.
-    pub fn estimate_write_set_time(&self, referenced_bytes: u64) -> Duration {
-        self.mesh.get_transfer_time(referenced_bytes / SIZE_RATIO)
-    }
-
-    /// Switches certified EBs to their write sets while the node is far behind.
-    pub(super) fn select_write_sets(&mut self, now: Timestamp) {
-        let vote_period = Duration::from_millis(self.config.lane.vote_deadline_ms);
-        let overdue = self.assemblies.values().filter(|assembly| {
-            assembly.priority == Priority::Committed
-                || self.config.get_slot_start(assembly.slot) + vote_period <= now
-        });
-        let backlog_bytes = overdue.map(Assembly::count_avoidable_bytes).sum();
-        if self.catch_up_deadline <= now && self.mesh.get_transfer_time(backlog_bytes) < MIN_BACKLOG
-        {
-            return;
+            .values()
+            .map(Assembly::count_avoidable_bytes)
+            .sum();
+        if self.catch_up_deadline <= now && mesh.get_transfer_time(backlog_bytes) < MIN_BACKLOG {
+            return Vec::new();
         }
         let mut postponed_bundles = Vec::new();
         for (eb, assembly) in &mut self.assemblies {
-            if assembly.count_avoidable_bytes() > u64::from(eb.bundle_bytes) / SIZE_RATIO
+            if assembly.count_avoidable_bytes() > u64::from(eb.bundle_bytes) / WRITE_SET_SIZE_RATIO
                 && let AssemblyState::Collecting(collection) = &mut assembly.state
             {
                 collection.write_set = Some(WriteSetDownload::new(&collection.manifest));
@@ -169,75 +203,22 @@ impl Diffusion {
                 self.events.push_back(DiffusionEvent::Progress);
             }
         }
-        for hash in postponed_bundles {
-            self.mark_known(now, hash.into());
-        }
+        postponed_bundles
     }
 
-    pub(super) fn request_segments(&mut self, effects: &mut Effects, assembly_index: usize) {
-        let now = effects.now;
-        let Some((
-            &eb,
-            Assembly {
-                priority,
-                state: AssemblyState::Collecting(collection),
-                ..
-            },
-        )) = self.assemblies.get_index_mut(assembly_index)
-        else {
-            return;
-        };
-        let priority = *priority;
-        collection.sources.retry_failed_peers(now, priority);
-        let segments = collection.write_set.iter().flat_map(|download| &download.0);
-        let mut missing: Vec<_> = segments
-            .filter(|segment| {
-                segment.received.is_none() && !self.requests.contains(segment.key.into())
-            })
-            .collect();
-        // Nodes that catch up together fetch in different orders, so that they can serve each other.
-        missing.shuffle(&mut effects.rng);
-        for segment in missing {
-            let key = segment.key;
-            let peers =
-                collection.sources.get_candidates(true) & self.mesh.find_available_peers(now);
-            let peer = self.mesh.select_fastest_peer(now, peers);
-            let Some(peer) = peer.filter(|_| self.mesh.downlink.has_tokens(now)) else {
-                return;
-            };
-            let request = Request {
-                peer,
-                bytes: segment.bundle_bytes / SIZE_RATIO,
-                priority,
-                eb: Some(eb),
-                sent_at: now,
-            };
-            self.requests
-                .insert_request(&mut self.mesh, key.into(), request);
-            let form = segment.select_form(self.mesh[peer].write_set_form);
-            self.mesh.send_control(
-                effects,
-                peer,
-                DiffusionMessage::GetSegment {
-                    key,
-                    form,
-                    priority,
-                },
-            );
-        }
-    }
-
-    pub(super) fn handle_segment(
+    /// Returns whether the segment was requested and has a plausible size.
+    pub fn handle_segment(
         &mut self,
         now: Timestamp,
+        scheduler: &mut RequestScheduler,
         peer: PeerIndex,
         key: SegmentKey,
         form: WriteSetForm,
-        bytes: Bytes,
-    ) {
-        let (sender, size) = (self.mesh[peer].id, bytes.len() as u64);
-        let peer_form = self.mesh[peer].write_set_form;
-        let request = self.requests.get_request(key.into(), peer);
+        bytes: &Bytes,
+    ) -> bool {
+        let (sender, size) = (scheduler.mesh[peer].id, bytes.len() as u64);
+        let peer_form = scheduler.mesh[peer].write_set_form;
+        let request = scheduler.get_request(RequestKey::Segment(key), peer);
         let collection = request.and_then(|request| self.get_collection(&request.eb?));
         let download = collection.and_then(|collection| collection.write_set.as_mut());
         let segments = download
@@ -247,11 +228,11 @@ impl Diffusion {
         let is_expected = |segment: &&mut Segment| {
             segment.key == key
                 && form == segment.select_form(peer_form)
-                && size
-                    <= 2 * u64::from(surge_consensus::Bundle::MAX_EXPANSION) * segment.bundle_bytes
+                && size <= 2 * u64::from(Bundle::MAX_EXPANSION) * segment.bundle_bytes
         };
         let Some(segment) = segments.iter_mut().find(is_expected) else {
-            return self.discard_reply(now, key.into(), peer, size);
+            scheduler.discard_reply(now, RequestKey::Segment(key), peer, size);
+            return false;
         };
         segment.received = Some(ReceivedSegment {
             sender,
@@ -261,17 +242,20 @@ impl Diffusion {
         if segments.iter().all(|segment| segment.received.is_some()) {
             self.events.push_back(DiffusionEvent::Progress);
         }
-        self.finish_request(now, key.into(), peer, size);
-        if form == WriteSetForm::Compact {
-            self.segment_cache.insert_segment(now, key, sender, bytes);
-        }
+        scheduler.finish_request(now, RequestKey::Segment(key), peer, size);
+        true
     }
 
     /// Discards a segment that did not match its hash, with all others from its sender.
     ///
     /// An honest peer's compact segment can be ambiguous, so that peer is only asked for the full
-    /// form from now on. A false segment in the full form is a violation.
-    pub fn reject_segment(&mut self, effects: &mut Effects, rejected: &WriteSetSegment) {
+    /// form from now on. An invalid segment in the full form is a violation. Returns the sender.
+    pub fn reject_segment(
+        &mut self,
+        effects: &mut Effects,
+        mesh: &mut Mesh,
+        rejected: &WriteSetSegment,
+    ) -> Option<PeerId> {
         let mut segments = Vec::new();
         for assembly in self.assemblies.values_mut() {
             if let AssemblyState::Collecting(collection) = &mut assembly.state
@@ -293,22 +277,20 @@ impl Diffusion {
             segment.was_rejected = true;
             Some(received)
         });
-        let Some(ReceivedSegment { sender, form, .. }) = culprit else {
-            return;
-        };
+        let ReceivedSegment { sender, form, .. } = culprit?;
         for (_, segment) in segments {
             segment
                 .received
                 .take_if(|received| received.sender == sender);
         }
-        self.segment_cache.remove_sender(sender);
         if form == WriteSetForm::Full {
             effects.report_violation(
                 sender,
-                format_args!("sent a false write set for hash {}", rejected.hash),
+                format_args!("sent an invalid write set for hash {}", rejected.hash),
             );
-        } else if let Some(peer) = self.mesh.find_peer(sender) {
-            self.mesh[peer].write_set_form = WriteSetForm::Full;
+        } else if let Some(peer) = mesh.find_peer(sender) {
+            mesh[peer].write_set_form = WriteSetForm::Full;
         }
+        Some(sender)
     }
 }

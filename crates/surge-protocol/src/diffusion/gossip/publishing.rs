@@ -3,16 +3,16 @@
 //! A gateway that takes the whole surge can upload each bundle only once, so an origin pushes a
 //! bundle instead of offering it. An offer from a third node shows that the bundle is spreading.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
-use rand::seq::IteratorRandom;
-use surge_consensus::{Bundle, Timestamp, VerifiedBundle};
+use surge_consensus::{Bundle, Timestamp};
 use surge_crypto::ed25519;
 
-use super::{
-    Diffusion, DiffusionMessage, ShortId,
+use super::queue_offers;
+use crate::diffusion::{
+    DiffusionMessage, ShortId,
     mesh::Mesh,
-    peer::{PeerIndex, PeerSet},
+    peer::{PeerIndex, PeerSet, create_allowance},
 };
 use crate::{Effects, Priority, token_bucket::TokenBucket};
 
@@ -20,13 +20,9 @@ use crate::{Effects, Priority, token_bucket::TokenBucket};
 const MAX_PUSH_COUNT: usize = 3;
 /// More than one copy is pushed only while all pushes use less than this share of the uplink.
 const PUSH_LINK_DIVISOR: u64 = 2;
-/// Share of the uplink for repeating a single push that seems lost.
-const RETRY_LINK_DIVISOR: u64 = 20;
-/// Covers what one dead peer is sent before the first loss is noticed.
-const RETRY_BURST_BYTES: u64 = 300_000;
-const PUSH_BURST_BYTES: u64 = 100_000;
-/// Excess of pushes over their share that is remembered across pauses in the load.
-const MAX_PUSH_DEBT_BYTES: u64 = 1_000_000;
+/// Share of the uplink for repeating a single push that seems lost. Its burst, in seconds, covers what
+/// one dead peer is sent before the first loss is noticed.
+const RETRY_LINK_SHARE: (u64, u64) = (20, 5);
 /// Time after its upload within which a pushed bundle normally reaches the origin's other peers.
 const SPREAD_TIMEOUT: Duration = Duration::from_secs(3);
 /// Number of such periods after which even a busy origin offers a bundle to all its peers.
@@ -47,13 +43,9 @@ struct PushedBundle {
 impl PushedBundle {
     /// Pushes the bundle to the better of two random peers that have not been sent it.
     fn push_copy(&mut self, effects: &mut Effects, mesh: &mut Mesh) {
-        let candidates = (mesh.members() & !self.targets)
-            .iter()
-            .choose_multiple(&mut effects.rng, 2);
-        if let Some(peer) = candidates
-            .into_iter()
-            .min_by_key(|&peer| (mesh[peer].is_suspected(effects.now), mesh[peer].queue_delay))
-        {
+        let candidates = mesh.shuffle_push_targets(effects, mesh.members() & !self.targets);
+        let sample = candidates.into_iter().take(2);
+        if let Some(peer) = sample.min_by_key(|&peer| mesh[peer].queue_delay) {
             mesh.send_data(
                 effects,
                 peer,
@@ -66,7 +58,7 @@ impl PushedBundle {
 }
 
 #[derive(Debug)]
-pub(super) struct Publisher {
+pub(in crate::diffusion) struct Publisher {
     /// The key of this node's bundles, once it has published one.
     pub origin: Option<ed25519::PublicKey>,
     pushed: BTreeMap<ShortId, PushedBundle>,
@@ -81,12 +73,9 @@ impl Publisher {
             pushed: BTreeMap::new(),
             push_allowance: TokenBucket::new(
                 link_bytes_per_s / PUSH_LINK_DIVISOR,
-                PUSH_BURST_BYTES,
+                link_bytes_per_s / 12,
             ),
-            retry_allowance: TokenBucket::new(
-                link_bytes_per_s / RETRY_LINK_DIVISOR,
-                RETRY_BURST_BYTES,
-            ),
+            retry_allowance: create_allowance(link_bytes_per_s, RETRY_LINK_SHARE),
         }
     }
 
@@ -102,41 +91,36 @@ impl Publisher {
             pushed.holders.remove(peer);
         }
     }
-}
 
-impl Diffusion {
-    /// Stores and pushes a bundle that this node has sealed.
-    pub fn publish_bundle(&mut self, effects: &mut Effects, verified: Arc<VerifiedBundle>) {
-        let bundle = &verified.bundle;
-        self.publisher.origin = Some(*bundle.origin());
-        let allowance = &mut self.publisher.push_allowance;
+    /// Pushes a bundle that this node has sealed.
+    pub fn push_bundle(&mut self, effects: &mut Effects, mesh: &mut Mesh, bundle: &Bundle) {
+        self.origin = Some(*bundle.origin());
+        let allowance = &mut self.push_allowance;
         let mut copy_count = 0;
         while copy_count == 0 || copy_count < MAX_PUSH_COUNT && allowance.has_tokens(effects.now) {
             allowance.take(effects.now, bundle.size().into());
             copy_count += 1;
         }
-        allowance.limit_debt(MAX_PUSH_DEBT_BYTES);
+        // This excess is remembered across pauses in the load.
+        allowance.limit_debt(effects.limits.base.link_bytes_per_s);
         let mut pushed = PushedBundle {
             bundle: bundle.clone(),
             targets: PeerSet::default(),
             holders: PeerSet::default(),
-            due_at: effects.now + self.mesh.get_uplink_queue_delay() + SPREAD_TIMEOUT,
+            due_at: effects.now + mesh.get_uplink_queue_delay() + SPREAD_TIMEOUT,
             remaining_wait_count: if copy_count == 1 { BUSY_WAIT_COUNT } else { 1 },
         };
-        (0..copy_count).for_each(|_| pushed.push_copy(effects, &mut self.mesh));
+        (0..copy_count).for_each(|_| pushed.push_copy(effects, mesh));
         // A node without peers offers the bundle when one subscribes.
         if !pushed.targets.is_empty() {
-            self.publisher.pushed.insert(bundle.hash().into(), pushed);
+            self.pushed.insert(bundle.hash().into(), pushed);
         }
-        self.store_bundle(bundle);
-        self.accept_bundle(effects, verified);
     }
 
     /// Pushes again, or offers, the bundles that have not spread in time.
-    pub(super) fn follow_up_pushes(&mut self, effects: &mut Effects) {
+    pub fn follow_up_pushes(&mut self, effects: &mut Effects, mesh: &mut Mesh) {
         let now = effects.now;
         let due: Vec<_> = self
-            .publisher
             .pushed
             .extract_if(.., |_, pushed| pushed.due_at <= now)
             .collect();
@@ -146,23 +130,22 @@ impl Diffusion {
             }
             pushed.remaining_wait_count -= 1;
             if pushed.remaining_wait_count == 0 {
-                self.queue_offers(now, &pushed.bundle, pushed.holders);
+                queue_offers(mesh, &pushed.bundle, pushed.holders);
                 continue;
             }
             if pushed.holders.is_empty()
                 && self
-                    .publisher
                     .retry_allowance
                     .try_take(now, pushed.bundle.size().into())
             {
                 pushed
                     .targets
                     .iter()
-                    .for_each(|peer| self.mesh[peer].mark_suspected(now));
-                pushed.push_copy(effects, &mut self.mesh);
+                    .for_each(|peer| mesh[peer].mark_suspected(now));
+                pushed.push_copy(effects, mesh);
             }
             pushed.due_at = now + SPREAD_TIMEOUT;
-            self.publisher.pushed.insert(id, pushed);
+            self.pushed.insert(id, pushed);
         }
     }
 }

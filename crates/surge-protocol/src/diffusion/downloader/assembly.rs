@@ -10,10 +10,8 @@ use surge_consensus::{
 };
 use surge_ledger::Slot;
 
-use super::{
-    Diffusion, DiffusionEvent, DiffusionJobResult, EbStatus, sources::Sources,
-    write_sets::WriteSetDownload,
-};
+use super::{Downloader, sources::Sources, write_sets::WriteSetDownload};
+use crate::diffusion::{DiffusionEvent, DiffusionJobResult, EbStatus};
 use crate::{Effects, Job, JobClass, Object, ObjectKey, Priority, cost, store::restore_bundle};
 
 /// The newest bundles of a new EB are still spreading, and peers will offer them. Until the EB is
@@ -73,7 +71,7 @@ impl Collection {
     }
 }
 
-impl Diffusion {
+impl Downloader {
     pub(super) fn get_collection(&mut self, eb: &EbReference) -> Option<&mut Collection> {
         match &mut self.assemblies.get_mut(eb)?.state {
             AssemblyState::Collecting(collection) => Some(collection),
@@ -81,12 +79,12 @@ impl Diffusion {
         }
     }
 
-    pub(super) fn is_bundle_missing(&self, hash: BundleHash) -> bool {
+    pub fn is_bundle_missing(&self, hash: BundleHash) -> bool {
         self.iter_waiting_ebs(hash).next().is_some()
     }
 
     /// Returns whether the bundle `hash` is needed only as history, so that it is not new to anyone.
-    pub(super) fn is_history(&self, hash: BundleHash) -> bool {
+    pub fn is_history(&self, hash: BundleHash) -> bool {
         let priorities = self
             .iter_waiting_ebs(hash)
             .map(|eb| self.assemblies[&eb].priority);
@@ -119,28 +117,30 @@ impl Diffusion {
         }
     }
 
-    pub(super) fn finish_disk_check(
+    /// Lets the node request the bundles of `eb` that are still missing, and record offers of those
+    /// that it dropped earlier, for example because their origin was at its limit.
+    pub fn finish_disk_check(
         &mut self,
-        effects: &mut Effects,
         eb: &EbReference,
-        bundles: Vec<Arc<VerifiedBundle>>,
+        is_being_verified: impl Fn(&BundleHash) -> bool,
     ) {
-        if let Some(collection) = self.get_collection(eb) {
+        if let Some(AssemblyState::Collecting(collection)) = self
+            .assemblies
+            .get_mut(eb)
+            .map(|assembly| &mut assembly.state)
+        {
             collection.is_disk_checked = true;
-        }
-        for verified in bundles {
-            if self.is_bundle_missing(verified.bundle.hash()) {
-                self.mark_known(effects.now, verified.bundle.hash().into());
-                self.accept_bundle(effects, verified);
+            for &hash in collection
+                .missing
+                .keys()
+                .filter(|hash| !is_being_verified(hash))
+            {
+                self.cache.forget_id(hash.into());
             }
         }
     }
 
-    pub(super) fn add_to_assemblies(
-        &mut self,
-        effects: &mut Effects,
-        verified: &Arc<VerifiedBundle>,
-    ) {
+    pub fn add_to_assemblies(&mut self, effects: &mut Effects, verified: &Arc<VerifiedBundle>) {
         let (hash, size) = (verified.bundle.hash(), verified.bundle.size());
         for eb in self.iter_waiting_ebs(hash).collect::<Vec<_>>() {
             self.cache.reference_bundle(effects.now, hash);
@@ -160,14 +160,14 @@ impl Diffusion {
         }
     }
 
-    pub(super) fn invalidate_assemblies(&mut self, hash: BundleHash, reason: &str) {
+    pub fn invalidate_assemblies(&mut self, hash: BundleHash, reason: &str) {
         for eb in self.iter_waiting_ebs(hash).collect::<Vec<_>>() {
             self.finish_assembly(&eb, EbStatus::Invalid(reason.to_owned()));
         }
     }
 
     /// Credits the origins of each EB that has become both certified and complete.
-    pub(super) fn credit_certified_bundles(&mut self) {
+    pub fn credit_certified_bundles(&mut self) {
         for assembly in self.assemblies.values_mut() {
             if let AssemblyState::Finished(EbStatus::Complete { data, .. }) = &assembly.state
                 && assembly.priority <= Priority::Certified

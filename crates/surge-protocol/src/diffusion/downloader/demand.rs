@@ -1,14 +1,16 @@
 //! The bodies and EBs that the node needs, and those that it has produced itself.
 
-use std::{collections::BTreeMap, mem, sync::Arc};
+use std::{collections::BTreeMap, mem};
 
 use surge_consensus::{BlockBody, EbData, EbReference, Header};
 use surge_ledger::Slot;
 
 use super::{
-    Diffusion, DiffusionEvent, SnapshotDemand,
+    Downloader,
     assembly::{Assembly, AssemblyState},
-    chunks::ObjectDemand,
+};
+use crate::diffusion::{
+    DiffusionEvent, SnapshotDemand, chunks::ObjectDemand, mesh::Mesh, scheduler::RequestScheduler,
 };
 use crate::{Effects, Object, ObjectKey, Priority};
 
@@ -30,11 +32,13 @@ pub struct EbDemand {
     pub priority: Priority,
 }
 
-impl Diffusion {
-    /// Replaces the demand. Demanded objects stay in memory, and missing ones are retried forever.
-    pub fn set_demand(&mut self, effects: &mut Effects, demand: Demand) {
-        self.snapshots
-            .set_demand(demand.snapshot, &self.view.confirmed);
+impl Downloader {
+    pub fn set_demand(
+        &mut self,
+        effects: &mut Effects,
+        scheduler: &mut RequestScheduler,
+        demand: Demand,
+    ) {
         let mut objects = BTreeMap::new();
         let previous_bodies = mem::take(&mut self.bodies);
         for (header, priority) in demand.bodies {
@@ -91,17 +95,38 @@ impl Diffusion {
                 assembly
             });
         }
-        self.chunks.set_demand(effects, &mut self.mesh, objects);
+        self.chunks.set_demand(effects, scheduler, objects);
         self.use_complete_objects(effects);
     }
 
-    /// Stores and pushes the body of a block that this node has forged.
-    pub fn publish_body(&mut self, effects: &mut Effects, header: &Header, body: BlockBody) {
-        self.publish_object(effects, Object::Body(header.hash(), body), header.slot);
+    /// Stores and pushes the body of a block that this node has forged, in a network of `pool_count`.
+    pub fn publish_body(
+        &mut self,
+        effects: &mut Effects,
+        mesh: &mut Mesh,
+        pool_count: usize,
+        header: &Header,
+        body: BlockBody,
+    ) {
+        let entry = self.chunks.insert_own_object(
+            effects.now,
+            Object::Body(header.hash(), body),
+            Some(header),
+        );
+        entry.push_object(effects, mesh, pool_count);
+        entry.store_object(&mut self.writer, header.slot);
+        self.report_object(effects, ObjectKey::Body(header.hash()));
     }
 
-    /// Stores and pushes the manifest of an EB that this node has announced in `slot`.
-    pub fn publish_endorser_block(&mut self, effects: &mut Effects, slot: Slot, data: Arc<EbData>) {
+    /// Likewise for the manifest of an EB that this node has announced in `slot`.
+    pub fn publish_endorser_block(
+        &mut self,
+        effects: &mut Effects,
+        mesh: &mut Mesh,
+        pool_count: usize,
+        slot: Slot,
+        data: &EbData,
+    ) {
         for verified in &data.bundles {
             if self.cache.get_by_hash(verified.bundle.hash()).is_none() {
                 self.store_bundle(&verified.bundle);
@@ -111,15 +136,19 @@ impl Diffusion {
             self.cache
                 .reference_bundle(effects.now, verified.bundle.hash());
         }
-        self.publish_object(
-            effects,
+        let expiry_slot = self.get_manifest_expiry_slot(slot);
+        let entry = self.chunks.insert_own_object(
+            effects.now,
             Object::Manifest(data.manifest.clone()),
-            self.get_manifest_expiry_slot(slot),
+            None,
         );
+        entry.push_object(effects, mesh, pool_count);
+        entry.store_object(&mut self.writer, expiry_slot);
+        self.report_object(effects, ObjectKey::Manifest(data.manifest.hash()));
     }
 
     /// Tells the node about the body or manifest `key`, if it is now complete or invalid.
-    pub(super) fn report_object(&mut self, effects: &mut Effects, key: ObjectKey) {
+    pub fn report_object(&mut self, effects: &mut Effects, key: ObjectKey) {
         let Some(result) = self.chunks.get_object(&key) else {
             return;
         };
@@ -140,20 +169,6 @@ impl Diffusion {
         self.chunks.store_demanded_objects(&mut self.writer);
         self.writer.flush(effects);
         self.begin_collections(effects);
-    }
-
-    fn publish_object(&mut self, effects: &mut Effects, object: Object, expiry_slot: Slot) {
-        let key = object.key();
-        let pool_count = self.view.tip().praos.context().stake.pools().len();
-        self.chunks.publish_object(
-            effects,
-            &mut self.mesh,
-            &mut self.writer,
-            object,
-            expiry_slot,
-            pool_count,
-        );
-        self.report_object(effects, key);
     }
 
     fn get_manifest_expiry_slot(&self, announcement_slot: Slot) -> Slot {

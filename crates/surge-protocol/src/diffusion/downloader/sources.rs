@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use surge_consensus::Timestamp;
 
-use super::peer::{PeerIndex, PeerSet};
 use crate::Priority;
+use crate::diffusion::peer::{PeerIndex, PeerSet};
 
 /// Time after which peers that lacked a bundle of a certified EB are asked again.
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
@@ -55,13 +55,13 @@ impl Sources {
         is_probe
     }
 
-    pub fn record_success(&mut self, peer: PeerIndex) {
-        self.confirmed.insert(peer);
-        self.excluded.remove(peer);
-    }
-
-    pub fn record_failure(&mut self, peer: PeerIndex) {
-        self.confirmed.remove(peer);
-        self.excluded.insert(peer);
+    pub fn record_outcome(&mut self, peer: PeerIndex, is_success: bool) {
+        let (joined, left) = if is_success {
+            (&mut self.confirmed, &mut self.excluded)
+        } else {
+            (&mut self.excluded, &mut self.confirmed)
+        };
+        joined.insert(peer);
+        left.remove(peer);
     }
 }

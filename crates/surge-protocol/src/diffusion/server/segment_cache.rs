@@ -9,11 +9,9 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use surge_consensus::Timestamp;
 
-use crate::{PeerId, diffusion::SegmentKey};
+use crate::{Effects, PeerId, diffusion::SegmentKey};
 
 const RETENTION: Duration = Duration::from_secs(60);
-/// About three minutes of a surge.
-const MAX_CACHED_BYTES: usize = 32_000_000;
 /// Charged per segment besides its size, which bounds their number.
 const ENTRY_BYTES: usize = 256;
 
@@ -32,16 +30,16 @@ impl SegmentCache {
 
     pub fn insert_segment(
         &mut self,
-        now: Timestamp,
+        effects: &Effects,
         key: SegmentKey,
         sender: PeerId,
         bytes: Bytes,
     ) {
         let charge = bytes.len() + ENTRY_BYTES;
         self.charged_bytes += charge;
-        self.insertions.push_back((now, key, charge));
+        self.insertions.push_back((effects.now, key, charge));
         self.segments.insert(key, (sender, bytes));
-        self.remove_expired(now);
+        self.remove_expired(effects);
     }
 
     /// Removes the segments of a peer that has sent a false one.
@@ -49,9 +47,10 @@ impl SegmentCache {
         self.segments.retain(|_, (sender, _)| *sender != peer);
     }
 
-    pub fn remove_expired(&mut self, now: Timestamp) {
+    pub fn remove_expired(&mut self, effects: &Effects) {
         while let Some((_, key, charge)) = self.insertions.pop_front_if(|(time, ..)| {
-            *time + RETENTION <= now || self.charged_bytes > MAX_CACHED_BYTES
+            *time + RETENTION <= effects.now
+                || self.charged_bytes > effects.limits.diffusion.max_segment_cache_bytes
         }) {
             self.charged_bytes -= charge;
             self.segments.remove(&key);

@@ -5,15 +5,13 @@ use std::{collections::BTreeMap, time::Duration};
 use rand::Rng;
 use surge_consensus::Timestamp;
 
-use super::{
+use crate::diffusion::{
     BundleOffer, ShortId,
     origins::Origins,
     peer::{PeerIndex, PeerSet},
 };
 use crate::{Effects, peers::MAX_PEERS};
 
-/// Most offers that are remembered per peer, and most that a new peer is sent.
-pub(super) const MAX_OFFERS_PER_PEER: usize = 4_096;
 /// An older offer is forgotten. Its bundle is fetched by hash if an EB references it.
 const OFFER_RETENTION: Duration = Duration::from_secs(25);
 /// Bundles are fetched oldest first, but each holder moves a bundle back by this much, so that
@@ -36,7 +34,7 @@ struct Entry {
 }
 
 #[derive(Debug)]
-pub(super) struct OfferTable {
+pub(in crate::diffusion) struct OfferTable {
     entries: BTreeMap<BundleOffer, Entry>,
     counts_by_peer: [usize; MAX_PEERS],
 }
@@ -50,7 +48,7 @@ impl OfferTable {
     }
 
     pub fn insert_offer(&mut self, effects: &mut Effects, peer: PeerIndex, offer: BundleOffer) {
-        if self.counts_by_peer[peer] < MAX_OFFERS_PER_PEER {
+        if self.counts_by_peer[peer] < effects.limits.diffusion.max_offer_count {
             let create_entry = || Entry {
                 holders: PeerSet::default(),
                 first_offered_at: effects.now,
@@ -82,11 +80,10 @@ impl OfferTable {
         self.remove_offers(.., |_, _| PeerSet::from_index(peer));
     }
 
-    /// Forgets old offers and those that `is_obsolete` selects.
-    pub fn remove_expired(&mut self, now: Timestamp, is_obsolete: impl Fn(BundleOffer) -> bool) {
-        self.remove_offers(.., |offer, entry| {
-            let is_expired = entry.first_offered_at + OFFER_RETENTION <= now || is_obsolete(offer);
-            if is_expired {
+    /// Forgets old offers. Those of an origin at its limit stay, because an EB may need their bundles.
+    pub fn remove_expired(&mut self, now: Timestamp) {
+        self.remove_offers(.., |_, entry| {
+            if entry.first_offered_at + OFFER_RETENTION <= now {
                 entry.holders
             } else {
                 PeerSet::default()
@@ -94,18 +91,11 @@ impl OfferTable {
         });
     }
 
-    /// Lists the offers of `peers` that satisfy `is_needed`, with their holders, in fetch order:
-    /// by the origin's rank, then by age and rarity.
-    pub fn list_candidates(
-        &self,
-        peers: PeerSet,
-        origins: &Origins,
-        is_needed: impl Fn(ShortId) -> bool,
-    ) -> Vec<(BundleOffer, PeerSet)> {
+    /// Lists the offers with their holders, in fetch order: by the origin's rank, then by age and rarity.
+    pub fn list_candidates(&self, origins: &Origins) -> Vec<(BundleOffer, PeerSet)> {
         let mut candidates: Vec<_> = self
             .entries
             .iter()
-            .filter(|(offer, entry)| !(entry.holders & peers).is_empty() && is_needed(offer.id()))
             .filter_map(|(&offer, entry)| {
                 let due_at =
                     entry.first_offered_at + entry.jitter + HOLDER_PENALTY * entry.holders.len();

@@ -1,0 +1,182 @@
+//! Sends chunks without waiting for requests. `journal/block-relay.md` has the measurements.
+//!
+//! For its first hops almost no peer has a chunk, so the sender picks random peers. Later that would
+//! mostly send duplicates, so the receiver decides: it divides the chunks of every body into
+//! stripes, and subscribes to each stripe at two of the peers that have recently delivered first.
+
+use std::cmp::Reverse;
+
+use surge_ledger::ProtocolVersion;
+
+use super::transfer::Transfer;
+use crate::{
+    Effects, ObjectKey, Priority,
+    diffusion::{DiffusionMessage, mesh::Mesh, peer::PeerIndex},
+};
+
+/// Most hops beyond the producer's peers over which a chunk is pushed to random peers.
+const MAX_PUSH_HOP_COUNT: u8 = 3;
+/// Random peers to which the producer, and each later node, pushes a chunk of a body.
+const PRODUCER_FANOUT: usize = 3;
+const BODY_FANOUT: usize = 4;
+/// A manifest has until its vote, so it is pushed only as far as almost no copy is a duplicate.
+const MANIFEST_FANOUT: usize = 2;
+/// One target is the farthest of this many, so that each chunk soon reaches every region.
+const FAR_SAMPLE_COUNT: usize = 4;
+/// A chunk belongs to the stripe of its index modulo this.
+const STRIPE_COUNT: u16 = 16;
+/// Least and most peers among which a node divides its subscriptions.
+const PARENT_COUNTS: (usize, usize) = (4, 6);
+
+impl Transfer {
+    /// Pushes every chunk of an object that this node has created. Returns the number of copies.
+    pub fn push_object(
+        &mut self,
+        effects: &mut Effects,
+        mesh: &mut Mesh,
+        pool_count: usize,
+    ) -> usize {
+        // Beyond a third of the network, many copies would be duplicates.
+        let (fanout, first_fanout) = (self.get_fanout(), self.get_fanout().min(PRODUCER_FANOUT));
+        let hop_count = (pool_count / 3 / first_fanout).max(1).ilog(fanout) as u8;
+        let mut copies = Vec::new();
+        for index in (0..=u16::MAX).take(self.chunks.len()) {
+            let targets = self.select_targets(effects, mesh, index, first_fanout);
+            copies.extend(targets.into_iter().map(|peer| (peer, index)));
+        }
+        // The copies with the longest way leave first.
+        copies.sort_by_key(|&(peer, _)| Reverse(mesh[peer].round_trip_time));
+        for &(peer, index) in &copies {
+            self.push_copy(
+                effects,
+                mesh,
+                peer,
+                index,
+                hop_count.min(MAX_PUSH_HOP_COUNT),
+            );
+        }
+        copies.len()
+    }
+
+    /// Passes on a chunk that has just arrived with `push_hop_count`, or has been recovered.
+    pub fn push_chunk(
+        &mut self,
+        effects: &mut Effects,
+        mesh: &mut Mesh,
+        index: u16,
+        push_hop_count: u8,
+        is_new_body: bool,
+    ) {
+        if push_hop_count > 0 || is_new_body && self.is_flooded() {
+            let remaining_count = push_hop_count.min(MAX_PUSH_HOP_COUNT).saturating_sub(1);
+            for peer in self.select_targets(effects, mesh, index, self.get_fanout()) {
+                self.push_copy(effects, mesh, peer, index, remaining_count);
+            }
+        }
+        for peer in (mesh.members() & !self.chunks[usize::from(index)].informed).iter() {
+            if is_new_body
+                && mesh[peer].served_stripes >> (index % STRIPE_COUNT) & 1 == 1
+                && let Some(message) = self.prepare_chunk(effects, mesh, peer, index, 0)
+                && !mesh.try_send_reply(effects, peer, Priority::Block, message)
+            {
+                self.chunks[usize::from(index)].informed.remove(peer);
+            }
+        }
+    }
+
+    fn get_fanout(&self) -> usize {
+        match self.key {
+            ObjectKey::Body(_) => BODY_FANOUT,
+            _ => MANIFEST_FANOUT,
+        }
+    }
+
+    /// A body of one chunk is pushed to every peer, like its header.
+    fn is_flooded(&self) -> bool {
+        matches!(self.key, ObjectKey::Body(_)) && self.chunks.len() == 1
+    }
+
+    /// Returns `fanout` random peers that lack a chunk, one of them far.
+    fn select_targets(
+        &self,
+        effects: &mut Effects,
+        mesh: &Mesh,
+        index: u16,
+        fanout: usize,
+    ) -> Vec<PeerIndex> {
+        let candidates = mesh.members() & !self.chunks[usize::from(index)].informed;
+        let mut targets = mesh.shuffle_push_targets(effects, candidates);
+        if self.is_flooded() {
+            return targets;
+        }
+        let sample_count = targets.len().min(FAR_SAMPLE_COUNT);
+        targets[..sample_count].sort_by_key(|&peer| mesh[peer].round_trip_time);
+        targets.rotate_left(sample_count.saturating_sub(1));
+        targets.truncate(fanout);
+        targets
+    }
+
+    fn push_copy(
+        &mut self,
+        effects: &mut Effects,
+        mesh: &mut Mesh,
+        peer: PeerIndex,
+        index: u16,
+        push_hop_count: u8,
+    ) {
+        let priority = match self.key {
+            ObjectKey::Body(_) => Priority::Block,
+            _ => Priority::Uncertified,
+        };
+        if let Some(message) = self.prepare_chunk(effects, mesh, peer, index, push_hop_count) {
+            mesh.send_data(effects, peer, priority, message);
+        }
+    }
+
+    /// Scores the peers by their part in this complete body, and subscribes at the best ones.
+    pub fn update_subscriptions(&self, effects: &mut Effects, mesh: &mut Mesh) {
+        for index in mesh.members().iter() {
+            // The limit keeps one lucky position next to a producer from outweighing many blocks.
+            let delivered = self
+                .chunks
+                .iter()
+                .filter(|chunk| chunk.sender == Some(index));
+            let peer = &mut mesh[index];
+            let reward = match delivered.take(2).count() as i32 {
+                0 if peer.subscribed_stripes != 0 => -128,
+                chunk_count => 256 * chunk_count,
+            };
+            peer.relay_score += reward - peer.relay_score / 8;
+        }
+        subscribe_to_stripes(effects, mesh);
+    }
+}
+
+/// Gives each stripe one parent from the better half of the parents and one from the other half.
+pub(in crate::diffusion) fn subscribe_to_stripes(effects: &mut Effects, mesh: &mut Mesh) {
+    let members = mesh.members().iter();
+    let mut peers =
+        Vec::from_iter(members.filter(|&peer| mesh[peer].protocol_version >= ProtocolVersion::V2));
+    peers.sort_by_key(|&peer| {
+        (
+            Reverse(mesh[peer].relay_score),
+            !mesh[peer].is_reliable(effects.now),
+            mesh[peer].round_trip_time,
+        )
+    });
+    let proven_count = peers.partition_point(|&peer| mesh[peer].relay_score > 0);
+    let parent_count = proven_count
+        .clamp(PARENT_COUNTS.0, PARENT_COUNTS.1)
+        .min(peers.len());
+    let mut masks = vec![0; peers.len()];
+    for half in masks[..parent_count].chunks_mut(parent_count.div_ceil(2).max(1)) {
+        for stripe in 0..usize::from(STRIPE_COUNT) {
+            half[stripe % half.len()] |= 1 << stripe;
+        }
+    }
+    for (peer, mask) in peers.into_iter().zip(masks) {
+        if std::mem::replace(&mut mesh[peer].subscribed_stripes, mask) != mask {
+            mesh.send_control(effects, peer, DiffusionMessage::SubscribeToStripes(mask));
+        }
+    }
+}

@@ -1,0 +1,196 @@
+//! Obtains the bodies and EBs that the node demands: from memory, from disk or from peers.
+
+mod assembly;
+mod demand;
+mod sources;
+mod write_sets;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use indexmap::IndexMap;
+use surge_consensus::{
+    BlockBody, BlockHash, Bundle, BundleHash, ChainConfig, EbReference, Timestamp,
+};
+
+use self::assembly::{Assembly, AssemblyState};
+pub use self::demand::{Demand, EbDemand};
+pub(super) use self::write_sets::WRITE_SET_SIZE_RATIO;
+use super::{
+    DiffusionEvent, DiffusionMessage, EbStatus,
+    cache::BundleCache,
+    chunks::ChunkExchange,
+    peer::{PeerIndex, PeerSet},
+    scheduler::{Request, RequestKey, RequestScheduler},
+    writer::ObjectWriter,
+};
+use crate::{Effects, Object, ObjectKey, Priority, token_bucket::TokenBucket};
+
+/// Share of the downlink that probes for the data of uncertified EBs may reserve.
+const PROBE_LINK_DIVISOR: u64 = 20;
+
+#[derive(Debug)]
+pub(super) struct Downloader {
+    config: Arc<ChainConfig>,
+    pub cache: BundleCache,
+    pub chunks: ChunkExchange,
+    pub writer: ObjectWriter,
+    pub events: VecDeque<DiffusionEvent>,
+    /// The demanded bodies and EBs, most urgent first.
+    bodies: Vec<BlockHash>,
+    assemblies: IndexMap<EbReference, Assembly>,
+    probe_allowance: TokenBucket,
+    /// Until this time, certified EBs are fetched as write sets.
+    pub catch_up_deadline: Timestamp,
+    pub write_set_count: u64,
+}
+
+impl Downloader {
+    pub fn new(config: Arc<ChainConfig>, cache: BundleCache, link_bytes_per_s: u64) -> Self {
+        let probe_bytes_per_s = link_bytes_per_s / PROBE_LINK_DIVISOR;
+        Self {
+            config,
+            cache,
+            chunks: ChunkExchange::new(link_bytes_per_s),
+            writer: ObjectWriter::default(),
+            events: VecDeque::new(),
+            bodies: Vec::new(),
+            assemblies: IndexMap::new(),
+            probe_allowance: TokenBucket::new(probe_bytes_per_s, 2 * probe_bytes_per_s),
+            catch_up_deadline: Timestamp::default(),
+            write_set_count: 0,
+        }
+    }
+
+    pub fn get_body(&self, hash: &BlockHash) -> Option<BlockBody> {
+        match self.chunks.get_object(&ObjectKey::Body(*hash))? {
+            Ok(Object::Body(_, body)) => Some(body.clone()),
+            _ => None,
+        }
+    }
+
+    pub fn get_endorser_block(&self, eb: &EbReference) -> EbStatus {
+        match self.assemblies.get(eb).map(|assembly| &assembly.state) {
+            Some(AssemblyState::Finished(status)) => status.clone(),
+            Some(AssemblyState::Collecting(collection)) => (collection.write_set.as_ref())
+                .and_then(|download| download.build_write_set(&collection.manifest))
+                .map_or(EbStatus::Missing, EbStatus::WriteSet),
+            _ => EbStatus::Missing,
+        }
+    }
+
+    pub fn store_bundle(&mut self, bundle: &Bundle) {
+        let lane = &self.config.lane;
+        let retention_slots = self.config.count_slots(lane.bundle_lifetime_ms)
+            + self.config.count_slots(lane.max_commit_age_ms);
+        self.writer.queue_object(
+            Object::Bundle(bundle.clone()),
+            bundle.slot().saturating_add(retention_slots),
+        );
+    }
+
+    /// Records whether the peer of `request` has turned out to hold the data of its EB.
+    pub fn record_outcome(&mut self, request: Request, is_success: bool) {
+        if let Some(collection) = request.eb.and_then(|eb| self.get_collection(&eb)) {
+            collection.sources.record_outcome(request.peer, is_success);
+        }
+    }
+
+    pub fn request_bodies(&mut self, effects: &mut Effects, scheduler: &mut RequestScheduler) {
+        for &hash in &self.bodies {
+            self.chunks
+                .request_paced(effects, scheduler, ObjectKey::Body(hash));
+        }
+    }
+
+    /// Requests the data of the EBs that are history, or of the others. `find_holders` returns the
+    /// peers that have offered a bundle, or `None` if it has already arrived.
+    pub fn request_endorser_blocks(
+        &mut self,
+        effects: &mut Effects,
+        scheduler: &mut RequestScheduler,
+        is_history: bool,
+        find_holders: &impl Fn(BundleHash) -> Option<PeerSet>,
+    ) {
+        let mut download_count = 0;
+        for (&eb, assembly) in &mut self.assemblies {
+            let (now, priority) = (effects.now, assembly.priority);
+            if !scheduler.downlink.has_tokens(now) {
+                return;
+            }
+            let collection = match &mut assembly.state {
+                _ if (priority == Priority::History) != is_history => continue,
+                AssemblyState::Finished(_) => continue,
+                AssemblyState::AwaitingManifest => {
+                    self.chunks
+                        .request_paced(effects, scheduler, ObjectKey::Manifest(eb.hash));
+                    continue;
+                }
+                AssemblyState::Collecting(collection) => &mut **collection,
+            };
+            collection.sources.retry_failed_peers(now, priority);
+            if let Some(download) = &collection.write_set {
+                if !download.is_complete() && download_count < write_sets::MAX_ACTIVE_DOWNLOAD_COUNT
+                {
+                    download_count += 1;
+                    download.request_segments(
+                        effects,
+                        scheduler,
+                        eb,
+                        priority,
+                        collection.sources.get_candidates(true),
+                    );
+                }
+                continue;
+            }
+            let announced_at = self.config.get_slot_start(assembly.slot);
+            let needs_no_offer = collection.is_offer_wait_over(now, announced_at, priority);
+            let is_probing_limited = priority == Priority::Uncertified;
+            let mut batches: BTreeMap<PeerIndex, Vec<BundleHash>> = BTreeMap::new();
+            for (&hash, &bytes) in &collection.missing {
+                if !scheduler.has_capacity(now) {
+                    break;
+                }
+                let Some(holders) = find_holders(hash) else {
+                    continue;
+                };
+                let mut sources = holders;
+                if needs_no_offer {
+                    sources |= collection.sources.get_candidates(
+                        !is_probing_limited || self.probe_allowance.has_tokens(now),
+                    );
+                }
+                let (key, bytes) = (RequestKey::Bundle(hash.into()), bytes.into());
+                let Some(peer) = scheduler.select_peer(now, key, priority, sources) else {
+                    continue;
+                };
+                if !holders.contains(peer)
+                    && collection.sources.record_request(peer)
+                    && is_probing_limited
+                {
+                    self.probe_allowance.take(now, bytes);
+                }
+                scheduler.insert_request(
+                    now,
+                    Request {
+                        key,
+                        peer,
+                        bytes,
+                        priority,
+                        eb: Some(eb),
+                    },
+                );
+                batches.entry(peer).or_default().push(hash);
+            }
+            for (peer, hashes) in batches {
+                scheduler.mesh.send_control(
+                    effects,
+                    peer,
+                    DiffusionMessage::GetBundles { priority, hashes },
+                );
+            }
+        }
+    }
+}

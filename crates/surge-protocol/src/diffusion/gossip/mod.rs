@@ -1,0 +1,170 @@
+//! Spreads the bundles that no EB references yet: offers by short id, and requests in return.
+
+mod offers;
+mod publishing;
+
+use std::{mem, time::Duration};
+
+use surge_consensus::{Bundle, Timestamp};
+
+use self::{offers::OfferTable, publishing::Publisher};
+use super::{
+    BundleOffer, DiffusionMessage,
+    cache::BundleCache,
+    mesh::Mesh,
+    peer::{Peer, PeerIndex, PeerSet},
+    scheduler::{Request, RequestKey, RequestScheduler},
+};
+use crate::{Effects, Priority, TICK_INTERVAL, peers::MAX_PEERS};
+
+/// Offers to one peer are coalesced for this long, unless a request to it carries them earlier.
+const OFFER_INTERVAL: Duration = Duration::from_millis(100);
+/// The least queue delay that a gateway advertises, so that its peers ask others first.
+const GATEWAY_QUEUE_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(Debug)]
+pub(super) struct BundleGossip {
+    pub offers: OfferTable,
+    pub publisher: Publisher,
+    /// A gateway reserves its uplink for its own bundles, and offers no others.
+    pub is_gateway: bool,
+}
+
+impl BundleGossip {
+    pub fn new(link_bytes_per_s: u64) -> Self {
+        Self {
+            offers: OfferTable::new(),
+            publisher: Publisher::new(link_bytes_per_s),
+            is_gateway: false,
+        }
+    }
+
+    pub fn handle_subscription(
+        &self,
+        effects: &mut Effects,
+        mesh: &mut Mesh,
+        cache: &BundleCache,
+        peer: PeerIndex,
+        salt: u64,
+    ) {
+        if mesh[peer].salt.replace(salt).is_some() {
+            return effects
+                .report_violation(mesh[peer].id, "second subscription on one connection");
+        }
+        for bundle in cache
+            .iter_unreferenced_bundles()
+            .take(effects.limits.diffusion.max_offer_count)
+        {
+            queue_offer(&mut mesh[peer], bundle);
+        }
+        self.send_inventory(effects, mesh, peer);
+    }
+
+    pub fn handle_offers(
+        &mut self,
+        effects: &mut Effects,
+        mesh: &mut Mesh,
+        cache: &BundleCache,
+        peer: PeerIndex,
+        offers: Vec<BundleOffer>,
+    ) {
+        let mut known_ids = Vec::new();
+        for offer in offers
+            .into_iter()
+            .take(effects.limits.diffusion.max_offer_count)
+        {
+            if cache.is_known(offer.id()) {
+                self.publisher.record_offer(peer, offer.id());
+                known_ids.push(offer.id());
+            } else {
+                self.offers.insert_offer(effects, peer, offer);
+            }
+        }
+        known_ids.sort_unstable();
+        mesh[peer]
+            .unsent_offers
+            .retain(|unsent| known_ids.binary_search(&unsent.id()).is_err());
+    }
+
+    /// Repeatedly asks the peer with the shortest expected delay for the first candidate it holds.
+    pub fn request_bundles(
+        &self,
+        now: Timestamp,
+        scheduler: &mut RequestScheduler,
+        cache: &BundleCache,
+    ) {
+        if !scheduler.has_capacity(now) {
+            return;
+        }
+        let candidates = self.offers.list_candidates(&cache.origins);
+        let mut peers =
+            (candidates.iter()).fold(PeerSet::default(), |all, &(_, holders)| all | holders);
+        let mut remaining: [_; MAX_PEERS] = std::array::from_fn(|_| candidates.iter());
+        let priority = Priority::Loose;
+        while scheduler.downlink.has_tokens(now)
+            && let Some(peer) = scheduler.find_fastest_peer(now, peers, false)
+        {
+            let Some(&(offer, _)) = remaining[peer].find(|&&(offer, holders)| {
+                let holder = holders & PeerSet::from_index(peer);
+                scheduler
+                    .select_peer(now, RequestKey::Bundle(offer.id()), priority, holder)
+                    .is_some()
+            }) else {
+                peers.remove(peer);
+                continue;
+            };
+            let (key, bytes) = (RequestKey::Bundle(offer.id()), offer.size());
+            scheduler.insert_request(
+                now,
+                Request {
+                    key,
+                    peer,
+                    bytes,
+                    priority,
+                    eb: None,
+                },
+            );
+            scheduler.mesh[peer].unsent_requests.push(offer.id());
+        }
+    }
+
+    /// Sends the coalesced requests, and the offers that are due.
+    pub fn send_inventories(&self, effects: &mut Effects, mesh: &mut Mesh) {
+        for index in mesh.members().iter() {
+            let peer = &mesh[index];
+            let are_offers_due = !peer.unsent_offers.is_empty()
+                && peer.inventory_sent_at + OFFER_INTERVAL <= effects.now + TICK_INTERVAL / 2;
+            if are_offers_due || !peer.unsent_requests.is_empty() {
+                self.send_inventory(effects, mesh, index);
+            }
+        }
+    }
+
+    fn send_inventory(&self, effects: &mut Effects, mesh: &mut Mesh, index: PeerIndex) {
+        let queue_delay =
+            mesh.get_uplink_queue_delay() + GATEWAY_QUEUE_DELAY * self.is_gateway.into();
+        let peer = &mut mesh[index];
+        peer.inventory_sent_at = effects.now;
+        let message = DiffusionMessage::Inventory {
+            queue_delay_ms: u16::try_from(queue_delay.as_millis()).unwrap_or(u16::MAX),
+            offers: mem::take(&mut peer.unsent_offers),
+            requests: mem::take(&mut peer.unsent_requests),
+        };
+        mesh.send_control(effects, index, message);
+    }
+}
+
+/// Offers `bundle` to every peer but its `holders`, with the next inventory.
+pub(super) fn queue_offers(mesh: &mut Mesh, bundle: &Bundle, holders: PeerSet) {
+    for index in (mesh.members() & !holders).iter() {
+        queue_offer(&mut mesh[index], bundle);
+    }
+}
+
+fn queue_offer(peer: &mut Peer, bundle: &Bundle) {
+    if let Some(salt) = peer.salt
+        && bundle.get_min_version() <= peer.protocol_version
+    {
+        peer.unsent_offers.push(BundleOffer::new(bundle, salt));
+    }
+}

@@ -1,0 +1,144 @@
+//! Delivers messages, job results and failed requests to the parts of [`Diffusion`].
+
+use std::time::Duration;
+
+use surge_consensus::Timestamp;
+use surge_ledger::WriteSetForm;
+
+use super::{
+    ChunkMessage, Diffusion, DiffusionJobResult, DiffusionMessage, PACKET_OVERHEAD_BYTES,
+    SnapshotMessage, peer::PeerSet, scheduler::RequestKey, server::PeerRequest,
+};
+use crate::{Effects, PeerId, Priority};
+
+/// Most that a message without data costs the request budget, so that a large one cannot stall requests.
+const MAX_CONTROL_CHARGE_BYTES: u64 = 1_500;
+
+impl Diffusion {
+    pub fn handle_message(&mut self, effects: &mut Effects, id: PeerId, message: DiffusionMessage) {
+        let Self {
+            gossip,
+            downloader,
+            scheduler,
+            server,
+            ..
+        } = self;
+        let (now, mesh) = (effects.now, &mut scheduler.mesh);
+        let Some(peer) = mesh.find_peer(id) else {
+            return;
+        };
+        if !matches!(
+            message,
+            DiffusionMessage::Bundle(_)
+                | DiffusionMessage::Segment { .. }
+                | DiffusionMessage::Snapshot(SnapshotMessage::Part(..))
+                | DiffusionMessage::Chunks(_, ChunkMessage::Data { .. })
+        ) {
+            let bytes = minicbor::len(&message) as u64 + PACKET_OVERHEAD_BYTES;
+            scheduler
+                .downlink
+                .take(now, bytes.min(MAX_CONTROL_CHARGE_BYTES));
+            mesh.record_overhead(now, peer, bytes);
+        }
+        match message {
+            DiffusionMessage::Subscribe { salt } => {
+                gossip.handle_subscription(effects, mesh, &downloader.cache, peer, salt)
+            }
+            DiffusionMessage::SubscribeToStripes(mask) => mesh[peer].served_stripes = mask,
+            DiffusionMessage::Inventory {
+                queue_delay_ms,
+                offers,
+                requests,
+            } => {
+                mesh[peer].queue_delay = Duration::from_millis(queue_delay_ms.into());
+                mesh[peer].queue_reported_at = now;
+                gossip.handle_offers(effects, mesh, &downloader.cache, peer, offers);
+                let request = PeerRequest::BundlesById(requests);
+                server.handle_request(effects, mesh, downloader, peer, Priority::Loose, request);
+            }
+            DiffusionMessage::GetBundles { priority, hashes } => {
+                let request = PeerRequest::BundlesByHash(hashes);
+                server.handle_request(effects, mesh, downloader, peer, priority, request);
+            }
+            DiffusionMessage::GetSegment {
+                key,
+                form,
+                priority,
+            } => {
+                let request = PeerRequest::Segment(key, form);
+                server.handle_request(effects, mesh, downloader, peer, priority, request);
+            }
+            DiffusionMessage::Bundle(bundle) => self.handle_bundle(effects, peer, bundle),
+            DiffusionMessage::BundlesUnavailable(mut ids) => {
+                ids.sort_unstable();
+                scheduler.fail_requests(peer, |key| {
+                    key.get_short_id()
+                        .is_some_and(|id| ids.binary_search(&id).is_ok())
+                });
+            }
+            DiffusionMessage::Segment { key, form, bytes } => {
+                if downloader.handle_segment(now, scheduler, peer, key, form, &bytes)
+                    && form == WriteSetForm::Compact
+                {
+                    server.segment_cache.insert_segment(effects, key, id, bytes);
+                }
+            }
+            DiffusionMessage::Snapshot(message) => {
+                self.handle_snapshot_message(effects, peer, message)
+            }
+            DiffusionMessage::Chunks(key, message) => downloader
+                .chunks
+                .handle_message(effects, scheduler, peer, key, message),
+        }
+        self.route_failed_requests(now);
+    }
+
+    pub fn handle_job_result(&mut self, effects: &mut Effects, result: DiffusionJobResult) {
+        let (downloader, mesh) = (&mut self.downloader, &mut self.scheduler.mesh);
+        match result {
+            DiffusionJobResult::BundleVerified(hash, result) => {
+                self.finish_verification(effects, hash, result)
+            }
+            DiffusionJobResult::BundlesRead(eb, bundles) => {
+                downloader.finish_disk_check(&eb, |hash| self.verifications.contains_key(hash));
+                for verified in bundles {
+                    if self.downloader.is_bundle_missing(verified.bundle.hash()) {
+                        self.accept_bundle(effects, verified);
+                    }
+                }
+            }
+            DiffusionJobResult::RepliesRead(replies) => replies.send(effects, mesh),
+            DiffusionJobResult::ObjectRead {
+                key,
+                requester,
+                object,
+            } => {
+                downloader
+                    .chunks
+                    .finish_read(effects, mesh, key, requester, object);
+                downloader.report_object(effects, key);
+            }
+            DiffusionJobResult::ObjectDecoded(key, result) => {
+                downloader.chunks.finish_entry(effects.now, key, result);
+                downloader.report_object(effects, key);
+            }
+            DiffusionJobResult::Snapshot(result) => self.handle_snapshot_job(effects, *result),
+        }
+    }
+
+    /// Stops counting a peer as a holder of what it has failed to deliver.
+    pub(super) fn route_failed_requests(&mut self, now: Timestamp) {
+        while let Some(request) = self.scheduler.poll_failed_request() {
+            let (peer, offers) = (request.peer, &mut self.gossip.offers);
+            match request.key {
+                RequestKey::Bundle(id) if offers.get_holders(id).contains(peer) => {
+                    self.scheduler.mesh[peer].mark_suspected(now);
+                    offers.remove_holders(id, PeerSet::from_index(peer));
+                }
+                RequestKey::Chunk(key, _) => self.downloader.chunks.remove_holder(key, peer),
+                _ => {}
+            }
+            self.downloader.record_outcome(request, false);
+        }
+    }
+}

@@ -1,0 +1,262 @@
+//! Spends the downlink: one table of outstanding requests, one rate limit and one hedging rule.
+//!
+//! A caller lists what it lacks, most urgent first. For each item, it asks
+//! [`RequestScheduler::select_peer`], records the request and sends the message.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use surge_consensus::{EbReference, Timestamp};
+
+use super::{
+    PartKey, SegmentKey, ShortId,
+    mesh::Mesh,
+    peer::{PeerIndex, PeerSet},
+};
+use crate::{ObjectKey, Priority, token_bucket::TokenBucket};
+
+/// Requests for this much link time may be sent at once. It bounds the queue in front of the
+/// downlink, which has no priorities and therefore delays blocks.
+const REQUEST_BURST: Duration = Duration::from_millis(75);
+/// Requests for this much link time may be outstanding at one peer, or at all peers if that is more.
+const PEER_WINDOW: Duration = Duration::from_millis(55);
+const TOTAL_WINDOW: Duration = Duration::from_millis(600);
+/// Most requests outstanding at one peer, and most of its requests that wait for the disk.
+pub(super) const MAX_PENDING_REQUESTS: usize = 128;
+/// A peer that reports a longer uplink queue gets one request at a time.
+const CONGESTED_QUEUE_DELAY: Duration = Duration::from_millis(120);
+/// Time past its expected arrival after which a request counts as failed.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Returns the time past its expected arrival after which a second peer is asked for an item.
+fn get_hedge_delay(priority: Priority) -> Duration {
+    match priority {
+        Priority::Block => Duration::from_millis(60),
+        Priority::Loose | Priority::History => REQUEST_TIMEOUT,
+        _ => Duration::from_millis(1_000),
+    }
+}
+
+/// Names a requested item. A bundle has one key, whether it is requested by short id or by hash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum RequestKey {
+    Bundle(ShortId),
+    Chunk(ObjectKey, u16),
+    Segment(SegmentKey),
+    Part(PartKey),
+}
+
+impl RequestKey {
+    /// Returns the id by which a refusal names the item.
+    pub fn get_short_id(self) -> Option<ShortId> {
+        match self {
+            Self::Bundle(id) => Some(id),
+            Self::Chunk(..) => None,
+            Self::Segment(key) => Some(key.into()),
+            Self::Part(key) => Some(key.into()),
+        }
+    }
+
+    /// Chunks overtake other data on the peer's uplink, so they have a window of their own.
+    fn is_chunk(self) -> bool {
+        matches!(self, Self::Chunk(..))
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Request {
+    pub key: RequestKey,
+    pub peer: PeerIndex,
+    /// The expected size of the reply.
+    pub bytes: u64,
+    pub priority: Priority,
+    /// The EB for which the item is requested.
+    pub eb: Option<EbReference>,
+}
+
+#[derive(Debug)]
+pub(super) struct RequestScheduler {
+    pub mesh: Mesh,
+    /// Paces requests to the rate of the downlink.
+    pub downlink: TokenBucket,
+    /// Each outstanding request with the expected arrival of its reply.
+    requests: BTreeMap<(RequestKey, PeerIndex), (Request, Timestamp)>,
+    failed_requests: Vec<Request>,
+    pub history_bytes: u64,
+}
+
+impl RequestScheduler {
+    pub fn new(link_bytes_per_s: u64) -> Self {
+        let mesh = Mesh::new(link_bytes_per_s);
+        Self {
+            downlink: TokenBucket::new(
+                mesh.count_goodput_bytes(Duration::from_secs(1)),
+                mesh.count_goodput_bytes(REQUEST_BURST),
+            ),
+            mesh,
+            requests: BTreeMap::new(),
+            failed_requests: Vec::new(),
+            history_bytes: 0,
+        }
+    }
+
+    /// Returns whether the downlink, and the window of some peer, have room for a request.
+    pub fn has_capacity(&mut self, now: Timestamp) -> bool {
+        self.downlink.has_tokens(now)
+            && (self.mesh.members().iter()).any(|peer| self.has_window(now, peer, false))
+    }
+
+    /// Returns the one of `candidates` that has room in its window and is expected to deliver first.
+    pub fn find_fastest_peer(
+        &self,
+        now: Timestamp,
+        candidates: PeerSet,
+        is_chunk: bool,
+    ) -> Option<PeerIndex> {
+        let candidates = (candidates & self.mesh.members()).iter();
+        let available = candidates.filter(|&peer| self.has_window(now, peer, is_chunk));
+        available.min_by_key(|&index| {
+            let peer = &self.mesh[index];
+            let queue_delay = if is_chunk {
+                Duration::ZERO
+            } else {
+                peer.queue_delay
+            };
+            (
+                !peer.is_reliable(now),
+                self.estimate_delay(index, is_chunk) + queue_delay,
+            )
+        })
+    }
+
+    /// Returns the one of `holders` to ask for `key`. While requests for it are outstanding, there is
+    /// one only if they are all late, or went to peers that are much slower or less reliable.
+    pub fn select_peer(
+        &self,
+        now: Timestamp,
+        key: RequestKey,
+        priority: Priority,
+        holders: PeerSet,
+    ) -> Option<PeerIndex> {
+        if holders.is_empty() {
+            return None;
+        }
+        let mut outstanding = self.requests.range((key, 0)..(key, PeerIndex::MAX));
+        let asked: PeerSet = outstanding.clone().map(|(&(_, peer), _)| peer).collect();
+        let best = self.find_fastest_peer(now, holders & !asked, key.is_chunk())?;
+        let hedge_delay = get_hedge_delay(priority);
+        let best_time = now + self.estimate_delay(best, key.is_chunk());
+        let is_superseded =
+            |(&(_, peer), &(_, expected_at)): (&(_, PeerIndex), &(_, Timestamp))| {
+                expected_at + hedge_delay <= now
+                    || self.mesh[best].is_reliable(now)
+                        && (!self.mesh[peer].is_reliable(now) && expected_at <= now
+                            || best_time + 2 * hedge_delay <= expected_at)
+            };
+        outstanding.all(is_superseded).then_some(best)
+    }
+
+    /// Returns whether a reply for `key` is expected within the hedging delay of `priority`.
+    pub fn is_imminent(&self, now: Timestamp, key: RequestKey, priority: Priority) -> bool {
+        let delay = get_hedge_delay(priority);
+        (self.requests.range((key, 0)..(key, PeerIndex::MAX)))
+            .any(|(_, (_, expected_at))| (now - delay..now + 2 * delay).contains(expected_at))
+    }
+
+    pub fn insert_request(&mut self, now: Timestamp, request: Request) {
+        let Request {
+            key, peer, bytes, ..
+        } = request;
+        self.downlink.take(now, bytes);
+        let window = &mut self.mesh[peer].windows[usize::from(key.is_chunk())];
+        window.bytes += bytes;
+        window.request_count += 1;
+        let expected_at = now + self.estimate_delay(peer, key.is_chunk());
+        self.requests.insert((key, peer), (request, expected_at));
+    }
+
+    pub fn get_request(&self, key: RequestKey, peer: PeerIndex) -> Option<Request> {
+        self.requests.get(&(key, peer)).map(|&(request, _)| request)
+    }
+
+    /// Charges a reply of `size` bytes to the downlink, and ends its request if there is one.
+    pub fn finish_request(
+        &mut self,
+        now: Timestamp,
+        key: RequestKey,
+        peer: PeerIndex,
+        size: u64,
+    ) -> Option<Request> {
+        self.downlink.take(now, size);
+        let request = self.remove_request(key, peer)?;
+        self.mesh[peer].has_delivered = true;
+        if request.priority == Priority::History {
+            self.history_bytes += size;
+        }
+        Some(request)
+    }
+
+    /// Accounts for a reply of `size` bytes that the node cannot use.
+    pub fn discard_reply(&mut self, now: Timestamp, key: RequestKey, peer: PeerIndex, size: u64) {
+        self.fail_requests(peer, |other| other == key);
+        self.downlink.take(now, size);
+        self.mesh
+            .record_waste(now, peer, size + super::PACKET_OVERHEAD_BYTES);
+    }
+
+    /// Ends the requests to `peer` whose keys satisfy `predicate`, so that another peer is asked.
+    pub fn fail_requests(&mut self, peer: PeerIndex, predicate: impl Fn(RequestKey) -> bool) {
+        self.fail_matching(|request, _| request.peer == peer && predicate(request.key));
+    }
+
+    pub fn expire_requests(&mut self, now: Timestamp) {
+        for request in self.fail_matching(|_, expected_at| expected_at + REQUEST_TIMEOUT <= now) {
+            self.mesh
+                .record_timeout(now, request.peer, request.priority);
+        }
+    }
+
+    /// Returns a request that has failed. Its owner must stop counting the peer as a holder.
+    pub fn poll_failed_request(&mut self) -> Option<Request> {
+        self.failed_requests.pop()
+    }
+
+    fn fail_matching(&mut self, predicate: impl Fn(&Request, Timestamp) -> bool) -> Vec<Request> {
+        let matching = (self.requests.values())
+            .filter(|(request, expected_at)| predicate(request, *expected_at));
+        let requests = Vec::from_iter(matching.map(|&(request, _)| request));
+        for request in &requests {
+            self.remove_request(request.key, request.peer);
+        }
+        self.failed_requests.extend(&requests);
+        requests
+    }
+
+    fn remove_request(&mut self, key: RequestKey, peer: PeerIndex) -> Option<Request> {
+        let (request, _) = self.requests.remove(&(key, peer))?;
+        self.downlink.refund(request.bytes);
+        let window = &mut self.mesh[peer].windows[usize::from(key.is_chunk())];
+        window.bytes -= request.bytes;
+        window.request_count -= 1;
+        Some(request)
+    }
+
+    fn has_window(&self, now: Timestamp, index: PeerIndex, is_chunk: bool) -> bool {
+        let peer = &self.mesh[index];
+        let window = &peer.windows[usize::from(is_chunk)];
+        if !is_chunk && (!peer.is_reliable(now) || peer.queue_delay > CONGESTED_QUEUE_DELAY) {
+            return window.request_count == 0;
+        }
+        let duration = PEER_WINDOW.max(TOTAL_WINDOW / self.mesh.members().len().max(1));
+        window.bytes < self.mesh.count_goodput_bytes(duration)
+            && window.request_count < MAX_PENDING_REQUESTS
+    }
+
+    /// Returns the time that a peer with an idle uplink needs for its outstanding requests.
+    fn estimate_delay(&self, index: PeerIndex, is_chunk: bool) -> Duration {
+        let peer = &self.mesh[index];
+        peer.round_trip_time
+            + self
+                .mesh
+                .get_transfer_time(peer.windows[usize::from(is_chunk)].bytes)
+    }
+}

@@ -1,0 +1,148 @@
+//! The shares of origins in a node's resources, and of peers in its uplink.
+
+use std::sync::Arc;
+
+use surge_consensus::{Bundle, VerifiedBundle, testing::select_bundles};
+
+use super::network::{LINK_BYTES_PER_S, Network};
+use crate::{
+    Output, Priority,
+    diffusion::{BundleOffer, Demand, DiffusionMessage, EbDemand, origins::Origins},
+    limits::DiffusionLimits,
+};
+
+fn create_demand(bundle: &Arc<VerifiedBundle>, priority: Priority) -> Demand {
+    let eb = select_bundles(vec![bundle.clone()]).get_reference();
+    Demand {
+        endorser_blocks: vec![EbDemand {
+            eb,
+            slot: bundle.bundle.slot(),
+            priority,
+        }],
+        ..Demand::default()
+    }
+}
+
+/// Lets each of `peers` request 40 copies of `bundle` from node 0. Returns the bytes that node 0
+/// sends ahead of history.
+fn request_copies(network: &mut Network, peers: std::ops::Range<usize>, bundle: &Bundle) -> u64 {
+    let node = &mut network.nodes[0];
+    for peer in peers {
+        let (priority, hashes) = (Priority::Committed, vec![bundle.hash(); 40]);
+        node.receive_message(peer, DiffusionMessage::GetBundles { priority, hashes });
+    }
+    let sizes = std::iter::from_fn(|| node.effects.poll_output()).map(|output| match output {
+        Output::Send {
+            priority, message, ..
+        } if priority < Priority::History && message.kind() == "bundle" => {
+            minicbor::len(&message) as u64
+        }
+        _ => 0,
+    });
+    sizes.sum()
+}
+
+#[test]
+fn peers_without_stake_get_spare_capacity_and_what_they_have_earned() {
+    let mut network = Network::new(12);
+    network.staked_node_count = 2;
+    (1..12).for_each(|peer| network.connect_nodes(0, peer));
+    network.run_for_ms(100);
+    let bundles = Vec::from_iter((0..20).map(|_| network.create_bundle(0, 15).bundle.clone()));
+    for bundle in &bundles {
+        network.nodes[0].receive_message(2, DiffusionMessage::Bundle(bundle.clone()));
+    }
+    network.run_for_ms(10_000);
+    assert!(request_copies(&mut network, 3..12, &bundles[0]) <= LINK_BYTES_PER_S / 5);
+    assert!(request_copies(&mut network, 1..3, &bundles[0]) >= 80 * bundles[0].compressed_size());
+}
+
+#[test]
+fn origin_is_limited_by_stake_once_certified_ebs_pass_over_its_bundles() {
+    let mut network = Network::new(2);
+    let limits = DiffusionLimits {
+        overdue_bytes: 100_000,
+        ..network.nodes[1].effects.limits.diffusion
+    };
+    let stake = &network.fixture.genesis_block.praos.context().stake;
+    network.nodes[1].diffusion.downloader.cache.origins = Origins::new(7, stake, limits);
+    network.connect_nodes(0, 1);
+    let publish_bundle = |network: &mut Network, pool_index| {
+        let bundle = network.create_bundle(pool_index, 30);
+        network.nodes[0].publish_bundle(bundle.clone());
+        network.run_for_ms(4_000);
+        network.nodes[1]
+            .list_bundles()
+            .contains(&bundle.bundle.hash())
+            .then_some(bundle)
+    };
+    // Without any certificate, nothing distinguishes junk.
+    assert!((0..8).all(|_| publish_bundle(&mut network, 0).is_some()));
+
+    let certified = publish_bundle(&mut network, 1).unwrap();
+    network.nodes[1].publish_endorser_block(&select_bundles(vec![certified.clone()]));
+    network.nodes[1].set_demand(create_demand(&certified, Priority::Certified));
+    network.run_for_ms(200);
+    assert!(publish_bundle(&mut network, 0).is_none());
+    assert!(publish_bundle(&mut network, 1).is_some());
+
+    network.run_for_ms(120_000);
+    assert!(publish_bundle(&mut network, 0).is_some());
+}
+
+#[test]
+fn origins_above_their_share_get_limited_verification_work() {
+    let mut network = Network::new(1);
+    let (costly, honest) = (network.create_bundle(0, 30), network.create_bundle(1, 1));
+    let now = network.nodes[0].effects.now;
+    let origins = &mut network.nodes[0].diffusion.downloader.cache.origins;
+    origins.add_unreferenced_charge(&costly.bundle, 5_000_000);
+    let bundle_work = 30 * costly.transactions[0].get_verification_work();
+    for _ in 0..500_000_000_u64.div_ceil(bundle_work) {
+        assert!(origins.is_admissible(&costly.bundle, false));
+        origins.record_verification(now, &costly);
+    }
+    assert!(!origins.is_admissible(&costly.bundle, false));
+    assert!(origins.is_admissible(&honest.bundle, false));
+    origins.refill_work_allowance(now + crate::TICK_INTERVAL);
+    assert!(origins.is_admissible(&costly.bundle, false));
+}
+
+#[test]
+fn offer_of_an_unregistered_origin_serves_an_eb_that_needs_the_bundle() {
+    let mut network = Network::new(2);
+    network.connect_nodes(0, 1);
+    let (fixture, payment) = (&network.fixture, network.fixture.create_payment(0));
+    let bundle = Bundle::sign(
+        &fixture.config,
+        &fixture.wallet_key,
+        0,
+        false,
+        vec![payment.bytes().clone()],
+    );
+    let offers = vec![BundleOffer::new(
+        &bundle,
+        network.nodes[1].diffusion.downloader.cache.origins.salt(),
+    )];
+    network.nodes[1].receive_message(0, DiffusionMessage::Bundle(bundle.clone()));
+    network.nodes[1].receive_message(
+        0,
+        DiffusionMessage::Inventory {
+            queue_delay_ms: 0,
+            offers,
+            requests: Vec::new(),
+        },
+    );
+    network.run_for_ms(500);
+    assert!(network.nodes[1].store.objects.is_empty());
+
+    let verified = Arc::new(VerifiedBundle {
+        bundle,
+        transactions: vec![payment],
+    });
+    let data = select_bundles(vec![verified.clone()]);
+    network.nodes[0].publish_endorser_block(&data);
+    network.nodes[1].set_demand(create_demand(&verified, Priority::Uncertified));
+    network.run_for_ms(300);
+    assert!(network.nodes[1].has_endorser_block(&data));
+}

@@ -1,0 +1,167 @@
+//! The path of a bundle through a node: receipt, verification, storage and offers to the peers.
+
+use std::{sync::Arc, time::Duration};
+
+use surge_consensus::{Bundle, BundleError, BundleHash, Timestamp, VerifiedBundle, verify_bundles};
+
+use super::{
+    Diffusion, DiffusionEvent, DiffusionJobResult, ShortId,
+    gossip::queue_offers,
+    peer::{PeerIndex, PeerSet},
+    scheduler::RequestKey,
+};
+use crate::{Effects, Job, JobClass, PeerId, cost};
+
+/// Tolerated clock skew of an origin. A bundle from further in the future is dropped even if an EB
+/// references it, because its slot determines how long the store keeps it.
+pub const MAX_CLOCK_SKEW: Duration = Duration::from_secs(10);
+
+/// A bundle whose verification job is running.
+#[derive(Debug)]
+pub(super) struct Verification {
+    sender: PeerId,
+    pub holders: PeerSet,
+}
+
+impl Diffusion {
+    /// Stores and pushes a bundle that this node has sealed.
+    pub fn publish_bundle(&mut self, effects: &mut Effects, verified: Arc<VerifiedBundle>) {
+        self.gossip
+            .publisher
+            .push_bundle(effects, &mut self.scheduler.mesh, &verified.bundle);
+        self.downloader.store_bundle(&verified.bundle);
+        self.accept_bundle(effects, verified);
+    }
+
+    pub(super) fn handle_bundle(&mut self, effects: &mut Effects, peer: PeerIndex, bundle: Bundle) {
+        let (now, hash, size) = (effects.now, bundle.hash(), bundle.compressed_size());
+        let id = ShortId::from(hash);
+        // The second term bounds the decompression of useless bundles.
+        let waste_bytes = size.max((bundle.size() / Bundle::MAX_EXPANSION).into());
+        if self.is_premature(now, &bundle) {
+            return self
+                .scheduler
+                .discard_reply(now, RequestKey::Bundle(id), peer, waste_bytes);
+        }
+        let request = self
+            .scheduler
+            .finish_request(now, RequestKey::Bundle(id), peer, size);
+        if let Some(request) = request {
+            self.downloader.record_outcome(request, true);
+        } else if self.is_verification_backlogged(effects) {
+            return self.scheduler.mesh.record_waste(now, peer, waste_bytes);
+        }
+        let is_useful = !self.verifications.contains_key(&hash)
+            && (self.downloader.is_bundle_missing(hash)
+                || self.is_new_and_admissible(now, &bundle, request.is_some()));
+        let holders = self.gossip.offers.get_holders(id) | PeerSet::from_index(peer);
+        // A dropped push may be requested later, when its origin is below its limit again.
+        if is_useful || request.is_some() {
+            self.mark_known(now, id);
+        }
+        if !is_useful {
+            return self.scheduler.mesh.record_waste(now, peer, waste_bytes);
+        }
+        let (config, sender) = (self.config.clone(), self.scheduler.mesh[peer].id);
+        self.verifications
+            .insert(hash, Verification { sender, holders });
+        // Each job has one bundle, so that its key is the same on every node.
+        let cost = cost::VERIFY_TRANSACTION * (bundle.transactions().len() as u32 + 1);
+        let job = Job::new("verify_bundle", JobClass::Lane, cost, move |_| {
+            DiffusionJobResult::BundleVerified(hash, verify_bundles(&config, &[bundle]).remove(0))
+        });
+        effects.spawn(job.with_key(&[hash.as_ref()]));
+    }
+
+    pub(super) fn finish_verification(
+        &mut self,
+        effects: &mut Effects,
+        hash: BundleHash,
+        result: Result<Arc<VerifiedBundle>, BundleError>,
+    ) {
+        let Some(Verification { sender, holders }) = self.verifications.remove(&hash) else {
+            return;
+        };
+        let verified = match result {
+            Ok(verified) => verified,
+            Err(error) => {
+                let reason = format!("bundle {hash} is invalid: {error}");
+                effects.report_violation(sender, &reason);
+                return self.downloader.invalidate_assemblies(hash, &reason);
+            }
+        };
+        let (now, bundle) = (effects.now, &verified.bundle);
+        self.counters.received_bundle_count += 1;
+        self.scheduler
+            .mesh
+            .credit_upload(sender, bundle.size().into());
+        self.downloader.store_bundle(bundle);
+        if self.is_fresh(now, bundle) {
+            let age = now.duration_since(self.config.get_slot_start(bundle.slot()));
+            self.counters.fresh_bundle_count += 1;
+            self.counters.fresh_bundle_age_ms += age.as_millis() as u64;
+            self.downloader
+                .cache
+                .origins
+                .record_verification(now, &verified);
+            if !self.gossip.is_gateway {
+                queue_offers(&mut self.scheduler.mesh, bundle, holders);
+            }
+        }
+        self.accept_bundle(effects, verified);
+    }
+
+    pub(super) fn is_verification_backlogged(&self, effects: &Effects) -> bool {
+        self.verifications.len() > effects.limits.diffusion.max_verification_count
+    }
+
+    /// Stops fetching the bundle `id` unless an EB needs it.
+    pub(super) fn mark_known(&mut self, now: Timestamp, id: ShortId) {
+        self.downloader.cache.mark_known(now, id);
+        self.gossip
+            .offers
+            .remove_holders(id, self.scheduler.mesh.members());
+    }
+
+    /// Hands a verified and stored bundle to the cache, the EBs that need it and the mempool.
+    pub(super) fn accept_bundle(&mut self, effects: &mut Effects, verified: Arc<VerifiedBundle>) {
+        let (now, bundle) = (effects.now, &verified.bundle);
+        let sealed_at = self.config.get_slot_start(bundle.slot()).min(now);
+        let evict_at = sealed_at + Duration::from_millis(self.config.lane.bundle_lifetime_ms);
+        self.mark_known(now, bundle.hash().into());
+        self.downloader
+            .cache
+            .insert_bundle(now, verified.clone(), evict_at);
+        if self.is_fresh(now, bundle) {
+            self.downloader
+                .events
+                .push_back(DiffusionEvent::Bundle(verified.clone()));
+        }
+        self.downloader.add_to_assemblies(effects, &verified);
+    }
+
+    fn is_new_and_admissible(&self, now: Timestamp, bundle: &Bundle, is_requested: bool) -> bool {
+        let cache = &self.downloader.cache;
+        // The next epoch's parameters apply before this node has a block of that epoch.
+        let parameters = self
+            .view
+            .tip()
+            .praos
+            .get_parameters(&self.config, self.config.get_slot(now));
+        !cache.is_known(bundle.hash().into())
+            && bundle.get_min_version() <= parameters.protocol_version
+            && self.is_fresh(now, bundle)
+            && cache.origins.is_admissible(bundle, is_requested)
+    }
+
+    /// Returns whether `bundle` is neither expired, nor from the future, nor needed only as history.
+    fn is_fresh(&self, now: Timestamp, bundle: &Bundle) -> bool {
+        !bundle.is_expired(&self.config, self.config.get_slot(now))
+            && !self.is_premature(now, bundle)
+            && !self.downloader.is_history(bundle.hash())
+    }
+
+    fn is_premature(&self, now: Timestamp, bundle: &Bundle) -> bool {
+        bundle.slot() > self.config.get_slot(now + MAX_CLOCK_SKEW)
+    }
+}
