@@ -1,21 +1,27 @@
 //! The parts of a transaction that only queries need, decoded on demand.
 
+use minicbor::bytes::ByteSlice;
+use surge_crypto::codec;
+
 use super::witness_set::{DATUMS, NATIVE_SCRIPTS};
 use super::{VerifiedTransaction, body, metadata};
 use crate::cbor::{self, Fields};
-use crate::{AssetId, OutputReference, ProtocolVersion, TransactionError, value};
+use crate::{AssetId, Language, OutputReference, ProtocolVersion, Script, TransactionError, value};
 
-/// The witness set's field for the scripts of each language, by language tag.
-const SCRIPT_FIELDS: [usize; 4] = [NATIVE_SCRIPTS, 3, 6, 7];
+/// The witness set's field for the scripts of each language.
+const SCRIPT_FIELDS: [(usize, Option<Language>); 4] = [
+    (NATIVE_SCRIPTS, None),
+    (3, Some(Language::V1)),
+    (6, Some(Language::V2)),
+    (7, Some(Language::V3)),
+];
 
 /// What a transaction declares, whether or not its scripts succeed. Each slice is exact CBOR.
 pub struct TransactionContents<'a> {
-    pub inputs: Vec<OutputReference>,
     pub collateral: Vec<OutputReference>,
     /// A negative quantity is burned.
     pub mints: Vec<(AssetId, i128)>,
-    /// The witness scripts, each with its language tag: 0 for native, or the Plutus version.
-    pub scripts: Vec<(u8, &'a [u8])>,
+    pub scripts: Vec<Script<'a>>,
     pub datums: Vec<&'a [u8]>,
     pub redeemer_count: usize,
     /// Sorted by label.
@@ -39,18 +45,18 @@ impl<'a> TransactionContents<'a> {
         value::visit_assets(body.get(body::MINT).unwrap_or_default(), |entry| {
             mints.push((entry.to_asset_id(), entry.quantity));
         });
-        for (language, field) in (0..).zip(SCRIPT_FIELDS) {
-            scripts.extend(
-                list_witnesses(field)?
-                    .into_iter()
-                    .map(|script| (language, script)),
-            );
+        for (field, language) in SCRIPT_FIELDS {
+            for mut bytes in list_witnesses(field)? {
+                if language.is_some() {
+                    bytes = codec::decode::<&ByteSlice>(bytes)?;
+                }
+                scripts.push(Script { language, bytes });
+            }
         }
         let metadata = ProtocolVersion::try_each(|version| {
             metadata::find_metadata(parts.require(3)?, version)
         })?;
         Ok(Self {
-            inputs: body.read_optional_set(body::INPUTS, body::decode_reference)?,
             collateral: body.read_optional_set(body::COLLATERAL, body::decode_reference)?,
             mints,
             scripts,

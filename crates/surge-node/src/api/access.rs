@@ -12,6 +12,7 @@ use axum::middleware::Next;
 use axum::response::Response;
 use governor::clock::{Clock, DefaultClock};
 use governor::{DefaultKeyedRateLimiter, Quota, RateLimiter};
+use parking_lot::RwLock;
 use surge_crypto::Hash32;
 
 use super::base_url::BaseUrlOptions;
@@ -145,7 +146,7 @@ impl Client {
 
 /// Admits or refuses a request, and attaches its [`Client`].
 pub async fn check_access(
-    State(access): State<Arc<AccessControl>>,
+    State(access): State<Arc<RwLock<AccessControl>>>,
     Extension(connection): Extension<Arc<Connection>>,
     Extension(options): Extension<BaseUrlOptions>,
     mut request: Request,
@@ -155,7 +156,9 @@ pub async fn check_access(
         .token
         .as_deref()
         .or(get_header_token(request.headers()));
-    let client = access.identify_client(token.map(Hash32::digest), connection.address)?;
+    let client = access
+        .read()
+        .identify_client(token.map(Hash32::digest), connection.address)?;
     let is_token_unknown = token.is_some() && !client.id.has_token();
     connection.record_request(client.id);
     client.charge_requests(1)?;

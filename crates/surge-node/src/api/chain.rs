@@ -2,21 +2,18 @@
 
 use std::{cell::RefCell, collections::BTreeMap, fmt, sync::Arc};
 
-use bytes::Bytes;
 use serde::Deserialize;
-use surge_consensus::{
-    AppliedBlock, BlockBody, BlockHash, Bundle, BundleHash, EbHash, Height, Manifest, ManifestEntry,
-};
-use surge_ledger::{Output, TransactionId, VerifiedTransaction, verify_transaction};
+use surge_consensus::{AppliedBlock, BlockHash, Height};
+use surge_ledger::{LedgerState, Output, OutputReference, TransactionId, VerifiedTransaction};
 use surge_protocol::mempool::{TransactionState, get_transaction_state};
 use surge_protocol::{
-    ChainView, ConfirmedBlock, Expiry, HistoryGap, Object, ObjectKey, TransactionLocation,
+    BranchView, ChainView, ConfirmedBlock, Expiry, HistoryGap, TransactionLocation,
 };
 use surge_storage::{BlockRecord, Reader};
 
-use super::ApiState;
 use super::error::{ApiError, ApiResult};
-use super::types::{BlockObjects, BlockPoint, Inclusion, TransactionStatus};
+use super::state::{ApiState, NodeView};
+use super::types::{BlockPoint, Inclusion, TransactionStatus};
 
 /// Names a block in a path.
 #[derive(Clone, Copy, Deserialize)]
@@ -93,6 +90,8 @@ pub fn get_blocks_after(view: &ChainView, height: Height) -> &[Arc<AppliedBlock>
 pub struct Chain<'a> {
     pub state: &'a ApiState,
     pub view: Arc<ChainView>,
+    pub branch: Arc<BranchView>,
+    has_majority_evidence: bool,
     /// Taken after `view`, so it has every block up to `view.confirmed`. Any later block that it
     /// has counts as absent, because its confirmation may not be durable.
     pub store: Reader,
@@ -102,14 +101,56 @@ pub struct Chain<'a> {
 }
 
 impl<'a> Chain<'a> {
-    pub fn new(state: &'a ApiState, view: Arc<ChainView>) -> ApiResult<Self> {
+    pub fn new(state: &'a ApiState, view: NodeView) -> ApiResult<Self> {
         let store = state.database.read()?;
         Ok(Self {
             state,
-            view,
+            view: view.chain,
+            branch: view.branch,
+            has_majority_evidence: view.has_majority_evidence,
             gap: store.get_history_gap()?,
             store,
             block_hashes: RefCell::default(),
+        })
+    }
+
+    /// Fails with 503 unless the node may assert that something is absent from the chain.
+    pub fn require_evidence(&self) -> ApiResult<()> {
+        match self.has_majority_evidence {
+            true => Ok(()),
+            false => Err(ApiError::unavailable(
+                "this node has no recent evidence that a majority of stake shares its chain",
+            )),
+        }
+    }
+
+    /// Returns the tip, for an answer that claims to be complete and current.
+    pub fn get_verified_tip(&self) -> ApiResult<&AppliedBlock> {
+        self.require_evidence().map(|()| self.view.tip().as_ref())
+    }
+
+    /// Returns the state that a transaction submitted now would meet.
+    pub fn get_current_ledger(&self) -> ApiResult<LedgerState> {
+        Ok(self
+            .get_verified_tip()?
+            .get_ledger_at(&self.state.config, self.state.get_current_slot()))
+    }
+
+    /// Returns a block with its ledger state. Only a hash or a confirmed height names the same
+    /// block on every chain, so any other selector needs evidence.
+    pub fn select_state(&self, selector: BlockSelector) -> ApiResult<&AppliedBlock> {
+        let confirmed_height = self.view.confirmed.height;
+        match selector {
+            BlockSelector::Latest => return self.get_verified_tip(),
+            BlockSelector::Height(height) if height > confirmed_height => {
+                self.require_evidence()?
+            }
+            _ => {}
+        }
+        let block = self.view.get_block(self.select_block(selector)?.height());
+        block.map(Arc::as_ref).ok_or_else(|| {
+            let message = format!("the oldest ledger state that this node has is that of its confirmed block, at height {confirmed_height}");
+            ApiError::new(axum::http::StatusCode::GONE, message)
         })
     }
 
@@ -132,7 +173,7 @@ impl<'a> Chain<'a> {
         })
     }
 
-    fn get_block_hash(&self, height: Height) -> ApiResult<BlockHash> {
+    pub fn get_block_hash(&self, height: Height) -> ApiResult<BlockHash> {
         if let Some(hash) = self.block_hashes.borrow().get(&height) {
             return Ok(*hash);
         }
@@ -221,6 +262,10 @@ impl<'a> Chain<'a> {
             })
         };
         Ok(match state {
+            TransactionState::Unknown
+            | TransactionState::Expired(Expiry {
+                is_final: false, ..
+            }) if !self.has_majority_evidence => TransactionStatus::Unavailable,
             TransactionState::Unknown => TransactionStatus::Unknown,
             TransactionState::Unavailable => TransactionStatus::Unavailable,
             TransactionState::Pending => TransactionStatus::Pending,
@@ -237,53 +282,89 @@ impl<'a> Chain<'a> {
         })
     }
 
-    /// Returns a transaction of the chain with its block and its index in that block.
+    pub fn get_transaction_id(&self, location: TransactionLocation) -> ApiResult<TransactionId> {
+        Ok(self.get_transaction_ids(location.height)?[location.index as usize])
+    }
+
+    /// Returns the block that has a transaction or a genesis entry, if the node has indexed it.
+    pub fn find_block_hash(&self, id: &TransactionId) -> ApiResult<Option<BlockHash>> {
+        let height = match self.state.genesis.get_output(&id.get_output_reference(0)) {
+            Some(_) => Some(0),
+            None => self.locate_transaction(id)?.map(|location| location.height),
+        };
+        height.map(|height| self.get_block_hash(height)).transpose()
+    }
+
+    /// Returns a transaction of the chain.
     pub fn get_transaction(
         &self,
         id: &TransactionId,
-    ) -> ApiResult<(Arc<VerifiedTransaction>, BlockRecord, u32)> {
+    ) -> ApiResult<(Arc<VerifiedTransaction>, TransactionLocation)> {
         let Some(location) = self.locate_transaction(id)? else {
             self.require_complete_index()?;
             return Err(ApiError::not_found(format!(
                 "transaction {id} is not on the chain"
             )));
         };
-        let record = self.get_block(location.height)?;
-        let bytes = self.get_transaction_bytes(&record, location.index as usize)?;
-        let transaction = bytes.and_then(|bytes| verify_transaction(&bytes).ok());
-        let transaction = transaction.filter(|transaction| transaction.id() == *id);
-        Ok((
-            transaction.ok_or_else(|| report_missing_data(location.height))?,
-            record,
-            location.index,
-        ))
+        Ok((self.get_transaction_at(location)?, location))
     }
 
-    /// Returns the outputs, spent or not, of a transaction or of a genesis entry.
-    pub fn get_transaction_outputs(&self, id: &TransactionId) -> ApiResult<Vec<Output>> {
-        match self.state.genesis.get_outputs(id) {
-            Some(outputs) => Ok(outputs),
-            None => Ok(self.get_transaction(id)?.0.decode_outputs()),
+    /// Returns an output that is unspent at the tip, or that a pending transaction or EB creates.
+    pub fn find_live_output(&self, reference: &OutputReference) -> Option<Output> {
+        let ledgers = [&self.view.tip().ledger, &self.branch.ledger];
+        ledgers
+            .iter()
+            .find_map(|ledger| ledger.get_output(reference))
+            .or_else(|| {
+                self.state
+                    .pending
+                    .find_transaction(&reference.transaction_id)?
+                    .get_output(reference.index)
+            })
+    }
+
+    /// Returns the transaction of a pending EB or of this node's mempool that spends `reference`.
+    pub fn find_pending_spender(&self, reference: &OutputReference) -> Option<TransactionId> {
+        let mut ebs = self.branch.endorser_blocks.iter();
+        ebs.find_map(|(_, eb)| eb.diff.get_spender(reference))
+            .or_else(|| self.state.pending.find_spender(reference))
+    }
+
+    /// Returns an output that a valid transaction names, spent or not.
+    pub fn resolve_input(&self, reference: &OutputReference) -> ApiResult<Output> {
+        let mut output = self
+            .state
+            .genesis
+            .get_output(reference)
+            .or_else(|| self.find_live_output(reference));
+        if output.is_none()
+            && let Some(location) = self.locate_transaction(&reference.transaction_id)?
+        {
+            output = self
+                .get_transaction_at(location)?
+                .get_output(reference.index);
         }
+        output.ok_or_else(|| {
+            ApiError::unavailable(format!("this node cannot read output {reference} yet"))
+        })
     }
 
-    /// Returns the spender of each of the `output_count` outputs of transaction `id`.
+    /// Returns the spender of each output of transaction `id` at `indexes`.
     pub fn find_spenders(
         &self,
         id: TransactionId,
-        output_count: usize,
-    ) -> ApiResult<Vec<Option<TransactionId>>> {
-        let (mut spenders, mut confirmed_count) = (Vec::new(), 0);
-        for reference in (0..=u16::MAX)
-            .take(output_count)
-            .map(|index| id.get_output_reference(index))
-        {
+        indexes: impl Iterator<Item = u16>,
+    ) -> ApiResult<BTreeMap<u16, TransactionId>> {
+        let (mut spenders, mut confirmed_count) = (BTreeMap::new(), 0);
+        for reference in indexes.map(|index| id.get_output_reference(index)) {
             let mut diffs = self.view.unconfirmed.iter().flat_map(|block| block.diffs());
-            let spender = diffs.find_map(|diff| diff.get_spender(&reference));
-            confirmed_count += usize::from(
-                spender.is_none() && self.view.tip().ledger.get_output(&reference).is_none(),
-            );
-            spenders.push(spender);
+            match diffs.find_map(|diff| diff.get_spender(&reference)) {
+                Some(spender) => drop(spenders.insert(reference.index, spender)),
+                None if self.view.tip().ledger.get_output(&reference).is_none() => {
+                    confirmed_count += 1
+                }
+                None => self.require_evidence()?,
+            }
         }
         let height = self
             .locate_transaction(&id)?
@@ -295,102 +376,10 @@ impl<'a> Chain<'a> {
         for block_spends in confirmed.chunk_by(|left, right| left.1.height == right.1.height) {
             let ids = self.get_transaction_ids(block_spends[0].1.height)?;
             for (output_index, location) in block_spends {
-                spenders[usize::from(*output_index)] = Some(ids[location.index as usize]);
+                spenders.insert(*output_index, ids[location.index as usize]);
             }
         }
         Ok(spenders)
-    }
-
-    /// Returns the body that the block applies, which is empty if the block is void.
-    pub fn get_body(&self, record: &BlockRecord) -> ApiResult<BlockBody> {
-        match record.block.is_void() {
-            true => Ok(BlockBody::default()),
-            false => self.get_signed_body(record),
-        }
-    }
-
-    pub fn get_signed_body(&self, record: &BlockRecord) -> ApiResult<BlockBody> {
-        if let Some(block) = self.view.get_block(record.height()) {
-            return Ok(block.get_signed_body().clone());
-        }
-        let Some(header) = record
-            .block
-            .header
-            .as_ref()
-            .filter(|header| header.body_bytes > 0)
-        else {
-            return Ok(BlockBody::default());
-        };
-        match self.store.get_object(&ObjectKey::Body(record.block.hash)) {
-            Some(Object::Body(_, body)) if body.matches(header) => Ok(body),
-            _ => Err(self.report_missing_object(record)),
-        }
-    }
-
-    /// Returns the bytes of every transaction that a block applies, in ledger order.
-    pub fn get_block_transactions(&self, record: &BlockRecord) -> ApiResult<Vec<Bytes>> {
-        let mut transactions = Vec::new();
-        for eb in &record.block.endorser_blocks {
-            for entry in self.get_manifest(record, eb.hash)?.entries() {
-                transactions.extend(self.get_selection(record, entry)?);
-            }
-        }
-        transactions.extend_from_slice(self.get_body(record)?.transactions());
-        Ok(transactions)
-    }
-
-    /// Reads only the manifest and the bundle that hold the transaction at `index`.
-    fn get_transaction_bytes(
-        &self,
-        record: &BlockRecord,
-        mut index: usize,
-    ) -> ApiResult<Option<Bytes>> {
-        for eb in &record.block.endorser_blocks {
-            if let Some(remainder) = index.checked_sub(eb.transaction_count as usize) {
-                index = remainder;
-                continue;
-            }
-            for entry in self.get_manifest(record, eb.hash)?.entries() {
-                match index.checked_sub(entry.selection.count_ones()) {
-                    Some(remainder) => index = remainder,
-                    None => return Ok(self.get_selection(record, entry)?.into_iter().nth(index)),
-                }
-            }
-        }
-        Ok(self.get_body(record)?.transactions().get(index).cloned())
-    }
-
-    fn get_manifest(&self, record: &BlockRecord, hash: EbHash) -> ApiResult<Manifest> {
-        match self.store.get_object(&ObjectKey::Manifest(hash)) {
-            Some(Object::Manifest(manifest)) => Ok(manifest),
-            _ => Err(self.report_missing_object(record)),
-        }
-    }
-
-    fn get_bundle(&self, record: &BlockRecord, hash: BundleHash) -> ApiResult<Bundle> {
-        match self.store.get_object(&ObjectKey::Bundle(hash)) {
-            Some(Object::Bundle(bundle)) => Ok(bundle),
-            _ => Err(self.report_missing_object(record)),
-        }
-    }
-
-    fn get_selection(&self, record: &BlockRecord, entry: &ManifestEntry) -> ApiResult<Vec<Bytes>> {
-        let bundle = self.get_bundle(record, entry.bundle)?;
-        Ok(entry.select_from(bundle.transactions()).cloned().collect())
-    }
-
-    /// Returns the header and body of a block, with the manifests and bundles that it commits.
-    pub fn get_block_objects(&self, record: &BlockRecord) -> ApiResult<BlockObjects> {
-        let header = record.block.header.clone();
-        let header =
-            header.ok_or_else(|| ApiError::not_found("the genesis block has no objects"))?;
-        let endorser_blocks = record.block.iter_eb_hashes();
-        let manifests = endorser_blocks
-            .map(|hash| self.get_manifest(record, hash))
-            .collect::<ApiResult<_>>()?;
-        BlockObjects::collect(header, self.get_signed_body(record)?, manifests, |hash| {
-            self.get_bundle(record, hash)
-        })
     }
 
     fn get_unconfirmed_block(&self, height: Height) -> Option<&Arc<AppliedBlock>> {
@@ -398,24 +387,9 @@ impl<'a> Chain<'a> {
             .get_block(height)
             .filter(|_| height > self.view.confirmed.height)
     }
-
-    fn report_missing_object(&self, record: &BlockRecord) -> ApiError {
-        match self.store.get_pruned_height() {
-            Ok(pruned_height) if record.height() <= pruned_height => ApiError::new(
-                axum::http::StatusCode::GONE,
-                format!("this node has pruned the transactions up to height {pruned_height}"),
-            ),
-            _ => {
-                if record.height() <= self.view.confirmed.height {
-                    self.state.damaged_height.send_replace(record.height());
-                }
-                report_missing_data(record.height())
-            }
-        }
-    }
 }
 
-fn report_missing_data(height: Height) -> ApiError {
+pub fn report_missing_data(height: Height) -> ApiError {
     ApiError::unavailable(format!(
         "this node does not have the data of height {height} yet"
     ))

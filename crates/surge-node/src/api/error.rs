@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use axum::Json;
-use axum::http::{StatusCode, header};
+use axum::http::{StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use surge_protocol::SubmitError;
 use surge_storage::StorageError;
 
@@ -101,8 +101,29 @@ impl IntoResponse for ApiError {
         let retry_after = self
             .retry_after_s
             .map(|seconds| [(header::RETRY_AFTER, seconds)]);
-        (self.status, retry_after, Json(body)).into_response()
+        (
+            self.status,
+            retry_after,
+            Extension(body.clone()),
+            Json(body),
+        )
+            .into_response()
     }
+}
+
+/// Empties the field `error` of every failure of `/txs/{id}/utxos` but a 404. Lucid reads any other
+/// value there as "no such output", and throws on an empty one.
+pub async fn distinguish_failure_from_absence(uri: Uri, mut response: Response) -> Response {
+    let is_affected = uri.path().starts_with("/api/v0/txs/") && uri.path().ends_with("/utxos");
+    if is_affected
+        && response.status() != StatusCode::NOT_FOUND
+        && let Some(mut body) = response.extensions_mut().remove::<ErrorBody>()
+    {
+        body.error.clear();
+        response.headers_mut().remove(header::CONTENT_LENGTH);
+        *response.body_mut() = Json(body).into_response().into_body();
+    }
+    response
 }
 
 /// Rewrites the framework's plain-text rejections as JSON.

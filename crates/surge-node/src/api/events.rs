@@ -104,7 +104,7 @@ impl<F: EventFormat> Subscription<F> {
         loop {
             self.receiver.mark_unchanged();
             let view = Some(self.state.get_view()).filter(|view| !view.is_stopping)?;
-            let is_synced = view.is_synced;
+            let is_synced = view.is_current();
             if self.is_synced.is_some() {
                 let batch = self.compute_batch(view).await.ok()?;
                 self.cursor = batch.cursor;
@@ -134,7 +134,8 @@ impl<F: EventFormat> Subscription<F> {
                 cursor,
                 has_more: Ok(false),
             };
-            batch.has_more = batch.fill(&Chain::new(state, view.chain)?, view.is_synced, &*format);
+            batch.has_more =
+                batch.fill(&Chain::new(state, view.clone())?, view.is_synced, &*format);
             Ok(batch)
         };
         self.state
@@ -156,7 +157,7 @@ pub async fn stream_events<F: EventFormat>(
     let resumed = last_id.map(|id| String::from_utf8_lossy(id.as_bytes()).parse::<Cursor>());
     let resumed = resumed.transpose().map_err(ApiError::bad_request)?;
     let find_start = move |state: &ApiState| {
-        let chain = Chain::new(state, state.get_view().chain)?;
+        let chain = Chain::new(state, state.get_view())?;
         let previous_height = from_height.unwrap_or(Height::MAX).saturating_sub(1);
         let start = chain.get_point(previous_height.min(chain.view.confirmed.height))?;
         let cursor = resumed.unwrap_or(Cursor::new(start, from_height.unwrap_or(0)));

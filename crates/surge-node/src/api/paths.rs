@@ -1,11 +1,10 @@
 //! Path parameters that several routes have.
 
 use serde::Deserialize;
-use surge_ledger::TransactionId;
+use surge_ledger::{AssetId, TransactionId};
 use utoipa::IntoParams;
 
 use super::chain::BlockSelector;
-use super::outputs::Owner;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Path)]
@@ -26,7 +25,14 @@ pub struct TransactionPath {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Path)]
 pub struct AddressPath {
-    /// A bech32 address, or a payment credential with the prefix `addr_vkh` or `script`.
+    /// A bech32 address or stake address, or a payment credential with the prefix `addr_vkh` or `script`.
+    pub address: String,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+pub struct AssetPath {
+    /// A policy id followed by an asset name.
     #[param(value_type = String)]
-    pub address: Owner,
+    pub asset: AssetId,
 }

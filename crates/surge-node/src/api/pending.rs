@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use surge_ledger::VerifiedTransaction;
+use surge_ledger::{OutputReference, TransactionId, VerifiedTransaction};
 use surge_protocol::{SubmitError, mempool::PendingChange};
 
 use super::error::ApiResult;
@@ -15,6 +15,8 @@ const LATENCY_SAMPLE_COUNT: usize = 50_000;
 #[derive(Default)]
 struct Listing {
     transactions: BTreeMap<u64, Arc<VerifiedTransaction>>,
+    by_id: foldhash::HashMap<TransactionId, Arc<VerifiedTransaction>>,
+    spenders: foldhash::HashMap<OutputReference, TransactionId>,
     is_incomplete: bool,
     latencies_ms: VecDeque<u32>,
 }
@@ -26,7 +28,26 @@ pub struct PendingTransactions(Mutex<Listing>);
 impl PendingTransactions {
     pub fn apply_change(&self, change: &PendingChange) {
         let listing = &mut *self.0.lock();
+        let sequences = change.changes.iter().map(|(sequence, _)| sequence);
+        for transaction in sequences
+            .clone()
+            .filter_map(|sequence| listing.transactions.get(sequence))
+        {
+            listing.by_id.remove(&transaction.id());
+            for input in transaction.inputs() {
+                listing.spenders.remove(input);
+            }
+        }
         change.apply_to(&mut listing.transactions);
+        for transaction in sequences.filter_map(|sequence| listing.transactions.get(sequence)) {
+            listing.by_id.insert(transaction.id(), transaction.clone());
+            listing.spenders.extend(
+                transaction
+                    .inputs()
+                    .iter()
+                    .map(|input| (*input, transaction.id())),
+            );
+        }
         listing.is_incomplete = !change.is_complete;
         let (samples, latencies) = (&mut listing.latencies_ms, &change.inclusion_latencies);
         samples.extend(latencies.iter().map(|latency| latency.as_millis() as u32));
@@ -40,6 +61,14 @@ impl PendingTransactions {
             true => Err(SubmitError::NotSynced.into()),
             false => Ok(listing.transactions.values().cloned().collect()),
         }
+    }
+
+    pub fn find_transaction(&self, id: &TransactionId) -> Option<Arc<VerifiedTransaction>> {
+        self.0.lock().by_id.get(id).cloned()
+    }
+
+    pub fn find_spender(&self, reference: &OutputReference) -> Option<TransactionId> {
+        self.0.lock().spenders.get(reference).copied()
     }
 
     /// Returns the time from admission to inclusion of this node's latest transactions.

@@ -8,13 +8,14 @@ use axum::http::{Method, StatusCode, Uri, header};
 use axum::middleware::{from_fn_with_state, map_response};
 use axum::response::IntoResponse;
 use axum::{Json, Router, routing::get};
+use parking_lot::RwLock;
 use serde_json::{Value, json};
 use tower_http::cors::{AllowHeaders, AllowOrigin, Any, CorsLayer};
 use utoipa::OpenApi;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::access::{AccessControl, check_access};
-use super::error::{ApiError, ApiResult, convert_rejection};
+use super::error::{ApiError, ApiResult, convert_rejection, distinguish_failure_from_absence};
 use super::limits::{ClientQuotas, enforce_limits};
 use super::openapi::{Document, QueryParameters, add_error_responses, check_query_parameters};
 use super::submit::Submitter;
@@ -49,7 +50,7 @@ pub type SharedState = State<Arc<ApiState>>;
 pub fn create_router(
     state: Arc<ApiState>,
     submitter: Submitter,
-    access: Arc<AccessControl>,
+    access: Arc<RwLock<AccessControl>>,
     quotas: Arc<ClientQuotas>,
 ) -> Router {
     let api = OpenApiRouter::with_openapi(Document::openapi())
@@ -83,7 +84,11 @@ pub fn create_router(
                 format!("{} does not accept {method}", uri.path()),
             )
         })
-        .layer((create_cors_layer(), map_response(convert_rejection)))
+        .layer((
+            create_cors_layer(),
+            map_response(distinguish_failure_from_absence),
+            map_response(convert_rejection),
+        ))
         .with_state(RouterState { state, submitter })
 }
 

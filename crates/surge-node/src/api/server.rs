@@ -8,7 +8,9 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use hyper_util::service::TowerToHyperService;
+use parking_lot::RwLock;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -17,7 +19,7 @@ use super::base_url::extract_options;
 use super::connections::{Connection, ConnectionTable};
 use super::limits::ClientQuotas;
 use super::submit::Submitter;
-use super::{ApiConfig, ApiState, outputs, routes};
+use super::{ApiConfig, ApiState, history, outputs, routes};
 
 /// Most open connections. One with an unanswered request takes 27 kB.
 const MAX_CONNECTION_COUNT: u64 = 4_096;
@@ -33,10 +35,11 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(10);
 const IDLE_CLIENT_INTERVAL: Duration = Duration::from_secs(10);
 
-/// Serves the API until `shutdown` completes, then lets running requests finish.
+/// Serves the API until `shutdown` completes, then lets running requests finish. A change of
+/// `config` applies its tokens and rate limits to later requests.
 pub async fn serve(
     listener: TcpListener,
-    config: ApiConfig,
+    mut config: watch::Receiver<ApiConfig>,
     state: Arc<ApiState>,
     shutdown: impl Future<Output = ()>,
 ) -> io::Result<()> {
@@ -45,7 +48,7 @@ pub async fn serve(
     let connection_limit = descriptor_limit
         .saturating_sub(RESERVED_DESCRIPTOR_COUNT)
         .clamp(16, MAX_CONNECTION_COUNT);
-    let access = Arc::new(AccessControl::new(&config));
+    let access = Arc::new(RwLock::new(AccessControl::new(&config.borrow_and_update())));
     // A burst of connections must not overflow the accept queue: a dropped SYN costs a second.
     rustix::net::listen(&listener, MAX_CONNECTION_COUNT as i32)?;
     let quotas = Arc::new(ClientQuotas::new());
@@ -53,11 +56,15 @@ pub async fn serve(
     let router = routes::create_router(state.clone(), submitter, access.clone(), quotas.clone());
     let mut tasks = JoinSet::new();
     tasks.spawn(verifier);
+    tasks.spawn(history::maintain_history(state.clone()));
     tasks.spawn(outputs::maintain_indexes(state.clone()));
     tasks.spawn(async move {
         loop {
-            sleep(IDLE_CLIENT_INTERVAL).await;
-            access.remove_idle_clients();
+            tokio::select! {
+                Ok(()) = config.changed() => *access.write() = AccessControl::new(&config.borrow()),
+                () = sleep(IDLE_CLIENT_INTERVAL) => {}
+            }
+            access.read().remove_idle_clients();
             quotas.remove_idle_clients();
         }
     });

@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
 use parking_lot::Mutex;
 use surge_consensus::{AppliedBlock, ChainConfig, EpochContext, Genesis, Height, Timestamp};
 use surge_ledger::Slot;
@@ -13,9 +15,11 @@ use tokio::sync::{Semaphore, mpsc, watch};
 
 use super::Submission;
 use super::activity::Activity;
+use super::blockfrost::BlockTotals;
 use super::chain::Chain;
 use super::error::ApiResult;
 use super::genesis_outputs::GenesisOutputs;
+use super::history::Indexer;
 use super::pending::PendingTransactions;
 use crate::get_time;
 use crate::metrics::Metrics;
@@ -29,9 +33,18 @@ pub struct NodeView {
     pub chain: Arc<ChainView>,
     pub branch: Arc<BranchView>,
     pub is_synced: bool,
+    /// Whether recent signatures show that a majority of stake shares `chain`.
+    pub has_majority_evidence: bool,
     pub problems: Arc<[Problem]>,
     pub is_stopping: bool,
     pub backfill_block_count: u64,
+}
+
+impl NodeView {
+    /// Whether the node answers every query. Clients see this as `synced`, and fail over without it.
+    pub fn is_current(&self) -> bool {
+        self.is_synced && self.has_majority_evidence
+    }
 }
 
 /// Each class has its own threads, so that a status lookup never waits behind a slow query.
@@ -40,6 +53,8 @@ pub enum QueryClass {
     Lookup,
     Address,
     Bulk,
+    History,
+    Evaluation,
 }
 
 /// The state that all requests share.
@@ -52,10 +67,12 @@ pub struct ApiState {
     pub(super) view: watch::Sender<NodeView>,
     pub(super) damaged_height: watch::Sender<Height>,
     pub(super) activity: Mutex<Activity>,
+    pub(super) indexer: Indexer,
+    pub(super) block_totals: BlockTotals,
     pub(super) pending: PendingTransactions,
 
     last_tick_time: Mutex<Option<Timestamp>>,
-    query_permits: [Arc<Semaphore>; 3],
+    query_permits: [Arc<Semaphore>; 5],
 }
 
 impl ApiState {
@@ -75,6 +92,7 @@ impl ApiState {
                 unconfirmed: Vec::new(),
             }),
             is_synced: false,
+            has_majority_evidence: false,
             problems: Arc::default(),
             is_stopping: false,
             backfill_block_count: 0,
@@ -90,6 +108,8 @@ impl ApiState {
             damaged_height: watch::Sender::default(),
             last_tick_time: Mutex::default(),
             activity: Mutex::default(),
+            indexer: Indexer::default(),
+            block_totals: BlockTotals::default(),
             pending: PendingTransactions::default(),
 
             query_permits: std::array::from_fn(|_| Arc::new(Semaphore::new(QUERY_THREAD_COUNT))),
@@ -119,6 +139,9 @@ impl ApiState {
             Notification::SyncChanged { is_synced } => {
                 self.view.send_modify(|view| view.is_synced = is_synced)
             }
+            Notification::MajorityEvidenceChanged { has_evidence } => self
+                .view
+                .send_modify(|view| view.has_majority_evidence = has_evidence),
             Notification::ProblemsChanged(problems) => {
                 self.view.send_modify(|view| view.problems = problems)
             }
@@ -154,6 +177,17 @@ impl ApiState {
             .ok_or_else(|| SubmitError::NotSynced.into())
     }
 
+    pub(super) fn get_network_id(&self) -> u8 {
+        let view = self.view.borrow();
+        view.chain
+            .tip()
+            .praos
+            .context()
+            .parameters
+            .ledger
+            .network_id
+    }
+
     pub(super) fn get_current_slot(&self) -> Slot {
         self.config.get_slot(get_time())
     }
@@ -185,16 +219,34 @@ impl ApiState {
         .await?
     }
 
-    /// Runs `query` on the chain of a synced node.
+    /// Runs `query` on the chain of a synced node. Without majority evidence, a 404 becomes 503.
     pub(super) async fn query_chain<T: Send + 'static>(
         self: Arc<Self>,
         class: QueryClass,
         query: impl FnOnce(&Chain) -> ApiResult<T> + Send + 'static,
     ) -> ApiResult<T> {
         self.run_blocking(class, |state| {
-            query(&Chain::new(state, state.get_synced_view()?.chain)?)
+            let chain = Chain::new(state, state.get_synced_view()?)?;
+            let result = query(&chain);
+            if result
+                .as_ref()
+                .is_err_and(|error| error.status == StatusCode::NOT_FOUND)
+            {
+                chain.require_evidence()?;
+            }
+            result
         })
         .await
+    }
+
+    /// Like [`Self::query_chain`], and also encodes the result off the reactor.
+    pub(super) async fn query_json<T: serde::Serialize>(
+        self: Arc<Self>,
+        class: QueryClass,
+        query: impl FnOnce(&Chain) -> ApiResult<T> + Send + 'static,
+    ) -> ApiResult<Response> {
+        let respond = |chain: &Chain| Ok(axum::Json(query(chain)?).into_response());
+        self.query_chain(class, respond).await
     }
 }
 

@@ -359,7 +359,7 @@ fn spawn_api(
 ) -> io::Result<()> {
     let server = api::serve(
         listener,
-        config.api.clone(),
+        tokio::sync::watch::channel(config.api.clone()).1,
         api,
         tasks::listen_for_signals()?,
     );

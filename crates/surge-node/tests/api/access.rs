@@ -149,3 +149,11 @@ async fn stalled_uploads_do_not_block_a_submission() {
         );
     }
 }
+
+#[tokio::test]
+async fn a_changed_configuration_applies_to_open_connections() {
+    let fixture = Fixture::start().await;
+    assert_eq!(fixture.get_status_code("/v1/status").await, 200);
+    fixture.config.send_replace(toml::from_str(CONFIG).unwrap());
+    assert_eq!(fixture.get_status_code("/v1/status").await, 401);
+}

@@ -1,16 +1,22 @@
 use super::*;
 
-struct EventReader {
+pub struct EventReader {
     response: reqwest::Response,
     buffer: String,
-    last_id: String,
+    pub last_id: String,
 }
 
 impl EventReader {
     async fn connect(fixture: &Fixture, query: &str, last_id: &str) -> Self {
-        let request = fixture
-            .begin_request(Method::GET, &format!("/v1/events?{query}"))
-            .header("Last-Event-ID", last_id);
+        Self::send(
+            fixture.begin_request(Method::GET, &format!("/v1/events?{query}")),
+            last_id,
+        )
+        .await
+    }
+
+    pub async fn send(request: RequestBuilder, last_id: &str) -> Self {
+        let request = request.header("Last-Event-ID", last_id);
         let mut reader = Self {
             response: request.send().await.unwrap(),
             buffer: String::new(),
@@ -20,7 +26,7 @@ impl EventReader {
         reader
     }
 
-    async fn read_event(&mut self) -> Value {
+    pub async fn read_event(&mut self) -> Value {
         while !self.buffer.contains("\n\n") {
             self.buffer += str::from_utf8(&self.response.chunk().await.unwrap().unwrap()).unwrap();
         }
@@ -39,7 +45,7 @@ impl EventReader {
         event
     }
 
-    async fn expect_events(&mut self, expected: &[(&str, u64)]) {
+    pub async fn expect_events(&mut self, expected: &[(&str, u64)]) {
         for expected_event in expected {
             let event = self.read_event().await;
             assert_eq!(

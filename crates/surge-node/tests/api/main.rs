@@ -2,6 +2,9 @@
 
 mod access;
 mod events;
+mod evidence;
+mod feed;
+mod history;
 mod outputs;
 mod queries;
 mod skipping;
@@ -18,7 +21,10 @@ use surge_node::api::{ApiConfig, ApiState, Submission, serve};
 use surge_protocol::mempool::PendingChange;
 use surge_protocol::{Admission, AdmissionStatus, ChainView, Expiry, Notification, Object, Record};
 use surge_storage::Database;
-use tokio::{net::TcpListener, sync::mpsc};
+use tokio::{
+    net::TcpListener,
+    sync::{mpsc, watch},
+};
 
 type Transaction = Arc<VerifiedTransaction>;
 
@@ -28,6 +34,7 @@ struct Fixture {
     state: Arc<ApiState>,
     submissions: mpsc::Receiver<Submission>,
     view: ChainView,
+    config: watch::Sender<ApiConfig>,
     admitted_count: u64,
     client: reqwest::Client,
     url: String,
@@ -62,9 +69,10 @@ impl Fixture {
         );
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
+        let config = watch::Sender::new(config);
         tokio::spawn(serve(
             listener,
-            config,
+            config.subscribe(),
             state.clone(),
             std::future::pending(),
         ));
@@ -85,12 +93,14 @@ impl Fixture {
             state,
             submissions,
             view,
+            config,
             admitted_count: 0,
             client,
             url,
             _directory: directory,
         };
         fixture.notify(Notification::SyncChanged { is_synced: true });
+        fixture.notify(Notification::MajorityEvidenceChanged { has_evidence: true });
         fixture
     }
 
@@ -127,6 +137,21 @@ impl Fixture {
                 ..Default::default()
             },
         ));
+    }
+
+    /// Adopts a block that announces an EB of `endorsed`, and one that commits it and carries `carried`.
+    fn commit_transactions(&mut self, endorsed: &[Transaction], carried: &[Transaction]) {
+        let data = self.network.create_endorser_block(0, endorsed);
+        self.write_object(Object::Manifest(data.manifest.clone()));
+        for verified in &data.bundles {
+            self.write_object(Object::Bundle(verified.bundle.clone()));
+        }
+        for block in self
+            .network
+            .commit_endorser_block(self.view.tip(), &data, carried)
+        {
+            self.adopt_block(block);
+        }
     }
 
     fn confirm_blocks(&mut self, count: usize) {

@@ -67,19 +67,8 @@ async fn blocks_and_transactions_read_the_same_from_memory_and_disk() {
     let mut payments: Vec<_> = (0..40)
         .map(|index| fixture.network.create_payment(index))
         .collect();
-    let data = fixture.network.create_endorser_block(0, &payments);
     payments.push(fixture.network.create_child(&payments[17]));
-    fixture.write_object(Object::Manifest(data.manifest.clone()));
-    data.bundles
-        .iter()
-        .for_each(|verified| fixture.write_object(Object::Bundle(verified.bundle.clone())));
-    for block in
-        fixture
-            .network
-            .commit_endorser_block(&fixture.view.confirmed, &data, &payments[40..])
-    {
-        fixture.adopt_block(block);
-    }
+    fixture.commit_transactions(&payments[..40], &payments[40..]);
     let (hash, ids) = (
         fixture.view.tip().hash,
         payments

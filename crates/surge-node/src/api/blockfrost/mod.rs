@@ -1,24 +1,62 @@
-//! The part of Blockfrost's API that pycardano, Mesh and Lucid Evolution use.
+//! The part of Blockfrost's API that SDKs, wallets and exchanges use.
 //!
 //! A transaction appears here once a block includes it. Only `/v1` tells whether it is confirmed.
 
+mod accounts;
+mod addresses;
+mod assets;
+mod blocks;
+mod evaluation;
+mod format;
+mod json;
 mod network;
+mod scripts;
 mod transactions;
 
+pub use blocks::BlockTotals;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::routes::RouterState;
 
+const MAX_PAGE_SIZE: usize = 100;
+
+type Paging = super::paging::Paging<MAX_PAGE_SIZE>;
+
 pub fn create_router() -> OpenApiRouter<RouterState> {
     OpenApiRouter::new()
+        .routes(routes!(network::describe_health))
+        .routes(routes!(network::describe_clock))
         .routes(routes!(network::describe_genesis))
         .routes(routes!(network::describe_epoch))
         .routes(routes!(network::describe_parameters))
-        .routes(routes!(network::describe_block))
+        .routes(routes!(blocks::describe_block))
+        .routes(routes!(blocks::list_block_transactions))
+        .routes(routes!(blocks::list_next_blocks))
+        .routes(routes!(blocks::list_previous_blocks))
         .routes(routes!(transactions::submit_transaction))
         .routes(routes!(transactions::describe_transaction))
         .routes(routes!(transactions::get_transaction_cbor))
         .routes(routes!(transactions::list_transaction_outputs))
-        .routes(routes!(transactions::list_address_outputs))
-        .routes(routes!(transactions::list_asset_outputs))
+        .routes(routes!(transactions::list_metadata))
+        .routes(routes!(transactions::list_metadata_cbor))
+        .routes(routes!(transactions::list_withdrawals))
+        .routes(routes!(addresses::describe_address))
+        .routes(routes!(addresses::list_address_outputs))
+        .routes(routes!(addresses::list_asset_outputs))
+        .routes(routes!(addresses::list_address_transactions))
+        .routes(routes!(accounts::describe_account))
+        .routes(routes!(accounts::list_account_outputs))
+        .routes(routes!(accounts::list_account_assets))
+        .routes(routes!(assets::describe_asset))
+        .routes(routes!(assets::list_asset_mints))
+        .routes(routes!(assets::list_asset_transactions))
+        .routes(routes!(assets::list_asset_addresses))
+        .routes(routes!(assets::list_policy_assets))
+        .routes(routes!(evaluation::evaluate_redeemers))
+        .routes(routes!(evaluation::evaluate_with_outputs))
+        .routes(routes!(scripts::describe_script))
+        .routes(routes!(scripts::get_script_json))
+        .routes(routes!(scripts::get_script_cbor))
+        .routes(routes!(scripts::get_datum_json))
+        .routes(routes!(scripts::get_datum_cbor))
 }

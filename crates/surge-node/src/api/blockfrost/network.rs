@@ -1,21 +1,54 @@
-//! Genesis, epochs, parameters and blocks in Blockfrost's format.
+//! Health, genesis, epochs and parameters in Blockfrost's format.
 
 use axum::Json;
 use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use axum::response::Response;
 use serde_json::{Value, json};
-use surge_consensus::{ChainConfig, MAX_HEADER_BYTES};
+use surge_consensus::{Height, MAX_HEADER_BYTES};
 use surge_crypto::kes;
-use surge_ledger::Slot;
+use surge_ledger::{EX_UNIT_PRICE_DENOMINATOR, ExecutionParameters, Slot};
 
+use super::format::get_slot_time;
 use crate::api::chain::Chain;
-use crate::api::error::ApiResult;
-use crate::api::paths::BlockPath;
+use crate::api::error::{ApiError, ApiResult};
 use crate::api::routes::SharedState;
 use crate::api::state::{QueryClass, to_unix_ms};
 
-/// Returns the start of `slot` in Unix seconds.
-pub fn get_slot_time(config: &ChainConfig, slot: Slot) -> u64 {
-    to_unix_ms(config.get_slot_start(slot)) / 1_000
+/// The governance parameters that Blockfrost's schema requires. This chain has none.
+const GOVERNANCE_PARAMETERS: [&str; 20] = [
+    "pvt_motion_no_confidence",
+    "pvt_committee_normal",
+    "pvt_committee_no_confidence",
+    "pvt_hard_fork_initiation",
+    "pvtpp_security_group",
+    "pvt_p_p_security_group",
+    "dvt_motion_no_confidence",
+    "dvt_committee_normal",
+    "dvt_committee_no_confidence",
+    "dvt_update_to_constitution",
+    "dvt_hard_fork_initiation",
+    "dvt_p_p_network_group",
+    "dvt_p_p_economic_group",
+    "dvt_p_p_technical_group",
+    "dvt_p_p_gov_group",
+    "dvt_treasury_withdrawal",
+    "committee_min_size",
+    "committee_max_term_length",
+    "gov_action_lifetime",
+    "drep_activity",
+];
+
+/// Returns whether the node is synced.
+#[utoipa::path(get, path = "/api/v0/health", tag = "blockfrost", responses((status = 200, body = Object)))]
+pub async fn describe_health(State(state): SharedState) -> Json<Value> {
+    Json(json!({"is_healthy": state.get_view().is_current()}))
+}
+
+/// Returns the node's Unix time in milliseconds.
+#[utoipa::path(get, path = "/api/v0/health/clock", tag = "blockfrost", responses((status = 200, body = Object)))]
+pub async fn describe_clock() -> Json<Value> {
+    Json(json!({"server_time": to_unix_ms(crate::get_time())}))
 }
 
 /// Returns the constants of the chain. Unlike Blockfrost's, `slot_length` can be a fraction.
@@ -39,28 +72,68 @@ pub async fn describe_genesis(State(state): SharedState) -> Json<Value> {
     }))
 }
 
-/// Returns the current epoch.
-#[utoipa::path(get, path = "/api/v0/epochs/latest", tag = "blockfrost", responses((status = 200, body = Object)))]
-pub async fn describe_epoch(State(state): SharedState) -> ApiResult<Json<Value>> {
-    let (config, context) = (&state.config, state.get_epoch_context()?);
-    let get_epoch_start = |epoch: u64| {
-        get_slot_time(
-            config,
-            epoch.saturating_mul(config.consensus.epoch_length_slots),
-        )
-    };
-    Ok(Json(json!({
-        "epoch": context.epoch,
-        "start_time": get_epoch_start(context.epoch),
-        "end_time": get_epoch_start(context.epoch + 1),
-        "active_stake": context.stake.total_stake().to_string(),
-    })))
+/// Returns the height of the first block from `slot` on, or the height after the tip.
+fn find_first_height(chain: &Chain, slot: Slot) -> ApiResult<Height> {
+    let (mut low, mut high) = (1, chain.view.tip().height + 1);
+    while low < high {
+        let middle = Height::midpoint(low, high);
+        match chain.get_block(middle)?.slot() < slot {
+            true => low = middle + 1,
+            false => high = middle,
+        }
+    }
+    Ok(low)
 }
 
-/// Returns the parameters of the current epoch. Those of Plutus and governance are zero.
-#[utoipa::path(get, path = "/api/v0/epochs/latest/parameters", tag = "blockfrost", responses((status = 200, body = Object)))]
-pub async fn describe_parameters(State(state): SharedState) -> ApiResult<Json<Value>> {
+/// Returns the current epoch. `tx_count`, `output` and `fees` are absent while the history index
+/// lacks a part of it, because pycardano cannot start without this route.
+#[utoipa::path(get, path = "/api/v0/epochs/latest", tag = "blockfrost", responses((status = 200, body = Object)))]
+pub async fn describe_epoch(State(state): SharedState) -> ApiResult<Response> {
+    let describe = |chain: &Chain| {
+        let (config, context, tip) = (
+            &chain.state.config,
+            chain.state.get_epoch_context()?,
+            chain.view.tip(),
+        );
+        let first_slot = context.epoch * config.consensus.epoch_length_slots;
+        let first_height = find_first_height(chain, first_slot)?;
+        let get_time = |slot: Slot| get_slot_time(config, slot.max(first_slot));
+        let mut epoch = json!({
+            "epoch": context.epoch,
+            "start_time": get_time(first_slot),
+            "end_time": get_time(first_slot + config.consensus.epoch_length_slots),
+            "first_block_time": get_time(chain.get_block(first_height.min(tip.height))?.slot()),
+            "last_block_time": get_time(tip.slot),
+            "block_count": tip.height + 1 - first_height,
+            "active_stake": context.stake.total_stake().to_string(),
+        });
+        if let Ok(totals) = chain
+            .read_history()
+            .and_then(|history| history.sum_totals(first_height))
+        {
+            epoch["tx_count"] = json!(totals.transaction_count);
+            epoch["output"] = totals.output_lovelace.to_string().into();
+            epoch["fees"] = totals.fees.to_string().into();
+        }
+        Ok(epoch)
+    };
+    state.query_json(QueryClass::History, describe).await
+}
+
+/// Returns the parameters of the current epoch, which `epoch` names by its number or as `latest`.
+#[utoipa::path(get, path = "/api/v0/epochs/{epoch}/parameters", tag = "blockfrost", params(("epoch" = String, Path)), responses((status = 200, body = Object)))]
+pub async fn describe_parameters(
+    State(state): SharedState,
+    Path(epoch): Path<String>,
+) -> ApiResult<Json<Value>> {
     let context = state.get_epoch_context()?;
+    if epoch != "latest" && epoch.parse() != Ok(context.epoch) {
+        let message = format!(
+            "only the parameters of the current epoch, {}, are available",
+            context.epoch
+        );
+        return Err(ApiError::new(StatusCode::NOT_IMPLEMENTED, message));
+    }
     let ledger = &context.parameters.ledger;
     let mut parameters = json!({
         "epoch": context.epoch,
@@ -109,36 +182,33 @@ pub async fn describe_parameters(State(state): SharedState) -> ApiResult<Json<Va
     ] {
         parameters[name] = "0".into();
     }
+    for name in GOVERNANCE_PARAMETERS {
+        parameters[name] = Value::Null;
+    }
+    if let Some(execution) = &ledger.execution {
+        add_execution_parameters(&mut parameters, execution);
+    }
     Ok(Json(parameters))
 }
 
-/// Returns a block. `confirmations` is its depth, and does not imply finality.
-#[utoipa::path(get, path = "/api/v0/blocks/{block}", tag = "blockfrost", params(BlockPath), responses((status = 200, body = Object)))]
-pub async fn describe_block(
-    State(state): SharedState,
-    Path(path): Path<BlockPath>,
-) -> ApiResult<Json<Value>> {
-    let describe = move |chain: &Chain| {
-        let (config, record) = (&chain.state.config, chain.select_block(path.block)?);
-        let (header, slot) = (record.block.header.as_ref(), record.slot());
-        let depth = chain.view.tip().height - record.height();
-        let next_block = (depth > 0)
-            .then(|| chain.get_block(record.height() + 1))
-            .transpose()?;
-        Ok(Json(json!({
-            "hash": record.block.hash,
-            "height": record.height(),
-            "time": get_slot_time(config, slot),
-            "slot": slot,
-            "epoch": config.get_epoch(slot),
-            "epoch_slot": slot % config.consensus.epoch_length_slots,
-            "slot_leader": header.map(|header| header.issuer()),
-            "size": header.map_or(0, |header| header.body_bytes),
-            "tx_count": record.block.transaction_count,
-            "previous_block": header.map(|header| header.parent_hash),
-            "next_block": next_block.map(|next| next.block.hash),
-            "confirmations": depth,
-        })))
-    };
-    state.query_chain(QueryClass::Lookup, describe).await
+fn add_execution_parameters(parameters: &mut Value, execution: &ExecutionParameters) {
+    let convert_price = |price: u64| Value::from(price as f64 / EX_UNIT_PRICE_DENOMINATOR as f64);
+    parameters["price_mem"] = convert_price(execution.memory_price);
+    parameters["price_step"] = convert_price(execution.step_price);
+    parameters["collateral_percent"] = execution.collateral_percent.into();
+    parameters["max_collateral_inputs"] = execution.max_collateral_inputs.into();
+    // A block is limited by work instead of units, and always has room for one transaction.
+    for scope in ["tx", "block"] {
+        parameters[format!("max_{scope}_ex_mem")] = execution.max_memory_units.to_string().into();
+        parameters[format!("max_{scope}_ex_steps")] = execution.max_step_units.to_string().into();
+    }
+    for (language, model) in execution.cost_models.0.iter() {
+        let name = format!("PlutusV{}", *language as u8);
+        // pycardano reads the values in the order of their keys, and ignores the names.
+        let entries = model.parameters().iter().enumerate();
+        parameters["cost_models"][&name] = entries
+            .map(|(index, cost)| (format!("{index:03}"), *cost))
+            .collect();
+        parameters["cost_models_raw"][&name] = model.parameters().into();
+    }
 }

@@ -1,24 +1,22 @@
-//! Transactions and outputs in Blockfrost's format.
+//! Transactions in Blockfrost's format.
 
-use std::sync::Arc;
-
-use axum::Json;
-use axum::extract::{Path, Query, State};
-use axum::response::{IntoResponse, Response};
+use axum::extract::{Path, State};
+use axum::response::Response;
+use axum::{Extension, Json};
 use bytes::Bytes;
 use serde_json::{Value, json};
-use surge_ledger::{AssetId, Datum, Output, OutputReference, TransactionId, VerifiedTransaction};
+use surge_crypto::codec;
+use surge_ledger::{Coin, Output, RewardAddress, StakeAction, TransactionId, VerifiedTransaction};
 
-use super::network::get_slot_time;
+use super::format::{describe_output, get_slot_time, sum_amounts};
+use super::json::convert_metadatum;
+use crate::api::base_url::BaseUrlOptions;
 use crate::api::chain::Chain;
 use crate::api::error::{ApiError, ApiResult};
-use crate::api::outputs::{OutputFilter, Owner, Paging, list_outputs};
-use crate::api::paths::{AddressPath, TransactionPath};
+use crate::api::paths::TransactionPath;
 use crate::api::routes::SharedState;
-use crate::api::state::{ApiState, QueryClass};
+use crate::api::state::QueryClass;
 use crate::api::submit::Submitter;
-
-const MAX_PAGE_SIZE: usize = 100;
 
 /// Submits a signed transaction and returns its id once it is on disk.
 ///
@@ -38,165 +36,218 @@ pub async fn submit_transaction(
     submitter.submit_transaction(&bytes).await.map(Json)
 }
 
+fn iter_withdrawals(
+    transaction: &VerifiedTransaction,
+) -> impl Iterator<Item = (RewardAddress, Coin)> {
+    transaction
+        .stake_actions()
+        .iter()
+        .filter_map(|action| match *action {
+            StakeAction::Withdraw { address, amount } => Some((address, amount)),
+            _ => None,
+        })
+}
+
+/// Returns the fee or the forfeited collateral, and the deposits less the refunds.
+fn compute_charges(chain: &Chain, transaction: &VerifiedTransaction) -> ApiResult<(i128, i128)> {
+    let fee = i128::from(transaction.fee());
+    if transaction.is_valid() && transaction.stake_actions().is_empty() {
+        return Ok((fee, 0));
+    }
+    let mut consumed: Coin = iter_withdrawals(transaction)
+        .map(|(_, amount)| amount)
+        .sum();
+    for reference in transaction.inputs() {
+        consumed += chain.resolve_input(reference)?.coin();
+    }
+    let produced: Coin = transaction.decode_outputs().iter().map(Output::coin).sum();
+    let difference = i128::from(consumed) - i128::from(produced);
+    Ok(if transaction.is_valid() {
+        (fee, difference - fee)
+    } else {
+        (difference, 0)
+    })
+}
+
 /// Returns a transaction that a block includes.
 #[utoipa::path(get, path = "/api/v0/txs/{id}", tag = "blockfrost", params(TransactionPath), responses((status = 200, body = Object)))]
 pub async fn describe_transaction(
     State(state): SharedState,
     Path(path): Path<TransactionPath>,
-) -> ApiResult<Json<Value>> {
+) -> ApiResult<Response> {
+    use StakeAction::*;
     let describe = move |chain: &Chain| {
-        let (transaction, record, index) = chain.get_transaction(&path.id)?;
-        Ok(Json(json!({
+        let (transaction, location) = chain.get_transaction(&path.id)?;
+        let (record, contents) = (
+            chain.get_block(location.height)?,
+            transaction.decode_contents(),
+        );
+        let (fee, deposit) = compute_charges(chain, &transaction)?;
+        let count_actions = |is_counted: fn(&&StakeAction) -> bool| {
+            transaction
+                .stake_actions()
+                .iter()
+                .filter(is_counted)
+                .count()
+        };
+        Ok(json!({
             "hash": path.id,
             "block": record.block.hash,
-            "block_height": record.height(),
+            "block_height": location.height,
             "block_time": get_slot_time(&chain.state.config, record.slot()),
             "slot": record.slot(),
-            "index": index,
-            "fees": transaction.fee().to_string(),
+            "index": location.index,
+            "output_amount": sum_amounts(transaction.decode_outputs()),
+            "fees": fee.to_string(),
+            "deposit": deposit.to_string(),
+            "treasury_donation": "0",
             "size": transaction.size(),
             "invalid_before": transaction.valid_from().map(|slot| slot.to_string()),
             "invalid_hereafter": transaction.ttl().map(|slot| slot.to_string()),
             "utxo_count": transaction.inputs().len() + transaction.encoded_outputs().len(),
-            "valid_contract": true,
-        })))
+            "withdrawal_count": iter_withdrawals(&transaction).count(),
+            "mir_cert_count": 0,
+            "delegation_count": count_actions(|action| matches!(action, Delegate { .. })),
+            "stake_cert_count": count_actions(|action| matches!(action, Register { .. } | Deregister { .. })),
+            "pool_update_count": count_actions(|action| matches!(action, RegisterPool { .. })),
+            "pool_retire_count": count_actions(|action| matches!(action, RetirePool { .. })),
+            "asset_mint_or_burn_count": contents.mints.len(),
+            "redeemer_count": contents.redeemer_count,
+            "valid_contract": transaction.is_valid(),
+        }))
     };
-    state.query_chain(QueryClass::Lookup, describe).await
+    state.query_json(QueryClass::Lookup, describe).await
+}
+
+async fn query_transaction(
+    State(state): SharedState,
+    Path(path): Path<TransactionPath>,
+    describe: fn(&VerifiedTransaction) -> ApiResult<Value>,
+) -> ApiResult<Response> {
+    let query = move |chain: &Chain| describe(&chain.get_transaction(&path.id)?.0);
+    state.query_json(QueryClass::Lookup, query).await
 }
 
 /// Returns the exact bytes of a transaction that a block includes.
 #[utoipa::path(get, path = "/api/v0/txs/{id}/cbor", tag = "blockfrost", params(TransactionPath), responses((status = 200, body = Object)))]
 pub async fn get_transaction_cbor(
-    State(state): SharedState,
-    Path(path): Path<TransactionPath>,
-) -> ApiResult<Json<Value>> {
-    let (transaction, ..) = state
-        .query_chain(QueryClass::Lookup, move |chain| {
-            chain.get_transaction(&path.id)
-        })
-        .await?;
-    Ok(Json(json!({"cbor": hex::encode(transaction.bytes())})))
+    state: SharedState,
+    path: Path<TransactionPath>,
+) -> ApiResult<Response> {
+    query_transaction(state, path, |transaction| {
+        Ok(json!({"cbor": hex::encode(transaction.bytes())}))
+    })
+    .await
 }
 
-/// Returns the inputs and outputs of a transaction or of a genesis entry.
+/// Lists a transaction's metadata as JSON.
+#[utoipa::path(get, path = "/api/v0/txs/{id}/metadata", tag = "blockfrost", params(TransactionPath), responses((status = 200, body = Vec<Object>)))]
+pub async fn list_metadata(state: SharedState, path: Path<TransactionPath>) -> ApiResult<Response> {
+    query_transaction(state, path, |transaction| {
+        let entries = transaction.decode_contents().metadata.into_iter().map(|(label, bytes)| {
+let metadatum = codec::decode(bytes).map_err(ApiError::unavailable)?;
+Ok(json!({"label": label.to_string(), "json_metadata": convert_metadatum(&metadatum)}))
+});
+        entries.collect()
+    })
+    .await
+}
+
+/// Lists a transaction's metadata, each label as a CBOR map of one entry.
+#[utoipa::path(get, path = "/api/v0/txs/{id}/metadata/cbor", tag = "blockfrost", params(TransactionPath), responses((status = 200, body = Vec<Object>)))]
+pub async fn list_metadata_cbor(
+    state: SharedState,
+    path: Path<TransactionPath>,
+) -> ApiResult<Response> {
+    query_transaction(state, path, |transaction| {
+        let entries = transaction.decode_contents().metadata.into_iter().map(|(label, bytes)| {
+let map = format!("a1{}{}", hex::encode(codec::encode(&label)), hex::encode(bytes));
+json!({"label": label.to_string(), "cbor_metadata": format!("\\x{map}"), "metadata": map})
+});
+        Ok(entries.collect())
+    })
+    .await
+}
+
+/// Lists a transaction's withdrawals of rewards.
+#[utoipa::path(get, path = "/api/v0/txs/{id}/withdrawals", tag = "blockfrost", params(TransactionPath), responses((status = 200, body = Vec<Object>)))]
+pub async fn list_withdrawals(
+    state: SharedState,
+    path: Path<TransactionPath>,
+) -> ApiResult<Response> {
+    query_transaction(state, path, |transaction| { let withdrawals = iter_withdrawals(transaction).map(|(address, amount)| json!({"address": address.to_string(), "amount": amount.to_string()})); Ok(withdrawals.collect()) }).await
+}
+
+/// Returns the inputs, outputs and `fees` of a transaction or of a genesis entry. A transaction whose
+/// script failed has only its collateral and its collateral return.
 #[utoipa::path(get, path = "/api/v0/txs/{id}/utxos", tag = "blockfrost", params(TransactionPath), responses((status = 200, body = Object)))]
 pub async fn list_transaction_outputs(
     State(state): SharedState,
+    Extension(options): Extension<BaseUrlOptions>,
     Path(TransactionPath { id }): Path<TransactionPath>,
-) -> ApiResult<Json<Value>> {
+) -> ApiResult<Response> {
     let describe = move |chain: &Chain| {
-        let (inputs, outputs) = match chain.state.genesis.get_outputs(&id) {
-            Some(outputs) => (Vec::new(), outputs),
-            None => {
-                let (transaction, ..) = chain.get_transaction(&id)?;
-                (
-                    describe_inputs(chain, &transaction)?,
-                    transaction.decode_outputs(),
-                )
+        let mut outputs = Vec::from_iter(chain.state.genesis.iter_outputs(id));
+        let (mut inputs, mut fee, mut is_valid) = (Vec::new(), 0, true);
+        if outputs.is_empty() {
+            let transaction = match chain.state.pending.find_transaction(&id) {
+                Some(transaction) if options.includes_pending => transaction,
+                _ => chain.get_transaction(&id)?.0,
+            };
+            outputs.extend(
+                transaction
+                    .iter_outputs()
+                    .map(|(reference, output)| (reference, output.to_output())),
+            );
+            inputs = describe_inputs(chain, &transaction)?;
+            (fee, is_valid) = (
+                compute_charges(chain, &transaction)?.0,
+                transaction.is_valid(),
+            );
+        }
+        let spenders =
+            chain.find_spenders(id, outputs.iter().map(|(reference, _)| reference.index))?;
+        let outputs = outputs.iter().map(|(reference, output)| {
+            let mut spender = spenders.get(&reference.index).copied();
+            if options.includes_pending && spender.is_none() {
+                spender = chain.find_pending_spender(reference);
             }
-        };
-        let spenders = chain.find_spenders(id, outputs.len())?;
-        let outputs = outputs.iter().zip(0..=u16::MAX).map(|(output, index)| {
-            let reference = id.get_output_reference(index);
-            let mut description = describe_output(&reference, output);
-            description["collateral"] = false.into();
-            description["consumed_by_tx"] = json!(spenders[usize::from(index)]);
-            Ok(description)
+            let mut description = describe_output(reference, output);
+            description["collateral"] = (!is_valid).into();
+            description["consumed_by_tx"] = json!(spender);
+            description
         });
-        Ok(Json(
-            json!({"hash": id, "inputs": inputs, "outputs": outputs.collect::<ApiResult<Value>>()?}),
-        ))
+        Ok(
+            json!({"hash": id, "fees": fee.to_string(), "inputs": inputs, "outputs": Value::from_iter(outputs)}),
+        )
     };
-    state.query_chain(QueryClass::Bulk, describe).await
-}
-
-/// Lists the unspent outputs of an address in chain order.
-#[utoipa::path(get, path = "/api/v0/addresses/{address}/utxos", tag = "blockfrost", params(AddressPath, Paging), responses((status = 200, body = Vec<Object>)))]
-pub async fn list_address_outputs(
-    State(state): SharedState,
-    Path(path): Path<AddressPath>,
-    Query(paging): Query<Paging>,
-) -> ApiResult<Response> {
-    describe_page(state, path.address, OutputFilter::All, paging).await
-}
-
-/// Lists the unspent outputs of an address that hold an asset.
-#[utoipa::path(
-    get,
-    path = "/api/v0/addresses/{address}/utxos/{unit}",
-    tag = "blockfrost",
-    params(AddressPath, Paging, ("unit" = String, Path, description = "`lovelace`, or a policy id and an asset name")),
-    responses((status = 200, body = Vec<Object>))
-)]
-pub async fn list_asset_outputs(
-    State(state): SharedState,
-    Path((owner, unit)): Path<(Owner, String)>,
-    Query(paging): Query<Paging>,
-) -> ApiResult<Response> {
-    let filter = match unit.as_str() {
-        "lovelace" => OutputFilter::All,
-        _ => OutputFilter::Asset(AssetId::try_from(unit).map_err(ApiError::bad_request)?),
-    };
-    describe_page(state, owner, filter, paging).await
-}
-
-async fn describe_page(
-    state: Arc<ApiState>,
-    owner: Owner,
-    filter: OutputFilter,
-    paging: Paging,
-) -> ApiResult<Response> {
-    let describe = move |state: &ApiState| {
-        let outputs = list_outputs(state, &owner, &filter, paging.limit_size(MAX_PAGE_SIZE)?)?;
-        let outputs = outputs
-            .iter()
-            .map(|listed| describe_output(&listed.reference, &listed.output));
-        Ok(Json(outputs.collect::<Value>()).into_response())
-    };
-    state.run_blocking(QueryClass::Address, describe).await
+    state.query_json(QueryClass::Bulk, describe).await
 }
 
 fn describe_inputs(chain: &Chain, transaction: &VerifiedTransaction) -> ApiResult<Vec<Value>> {
-    let mut descriptions = Vec::new();
-    for (references, is_reference) in [
-        (transaction.inputs(), false),
-        (transaction.reference_inputs(), true),
-    ] {
-        for reference in references {
-            let outputs = chain.get_transaction_outputs(&reference.transaction_id)?;
-            let output = outputs.get(usize::from(reference.index));
-            let output = output
-                .ok_or_else(|| ApiError::unavailable(format!("cannot read output {reference}")))?;
-            let mut description = describe_output(reference, output);
-            description["collateral"] = false.into();
-            description["reference"] = is_reference.into();
-            descriptions.push(description);
+    let collateral = transaction.decode_contents().collateral;
+    let spent = transaction
+        .inputs()
+        .iter()
+        .filter(|_| transaction.is_valid());
+    let read = transaction
+        .reference_inputs()
+        .iter()
+        .filter(|reference| !collateral.contains(reference));
+    let references = spent
+        .map(|reference| (reference, None))
+        .chain(read.map(|reference| (reference, Some("reference"))))
+        .chain(
+            collateral
+                .iter()
+                .map(|reference| (reference, Some("collateral"))),
+        );
+    let descriptions = references.map(|(reference, role)| {
+        let mut description = describe_output(reference, &chain.resolve_input(reference)?);
+        for name in ["collateral", "reference"] {
+            description[name] = (role == Some(name)).into();
         }
-    }
-    Ok(descriptions)
-}
-
-fn describe_output(reference: &OutputReference, output: &Output) -> Value {
-    let assets = output
-        .value()
-        .assets
-        .into_iter()
-        .map(|(asset, quantity)| (asset.to_string(), quantity));
-    let amounts = std::iter::once(("lovelace".into(), output.coin())).chain(assets);
-    let amounts =
-        amounts.map(|(unit, quantity)| json!({"unit": unit, "quantity": quantity.to_string()}));
-    let inline_datum = match output.datum() {
-        Some(Datum::Inline(bytes)) => Some(hex::encode(bytes)),
-        _ => None,
-    };
-    json!({
-        "address": output.address(),
-        "tx_hash": reference.transaction_id,
-        "tx_index": reference.index,
-        "output_index": reference.index,
-        "amount": amounts.collect::<Value>(),
-        "data_hash": output.datum().map(|datum| datum.hash()),
-        "inline_datum": inline_datum,
-        "reference_script_hash": output.reference_script_hash(),
-    })
+        Ok(description)
+    });
+    descriptions.collect()
 }

@@ -7,20 +7,23 @@ use axum::extract::{Path, Query, State};
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use surge_consensus::{Committee, Parameters};
-use surge_ledger::{LedgerState, PoolId, RewardAddress};
+use surge_ledger::PoolId;
 use utoipa::IntoParams;
 
-use crate::api::chain::Chain;
+use crate::api::chain::{BlockSelector, Chain};
 use crate::api::error::{ApiError, ApiResult};
-use crate::api::outputs::{ListedOutput, OutputFilter, Paging, list_outputs};
+use crate::api::outputs::{ListedOutput, OutputSource, list_outputs};
+use crate::api::owner::{parse_account, parse_owner};
 use crate::api::paths::AddressPath;
 use crate::api::routes::SharedState;
-use crate::api::state::{ApiState, QueryClass};
+use crate::api::state::QueryClass;
 use crate::api::types::{
     Account, CommitteeReport, CommitteeSeat, Fees, HexBytes, Pool, UnspentOutput,
 };
 
 const MAX_PAGE_SIZE: usize = 1_000;
+
+type Paging = crate::api::paging::Paging<MAX_PAGE_SIZE>;
 
 impl From<ListedOutput> for UnspentOutput {
     fn from(
@@ -51,9 +54,13 @@ pub struct OutputQuery {
     /// Also applies this node's pending transactions and the uncommitted endorser blocks.
     #[serde(default)]
     pending: bool,
+    /// Lists the outputs as of this height or hash, from the confirmed block to the tip.
+    #[param(value_type = Option<String>)]
+    block: Option<BlockSelector>,
 }
 
-/// Lists the unspent outputs of an address in chain order.
+/// Lists the unspent outputs of an address in chain order. The header `Surge-Block` names the block
+/// that the page reflects.
 #[utoipa::path(get, path = "/v1/addresses/{address}/utxos", params(AddressPath, Paging, OutputQuery), responses((status = 200, body = Vec<UnspentOutput>)))]
 pub async fn list_unspent_outputs(
     State(state): SharedState,
@@ -61,27 +68,30 @@ pub async fn list_unspent_outputs(
     Query(paging): Query<Paging>,
     Query(query): Query<OutputQuery>,
 ) -> ApiResult<Response> {
-    let filter = if query.pending {
-        OutputFilter::WithPending
-    } else {
-        OutputFilter::All
+    let key = parse_owner(&state, &path.address)?;
+    let selector = query.block.unwrap_or(BlockSelector::Latest);
+    let source = match (query.pending, query.block) {
+        (false, _) => OutputSource::Block(selector),
+        (true, None) => OutputSource::Pending,
+        (true, Some(_)) => {
+            return Err(ApiError::bad_request(
+                "`pending` and `block` exclude each other",
+            ));
+        }
     };
-    let create_page = move |state: &ApiState| {
-        let outputs = list_outputs(
-            state,
-            &path.address,
-            &filter,
-            paging.limit_size(MAX_PAGE_SIZE)?,
-        )?;
-        Ok(Json(
-            outputs
-                .into_iter()
-                .map(UnspentOutput::from)
-                .collect::<Vec<_>>(),
+    let create_page = move |chain: &Chain| {
+        let outputs = list_outputs(chain, source, &key, None, paging)?.into_iter();
+        let headers = [(
+            "surge-block",
+            chain.select_state(selector)?.hash.to_string(),
+        )];
+        Ok((
+            headers,
+            Json(Vec::from_iter(outputs.map(UnspentOutput::from))),
         )
-        .into_response())
+            .into_response())
     };
-    state.run_blocking(QueryClass::Address, create_page).await
+    state.query_chain(QueryClass::Address, create_page).await
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -173,19 +183,11 @@ fn find_committee(chain: &Chain, snapshot_index: u64) -> ApiResult<Arc<Committee
     )))
 }
 
-/// Returns the state that a transaction submitted now would meet.
-fn get_current_ledger(chain: &Chain) -> LedgerState {
-    chain
-        .view
-        .tip()
-        .get_ledger_at(&chain.state.config, chain.state.get_current_slot())
-}
-
 /// Returns a registered pool.
 #[utoipa::path(get, path = "/v1/pools/{id}", params(("id" = String, Path, description = "The pool's id")), responses((status = 200, body = Pool)))]
 pub async fn get_pool(State(state): SharedState, Path(id): Path<PoolId>) -> ApiResult<Json<Pool>> {
     let describe_pool = move |chain: &Chain| {
-        let pool = get_current_ledger(chain).get_pool(&id);
+        let pool = chain.get_current_ledger()?.get_pool(&id);
         let pool =
             pool.ok_or_else(|| ApiError::not_found(format!("pool {id} is not registered")))?;
         let margin = pool.parameters.margin;
@@ -218,9 +220,9 @@ pub async fn get_account(
     State(state): SharedState,
     Path(address): Path<String>,
 ) -> ApiResult<Json<Account>> {
-    let address: RewardAddress = address.parse().map_err(ApiError::bad_request)?;
+    let credential = parse_account(&state, &address)?;
     let describe_account = move |chain: &Chain| {
-        let account = get_current_ledger(chain).get_account(&address.credential);
+        let account = chain.get_current_ledger()?.get_account(&credential);
         let account = account
             .ok_or_else(|| ApiError::not_found(format!("account {address} is not registered")))?;
         Ok(Json(Account {

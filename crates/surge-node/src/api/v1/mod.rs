@@ -3,6 +3,7 @@
 mod admin;
 mod blocks;
 mod events;
+mod feed;
 mod ledger;
 mod node;
 mod transactions;
@@ -15,6 +16,7 @@ pub fn create_router() -> OpenApiRouter<RouterState> {
     OpenApiRouter::new()
         .routes(routes!(node::get_status))
         .routes(routes!(events::get_events))
+        .routes(routes!(feed::get_feed, feed::post_feed))
         .routes(routes!(node::get_peers))
         .routes(routes!(node::get_activity))
         .routes(routes!(blocks::get_block))

@@ -20,7 +20,7 @@ pub async fn get_status(State(state): SharedState) -> Json<NodeStatus> {
         problems: problems.collect(),
         software_version: env!("CARGO_PKG_VERSION").into(),
         protocol_version: Some(view.chain.tip().praos.context().parameters.protocol_version),
-        synced: view.is_synced,
+        synced: view.is_current(),
         lane_active: !view.branch.endorser_blocks.is_empty(),
         pending_count: state
             .metrics

@@ -72,7 +72,7 @@ pub async fn get_transaction_status(
             "transaction {id} is not on the chain, and this node has not admitted it"
         ))),
         TransactionStatus::Unavailable => Err(ApiError::unavailable(format!(
-            "transaction {id} may be in a block that this node has not fetched yet"
+            "transaction {id} may be in a block that this node has not fetched or heard of yet"
         ))),
         status => Ok(Json(TransactionReport { id, status })),
     }

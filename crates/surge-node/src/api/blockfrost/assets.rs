@@ -1,0 +1,234 @@
+//! Native assets: supply, metadata, holders and history.
+
+use axum::extract::{Path, Query, State};
+use axum::response::Response;
+use indexmap::IndexMap;
+use pallas_primitives::{BigInt, PlutusData};
+use serde_json::{Value, json};
+use surge_crypto::{Hash28, codec};
+use surge_ledger::{Address, AssetId, OutputKey, VerifiedTransaction};
+
+use super::Paging;
+use super::addresses::{HistoryRange, describe_history};
+use super::format::encode_bech32;
+use super::json::{convert_metadatum, convert_token_metadata};
+use crate::api::chain::Chain;
+use crate::api::error::{ApiError, ApiResult};
+use crate::api::history::Term;
+use crate::api::outputs::iter_unspent;
+use crate::api::paths::AssetPath;
+use crate::api::routes::SharedState;
+use crate::api::scripts::get_inline_datum;
+use crate::api::state::QueryClass;
+
+const CIP25_METADATA_LABEL: u64 = 721;
+/// The name prefixes of CIP-68: label 100, and labels 222, 333 and 444.
+const CIP68_REFERENCE_PREFIX: [u8; 4] = 0x0006_43b0_u32.to_be_bytes();
+const CIP68_USER_PREFIXES: [u32; 3] = [0x000d_e140, 0x0014_df10, 0x001b_c280];
+
+/// Returns the supply and the on-chain metadata of an asset.
+#[utoipa::path(get, path = "/api/v0/assets/{asset}", tag = "blockfrost", params(AssetPath), responses((status = 200, body = Object)))]
+pub async fn describe_asset(
+    State(state): SharedState,
+    Path(AssetPath { asset }): Path<AssetPath>,
+) -> ApiResult<Response> {
+    let describe = move |chain: &Chain| {
+        let (mut first_id, quantity) = chain.state.genesis.assets().get(&asset).copied().unzip();
+        let (mut quantity, mut mint_count, mut last_mint) = (quantity.unwrap_or(0), 0_u64, None);
+        for mint in chain
+            .read_history()?
+            .iter_matches(&Term::Mint(asset.clone()))?
+        {
+            let mint = mint?;
+            if first_id.is_none() {
+                first_id = Some(chain.get_transaction_id(mint.location)?);
+            }
+            if mint.quantity > 0 {
+                last_mint = Some(mint.location);
+            }
+            quantity += mint.quantity;
+            mint_count += 1;
+        }
+        let first_id = first_id
+            .ok_or_else(|| ApiError::not_found(format!("asset {asset} has never been minted")))?;
+        let (metadata, standard) = match (find_cip68_metadata(chain, &asset), last_mint) {
+            (None, Some(location)) => {
+                find_cip25_metadata(&*chain.get_transaction_at(location)?, &asset).unzip()
+            }
+            (metadata, _) => metadata.unzip(),
+        };
+        Ok(json!({
+            "asset": asset.to_string(),
+            "policy_id": asset.policy,
+            "asset_name": (!asset.name.is_empty()).then(|| hex::encode(&asset.name)),
+            "fingerprint": compute_fingerprint(&asset),
+            "quantity": quantity.to_string(),
+            "initial_mint_tx_hash": first_id,
+            "mint_or_burn_count": mint_count,
+            "onchain_metadata": metadata,
+            "onchain_metadata_standard": standard,
+            "metadata": null,
+        }))
+    };
+    state.query_json(QueryClass::History, describe).await
+}
+
+/// CIP-14.
+fn compute_fingerprint(asset: &AssetId) -> String {
+    let bytes = [&asset.policy.0, &asset.name[..]].concat();
+    encode_bech32(
+        "asset",
+        blake2b_simd::Params::new()
+            .hash_length(20)
+            .hash(&bytes)
+            .as_bytes(),
+    )
+}
+
+/// Returns the metadata and the name of its standard.
+fn find_cip25_metadata(mint: &VerifiedTransaction, asset: &AssetId) -> Option<(Value, String)> {
+    let mut metadata = mint.decode_contents().metadata.into_iter();
+    let (_, bytes) = metadata.find(|(label, _)| *label == CIP25_METADATA_LABEL)?;
+    let policies = convert_metadatum(&codec::decode(bytes).ok()?);
+    let keys_by_version = [
+        (
+            1,
+            asset.policy.to_string(),
+            String::from_utf8_lossy(&asset.name).into(),
+        ),
+        (
+            2,
+            format!("0x{}", asset.policy),
+            format!("0x{}", hex::encode(&asset.name)),
+        ),
+    ];
+    keys_by_version
+        .into_iter()
+        .find_map(|(version, policy, name)| {
+            let metadata = &policies[policy][name];
+            metadata
+                .is_object()
+                .then(|| (metadata.clone(), format!("CIP25v{version}")))
+        })
+}
+
+/// Returns the metadata in the datum of the asset's reference token, and the name of its standard.
+fn find_cip68_metadata(chain: &Chain, asset: &AssetId) -> Option<(Value, String)> {
+    let (_, name) = asset
+        .name
+        .split_first_chunk()
+        .filter(|(prefix, _)| CIP68_USER_PREFIXES.contains(&u32::from_be_bytes(**prefix)))?;
+    let key = OutputKey::Asset(AssetId {
+        policy: asset.policy,
+        name: [&CIP68_REFERENCE_PREFIX, name].concat(),
+    });
+    let output = iter_unspent(chain.view.tip(), &key).next()?;
+    let PlutusData::Constr(datum) = codec::decode(get_inline_datum(&output)?).ok()? else {
+        return None;
+    };
+    let [
+        metadata @ PlutusData::Map(_),
+        PlutusData::BigInt(BigInt::Int(version)),
+        ..,
+    ] = &datum.fields[..]
+    else {
+        return None;
+    };
+    let version = Some(i128::from(*version)).filter(|version| (1..=3).contains(version))?;
+    Some((convert_token_metadata(metadata), format!("CIP68v{version}")))
+}
+
+/// Lists the transactions that mint or burn an asset.
+#[utoipa::path(get, path = "/api/v0/assets/{asset}/history", tag = "blockfrost", params(AssetPath, Paging), responses((status = 200, body = Vec<Object>)))]
+pub async fn list_asset_mints(
+    State(state): SharedState,
+    Path(path): Path<AssetPath>,
+    Query(paging): Query<Paging>,
+) -> ApiResult<Response> {
+    let describe = move |chain: &Chain| {
+        let mints = paging.try_select_page(
+            chain
+                .read_history()?
+                .iter_matches(&Term::Mint(path.asset))?,
+        )?;
+        let descriptions = mints.iter().map(|mint| {
+            Ok(json!({
+                "tx_hash": chain.get_transaction_id(mint.location)?,
+                "action": if mint.quantity > 0 { "minted" } else { "burned" },
+                "amount": mint.quantity.to_string(),
+            }))
+        });
+        descriptions.collect::<ApiResult<Value>>()
+    };
+    state.query_json(QueryClass::History, describe).await
+}
+
+/// Lists the transactions that move, mint or burn an asset.
+#[utoipa::path(get, path = "/api/v0/assets/{asset}/transactions", tag = "blockfrost", params(AssetPath, Paging, HistoryRange), responses((status = 200, body = Vec<Object>)))]
+pub async fn list_asset_transactions(
+    State(state): SharedState,
+    Path(path): Path<AssetPath>,
+    Query(paging): Query<Paging>,
+    Query(range): Query<HistoryRange>,
+) -> ApiResult<Response> {
+    let describe =
+        move |chain: &Chain| describe_history(chain, &Term::Asset(path.asset), &range, paging);
+    state.query_json(QueryClass::History, describe).await
+}
+
+/// Lists the addresses that hold an asset, in the order of their oldest output with it.
+#[utoipa::path(get, path = "/api/v0/assets/{asset}/addresses", tag = "blockfrost", params(AssetPath, Paging), responses((status = 200, body = Vec<Object>)))]
+pub async fn list_asset_addresses(
+    State(state): SharedState,
+    Path(path): Path<AssetPath>,
+    Query(paging): Query<Paging>,
+) -> ApiResult<Response> {
+    let describe = move |chain: &Chain| {
+        let mut holdings = IndexMap::<Address, u128>::new();
+        for output in iter_unspent(
+            chain.get_verified_tip()?,
+            &OutputKey::Asset(path.asset.clone()),
+        ) {
+            *holdings.entry(output.address()).or_default() +=
+                u128::from(output.value().get_quantity(&path.asset));
+        }
+        let page = paging.select_page(holdings.into_iter()).into_iter();
+        Ok(Value::from_iter(page.map(
+            |(address, quantity)| json!({"address": address, "quantity": quantity.to_string()}),
+        )))
+    };
+    state.query_json(QueryClass::Bulk, describe).await
+}
+
+/// Lists the assets of a policy, in the order of their first mint.
+#[utoipa::path(get, path = "/api/v0/assets/policy/{policy}", tag = "blockfrost", params(("policy" = String, Path), Paging), responses((status = 200, body = Vec<Object>)))]
+pub async fn list_policy_assets(
+    State(state): SharedState,
+    Path(policy): Path<Hash28>,
+    Query(paging): Query<Paging>,
+) -> ApiResult<Response> {
+    let describe = move |chain: &Chain| {
+        let genesis_assets = chain
+            .state
+            .genesis
+            .assets()
+            .iter()
+            .filter(|(asset, _)| asset.policy == policy);
+        let mut supplies: IndexMap<_, _> = genesis_assets
+            .map(|(asset, (_, quantity))| (asset.name.clone(), *quantity))
+            .collect();
+        for mint in chain
+            .read_history()?
+            .iter_matches(&Term::PolicyMint(policy))?
+        {
+            let mint = mint?;
+            *supplies.entry(mint.asset_name).or_default() += mint.quantity;
+        }
+        let page = paging.select_page(supplies.into_iter()).into_iter();
+        Ok(Value::from_iter(page.map(|(name, quantity)| {
+            let asset = AssetId { policy, name };
+            json!({"asset": asset.to_string(), "quantity": quantity.to_string()})
+        })))
+    };
+    state.query_json(QueryClass::History, describe).await
+}

@@ -1,0 +1,174 @@
+//! Keeps the history index at the confirmed block, and the unconfirmed blocks indexed in memory.
+//!
+//! The first query that needs the index creates it, so a node that serves none pays nothing.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::http::StatusCode;
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use surge_consensus::{BlockHash, Height};
+use surge_storage::{HistoryIndex, IndexedBlock, IndexedRange, StorageError};
+
+use super::terms::index_block;
+use crate::api::ApiState;
+use crate::api::chain::Chain;
+use crate::api::error::{ApiError, ApiResult};
+
+/// Time for which the background task holds one view of the chain.
+const UPDATE_DURATION: Duration = Duration::from_millis(200);
+/// Confirmed blocks that stay in memory for the feeds that are about to report them.
+const CACHED_CONFIRMED_COUNT: Height = 8;
+
+#[derive(Default)]
+struct OpenIndex {
+    index: Option<Arc<HistoryIndex>>,
+    /// After a failure the index is reopened, or rebuilt if it is corrupt.
+    failure: Option<StorageError>,
+}
+
+#[derive(Default)]
+pub struct Indexer {
+    open: Mutex<OpenIndex>,
+    /// Held while the index is written.
+    writer: Mutex<()>,
+    /// Held while a block is indexed, so that no two threads index the same one.
+    recent_blocks: Mutex<HashMap<(Height, BlockHash), Arc<IndexedBlock>>>,
+}
+
+impl Indexer {
+    pub(super) fn report_failure(&self, error: StorageError) -> ApiError {
+        tracing::warn!(%error, "the history index failed");
+        let response = ApiError::unavailable(format!("the history index failed: {error}"));
+        self.open.lock().failure = Some(error);
+        response
+    }
+
+    fn open_index(&self, state: &ApiState) -> ApiResult<Arc<HistoryIndex>> {
+        let (path, mut open) = (state.database.get_history_path(), self.open.lock());
+        if let Some(index) = &open.index {
+            match open.failure {
+                None => return Ok(index.clone()),
+                Some(_) if Arc::strong_count(index) == 1 => open.index = None,
+                Some(_) => {
+                    return Err(ApiError::unavailable("the history index is being reopened"));
+                }
+            }
+        }
+        if let Some(StorageError::Corrupt(_)) = open.failure.take() {
+            HistoryIndex::delete(&path)?;
+        }
+        let result = HistoryIndex::open(&path).map(|index| open.index.insert(index.into()).clone());
+        drop(open);
+        result.map_err(|error| self.report_failure(error))
+    }
+
+    /// Indexes confirmed blocks for up to `duration`, and returns the index with the range that it has.
+    pub(super) fn update_index(
+        &self,
+        chain: &Chain,
+        duration: Duration,
+    ) -> ApiResult<(Arc<HistoryIndex>, Option<IndexedRange>)> {
+        let (deadline, index) = (Instant::now() + duration, self.open_index(chain.state)?);
+        loop {
+            let range = index
+                .get_range()
+                .map_err(|error| self.report_failure(error))?;
+            if range.is_some_and(|range| range.height >= chain.view.confirmed.height)
+                || Instant::now() > deadline
+            {
+                return Ok((index, range));
+            }
+            if let Some(_writer) = self.writer.try_lock_until(deadline) {
+                self.extend_index(chain, &index)?;
+            }
+        }
+    }
+
+    fn extend_index(&self, chain: &Chain, index: &HistoryIndex) -> ApiResult<()> {
+        let (report_failure, confirmed) =
+            (|error| self.report_failure(error), &chain.view.confirmed);
+        let height = match index.get_range().map_err(report_failure)? {
+            Some(range) if range.height >= confirmed.height => return Ok(()),
+            Some(range) => range.height + 1,
+            None => {
+                return index
+                    .set_base(0, chain.state.genesis.iter_owners())
+                    .map_err(report_failure);
+            }
+        };
+        let record = chain.get_block(height)?;
+        let cached = self
+            .recent_blocks
+            .lock()
+            .get(&(height, record.block.hash))
+            .cloned();
+        let result = match cached.ok_or_else(|| chain.decode_block_transactions(&record)) {
+            Ok(block) => index.append_block(&block),
+            Err(Ok(transactions)) => {
+                let get_owner = |reference: &_| index.get_owner(reference).map_err(report_failure);
+                index.append_block(&index_block(&transactions, get_owner)?)
+            }
+            Err(Err(error)) if error.status == StatusCode::GONE => {
+                let outputs = confirmed.ledger.iter_outputs();
+                index.set_base(
+                    confirmed.height,
+                    outputs.map(|(reference, output)| (reference, output.address())),
+                )
+            }
+            Err(Err(error)) => return Err(error),
+        };
+        result.map_err(report_failure)
+    }
+
+    /// Returns the block at `height` if it is unconfirmed, or confirmed and still in memory.
+    pub(super) fn get_recent_block(
+        &self,
+        chain: &Chain,
+        height: Height,
+        hash: BlockHash,
+    ) -> ApiResult<Option<Arc<IndexedBlock>>> {
+        let mut recent_blocks = self.recent_blocks.lock();
+        let cached = recent_blocks.get(&(height, hash)).cloned();
+        let (None, Some(parent)) = (&cached, chain.view.get_block(height - 1)) else {
+            return Ok(cached);
+        };
+        let get_owner = |reference: &_| match parent.ledger.get_output(reference) {
+            Some(output) => Ok(output.address()),
+            None => Err(ApiError::unavailable(format!(
+                "cannot read output {reference}"
+            ))),
+        };
+        let transactions = chain.decode_block_transactions(&chain.get_block(height)?)?;
+        let block = Arc::new(index_block(&transactions, get_owner)?);
+        recent_blocks
+            .retain(|(height, _), _| height + CACHED_CONFIRMED_COUNT > chain.view.confirmed.height);
+        recent_blocks.insert((height, hash), block.clone());
+        Ok(Some(block))
+    }
+}
+
+/// Follows the chain once the index exists, so that queries rarely have to.
+pub async fn maintain_history(state: Arc<ApiState>) {
+    let update = |state: Arc<ApiState>| {
+        if !state.database.get_history_path().exists() {
+            return Ok(true);
+        }
+        let chain = Chain::new(&state, state.get_view())?;
+        let (_, range) = state.indexer.update_index(&chain, UPDATE_DURATION)?;
+        let is_current = range.is_some_and(|range| range.height >= chain.view.confirmed.height);
+        if is_current {
+            chain.read_history()?;
+        }
+        ApiResult::Ok(is_current)
+    };
+    let mut receiver = state.view.subscribe();
+    while receiver.changed().await.is_ok() {
+        let state = state.clone();
+        // After a failure, the next query or change of the view repeats the update.
+        if let Ok(Ok(false)) = tokio::task::spawn_blocking(move || update(state)).await {
+            receiver.mark_changed();
+        }
+    }
+}

@@ -1,0 +1,209 @@
+//! Finds the transactions of the chain by address, credential, asset, script or datum.
+
+mod indexer;
+mod terms;
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::http::StatusCode;
+pub use indexer::{Indexer, maintain_history};
+use itertools::Itertools;
+use surge_consensus::Height;
+use surge_crypto::Hash28;
+use surge_protocol::TransactionLocation;
+use surge_storage::{HistoryIndex, IndexedBlock, Posting, Totals};
+pub use terms::{Term, compute_totals};
+
+use super::chain::Chain;
+use super::error::{ApiError, ApiResult};
+use super::types::BlockPoint;
+
+/// Time for which a query waits for the index to reach the confirmed block.
+const INDEX_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A transaction that matches a term, with the amount that it mints or withdraws.
+pub struct Match {
+    pub location: TransactionLocation,
+    pub quantity: i128,
+    pub asset_name: Vec<u8>,
+}
+
+/// The history of one [`Chain`], up to its tip.
+pub struct History<'a> {
+    chain: &'a Chain<'a>,
+    index: Arc<HistoryIndex>,
+    base_height: Height,
+    unconfirmed: Vec<(Height, Arc<IndexedBlock>)>,
+}
+
+impl Chain<'_> {
+    /// Fails with 503 while the index is being built.
+    pub fn read_history(&self) -> ApiResult<History<'_>> {
+        let (indexer, confirmed_height) = (&self.state.indexer, self.view.confirmed.height);
+        let (index, range) = indexer.update_index(self, INDEX_TIMEOUT)?;
+        let Some(range) = range.filter(|range| range.height >= confirmed_height) else {
+            return Err(ApiError::unavailable(format!(
+                "the history index has reached height {} of {confirmed_height}",
+                range.map_or(0, |range| range.height)
+            )));
+        };
+        let mut unconfirmed = Vec::new();
+        for block in &self.view.unconfirmed {
+            let indexed = indexer.get_recent_block(self, block.height, block.hash)?;
+            unconfirmed.extend(indexed.map(|indexed| (block.height, indexed)));
+        }
+        Ok(History {
+            chain: self,
+            index,
+            base_height: range.base_height,
+            unconfirmed,
+        })
+    }
+}
+
+/// Returns those of the sorted `postings` that have `term`.
+fn select_term<'a>(postings: &'a [Posting], term: &Hash28) -> &'a [Posting] {
+    let postings = &postings[postings.partition_point(|posting| posting.term < *term)..];
+    &postings[..postings.partition_point(|posting| posting.term == *term)]
+}
+
+impl History<'_> {
+    /// Fails with 410 if a block from `height` on was pruned before it was indexed.
+    pub fn require_height(&self, height: Height) -> ApiResult<()> {
+        if height.max(1) > self.base_height {
+            return Ok(());
+        }
+        let message = format!(
+            "this node has pruned the history up to height {}",
+            self.base_height
+        );
+        Err(ApiError::new(StatusCode::GONE, message))
+    }
+
+    /// Iterates in chain order over all transactions at `heights` that match `term`.
+    pub fn iter_range(
+        &self,
+        term: &Term,
+        heights: RangeInclusive<Height>,
+    ) -> ApiResult<impl DoubleEndedIterator<Item = ApiResult<Match>> + use<'_>> {
+        if *heights.end() > self.chain.view.confirmed.height {
+            self.chain.require_evidence()?;
+        }
+        self.require_height(*heights.start())?;
+        Ok(self.iter_indexed(term.compute_hash(), heights))
+    }
+
+    /// Iterates in chain order over all transactions that match `term`.
+    pub fn iter_matches(
+        &self,
+        term: &Term,
+    ) -> ApiResult<impl DoubleEndedIterator<Item = ApiResult<Match>> + use<'_>> {
+        self.iter_range(term, 0..=Height::MAX)
+    }
+
+    /// Returns the newest transaction that matches `term`.
+    pub fn find_newest(&self, term: &Term) -> ApiResult<Option<TransactionLocation>> {
+        match self
+            .iter_indexed(term.compute_hash(), 0..=Height::MAX)
+            .next_back()
+        {
+            Some(result) => Ok(Some(result?.location)),
+            None => self.require_height(0).map(|()| None),
+        }
+    }
+
+    fn iter_indexed(
+        &self,
+        term: Hash28,
+        heights: RangeInclusive<Height>,
+    ) -> impl DoubleEndedIterator<Item = ApiResult<Match>> + use<'_> {
+        let indexer = &self.chain.state.indexer;
+        let stored_heights =
+            *heights.start()..=self.chain.view.confirmed.height.min(*heights.end());
+        let blocks = self
+            .unconfirmed
+            .iter()
+            .filter(move |(height, _)| heights.contains(height));
+        let unconfirmed = blocks.flat_map(move |(height, block)| {
+            select_term(&block.postings, &term)
+                .iter()
+                .map(|posting| Ok((*height, posting.clone())))
+        });
+        self.index
+            .iter_postings(term, stored_heights)
+            .chain(unconfirmed)
+            .map(|result| {
+                let (height, posting) = result.map_err(|error| indexer.report_failure(error))?;
+                let (quantity, asset_name) = posting
+                    .amount
+                    .map(|amount| (amount.quantity.into(), amount.asset_name))
+                    .unwrap_or_default();
+                let location = TransactionLocation {
+                    height,
+                    index: posting.transaction_index,
+                };
+                Ok(Match {
+                    location,
+                    quantity,
+                    asset_name,
+                })
+            })
+    }
+
+    /// Returns the sorted indexes of the transactions of `block` that match any of the sorted `terms`.
+    pub fn search_block(&self, block: BlockPoint, terms: &[Hash28]) -> ApiResult<Vec<u32>> {
+        let search = |postings: &[Posting]| {
+            let matches: Vec<&Posting> = if terms.len() < postings.len() {
+                terms
+                    .iter()
+                    .flat_map(|term| select_term(postings, term))
+                    .collect()
+            } else {
+                postings
+                    .iter()
+                    .filter(|posting| terms.binary_search(&posting.term).is_ok())
+                    .collect()
+            };
+            matches
+                .iter()
+                .map(|posting| posting.transaction_index)
+                .sorted_unstable()
+                .dedup()
+                .collect()
+        };
+        let indexer = &self.chain.state.indexer;
+        Ok(
+            match indexer.get_recent_block(self.chain, block.height, block.hash)? {
+                Some(indexed) => search(&indexed.postings),
+                None => search(
+                    &self
+                        .index
+                        .get_block_postings(block.height)
+                        .map_err(|error| indexer.report_failure(error))?,
+                ),
+            },
+        )
+    }
+
+    /// Returns the sums over the blocks from `min_height`, which is at least 1, to the tip.
+    pub fn sum_totals(&self, min_height: Height) -> ApiResult<Totals> {
+        self.require_height(min_height)?;
+        let get_totals = |height: Height| {
+            let totals = self
+                .index
+                .get_totals(height.min(self.chain.view.confirmed.height));
+            totals.map_err(ApiError::unavailable)
+        };
+        let stored =
+            get_totals(Height::MAX)?.combine(get_totals(min_height - 1)?, u128::strict_sub);
+        let blocks = self
+            .unconfirmed
+            .iter()
+            .filter(|(height, _)| *height >= min_height);
+        Ok(blocks.fold(stored, |sum, (_, block)| {
+            sum.combine(block.totals, u128::strict_add)
+        }))
+    }
+}

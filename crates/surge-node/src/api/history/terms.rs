@@ -1,0 +1,226 @@
+//! The search terms that each transaction of a block matches.
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use surge_crypto::{Hash28, Hash32, codec};
+use surge_ledger::{
+    Address, AssetId, Credential, Datum, OutputKey, OutputReference, StakeAction,
+    VerifiedTransaction,
+};
+use surge_storage::{IndexedBlock, Posting, PostingAmount, Totals};
+
+use crate::api::error::ApiResult;
+
+/// A property of a transaction by which a query finds it.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub enum Term {
+    /// It spends or creates an output at the address.
+    Address(Address),
+    /// It spends or creates an output with the payment credential.
+    Payment(Credential),
+    /// It spends or creates an output with the stake credential, or changes that account.
+    Stake(Credential),
+    /// It moves, mints or burns the asset.
+    Asset(AssetId),
+    /// It moves, mints or burns an asset of the policy.
+    Policy(Hash28),
+    Mint(AssetId),
+    PolicyMint(Hash28),
+    Withdrawal(Credential),
+    Registration(Credential),
+    /// It contains the script.
+    Script(Hash28),
+    /// It contains the datum.
+    Datum(Hash32),
+}
+
+impl From<OutputKey> for Term {
+    fn from(key: OutputKey) -> Self {
+        match key {
+            OutputKey::Address(address) => Self::Address(address),
+            OutputKey::Payment(credential) => Self::Payment(credential),
+            OutputKey::Stake(credential) => Self::Stake(credential),
+            OutputKey::Asset(asset) => Self::Asset(asset),
+            OutputKey::ReferenceScript(hash) => Self::Script(hash),
+        }
+    }
+}
+
+impl Term {
+    /// The result is stored, so the tags never change.
+    pub fn compute_hash(&self) -> Hash28 {
+        let encode_asset = |asset: &AssetId| [&asset.policy.0, &asset.name[..]].concat();
+        let (tag, mut bytes) = match self {
+            Self::Address(address) => (0, address.bytes().to_vec()),
+            Self::Payment(credential) => (1, codec::encode(credential)),
+            Self::Stake(credential) => (2, codec::encode(credential)),
+            Self::Asset(asset) => (3, encode_asset(asset)),
+            Self::Policy(policy) => (4, policy.0.to_vec()),
+            Self::Mint(asset) => (5, encode_asset(asset)),
+            Self::PolicyMint(policy) => (6, policy.0.to_vec()),
+            Self::Withdrawal(credential) => (7, codec::encode(credential)),
+            Self::Registration(credential) => (8, codec::encode(credential)),
+            Self::Script(hash) => (9, hash.0.to_vec()),
+            Self::Datum(hash) => (10, hash.0.to_vec()),
+        };
+        bytes.push(tag);
+        Hash28::digest(&bytes)
+    }
+
+    pub fn iter_for_address(address: Address) -> impl Iterator<Item = Self> {
+        let stake = address.stake_credential().map(Self::Stake);
+        [
+            Self::Payment(address.payment_credential()),
+            Self::Address(address),
+        ]
+        .into_iter()
+        .chain(stake)
+    }
+
+    pub fn list_for_asset(asset: AssetId) -> [Self; 2] {
+        [Self::Policy(asset.policy), Self::Asset(asset)]
+    }
+}
+
+pub fn compute_totals(transactions: &[Arc<VerifiedTransaction>]) -> Totals {
+    let outputs = transactions
+        .iter()
+        .flat_map(|transaction| transaction.iter_outputs());
+    Totals {
+        transaction_count: transactions.len() as u128,
+        fees: transactions
+            .iter()
+            .map(|transaction| u128::from(transaction.fee()))
+            .sum(),
+        output_lovelace: outputs
+            .map(|(_, output)| u128::from(output.to_output().coin()))
+            .sum(),
+    }
+}
+
+/// Indexes the `transactions` of a block. `get_owner` resolves an output of an earlier block.
+///
+/// Only an input's address is needed: each of its assets reappears in an output or is burned.
+pub fn index_block(
+    transactions: &[Arc<VerifiedTransaction>],
+    get_owner: impl Fn(&OutputReference) -> ApiResult<Address>,
+) -> ApiResult<IndexedBlock> {
+    let (mut postings, mut spent) = (Vec::new(), Vec::new());
+    let mut created = HashMap::<OutputReference, Address>::default();
+    for (transaction, transaction_index) in transactions.iter().zip(0..) {
+        let mut terms = TransactionTerms::default();
+        for reference in transaction.inputs() {
+            let address = match created.remove(reference) {
+                Some(address) => address,
+                None => {
+                    spent.push((*reference, None));
+                    get_owner(reference)?
+                }
+            };
+            terms.extend(Term::iter_for_address(address));
+        }
+        for (reference, output) in transaction.iter_outputs() {
+            let output = output.to_output();
+            terms.extend(Term::iter_for_address(output.address()));
+            terms.extend(
+                output
+                    .value()
+                    .assets
+                    .into_keys()
+                    .flat_map(Term::list_for_asset),
+            );
+            terms.extend(output.reference_script_hash().map(Term::Script));
+            if let Some(datum @ Datum::Inline(_)) = output.datum() {
+                terms.extend([Term::Datum(datum.hash())]);
+            }
+            created.insert(reference, output.address());
+        }
+        terms.add_contents(transaction);
+        postings.extend(terms.0.into_iter().map(|(term, amount)| Posting {
+            term: term.compute_hash(),
+            transaction_index,
+            amount,
+        }));
+    }
+    postings.sort_unstable();
+    postings.dedup();
+    postings.shrink_to_fit();
+    let created = created
+        .into_iter()
+        .map(|(reference, address)| (reference, Some(address)));
+    Ok(IndexedBlock {
+        postings,
+        owners: created.chain(spent).collect(),
+        totals: compute_totals(transactions),
+    })
+}
+
+#[derive(Default)]
+struct TransactionTerms(Vec<(Term, Option<Box<PostingAmount>>)>);
+
+impl TransactionTerms {
+    fn extend(&mut self, terms: impl IntoIterator<Item = Term>) {
+        self.0.extend(terms.into_iter().map(|term| (term, None)));
+    }
+
+    fn add_amount(&mut self, term: Term, quantity: i64, asset_name: Vec<u8>) {
+        self.0.push((
+            term,
+            Some(Box::new(PostingAmount {
+                quantity,
+                asset_name,
+            })),
+        ));
+    }
+
+    /// Adds the witnesses, mints and stake actions of `transaction`.
+    fn add_contents(&mut self, transaction: &VerifiedTransaction) {
+        let contents = transaction.decode_contents();
+        self.extend(
+            contents
+                .scripts
+                .iter()
+                .map(|script| Term::Script(script.hash())),
+        );
+        self.extend(
+            contents
+                .datums
+                .iter()
+                .map(|datum| Term::Datum(Hash32::digest(datum))),
+        );
+        for (asset, quantity) in contents
+            .mints
+            .into_iter()
+            .filter(|_| transaction.is_valid())
+        {
+            self.extend(Term::list_for_asset(asset.clone()));
+            self.add_amount(
+                Term::PolicyMint(asset.policy),
+                quantity as i64,
+                asset.name.clone(),
+            );
+            self.add_amount(Term::Mint(asset), quantity as i64, Vec::new());
+        }
+        for action in transaction.stake_actions() {
+            match *action {
+                StakeAction::Withdraw { address, amount } => {
+                    self.extend([Term::Stake(address.credential)]);
+                    self.add_amount(
+                        Term::Withdrawal(address.credential),
+                        amount.cast_signed(),
+                        Vec::new(),
+                    );
+                }
+                StakeAction::Register { credential, .. } => {
+                    self.extend([Term::Stake(credential), Term::Registration(credential)])
+                }
+                StakeAction::Deregister { credential, .. }
+                | StakeAction::Delegate { credential, .. } => {
+                    self.extend([Term::Stake(credential)])
+                }
+                _ => {}
+            }
+        }
+    }
+}
