@@ -12,7 +12,7 @@ use surge_consensus::{ChainRule, testing::TestNetwork};
 use surge_ledger::{
     BatchContext, Lane, LedgerState, ProtocolVersion, TransactionBuilder, VerifiedTransaction,
 };
-use surge_protocol::{BranchView, ChainView, Effects, NodeSettings, mempool::Mempool};
+use surge_protocol::{BranchView, ChainView, Effects, mempool::Mempool};
 
 /// The allocator of the `surge` binary.
 #[global_allocator]
@@ -60,7 +60,6 @@ fn create_child(network: &TestNetwork, parent: &VerifiedTransaction) -> Arc<Veri
 }
 
 fn create_mempool(effects: &mut Effects, network: &TestNetwork) -> Mempool {
-    let settings = NodeSettings::default();
     let chain = ChainView {
         confirmed: network.genesis_block.clone(),
         unconfirmed: Vec::new(),
@@ -68,7 +67,6 @@ fn create_mempool(effects: &mut Effects, network: &TestNetwork) -> Mempool {
     Mempool::new(
         effects,
         network.config.clone(),
-        &settings,
         network.wallet_key.clone(),
         Vec::new(),
         Arc::new(chain),
@@ -105,7 +103,7 @@ fn time_selection(network: &TestNetwork, mempool: &Mempool, pending: &BranchView
         pending,
         context.parameters.max_body_bytes,
     );
-    assert!(snapshot.should_announce(config, context, pending));
+    assert!(snapshot.should_announce(context, pending));
     let data = snapshot
         .select_endorser_block(
             config,

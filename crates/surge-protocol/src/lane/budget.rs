@@ -4,33 +4,11 @@ use std::{collections::BTreeSet, ops::RangeInclusive};
 
 use foldhash::HashSet;
 use surge_consensus::{
-    AnnouncementId, BundleHash, ChainConfig, ChainRule, EbData, Manifest, Parameters, Timestamp,
-    budget,
+    AnnouncementId, BundleHash, ChainConfig, ChainRule, EbData, Manifest, Parameters, budget,
 };
 use surge_ledger::{Slot, Work};
 
-use super::{
-    Lane,
-    graph::{AnnouncementGraph, PendingEb},
-};
-
-/// Budget, in seconds at its refill rate, below which an EB counts as having used all of it. Nodes
-/// receive bundles at different times, so they do not compute exactly the producer's limit.
-const EXHAUSTION_MARGIN_S: u64 = 2;
-
-impl Lane {
-    /// Returns when the last EB of the reported branch was announced, if it exhausted a byte budget.
-    pub fn find_exhaustion_time(&self) -> Option<Timestamp> {
-        let id = self.reported_branch.as_ref()?.last()?;
-        let entry = self.graph.entries.get(id)?;
-        let parameters = &entry.anchor.context.parameters;
-        let burst_bytes = (self.traffic).get_unused_burst(&self.config, parameters, entry.slot);
-        let unused_bytes = burst_bytes.min(entry.announcement.proposal.budget_level);
-        let is_exhausted = self.config.chain_rule == ChainRule::Pipelined
-            && unused_bytes < EXHAUSTION_MARGIN_S * parameters.budget_rate_bytes_s;
-        is_exhausted.then_some(entry.time)
-    }
-}
+use super::graph::{AnnouncementGraph, PendingEb};
 
 impl AnnouncementGraph {
     /// Returns the manifests whose bundles are paid for after `roots`: those of their ancestors,

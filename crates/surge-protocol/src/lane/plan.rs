@@ -12,7 +12,6 @@ use surge_consensus::{
 use surge_ledger::{Slot, Work};
 
 use super::{Lane, budget::BudgetState, graph::PendingEb, voting::VoteState};
-use crate::mempool::MAX_EB_TRANSACTIONS;
 
 /// Everything that a producer needs from the lane to announce an EB.
 #[derive(Clone, Debug)]
@@ -253,8 +252,9 @@ impl Lane {
     }
 
     fn is_successor_due(&self, parent: &PendingEb, slot: Slot) -> bool {
-        let is_full =
-            |eb: &Arc<ValidatedEb>| eb.diff.transaction_ids().len() >= MAX_EB_TRANSACTIONS;
+        let is_full = |eb: &Arc<ValidatedEb>| {
+            eb.diff.transaction_ids().len() >= self.limits.max_eb_transactions
+        };
         let time = self.config.get_slot_start(slot);
         if self.is_quorum_lost(time) {
             return parent.time + self.limits.retry_spacing <= time;

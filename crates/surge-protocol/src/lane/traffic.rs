@@ -152,17 +152,6 @@ impl TrafficModel {
         true
     }
 
-    /// Returns how much of a producer's burst the EBs up to `slot` have left unused.
-    pub fn get_unused_burst(
-        &self,
-        config: &ChainConfig,
-        parameters: &Parameters,
-        slot: Slot,
-    ) -> u64 {
-        let backlog = self.total_queue.compute_backlog(config, parameters, slot);
-        get_producer_burst(parameters).saturating_sub(backlog)
-    }
-
     /// Returns the bytes that a producer may announce at `slot`, whichever bundles it selects.
     pub fn get_available_bytes(
         &self,

@@ -8,6 +8,8 @@ use super::BaseQuantities;
 
 #[derive(Clone, Copy, Debug)]
 pub struct EndorsementLimits {
+    /// An EB with this many transactions has left a backlog.
+    pub max_eb_transactions: usize,
     /// Least time from an EB that is not full to the next.
     pub announcement_spacing: Duration,
     /// The same while EBs miss their quorum, because each then costs a whole period of vote polling.
@@ -22,7 +24,7 @@ pub struct EndorsementLimits {
 
 impl EndorsementLimits {
     pub(super) fn new(
-        _base: &BaseQuantities,
+        base: &BaseQuantities,
         config: &ChainConfig,
         parameters: &Parameters,
     ) -> Self {
@@ -33,6 +35,8 @@ impl EndorsementLimits {
         let announcement_spacing =
             Duration::from_millis(config.get_min_commit_age_ms(parameters) / 8);
         Self {
+            max_eb_transactions: super::MempoolLimits::new(base, config, parameters)
+                .max_eb_transactions,
             announcement_spacing,
             retry_spacing: announcement_spacing.max(vote_deadline / 5),
             validation_timeout: equivocation_wait + header_diffusion,

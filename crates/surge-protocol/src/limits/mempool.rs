@@ -1,18 +1,63 @@
 //! Limits of admission, the pool and selection.
 
-use surge_consensus::{ChainConfig, Parameters};
+use std::time::Duration;
+
+use surge_consensus::{ChainConfig, ChainRule, Parameters};
+use surge_ledger::Work;
 
 use super::BaseQuantities;
 
+/// An EB may hold this much traffic at rate R, so that a backlog drains much faster than it grew.
+const MAX_EB_DURATION: Duration = Duration::from_secs(3);
+/// Size of a common transaction in a packed bundle.
+const TYPICAL_TRANSACTION_BYTES: u64 = 412;
+/// Work of selecting a common transaction, with an allowance for failed candidates.
+const TYPICAL_SELECTION_WORK: Work = 40_000;
+
 #[derive(Clone, Copy, Debug)]
-pub struct MempoolLimits {}
+pub struct MempoolLimits {
+    /// Size of the tracked transactions, outside blocks and EBs, from which all are refused.
+    pub max_tracked_bytes: u64,
+    /// Memory of the selectable bundles from which all further ones are ignored.
+    pub max_pool_bytes: u64,
+    /// Highest rate at which the node releases bundles.
+    pub release_bytes_per_s: u64,
+    /// The load that ranking blocks alone can carry.
+    pub body_bytes_per_s: u64,
+    /// Most transactions that a producer puts into one EB. It bounds the time to forge and to
+    /// validate; a larger backlog goes into consecutive follow-ups.
+    pub max_eb_transactions: usize,
+    /// Work after which the selection of an EB stops, counting failed candidates.
+    pub max_selection_work: Work,
+    /// Wait for an unknown parent to land again, before its child is reported as expired.
+    pub orphan_timeout: Duration,
+}
 
 impl MempoolLimits {
     pub(super) fn new(
-        _base: &BaseQuantities,
-        _config: &ChainConfig,
-        _parameters: &Parameters,
+        base: &BaseQuantities,
+        config: &ChainConfig,
+        parameters: &Parameters,
     ) -> Self {
-        Self {}
+        let max_eb_transactions = match config.chain_rule {
+            ChainRule::Cip164 => 60_000,
+            // The upper bound is what one core selects within the lead time of a draft.
+            ChainRule::Pipelined => (base.count_budget_bytes(MAX_EB_DURATION)
+                / TYPICAL_TRANSACTION_BYTES)
+                .clamp(8_000, 32_000),
+        };
+        Self {
+            max_tracked_bytes: base.memory_budget_bytes / 1_000 * 32,
+            max_pool_bytes: base.memory_budget_bytes / 8,
+            // A tenth of the link remains for packet headers, blocks and votes.
+            release_bytes_per_s: (base.link_bytes_per_s / 10 * 9)
+                .min(base.budget_rate_bytes_s)
+                .max(1),
+            body_bytes_per_s: parameters.max_body_bytes * 1_000
+                / base.block_interval.as_millis() as u64,
+            max_eb_transactions: max_eb_transactions as usize,
+            max_selection_work: max_eb_transactions * TYPICAL_SELECTION_WORK,
+            orphan_timeout: 12 * base.block_interval,
+        }
     }
 }

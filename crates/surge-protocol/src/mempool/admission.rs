@@ -3,20 +3,20 @@
 use std::{sync::Arc, time::Duration};
 
 use surge_consensus::Timestamp;
-use surge_ledger::{Coin, TransactionError, VerifiedTransaction};
+use surge_ledger::{Coin, ProtocolVersion, TransactionError, VerifiedTransaction, Work};
 
 use super::{
     JobOutput, Mempool, MempoolJobResult,
     fees::{self, FeeLevel},
+    flow::MAX_WAIT,
+    get_memory_limit,
     local::{Rank, Stage},
     validation::Ancestors,
 };
 use crate::{Effects, Job, JobClass, Output, SubmissionId, SubmitError, cost};
 
-/// Size of all tracked transactions above which ordinary ones are refused.
-const MAX_ORDINARY_BYTES: u64 = 56_000_000;
-/// Size of all tracked transactions above which urgent ones are refused too.
-const MAX_TOTAL_BYTES: u64 = 64_000_000;
+/// Time from the release of a transaction until an EB selects it, without a backlog.
+const SELECTION_DELAY: Duration = Duration::from_secs(6);
 /// Most submissions that wait for the disk.
 const MAX_UNANSWERED_SUBMISSIONS: usize = 65_536;
 const OVERLOADED: SubmitError = SubmitError::Overloaded {
@@ -97,7 +97,8 @@ impl Mempool {
             return Ok(());
         }
         let mut ancestors = Ancestors::default();
-        if let Err(error) = self.validate_transaction(effects, &transaction, &ancestors) {
+        let mut result = self.validate_transaction(effects, &transaction, &ancestors);
+        if let Err(error) = &result {
             // It is recorded even if a block has it, because that block may be rolled back.
             if let Some(segment) = self.views.find_segment(&id) {
                 let rank = self.rank_transaction(&transaction);
@@ -105,22 +106,43 @@ impl Mempool {
                 self.local.set_bundle_time(&id, effects.now);
                 return Ok(());
             }
-            if !matches!(error, TransactionError::MissingInput(_)) {
-                return Err(error.into());
+            if matches!(error, TransactionError::MissingInput(_)) {
+                let candidates = self.collect_untracked_ancestors(&transaction);
+                ancestors = self
+                    .filter_valid(effects, candidates.ok_or(OVERLOADED)?)
+                    .ok_or(OVERLOADED)?;
+                result = self.validate_transaction(effects, &transaction, &ancestors);
             }
-            let candidates = self.collect_untracked_ancestors(&transaction);
-            ancestors = self.filter_valid(effects, candidates.ok_or(OVERLOADED)?);
-            self.validate_transaction(effects, &transaction, &ancestors)?;
         }
-        self.enqueue_transaction(effects, transaction, ancestors)
+        let result = match result {
+            Ok(work) => self.enqueue_transaction(effects, transaction, work, ancestors),
+            Err(TransactionError::BatchWorkExceeded { .. }) => Err(OVERLOADED),
+            Err(error) => Err(error.into()),
+        };
+        self.counters.refused += u64::from(matches!(
+            result,
+            Err(SubmitError::Overloaded { .. } | SubmitError::TtlTooShort { .. })
+        ));
+        result
     }
 
-    /// Ranks `transaction` no higher than its queued parents, so that it is released after them.
     pub(super) fn rank_transaction(&self, transaction: &VerifiedTransaction) -> Rank {
         let parameters = &self.get_parameters().ledger;
+        self.rank_at_level(
+            transaction,
+            FeeLevel::new(parameters, transaction, transaction.get_stateless_work()),
+        )
+    }
+
+    /// Ranks `transaction` no higher than its queued parents, so that it is released after them. All
+    /// levels up to the median share one rank, so that none of them starves.
+    fn rank_at_level(&self, transaction: &VerifiedTransaction, level: FeeLevel) -> Rank {
+        if level <= self.flow.median_level() {
+            return Rank::default();
+        }
         let own_rank = Rank {
-            level: FeeLevel::new(parameters, transaction),
-            is_urgent: fees::is_urgent(parameters, transaction),
+            level,
+            is_urgent: fees::is_urgent(&self.get_parameters().ledger, transaction),
             speculative_root: None,
         };
         let queued_parents = self
@@ -144,43 +166,38 @@ impl Mempool {
         &mut self,
         effects: &Effects,
         transaction: Arc<VerifiedTransaction>,
+        work: Work,
         ancestors: Ancestors,
     ) -> Result<(), SubmitError> {
         let (now, id) = (effects.now, transaction.id());
         let replaced_count = self.count_replaced(&transaction)?;
+        let level = FeeLevel::new(&self.get_parameters().ledger, &transaction, work);
         let rank = match self.find_speculative_root(now, &transaction, &ancestors) {
-            None => self.rank_transaction(&transaction),
+            None => self.rank_at_level(&transaction, level),
             speculative_root => Rank {
                 speculative_root,
                 ..Rank::default()
             },
         };
-        if self.exceeds_unpaid_limit(now, &transaction, rank, replaced_count > 0) {
-            self.counters.refused += 1;
-            return Err(OVERLOADED);
-        }
-        let memory_limit = if rank.is_urgent {
-            MAX_TOTAL_BYTES
-        } else {
-            MAX_ORDINARY_BYTES
-        };
-        let has_pending_parent = self.local.iter_parents(&transaction).next().is_some();
+        let level = rank.speculative_root.map_or(level, |_| rank.level);
         let sizes = self.local.sizes();
-        let queue_limit = self
+        let wait = self
             .flow
-            .get_queue_limit(sizes.in_flight, has_pending_parent);
-        if sizes.total_bytes >= memory_limit || sizes.count_bytes_ahead(rank.level) >= queue_limit {
-            self.counters.refused += 1;
-            self.flow.record_refusal();
+            .predict_wait(level, sizes.count_bytes_ahead(level));
+        if wait >= MAX_WAIT
+            || sizes.total_bytes
+                >= get_memory_limit(effects.limits.mempool.max_tracked_bytes, rank.is_urgent)
+            || self.exceeds_unpaid_limit(now, &transaction, rank, replaced_count > 0)
+        {
             return Err(OVERLOADED);
         }
+        self.check_ttl(now, &transaction, wait)?;
         for conflicting_id in Vec::from_iter(self.local.iter_conflicts(&transaction)) {
             let reason = format!("it was replaced by transaction {id}, which pays a higher fee");
             self.expire_transaction(now, conflicting_id, &reason);
         }
         self.counters.replaced += replaced_count as u64;
         self.counters.admitted += 1;
-        self.flow.record_admission(now, transaction.size() as u64);
         if ancestors.is_empty() && !self.has_suspended_parent(&transaction) {
             self.track_transaction(effects, transaction, rank, Stage::Queued);
         } else {
@@ -190,6 +207,36 @@ impl Mempool {
             self.revalidate_transactions(effects, ids);
         }
         Ok(())
+    }
+
+    /// Fails if ranking blocks have no room for `transaction`, and its TTL will be too close for an EB
+    /// after `wait`.
+    fn check_ttl(
+        &self,
+        now: Timestamp,
+        transaction: &VerifiedTransaction,
+        wait: Duration,
+    ) -> Result<(), SubmitError> {
+        let (config, parameters) = (&self.config, self.get_parameters());
+        let get_min_ttl =
+            |delay| config.get_min_eb_ttl(parameters, config.get_slot(now + wait + delay));
+        let ttl = transaction.ttl().unwrap_or(u64::MAX);
+        if ttl >= get_min_ttl(SELECTION_DELAY)
+            || parameters.protocol_version == ProtocolVersion::V1
+            || transaction.is_ranking_block_only()
+            || self
+                .flow
+                .fits_bodies(fees::is_urgent(&parameters.ledger, transaction))
+        {
+            return Ok(());
+        }
+        // The client needs time to sign and submit again.
+        let min_ttl = get_min_ttl(2 * SELECTION_DELAY);
+        Err(SubmitError::TtlTooShort {
+            ttl,
+            min_ttl,
+            min_lifetime: config.get_slot_start(min_ttl).duration_since(now),
+        })
     }
 
     /// Counts the active transactions that conflict with `transaction`, and their descendants.

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use surge_consensus::{AppliedBlock, ChainConfig, Timestamp};
-use surge_ledger::{OutputReference, TransactionId, VerifiedTransaction};
+use surge_ledger::{OutputReference, ProtocolVersion, TransactionId, VerifiedTransaction};
 
 use super::{
     JobOutput, Mempool, MempoolJobResult,
@@ -93,7 +93,17 @@ impl FinalityCheck {
         if !has_complete_index {
             return None;
         }
-        let commit_window_slots = self.config.count_slots(self.config.lane.max_commit_age_ms);
+        // An EB that was announced under version 1 may be committed after its transactions' TTLs.
+        let contexts = self
+            .confirmed
+            .anchors()
+            .iter()
+            .map(|anchor| &anchor.context);
+        let has_v1_anchor = contexts
+            .chain([self.confirmed.praos.context()])
+            .any(|context| context.parameters.protocol_version == ProtocolVersion::V1);
+        let commit_window_slots =
+            self.config.count_slots(self.config.lane.max_commit_age_ms) * u64::from(has_v1_anchor);
         let reason = match transaction.ttl() {
             Some(ttl) if ttl.saturating_add(commit_window_slots) <= self.confirmed.slot => {
                 format!("its validity interval ended at slot {ttl}")

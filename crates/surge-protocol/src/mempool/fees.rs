@@ -1,14 +1,18 @@
 //! Ranks transactions by what they pay beyond the minimum fee.
 
-use surge_consensus::VerifiedBundle;
-use surge_ledger::{Coin, LedgerParameters, VerifiedTransaction};
+use std::sync::Arc;
+
+use surge_ledger::{Coin, LedgerParameters, Slot, VerifiedTransaction, Work};
 
 /// Surplus per byte below which a fee counts as the minimum. Wallets round their estimates up.
 const SURPLUS_UNIT: Coin = 16;
+/// Work that takes about the same share of a block's limits as one byte.
+const WORK_PER_BYTE: Work = 1_000;
 /// Multiple of the minimum fee from which a transaction is urgent.
 const URGENT_FEE_MULTIPLE: Coin = 3;
 
-/// The fee per byte beyond the minimum, rounded down to three significant bits.
+/// The fee per byte beyond the minimum, rounded down to three significant bits. A transaction
+/// counts with its size or with the equivalent of its work, whichever is greater.
 ///
 /// The whole fee per byte would rank by size: the constant part of the minimum fee makes a 250 B
 /// transaction pay twelve times as much per byte as one of 16 kB. Rounding bounds the number of levels.
@@ -16,11 +20,16 @@ const URGENT_FEE_MULTIPLE: Coin = 3;
 pub(super) struct FeeLevel(Coin);
 
 impl FeeLevel {
-    pub fn new(parameters: &LedgerParameters, transaction: &VerifiedTransaction) -> Self {
-        let surplus = transaction
-            .fee()
-            .saturating_sub(compute_base_fee(parameters, transaction));
-        let units = surplus / transaction.size() as u64 / SURPLUS_UNIT;
+    pub fn new(
+        parameters: &LedgerParameters,
+        transaction: &VerifiedTransaction,
+        work: Work,
+    ) -> Self {
+        let surplus =
+            transaction
+                .fee()
+                .saturating_sub(compute_base_fee(parameters, transaction, work));
+        let units = surplus / (transaction.size() as u64).max(work / WORK_PER_BYTE) / SURPLUS_UNIT;
         Self(units - units % get_level_width(units))
     }
 
@@ -31,30 +40,44 @@ impl FeeLevel {
 }
 
 /// Bounds on the transactions of one bundle, with which a producer ranks it without reading them.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct FeeSummary {
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Summary {
     pub min_level: FeeLevel,
     pub max_level: FeeLevel,
+    /// The level of one transaction, as a sample.
+    pub first_level: FeeLevel,
     pub has_urgent: bool,
-    pub has_ranking_block_only: bool,
+    /// The earliest TTL, or 0 if only a ranking block may carry a transaction.
+    pub min_eb_ttl: Slot,
+    pub stateless_work: Work,
 }
 
-impl FeeSummary {
-    pub fn new(parameters: &LedgerParameters, bundle: &VerifiedBundle) -> Self {
-        let transactions = &bundle.transactions;
-        let levels = transactions
-            .iter()
-            .map(|transaction| FeeLevel::new(parameters, transaction));
-        Self {
-            min_level: levels.clone().min().unwrap_or_default(),
-            max_level: levels.max().unwrap_or_default(),
-            has_urgent: transactions
-                .iter()
-                .any(|transaction| is_urgent(parameters, transaction)),
-            has_ranking_block_only: transactions
-                .iter()
-                .any(|transaction| transaction.is_ranking_block_only()),
-        }
+impl Summary {
+    pub fn new(parameters: &LedgerParameters, transactions: &[Arc<VerifiedTransaction>]) -> Self {
+        let summaries = transactions.iter().map(|transaction| {
+            let stateless_work = transaction.get_stateless_work();
+            let level = FeeLevel::new(parameters, transaction, stateless_work);
+            Self {
+                min_level: level,
+                max_level: level,
+                first_level: level,
+                has_urgent: is_urgent(parameters, transaction),
+                min_eb_ttl: match transaction.is_ranking_block_only() {
+                    true => 0,
+                    false => transaction.ttl().unwrap_or(Slot::MAX),
+                },
+                stateless_work,
+            }
+        });
+        let merged = summaries.reduce(|first, second| Self {
+            min_level: first.min_level.min(second.min_level),
+            max_level: first.max_level.max(second.max_level),
+            first_level: first.first_level,
+            has_urgent: first.has_urgent || second.has_urgent,
+            min_eb_ttl: first.min_eb_ttl.min(second.min_eb_ttl),
+            stateless_work: first.stateless_work.saturating_add(second.stateless_work),
+        });
+        merged.unwrap_or_default()
     }
 }
 
@@ -63,13 +86,21 @@ fn get_level_width(units: Coin) -> Coin {
 }
 
 /// Returns the minimum fee without the part for reference scripts, which needs the ledger state.
-fn compute_base_fee(parameters: &LedgerParameters, transaction: &VerifiedTransaction) -> Coin {
-    parameters.compute_min_fee(transaction.size(), 0)
+fn compute_base_fee(
+    parameters: &LedgerParameters,
+    transaction: &VerifiedTransaction,
+    work: Work,
+) -> Coin {
+    parameters
+        .compute_min_fee(transaction.size(), 0)
+        .saturating_add(parameters.compute_execution_fee(transaction.get_execution_units()))
+        .max(parameters.compute_work_fee(work))
 }
 
 /// Returns whether `transaction` pays enough to bypass a congested or stalled lane.
 pub(super) fn is_urgent(parameters: &LedgerParameters, transaction: &VerifiedTransaction) -> bool {
-    transaction.fee() / URGENT_FEE_MULTIPLE >= compute_base_fee(parameters, transaction).max(1)
+    transaction.fee() / URGENT_FEE_MULTIPLE
+        >= compute_base_fee(parameters, transaction, transaction.get_stateless_work()).max(1)
 }
 
 /// Returns the lowest fee that replaces transactions that pay `replaced_fee` in total.

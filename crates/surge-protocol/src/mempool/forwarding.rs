@@ -194,7 +194,6 @@ impl Mempool {
                 self.forwarder
                     .append_transaction(effects, required_peer, transaction.bytes())
         {
-            self.flow.record_release(transaction.size() as u64);
             self.local.set_stage(
                 &transaction.id(),
                 Stage::Forwarded(peer),

@@ -13,8 +13,8 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use surge_consensus::{ChainRule, Timestamp};
-use surge_ledger::{TransactionError, TransactionId, VerifiedTransaction};
+use surge_consensus::Timestamp;
+use surge_ledger::{ProtocolVersion, TransactionError, TransactionId, VerifiedTransaction};
 
 use super::{
     Mempool,
@@ -25,13 +25,8 @@ use crate::{AdmissionStatus, Effects};
 
 /// Period at which an overdue, suspended or expired transaction is examined again.
 pub(super) const RECHECK_INTERVAL: Duration = Duration::from_secs(5);
-/// Wait for a producer that signals congestion. Until then, release continues: the links have little
-/// spare capacity, so a surge would need minutes to make up for an idle period.
-const STALL_TIMEOUT: Duration = Duration::from_secs(35);
 /// A bundle counts as lost once producers select bundles that arrived this much later.
 const REBUNDLE_LAG: Duration = Duration::from_secs(20);
-/// Wait for an unknown parent to land again, before its child is reported as expired.
-const ORPHAN_TIMEOUT: Duration = Duration::from_secs(60);
 /// Most deadlines handled per service interval, which bounds the pause of the state machine.
 const MAX_DEADLINES_PER_SERVICE: usize = 2_000;
 
@@ -97,11 +92,15 @@ impl Mempool {
             }
         }
         for segment in change.iter_added() {
-            self.mark_selected(now, segment);
+            self.mark_selected(segment);
         }
         let segments: Vec<_> = change.iter_removed().chain(change.iter_added()).collect();
+        let is_ttl_binding =
+            self.views.get_context().parameters.protocol_version >= ProtocolVersion::V2;
+        let has_passed = |ttl| is_ttl_binding && ttl <= self.views.chain.tip().slot;
         let affected_ids = self.local.collect_ids(|entry| match entry.stage {
             Stage::Selected(_) => false,
+            stage if !stage.is_expired() && entry.transaction.ttl().is_some_and(has_passed) => true,
             // A commit decides a conflict without adding a segment.
             Stage::Suspended(_) if !change.new.blocks.is_empty() => true,
             _ => segments
@@ -111,17 +110,14 @@ impl Mempool {
         self.revalidate_transactions(effects, affected_ids);
     }
 
-    pub(super) fn mark_selected(&mut self, now: Timestamp, segment: Segment) {
+    pub(super) fn mark_selected(&mut self, segment: Segment) {
         let ids = self.local.collect_ids(|entry| {
             !entry.stage.is_selected() && segment.contains(&entry.transaction.id())
         });
         for id in ids {
-            if let Some(entry) = self.local.get_entry(&id) {
-                let size = entry.transaction.size() as u64;
-                self.flow.record_selection(now, entry.rank.is_urgent, size);
-                if entry.stage.is_expired() || !entry.is_recorded {
-                    self.record_pending(&id);
-                }
+            let entry = self.local.get_entry(&id);
+            if entry.is_some_and(|entry| entry.stage.is_expired() || !entry.is_recorded) {
+                self.record_pending(&id);
             }
             self.local
                 .set_stage(&id, Stage::Selected(segment.id), NO_DEADLINE);
@@ -182,14 +178,17 @@ impl Mempool {
         stage: Stage,
     ) -> Validity {
         let error = match self.validate_transaction(effects, transaction, &Default::default()) {
-            Ok(())
+            Ok(_)
                 if self.has_suspended_parent(transaction)
                     || self.local.iter_conflicts(transaction).next().is_some() =>
             {
                 return Validity::Undecided;
             }
-            Ok(()) => return Validity::Valid,
-            Err(error @ TransactionError::MissingInput(_)) => error,
+            Ok(_) => return Validity::Valid,
+            Err(
+                error @ (TransactionError::MissingInput(_)
+                | TransactionError::BatchWorkExceeded { .. }),
+            ) => error,
             Err(error) => return Validity::Invalid(error.to_string()),
         };
         let mut blocks = iter_block_segments(&self.views.chain.unconfirmed).rev();
@@ -205,9 +204,12 @@ impl Mempool {
         }
         // An uncommitted EB is cut more easily than a block is rolled back, so it expires nothing.
         let mut uncommitted = self.views.iter_uncommitted();
-        let is_orphan = uncommitted.all(|segment| segment.find_spent_input(transaction).is_none());
+        let is_orphan = matches!(error, TransactionError::MissingInput(_))
+            && uncommitted.all(|segment| segment.find_spent_input(transaction).is_none());
         match stage {
-            Stage::Suspended(time) if is_orphan && time + ORPHAN_TIMEOUT <= effects.now => {
+            Stage::Suspended(time)
+                if is_orphan && time + effects.limits.mempool.orphan_timeout <= effects.now =>
+            {
                 Validity::Invalid(error.to_string())
             }
             _ => Validity::Undecided,
@@ -223,12 +225,6 @@ impl Mempool {
     pub(super) fn handle_deadlines(&mut self, effects: &mut Effects) {
         let now = effects.now;
         let mut unresolved_ids = Vec::new();
-        let mut is_stalled = false;
-        // In an overload, a longer wait would only move the queue to where fees no longer order it.
-        let stall_timeout = match self.config.chain_rule {
-            ChainRule::Pipelined if !self.flow.is_overloaded() => STALL_TIMEOUT,
-            _ => SELECTION_TIMEOUT,
-        };
         for _ in 0..MAX_DEADLINES_PER_SERVICE {
             let Some(entry) = self.local.peek_due(now) else {
                 break;
@@ -240,7 +236,6 @@ impl Mempool {
                 Stage::Forwarded(peer) => self.forwarder.record_timeout(now, peer),
                 Stage::Bundled(time) => {
                     let bundle_time = bundle_time.unwrap_or(time);
-                    is_stalled |= bundle_time + stall_timeout <= now;
                     if self.is_selectable(now, time, bundle_time, ttl_time) {
                         continue;
                     }
@@ -258,14 +253,6 @@ impl Mempool {
                 }
                 _ => {}
             }
-        }
-        // Under CIP-164, only a ranking block selects, so a long wait is normal. Throttling
-        // before the backlog can fill the next EBs would leave them short.
-        if is_stalled
-            && (self.config.chain_rule == ChainRule::Pipelined
-                || self.pool.count_loose_bytes() > 2 * self.get_parameters().max_eb_bytes)
-        {
-            self.flow.record_congestion();
         }
         self.check_finality(effects, &unresolved_ids);
     }

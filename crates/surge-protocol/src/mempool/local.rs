@@ -72,6 +72,7 @@ impl Stage {
 /// Determines when a transaction is released.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Rank {
+    /// The lowest level unless the transaction overtakes the network's backlog.
     pub level: FeeLevel,
     pub is_urgent: bool,
     /// The transaction, this one or an ancestor, that made this one speculative at its admission.
@@ -93,37 +94,6 @@ pub(super) struct Entry {
     was_denied: bool,
 }
 
-/// One value for ordinary transactions and one for urgent ones.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct ByUrgency<T> {
-    pub ordinary: T,
-    pub urgent: T,
-}
-
-impl<T> ByUrgency<T> {
-    pub fn get(&self, is_urgent: bool) -> &T {
-        if is_urgent {
-            &self.urgent
-        } else {
-            &self.ordinary
-        }
-    }
-
-    pub fn get_mut(&mut self, is_urgent: bool) -> &mut T {
-        if is_urgent {
-            &mut self.urgent
-        } else {
-            &mut self.ordinary
-        }
-    }
-}
-
-impl ByUrgency<u64> {
-    pub fn get_total(&self) -> u64 {
-        self.ordinary + self.urgent
-    }
-}
-
 /// Sizes of the tracked transactions that no block or EB has.
 #[derive(Debug, Default)]
 pub(super) struct Sizes {
@@ -133,7 +103,7 @@ pub(super) struct Sizes {
     /// Those that are pending and were admitted as speculative.
     pub speculative_bytes: u64,
     /// Those that have left the queue and wait for a producer.
-    pub in_flight: ByUrgency<u64>,
+    pub in_flight_bytes: u64,
     queued_bytes_by_level: BTreeMap<FeeLevel, u64>,
 }
 
@@ -142,12 +112,6 @@ impl Sizes {
     pub fn count_bytes_ahead(&self, level: FeeLevel) -> u64 {
         let levels = self.queued_bytes_by_level.range(level..);
         levels.map(|(_, bytes)| bytes).sum()
-    }
-
-    /// Returns the highest level at which `limit_bytes` or more precede a new transaction.
-    pub fn find_full_level(&self, limit_bytes: u64) -> Option<FeeLevel> {
-        let mut levels = self.queued_bytes_by_level.keys().copied();
-        levels.rfind(|level| self.count_bytes_ahead(*level) >= limit_bytes)
     }
 
     pub fn count_queued_bytes(&self) -> u64 {
@@ -165,7 +129,7 @@ impl Sizes {
                     .entry(entry.rank.level)
                     .or_default(),
             ),
-            _ => update(self.in_flight.get_mut(entry.rank.is_urgent)),
+            _ => update(&mut self.in_flight_bytes),
         }
         update(&mut self.total_bytes);
         if entry.rank.speculative_root.is_some() && !entry.stage.is_expired() {
@@ -179,7 +143,7 @@ impl Sizes {
 struct StageIndex {
     /// The active transaction that spends each input.
     spenders: HashMap<OutputReference, TransactionId>,
-    queues: ByUrgency<BTreeMap<(Reverse<FeeLevel>, u64), TransactionId>>,
+    queue: BTreeMap<(Reverse<FeeLevel>, u64), TransactionId>,
     deadlines: BTreeMap<(Timestamp, u64), TransactionId>,
     sizes: Sizes,
 }
@@ -192,8 +156,7 @@ impl StageIndex {
             self.deadlines.insert((entry.deadline, entry.sequence), id);
         }
         if entry.stage == Stage::Queued {
-            let queue = self.queues.get_mut(rank.is_urgent);
-            queue.insert((Reverse(rank.level), entry.sequence), id);
+            self.queue.insert((Reverse(rank.level), entry.sequence), id);
         }
         if entry.stage.is_active() {
             let inputs = entry.transaction.inputs().iter();
@@ -204,8 +167,8 @@ impl StageIndex {
     fn remove_entry(&mut self, entry: &Entry) {
         self.sizes.update_counters(entry, u64::saturating_sub);
         self.deadlines.remove(&(entry.deadline, entry.sequence));
-        let queue = self.queues.get_mut(entry.rank.is_urgent);
-        queue.remove(&(Reverse(entry.rank.level), entry.sequence));
+        self.queue
+            .remove(&(Reverse(entry.rank.level), entry.sequence));
         if entry.stage.is_active() {
             for input in entry.transaction.inputs() {
                 self.spenders.remove(input);
@@ -301,13 +264,13 @@ impl LocalTransactions {
     /// Returns the oldest queued transaction of the highest fee level, or first its queued ancestors.
     /// A parent that returns from a lost EB can be queued behind its children, which no producer can
     /// select without it.
-    pub fn peek_queue(&self, is_urgent: bool) -> Option<&Arc<VerifiedTransaction>> {
-        let (_, id) = self.index.queues.get(is_urgent).first_key_value()?;
+    pub fn peek_queue(&self) -> Option<&Entry> {
+        let (_, id) = self.index.queue.first_key_value()?;
         let ancestry = std::iter::successors(self.get_entry(id), |entry| {
             self.iter_parents(&entry.transaction)
                 .find(|parent| parent.stage == Stage::Queued)
         });
-        ancestry.last().map(|entry| &entry.transaction)
+        ancestry.last()
     }
 
     /// Returns a transaction whose deadline has passed.

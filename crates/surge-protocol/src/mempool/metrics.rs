@@ -2,7 +2,7 @@
 
 use foldhash::HashSet;
 
-use super::{Mempool, local::Stage};
+use super::{Mempool, fees::FeeLevel, flow::MAX_WAIT, local::Stage};
 use crate::Metric;
 
 impl Mempool {
@@ -18,10 +18,18 @@ impl Mempool {
             stage => !stage.is_expired(),
         });
         let pending_count = pending.count();
-        let queue_limit = self.flow.get_queue_limit(local.in_flight, false);
-        let refused_level = local.find_full_level(queue_limit);
-        let fee_per_byte = self.get_parameters().ledger.fee_per_byte
-            + refused_level.map_or(0, |level| level.get_outbidding_surplus());
+        let (backlog, rate) = (
+            self.flow.get_backlog(),
+            self.flow.limits().release_bytes_per_s,
+        );
+        let wait = self
+            .flow
+            .predict_wait(FeeLevel::default(), local.count_queued_bytes());
+        let queue_limit = MAX_WAIT.saturating_sub(backlog).as_secs() * rate;
+        // Refusals begin and end within seconds, so the price rises well before the first.
+        let surplus =
+            self.flow.median_level().get_outbidding_surplus() * u64::from(wait >= MAX_WAIT / 4);
+        let fee_per_byte = self.get_parameters().ledger.fee_per_byte + surplus;
         let samples = [
             (
                 "mempool_pending_transactions",
@@ -30,7 +38,7 @@ impl Mempool {
             ),
             (
                 "mempool_fee_per_byte",
-                "Lowest fee per byte, beyond the constant fee, that is admitted",
+                "Fee per byte, beyond the constant fee, that avoids a long wait or a refusal",
                 fee_per_byte,
             ),
             (
@@ -45,28 +53,33 @@ impl Mempool {
             ),
             (
                 "mempool_window_bytes",
-                "Limit on the ordinary bytes in flight, enforced only under congestion",
-                self.flow.get_window(false, local.in_flight),
+                "Most bytes that the node releases per second",
+                rate,
+            ),
+            (
+                "mempool_predicted_wait_milliseconds",
+                "Predicted wait for an EB at the minimum fee",
+                wait.as_millis() as u64,
             ),
             (
                 "mempool_in_flight_bytes",
                 "Released transactions that no block has selected",
-                local.in_flight.get_total(),
+                local.in_flight_bytes,
             ),
             (
                 "mempool_loose_bytes",
                 "Selectable bundles that no live EB references",
-                self.pool.count_loose_bytes(),
+                self.backlog.unreferenced_bytes,
             ),
             (
                 "mempool_congested",
-                "1 while the release window is enforced",
-                self.flow.is_congested().into(),
+                "1 while bundles wait for the links or for a budget",
+                (!backlog.is_zero()).into(),
             ),
             (
                 "mempool_saturated",
-                "1 while the network's load exceeds the byte budget",
-                self.flow.is_saturated().into(),
+                "1 while the backlog is so long that the minimum fee is refused",
+                (wait >= MAX_WAIT).into(),
             ),
             (
                 "mempool_admitted_total",

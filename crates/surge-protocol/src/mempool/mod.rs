@@ -43,7 +43,7 @@ use surge_ledger::{
 pub use self::{
     claims::ClaimKey,
     forwarding::EncodedTransaction,
-    selection::{MAX_EB_TRANSACTIONS, MempoolSnapshot},
+    selection::MempoolSnapshot,
     status::{PendingChange, TransactionState, get_transaction_state},
 };
 use self::{
@@ -52,18 +52,29 @@ use self::{
     flow::FlowControl,
     forwarding::Forwarder,
     local::{LocalTransactions, Stage},
-    pool::BundlePool,
+    pool::{Backlog, BundlePool},
     recovery::{LoadedAdmissions, StoredAdmissions},
     release::Staging,
     segments::{Views, iter_block_segments},
 };
 use crate::{
-    Admission, BranchView, ChainView, Effects, NodeSettings, Output, PeerId, PeerInfo, Record,
-    SubmissionId, SubmitError, WriteTicket,
+    Admission, BranchView, ChainView, Effects, Output, PeerId, PeerInfo, Record, SubmissionId,
+    SubmitError, WriteTicket, token_bucket::TokenBucket,
 };
 
 /// Period of releasing, sealing and sending claims.
 const SERVICE_INTERVAL: Duration = Duration::from_millis(100);
+/// Period at which the pool's backlog is measured.
+const BACKLOG_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Returns the part of `max_bytes` that data may fill. The last eighth is reserved for urgent data.
+fn get_memory_limit(max_bytes: u64, is_urgent: bool) -> u64 {
+    if is_urgent {
+        max_bytes
+    } else {
+        max_bytes / 8 * 7
+    }
+}
 
 /// A message between the mempools of two peers.
 #[derive(Clone, Debug, Encode, Decode, CborLen)]
@@ -147,7 +158,11 @@ pub struct Mempool {
     unanswered: VecDeque<(WriteTicket, SubmissionId, Result<(), SubmitError>)>,
     /// The live branch after a due epoch transition, which is too slow to repeat per submission.
     transitioned_ledger: Option<(Epoch, LedgerState)>,
+    validation_budget: TokenBucket,
     flow: FlowControl,
+    backlog: Backlog,
+    next_backlog_time: Timestamp,
+    is_near_origin_limit: bool,
     claims: ClaimTree,
     forwarder: Forwarder,
     staging: Staging,
@@ -162,7 +177,6 @@ impl Mempool {
     pub fn new(
         effects: &mut Effects,
         config: Arc<ChainConfig>,
-        settings: &NodeSettings,
         node_key: ed25519::SecretKey,
         admissions: Vec<Admission>,
         chain: Arc<ChainView>,
@@ -173,14 +187,18 @@ impl Mempool {
             is_synced: false,
             has_stake: false,
             local: LocalTransactions::default(),
-            has_chain_evidence: true,
+            has_chain_evidence: false,
             stored: StoredAdmissions::new(&admissions),
             unwritten: Vec::new(),
             is_listing_complete: true,
             status_ticket: WriteTicket::default(),
             unanswered: VecDeque::new(),
             transitioned_ledger: None,
-            flow: FlowControl::new(settings.link_bytes_per_s),
+            validation_budget: TokenBucket::new(validation::WORK_PER_S, validation::WORK_BURST),
+            flow: FlowControl::new(effects.limits),
+            backlog: Backlog::default(),
+            next_backlog_time: effects.now,
+            is_near_origin_limit: false,
             claims: ClaimTree::default(),
             forwarder: Forwarder::default(),
             staging: Staging::default(),
@@ -234,7 +252,7 @@ impl Mempool {
             }
             JobOutput::Forwarded(peer, result) => self.admit_forwarded(effects, peer, result),
             JobOutput::Bundles(bundles) => {
-                self.pool.restore_bundles(effects.now, bundles, &self.views);
+                self.pool.restore_bundles(effects, bundles, &self.views);
                 let suspended_ids = self.local.collect_ids(|entry| entry.stage.is_suspended());
                 self.revalidate_transactions(effects, suspended_ids);
             }
@@ -253,11 +271,17 @@ impl Mempool {
         // Ticks jitter, so a whole interval from now would often skip the tick that is due.
         self.next_service_time = effects.now + (SERVICE_INTERVAL - crate::TICK_INTERVAL / 2);
         self.update_parameters(effects);
-        self.flow
-            .advance_time(effects.now, self.local.sizes().count_queued_bytes());
+        self.flow.advance_time(
+            effects.now,
+            effects.limits,
+            self.local.sizes().count_queued_bytes(),
+        );
         self.pool.check_bundles(effects.now, &self.views);
-        if self.pool.is_near_limit() {
-            self.flow.record_congestion();
+        if self.next_backlog_time <= effects.now {
+            self.next_backlog_time = effects.now + BACKLOG_INTERVAL;
+            self.backlog = self.pool.measure_backlog(effects.now, &self.views);
+            self.flow.set_budget_wait(self.backlog.budget_wait);
+            tracing::debug!(pool = ?self.backlog, total = ?self.flow.get_backlog(), queued_bytes = self.local.sizes().count_queued_bytes(), "measured the backlog");
         }
         if self.is_synced {
             self.check_index(effects);
@@ -304,7 +328,8 @@ impl Mempool {
         self.transitioned_ledger = None;
         self.update_parameters(effects);
         let change = self.views.compute_change(&previous);
-        self.pool.apply_change(effects, &change, &self.views);
+        self.pool
+            .apply_change(effects, &change, &self.views, &mut self.flow);
         if self.views.chain.confirmed.height > previous.chain.tip().height {
             self.open_history_gap();
         }
@@ -322,15 +347,14 @@ impl Mempool {
     pub fn add_bundle(&mut self, effects: &mut Effects, bundle: Arc<VerifiedBundle>) {
         if !self
             .pool
-            .insert_bundle(effects.now, bundle.clone(), &self.views)
+            .insert_bundle(effects, bundle.clone(), &self.views)
         {
             return;
         }
         let age = effects
             .now
             .duration_since(self.config.get_slot_start(bundle.bundle.slot()));
-        self.flow
-            .record_arrival(effects.now, bundle.bundle.size().into());
+        self.flow.record_arrival(effects.now, &bundle.bundle);
         // A bundle that is about to expire must not keep this node from bundling a transaction.
         if age < Duration::from_millis(self.config.lane.bundle_lifetime_ms / 2) {
             self.local.mark_bundled(effects.now, &bundle.transactions);
@@ -342,20 +366,9 @@ impl Mempool {
         self.flow.set_download_backlog(bytes);
     }
 
-    /// Records that peers have little room left for this node's loose bundles.
-    pub fn record_origin_limit(&mut self) {
-        self.flow.record_congestion();
-    }
-
-    /// Records that the newest EB, which was announced at `time`, left no byte budget.
-    pub fn record_exhausted_budget(&mut self, time: Timestamp) {
-        let selection_delay = time.duration_since(self.pool.selection_horizon());
-        self.flow.record_exhausted_budget(selection_delay);
-    }
-
-    /// Records that the node lacks data that a quorum has validated.
-    pub fn record_trailing(&mut self) {
-        self.flow.record_trailing();
+    /// Sets whether peers have little room left for this node's unreferenced bundles.
+    pub fn set_origin_limit(&mut self, is_near_limit: bool) {
+        self.is_near_origin_limit = is_near_limit;
     }
 
     /// Returns whether the node's own transactions need over half of its uplink.
@@ -373,8 +386,10 @@ impl Mempool {
         MempoolSnapshot {
             candidates: self.pool.collect_candidates(),
             branch: self.views.branch.clone(),
-            arrival_bytes_per_s: self.flow.get_arrival_rate(),
+            limits: *self.flow.limits(),
+            is_load_low: self.flow.fits_bodies(false),
             is_lane_stalled: self.pool.is_lane_stalled(),
+            reserved_inputs: Default::default(),
             read_count: 0.into(),
         }
     }
@@ -401,11 +416,8 @@ impl Mempool {
 
     /// Updates what depends on the tip's stake distribution.
     fn update_role(&mut self, effects: &mut Effects) {
-        let context = self.views.get_context();
         let own_pool = self.views.find_pool(&self.node_key.public_key());
         self.has_stake = own_pool.is_some();
-        self.flow
-            .set_context(context, own_pool.map_or(0, |pool| pool.stake));
         self.claims.set_tip(
             effects,
             self.views.chain.tip(),

@@ -6,21 +6,22 @@ use foldhash::fast::RandomState;
 use indexmap::{IndexMap, IndexSet};
 use surge_consensus::{
     AppliedBlock, BundleHash, ChainConfig, MAX_BUNDLE_TRANSACTIONS, Manifest, ManifestEntry,
-    Timestamp, VerifiedBundle,
+    Timestamp, VerifiedBundle, budget,
 };
 use surge_ledger::{Slot, TransactionId, VerifiedTransaction, restore_transaction};
 
 use super::{
     JobOutput, MempoolJobResult,
-    fees::FeeSummary,
+    fees::Summary,
+    flow::FlowControl,
     segments::{Change, Segment, Views, iter_block_segments},
 };
 use crate::{Effects, Job, JobClass, cost, store::restore_bundle};
 
-/// Wire size of all bundles above which ordinary ones are ignored. A surge holds about 35 MB.
-const MAX_ORDINARY_BYTES: u64 = 96_000_000;
-/// Wire size of all bundles above which urgent ones are ignored too.
-const MAX_TOTAL_BYTES: u64 = 112_000_000;
+/// Memory of a bundle besides its transactions.
+const ENTRY_OVERHEAD_BYTES: u64 = 512;
+/// Producers have skipped a bundle once they select those that arrived this much later.
+const SKIP_MARGIN: Duration = Duration::from_secs(2);
 /// Period at which each bundle is checked for transactions that can no longer be selected.
 const CHECK_INTERVAL: Duration = Duration::from_secs(8);
 /// Blocks against which a check compares. Far fewer arrive in one [`CHECK_INTERVAL`].
@@ -50,7 +51,7 @@ pub(super) struct Candidate {
     pub bundle: Arc<VerifiedBundle>,
     pub arrival_time: Timestamp,
     pub mask: Mask,
-    pub fees: FeeSummary,
+    pub summary: Summary,
 }
 
 /// Iterates over the transactions of `bundle` that are in `mask`, with their indexes.
@@ -70,7 +71,7 @@ struct PoolEntry {
     bundle: Arc<VerifiedBundle>,
     arrival_time: Timestamp,
     sequence: u64,
-    fees: FeeSummary,
+    summary: Summary,
     /// Transactions that no EB of the chain selects.
     uncommitted: Mask,
     /// Transactions that no EB of the chain or of the live branch selects.
@@ -82,6 +83,17 @@ struct PoolEntry {
 }
 
 impl PoolEntry {
+    fn count_memory_bytes(&self) -> u64 {
+        let transaction_bytes: usize = self
+            .bundle
+            .bundle
+            .transactions()
+            .iter()
+            .map(|bytes| bytes.len())
+            .sum();
+        ENTRY_OVERHEAD_BYTES + u64::from(self.bundle.bundle.size()) + transaction_bytes as u64
+    }
+
     fn get_open_mask(&self) -> Mask {
         self.unselected & !self.obsolete
     }
@@ -99,6 +111,16 @@ impl PoolEntry {
             self.obsolete |= 1 << index;
         }
     }
+}
+
+/// The bundles that wait for a commit.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Backlog {
+    /// Time until the byte and work budgets can pay for all of them.
+    pub budget_wait: Duration,
+    /// Size of those that wait for an EB, and the longest such wait.
+    pub unreferenced_bytes: u64,
+    pub max_age: Duration,
 }
 
 #[derive(Debug)]
@@ -137,16 +159,15 @@ impl BundlePool {
     /// Returns whether the bundle is new and was stored.
     pub fn insert_bundle(
         &mut self,
-        now: Timestamp,
+        effects: &Effects,
         bundle: Arc<VerifiedBundle>,
         views: &Views,
     ) -> bool {
-        let hash = bundle.bundle.hash();
-        let limit = if bundle.bundle.is_urgent() {
-            MAX_TOTAL_BYTES
-        } else {
-            MAX_ORDINARY_BYTES
-        };
+        let (now, hash) = (effects.now, bundle.bundle.hash());
+        let limit = super::get_memory_limit(
+            effects.limits.mempool.max_pool_bytes,
+            bundle.bundle.is_urgent(),
+        );
         if self.total_bytes >= limit || self.entries.contains_key(&hash) {
             return false;
         }
@@ -158,12 +179,11 @@ impl BundlePool {
                     .map(|transaction| (transaction.id(), transaction.clone())),
             );
         }
-        self.total_bytes += u64::from(bundle.bundle.size());
         self.next_sequence += 1;
         let all = !Mask::MAX.unbounded_shl(bundle.transactions.len() as u32);
         let sequence = self.next_sequence;
         let entry = PoolEntry {
-            fees: FeeSummary::new(&views.get_context().parameters.ledger, &bundle),
+            summary: Summary::new(&views.get_context().parameters.ledger, &bundle.transactions),
             bundle,
             arrival_time: now,
             sequence,
@@ -172,6 +192,7 @@ impl BundlePool {
             obsolete: 0,
             selection_time: Timestamp::default(),
         };
+        self.total_bytes += entry.count_memory_bytes();
         self.entries.insert(hash, entry);
         self.checks.push_back((now + CHECK_INTERVAL, hash));
         true
@@ -180,7 +201,7 @@ impl BundlePool {
     /// Inserts the bundles of a lost EB, which a newer EB may have selected while they were read.
     pub fn restore_bundles(
         &mut self,
-        now: Timestamp,
+        effects: &Effects,
         bundles: Vec<Arc<VerifiedBundle>>,
         views: &Views,
     ) {
@@ -189,8 +210,8 @@ impl BundlePool {
                 bundle.bundle.hash(),
                 self.config.get_slot_start(bundle.bundle.slot()),
             );
-            if self.insert_bundle(now, bundle, views) {
-                self.entries[&hash].arrival_time = seal_time.min(now);
+            if self.insert_bundle(effects, bundle, views) {
+                self.entries[&hash].arrival_time = seal_time.min(effects.now);
             }
         }
         self.update_entries(views.iter_uncommitted(), |entry, mask| {
@@ -198,7 +219,13 @@ impl BundlePool {
         });
     }
 
-    pub fn apply_change(&mut self, effects: &mut Effects, change: &Change, views: &Views) {
+    pub fn apply_change(
+        &mut self,
+        effects: &mut Effects,
+        change: &Change,
+        views: &Views,
+        flow: &mut FlowControl,
+    ) {
         self.transaction_index = None;
         let encodings = change
             .old
@@ -226,6 +253,10 @@ impl BundlePool {
             let mut arrival_times = Vec::new();
             self.update_entries([segment].into_iter(), |entry, mask| {
                 entry.unselected &= !mask;
+                flow.record_selection(
+                    entry.summary.first_level,
+                    u64::from(entry.bundle.bundle.size()) * (mask & 1) as u64,
+                );
                 arrival_times
                     .extend((!entry.bundle.bundle.is_urgent()).then_some(entry.arrival_time));
             });
@@ -248,7 +279,8 @@ impl BundlePool {
                 && entry.selection_time + LOST_EB_RETENTION < now;
             // Judged before this check's marks, so that a shallow rollback still finds the bundle.
             if entry.uncommitted & !entry.obsolete == 0 || is_expired {
-                self.total_bytes -= u64::from(entry.bundle.bundle.size());
+                self.total_bytes -= entry.count_memory_bytes();
+                self.transaction_index.take_if(|_| is_expired);
                 self.entries.swap_remove(&hash);
                 continue;
             }
@@ -285,26 +317,49 @@ impl BundlePool {
             bundle: entry.bundle.clone(),
             arrival_time: entry.arrival_time,
             mask: entry.uncommitted & !entry.obsolete,
-            fees: entry.fees,
+            summary: entry.summary,
         });
         candidates.filter(|candidate| candidate.mask != 0).collect()
     }
 
-    pub fn count_loose_bytes(&self) -> u64 {
-        let is_loose = |entry: &&PoolEntry| {
-            entry.get_open_mask().count_ones() as usize == entry.bundle.transactions.len()
+    /// Measures the bundles that no block has committed and no producer has skipped.
+    pub fn measure_backlog(&self, now: Timestamp, views: &Views) -> Backlog {
+        let (mut bytes, mut work) = (0_u64, 0_u64);
+        let mut backlog = Backlog::default();
+        for entry in self.entries.values() {
+            let is_skipped = entry.arrival_time + SKIP_MARGIN < self.selection_horizon;
+            let open = if is_skipped { 0 } else { entry.get_open_mask() };
+            let mask = open | entry.uncommitted & !entry.unselected;
+            if mask == 0 {
+                continue;
+            }
+            let get_share = |total: u64, mask: Mask| {
+                total / entry.bundle.transactions.len() as u64 * u64::from(mask.count_ones())
+            };
+            let size = entry.bundle.bundle.size().into();
+            bytes += get_share(size, mask);
+            backlog.unreferenced_bytes += get_share(size, open);
+            work = work.saturating_add(get_share(entry.summary.stateless_work, mask));
+            if open != 0 && !entry.summary.has_urgent {
+                backlog.max_age = backlog.max_age.max(now.duration_since(entry.arrival_time));
+            }
+        }
+        let (config, parameters) = (&self.config, &views.get_context().parameters);
+        let (slot, committed) = (config.get_slot(now), views.chain.tip().last_committed_eb);
+        let byte_level = committed.map(|eb| (eb.slot, eb.budget_level));
+        let work_level = committed.and_then(|eb| Some((eb.slot, eb.work_level?)));
+        let excess_bytes = bytes.saturating_sub(budget::get_available_bytes(
+            config, parameters, byte_level, slot,
+        ));
+        let excess_work = budget::get_available_work(config, parameters, work_level, slot)
+            .map_or(0, |available| work.saturating_sub(available));
+        let compute_wait = |excess: u64, rate: u64| {
+            Duration::from_millis(excess.saturating_mul(1_000) / rate.max(1))
         };
-        self.entries
-            .values()
-            .filter(is_loose)
-            .map(|entry| u64::from(entry.bundle.bundle.size()))
-            .sum()
-    }
-
-    /// Returns whether the pool holds three quarters of its limit. Commits have then stopped, even
-    /// if producers still select.
-    pub fn is_near_limit(&self) -> bool {
-        self.total_bytes > MAX_ORDINARY_BYTES / 4 * 3
+        backlog.budget_wait = compute_wait(excess_bytes, parameters.budget_rate_bytes_s).max(
+            compute_wait(excess_work, parameters.get_work_limits().budget_rate_ns_s),
+        );
+        backlog
     }
 
     pub fn selection_horizon(&self) -> Timestamp {

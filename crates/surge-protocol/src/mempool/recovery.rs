@@ -239,7 +239,7 @@ impl Mempool {
             }
         }
         for segment in self.views.clone().iter_unconfirmed() {
-            self.mark_selected(now, segment);
+            self.mark_selected(segment);
         }
         // A confirmed transaction must not be revalidated. An expired one must, to find its descendants.
         let (confirmed, other): (Outcomes, Outcomes) = (loaded.outcomes.into_iter())

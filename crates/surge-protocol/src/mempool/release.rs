@@ -10,40 +10,50 @@ use surge_ledger::{TransactionId, VerifiedTransaction};
 
 use super::{
     Mempool,
-    local::{ByUrgency, Stage},
+    fees::FeeLevel,
+    local::{Rank, Stage},
 };
 use crate::Effects;
 
 /// Wait for another node's bundle with a transaction, before this node bundles it after all.
-pub(super) const HOLD_TIMEOUT: Duration = Duration::from_secs(10);
+const HOLD_TIMEOUT: Duration = Duration::from_secs(10);
+/// Wait of ordinary bundles for an EB from which higher fees get bundles of their own.
+const PRIORITY_AGE: Duration = Duration::from_secs(8);
 
 #[derive(Debug)]
 pub(super) struct StagedTransaction {
     transaction: Arc<VerifiedTransaction>,
     /// When a denial of its claim would have arrived.
     ready_time: Timestamp,
+    /// When its bundle is sealed at the latest.
+    seal_time: Timestamp,
 }
 
-/// The content of the next ordinary and urgent bundles, in order of release.
-pub(super) type Staging = ByUrgency<VecDeque<StagedTransaction>>;
+/// The content of the next ordinary and urgent bundles, indexed by urgency.
+pub(super) type Staging = [VecDeque<StagedTransaction>; 2];
 
 impl Mempool {
-    /// Takes transactions from the queues, highest fee first, while flow control permits.
+    /// Takes transactions from the queue, highest fee first, while flow control permits.
     pub(super) fn release_transactions(&mut self, effects: &mut Effects) {
         if !self.has_stake && !self.forwarder.select_targets(effects.now, &self.views) {
             return;
         }
-        for is_urgent in [true, false] {
-            while let Some(transaction) = self.local.peek_queue(is_urgent).cloned()
-                && self
-                    .flow
-                    .can_release(is_urgent, self.local.sizes().in_flight)
+        while let Some(entry) = self.local.peek_queue() {
+            let (transaction, rank) = (entry.transaction.clone(), entry.rank);
+            let is_ordinary = rank.level == FeeLevel::default();
+            let (size, queued_bytes) = (
+                transaction.size() as u64,
+                self.local.sizes().count_queued_bytes(),
+            );
+            if is_ordinary && self.is_near_origin_limit
+                || !self.flow.try_release(size, queued_bytes, is_ordinary)
             {
-                if self.has_stake {
-                    self.stage_transaction(effects, transaction, is_urgent);
-                } else {
-                    self.forward_transaction(effects, &transaction);
-                }
+                break;
+            }
+            if self.has_stake {
+                self.stage_transaction(effects, transaction, rank);
+            } else {
+                self.forward_transaction(effects, &transaction);
             }
         }
         self.forwarder.flush_batches(effects);
@@ -64,12 +74,11 @@ impl Mempool {
             let is_staged = |staged: &StagedTransaction| {
                 self.local.get_stage(&staged.transaction.id()) == Some(Stage::Staged)
             };
-            self.staging.get_mut(is_urgent).retain(is_staged);
-            let seal_delay = self.flow.get_seal_delay();
+            self.staging[usize::from(is_urgent)].retain(is_staged);
             while let Some(count) =
-                count_sealable(self.staging.get(is_urgent), effects.now, seal_delay)
+                count_sealable(&self.staging[usize::from(is_urgent)], effects.now)
             {
-                let staged = self.staging.get_mut(is_urgent).drain(..count);
+                let staged = self.staging[usize::from(is_urgent)].drain(..count);
                 let transactions = staged.map(|staged| staged.transaction).collect();
                 self.seal_bundle(effects, transactions, is_urgent);
             }
@@ -80,7 +89,7 @@ impl Mempool {
         &mut self,
         effects: &Effects,
         transaction: Arc<VerifiedTransaction>,
-        is_urgent: bool,
+        rank: Rank,
     ) {
         let id = transaction.id();
         self.local
@@ -88,13 +97,24 @@ impl Mempool {
         if !self.claims.claim_transaction(&transaction) {
             self.hold_duplicate(effects, &id);
         }
-        self.flow.record_release(transaction.size() as u64);
-        let ready_time = effects.now + self.claims.get_claim_wait();
+        // As long as ranking blocks can carry them, urgent transactions are too few to waste bandwidth.
+        let is_immediate = rank.is_urgent && self.flow.fits_bodies(true);
+        let (mut ready_time, mut seal_time) = (effects.now, effects.now);
+        if self.flow.is_link_busy() && !is_immediate {
+            ready_time += self.claims.get_claim_wait();
+            seal_time = ready_time
+                + self
+                    .flow
+                    .get_seal_delay(self.views.get_context().committee.seats().len());
+        }
         // A bundle of its own costs every node its overhead, and gains nothing without a backlog.
-        let staged = self.staging.get_mut(is_urgent && self.flow.is_congested());
-        staged.push_back(StagedTransaction {
+        let has_backlog =
+            !self.flow.get_backlog().is_zero() || self.backlog.max_age >= PRIORITY_AGE;
+        let is_urgent = is_immediate || has_backlog && rank.level > FeeLevel::default();
+        self.staging[usize::from(is_urgent)].push_back(StagedTransaction {
             transaction,
             ready_time,
+            seal_time,
         });
     }
 
@@ -108,17 +128,18 @@ impl Mempool {
             .iter()
             .map(|transaction| transaction.bytes().clone())
             .collect();
-        self.counters.bundled_bytes += encodings
-            .iter()
-            .map(|bytes| bytes.len() as u64)
-            .sum::<u64>();
-        let bundle = Bundle::sign(
+        let transaction_bytes: u64 = encodings.iter().map(|bytes| bytes.len() as u64).sum();
+        self.counters.bundled_bytes += transaction_bytes;
+        let bundle = Bundle::sign_for_version(
             &self.config,
+            self.views.get_context().parameters.protocol_version,
             &self.node_key,
             self.get_slot(effects),
             is_urgent,
             encodings,
         );
+        self.flow
+            .refund_bytes(transaction_bytes.saturating_sub(bundle.size().into()));
         self.local.mark_bundled(effects.now, &transactions);
         self.sealed.push_back(Arc::new(VerifiedBundle {
             bundle,
@@ -128,11 +149,7 @@ impl Mempool {
 }
 
 /// Returns how many leading transactions form a bundle now, or `None` if it waits for more.
-fn count_sealable(
-    staged: &VecDeque<StagedTransaction>,
-    now: Timestamp,
-    seal_delay: Duration,
-) -> Option<usize> {
+fn count_sealable(staged: &VecDeque<StagedTransaction>, now: Timestamp) -> Option<usize> {
     let mut bundle_bytes = BUNDLE_OVERHEAD_BYTES;
     let mut count = 0;
     for next in staged.iter().take_while(|next| next.ready_time <= now) {
@@ -142,5 +159,5 @@ fn count_sealable(
         }
         count += 1;
     }
-    (staged.front()?.ready_time + seal_delay <= now).then_some(count)
+    (staged.front()?.seal_time <= now).then_some(count)
 }

@@ -15,11 +15,6 @@ use super::{
     validation::Ancestors,
 };
 
-/// Size of the pending speculative transactions above which further ones are refused.
-const MAX_SPECULATIVE_BYTES: u64 = 8_000_000;
-/// Size of the expired transactions above which the node refuses those that are likely to add more:
-/// speculative ones, replacements, and those whose TTL is within [`SHORT_TTL`].
-const MAX_EXPIRED_BYTES: u64 = 28_000_000;
 /// Remaining lifetime below which a transaction may expire in the queue or in a gap between EBs.
 const SHORT_TTL: Duration = Duration::from_secs(30);
 /// Remaining lifetime below which a transaction is unlikely to be selected even at the highest fee.
@@ -51,7 +46,7 @@ impl Mempool {
     }
 
     /// Returns whether admitting `transaction` risks more memory on transactions that pay no fee
-    /// than the node permits.
+    /// than the node permits: an eighth of the total for pending speculative ones, and 7/16 for expired ones.
     pub(super) fn exceeds_unpaid_limit(
         &self,
         now: Timestamp,
@@ -59,10 +54,11 @@ impl Mempool {
         rank: Rank,
         is_replacement: bool,
     ) -> bool {
+        let max_bytes = self.flow.limits().max_tracked_bytes;
         let is_speculative = rank.speculative_root.is_some();
         let may_expire = is_speculative || is_replacement || self.has_short_ttl(now, transaction);
-        is_speculative && self.local.sizes().speculative_bytes >= MAX_SPECULATIVE_BYTES
-            || may_expire && self.local.sizes().expired_bytes >= MAX_EXPIRED_BYTES
+        is_speculative && self.local.sizes().speculative_bytes >= max_bytes / 8
+            || may_expire && self.local.sizes().expired_bytes >= max_bytes / 16 * 7
     }
 
     fn has_short_ttl(&self, now: Timestamp, transaction: &VerifiedTransaction) -> bool {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use foldhash::{HashSet, fast::RandomState};
 use indexmap::IndexMap;
 use surge_ledger::{
-    BatchContext, Epoch, Lane, LedgerState, TransactionError, TransactionId, VerifiedTransaction,
+    Epoch, Lane, LedgerState, TransactionError, TransactionId, VerifiedTransaction, Work,
 };
 
 use super::Mempool;
@@ -14,41 +14,52 @@ use crate::Effects;
 /// Most ancestors that one transaction may have in the bundles of other nodes.
 const MAX_UNTRACKED_ANCESTORS: usize = 2_048;
 
+/// Work per second for which validation may occupy the state machine's thread, and the largest burst.
+pub(super) const WORK_PER_S: Work = 400_000_000;
+pub(super) const WORK_BURST: Work = 50_000_000;
+/// Work, besides verification, up to which a transaction is validated even beyond that budget.
+const ORDINARY_WORK: Work = 400_000;
+/// The same for the number of its untracked ancestors.
+const ORDINARY_ANCESTOR_COUNT: usize = 32;
+
 /// Untracked transactions by id, parents first.
 pub(super) type Ancestors = IndexMap<TransactionId, Arc<VerifiedTransaction>, RandomState>;
 
 impl Mempool {
-    /// Checks `transaction` against the ledger rules. It may also spend outputs of `ancestors`.
+    /// Checks `transaction` against the ledger rules, and returns its work. It may also spend outputs
+    /// of `ancestors`. [`TransactionError::BatchWorkExceeded`] means that the node is too busy.
     pub(super) fn validate_transaction(
         &mut self,
         effects: &Effects,
         transaction: &VerifiedTransaction,
         ancestors: &Ancestors,
-    ) -> Result<(), TransactionError> {
+    ) -> Result<Work, TransactionError> {
         // The epoch may have begun since the last tick.
         self.update_parameters(effects);
         let slot = self.get_slot(effects);
-        let context = BatchContext {
-            slot,
-            epoch: self.config.get_epoch(slot),
-            lane: Lane::Ranking,
-            slot_schedule: self.config.get_slot_schedule(),
-            protocol_version: self.get_parameters().protocol_version,
-        };
-        let batch = self
-            .select_ledger(transaction, context.epoch)
+        let epoch = self.config.get_epoch(slot);
+        let context =
+            self.config
+                .create_batch_context(self.get_parameters(), slot, epoch, Lane::Ranking);
+        let mut batch = self
+            .select_ledger(transaction, epoch)
             .begin_batch(&self.get_parameters().ledger, context);
-        batch
-            .check_transaction(transaction, |reference| {
-                (self.local.get_output(reference))
-                    .or_else(|| batch.get_output(reference))
-                    .or_else(|| {
-                        ancestors
-                            .get(&reference.transaction_id)?
-                            .get_output(reference.index)
-                    })
-            })
-            .map(drop)
+        if !self.validation_budget.has_tokens(effects.now) {
+            batch.set_work_limit(transaction.get_verification_work() + ORDINARY_WORK);
+        }
+        let result = batch.check_transaction(transaction, |reference| {
+            (self.local.get_output(reference))
+                .or_else(|| batch.get_output(reference))
+                .or_else(|| {
+                    ancestors
+                        .get(&reference.transaction_id)?
+                        .get_output(reference.index)
+                })
+        });
+        self.validation_budget
+            .take(effects.now, batch.consumed_work());
+        self.validation_budget.limit_debt(WORK_BURST);
+        result
     }
 
     /// Returns the ancestors of `transaction` that only the pool has, parents first, or `None` if
@@ -82,22 +93,25 @@ impl Mempool {
         Some(ancestors)
     }
 
-    /// Returns those of `candidates`, which are ordered parents first, that are valid.
+    /// Returns those of `candidates`, which are ordered parents first, that are valid, or `None` if
+    /// the node is too busy to tell.
     pub(super) fn filter_valid(
         &mut self,
         effects: &Effects,
         candidates: Vec<Arc<VerifiedTransaction>>,
-    ) -> Ancestors {
+    ) -> Option<Ancestors> {
         let mut valid = Ancestors::default();
-        for candidate in candidates {
-            if self
-                .validate_transaction(effects, &candidate, &valid)
-                .is_ok()
-            {
-                valid.insert(candidate.id(), candidate);
+        for (index, candidate) in candidates.into_iter().enumerate() {
+            if index >= ORDINARY_ANCESTOR_COUNT && !self.validation_budget.has_tokens(effects.now) {
+                return None;
+            }
+            match self.validate_transaction(effects, &candidate, &valid) {
+                Ok(_) => drop(valid.insert(candidate.id(), candidate)),
+                Err(TransactionError::BatchWorkExceeded { .. }) => return None,
+                Err(_) => {}
             }
         }
-        valid
+        Some(valid)
     }
 
     /// Returns the live branch's state. Rewards and pools change at an epoch transition, so for

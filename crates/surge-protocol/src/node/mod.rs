@@ -95,7 +95,6 @@ impl Node {
         let mut mempool = Mempool::new(
             &mut effects,
             config.clone(),
-            &settings,
             keys.node_key.clone(),
             recovered.admissions,
             view.clone(),
@@ -195,12 +194,8 @@ impl Node {
         self.mempool.handle_tick(effects);
         self.mempool
             .set_download_backlog(self.diffusion.download_backlog_bytes());
-        if self.diffusion.is_near_origin_limit() {
-            self.mempool.record_origin_limit();
-        }
-        if self.lane.is_trailing() {
-            self.mempool.record_trailing();
-        }
+        self.mempool
+            .set_origin_limit(self.diffusion.is_near_origin_limit());
         self.diffusion.set_gateway(self.mempool.is_gateway());
         self.diffusion.handle_tick(effects);
     }

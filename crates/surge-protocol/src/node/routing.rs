@@ -197,9 +197,6 @@ impl Node {
             }
             LaneEvent::BranchChanged(view, branch) => {
                 self.mempool.set_chain(effects, view, branch.clone());
-                if let Some(time) = self.lane.find_exhaustion_time() {
-                    self.mempool.record_exhausted_budget(time);
-                }
                 effects.notify(Notification::BranchChanged(branch));
             }
         }

@@ -154,9 +154,10 @@ impl Drafter {
             ..
         } = self;
         let pending = BranchView::new(ledger, plan.pending);
-        if !mempool.should_announce(config, context, &pending) {
+        if !mempool.should_announce(context, &pending) {
             return None;
         }
+        let mempool = mempool.reserve_for_bodies(config, context, *slot, &pending);
         let paid = collect_bundles(&plan.paid_manifests);
         let (data, work) = mempool.select_endorser_block(
             config,

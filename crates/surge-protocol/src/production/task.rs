@@ -47,7 +47,7 @@ impl Task {
         max_count: usize,
         create_draft: impl FnOnce(&Drafter) -> Option<Draft> + Send + 'static,
     ) {
-        let count = drafter.mempool.estimate_transaction_count(&drafter.config);
+        let count = drafter.mempool.estimate_transaction_count();
         let cost = cost::SELECT_TRANSACTION * count.min(max_count) as u32;
         let parent_hash = self.parent_hash;
         self.running_job_count += 1;

@@ -1,8 +1,6 @@
 //! Answers to clients, replacement and overload.
 
-use std::{ops::Range, time::Duration};
-
-use surge_consensus::{ChainRule, Timestamp, testing::TestNetwork, verify_bundles};
+use surge_consensus::{ChainRule, testing::TestNetwork, verify_bundles};
 use surge_ledger::{
     Credential, Output, RewardAddress, StakeAction, TransactionBuilder, TransactionError, Value,
     verify_transaction,
@@ -101,109 +99,6 @@ fn a_higher_fee_replaces_a_rival_and_its_child_until_it_is_bundled() {
     node.confirm_tip();
     node.advance_seconds(6);
     assert!(node.get_expiry(&first).unwrap().is_final && node.get_expiry(&child).unwrap().is_final);
-}
-
-/// Returns a network that carries 10 payments a second.
-fn create_slow_network() -> TestNetwork {
-    TestNetwork::with_genesis(ChainRule::Pipelined, &[1; 3], |genesis| {
-        genesis.parameters.budget_rate_bytes_s = 5_000
-    })
-}
-
-#[test]
-fn a_load_that_fits_is_released_through_30_s_without_selection() {
-    let network = create_slow_network();
-    let mut node = TestNode::new(&network);
-    for step in 0..300 {
-        if step % 10 != 0 {
-            node.submit_transaction(&network.create_payment(step))
-                .unwrap();
-        }
-        node.advance_step();
-    }
-    node.advance_seconds(1);
-    assert_eq!(node.get_sealed_ids().len(), 270);
-}
-
-#[test]
-fn one_congestion_signal_leaves_no_standing_queue() {
-    let network = create_slow_network();
-    let mut node = TestNode::new(&network);
-    for step in 0..300 {
-        if step % 2 == 0 {
-            node.submit_transaction(&network.create_payment(step))
-                .unwrap();
-        }
-        if step == 50 {
-            node.mempool.set_download_backlog(u64::MAX);
-            node.mempool.set_download_backlog(0);
-        }
-        node.advance_step();
-    }
-    node.advance_seconds(1);
-    assert_eq!(node.get_metric("mempool_queued_bytes"), 0);
-}
-
-#[test]
-fn an_overflow_refuses_children_of_pending_transactions_last() {
-    let network = create_slow_network();
-    let mut node = TestNode::new(&network);
-    let mut parent = network.create_payment(0);
-    node.submit_transaction(&parent).unwrap();
-    assert!((1..300).any(|index| {
-        node.submit_transaction(&network.create_payment(index))
-            .is_err()
-    }));
-    let child_count = (0..1_000)
-        .take_while(|_| {
-            parent = network.create_child(&parent);
-            node.submit_transaction(&parent).is_ok()
-        })
-        .count();
-    // The allowance is a quarter of the 110 kB queue limit.
-    let child_bytes = child_count * parent.size();
-    assert!(
-        (27_000..28_000).contains(&child_bytes),
-        "{child_bytes} bytes admitted"
-    );
-}
-
-#[test]
-fn a_stalled_lane_bounds_release_and_admission_but_not_high_fees() {
-    let network = create_slow_network();
-    let mut node = TestNode::new(&network);
-    let mut admitted_count = 0;
-    for index in 0..3_000 {
-        match node.submit_transaction(&network.create_payment(index)) {
-            Ok(()) => admitted_count += 1,
-            Err(error) => assert!(matches!(error, SubmitError::Overloaded { .. })),
-        }
-        if index % 5 == 0 {
-            node.advance_step();
-        }
-    }
-    assert!(
-        (100..450).contains(&admitted_count),
-        "{admitted_count} admitted"
-    );
-    assert!(
-        node.get_metric("mempool_fee_per_byte") > network.genesis.parameters.ledger.fee_per_byte
-    );
-    // Release stops after 35 s without a selection.
-    let sealed_count = node.get_sealed_ids().len();
-    assert!(
-        sealed_count < admitted_count.min(380),
-        "{sealed_count} sealed"
-    );
-    node.advance_seconds(30);
-    assert_eq!(node.get_sealed_ids().len(), sealed_count);
-
-    let liquidation = network.sign_transaction(network.begin_payment(3_000).set_fee_percent(1_000));
-    node.submit_transaction(&liquidation).unwrap();
-    node.advance_seconds(1);
-    assert!(node.sealed.last().unwrap().bundle.is_urgent());
-    assert_eq!(node.select_body(1_000)[0], liquidation.id());
-    assert_eq!(node.select_all()[0], liquidation.id());
 }
 
 #[test]
@@ -406,47 +301,22 @@ fn chain_regains_its_fee_rank_once_its_expiring_ancestor_is_included() {
     assert_eq!(node.get_sealed_ids()[2], grandchild.id());
 }
 
-/// Runs a minute in which bundles arrive at `payments_per_s`, then reports an EB that exhausts the
-/// budget `delay_s` after the bundles that it selects.
-fn create_node_after_exhausted_budget(payments_per_s: usize, delay_s: u64) -> TestNode {
-    let network = create_slow_network();
+#[test]
+fn a_spent_input_is_asserted_only_with_evidence_of_the_majority() {
+    let network = create_network();
     let mut node = TestNode::new(&network);
-    let mut payments = (0..).map(|index| network.create_payment(index));
-    for _ in 0..60 {
-        node.receive_transactions(&Vec::from_iter(payments.by_ref().take(payments_per_s)));
-        node.advance_seconds(1);
-    }
-    // No EB has moved the selection horizon from its initial value.
-    let announcement_time = Timestamp::default() + Duration::from_secs(delay_s);
-    node.mempool.record_exhausted_budget(announcement_time);
-    node.advance_step();
-    node
-}
-
-fn count_admitted(node: &mut TestNode, fund_indexes: Range<usize>) -> usize {
-    let payments = Vec::from_iter(fund_indexes.map(|index| node.network.create_payment(index)));
-    let results = payments
-        .iter()
-        .map(|payment| node.submit_transaction(payment));
-    results.filter(Result::is_ok).count()
-}
-
-#[test]
-fn only_a_long_wait_under_a_minute_of_excess_load_shortens_the_queue() {
-    for (payments_per_s, delay_s, expected_count) in [(12, 10, 10), (12, 9, 100), (9, 30, 100)] {
-        let mut node = create_node_after_exhausted_budget(payments_per_s, delay_s);
-        assert_eq!(count_admitted(&mut node, 1_000..1_100), expected_count);
-    }
-}
-
-#[test]
-fn saturation_admits_higher_fees_and_ends_without_further_signals() {
-    let mut node = create_node_after_exhausted_budget(12, 10);
-    assert_eq!(count_admitted(&mut node, 1_000..1_020), 10);
-    let builder = node.network.begin_payment(2_000).set_fee_percent(120);
-    let outbidding = node.network.sign_transaction(builder);
-    node.submit_transaction(&outbidding).unwrap();
-    node.advance_seconds(20);
-    assert_eq!(node.get_metric("mempool_saturated"), 0);
-    assert_eq!(count_admitted(&mut node, 1_020..1_070), 50);
+    let (payment, conflicting) = (network.create_payment(0), create_bid(&network, 0, 200));
+    node.add_body(&[&payment]);
+    node.confirm_tip();
+    assert!(matches!(
+        node.submit_transaction(&conflicting),
+        Err(SubmitError::Invalid(_))
+    ));
+    node.mempool.set_chain_evidence(false);
+    assert!(matches!(
+        node.submit_transaction(&conflicting),
+        Err(SubmitError::ChainUnverified(_))
+    ));
+    node.submit_transaction(&payment).unwrap();
+    node.submit_transaction(&network.create_payment(1)).unwrap();
 }

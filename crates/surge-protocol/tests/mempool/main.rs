@@ -1,6 +1,7 @@
 //! Tests of the mempool, driven through its public interface in virtual time.
 
 mod admission;
+mod congestion;
 mod model;
 mod node;
 mod peers;

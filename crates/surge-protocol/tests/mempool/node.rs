@@ -1,6 +1,6 @@
 //! One mempool with an in-memory store, and a chain that the test controls.
 
-use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, ops::Range, sync::Arc, time::Duration};
 
 use surge_consensus::{
     AppliedBlock, ChainRule, EbData, EbInput, VerifiedBundle, budget,
@@ -21,6 +21,40 @@ pub const STEP: Duration = Duration::from_millis(100);
 
 pub fn create_network() -> TestNetwork {
     TestNetwork::new(ChainRule::Pipelined, &[1; 3])
+}
+
+/// The budget rate of a network that carries 10 payments a second.
+pub const SLOW_BYTES_PER_S: u64 = 5_000;
+
+pub fn create_slow_network() -> TestNetwork {
+    TestNetwork::with_genesis(ChainRule::Pipelined, &[1; 3], |genesis| {
+        genesis.parameters.budget_rate_bytes_s = SLOW_BYTES_PER_S;
+        genesis.parameters.budget_depth_bytes = 32 * SLOW_BYTES_PER_S;
+    })
+}
+
+pub fn create_payments(network: &TestNetwork, fund_indexes: Range<usize>) -> Vec<Transaction> {
+    fund_indexes
+        .map(|index| network.create_payment(index))
+        .collect()
+}
+
+/// Returns a payment with `fee_percent` of the minimum fee.
+pub fn create_bid(network: &TestNetwork, fund_index: usize, fee_percent: u64) -> Transaction {
+    network.sign_transaction(
+        network
+            .begin_payment(fund_index)
+            .set_fee_percent(fee_percent),
+    )
+}
+
+/// Returns a valid transaction with 400 reference inputs.
+pub fn create_costly(network: &TestNetwork, fund_index: usize) -> Transaction {
+    let builder = network.funds[3_000..3_400].iter().fold(
+        network.begin_payment(fund_index),
+        |builder, (reference, output)| builder.add_reference_input(*reference, output),
+    );
+    network.sign_transaction(builder)
 }
 
 pub fn collect_ids<'a>(
@@ -44,6 +78,8 @@ pub struct TestNode {
     pub answers: Vec<Result<(), SubmitError>>,
     pub listed: BTreeMap<u64, Transaction>,
     pub is_disk_paused: bool,
+    /// Whether EBs leave transactions to ranking blocks, as a producer's do.
+    pub reserves_for_bodies: bool,
     store: MemoryStore,
     last_ticket: WriteTicket,
 }
@@ -55,15 +91,15 @@ fn start_mempool(
     admissions: Vec<Admission>,
     chain: &ChainView,
 ) -> Mempool {
-    let settings = NodeSettings::default();
-    Mempool::new(
+    let mut mempool = Mempool::new(
         effects,
         network.config.clone(),
-        &settings,
         node_key.clone(),
         admissions,
         Arc::new(chain.clone()),
-    )
+    );
+    mempool.set_chain_evidence(true);
+    mempool
 }
 
 impl TestNode {
@@ -96,6 +132,7 @@ impl TestNode {
             answers: Vec::new(),
             listed: BTreeMap::new(),
             is_disk_paused: false,
+            reserves_for_bodies: false,
             store: MemoryStore::default(),
             last_ticket: WriteTicket::default(),
         }
@@ -358,11 +395,9 @@ impl TestNode {
     }
 
     pub fn should_announce(&self) -> bool {
-        self.mempool.get_snapshot().should_announce(
-            &self.network.config,
-            self.chain.tip().praos.context(),
-            &self.branch,
-        )
+        self.mempool
+            .get_snapshot()
+            .should_announce(self.chain.tip().praos.context(), &self.branch)
     }
 
     /// Selects an EB, and checks it as a voter would.
@@ -372,7 +407,11 @@ impl TestNode {
             self.chain.tip().praos.context(),
             self.get_slot(),
         );
-        let (data, _) = self.mempool.get_snapshot().select_endorser_block(
+        let mut snapshot = self.mempool.get_snapshot();
+        if self.reserves_for_bodies {
+            snapshot = snapshot.reserve_for_bodies(config, context, slot, &self.branch);
+        }
+        let (data, _) = snapshot.select_endorser_block(
             config,
             context,
             slot,

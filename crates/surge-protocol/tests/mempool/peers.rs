@@ -56,6 +56,18 @@ fn run_nodes(nodes: &mut [TestNode], seconds: u32) {
     }
 }
 
+/// Creates the nodes, with enough traffic for the next seconds that duplicates would be costly.
+fn create_busy_nodes(network: &TestNetwork) -> Vec<TestNode> {
+    let (mut nodes, traffic) = (
+        create_nodes(network),
+        create_payments(network, 1_000..3_000),
+    );
+    nodes
+        .iter_mut()
+        .for_each(|node| node.receive_transactions(&traffic));
+    nodes
+}
+
 fn count_sealed(nodes: &[TestNode]) -> usize {
     nodes.iter().map(|node| node.get_sealed_ids().len()).sum()
 }
@@ -63,7 +75,7 @@ fn count_sealed(nodes: &[TestNode]) -> usize {
 #[test]
 fn copies_sent_to_every_node_are_bundled_once() {
     let network = create_network();
-    let mut nodes = create_nodes(&network);
+    let mut nodes = create_busy_nodes(&network);
     for payment in (0..50).map(|index| network.create_payment(index)) {
         nodes
             .iter_mut()
@@ -86,7 +98,7 @@ fn copies_sent_to_every_node_are_bundled_once() {
 #[test]
 fn a_denial_without_a_bundle_only_delays() {
     let network = create_network();
-    let mut nodes = create_nodes(&network);
+    let mut nodes = create_busy_nodes(&network);
     for index in [0, 2] {
         nodes[index]
             .submit_transaction(&network.create_payment(0))

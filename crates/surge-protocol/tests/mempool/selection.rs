@@ -3,7 +3,8 @@
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use surge_consensus::{ChainRule, testing::TestNetwork};
-use surge_protocol::{BranchView, mempool::MAX_EB_TRANSACTIONS};
+use surge_ledger::{TransactionBuilder, TransactionId};
+use surge_protocol::BranchView;
 
 use crate::node::*;
 
@@ -87,12 +88,7 @@ fn conflicting_transactions_leave_the_pool() {
     );
     node.add_body(&winners.iter().collect::<Vec<_>>());
     node.advance_seconds(9);
-    assert_eq!(
-        node.mempool
-            .get_snapshot()
-            .estimate_transaction_count(&network.config),
-        0
-    );
+    assert_eq!(node.mempool.get_snapshot().estimate_transaction_count(), 0);
 }
 
 #[test]
@@ -167,7 +163,12 @@ fn one_origin_cannot_use_up_the_attempts_of_a_selection() {
 
 #[test]
 fn forging_reads_no_more_transactions_from_a_larger_mempool() {
-    let transaction_counts = [MAX_EB_TRANSACTIONS + 100, 2 * MAX_EB_TRANSACTIONS];
+    let max_count = TestNode::new(&create_network())
+        .effects
+        .limits
+        .mempool
+        .max_eb_transactions;
+    let transaction_counts = [max_count + 100, 2 * max_count];
     let network = TestNetwork::with_genesis(ChainRule::Pipelined, &[1], |genesis| {
         genesis.ledger.outputs[0].count = transaction_counts[1].try_into().unwrap();
     });
@@ -181,7 +182,7 @@ fn forging_reads_no_more_transactions_from_a_larger_mempool() {
         let (snapshot, pending) = (node.mempool.get_snapshot(), &node.branch);
         let body = snapshot.select_body(config, context, 1, &pending.ledger, pending, 90_000);
         assert_eq!(body.len(), 178);
-        assert!(snapshot.should_announce(config, context, pending));
+        assert!(snapshot.should_announce(context, pending));
         let data = snapshot
             .select_endorser_block(
                 config,
@@ -192,14 +193,11 @@ fn forging_reads_no_more_transactions_from_a_larger_mempool() {
                 &Default::default(),
             )
             .map(|(data, _)| data);
-        assert_eq!(
-            data.unwrap().manifest.count_transactions(),
-            MAX_EB_TRANSACTIONS
-        );
+        assert_eq!(data.unwrap().manifest.count_transactions(), max_count);
         snapshot.read_count()
     });
     assert_eq!(read_counts[0], read_counts[1]);
-    assert!(read_counts[0] < MAX_EB_TRANSACTIONS + 1_000);
+    assert!(read_counts[0] < max_count + 1_000);
 }
 
 #[test]
@@ -214,40 +212,81 @@ fn a_body_carries_the_expired_bundles_of_a_skipped_eb() {
     assert_eq!(node.select_body(90_000), collect_ids(&payments));
 }
 
+/// Returns a node whose pool has more payments than ranking blocks can carry, and those payments.
+fn create_node_in_surge(network: &TestNetwork) -> (TestNode, Vec<TransactionId>) {
+    let (mut node, payments) = (TestNode::new(network), create_payments(network, 100..700));
+    node.reserves_for_bodies = true;
+    node.receive_transactions(&payments);
+    (node, collect_ids(&payments))
+}
+
 #[test]
-fn ebs_leave_urgent_transactions_to_bodies_while_the_lane_is_stalled() {
+fn an_eb_omits_an_urgent_transaction_for_the_next_body_and_its_cheaper_conflict() {
     let network = create_network();
-    let mut node = TestNode::new(&network);
-    let payment = network.create_payment(0);
-    let liquidation = network.sign_transaction(network.begin_payment(1).set_fee_percent(1_000));
-    node.receive_transactions(&[payment.clone(), liquidation.clone()]);
-    assert_eq!(node.select_all().len(), 2);
-    node.announce_endorser_block(&node.select_endorser_block(u64::MAX).unwrap());
-    node.roll_back_chain();
-    assert_eq!(node.select_all(), [payment.id()]);
+    let (mut node, mut expected_ids) = create_node_in_surge(&network);
+    let (liquidation, parent) = (create_bid(&network, 0, 1_000), network.create_payment(1));
+    let (reference, output) = parent.iter_outputs().last().unwrap();
+    let builder = TransactionBuilder::new().add_input(reference, &output.to_output());
+    let urgent_child = network.sign_transaction(builder.set_fee_percent(1_000));
+    expected_ids.extend([parent.id(), urgent_child.id()]);
+    node.receive_transactions(&[
+        network.create_payment(0),
+        liquidation.clone(),
+        parent,
+        urgent_child,
+    ]);
+    assert_eq!(node.select_all(), expected_ids);
     assert_eq!(node.select_body(10_000)[0], liquidation.id());
 }
 
 #[test]
-fn urgent_transactions_that_have_landed_do_not_use_up_the_reserve_for_bodies() {
+fn an_eb_takes_the_urgent_transactions_beyond_one_body_not_counting_landed_ones() {
     let network = create_network();
-    let mut node = TestNode::new(&network);
+    let (mut node, _) = create_node_in_surge(&network);
     let create_liquidation = |index| {
         network.sign_transaction(
             network
                 .begin_payment(index)
                 .set_fee_percent(1_000)
-                .pad_to(15_000),
+                .pad_to(14_000),
         )
     };
-    let payment = network.create_payment(0);
-    node.receive_transactions(std::slice::from_ref(&payment));
-    node.announce_endorser_block(&node.select_endorser_block(u64::MAX).unwrap());
-    node.roll_back_chain();
-    for landed in (1..20).map(create_liquidation) {
+    for landed in (0..20).map(create_liquidation) {
         node.receive_transactions(std::slice::from_ref(&landed));
         node.add_body(&[&landed]);
     }
-    node.receive_transactions(&[create_liquidation(20)]);
-    assert_eq!(node.select_all(), [payment.id()]);
+    let liquidations = Vec::from_iter((20..40).map(create_liquidation));
+    liquidations
+        .chunks(1)
+        .for_each(|chunk| node.receive_transactions(chunk));
+    let (mut selected_ids, ids) = (node.select_all(), collect_ids(&liquidations));
+    selected_ids.retain(|id| ids.contains(id));
+    assert_eq!(
+        selected_ids,
+        ids[network.genesis.parameters.max_body_bytes as usize / 14_000..]
+    );
+}
+
+#[test]
+fn at_a_low_load_an_eb_takes_only_what_exceeds_three_bodies() {
+    let network = create_network();
+    let (mut node, ids) = create_node_in_surge(&network);
+    node.advance_seconds(4);
+    let reserved_count = 3 * network.genesis.parameters.max_body_bytes as usize / 503;
+    assert_eq!(node.select_all(), ids[reserved_count..]);
+}
+
+#[test]
+fn costly_transactions_neither_exceed_the_work_of_a_selection_nor_outbid_cheap_ones() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    for index in 1..300 {
+        node.receive_transactions(&[create_costly(&network, index)]);
+    }
+    let max_count = node.effects.limits.mempool.max_selection_work
+        / create_costly(&network, 1).get_application_work();
+    assert!((max_count / 2..=max_count + 1).contains(&(node.select_all().len() as u64)));
+    let payment = create_bid(&network, 0, 120);
+    node.receive_transactions(std::slice::from_ref(&payment));
+    assert_eq!(node.select_body(40_000)[0], payment.id());
 }

@@ -1,5 +1,7 @@
 //! Statuses across conflicts, rollbacks, expiry and restarts.
 
+use surge_consensus::{ChainRule, testing::TestNetwork};
+use surge_ledger::ProtocolVersion;
 use surge_protocol::SubmitError;
 
 use crate::node::*;
@@ -74,22 +76,28 @@ fn a_bundle_that_producers_never_saw_is_sent_again() {
 }
 
 #[test]
-fn a_passed_ttl_is_final_only_after_the_commit_window() {
-    let network = create_network();
-    let mut node = TestNode::new(&network);
-    let parent = network.sign_transaction(network.begin_payment(0).set_ttl(40));
-    let child = network.create_child(&parent);
-    node.submit_transaction(&parent).unwrap();
-    node.submit_transaction(&child).unwrap();
-    for (seconds, is_final) in [(30, false), (180, true)] {
-        node.advance_seconds(seconds);
-        node.add_body(&[]);
-        node.confirm_tip();
-        node.advance_seconds(11);
-        assert_eq!(
-            [&parent, &child].map(|transaction| node.get_expiry(transaction).unwrap().is_final),
-            [is_final; 2]
-        );
+fn a_passed_ttl_is_final_once_no_endorser_block_can_be_committed() {
+    for version in [ProtocolVersion::V1, ProtocolVersion::V2] {
+        let network = TestNetwork::with_genesis(ChainRule::Pipelined, &[1; 3], |genesis| {
+            genesis.reset_to_version(version)
+        });
+        let mut node = TestNode::new(&network);
+        let parent = network.sign_transaction(network.begin_payment(0).set_ttl(40));
+        let child = network.create_child(&parent);
+        node.submit_transaction(&parent).unwrap();
+        node.submit_transaction(&child).unwrap();
+        let get_finality = |node: &TestNode| {
+            [&parent, &child].map(|transaction| node.get_expiry(transaction).unwrap().is_final)
+        };
+        node.advance_seconds(30);
+        assert_eq!(get_finality(&node), [false; 2]);
+        for (seconds, is_final) in [(0, version >= ProtocolVersion::V2), (180, true)] {
+            node.advance_seconds(seconds);
+            node.add_body(&[]);
+            node.confirm_tip();
+            node.advance_seconds(6);
+            assert_eq!(get_finality(&node), [is_final; 2]);
+        }
     }
 }
 

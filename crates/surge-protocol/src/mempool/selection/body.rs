@@ -1,23 +1,23 @@
-//! Chooses a ranking block's own transactions.
+//! Chooses a ranking block's own transactions, and those that an EB leaves to ranking blocks.
 
-use std::{cmp::Reverse, collections::BinaryHeap, sync::Arc, time::Duration};
+use std::{cmp::Reverse, collections::BinaryHeap, slice, sync::Arc, time::Duration};
 
-use foldhash::HashMap;
-use surge_consensus::{ChainConfig, EpochContext, TRANSACTION_FRAMING_BYTES, Timestamp};
+use foldhash::{HashMap, HashSet};
+use surge_consensus::{ChainConfig, ChainRule, EpochContext, TRANSACTION_FRAMING_BYTES};
 use surge_ledger::{
-    Lane, LedgerParameters, LedgerState, Slot, TransactionError, TransactionId, VerifiedTransaction,
+    Lane, LedgerBatch, LedgerParameters, LedgerState, Slot, TransactionError, TransactionId,
+    VerifiedTransaction,
 };
 
-use super::{AttemptBudget, Candidate, MempoolSnapshot, begin_batch};
-use crate::{
-    BranchView,
-    mempool::fees::{self, FeeLevel},
+use super::{
+    BACKLOG_BLOCK_COUNT, Candidate, MempoolSnapshot, WorkBudget, begin_batch, compute_level,
 };
+use crate::{BranchView, mempool::fees::Summary};
 
-/// Size after which a body ends while the lane works, because every node receives these
-/// transactions twice.
-const SURGE_BODY_BYTES: u64 = 8_192;
-/// Time in the pool after which a transaction goes into a body although the lane works.
+/// While EBs carry the load, this fraction of a body is reserved for what they cannot carry, and at
+/// most the same goes to overdue transactions.
+const BODY_SHARE_DIVISOR: u64 = 6;
+/// Time in the pool after which a transaction goes into a body although EBs carry the load.
 const OVERDUE_AGE: Duration = Duration::from_secs(20);
 /// A body is full once this many transactions have exceeded its free space.
 const MAX_OVERSIZED_COUNT: usize = 256;
@@ -37,168 +37,204 @@ impl MempoolSnapshot {
         pending: &BranchView,
         max_bytes: u64,
     ) -> Vec<Arc<VerifiedTransaction>> {
-        let is_lane_working =
-            self.is_lane_needed(config, context, pending) && !self.is_lane_stalled;
-        let target_bytes = if is_lane_working {
-            SURGE_BODY_BYTES
-        } else {
-            max_bytes
-        };
-        let candidates = self.collect_unselected(context, pending);
-        let overdue_time = config.get_slot_start(slot) - OVERDUE_AGE;
-        let mut queue = FeeQueue::new(
-            self,
-            &context.parameters.ledger,
-            &candidates,
-            is_lane_working.then_some(overdue_time),
-        );
-
-        let mut stack = Vec::new();
-        let mut oversized_count = 0;
-        let mut batch = begin_batch(ledger, context, slot, Lane::Ranking);
+        let candidates = self.collect_unselected(pending);
+        let mut batch = begin_batch(config, context, ledger, slot, Lane::Ranking);
         batch.set_work_limit(context.parameters.get_work_limits().max_body_ns);
-        let mut children: HashMap<TransactionId, Vec<Bundled>> = HashMap::default();
-        let mut attempts = AttemptBudget::default();
-        let mut selected = Vec::new();
-        let mut used_bytes = 0;
-        while used_bytes < target_bytes
-            && oversized_count < MAX_OVERSIZED_COUNT
-            && let Some((candidate, transaction)) =
-                stack.pop().or_else(|| queue.pop_transaction(&attempts))
-        {
-            if !attempts.has_attempt(candidate) {
-                continue;
+        let mut builder = BodyBuilder::new(self, context, &candidates, pending, batch, max_bytes);
+        if self.is_lane_needed(pending) && !self.is_lane_stalled {
+            let min_ttl = config.get_min_eb_ttl(&context.parameters, slot);
+            let overdue_time = config.get_slot_start(slot) - OVERDUE_AGE;
+            let share_bytes = max_bytes / BODY_SHARE_DIVISOR;
+            builder.add_transactions(share_bytes, |_, summary| summary.min_eb_ttl < min_ttl);
+            builder.add_transactions(max_bytes, |_, summary| {
+                summary.has_urgent || summary.min_eb_ttl < min_ttl
+            });
+            builder.add_transactions(share_bytes, |candidate, _| {
+                candidate.arrival_time <= overdue_time
+            });
+        } else {
+            builder.add_transactions(max_bytes, |_, _| true);
+        }
+        builder.selected
+    }
+
+    /// Returns a snapshot whose EBs omit what the next ranking blocks will carry sooner, and the cheaper
+    /// transactions that conflict with it.
+    pub fn reserve_for_bodies(
+        &self,
+        config: &ChainConfig,
+        context: &EpochContext,
+        slot: Slot,
+        pending: &BranchView,
+    ) -> Self {
+        let mut snapshot = self.clone();
+        // Under CIP-164, the block that commits an EB has no transactions.
+        if config.chain_rule == ChainRule::Pipelined {
+            for transaction in self.select_reserved(config, context, slot, pending) {
+                let level = compute_level(&context.parameters, &transaction);
+                snapshot
+                    .reserved_inputs
+                    .extend(transaction.inputs().iter().map(|input| (*input, level)));
             }
+        }
+        snapshot
+    }
+
+    /// Selects as many transactions as fit the next bodies at a low load, and otherwise the urgent ones.
+    fn select_reserved(
+        &self,
+        config: &ChainConfig,
+        context: &EpochContext,
+        slot: Slot,
+        pending: &BranchView,
+    ) -> Vec<Arc<VerifiedTransaction>> {
+        let candidates = &self.collect_unselected(pending);
+        // A body cannot take what a pending EB selects, and without a quorum that EB will fail.
+        let body_count = match self.is_load_low || self.is_lane_stalled {
+            true => BACKLOG_BLOCK_COUNT,
+            false => 1,
+        };
+        let parameters = &context.parameters;
+        let mut batch = begin_batch(config, context, &pending.ledger, slot, Lane::Ranking);
+        batch.set_work_limit(body_count.saturating_mul(parameters.get_work_limits().max_body_ns));
+        let max_bytes = body_count * parameters.max_body_bytes;
+        let mut builder = BodyBuilder::new(self, context, candidates, pending, batch, max_bytes);
+        builder.add_transactions(max_bytes, |_, summary| {
+            summary.has_urgent || self.is_load_low
+        });
+        let mut reserved = builder.selected;
+        if !self.is_load_low {
+            // A chain that starts in a body is confined to bodies, which it can outgrow.
+            let ids: HashSet<_> = reserved
+                .iter()
+                .map(|transaction| transaction.id())
+                .collect();
+            let links = reserved.iter().flat_map(|child| {
+                let inputs = child
+                    .iter_dependencies()
+                    .filter(|input| ids.contains(&input.transaction_id));
+                inputs.flat_map(|input| [input.transaction_id, child.id()])
+            });
+            let chained_ids: HashSet<_> = links.collect();
+            reserved.retain(|transaction| {
+                self.is_lane_stalled || !chained_ids.contains(&transaction.id())
+            });
+        }
+        reserved
+    }
+}
+
+struct BodyBuilder<'a> {
+    snapshot: &'a MempoolSnapshot,
+    parameters: &'a LedgerParameters,
+    candidates: &'a [Candidate],
+    pending: &'a BranchView,
+    batch: LedgerBatch,
+    budget: WorkBudget,
+    max_bytes: u64,
+    used_bytes: u64,
+    selected: Vec<Arc<VerifiedTransaction>>,
+    /// Transactions that wait for a parent of a lower rank.
+    children: HashMap<TransactionId, Vec<Bundled<'a>>>,
+}
+
+impl<'a> BodyBuilder<'a> {
+    fn new(
+        snapshot: &'a MempoolSnapshot,
+        context: &'a EpochContext,
+        candidates: &'a [Candidate],
+        pending: &'a BranchView,
+        batch: LedgerBatch,
+        max_bytes: u64,
+    ) -> Self {
+        Self {
+            snapshot,
+            parameters: &context.parameters.ledger,
+            candidates,
+            pending,
+            batch,
+            budget: WorkBudget::new(snapshot.limits.max_selection_work / 4),
+            max_bytes,
+            used_bytes: 0,
+            selected: Vec::new(),
+            children: HashMap::default(),
+        }
+    }
+
+    /// Adds eligible transactions until the body has `target_bytes`: by fee, then those first that no
+    /// EB can carry, then by age. It reads a bundle only when that bundle may hold the next one.
+    fn add_transactions(
+        &mut self,
+        target_bytes: u64,
+        is_eligible: impl Fn(&Candidate, &Summary) -> bool,
+    ) {
+        let candidates = self.candidates;
+        // An unread bundle has no transaction index, and ranks as high as its best transaction.
+        let create_entry = |summary: Summary, index: usize, transaction_index: Option<usize>| {
+            let rank = (summary.max_level, summary.min_eb_ttl == 0);
+            is_eligible(&candidates[index], &summary)
+                .then_some((rank, Reverse((index, transaction_index))))
+        };
+        let mut queue: BinaryHeap<_> = (candidates.iter().enumerate())
+            .filter_map(|(index, candidate)| create_entry(candidate.summary, index, None))
+            .collect();
+        let mut oversized_count = 0;
+        while self.used_bytes < target_bytes
+            && oversized_count < MAX_OVERSIZED_COUNT
+            && let Some((_, Reverse((index, transaction_index)))) = queue.pop()
+        {
+            let candidate = &candidates[index];
+            if let Some(transaction_index) = transaction_index {
+                let transaction = &candidate.bundle.transactions[transaction_index];
+                oversized_count += self.add_with_descendants((candidate, transaction));
+            } else if self.budget.permits(candidate, &self.batch) {
+                let transactions = self.snapshot.read_transactions(candidate);
+                queue.extend(transactions.filter_map(|(transaction_index, transaction)| {
+                    let summary = Summary::new(self.parameters, slice::from_ref(transaction));
+                    create_entry(summary, index, Some(transaction_index))
+                }));
+            }
+        }
+    }
+
+    /// Adds `root` if it is valid, then the transactions that waited for it. Returns how many did not fit.
+    fn add_with_descendants(&mut self, root: Bundled<'a>) -> usize {
+        let (mut stack, mut oversized_count) = (vec![root], 0);
+        while let Some((candidate, transaction)) = stack.pop() {
             let size = (transaction.size() + TRANSACTION_FRAMING_BYTES) as u64;
-            if used_bytes + size > max_bytes {
+            if self.used_bytes + size > self.max_bytes {
                 oversized_count += 1;
                 continue;
             }
-            if conflicts_with_branch(transaction, pending) {
-                attempts.record_attempt(candidate, false);
-                continue;
-            }
-            let result = batch.apply(transaction);
-            attempts.record_attempt(candidate, result.is_ok());
-            match result {
-                Ok(()) => {
-                    used_bytes += size;
+            let is_excluded = || conflicts_with_branch(transaction, self.pending);
+            match self
+                .budget
+                .try_apply(&mut self.batch, candidate, transaction, is_excluded)
+            {
+                Some(Ok(())) => {
+                    self.used_bytes += size;
                     stack.extend(
-                        children
+                        self.children
                             .remove(&transaction.id())
                             .into_iter()
                             .flatten()
                             .rev(),
                     );
-                    selected.push(transaction.clone());
+                    self.selected.push(transaction.clone());
                 }
-                Err(TransactionError::MissingInput(input)) => children
+                Some(Err(TransactionError::MissingInput(input))) => self
+                    .children
                     .entry(input.transaction_id)
                     .or_default()
                     .push((candidate, transaction)),
-                Err(_) => {}
+                _ => {}
             }
         }
-        selected
+        oversized_count
     }
 }
 
-/// Orders transactions by fee, then those first that no EB can carry. While the lane works, those
-/// precede all others, because it carries the high fees that a small body leaves out.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Rank(bool, FeeLevel, bool);
-
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-struct QueueEntry {
-    rank: Rank,
-    candidate_index: Reverse<usize>,
-    /// `None` for an unread bundle, whose `rank` is an upper bound on those of its transactions.
-    transaction_index: Reverse<Option<usize>>,
-}
-
-/// Yields the eligible transactions by rank, then by age. It reads a bundle only when that bundle
-/// may hold the next transaction.
-struct FeeQueue<'a> {
-    snapshot: &'a MempoolSnapshot,
-    parameters: &'a LedgerParameters,
-    candidates: &'a [Candidate],
-    /// While the lane works, ordinary transactions that arrived after this time are left to it.
-    overdue_time: Option<Timestamp>,
-    entries: BinaryHeap<QueueEntry>,
-}
-
-impl<'a> FeeQueue<'a> {
-    fn new(
-        snapshot: &'a MempoolSnapshot,
-        parameters: &'a LedgerParameters,
-        candidates: &'a [Candidate],
-        overdue_time: Option<Timestamp>,
-    ) -> Self {
-        let mut queue = Self {
-            snapshot,
-            parameters,
-            candidates,
-            overdue_time,
-            entries: BinaryHeap::new(),
-        };
-        for (index, Candidate { fees, .. }) in candidates.iter().enumerate() {
-            queue.push_if_eligible(
-                (index, None),
-                fees.max_level,
-                fees.has_urgent,
-                fees.has_ranking_block_only,
-            );
-        }
-        queue
-    }
-
-    fn push_if_eligible(
-        &mut self,
-        (candidate_index, transaction_index): (usize, Option<usize>),
-        level: FeeLevel,
-        is_urgent: bool,
-        has_no_alternative: bool,
-    ) {
-        let arrival_time = self.candidates[candidate_index].arrival_time;
-        if is_urgent
-            || has_no_alternative
-            || self.overdue_time.is_none_or(|time| arrival_time <= time)
-        {
-            let is_lane_working = self.overdue_time.is_some();
-            self.entries.push(QueueEntry {
-                rank: Rank(
-                    has_no_alternative && is_lane_working,
-                    level,
-                    has_no_alternative,
-                ),
-                candidate_index: Reverse(candidate_index),
-                transaction_index: Reverse(transaction_index),
-            });
-        }
-    }
-
-    fn pop_transaction(&mut self, attempts: &AttemptBudget) -> Option<Bundled<'a>> {
-        loop {
-            let entry = self.entries.pop()?;
-            let candidate = &self.candidates[entry.candidate_index.0];
-            if let Reverse(Some(index)) = entry.transaction_index {
-                return Some((candidate, &candidate.bundle.transactions[index]));
-            }
-            if !attempts.has_attempt(candidate) {
-                continue;
-            }
-            for (index, transaction) in self.snapshot.read_transactions(candidate) {
-                self.push_if_eligible(
-                    (entry.candidate_index.0, Some(index)),
-                    FeeLevel::new(self.parameters, transaction),
-                    fees::is_urgent(self.parameters, transaction),
-                    transaction.is_ranking_block_only(),
-                );
-            }
-        }
-    }
-}
-
+/// Returns whether `transaction` spends what an EB of `pending` needs, or needs what it creates.
 fn conflicts_with_branch(transaction: &VerifiedTransaction, pending: &BranchView) -> bool {
     let mut diffs = pending.endorser_blocks.iter().map(|(_, eb)| &eb.diff);
     diffs.any(|diff| {
@@ -206,5 +242,7 @@ fn conflicts_with_branch(transaction: &VerifiedTransaction, pending: &BranchView
             .inputs()
             .iter()
             .any(|input| diff.depends_on(input))
+            || (transaction.iter_dependencies())
+                .any(|input| diff.transaction_ids().contains(&input.transaction_id))
     })
 }

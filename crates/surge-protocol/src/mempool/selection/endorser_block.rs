@@ -5,16 +5,16 @@ use std::{cmp::Reverse, collections::BTreeSet};
 use foldhash::HashMap;
 use foldhash::HashSet;
 use surge_consensus::{
-    BundleHash, ChainConfig, ChainRule, EbData, EpochContext, MAX_MANIFEST_BYTES, ManifestEntry,
-    Parameters, budget,
+    BundleHash, ChainConfig, EbData, EpochContext, MAX_MANIFEST_BYTES, ManifestEntry, Parameters,
+    budget,
 };
 use surge_ledger::{Lane, LedgerBatch, Slot, TransactionError, TransactionId, Work};
 
-use super::{AttemptBudget, MempoolSnapshot, begin_batch, get_max_transaction_count};
+use super::{MempoolSnapshot, WorkBudget, begin_batch, compute_level};
 use crate::{
     BranchView,
     mempool::{
-        fees::{self, FeeLevel},
+        fees::FeeLevel,
         pool::{Candidate, iter_masked},
     },
 };
@@ -23,9 +23,6 @@ use crate::{
 const MAX_ENTRY_BYTES: u64 = 64;
 /// The same for the first entry, which also brings a whole hash and the array headers.
 const MAX_FIRST_ENTRY_BYTES: u64 = MAX_ENTRY_BYTES + 48;
-/// Full bodies of urgent transactions that EBs omit while the lane is stalled. They still take any
-/// beyond that, so the lane restarts even if all transactions are urgent.
-const RESERVED_BODY_COUNT: u64 = 2;
 
 impl MempoolSnapshot {
     /// Returns an EB that is valid on `pending.ledger` and is within both budgets, with its
@@ -39,25 +36,21 @@ impl MempoolSnapshot {
         (available_bytes, available_work): (u64, Work),
         paid: &HashSet<BundleHash>,
     ) -> Option<(EbData, Work)> {
-        let mut candidates = self.collect_unselected(context, pending);
+        let mut candidates = self.collect_unselected(pending);
         candidates.retain(|candidate| {
             let bundle = &candidate.bundle.bundle;
             !bundle.is_expired(config, slot)
                 && context.permits_origin(bundle.origin())
                 && context.permits_format(bundle)
         });
-        let mut batch = begin_batch(&pending.ledger, context, slot, Lane::Endorser);
+        let mut batch = begin_batch(config, context, &pending.ledger, slot, Lane::Endorser);
         batch.set_work_limit(available_work.min(context.parameters.get_work_limits().max_eb_ns));
-        if self.is_lane_stalled && config.chain_rule == ChainRule::Pipelined {
-            self.reserve_for_bodies(&context.parameters, &batch, &mut candidates);
-        }
         candidates.sort_by_cached_key(|candidate| Reverse(compute_priority(candidate)));
         let mut builder = ManifestBuilder {
             parameters: &context.parameters,
             candidates: &candidates,
             paid,
             available_bytes,
-            max_transaction_count: get_max_transaction_count(config),
             min_ttl: config.get_min_eb_ttl(&context.parameters, slot),
             snapshot: self,
             batch,
@@ -66,7 +59,7 @@ impl MempoolSnapshot {
             selected: Vec::new(),
             justified_count: 0,
             children: HashMap::default(),
-            attempts: AttemptBudget::default(),
+            budget: WorkBudget::new(self.limits.max_selection_work),
         };
         for index in 0..candidates.len() {
             if builder.is_full() {
@@ -77,43 +70,12 @@ impl MempoolSnapshot {
         let work = builder.batch.applied_work();
         Some((builder.build_data()?, work))
     }
-
-    /// Removes the best urgent transactions from `candidates`. A body cannot take what a pending EB
-    /// selects, and without a quorum each failed EB is replaced at once.
-    fn reserve_for_bodies(
-        &self,
-        parameters: &Parameters,
-        batch: &LedgerBatch,
-        candidates: &mut [Candidate],
-    ) {
-        let mut urgent: Vec<_> = candidates
-            .iter_mut()
-            .filter(|candidate| candidate.fees.has_urgent)
-            .collect();
-        urgent.sort_by_key(|candidate| Reverse(candidate.fees.max_level));
-        let mut reserved_bytes = 0;
-        for candidate in urgent {
-            for (index, transaction) in self.read_transactions(&candidate.clone()) {
-                // Those that a body has already carried stay in their bundles.
-                let mut inputs = transaction.inputs().iter();
-                if fees::is_urgent(&parameters.ledger, transaction)
-                    && inputs.all(|input| batch.get_output(input).is_some())
-                {
-                    reserved_bytes += transaction.size() as u64;
-                    if reserved_bytes > RESERVED_BODY_COUNT * parameters.max_body_bytes {
-                        return;
-                    }
-                    candidate.mask &= !(1 << index);
-                }
-            }
-        }
-    }
 }
 
 /// An origin sets the urgent flag freely, so the lowest fee in the bundle determines its priority.
 fn compute_priority(candidate: &Candidate) -> FeeLevel {
     if candidate.bundle.bundle.is_urgent() {
-        candidate.fees.min_level
+        candidate.summary.min_level
     } else {
         FeeLevel::default()
     }
@@ -155,7 +117,6 @@ struct ManifestBuilder<'a> {
     candidates: &'a [Candidate],
     paid: &'a HashSet<BundleHash>,
     available_bytes: u64,
-    max_transaction_count: usize,
     min_ttl: Slot,
     batch: LedgerBatch,
     /// By candidate index.
@@ -167,18 +128,18 @@ struct ManifestBuilder<'a> {
     justified_count: usize,
     /// Transactions that wait for a parent, which may be in a later bundle.
     children: HashMap<TransactionId, Vec<Position>>,
-    attempts: AttemptBudget,
+    budget: WorkBudget,
 }
 
 impl ManifestBuilder<'_> {
     fn is_full(&self) -> bool {
-        self.selected.len() >= self.max_transaction_count
+        self.selected.len() >= self.snapshot.limits.max_eb_transactions
     }
 
     /// Selects what it can of one bundle, then the transactions that waited for those.
     fn add_candidate(&mut self, candidate_index: usize) {
         let candidate = &self.candidates[candidate_index];
-        if !self.attempts.has_attempt(candidate) || !self.has_space(candidate_index) {
+        if !self.budget.permits(candidate, &self.batch) || !self.has_space(candidate_index) {
             return;
         }
         let transactions = iter_masked(&candidate.bundle, candidate.mask);
@@ -206,25 +167,31 @@ impl ManifestBuilder<'_> {
     fn try_transaction(&mut self, position: Position, ready: &mut BTreeSet<Position>) -> bool {
         let sizes = self.compute_sizes(position);
         let candidate = &self.candidates[position.candidate_index];
-        if !self.attempts.has_attempt(candidate) || !self.is_within_limits(&sizes) {
+        if !self.budget.permits(candidate, &self.batch) || !self.is_within_limits(&sizes) {
             return false;
         }
+        let previous_work = self.batch.consumed_work();
         if !self.is_charge_justified(&sizes, position) {
             // The estimate has checked the rest of the bundle.
-            for _ in 0..(candidate.mask >> position.transaction_index).count_ones() {
-                self.attempts.record_attempt(candidate, false);
-            }
+            self.budget
+                .record_work(candidate, self.batch.consumed_work() - previous_work, false);
             return false;
         }
         let transaction = &candidate.bundle.transactions[position.transaction_index];
-        if transaction.ttl().is_some_and(|ttl| ttl < self.min_ttl) {
-            self.attempts.record_attempt(candidate, false);
-            return true;
-        }
-        let result = self.batch.apply(transaction);
-        self.attempts.record_attempt(candidate, result.is_ok());
-        match result {
-            Ok(()) => {
+        // This covers the reserved transactions themselves.
+        let is_outbid = |input| {
+            (self.snapshot.reserved_inputs.get(input))
+                .is_some_and(|level| compute_level(self.parameters, transaction) <= *level)
+        };
+        let is_excluded = || {
+            transaction.ttl().is_some_and(|ttl| ttl < self.min_ttl)
+                || transaction.iter_dependencies().any(is_outbid)
+        };
+        match self
+            .budget
+            .try_apply(&mut self.batch, candidate, transaction, is_excluded)
+        {
+            Some(Ok(())) => {
                 self.sizes = sizes;
                 self.is_referenced[position.candidate_index] = true;
                 self.selected.push(position);
@@ -240,12 +207,12 @@ impl ManifestBuilder<'_> {
                         .flatten(),
                 );
             }
-            Err(TransactionError::MissingInput(input)) => self
+            Some(Err(TransactionError::MissingInput(input))) => self
                 .children
                 .entry(input.transaction_id)
                 .or_default()
                 .push(position),
-            Err(_) => {}
+            _ => {}
         }
         true
     }

@@ -6,50 +6,92 @@ mod endorser_block;
 use std::{cell::Cell, sync::Arc};
 
 use foldhash::HashMap;
-use surge_consensus::{BundleHash, ChainConfig, ChainRule, EpochContext, ValidatedEb};
+use surge_consensus::{BundleHash, ChainConfig, EpochContext, Parameters, ValidatedEb};
 use surge_crypto::ed25519;
-use surge_ledger::{BatchContext, Lane, LedgerBatch, LedgerState, Slot, VerifiedTransaction};
+use surge_ledger::{
+    Lane, LedgerBatch, LedgerState, OutputReference, Slot, TransactionError, VerifiedTransaction,
+    Work,
+};
 
-use super::pool::{Candidate, Mask, get_selection_mask, iter_masked};
-use crate::BranchView;
+use super::{
+    fees::FeeLevel,
+    pool::{Candidate, Mask, get_selection_mask, iter_masked},
+};
+use crate::{BranchView, limits::MempoolLimits};
 
 /// The lane switches on when the backlog exceeds this many full ranking blocks.
 const BACKLOG_BLOCK_COUNT: u64 = 3;
-/// Most transactions that a producer puts into one EB under `pipelined`. It bounds the time to
-/// forge and to validate; a larger backlog goes into consecutive follow-ups.
-pub const MAX_EB_TRANSACTIONS: usize = 8_000;
-/// Most transactions that one selection tries, which bounds the time to forge.
-const MAX_ATTEMPTS: usize = 60_000;
-
-/// Excess of invalid over valid transactions that excludes an origin from the last half of the attempts.
-const MAX_ORIGIN_FAILURES: i32 = 4_000;
+/// Most inputs that the lane switch looks up.
+const MAX_BACKLOG_LOOKUPS: usize = 60_000;
+/// Work of checking one input of a transaction that is excluded without a ledger lookup.
+const EXCLUSION_WORK: Work = 1_000;
 
 /// Bounds the work of one selection, and keeps one origin's junk from using all of it.
-#[derive(Default)]
-struct AttemptBudget {
-    attempt_count: usize,
-    excess_failures: HashMap<ed25519::PublicKey, i32>,
+struct WorkBudget {
+    limit: Work,
+    /// The work that the batch has not counted.
+    exclusion_work: Work,
+    /// By origin, the work of its failed candidates less that of its selected ones.
+    wasted_work: HashMap<ed25519::PublicKey, i64>,
 }
 
-impl AttemptBudget {
-    fn has_attempt(&self, candidate: &Candidate) -> bool {
-        let failures = self.excess_failures.get(candidate.bundle.bundle.origin());
-        // An honest gateway also fails often while one bundle of a long chain is late.
-        let is_failing = failures >= Some(&MAX_ORIGIN_FAILURES);
-        self.attempt_count
-            < if is_failing {
-                MAX_ATTEMPTS / 2
-            } else {
-                MAX_ATTEMPTS
-            }
+impl WorkBudget {
+    fn new(limit: Work) -> Self {
+        Self {
+            limit,
+            exclusion_work: 0,
+            wasted_work: HashMap::default(),
+        }
     }
 
-    fn record_attempt(&mut self, candidate: &Candidate, is_valid: bool) {
-        self.attempt_count += 1;
-        *self
-            .excess_failures
+    fn permits(&self, candidate: &Candidate, batch: &LedgerBatch) -> bool {
+        // An honest gateway also fails often while one bundle of a long chain is late, so a failing
+        // origin is excluded only from the second half.
+        let used_work = batch.consumed_work() + self.exclusion_work;
+        let is_failing = || {
+            self.wasted_work.get(candidate.bundle.bundle.origin())
+                >= Some(&(self.limit as i64 / 64))
+        };
+        used_work < self.limit / 2 || used_work < self.limit && !is_failing()
+    }
+
+    /// Applies `transaction` to `batch`. Returns `None` if the budget or `is_excluded` prevents it.
+    fn try_apply(
+        &mut self,
+        batch: &mut LedgerBatch,
+        candidate: &Candidate,
+        transaction: &VerifiedTransaction,
+        is_excluded: impl FnOnce() -> bool,
+    ) -> Option<Result<(), TransactionError>> {
+        if !self.permits(candidate, batch) {
+            return None;
+        }
+        if is_excluded() {
+            let work = EXCLUSION_WORK * transaction.iter_dependencies().count() as Work;
+            self.exclusion_work += work;
+            self.record_work(candidate, work, false);
+            return None;
+        }
+        let previous_work = batch.consumed_work();
+        let result = batch.apply(transaction);
+        self.record_work(
+            candidate,
+            batch.consumed_work() - previous_work,
+            result.is_ok(),
+        );
+        Some(result)
+    }
+
+    fn record_work(&mut self, candidate: &Candidate, work: Work, is_selected: bool) {
+        let wasted_work = self
+            .wasted_work
             .entry(*candidate.bundle.bundle.origin())
-            .or_default() += if is_valid { -1 } else { 1 };
+            .or_default();
+        *wasted_work += if is_selected {
+            -(work as i64)
+        } else {
+            work as i64
+        };
     }
 }
 
@@ -60,8 +102,12 @@ pub struct MempoolSnapshot {
     pub(super) candidates: Vec<Candidate>,
     /// The live branch before the producer commits or cuts any of it.
     pub(super) branch: Arc<BranchView>,
-    pub(super) arrival_bytes_per_s: u64,
+    pub(super) limits: MempoolLimits,
+    /// Whether bundles arrive no faster than ranking blocks can carry them.
+    pub(super) is_load_low: bool,
     pub(super) is_lane_stalled: bool,
+    /// The inputs of the transactions that EBs leave to ranking blocks, with their fee levels.
+    pub(super) reserved_inputs: HashMap<OutputReference, FeeLevel>,
     pub(super) read_count: Cell<usize>,
 }
 
@@ -72,17 +118,12 @@ impl MempoolSnapshot {
     }
 
     /// The lane switch: returns whether ranking blocks alone cannot carry the load.
-    pub fn should_announce(
-        &self,
-        config: &ChainConfig,
-        context: &EpochContext,
-        pending: &BranchView,
-    ) -> bool {
-        self.is_lane_needed(config, context, pending) || self.has_backlog(context, pending)
+    pub fn should_announce(&self, context: &EpochContext, pending: &BranchView) -> bool {
+        self.is_lane_needed(pending) || self.has_backlog(context, pending)
     }
 
     /// Estimates how many transactions a selection tries.
-    pub fn estimate_transaction_count(&self, config: &ChainConfig) -> usize {
+    pub fn estimate_transaction_count(&self) -> usize {
         let count: u32 = self
             .candidates
             .iter()
@@ -96,7 +137,7 @@ impl MempoolSnapshot {
             .sum();
         (count as usize)
             .saturating_sub(selected_count)
-            .min(get_max_transaction_count(config))
+            .min(self.limits.max_eb_transactions)
     }
 
     /// Iterates over the transactions of `candidate` that are worth trying, with their indexes.
@@ -109,33 +150,28 @@ impl MempoolSnapshot {
     }
 
     /// Returns whether EBs are pending and the load is above the capacity of ranking blocks.
-    fn is_lane_needed(
-        &self,
-        config: &ChainConfig,
-        context: &EpochContext,
-        pending: &BranchView,
-    ) -> bool {
-        let block_interval_ms = config.consensus.slots_per_block * config.consensus.slot_length_ms;
-        let capacity_bytes_per_s = context.parameters.max_body_bytes * 1_000 / block_interval_ms;
-        !pending.endorser_blocks.is_empty() && self.arrival_bytes_per_s > capacity_bytes_per_s
+    fn is_lane_needed(&self, pending: &BranchView) -> bool {
+        !pending.endorser_blocks.is_empty() && !self.is_load_low
     }
 
     /// Returns whether the transactions whose inputs exist fill the next few ranking blocks.
     fn has_backlog(&self, context: &EpochContext, pending: &BranchView) -> bool {
         let threshold_bytes = BACKLOG_BLOCK_COUNT * context.parameters.max_body_bytes;
-        // The batch only looks up outputs, so its slot is irrelevant.
-        let batch = begin_batch(&pending.ledger, context, 0, Lane::Endorser);
-        let candidates = self.collect_unselected(context, pending);
+        let candidates = self.collect_unselected(pending);
         let mut counted_ids = foldhash::HashSet::default();
-        let mut backlog_bytes = 0;
+        let (mut backlog_bytes, mut lookup_count) = (0, 0);
         candidates
             .iter()
             .flat_map(|candidate| self.read_transactions(candidate))
-            .take(MAX_ATTEMPTS)
+            .take_while(|(_, transaction)| {
+                lookup_count += transaction.inputs().len();
+                lookup_count <= MAX_BACKLOG_LOOKUPS
+            })
             .any(|(_, transaction)| {
                 let mut inputs = transaction.inputs().iter();
                 let has_inputs = inputs.all(|input| {
-                    counted_ids.contains(&input.transaction_id) || batch.get_output(input).is_some()
+                    counted_ids.contains(&input.transaction_id)
+                        || pending.ledger.get_output(input).is_some()
                 });
                 if has_inputs && counted_ids.insert(transaction.id()) {
                     backlog_bytes += transaction.size() as u64;
@@ -146,8 +182,7 @@ impl MempoolSnapshot {
 
     /// Returns the candidates without the transactions of `pending`, and without those of the EBs
     /// that the block being forged commits.
-    fn collect_unselected(&self, context: &EpochContext, pending: &BranchView) -> Vec<Candidate> {
-        let batch = begin_batch(&pending.ledger, context, 0, Lane::Endorser);
+    fn collect_unselected(&self, pending: &BranchView) -> Vec<Candidate> {
         let is_pending = |id| {
             pending
                 .endorser_blocks
@@ -158,7 +193,7 @@ impl MempoolSnapshot {
             .branch
             .endorser_blocks
             .iter()
-            .filter(|(id, eb)| !is_pending(id) && is_applied(&batch, eb));
+            .filter(|(id, eb)| !is_pending(id) && is_applied(&pending.ledger, eb));
         let mut selected: HashMap<BundleHash, Mask> = HashMap::default();
         for entry in committed
             .chain(&pending.endorser_blocks)
@@ -178,40 +213,32 @@ impl MempoolSnapshot {
     }
 }
 
-/// Returns the most transactions that a producer selects for one EB.
-fn get_max_transaction_count(config: &ChainConfig) -> usize {
-    match config.chain_rule {
-        ChainRule::Cip164 => MAX_ATTEMPTS,
-        ChainRule::Pipelined => MAX_EB_TRANSACTIONS,
-    }
+fn compute_level(parameters: &Parameters, transaction: &VerifiedTransaction) -> FeeLevel {
+    FeeLevel::new(
+        &parameters.ledger,
+        transaction,
+        transaction.get_stateless_work(),
+    )
 }
 
 /// Distinguishes a committed EB from a cut one by a sample of its inputs. A wrong `true` only
 /// defers transactions to the next selection.
-fn is_applied(batch: &LedgerBatch, eb: &ValidatedEb) -> bool {
+fn is_applied(ledger: &LedgerState, eb: &ValidatedEb) -> bool {
     const SAMPLE_COUNT: usize = 64;
     let step = eb.diff.transaction_ids().len() / SAMPLE_COUNT + 1;
     eb.diff
         .spent()
         .step_by(step)
-        .all(|input| batch.get_output(&input).is_none())
+        .all(|input| ledger.get_output(&input).is_none())
 }
 
 fn begin_batch(
-    ledger: &LedgerState,
+    config: &ChainConfig,
     context: &EpochContext,
+    ledger: &LedgerState,
     slot: Slot,
     lane: Lane,
 ) -> LedgerBatch {
-    ledger.begin_batch(
-        &context.parameters.ledger,
-        BatchContext {
-            protocol_version: context.parameters.protocol_version,
-            slot,
-            epoch: context.epoch,
-            lane,
-            // Selection runs no scripts.
-            slot_schedule: Default::default(),
-        },
-    )
+    let batch_context = config.create_batch_context(&context.parameters, slot, context.epoch, lane);
+    ledger.begin_batch(&context.parameters.ledger, batch_context)
 }
