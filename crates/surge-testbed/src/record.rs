@@ -54,7 +54,7 @@ pub struct RunRecord {
     pub replayed_blocks: Vec<ReplayedBlock>,
     /// The faults with the times at which they were really injected.
     pub faults: Vec<FaultRecord>,
-    /// Answers to status queries made while the run went on, about admitted transactions.
+    /// Answers to status queries made while the run went on.
     pub status_samples: Vec<StatusSample>,
     /// Mean share of the host's CPU in use in the busiest half minute. `None` in a simulation.
     pub host_cpu_fraction: Option<f64>,
@@ -177,6 +177,8 @@ pub enum ReportedStatus {
     Unknown,
     /// Counts as no answer, like a 503, and is never recorded.
     Unavailable,
+    /// The node answered 400 when a probe submitted the transaction again.
+    Rejected,
 }
 
 impl From<&TransactionStatus> for ReportedStatus {
@@ -196,7 +198,7 @@ impl From<&TransactionStatus> for ReportedStatus {
     }
 }
 
-/// One status query, sent to a node that had admitted the transaction before.
+/// One answer about a transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StatusSample {
     pub node: u16,

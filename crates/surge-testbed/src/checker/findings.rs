@@ -45,6 +45,18 @@ pub enum Promise {
     FinalExpiryHolds,
     /// A status agrees with the chain of the node that reports it.
     StatusIsCorrect,
+    /// No node denies a transaction that the network has confirmed.
+    AbsenceIsTrue,
+    /// A node's answers about one transaction, and about its parents, do not contradict each other.
+    AnswersAgree,
+    /// A transaction that the confirmed chain excludes for good expires finally.
+    ExpiryBecomesFinal,
+    /// A node that reports itself ready answers submissions.
+    ReadyNodeAdmits,
+    /// No block applies a transaction at or after its TTL.
+    TtlHolds,
+    /// A body is void only if a faulty pool forged it and its execution fails, and then has no effect.
+    VoidOnlyIfInvalid,
 }
 
 #[derive(Default)]

@@ -7,6 +7,7 @@
 //! - `prepared`: what differs when several hosts hold a load that was signed in advance.
 //! - `chain`: which chain wins, and where each transaction lands on it.
 //! - `status`: which statuses are queried, and when the run has drained.
+//! - `probes`: what is asked for the checker alone.
 //! - `outcome`: what counts as landed, refused or expired, and with what latency.
 
 mod chain;
@@ -15,6 +16,7 @@ mod node;
 mod outcome;
 mod pending;
 mod prepared;
+mod probes;
 mod progress;
 mod status;
 mod storage;
@@ -100,6 +102,9 @@ pub struct Client {
 
     status_queries: VecDeque<StatusQuery>,
     status_samples: Vec<StatusSample>,
+    /// Transactions that stay available for probes after they have settled.
+    probe_transactions: BTreeMap<SubmissionKey, Bytes>,
+    probe_requests: VecDeque<SubmitRequest>,
     drain: status::Drain,
 }
 
@@ -127,6 +132,8 @@ impl Client {
             chain: Vec::new(),
             status_queries: VecDeque::new(),
             status_samples: Vec::new(),
+            probe_transactions: BTreeMap::new(),
+            probe_requests: VecDeque::new(),
             drain: status::Drain::new(plan),
         }
     }
@@ -143,7 +150,7 @@ impl Client {
         self.close_settled_rows();
         self.poll_pending_rows(now);
         self.queue_retries(now);
-        self.queue_status_samples(now);
+        self.queue_probes(now);
         self.advance_drain(now);
     }
 

@@ -36,7 +36,7 @@ impl Client {
             .push_back((self.rows[row as usize].row_index, feedback));
     }
 
-    fn is_row_open(&self, row: u32) -> bool {
+    pub(super) fn is_row_open(&self, row: u32) -> bool {
         self.open_transactions
             .range(get_key_range(row))
             .next()
@@ -89,6 +89,9 @@ impl Client {
         // The checker gets the answer first, so that the copy cannot hide a lost admission.
         if is_overdue || is_lost {
             self.status_samples.push(sample);
+        }
+        if sample.status == ReportedStatus::Pending {
+            self.probe_failed_parent(sample.node, key);
         }
         match sample.status {
             ReportedStatus::Expired { .. } => self.abandon_submission(key),

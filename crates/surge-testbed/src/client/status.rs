@@ -2,8 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha8Rng;
 use surge_ledger::TransactionId;
 
 use super::{Client, SubmissionKey};
@@ -16,8 +14,6 @@ use crate::{
 const MAX_QUERY_COUNT: usize = 1_000;
 /// Period at which a draining run asks for the status of transactions that have not landed.
 const DRAIN_QUERY_INTERVAL_MS: RunTime = 5_000;
-/// Status samples are drawn from about this many rows, so that each is queried repeatedly.
-const SAMPLED_ROW_COUNT: usize = 64;
 
 /// Asks one node for the status of transactions that it admitted.
 #[derive(Debug)]
@@ -33,6 +29,8 @@ pub struct StatusQuery {
 #[derive(Clone, Copy, Debug)]
 pub(super) enum QueryPurpose {
     /// Each is recorded as a [`StatusSample`].
+    Record,
+    /// Like `Record`, and a pending transaction is then submitted again.
     Sample,
     /// The clients act on them.
     Poll,
@@ -90,7 +88,11 @@ impl Client {
             };
             match query.purpose {
                 _ if status == ReportedStatus::Unavailable => {}
-                QueryPurpose::Sample => self.status_samples.push(sample),
+                QueryPurpose::Record => self.status_samples.push(sample),
+                QueryPurpose::Sample => {
+                    self.status_samples.push(sample);
+                    self.probe_pending_transaction(key, sample);
+                }
                 QueryPurpose::Poll => self.handle_polled_status(key, sample),
                 QueryPurpose::Final => {
                     let attempts = key.get_mut(&mut self.rows).attempts.iter_mut();
@@ -217,27 +219,8 @@ impl Client {
         let keys = std::mem::take(&mut self.nodes[node].interrupted_submissions);
         if !keys.is_empty() {
             let keys = keys.into_iter().rev().take(MAX_QUERY_COUNT);
-            self.queue_queries(QueryPurpose::Sample, keys.map(|key| (node as u16, key)));
+            self.queue_queries(QueryPurpose::Record, keys.map(|key| (node as u16, key)));
             self.nodes[node].avoided_until_ms = now + QUERY_PERIOD_MS;
         }
-    }
-
-    pub(super) fn queue_status_samples(&mut self, now: RunTime) {
-        if self.rows.is_empty() {
-            return;
-        }
-        let stride = (self.rows.len() / SAMPLED_ROW_COUNT).next_power_of_two();
-        let index = ChaCha8Rng::seed_from_u64(now.into()).random_range(0..self.rows.len());
-        let row = (index - index % stride) as u32;
-        let mut admissions = Vec::new();
-        for (submission, sent) in (0..).zip(&self.rows[row as usize].submissions) {
-            let attempts = sent
-                .attempts
-                .iter()
-                .filter(|attempt| attempt.answer == Answer::Admitted);
-            admissions
-                .extend(attempts.map(|attempt| (attempt.node, SubmissionKey { row, submission })));
-        }
-        self.queue_queries(QueryPurpose::Sample, admissions);
     }
 }

@@ -104,7 +104,10 @@ impl StoredHistory {
         let stride = self.status_samples.len() / REDUCED_SAMPLE_COUNT + 1;
         let (mut index, mut unknown_count) = (0, 0);
         self.status_samples.retain(|sample| {
-            let is_unknown = sample.status == ReportedStatus::Unknown;
+            let is_unknown = matches!(
+                sample.status,
+                ReportedStatus::Unknown | ReportedStatus::Rejected
+            );
             index += 1;
             unknown_count += usize::from(is_unknown);
             index % stride == 0 || (is_unknown && unknown_count <= REDUCED_SAMPLE_COUNT)

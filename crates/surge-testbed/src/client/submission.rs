@@ -42,6 +42,7 @@ pub struct SubmitRequest {
     keys: Vec<SubmissionKey>,
     size_bytes: usize,
     is_retry: bool,
+    is_probe: bool,
 }
 
 impl SubmitRequest {
@@ -53,6 +54,7 @@ impl SubmitRequest {
             sent_ms: 0,
             size_bytes: 0,
             is_retry,
+            is_probe: false,
         }
     }
 
@@ -128,6 +130,15 @@ impl Client {
         (0..).zip(item.submissions).map(open_submission).collect()
     }
 
+    pub(super) fn queue_probe_submission(&mut self, node: u16, key: SubmissionKey, bytes: Bytes) {
+        let mut request = SubmitRequest {
+            is_probe: true,
+            ..SubmitRequest::new(node.into(), false)
+        };
+        request.add_transaction(key, bytes);
+        self.probe_requests.push_back(request);
+    }
+
     /// If more than `max_count` requests are queued, joins the first attempts for each node.
     pub fn merge_requests(&mut self, max_count: usize) {
         if self.requests.len() <= max_count {
@@ -155,7 +166,9 @@ impl Client {
 
     /// Returns the next request to send. Each must come back through [`Self::handle_answers`].
     pub fn poll_request(&mut self, now: RunTime) -> Option<SubmitRequest> {
-        let mut request = self.requests.pop_front()?;
+        let Some(mut request) = self.requests.pop_front() else {
+            return self.probe_requests.pop_front();
+        };
         if !request.is_retry {
             request.node = self.select_node(request.node, now).unwrap_or(request.node);
         }
@@ -166,6 +179,9 @@ impl Client {
 
     /// Records one answer per transaction of `request`.
     pub fn handle_answers(&mut self, now: RunTime, request: SubmitRequest, answers: &[Answer]) {
+        if request.is_probe {
+            return self.handle_probe_answer(now, request.node as u16, request.keys[0], answers[0]);
+        }
         self.unanswered_request_count -= 1;
         let node = &mut self.nodes[request.node];
         node.has_retry_in_flight &= !request.is_retry;

@@ -70,5 +70,6 @@ fn get_status_name(status: ReportedStatus) -> &'static str {
         ReportedStatus::Expired { .. } => "expired",
         ReportedStatus::Unknown => "unknown",
         ReportedStatus::Unavailable => "unavailable",
+        ReportedStatus::Rejected => "rejected",
     }
 }

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use surge_ledger::TransactionId;
 
 use super::RowKind;
@@ -29,6 +30,8 @@ pub struct LoadSubmission {
 pub struct RowEffects {
     /// The number of outputs minus the number of inputs.
     pub output_growth: i16,
+    /// The rows whose outputs it spends.
+    pub parent_rows: SmallVec<[u32; 4]>,
     /// For a settlement, the rows of the orders that it spends.
     pub settled_rows: Box<[u32]>,
 }

@@ -102,6 +102,11 @@ impl Workload {
         self.table.rows.len()
     }
 
+    /// Returns the time to live of the row at `row_index`.
+    pub fn get_ttl(&self, row_index: u32) -> Duration {
+        Duration::from_secs(self.table.rows[row_index as usize].ttl_s.into())
+    }
+
     /// Returns the number of rows in the busiest second.
     pub fn compute_peak_rate(&self) -> usize {
         let seconds = self

@@ -14,13 +14,16 @@ use crate::{
     scenario::FaultKind,
 };
 
-/// A pool whose clock is off by more than this does not count as voting.
-const MAX_VOTING_SKEW_MS: u64 = 2_000;
+/// A pool whose clock is off by more than this may sign nothing.
+const MAX_VOTING_SKEW_MS: u64 = 750;
+/// A node whose clock is off by more than this cannot tell which blocks are due.
+pub(super) const MAX_CONNECTED_SKEW_MS: u64 = 30_000;
 
 /// What a node can reach, from worst to best.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Reach {
-    /// The node is stopped, has no running peer, or is on a side of a partition that has no quorum.
+    /// The node is stopped, has no running peer or no usable clock, or is on a side of a partition
+    /// that has no quorum.
     Disconnected,
     /// Like `Network`, but every running node has restarted. Until a quorum returns, none of them
     /// may be able to tell that it follows the live network, so it need not answer clients.
@@ -129,7 +132,9 @@ fn compute_reaches(
             Reach::Network
         };
     let get_reach = |node| {
-        if is_stopped(node) {
+        if is_stopped(node)
+            || iter_faults(node).any(|fault| fault.skew_ms.unsigned_abs() > MAX_CONNECTED_SKEW_MS)
+        {
             Reach::Disconnected
         } else if is_quorum(stake_by_side[&get_side(node)], total_stake) {
             Reach::Quorum

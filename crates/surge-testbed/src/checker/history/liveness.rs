@@ -2,7 +2,7 @@
 
 use super::{
     History,
-    connectivity::{Connectivity, Reach},
+    connectivity::{Connectivity, MAX_CONNECTED_SKEW_MS, Reach},
     timeline::{Period, merge_periods},
 };
 use crate::{
@@ -46,7 +46,8 @@ fn list_due_times(history: &History) -> Vec<RunTime> {
             .record
             .faults
             .iter()
-            .filter(|fault| (fault.start_ms..fault.end_ms).contains(&time_ms));
+            .filter(|fault| (fault.start_ms..fault.end_ms).contains(&time_ms))
+            .filter(|fault| fault.skew_ms.unsigned_abs() <= MAX_CONNECTED_SKEW_MS);
         let lag_ms = faults.map(|fault| -fault.skew_ms).fold(0, i64::max);
         time_ms.saturating_add(lag_ms as RunTime)
     };

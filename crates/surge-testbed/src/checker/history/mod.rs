@@ -2,7 +2,9 @@
 
 mod connectivity;
 mod liveness;
+mod readiness;
 mod safety;
+mod status_answer;
 mod statuses;
 #[cfg(test)]
 mod tests;
@@ -10,7 +12,10 @@ mod timeline;
 
 use surge_consensus::ConsensusParameters;
 
-use self::{connectivity::Connectivity, timeline::NodeTimeline};
+use self::{
+    connectivity::Connectivity,
+    timeline::{NodeTimeline, Period},
+};
 use super::findings::Findings;
 use crate::{
     client::is_honest,
@@ -28,12 +33,13 @@ pub fn check_history(plan: &NetworkPlan, record: &RunRecord) -> Vec<Violation> {
     let consensus = plan.create_genesis(record.start_time_s).consensus;
     let stakes: Vec<_> = plan.nodes.iter().map(|node| node.stake).collect();
     let connectivity = Connectivity::new(record, &stakes, consensus.committee_size.into());
-    let timelines = record
+    let timelines: Vec<_> = record
         .nodes
         .iter()
         .map(|node| NodeTimeline::new(&node.events, &record.chain))
         .collect();
     let history = History {
+        confirmation_times: list_confirmation_times(record, &timelines),
         plan,
         record,
         consensus,
@@ -43,7 +49,19 @@ pub fn check_history(plan: &NetworkPlan, record: &RunRecord) -> Vec<Violation> {
     safety::check_safety(&history, &mut findings);
     liveness::check_liveness(&history, &connectivity, &mut findings);
     statuses::check_transactions(&history, &mut findings);
+    readiness::check_readiness(&history, &mut findings);
     findings.into_violations()
+}
+
+fn list_confirmation_times(record: &RunRecord, timelines: &[NodeTimeline]) -> Vec<RunTime> {
+    let honest_nodes = (0..timelines.len()).filter(|&node| is_honest(&record.faults, node));
+    let find_time = |height| {
+        honest_nodes
+            .clone()
+            .filter_map(|node| timelines[node].find_confirmation_time(height))
+            .min()
+    };
+    (1..).map_while(find_time).collect()
 }
 
 struct History<'a> {
@@ -52,6 +70,8 @@ struct History<'a> {
     consensus: ConsensusParameters,
     /// By node.
     timelines: Vec<NodeTimeline>,
+    /// When an honest node first confirmed each height, from 1.
+    confirmation_times: Vec<RunTime>,
 }
 
 impl History<'_> {
@@ -78,6 +98,16 @@ impl History<'_> {
         } else {
             self.record.end_ms
         }
+    }
+
+    /// Whether `node` ran, was ready and had the data of all its blocks throughout `period`.
+    fn was_ready_with_history(&self, node: usize, period: Period) -> bool {
+        let mut backfills = self.record.nodes[node].backfill_periods.iter();
+        !backfills.any(|backfill| backfill.start <= period.end && period.start <= backfill.end)
+            && !self.has_fault(node, period.start, period.end, stops_process)
+            && self.timelines[node]
+                .iter_states(period)
+                .all(|(state, _)| state.is_serving && !state.is_unready)
     }
 
     /// Whether a fault whose kind passes `is_selected` held `node` at any time from `start_ms` to `end_ms`.

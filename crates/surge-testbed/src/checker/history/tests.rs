@@ -19,7 +19,7 @@ use crate::{
 };
 
 const SCENARIO: &str = "seed = 1
-chain.confirmation_depth = 2
+chain = { confirmation_depth = 2, slot_length_ms = 250, checkpoint_round_ms = 10000 }
 network = { node_count = 5, stake_distribution = 'uniform', region_weights = [1], region_rtt_ms = [[30]] }
 load = { trader_count = 10, phases = [{ duration_s = 300, tx_per_s = 0.1 }] }";
 const BLOCK_INTERVAL_MS: RunTime = 10_000;
@@ -341,6 +341,84 @@ fn detects_wrong_statuses() {
     for status in [Unknown, Pending, Confirmed(moved)] {
         assert_broken(&[ConfirmedIsFinal], |record| {
             record.get_submission().attempts[0].final_status = Some(status)
+        });
+    }
+}
+
+#[test]
+fn detects_a_partitioned_node_that_denies_a_confirmed_transaction() {
+    let statuses = [Unknown, Rejected, Expired { is_final: false }];
+    let cases = [(75_000, &[][..]), (120_000, &[AbsenceIsTrue])];
+    for (status, (at_ms, expected)) in statuses.into_iter().cartesian_product(cases) {
+        assert_broken(expected, |record| {
+            record.add_fault(FaultKind::Partition, &[1], 30_000, 409_000);
+            record.nodes[1].events = create_events(3, 2);
+            record.add_sample(at_ms, status);
+            record.status_samples[0].node = 1;
+        });
+    }
+}
+
+#[test]
+fn detects_a_400_for_a_transaction_that_stays_pending() {
+    for (status, expected) in [
+        (Expired { is_final: false }, &[][..]),
+        (Pending, &[AnswersAgree]),
+    ] {
+        assert_broken(expected, |record| {
+            record.add_sample(30_000, Pending);
+            record.add_sample(30_010, Rejected);
+            record.add_sample(30_020, status);
+        });
+    }
+}
+
+#[test]
+fn detects_a_pending_child_of_an_expired_parent() {
+    assert_broken(&[AnswersAgree], |record| {
+        let (mut child, id) = (record.rows[0].clone(), TransactionId(Hash32([1; 32])));
+        child.submissions[0].transaction_id = id;
+        child.effects.parent_rows.push(0);
+        record.rows.push(child);
+        record.add_sample(30_000, Expired { is_final: false });
+        record.add_sample(30_000, Pending);
+        record.status_samples[1].transaction_id = id;
+    });
+}
+
+#[test]
+fn requires_a_final_expiry_after_a_confirmed_conflict() {
+    for (is_final, expected) in [(true, &[][..]), (false, &[ExpiryBecomesFinal])] {
+        assert_broken(expected, |record| {
+            let winner = Submission {
+                transaction_id: TransactionId(Hash32([1; 32])),
+                ..record.get_submission().clone()
+            };
+            record.rows[0].submissions.push(winner);
+            record.set_unlanded_status(Some(Expired { is_final }));
+        });
+    }
+}
+
+#[test]
+fn detects_a_ready_node_that_refuses_everything() {
+    for (is_ready, expected) in [(false, &[][..]), (true, &[ReadyNodeAdmits])] {
+        assert_broken(expected, |record| {
+            record.add_events([Readiness { is_ready }]);
+            for (row_index, answered_ms) in (1..).zip([402_000, 405_000, 408_000]) {
+                let mut row = RowRecord {
+                    row_index,
+                    ..record.rows[0].clone()
+                };
+                let attempts = &mut row.submissions[0].attempts;
+                attempts.push(Attempt {
+                    node: 1,
+                    answered_ms,
+                    answer: Answer::Unavailable,
+                    ..attempts[0]
+                });
+                record.rows.push(row);
+            }
         });
     }
 }

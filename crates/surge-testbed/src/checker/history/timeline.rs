@@ -14,6 +14,8 @@ pub(super) struct NodeState {
     pub since_ms: RunTime,
     /// Whether the node is reachable and calls itself synced.
     pub is_serving: bool,
+    /// Whether the newest probe of `/ready` failed.
+    pub is_unready: bool,
     /// The number of blocks that the node shares with the winning chain.
     pub common_height: u64,
     pub confirmed_height: u64,
@@ -36,6 +38,7 @@ impl NodeTimeline {
             match event.kind {
                 NodeEventKind::Connected => {
                     (is_reachable, is_synced) = (true, false);
+                    state.is_unready = false;
                     (state.common_height, state.confirmed_height) = (0, 0);
                 }
                 NodeEventKind::Unreachable => is_reachable = false,
@@ -52,7 +55,7 @@ impl NodeTimeline {
                     state.common_height = state.common_height.min(point.height)
                 }
                 NodeEventKind::Confirmation(point) => state.confirmed_height = point.height,
-                NodeEventKind::Readiness { .. } => {}
+                NodeEventKind::Readiness { is_ready } => state.is_unready = !is_ready,
             }
             state.max_confirmed_height = state.max_confirmed_height.max(state.confirmed_height);
             state.is_serving = is_reachable && is_synced;
@@ -69,6 +72,14 @@ impl NodeTimeline {
 
     pub fn get_state(&self, at_ms: RunTime) -> &NodeState {
         &self.states[self.find_index(at_ms)]
+    }
+
+    /// Returns when the node first confirmed `height`.
+    pub fn find_confirmation_time(&self, height: u64) -> Option<RunTime> {
+        let index = self
+            .states
+            .partition_point(|state| state.max_confirmed_height < height);
+        Some(self.states.get(index)?.since_ms)
     }
 
     /// Returns each state that held during `period`, with the part of `period` in which it held.

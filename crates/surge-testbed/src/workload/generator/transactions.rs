@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use smallvec::SmallVec;
 use surge_crypto::codec;
 use surge_ledger::{
     Address, Credential, Datum, NativeScript, Output, TEST_NETWORK_ID, TransactionBuilder,
@@ -160,7 +161,8 @@ impl LoadGenerator<'_> {
         inputs: &[ExpectedOutput],
         builder: TransactionBuilder,
     ) -> (Draft, Vec<ExpectedOutput>) {
-        for parent in inputs.iter().filter_map(|input| input.row_index) {
+        let parent_rows: SmallVec<_> = inputs.iter().filter_map(|input| input.row_index).collect();
+        for &parent in &parent_rows {
             self.holdings
                 .states
                 .add_child(parent, self.row_index as u32);
@@ -183,6 +185,7 @@ impl LoadGenerator<'_> {
         let outputs = transaction.get_outputs().into_iter();
         let effects = RowEffects {
             output_growth: outputs.len() as i16 - inputs.len() as i16,
+            parent_rows,
             settled_rows: Box::default(),
         };
         let outputs = outputs.map(|(reference, output)| ExpectedOutput {
