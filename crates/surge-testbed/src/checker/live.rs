@@ -71,7 +71,11 @@ pub async fn check_live_chain(
             fetch_objects(select_api(height), height),
             fetch_report(select_api(height + 1), height, &mut committees)
         ) {
-            Ok((objects, report)) => replay.apply_block(&objects, &report),
+            Ok((objects, mut report)) => {
+                // A node reports a void block as it reports an empty one.
+                report.is_void &= objects.body.size() > 0;
+                replay.apply_block(&objects, &report);
+            }
             Err(error) => {
                 replay.findings.add_violation(
                     Promise::BlocksAreAvailable,
@@ -142,6 +146,7 @@ async fn fetch_report(
             hash: block.hash,
             state_hash: block.state_hash,
         },
+        is_void: block.transaction_count == 0 && endorser_blocks.is_empty(),
         endorser_blocks,
         transaction_ids: Some(
             api.get_json(&format!("/v1/blocks/{height}/transactions"))

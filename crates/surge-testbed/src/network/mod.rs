@@ -10,14 +10,14 @@ use anyhow::{Context, Result};
 use rand::{SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use surge_consensus::{ChainConfig, ChainRule, Genesis, NodeKeys, Timestamp, generate_pool};
-use surge_crypto::Hash32;
+use surge_crypto::{Hash32, ed25519};
 use surge_ledger::{Coin, GenesisPool, LedgerGenesis, PoolId};
 
 use crate::{
     client::{TARGET_LATENCY_MS, is_honest},
     record::{FaultRecord, RunTime, convert_to_run_time},
     scenario::{Fault, NetworkSettings, Scenario, StakeDistribution},
-    workload::Workload,
+    workload::{Upgrade, Workload},
 };
 
 /// The stake of all pools together, before rounding.
@@ -34,6 +34,7 @@ pub struct PlannedNode {
     /// Zero for a relay.
     pub stake: Coin,
     pub keys: NodeKeys,
+    cold_key: ed25519::SecretKey,
 }
 
 /// A scenario with every random choice made.
@@ -57,8 +58,20 @@ impl NetworkPlan {
     /// Expands `scenario`. The keys derive from its seed, so they are fit for tests only.
     pub fn new(scenario: &Scenario) -> Result<Self> {
         let node_count = scenario.network.node_count;
-        let workload = Workload::new(&scenario.load, scenario.seed, node_count)?;
+
         let (nodes, pools) = plan_nodes(&scenario.network, &scenario.seed.to_le_bytes());
+        let mut load = scenario.load.clone();
+        if let Some(epoch) = scenario.chain.upgrade_epoch {
+            let pools = pools
+                .iter()
+                .zip(&nodes)
+                .map(|(pool, node)| (pool.id, node.cold_key.clone()));
+            load.upgrade = Upgrade {
+                epoch,
+                pools: pools.collect(),
+            };
+        }
+        let workload = Workload::new(&load, scenario.seed, node_count)?;
         let outputs = workload.get_genesis_outputs();
         let mut genesis = Genesis::new(scenario.chain.rule, 0, LedgerGenesis { outputs, pools });
         scenario.chain.apply_overrides(&mut genesis);
@@ -210,6 +223,7 @@ pub(crate) fn plan_nodes(
             region,
             stake,
             keys: pool.keys,
+            cold_key: pool.cold_key,
         });
     }
     (nodes, pools)

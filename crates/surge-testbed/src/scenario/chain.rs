@@ -13,6 +13,8 @@ macro_rules! define_chain_settings {
             #[serde(default)]
             pub rule: ChainRule,
             pub protocol_version: Option<ProtocolVersion>,
+            /// The epoch for which every pool endorses the newest version when the load starts.
+            pub upgrade_epoch: Option<u64>,
             $(pub $field: Option<$type>,)*
         }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use surge_consensus::{AppliedBlock, AppliedEb, BlockBody, Header, ValidatedEb};
+use surge_consensus::{AppliedBlock, AppliedEb, BlockBody, Header, ValidatedEb, VoidBody};
 use surge_node::api::types::BlockObjects;
 use surge_protocol::{Object, ObjectKey};
 
@@ -12,7 +12,9 @@ use super::archive::Archive;
 #[derive(Clone, Debug)]
 pub struct SimulatedBlock {
     pub header: Header,
+    /// Empty if the signed body is void.
     pub body: BlockBody,
+    pub void_body: Option<VoidBody>,
     /// The committed endorser blocks. Their diffs are empty.
     pub endorser_blocks: Vec<AppliedEb>,
 }
@@ -29,6 +31,7 @@ impl SimulatedBlock {
         Self {
             header,
             body: block.body.clone(),
+            void_body: block.void_body.clone(),
             endorser_blocks: endorser_blocks.collect(),
         }
     }
@@ -48,6 +51,10 @@ impl SimulatedChain {
             .endorser_blocks
             .iter()
             .map(|applied| applied.eb.manifest.clone());
+        let (body, manifests) = match block.void_body.clone() {
+            Some(void) => (void.body, void.manifests),
+            None => (block.body.clone(), manifests.collect()),
+        };
         let get_bundle = |hash| match self
             .archive
             .find_object(&ObjectKey::Bundle(hash))
@@ -56,12 +63,6 @@ impl SimulatedChain {
             Some(Object::Bundle(bundle)) => Ok(bundle),
             _ => Err(()),
         };
-        BlockObjects::collect(
-            block.header.clone(),
-            block.body.clone(),
-            manifests.collect(),
-            get_bundle,
-        )
-        .ok()
+        BlockObjects::collect(block.header.clone(), body, manifests, get_bundle).ok()
     }
 }

@@ -121,7 +121,9 @@ impl Funds {
         match row.kind {
             RowKind::Settle => &self.batchers[&row.market.into()],
             RowKind::Liquidation | RowKind::DoubleSpend => &self.liquidators[&row.market.into()],
-            RowKind::Transfer | RowKind::Order | RowKind::Cancel => &self.traders[&row.trader],
+            RowKind::Transfer | RowKind::Order | RowKind::Cancel | RowKind::Endorsement => {
+                &self.traders[&row.trader]
+            }
         }
     }
 

@@ -12,6 +12,7 @@ mod segment;
 #[cfg(test)]
 mod tests;
 mod trace;
+mod upgrade;
 
 use std::{path::PathBuf, time::Duration};
 
@@ -20,14 +21,20 @@ use itertools::Itertools;
 use rayon::prelude::*;
 use serde::Deserialize;
 use surge_consensus::{ChainConfig, Timestamp};
+use surge_crypto::ed25519;
 use surge_ledger::GenesisOutput;
 
-use self::{funds::Funds, row::RowTable, segment::Segments};
+use self::{
+    funds::Funds,
+    row::{Row, RowTable},
+    segment::Segments,
+};
 pub use self::{
     generator::{LoadGenerator, RowFeedback, RowState},
     item::{LoadItem, LoadSubmission, RowEffects},
     phase::Phase,
     row::RowKind,
+    upgrade::Upgrade,
 };
 use crate::scenario::check_range;
 
@@ -44,6 +51,8 @@ pub struct LoadConfig {
     pub resend_after_s: Option<u32>,
     pub trace: Option<PathBuf>,
     pub phases: Vec<Phase>,
+    #[serde(skip)]
+    pub upgrade: Upgrade,
 }
 
 impl Default for LoadConfig {
@@ -56,6 +65,7 @@ impl Default for LoadConfig {
             resend_after_s: None,
             trace: None,
             phases: Vec::new(),
+            upgrade: Upgrade::default(),
         }
     }
 }
@@ -66,6 +76,7 @@ pub struct Workload {
     table: RowTable,
     segments: Segments,
     funds: Funds,
+    upgrade: Upgrade,
 }
 
 impl Workload {
@@ -76,17 +87,27 @@ impl Workload {
             config.trace.is_some() == config.phases.is_empty(),
             "[load] must have exactly one of trace and phases"
         );
-        let table = match &config.trace {
+        let mut table = match &config.trace {
             Some(path) => trace::read_trace(path, config.trader_count, node_count)
                 .with_context(|| format!("invalid trace {}", path.display()))?,
             None => phase::expand_phases(config, seed, node_count)?,
         };
+        config.upgrade.insert_rows(&mut table, node_count);
         let segments = Segments::new(node_count);
         Ok(Self {
             funds: Funds::new(&table.rows, segments, seed),
             segments,
             table,
+            upgrade: config.upgrade.clone(),
         })
+    }
+
+    fn list_signing_keys(&self, row: &Row) -> Vec<&ed25519::SecretKey> {
+        let mut keys = vec![&self.funds.get_signer(row).key];
+        if row.kind == RowKind::Endorsement {
+            keys.push(&self.upgrade.pools[row.trader as usize].1);
+        }
+        keys
     }
 
     /// Returns the outputs with which the genesis's list must begin.

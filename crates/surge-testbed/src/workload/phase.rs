@@ -121,9 +121,7 @@ impl Expander {
                 RowKind::Order | RowKind::Cancel | RowKind::Settle => {
                     nodes.len() - 1 - usize::from(row.market) % nodes.len()
                 }
-                RowKind::Transfer | RowKind::Liquidation | RowKind::DoubleSpend => {
-                    row.trader as usize
-                }
+                _ => row.trader as usize,
             };
             let entry_count = copy_count.max(if row.kind == RowKind::DoubleSpend {
                 nodes.len().min(2)
@@ -168,6 +166,6 @@ fn update_order_book(owners: &mut VecDeque<u32>, row: &mut Row) {
         RowKind::Order => owners.push_back(row.trader),
         RowKind::Cancel => row.trader = owners.pop_back().unwrap_or(row.trader),
         RowKind::Settle => drop(owners.drain(..row.count_settled_orders().min(owners.len()))),
-        RowKind::Transfer | RowKind::Liquidation | RowKind::DoubleSpend => {}
+        _ => {}
     }
 }

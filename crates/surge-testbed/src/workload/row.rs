@@ -31,6 +31,9 @@ pub enum RowKind {
     Liquidation,
     /// Conflicting transactions for one funded position go to different nodes.
     DoubleSpend,
+    /// A pool endorses the upgrade of `chain.upgrade_epoch`.
+    #[serde(skip_deserializing)]
+    Endorsement,
 }
 
 /// Indexes of the nodes that a row is sent to.

@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// A pool whose clock is off by more than this may sign nothing.
-const MAX_VOTING_SKEW_MS: u64 = 750;
+const MAX_VOTING_SKEW_MS: u64 = 800;
 /// A node whose clock is off by more than this cannot tell which blocks are due.
 pub(super) const MAX_CONNECTED_SKEW_MS: u64 = 30_000;
 

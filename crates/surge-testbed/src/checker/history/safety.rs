@@ -14,6 +14,14 @@ use crate::{
 };
 
 pub(super) fn check_safety(history: &History, findings: &mut Findings) {
+    for (height, block) in (1..).zip(&history.record.replayed_blocks) {
+        if block.is_void && history.plan.is_honest_pool(block.issuer) {
+            findings.add_violation(
+                Promise::VoidOnlyIfInvalid,
+                format_args!("block {height} of the honest pool {} is void", block.issuer),
+            );
+        }
+    }
     let mut reports = BlockReports::default();
     for node in history.iter_honest_nodes() {
         reports.check_events(node, &history.record.nodes[node].events, findings);

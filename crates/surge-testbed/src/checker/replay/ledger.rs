@@ -3,8 +3,9 @@
 use std::collections::HashMap;
 
 use anyhow::Result;
+use bytes::Bytes;
 use pallas_primitives::{PolicyId, conway::Certificate};
-use pallas_traverse::{Era, MultiEraOutput, MultiEraPolicyAssets, MultiEraTx};
+use pallas_traverse::{Era, MultiEraInput, MultiEraOutput, MultiEraPolicyAssets, MultiEraTx};
 use smallvec::{SmallVec, smallvec};
 use surge_consensus::Genesis;
 use surge_crypto::Hash32;
@@ -46,11 +47,36 @@ impl Ledger {
         Ok(ledger)
     }
 
+    /// Returns whether `transactions` would apply without a violation. Each comes with the slot
+    /// that its TTL must exceed.
+    pub fn can_apply(&self, transactions: &[(&Bytes, u64)]) -> bool {
+        let decoded = transactions
+            .iter()
+            .flat_map(|(bytes, _)| MultiEraTx::decode_for_era(Era::Conway, bytes));
+        let keys = decoded.flat_map(|transaction| {
+            Vec::from_iter(transaction.requires().iter().map(get_output_key))
+        });
+        let mut scratch = Self {
+            outputs: keys
+                .filter_map(|key| Some((key, self.outputs.get(&key)?.clone())))
+                .collect(),
+            positions: HashMap::new(),
+            assets: self.assets.clone(),
+            ..*self
+        };
+        let mut findings = Findings::default();
+        for (index, &(bytes, slot)) in (0..).zip(transactions) {
+            scratch.apply_transaction(Position { height: 0, index }, bytes, slot, &mut findings);
+        }
+        findings.into_violations().is_empty()
+    }
+
     /// Applies a transaction even if it breaks a promise, and returns its id if it decodes.
     pub fn apply_transaction(
         &mut self,
         position: Position,
         bytes: &[u8],
+        slot: u64,
         findings: &mut Findings,
     ) -> Option<TransactionId> {
         let transaction = MultiEraTx::decode_for_era(Era::Conway, bytes)
@@ -69,9 +95,20 @@ impl Ledger {
             );
             return Some(id);
         }
+        if let Some(ttl) = transaction.ttl().filter(|&ttl| ttl <= slot) {
+            findings.add_violation(Promise::TtlHolds, format_args!("transaction {id} at {position:?} has the TTL {ttl}, but is applied in slot {slot}"));
+        }
+        for (source, index) in transaction.reference_inputs().iter().map(get_output_key) {
+            if !self.outputs.contains_key(&(source, index)) {
+                findings.add_violation(
+                    Promise::NoDoubleSpend,
+                    format_args!("transaction {id} reads {source}#{index}, which does not exist"),
+                );
+            }
+        }
         let mut balance = Quantities::new();
         for input in transaction.inputs() {
-            let (source, index) = (TransactionId(Hash32(**input.hash())), input.index());
+            let (source, index) = get_output_key(&input);
             let Some(value) = self.outputs.remove(&(source, index)) else {
                 findings.add_violation(Promise::NoDoubleSpend, format_args!("transaction {id} at {position:?} spends {source}#{index}, which is spent or was never created"));
                 return Some(id);
@@ -160,4 +197,8 @@ fn add_quantities(balance: &mut Quantities, quantities: &[(Asset, i128)], factor
             None => balance.push((asset, factor * quantity)),
         }
     }
+}
+
+fn get_output_key(input: &MultiEraInput) -> (TransactionId, u64) {
+    (TransactionId(Hash32(**input.hash())), input.index())
 }

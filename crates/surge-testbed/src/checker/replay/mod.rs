@@ -13,8 +13,10 @@ use std::{
 
 use anyhow::Result;
 use bytes::Bytes;
-use surge_consensus::{Announcement, BlockHash, ChainConfig, EbCommit, Genesis, Header};
-use surge_ledger::TransactionId;
+use surge_consensus::{
+    Announcement, AnnouncementId, BlockHash, ChainConfig, EbCommit, Genesis, Header,
+};
+use surge_ledger::{ProtocolVersion, TransactionId};
 use surge_node::api::types::BlockObjects;
 
 pub(super) use self::certificates::Voters;
@@ -26,6 +28,7 @@ use crate::record::{BlockPoint, CommittedBundle, Position, ReplayedBlock, RunRec
 #[derive(Clone)]
 pub(super) struct BlockReport {
     pub point: BlockPoint,
+    pub is_void: bool,
     pub endorser_blocks: Vec<EbReport>,
     /// `None` if the clients' record holds the reported order instead.
     pub transaction_ids: Option<Vec<TransactionId>>,
@@ -77,6 +80,9 @@ pub(super) struct Replay {
     headers: HashMap<BlockHash, Header>,
     /// The anchor and index of each committed announcement.
     elections: HashSet<(BlockHash, u16)>,
+    last_commit: Option<AnnouncementId>,
+    /// The heights of the void blocks in which the replay finds no fault.
+    unexplained_void_heights: Vec<u32>,
     pub findings: Findings,
 }
 
@@ -90,6 +96,8 @@ impl Replay {
             points: Vec::new(),
             headers: HashMap::new(),
             elections: HashSet::new(),
+            last_commit: None,
+            unexplained_void_heights: Vec::new(),
             findings: Findings::default(),
         })
     }
@@ -98,15 +106,26 @@ impl Replay {
     pub fn apply_block(&mut self, objects: &BlockObjects, report: &BlockReport) {
         self.check_header(objects, report.point);
         let height = self.points.len() as u32 + 1;
-        for (index, commit) in objects.body.commits().iter().enumerate() {
+        let (mut transactions, mut bundles) = self.list_transactions(height, objects);
+        let mut commits = objects.body.commits();
+        if report.is_void {
+            let is_in_order = commits
+                .first()
+                .is_none_or(|commit| commit.announcement.parent == self.last_commit);
+            if is_in_order && self.ledger.can_apply(&transactions) {
+                self.unexplained_void_heights.push(height);
+            }
+            (commits, transactions, bundles) = Default::default();
+        }
+        for (index, commit) in commits.iter().enumerate() {
             self.check_commit(height, commit, report.endorser_blocks.get(index));
         }
         let mut ids = Vec::new();
-        let (transactions, bundles) = self.list_transactions(height, objects);
-        for (index, bytes) in (0..).zip(transactions) {
+        for (index, (bytes, slot)) in (0..).zip(transactions) {
             ids.extend(self.ledger.apply_transaction(
                 Position { height, index },
                 bytes,
+                slot,
                 &mut self.findings,
             ));
         }
@@ -127,7 +146,7 @@ impl Replay {
         self.points.push(report.point);
         self.blocks.push(ReplayedBlock {
             issuer: objects.header.issuer(),
-            is_void: false,
+            is_void: report.is_void,
             bundles,
         });
         self.headers
@@ -163,14 +182,17 @@ impl Replay {
         let Announcement {
             anchor,
             index,
+            parent,
             ref proposal,
-            ..
         } = commit.announcement;
         let mut add_violation = |promise, cause: &dyn fmt::Display| {
             self.findings.add_violation(promise, format_args!(
                 "block {height} commits endorser block {} as announcement {index} of block {anchor}: {cause}", proposal.eb.hash
             ));
         };
+        if self.last_commit.replace(commit.announcement.id()) != parent {
+            add_violation(Promise::OneOrder, &"its parent is not the previous commit");
+        }
         if !self.elections.insert((anchor, index)) {
             add_violation(
                 Promise::OneBodyPerAnnouncement,
@@ -188,19 +210,20 @@ impl Replay {
         }
     }
 
-    /// Follows the hashes from each committed announcement to its transactions.
+    /// Follows the hashes from each committed announcement to its transactions. Each comes with
+    /// the slot that its TTL must exceed.
     fn list_transactions<'a>(
         &mut self,
         height: u32,
         objects: &'a BlockObjects,
-    ) -> (Vec<&'a Bytes>, Vec<CommittedBundle>) {
+    ) -> (Vec<(&'a Bytes, u64)>, Vec<CommittedBundle>) {
         let bundles: HashMap<_, _> = objects
             .bundles
             .iter()
             .map(|bundle| (bundle.hash(), bundle))
             .collect();
         let (mut transactions, mut committed) = (Vec::new(), Vec::new());
-        let mut add_endorser_block = |hash, announcement_slot| {
+        let mut add_endorser_block = |hash, announcement_slot, validity_slot| {
             for entry in objects
                 .manifests
                 .iter()
@@ -209,7 +232,7 @@ impl Replay {
             {
                 let bundle = bundles.get(&entry.bundle)?;
                 for index in entry.selection.iter_ones() {
-                    transactions.push(bundle.transactions().get(index)?);
+                    transactions.push((bundle.transactions().get(index)?, validity_slot));
                 }
                 committed.push(CommittedBundle {
                     end_index: transactions.len() as u32,
@@ -228,18 +251,40 @@ impl Replay {
             let slot = self
                 .config
                 .get_announcement_slot(anchor.slot, commit.announcement.index);
-            if add_endorser_block(hash, slot).is_none() {
+            // Version 1 checks an EB's TTLs at its announcement. Only later versions state a work level.
+            let is_version_1 = self.config.initial_parameters.protocol_version
+                == ProtocolVersion::V1
+                && commit.announcement.proposal.work_level.is_none();
+            let validity_slot = if is_version_1 {
+                slot
+            } else {
+                objects.header.slot
+            };
+            if add_endorser_block(hash, slot, validity_slot).is_none() {
                 self.findings.add_violation(Promise::CertifiedByQuorum, format_args!(
                     "the data of block {height} does not match the certified endorser block {hash}"
                 ));
             }
         }
-        transactions.extend(objects.body.transactions());
+        transactions.extend(
+            objects
+                .body
+                .transactions()
+                .iter()
+                .map(|bytes| (bytes, objects.header.slot)),
+        );
         (transactions, committed)
     }
 
     /// Checks that the clients saw the replayed blocks, and each transaction at its replayed position.
     pub fn compare_record(&mut self, record: &RunRecord) {
+        // The replay omits witnesses and fees, but no faulty behaviour of the testbed breaks those.
+        for height in &self.unexplained_void_heights {
+            self.findings.add_violation(
+                Promise::VoidOnlyIfInvalid,
+                format_args!("a node calls block {height} void, but its body executes"),
+            );
+        }
         let pairs = self.points.iter().zip(&record.chain);
         let max_height = pairs.len() as u32;
         for (replayed, observed) in pairs.filter(|(point, block)| **point != block.point) {

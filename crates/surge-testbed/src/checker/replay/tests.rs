@@ -31,6 +31,7 @@ struct Fixture {
     reports: Vec<EbReport>,
     bundles: Vec<Bundle>,
     transactions: Vec<Bytes>,
+    ttl: u64,
 }
 
 fn create_bundle(network: &TestNetwork, fund_index: usize) -> Bundle {
@@ -105,6 +106,7 @@ fn create_block(
             hash: header.hash(),
             state_hash: Hash32::default(),
         },
+        is_void: false,
         endorser_blocks,
         transaction_ids: transactions
             .map(|bytes| compute_transaction_id(bytes).ok())
@@ -134,6 +136,7 @@ impl Fixture {
             reports: Vec::new(),
             bundles: Vec::new(),
             transactions: Vec::new(),
+            ttl: u64::MAX,
         }
     }
 
@@ -143,7 +146,7 @@ impl Fixture {
         let announcement = Announcement {
             anchor: self.anchor.hash(),
             index,
-            parent: None,
+            parent: self.commits.last().map(|commit| commit.announcement.id()),
             proposal: create_proposal(&bundle),
         };
         let committee = &self.network.genesis_block.praos.context().committee;
@@ -171,6 +174,7 @@ impl Fixture {
         let mut value = output.value();
         edit_value(&mut value);
         let builder = TransactionBuilder::new()
+            .set_ttl(self.ttl)
             .add_input(*reference, output)
             .add_output(Output::new(&self.network.wallet_address, &value));
         self.transactions
@@ -184,6 +188,13 @@ impl Fixture {
         expected: &[Promise],
         edit_block: impl FnOnce(&mut BlockObjects, &mut BlockReport),
     ) {
+        assert_promises(
+            &self.replay_chain(edit_block).into_summary().violations,
+            expected,
+        );
+    }
+
+    fn replay_chain(self, edit_block: impl FnOnce(&mut BlockObjects, &mut BlockReport)) -> Replay {
         let mut replay = Replay::new(&self.network.genesis).unwrap();
         let body = BlockBody::new(self.commits, self.transactions);
         let header = sign_header(&self.network, Some(&self.anchor), None, &body);
@@ -193,7 +204,7 @@ impl Fixture {
         let (mut objects, mut report) = create_block(header, body, self.bundles, self.reports);
         edit_block(&mut objects, &mut report);
         replay.apply_block(&objects, &report);
-        assert_promises(&replay.into_summary().violations, expected);
+        replay
     }
 }
 
@@ -305,4 +316,48 @@ fn detects_a_body_that_the_header_does_not_cover() {
     create_valid_fixture().assert_broken(&[ChainIsLinked, OneOrder], |objects, _| {
         objects.body = BlockBody::default()
     });
+}
+
+#[test]
+fn detects_a_transaction_at_its_ttl() {
+    for (margin, expected) in [(1, &[][..]), (0, &[TtlHolds])] {
+        let mut fixture = Fixture::new();
+        fixture.ttl = sign_header(
+            &fixture.network,
+            Some(&fixture.anchor),
+            None,
+            &BlockBody::default(),
+        )
+        .slot
+            + margin;
+        fixture
+            .add_spend(0, |_| {})
+            .assert_broken(expected, |_, _| {});
+    }
+}
+
+#[test]
+fn detects_commits_in_the_wrong_order() {
+    let mut fixture = create_valid_fixture();
+    fixture.commits.reverse();
+    fixture.reports.reverse();
+    fixture.bundles.reverse();
+    fixture.assert_broken(&[OneOrder], |_, _| {});
+}
+
+#[test]
+fn void_block_must_fail_the_replay_and_list_nothing() {
+    for (fund_index, unexplained_heights) in [(0, vec![]), (3, vec![2])] {
+        let replay = create_valid_fixture()
+            .add_spend(fund_index, |_| {})
+            .replay_chain(|_, report| {
+                (report.is_void, report.transaction_ids) = (true, Some(Vec::new()));
+            });
+        assert_eq!(replay.unexplained_void_heights, unexplained_heights);
+        let summary = replay.into_summary();
+        assert_eq!((summary.transaction_count, summary.violations), (0, vec![]));
+    }
+    create_valid_fixture()
+        .add_spend(0, |_| {})
+        .assert_broken(&[OneOrder], |_, report| report.is_void = true);
 }

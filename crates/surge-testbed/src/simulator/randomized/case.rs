@@ -16,8 +16,8 @@ use surge_ledger::Coin;
 use toml::{Table, Value, toml};
 
 use crate::{
-    network::distribute_stake,
-    scenario::{Fault, FaultKind},
+    network::{LOAD_START_MS, distribute_stake},
+    scenario::{ChainSettings, Fault, FaultKind},
     simulator::Settings,
 };
 
@@ -62,20 +62,27 @@ impl Case {
     /// Generates the case of `seed`.
     pub fn from_seed(seed: u32) -> Result<Self> {
         let mut generator = Generator(ChaCha8Rng::seed_from_u64(seed.into()));
-        let (chain, mut network) = (generator.generate_chain(), generator.generate_network());
+        let link_mbit_s = generator.choose(&[3, 10, 10, 30, 100]);
+        let chain = generator.generate_chain(link_mbit_s);
+        let mut network = generator.generate_network(link_mbit_s);
         // These loads never reach the default threshold.
         if seed % 3 == 2 {
             network.insert("snapshot_threshold_s".into(), 0.into());
         }
         let load_duration_s = generator.draw(20..=70);
+        // The load and the faults overlap the activation of a new protocol version.
+        let start_s = compute_upgrade_time_s(&chain.clone().try_into()?).map_or(0, |time_s| {
+            time_s.saturating_sub(generator.draw(0..=load_duration_s))
+        });
+        let load_period_s = start_s..=start_s + load_duration_s;
         let stakes = distribute_stake(&network.clone().try_into()?);
-        let faults = generator.generate_faults(&stakes, load_duration_s);
+        let faults = generator.generate_faults(&stakes, &load_period_s);
         let parsed_faults: Vec<Fault> = Value::from(faults.clone()).try_into()?;
         let end_times_s = parsed_faults
             .iter()
             .map(|fault| (fault.at_s + fault.duration_s) as u32);
-        let probe_start_s = end_times_s.fold(load_duration_s, u32::max) + PROBE_DELAY_S;
-        let load = generator.generate_load(stakes.len() as u32, load_duration_s, probe_start_s);
+        let probe_start_s = end_times_s.fold(*load_period_s.end(), u32::max) + PROBE_DELAY_S;
+        let load = generator.generate_load(stakes.len() as u32, &load_period_s, probe_start_s);
         let scenario = toml! {
             seed = seed
             drain_timeout_s = DRAIN_TIMEOUT_S
@@ -91,6 +98,12 @@ impl Case {
     }
 }
 
+/// Returns the start of `upgrade_epoch`, from the start of the load.
+fn compute_upgrade_time_s(chain: &ChainSettings) -> Option<u32> {
+    let time_ms = chain.upgrade_epoch? * chain.epoch_length_slots? * chain.slot_length_ms?;
+    Some((time_ms as u32).saturating_sub(LOAD_START_MS) / 1_000)
+}
+
 struct Generator(ChaCha8Rng);
 
 impl Generator {
@@ -102,7 +115,7 @@ impl Generator {
         options[self.0.random_range(0..options.len())].clone()
     }
 
-    fn generate_chain(&mut self) -> Table {
+    fn generate_chain(&mut self, link_mbit_s: u32) -> Table {
         let rule = self.choose(&[
             ChainRule::Cip164,
             ChainRule::Pipelined,
@@ -111,9 +124,14 @@ impl Generator {
         ]);
         let (slot_length_ms, delta_slots, slots_per_block): (u32, u32, u32) = match rule {
             ChainRule::Cip164 => (1_000, 2, self.draw(8..=14)),
-            ChainRule::Pipelined => {
-                self.choose(&[(250, 5, 20), (500, 2, 8), (1_000, 1, 4), (1_000, 1, 6)])
-            }
+            ChainRule::Pipelined => self.choose(&[
+                (125, 5, 20),
+                (250, 5, 20),
+                (500, 1, 4),
+                (500, 2, 8),
+                (1_000, 1, 4),
+                (1_000, 1, 6),
+            ]),
         };
         let confirmation_depth = self.draw(1..=5);
         let epoch_length_blocks = self.choose(&[3, 6, 12, 30, 20_000]);
@@ -130,7 +148,7 @@ impl Generator {
             ..ConsensusParameters::new(rule)
         };
         let min_epoch_slots = consensus.compute_min_epoch_slots() as u32;
-        toml! {
+        let mut chain = toml! {
             rule = (rule.to_string())
             slot_length_ms = slot_length_ms
             delta_slots = delta_slots
@@ -148,11 +166,21 @@ impl Generator {
             max_eb_bytes = max_eb_bytes
             max_commit_bytes = (max_eb_bytes * self.draw(1..=2))
             budget_depth_bytes = (self.choose(&[200_000, 12_000_000]))
-            budget_rate_bytes_s = (self.choose(&[30_000, 200_000]))
+            budget_rate_bytes_s = (self.choose(&[30_000, 200_000, link_mbit_s * 100_000]))
+            follow_up_interval_ms = (self.choose(&[1_000, 3_000]))
+        };
+        match self.draw(0..=5) {
+            0 => chain.extend(toml! { protocol_version = 1 }),
+            1 | 2 if epoch_length_blocks <= 30 => chain.extend(toml! {
+                protocol_version = 1
+                upgrade_epoch = 2
+            }),
+            _ => {}
         }
+        chain
     }
 
-    fn generate_network(&mut self) -> Table {
+    fn generate_network(&mut self, link_mbit_s: u32) -> Table {
         let node_count = if self.0.random_bool(0.04) {
             self.draw(9..=20)
         } else {
@@ -171,7 +199,7 @@ impl Generator {
         toml! {
             node_count = node_count
             relay_count = (self.choose(&[0, 0, 1]))
-            link_mbit_s = (self.choose(&[3, 10, 10]))
+            link_mbit_s = link_mbit_s
             loss_percent = (self.choose(&[0.0, 0.05, 1.0]))
             region_weights = (vec![1; region_count])
             region_rtt_ms = region_rtt_ms
@@ -181,7 +209,13 @@ impl Generator {
         }
     }
 
-    fn generate_load(&mut self, node_count: u32, duration_s: u32, probe_start_s: u32) -> Table {
+    fn generate_load(
+        &mut self,
+        node_count: u32,
+        period_s: &RangeInclusive<u32>,
+        probe_start_s: u32,
+    ) -> Table {
+        let (start_s, duration_s) = (*period_s.start(), period_s.end() - period_s.start());
         let first_entry_node = self.choose(&[0, 0, node_count - 2]);
         let mix = toml! {
             transfer = 10
@@ -192,17 +226,18 @@ impl Generator {
             double_spend = (self.draw(0..=2))
         };
         let surge = toml! {
+            start_s = start_s
             duration_s = duration_s
             tx_per_s = (self.choose(&[1, 6, 10, 15]))
             size_bytes = (self.choose(&[300, 1_500]))
             max_size_bytes = (self.choose(&[6_000, 16_000]))
-            ttl_s = (self.choose(&[30, 120, 600]))
+            ttl_s = (self.choose(&[6, 30, 120, 120, 600]))
             copy_count = (self.choose(&[1, 1, 2]))
             entry_nodes = (Vec::from_iter(first_entry_node..node_count))
             mix = mix
         };
         let high_fees = toml! {
-            start_s = 0
+            start_s = start_s
             duration_s = duration_s
             tx_per_s = 0.5
             fee_multiplier = 10
@@ -216,14 +251,20 @@ impl Generator {
             ttl_s = PROBE_TTL_S
             mix = { liquidation = 1 }
         };
+        // A resend could land a transaction that its node has stopped forwarding.
         toml! {
+            resend_after_s = (u32::MAX)
             trader_count = (self.choose(&[10, 100]))
             market_count = 3
             phases = (vec![surge, high_fees, probe])
         }
     }
 
-    fn generate_faults(&mut self, stakes: &[Coin], load_duration_s: u32) -> Vec<Table> {
+    fn generate_faults(
+        &mut self,
+        stakes: &[Coin],
+        load_period_s: &RangeInclusive<u32>,
+    ) -> Vec<Table> {
         let (minority, majority) = self.split_nodes(stakes);
         let all_nodes: Vec<_> = (0..stakes.len() as u32).collect();
         let fault_count = self.draw(1..=5);
@@ -240,21 +281,26 @@ impl Generator {
                 .iter()
                 .copied()
                 .choose_multiple(&mut self.0, target_count);
-            (!nodes.is_empty()).then(|| self.generate_fault(kind, nodes, load_duration_s))
+            (!nodes.is_empty()).then(|| self.generate_fault(kind, nodes, load_period_s))
         };
         (0..fault_count).filter_map(generate_fault).collect()
     }
 
-    fn generate_fault(&mut self, kind: FaultKind, nodes: Vec<u32>, load_duration_s: u32) -> Table {
+    fn generate_fault(
+        &mut self,
+        kind: FaultKind,
+        nodes: Vec<u32>,
+        load_period_s: &RangeInclusive<u32>,
+    ) -> Table {
         let max_duration_ms = self.choose(&[3_000, 15_000, 40_000, 90_000]);
         let mut fault = toml! {
             kind = (kind.to_string())
             nodes = nodes
-            at_s = (f64::from(self.draw(0..=(load_duration_s + 10) * 1_000)) / 1e3)
+            at_s = (f64::from(self.draw(load_period_s.start() * 1_000..=(load_period_s.end() + 10) * 1_000)) / 1e3)
             duration_s = (f64::from(self.draw(max_duration_ms / 10..=max_duration_ms)) / 1e3)
         };
         if kind == FaultKind::ClockSkew {
-            let max_skew_ms: i64 = self.choose(&[500, 3_000, 30_000]);
+            let max_skew_ms: i64 = self.choose(&[500, 3_000, 30_000, 3_600_000]);
             fault.insert(
                 "skew_ms".into(),
                 self.0.random_range(-max_skew_ms..=max_skew_ms).into(),

@@ -134,12 +134,12 @@ impl Iterator for LoadGenerator<'_> {
 impl UnsignedRow {
     fn sign(self, workload: &Workload) -> LoadItem {
         let row = &workload.table.rows[self.row_index];
-        let key = &workload.funds.get_signer(row).key;
+        let keys = workload.list_signing_keys(row);
         let effects = self.drafts[0].effects.clone();
         let signed: Vec<_> = self
             .drafts
             .into_iter()
-            .map(|draft| draft.transaction.sign(&[key]))
+            .map(|draft| draft.transaction.sign(&keys))
             .collect();
         let entry_nodes = workload.table.get_entry_nodes(row).iter();
         let submissions = entry_nodes

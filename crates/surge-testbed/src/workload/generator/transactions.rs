@@ -41,6 +41,7 @@ impl LoadGenerator<'_> {
             RowKind::Settle => vec![self.build_settlement(row)],
             RowKind::Liquidation => vec![self.build_liquidation(row)],
             RowKind::DoubleSpend => self.build_double_spend(row),
+            RowKind::Endorsement => vec![self.build_endorsement(row)],
         }
     }
 
@@ -52,11 +53,12 @@ impl LoadGenerator<'_> {
         );
         let receipts = std::iter::from_fn(|| self.holdings.take_mature_receipt(row));
         let receipts = receipts.take(MAX_MERGED_RECEIPT_COUNT).collect();
-        let (draft, payment) = self.fund_from_wallet(row, receipts, payment);
+        let (draft, payment) =
+            self.fund_from_wallet(row, receipts, TransactionBuilder::new().add_output(payment));
         self.holdings
             .get_wallet(recipient, row)
             .receipts
-            .push_back(payment);
+            .extend(payment);
         draft
     }
 
@@ -68,11 +70,12 @@ impl LoadGenerator<'_> {
         let datum = codec::encode(&(row.market, row.trader, row.offset_ms));
         let order = Output::with_attachments(&address, &value, Some(Datum::Inline(&datum)), None)
             .expect("a list of integers is valid Plutus data");
-        let (draft, order) = self.fund_from_wallet(row, Vec::new(), order);
+        let (draft, mut outputs) =
+            self.fund_from_wallet(row, Vec::new(), TransactionBuilder::new().add_output(order));
         self.holdings
             .get_market(row.market)
             .open_orders
-            .push_back(Order::new(row.trader, order));
+            .push_back(Order::new(row.trader, outputs.remove(0)));
         draft
     }
 
@@ -130,28 +133,33 @@ impl LoadGenerator<'_> {
             .collect()
     }
 
+    fn build_endorsement(&mut self, row: &Row) -> Draft {
+        let builder =
+            TransactionBuilder::new().add_stake_action(self.workload.upgrade.create_action(row));
+        self.fund_from_wallet(row, Vec::new(), builder).0
+    }
+
     fn take_position(&mut self, market: u16) -> ExpectedOutput {
         let position = self.holdings.get_market(market).positions.pop();
         position.expect("genesis funds one position per row")
     }
 
-    /// Pays for `output` from `inputs` and the trader's wallet, and returns that output.
+    /// Pays from `inputs` and the trader's wallet. Also returns the outputs before the change.
     fn fund_from_wallet(
         &mut self,
         row: &Row,
         mut inputs: Vec<ExpectedOutput>,
-        output: Output,
-    ) -> (Draft, ExpectedOutput) {
+        builder: TransactionBuilder,
+    ) -> (Draft, Vec<ExpectedOutput>) {
         let (input, mut history) = self.holdings.take_wallet_output(row);
         inputs.push(input);
-        let (draft, mut outputs) =
-            self.balance_transaction(row, &inputs, TransactionBuilder::new().add_output(output));
-        history.add_output(outputs.remove(1));
+        let (draft, mut outputs) = self.balance_transaction(row, &inputs, builder);
+        history.add_output(outputs.remove(outputs.len() - 1));
         self.holdings
             .get_wallet(row.trader, row)
             .outputs
             .push_back(history);
-        (draft, outputs.remove(0))
+        (draft, outputs)
     }
 
     /// Adds `inputs` and the signer's change to `builder`. Also returns the outputs.
@@ -179,7 +187,11 @@ impl LoadGenerator<'_> {
             .set_ttl(self.config.get_slot(expiry_time))
             .set_fee_percent(row.fee_percent.into())
             .pad_to(row.size_bytes.into())
-            .balance(&self.config.initial_parameters.ledger, &signer.address, 1)
+            .balance(
+                &self.config.initial_parameters.ledger,
+                &signer.address,
+                self.workload.list_signing_keys(row).len(),
+            )
             .expect("genesis funds cover every row");
         let row_index = Some(self.row_index as u32);
         let outputs = transaction.get_outputs().into_iter();
