@@ -23,7 +23,9 @@ pub struct Adoption {
 #[derive(Default)]
 pub struct Activity {
     adoptions: IndexMap<BlockHash, Adoption>,
-    /// Newest first.
+    /// When fork choice first selected each recent block.
+selection_times_ms: IndexMap<BlockHash, u64>,
+/// Newest first.
     pub endorser_blocks: VecDeque<EbProgress>,
 }
 
@@ -32,8 +34,10 @@ impl Activity {
         self.adoptions.get(hash).copied()
     }
 
-    pub fn handle_notification(&mut self, now_ms: u64, notification: &Notification) {
-        match *notification {
+    pub fn get_selection_time_ms(&self, hash: &BlockHash) -> Option<u64> { self.selection_times_ms.get(hash).copied() }
+
+pub fn handle_notification(&mut self, now_ms: u64, notification: &Notification) {
+        match *notification { Notification::BlockAdopted(ref header) => { self.selection_times_ms.entry(header.hash()).or_insert(now_ms); drop_old_entries(&mut self.selection_times_ms); }
             Notification::EbAnnounced {
                 id,
                 slot,
@@ -99,10 +103,7 @@ impl Activity {
                 });
             }
         }
-        if self.adoptions.len() > 2 * ADOPTION_COUNT {
-            self.adoptions
-                .drain(..self.adoptions.len() - ADOPTION_COUNT);
-        }
+        drop_old_entries(&mut self.adoptions);
     }
 
     fn update_eb(&mut self, id: AnnouncementId, update: impl FnOnce(&mut EbProgress)) {
@@ -115,3 +116,5 @@ impl Activity {
         }
     }
 }
+
+fn drop_old_entries<T>(entries: &mut IndexMap<BlockHash, T>) { if entries.len() > 2 * ADOPTION_COUNT { entries.drain(..entries.len() - ADOPTION_COUNT); } }

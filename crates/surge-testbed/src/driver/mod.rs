@@ -50,6 +50,7 @@ enum Input {
     Answers(RunTime, SubmitRequest, Vec<Answer>),
     Statuses(StatusQuery, Vec<ReportedStatus>),
     NodeEvent(usize, NodeEvent),
+    Adoption(usize, BlockHash, RunTime),
     Sample(usize, CounterSample),
     Metrics(usize, MetricValues),
     BackfillBlockCount(usize, u64),
@@ -201,6 +202,7 @@ impl HttpDriver {
             }
             Input::Statuses(query, statuses) => self.client.handle_statuses(now, query, &statuses),
             Input::NodeEvent(node, event) => self.client.handle_node_event(node, event),
+            Input::Adoption(node, hash, at_ms) => self.client.add_adoption(node, hash, at_ms),
             Input::Sample(node, sample) => self.client.add_sample(node, sample),
             Input::BackfillBlockCount(node, count) => self.client.handle_backfill(node, now, count),
             Input::Metrics(node, values) => self.client.add_metrics(node, now, &values),

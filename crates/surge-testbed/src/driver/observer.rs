@@ -34,6 +34,14 @@ impl Observer {
                 let forward_events = async {
                     let mut events = pin!(events);
                     while let Some(event) = events.try_next().await? {
+                        if let ChainEvent::Block(block) = &event
+                            && let Some(unix_ms) = block.selected_at_ms
+                        {
+                            let at_ms = self.clock.convert_unix_ms(unix_ms);
+                            self.inputs
+                                .send(Input::Adoption(self.node, block.point.hash, at_ms))
+                                .await?;
+                        }
                         let (unix_ms, kind) = convert_event(event);
                         self.report_event(unix_ms, kind).await?;
                     }

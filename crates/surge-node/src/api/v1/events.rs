@@ -58,13 +58,14 @@ impl EventFormat for AllBlocks {
             CursorStep::Confirmation(point) => ChainEvent::Confirmation(point.into()),
             CursorStep::Block { point, parent_hash } => {
                 let transaction_count = chain.get_block(point.height)?.block.transaction_count;
-                let adoption = chain.state.activity.lock().get_adoption(&point.hash);
+                let activity = chain.state.activity.lock();
+let adoption = activity.get_adoption(&point.hash);
                 ChainEvent::Block(BlockEvent {
                     point,
                     parent_hash,
                     transaction_count: (!chain.gap.contains(point.height))
                         .then_some(transaction_count),
-                    adopted_at_ms: adoption.map(|adoption| adoption.adopted_at_ms),
+                    adopted_at_ms: adoption.map(|adoption| adoption.adopted_at_ms), selected_at_ms: activity.get_selection_time_ms(&point.hash),
                 })
             }
         };
