@@ -348,6 +348,8 @@ pub struct FaultRecord {
     pub end_ms: RunTime,
     /// Zero unless `kind` is `ClockSkew`.
     pub skew_ms: i64,
+    /// The scenario's seed, from which colluding targets derive each other's keys.
+    pub seed: u64,
 }
 
 /// A broken promise.

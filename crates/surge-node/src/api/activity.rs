@@ -24,8 +24,8 @@ pub struct Adoption {
 pub struct Activity {
     adoptions: IndexMap<BlockHash, Adoption>,
     /// When fork choice first selected each recent block.
-selection_times_ms: IndexMap<BlockHash, u64>,
-/// Newest first.
+    selection_times_ms: IndexMap<BlockHash, u64>,
+    /// Newest first.
     pub endorser_blocks: VecDeque<EbProgress>,
 }
 
@@ -34,10 +34,18 @@ impl Activity {
         self.adoptions.get(hash).copied()
     }
 
-    pub fn get_selection_time_ms(&self, hash: &BlockHash) -> Option<u64> { self.selection_times_ms.get(hash).copied() }
+    pub fn get_selection_time_ms(&self, hash: &BlockHash) -> Option<u64> {
+        self.selection_times_ms.get(hash).copied()
+    }
 
-pub fn handle_notification(&mut self, now_ms: u64, notification: &Notification) {
-        match *notification { Notification::BlockAdopted(ref header) => { self.selection_times_ms.entry(header.hash()).or_insert(now_ms); drop_old_entries(&mut self.selection_times_ms); }
+    pub fn handle_notification(&mut self, now_ms: u64, notification: &Notification) {
+        match *notification {
+            Notification::BlockAdopted(ref header) => {
+                self.selection_times_ms
+                    .entry(header.hash())
+                    .or_insert(now_ms);
+                drop_old_entries(&mut self.selection_times_ms);
+            }
             Notification::EbAnnounced {
                 id,
                 slot,
@@ -117,4 +125,8 @@ pub fn handle_notification(&mut self, now_ms: u64, notification: &Notification) 
     }
 }
 
-fn drop_old_entries<T>(entries: &mut IndexMap<BlockHash, T>) { if entries.len() > 2 * ADOPTION_COUNT { entries.drain(..entries.len() - ADOPTION_COUNT); } }
+fn drop_old_entries<T>(entries: &mut IndexMap<BlockHash, T>) {
+    if entries.len() > 2 * ADOPTION_COUNT {
+        entries.drain(..entries.len() - ADOPTION_COUNT);
+    }
+}

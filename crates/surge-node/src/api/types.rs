@@ -235,9 +235,9 @@ pub struct BlockEvent {
     /// Unix time of adoption. Null for a block that the node skipped or had confirmed before it
     /// started, or that is more than 4,096 blocks old.
     pub adopted_at_ms: Option<u64>,
-/// Unix time from which the node would forge on the block. Under deferred execution it precedes
-/// `adopted_at_ms`, at which the node had executed the block. Null in the same cases.
-pub selected_at_ms: Option<u64>,
+    /// Unix time from which the node would forge on the block. Under deferred execution it precedes
+    /// `adopted_at_ms`, at which the node had executed the block. Null in the same cases.
+    pub selected_at_ms: Option<u64>,
 }
 
 /// The target of a rollback or a confirmation.

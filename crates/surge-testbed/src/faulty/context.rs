@@ -26,6 +26,8 @@ pub struct Context {
     pub view: Option<Arc<ChainView>>,
     pub branch: Option<Arc<BranchView>>,
     pub outputs: VecDeque<Output>,
+    /// The node receives these before its next event.
+    pub injected_events: Vec<Event>,
     pub action_counts: BTreeMap<&'static str, u64>,
 }
 
@@ -40,6 +42,7 @@ impl Context {
             view: None,
             branch: None,
             outputs: VecDeque::new(),
+            injected_events: Vec::new(),
             action_counts: BTreeMap::new(),
         }
     }

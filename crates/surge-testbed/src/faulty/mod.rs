@@ -8,15 +8,24 @@ mod chunk_server;
 mod conflicting_block;
 mod context;
 mod equivocation;
+mod inbound_slots;
+mod late_data;
 mod spam;
+mod unseen;
+mod unseen_body;
 mod withholding;
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use surge_consensus::{ChainConfig, NodeKeys, Timestamp};
-use surge_protocol::{Event, Metric, Node, Output, StateMachine};
+use surge_protocol::{Event, JobResult, Metric, Node, Output, StateMachine, production::Draft};
 
-use self::context::Context;
+pub(crate) use self::unseen::list_genesis_outputs;
+use self::{
+    context::Context,
+    inbound_slots::{InboundSlots, SlotUse},
+    unseen_body::UnseenBodies,
+};
 use crate::{record::FaultRecord, scenario::FaultKind};
 
 /// One deviation from the protocol. It is called only while its fault is active.
@@ -31,6 +40,17 @@ trait Behavior: Send {
 
     /// Sees every output of the node until the fault ends, also before it starts.
     fn observe_output(&mut self, _context: &Context, _output: &Output) {}
+
+    /// Releases what the behaviour holds.
+    fn end_fault(&mut self, _context: &mut Context) {}
+}
+
+/// Returns the block or follow-up that the node signs when it receives `event`.
+fn get_draft(event: &mut Event) -> Option<&mut Draft> {
+    match event {
+        Event::JobFinished(JobResult::Production(result)) => result.draft.as_deref_mut(),
+        _ => None,
+    }
 }
 
 struct ScheduledFault {
@@ -59,7 +79,7 @@ pub fn wrap_node(
     let faults = faults.into_iter().map(|fault| ScheduledFault {
         period: get_timestamp(fault.start_ms)..get_timestamp(fault.end_ms),
         skew_ms: fault.skew_ms,
-        behavior: create_behavior(fault.kind),
+        behavior: create_behavior(&fault),
     });
     Box::new(FaultyNode {
         node,
@@ -68,13 +88,19 @@ pub fn wrap_node(
     })
 }
 
-fn create_behavior(kind: FaultKind) -> Option<Box<dyn Behavior>> {
-    Some(match kind {
+fn create_behavior(fault: &FaultRecord) -> Option<Box<dyn Behavior>> {
+    Some(match fault.kind {
         FaultKind::Equivocate => Box::new(equivocation::Equivocation::default()),
         FaultKind::WithholdVotes => Box::new(withholding::VoteWithholding),
         FaultKind::WithholdData => Box::new(withholding::DataWithholding::default()),
         FaultKind::ConflictingBlock => Box::new(conflicting_block::ConflictingBlocks::default()),
         FaultKind::Spam => Box::new(spam::Spam::default()),
+        FaultKind::UnseenBodies => Box::new(UnseenBodies { is_void: false }),
+        FaultKind::VoidBodies => Box::new(UnseenBodies { is_void: true }),
+        FaultKind::LateData => Box::new(late_data::LateData::new(fault)),
+        FaultKind::SilentPeers => Box::new(InboundSlots::new(SlotUse::Silent)),
+        FaultKind::LyingPeers => Box::new(InboundSlots::new(SlotUse::Lying)),
+        FaultKind::DownloadingPeers => Box::new(InboundSlots::new(SlotUse::Downloading)),
         _ => return None,
     })
 }
@@ -96,7 +122,10 @@ impl StateMachine for FaultyNode {
             context,
             faults,
         } = self;
-        faults.retain(|fault| now < fault.period.end);
+        let ended_faults = faults.extract_if(.., |fault| now >= fault.period.end);
+        for mut behavior in ended_faults.filter_map(|fault| fault.behavior) {
+            behavior.end_fault(context);
+        }
         let skew_ms: i64 = faults
             .iter()
             .filter(|fault| fault.period.contains(&now))
@@ -104,6 +133,9 @@ impl StateMachine for FaultyNode {
             .sum();
         context.now = Timestamp(now.0.saturating_add_signed(skew_ms * 1_000));
         context.observe_event(&event);
+        for event in context.injected_events.drain(..) {
+            node.handle_event(now, event);
+        }
         if let Some(event) = iter_active_behaviors(faults, now)
             .try_fold(event, |event, behavior| {
                 behavior.filter_event(context, event)

@@ -7,17 +7,21 @@ mod tests;
 use std::{path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
+use itertools::Itertools;
 use rand::{SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
-use surge_consensus::{ChainConfig, ChainRule, Genesis, NodeKeys, Timestamp, generate_pool};
+use surge_consensus::{
+    ChainConfig, ChainRule, GeneratedPool, Genesis, NodeKeys, Timestamp, generate_pool,
+};
 use surge_crypto::{Hash32, ed25519};
 use surge_ledger::{Coin, GenesisPool, LedgerGenesis, PoolId};
 
 use crate::{
     client::{TARGET_LATENCY_MS, is_honest},
+    faulty,
     record::{FaultRecord, RunTime, convert_to_run_time},
-    scenario::{Fault, NetworkSettings, Scenario, StakeDistribution},
-    workload::{Upgrade, Workload},
+    scenario::{Fault, NetworkSettings, Scenario, StakeDistribution, check_range},
+    workload::{LoadConfig, Upgrade, Workload},
 };
 
 /// The stake of all pools together, before rounding.
@@ -60,27 +64,24 @@ impl NetworkPlan {
         let node_count = scenario.network.node_count;
 
         let (nodes, pools) = plan_nodes(&scenario.network, &scenario.seed.to_le_bytes());
-        let mut load = scenario.load.clone();
-        if let Some(epoch) = scenario.chain.upgrade_epoch {
-            let pools = pools
-                .iter()
-                .zip(&nodes)
-                .map(|(pool, node)| (pool.id, node.cold_key.clone()));
-            load.upgrade = Upgrade {
-                epoch,
-                pools: pools.collect(),
-            };
+        let mut rng = ChaCha8Rng::seed_from_u64(scenario.seed);
+        let mut faults = Vec::new();
+        for fault in &scenario.faults {
+            faults.push(plan_fault(fault, &faults, &nodes, scenario.seed, &mut rng));
         }
-        let workload = Workload::new(&load, scenario.seed, node_count)?;
-        let outputs = workload.get_genesis_outputs();
-        let mut genesis = Genesis::new(scenario.chain.rule, 0, LedgerGenesis { outputs, pools });
+        let mut genesis = Genesis::new(
+            scenario.chain.rule,
+            0,
+            LedgerGenesis {
+                outputs: Vec::new(),
+                pools,
+            },
+        );
         scenario.chain.apply_overrides(&mut genesis);
         genesis.build_config().context("invalid [chain] table")?;
-        let mut rng = ChaCha8Rng::seed_from_u64(scenario.seed);
-        let faults = scenario.faults.iter();
-        let faults = faults
-            .map(|fault| plan_fault(fault, &nodes, &mut rng))
-            .collect();
+        let load = complete_load(scenario, &genesis, &nodes, &faults)?;
+        let workload = Workload::new(&load, scenario.seed, node_count)?;
+        genesis.ledger.outputs = workload.get_genesis_outputs();
         Ok(Self {
             scenario: scenario.clone(),
             nodes,
@@ -191,6 +192,43 @@ impl NetworkPlan {
     }
 }
 
+/// Returns the scenario's load with what its faults and its upgrade need.
+fn complete_load(
+    scenario: &Scenario,
+    genesis: &Genesis,
+    nodes: &[PlannedNode],
+    faults: &[FaultRecord],
+) -> Result<LoadConfig> {
+    let mut load = scenario.load.clone();
+    if let Some(epoch) = scenario.chain.upgrade_epoch {
+        let pools = genesis
+            .ledger
+            .pools
+            .iter()
+            .zip(nodes)
+            .map(|(pool, node)| (pool.id, node.cold_key.clone()));
+        load.upgrade = Upgrade {
+            epoch,
+            pools: pools.collect(),
+        };
+    }
+    let funded_faults = faults.iter().filter(|fault| fault.kind.needs_funds());
+    if let Some(fault) = funded_faults.max_by_key(|fault| fault.end_ms) {
+        let slot_count = u64::from(fault.end_ms).div_ceil(genesis.consensus.slot_length_ms);
+        check_range(
+            &format!("the last slot of the fault {}", fault.kind),
+            slot_count,
+            1..=u16::MAX.into(),
+        )?;
+        load.leading_outputs = faulty::list_genesis_outputs(slot_count as u16);
+    }
+    let attackers = faults
+        .iter()
+        .filter(|fault| fault.kind.takes_inbound_slots());
+    load.unused_nodes = attackers.flat_map(|fault| fault.nodes.clone()).collect();
+    Ok(load)
+}
+
 /// Returns the time of offset 0 of the load.
 pub fn get_load_start(config: &ChainConfig) -> Timestamp {
     config.start_time + Duration::from_millis(LOAD_START_MS.into())
@@ -212,9 +250,8 @@ pub(crate) fn plan_nodes(
         regions => (regions.to_vec(), assign_stakes(regions, &stakes)),
     };
     let (mut nodes, mut pools) = (Vec::new(), Vec::new());
-    for (index, (stake, region)) in (0u64..).zip(stakes.into_iter().zip(regions)) {
-        let seed = Hash32::digest_parts("surge/testbed/pool", &[key_seed, &index.to_le_bytes()]);
-        let mut pool = generate_pool(&seed.0, stake);
+    for (index, (stake, region)) in stakes.into_iter().zip(regions).enumerate() {
+        let mut pool = derive_pool(key_seed, index, stake);
         match stake {
             0 => pool.keys.pool = None,
             _ => pools.push(pool.genesis_pool),
@@ -227,6 +264,14 @@ pub(crate) fn plan_nodes(
         });
     }
     (nodes, pools)
+}
+
+pub(crate) fn derive_pool(key_seed: &[u8], node: usize, stake: Coin) -> GeneratedPool {
+    let seed = Hash32::digest_parts(
+        "surge/testbed/pool",
+        &[key_seed, &(node as u64).to_le_bytes()],
+    );
+    generate_pool(&seed.0, stake)
 }
 
 /// Returns each node's stake, in descending order.
@@ -299,12 +344,22 @@ fn assign_stakes(regions: &[usize], stakes: &[Coin]) -> Vec<Coin> {
     assigned_stakes
 }
 
-fn plan_fault(fault: &Fault, nodes: &[PlannedNode], rng: &mut ChaCha8Rng) -> FaultRecord {
-    let mut targets = match (fault.stake_fraction, &fault.nodes) {
-        (Some(fraction), _) => select_by_stake(nodes, fraction, rng),
-        (None, Some(indexes)) => indexes.clone(),
-        (None, None) => (0..nodes.len())
-            .filter(|&index| Some(nodes[index].region) == fault.region)
+fn plan_fault(
+    fault: &Fault,
+    earlier_faults: &[FaultRecord],
+    nodes: &[PlannedNode],
+    seed: u64,
+    rng: &mut ChaCha8Rng,
+) -> FaultRecord {
+    let mut targets = match (fault.stake_fraction, &fault.nodes, fault.targets_of) {
+        (Some(fraction), ..) => select_by_stake(nodes, fraction, rng),
+        (_, Some(indexes), _) => indexes.clone(),
+        (.., Some(index)) => earlier_faults[index].nodes.clone(),
+        _ => nodes
+            .iter()
+            .positions(|node| {
+                Some(node.region) == fault.region || (fault.relays && node.stake == 0)
+            })
             .collect(),
     };
     targets.sort_unstable();
@@ -317,6 +372,7 @@ fn plan_fault(fault: &Fault, nodes: &[PlannedNode], rng: &mut ChaCha8Rng) -> Fau
         start_ms: convert_offset(fault.at_s),
         end_ms: convert_offset(fault.at_s + fault.duration_s),
         skew_ms: fault.skew_ms.unwrap_or(0),
+        seed,
     }
 }
 

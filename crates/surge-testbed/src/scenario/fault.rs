@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{MAX_DURATION_S, NetworkSettings, check_range};
 
-/// One fault. Exactly one of `stake_fraction`, `region` and `nodes` selects its targets.
+/// One fault. Exactly one of `stake_fraction`, `region`, `nodes`, `relays` and `targets_of`
+/// selects its targets.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Fault {
@@ -18,6 +19,11 @@ pub struct Fault {
     pub stake_fraction: Option<f64>,
     pub region: Option<usize>,
     pub nodes: Option<Vec<usize>>,
+    /// Selects the nodes without stake.
+    #[serde(default)]
+    pub relays: bool,
+    /// The index of an earlier fault.
+    pub targets_of: Option<usize>,
     /// Offset of the targets' clocks. Required by `clock_skew` and by no other kind.
     pub skew_ms: Option<i64>,
 }
@@ -51,6 +57,18 @@ pub enum FaultKind {
     Spam,
     /// The targets' clocks are offset by `skew_ms`.
     ClockSkew,
+    /// The targets fill their blocks with valid transactions that no other node has. That is honest.
+    UnseenBodies,
+    /// The targets forge full bodies that fail execution.
+    VoidBodies,
+    /// The targets collude to commit endorser blocks that many nodes lack.
+    LateData,
+    /// The targets take every inbound slot that they can, and send nothing.
+    SilentPeers,
+    /// Like `SilentPeers`, but the targets claim a longer chain, another time and false bundles.
+    LyingPeers,
+    /// Like `SilentPeers`, but the targets request bundles.
+    DownloadingPeers,
 }
 
 impl FaultKind {
@@ -72,7 +90,20 @@ impl FaultKind {
 
     /// Whether the targets deviate from the protocol.
     pub fn is_byzantine(self) -> bool {
-        !self.is_outage() && self != Self::ClockSkew
+        !self.is_outage() && !matches!(self, Self::ClockSkew | Self::UnseenBodies)
+    }
+
+    /// Whether the targets give up their own mesh, and so serve no client.
+    pub fn takes_inbound_slots(self) -> bool {
+        matches!(
+            self,
+            Self::SilentPeers | Self::LyingPeers | Self::DownloadingPeers
+        )
+    }
+
+    /// Whether the targets spend genesis outputs.
+    pub fn needs_funds(self) -> bool {
+        matches!(self, Self::UnseenBodies | Self::VoidBodies | Self::LateData)
     }
 }
 
@@ -83,21 +114,33 @@ impl fmt::Display for FaultKind {
 }
 
 impl Fault {
-    pub(super) fn validate(&self, network: &NetworkSettings) -> Result<()> {
+    pub(super) fn validate(&self, index: usize, network: &NetworkSettings) -> Result<()> {
         check_range("at_s", self.at_s, 0.0..=MAX_DURATION_S)?;
         check_range("duration_s", self.duration_s, 0.0..=MAX_DURATION_S)?;
         let selectors = [
             self.stake_fraction.is_some(),
             self.region.is_some(),
             self.nodes.is_some(),
+            self.relays,
+            self.targets_of.is_some(),
         ];
         let selector_count = selectors.into_iter().filter(|&is_set| is_set).count();
         ensure!(
             selector_count == 1,
-            "exactly one of stake_fraction, region and nodes must be set, but {selector_count} are"
+            "exactly one of stake_fraction, region, nodes, relays and targets_of must be set, but {selector_count} are"
         );
         if let Some(fraction) = self.stake_fraction {
             check_range("stake_fraction", fraction, 0.000_001..=1.0)?;
+        }
+        ensure!(
+            !self.relays || network.relay_count > 0,
+            "relays is true, but network.relay_count is 0"
+        );
+        if let Some(other) = self.targets_of {
+            ensure!(
+                other < index,
+                "targets_of is {other}, but must be the index of an earlier fault"
+            );
         }
         if let Some(region) = self.region {
             check_range("region", region, 0..=network.region_weights.len() - 1)?;

@@ -122,7 +122,7 @@ impl Scenario {
         self.network.validate()?;
         for (index, fault) in self.faults.iter().enumerate() {
             fault
-                .validate(&self.network)
+                .validate(index, &self.network)
                 .with_context(|| format!("faults[{index}]"))?;
         }
         Ok(())

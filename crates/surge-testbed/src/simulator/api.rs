@@ -189,6 +189,13 @@ impl<'a> Api<'a> {
                 self.emit_chain_events(node, time);
                 self.emit_event(node, time, NodeEventKind::Sync { is_synced });
             }
+            Observation::ReadinessChanged(is_ready) => {
+                self.emit_event(node, time, NodeEventKind::Readiness { is_ready })
+            }
+            Observation::BlockAdopted(hash) => {
+                self.client
+                    .add_adoption(node, hash, self.world.get_run_time(time))
+            }
             Observation::BackfillChanged(block_count) => {
                 self.client
                     .handle_backfill(node, self.world.get_run_time(time), block_count)

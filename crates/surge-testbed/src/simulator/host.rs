@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use surge_consensus::Timestamp;
+use surge_consensus::{BlockHash, Timestamp};
 use surge_crypto::Hash32;
 use surge_protocol::{ChainView, SubmissionId, finality::SigningRecord};
 
@@ -31,6 +31,8 @@ pub enum Observation {
     Resumed,
     ChainChanged(Arc<ChainView>),
     SyncChanged(bool),
+    ReadinessChanged(bool),
+    BlockAdopted(BlockHash),
     BackfillChanged(u64),
     Answered(SubmissionId, Answer),
 }

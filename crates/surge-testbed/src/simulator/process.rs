@@ -7,8 +7,8 @@ use rand::Rng;
 use surge_consensus::Timestamp;
 use surge_ledger::verify_transactions;
 use surge_protocol::{
-    Event, JobClass, JobResult, Node, NodeSettings, Notification, Output, Record, StateMachine,
-    SubmissionId, SubmitError, TICK_INTERVAL, WriteTicket,
+    Event, JobClass, JobResult, Node, NodeSettings, Notification, Output, Problem, Record,
+    StateMachine, SubmissionId, SubmitError, TICK_INTERVAL, WriteTicket,
 };
 
 use super::{
@@ -249,6 +249,15 @@ impl Host<'_> {
             Notification::MajorityEvidenceChanged { has_evidence } => self
                 .observations
                 .push((self.now, Observation::SyncChanged(has_evidence))),
+            Notification::ProblemsChanged(problems) => {
+                tracing::debug!(?problems, "the problems changed");
+                let is_ready = !problems.iter().any(Problem::prevents_readiness);
+                self.observations
+                    .push((self.now, Observation::ReadinessChanged(is_ready)));
+            }
+            Notification::BlockAdopted(header) => self
+                .observations
+                .push((self.now, Observation::BlockAdopted(header.hash()))),
             Notification::BranchChanged(_)
             | Notification::PendingChanged(_)
             | Notification::BlockForged(_) => {}

@@ -48,7 +48,12 @@ pub(super) struct Funds {
 }
 
 impl Funds {
-    pub fn new(rows: &[Row], segments: Segments, seed: u64) -> Self {
+    pub fn new(
+        rows: &[Row],
+        segments: Segments,
+        seed: u64,
+        mut outputs: Vec<GenesisOutput>,
+    ) -> Self {
         let parameters = LedgerParameters::default();
         let max_fee_percent = rows
             .iter()
@@ -93,7 +98,7 @@ impl Funds {
         let trader_counts = wallet_output_counts
             .iter()
             .map(|(&trader, counts)| (trader, counts.iter().sum()));
-        let mut outputs = Vec::new();
+
         Self {
             traders: create_accounts(
                 &mut outputs,

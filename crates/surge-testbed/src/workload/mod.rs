@@ -53,6 +53,12 @@ pub struct LoadConfig {
     pub phases: Vec<Phase>,
     #[serde(skip)]
     pub upgrade: Upgrade,
+    /// Genesis outputs that precede those of the load.
+    #[serde(skip)]
+    pub leading_outputs: Vec<GenesisOutput>,
+    /// Nodes that are not among the default entry nodes.
+    #[serde(skip)]
+    pub unused_nodes: Vec<usize>,
 }
 
 impl Default for LoadConfig {
@@ -66,6 +72,8 @@ impl Default for LoadConfig {
             trace: None,
             phases: Vec::new(),
             upgrade: Upgrade::default(),
+            leading_outputs: Vec::new(),
+            unused_nodes: Vec::new(),
         }
     }
 }
@@ -95,7 +103,7 @@ impl Workload {
         config.upgrade.insert_rows(&mut table, node_count);
         let segments = Segments::new(node_count);
         Ok(Self {
-            funds: Funds::new(&table.rows, segments, seed),
+            funds: Funds::new(&table.rows, segments, seed, config.leading_outputs.clone()),
             segments,
             table,
             upgrade: config.upgrade.clone(),

@@ -55,10 +55,13 @@ pub(super) fn expand_phases(config: &LoadConfig, seed: u64, node_count: usize) -
         rng: ChaCha8Rng::seed_from_u64(seed),
         traders: Zipf::new(config.trader_count.into(), config.trader_zipf_exponent)?,
         markets: Zipf::new(config.market_count.into(), config.market_zipf_exponent)?,
-        all_nodes: (0..node_count as u16).collect(),
+        node_count,
+        default_nodes: (0..node_count as u16)
+            .filter(|&node| !config.unused_nodes.contains(&node.into()))
+            .collect(),
     };
     // Otherwise the busiest traders would use the pools with the most stake.
-    expander.all_nodes.shuffle(&mut expander.rng);
+    expander.default_nodes.shuffle(&mut expander.rng);
     let mut end_s = 0.0;
     for (index, phase) in config.phases.iter().enumerate() {
         let start_s = phase.start_s.unwrap_or(end_s);
@@ -76,7 +79,8 @@ struct Expander {
     rng: ChaCha8Rng,
     traders: Zipf<f64>,
     markets: Zipf<f64>,
-    all_nodes: Vec<u16>,
+    node_count: usize,
+    default_nodes: Vec<u16>,
 }
 
 impl Expander {
@@ -91,8 +95,8 @@ impl Expander {
         let size_ratio = f64::from(max_size) / f64::from(min_size);
         let fee_percent = row::convert_fee_multiplier(phase.fee_multiplier.unwrap_or(1.0))?;
         let ttl_s = row::check_ttl(phase.ttl_s.unwrap_or(600))?;
-        let nodes = phase.entry_nodes.as_ref().unwrap_or(&self.all_nodes);
-        row::check_entry_nodes(nodes, self.all_nodes.len())?;
+        let nodes = phase.entry_nodes.as_ref().unwrap_or(&self.default_nodes);
+        row::check_entry_nodes(nodes, self.node_count)?;
         let copy_count = phase.copy_count.unwrap_or(1);
         check_range("copy_count", copy_count, 1..=nodes.len())?;
         let mix = phase
@@ -131,9 +135,9 @@ impl Expander {
             let entry_nodes = (home..home + entry_count)
                 .map(|index| nodes[index % nodes.len()])
                 .collect();
-            row.entry_set =
-                self.table
-                    .intern_entry_nodes(entry_nodes, row.kind, self.all_nodes.len());
+            row.entry_set = self
+                .table
+                .intern_entry_nodes(entry_nodes, row.kind, self.node_count);
             self.table.rows.push(row);
         }
         Ok(())

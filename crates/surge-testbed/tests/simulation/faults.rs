@@ -183,3 +183,17 @@ fn nodes_skip_to_a_snapshot_after_a_long_outage() {
         assert!(run.report.chain.max_convergence_s.unwrap() <= 60.0);
     }
 }
+
+#[test]
+fn chain_upgrades_under_load() {
+    let chain = "protocol_version = 1\nupgrade_epoch = 2\nepoch_length_slots = 90\n";
+    let run = Run::new(&format!("{chain}{}", describe_surge(4, 200)));
+    for (period_s, is_deferred) in [(0..165, false), (165..200, true)] {
+        assert!(run.iter_ebs(period_s.clone()).count() > 0);
+        assert!(
+            run.iter_blocks(period_s)
+                .all(|block| block.header.parent_state_hash.is_none() == is_deferred)
+        );
+    }
+    run.assert_all_landed();
+}

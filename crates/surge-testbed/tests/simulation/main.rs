@@ -1,5 +1,6 @@
 //! Whole networks in virtual time. Every run also passes the checker and the signing audit.
 
+mod attacks;
 mod checkpoints;
 mod determinism;
 mod faults;

@@ -59,13 +59,14 @@ impl EventFormat for AllBlocks {
             CursorStep::Block { point, parent_hash } => {
                 let transaction_count = chain.get_block(point.height)?.block.transaction_count;
                 let activity = chain.state.activity.lock();
-let adoption = activity.get_adoption(&point.hash);
+                let adoption = activity.get_adoption(&point.hash);
                 ChainEvent::Block(BlockEvent {
                     point,
                     parent_hash,
                     transaction_count: (!chain.gap.contains(point.height))
                         .then_some(transaction_count),
-                    adopted_at_ms: adoption.map(|adoption| adoption.adopted_at_ms), selected_at_ms: activity.get_selection_time_ms(&point.hash),
+                    adopted_at_ms: adoption.map(|adoption| adoption.adopted_at_ms),
+                    selected_at_ms: activity.get_selection_time_ms(&point.hash),
                 })
             }
         };

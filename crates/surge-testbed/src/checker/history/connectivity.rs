@@ -10,7 +10,7 @@ use super::{
 };
 use crate::{
     checker::is_quorum,
-    record::{FaultRecord, RunRecord},
+    record::{FaultRecord, RunRecord, RunTime},
     scenario::FaultKind,
 };
 
@@ -22,16 +22,28 @@ pub(super) const MAX_CONNECTED_SKEW_MS: u64 = 30_000;
 /// What a node can reach, from worst to best.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Reach {
-    /// The node is stopped, has no running peer or no usable clock, or is on a side of a partition
-    /// that has no quorum.
+    /// The node is stopped, has no running peer or no usable clock, is on a side of a partition
+    /// that has no quorum, or has lost confirmed history that no node in its reach has.
     Disconnected,
-    /// Like `Network`, but every running node has restarted. Until a quorum returns, none of them
-    /// may be able to tell that it follows the live network, so it need not answer clients.
-    RestartedNetwork,
-    /// The node reaches every running node, but too little stake votes.
+    /// The node reaches every running node, but no majority of stake votes, so it cannot be ready.
+    MinorityNetwork,
+    /// The node reaches every running node. A majority of stake votes, but no quorum.
     Network,
     /// The node reaches a quorum of voting stake.
     Quorum,
+}
+
+/// The times up to which a node's disk and its signing record cover the confirmed chain.
+#[derive(Clone, Copy, Default)]
+struct ConfirmedHistory {
+    stored_ms: RunTime,
+    recorded_ms: RunTime,
+}
+
+impl ConfirmedHistory {
+    fn is_lost(self) -> bool {
+        self.stored_ms < self.recorded_ms
+    }
 }
 
 pub(super) struct Connectivity {
@@ -58,19 +70,19 @@ impl Connectivity {
             .chain([0, record.end_ms])
             .sorted()
             .dedup();
+        let mut histories = vec![ConfirmedHistory::default(); stakes.len()];
         let segments = times.tuple_windows().map(|(start_ms, end_ms)| {
             let is_active =
                 |fault: &&FaultRecord| (fault.start_ms..fault.end_ms).contains(&start_ms);
             let faults: Vec<_> = record.faults.iter().filter(is_active).collect();
-            let has_restarted = |node| {
-                record.faults.iter().any(|fault| {
-                    fault.kind.is_crash() && fault.end_ms <= start_ms && fault.nodes.contains(&node)
-                })
-            };
-            (
-                start_ms..end_ms,
-                compute_reaches(&faults, has_restarted, &seat_stakes, total_stake),
-            )
+            let reaches = compute_reaches(&faults, &mut histories, &seat_stakes, total_stake);
+            for (history, reach) in histories.iter_mut().zip(&reaches) {
+                if *reach == Reach::Quorum {
+                    history.stored_ms = end_ms;
+                }
+                history.recorded_ms = history.recorded_ms.max(history.stored_ms);
+            }
+            (start_ms..end_ms, reaches)
         });
         Self {
             segments: segments.collect(),
@@ -94,7 +106,7 @@ impl Connectivity {
 
 fn compute_reaches(
     faults: &[&FaultRecord],
-    has_restarted: impl Fn(usize) -> bool,
+    histories: &mut [ConfirmedHistory],
     seat_stakes: &[u64],
     total_stake: u64,
 ) -> Vec<Reach> {
@@ -112,36 +124,44 @@ fn compute_reaches(
             .map(|fault| fault.nodes.contains(&node))
             .collect_vec()
     };
-    let mut stake_by_side: HashMap<Vec<bool>, u64> = HashMap::new();
-    for (node, stake) in seat_stakes.iter().enumerate() {
-        let abstains = iter_faults(node).any(|fault| {
-            stops_process(fault.kind)
-                || fault.kind.is_byzantine()
-                || fault.skew_ms.unsigned_abs() > MAX_VOTING_SKEW_MS
-        });
-        *stake_by_side.entry(get_side(node)).or_default() += if abstains { 0 } else { *stake };
-    }
     let is_stopped = |node| iter_faults(node).any(|fault| stops_process(fault.kind));
-    let running_count = (0..seat_stakes.len())
-        .filter(|&node| !is_stopped(node))
-        .count();
-    let network_reach =
-        if (0..seat_stakes.len()).all(|node| is_stopped(node) || has_restarted(node)) {
-            Reach::RestartedNetwork
-        } else {
-            Reach::Network
-        };
-    let get_reach = |node| {
+    let running_nodes = (0..seat_stakes.len()).filter(|&node| !is_stopped(node));
+    let stored_times = running_nodes
+        .clone()
+        .map(|node| (get_side(node), histories[node].stored_ms));
+    let stored_ms_by_side = stored_times.into_grouping_map().max();
+    let mut stake_by_side: HashMap<Vec<bool>, u64> = HashMap::new();
+    for (node, history) in histories.iter_mut().enumerate() {
+        if iter_faults(node).any(|fault| fault.kind.is_disk_loss()) {
+            history.stored_ms = 0;
+        } else if !is_stopped(node) {
+            history.stored_ms = stored_ms_by_side[&get_side(node)];
+        }
+        let abstains = is_stopped(node)
+            || history.is_lost()
+            || iter_faults(node).any(|fault| {
+                fault.kind.is_byzantine() || fault.skew_ms.unsigned_abs() > MAX_VOTING_SKEW_MS
+            });
+        *stake_by_side.entry(get_side(node)).or_default() +=
+            if abstains { 0 } else { seat_stakes[node] };
+    }
+
+    let running_count = running_nodes.count();
+    let get_reach = |node: usize| {
+        let stake = stake_by_side[&get_side(node)];
         if is_stopped(node)
+            || histories[node].is_lost()
             || iter_faults(node).any(|fault| fault.skew_ms.unsigned_abs() > MAX_CONNECTED_SKEW_MS)
         {
             Reach::Disconnected
-        } else if is_quorum(stake_by_side[&get_side(node)], total_stake) {
+        } else if is_quorum(stake, total_stake) {
             Reach::Quorum
-        } else if stake_by_side.len() == 1 && running_count > 1 {
-            network_reach
-        } else {
+        } else if stake_by_side.len() > 1 || running_count == 1 {
             Reach::Disconnected
+        } else if stake > total_stake / 2 {
+            Reach::Network
+        } else {
+            Reach::MinorityNetwork
         }
     };
     (0..seat_stakes.len()).map(get_reach).collect()

@@ -12,8 +12,8 @@ use crate::{
 
 /// The longest time for which a connected node may lack the common tip.
 const CONVERGENCE_TIMEOUT_MS: RunTime = 60_000;
-/// The checkpoint rounds in which a deep block must confirm. It takes up to three without a
-/// fault: one until the next vote, one to justify, and one to finalize.
+/// The checkpoint rounds in which a deep block must confirm. It takes up to four without a
+/// fault: one until the next vote, and one each to nominate, justify and finalize.
 const CONFIRMATION_TIMEOUT_ROUNDS: u64 = 6;
 
 pub(super) fn check_liveness(
@@ -24,7 +24,7 @@ pub(super) fn check_liveness(
     let due_times = list_due_times(history);
     for node in history.iter_honest_nodes() {
         let end_ms = history.get_observation_end(node);
-        for reach in [Reach::RestartedNetwork, Reach::Network] {
+        for reach in [Reach::MinorityNetwork, Reach::Network] {
             for period in connectivity.iter_periods(node, reach, end_ms) {
                 check_convergence(history, node, reach, period, &due_times, findings);
             }
@@ -73,7 +73,7 @@ fn check_convergence(
             .get(state.common_height as usize)
             .copied()
             .unwrap_or(RunTime::MAX);
-        if state.is_serving || reach == Reach::RestartedNetwork {
+        if state.is_serving || reach == Reach::MinorityNetwork {
             span.start.max(next_due_ms)..span.end
         } else {
             span

@@ -140,6 +140,7 @@ impl RunRecord {
             start_ms,
             end_ms,
             skew_ms: 0,
+            seed: 0,
         });
     }
 

@@ -265,14 +265,18 @@ impl Generator {
         stakes: &[Coin],
         load_period_s: &RangeInclusive<u32>,
     ) -> Vec<Table> {
-        let (minority, majority) = self.split_nodes(stakes);
-        let all_nodes: Vec<_> = (0..stakes.len() as u32).collect();
+        let (minority, mut majority) = self.split_nodes(stakes);
+        // If no fault hits one node, it keeps the history, and all others may lose their disks.
+        let has_intact_node = self.0.random_bool(0.3) && majority.pop().is_some();
+        let all_nodes = [&minority[..], &majority].concat();
         let fault_count = self.draw(1..=5);
         let generate_fault = |_| {
             let kind = *FAULT_KINDS.choose(&mut self.0)?;
             // A node that loses both its disk and its clock cannot know what it has signed.
             let candidates = match kind {
                 FaultKind::Kill | FaultKind::Pause | FaultKind::Partition => &all_nodes,
+                FaultKind::WipeDisk | FaultKind::OldDisk if has_intact_node => &all_nodes,
+                FaultKind::ClockSkew if has_intact_node => return None,
                 FaultKind::ClockSkew => &majority,
                 _ => &minority,
             };
