@@ -347,7 +347,12 @@ impl Diffusion {
             .publisher
             .follow_up_pushes(effects, &mut scheduler.mesh);
         self.server.segment_cache.remove_expired(effects);
-        self.download_backlog_bytes = gossip.offers.count_backlog_bytes(&downloader.cache.origins);
+        let mesh = &scheduler.mesh;
+        let trusted_peers = (mesh.members().iter())
+            .filter(|&peer| mesh[peer].has_stake && mesh[peer].has_delivered);
+        self.download_backlog_bytes = gossip
+            .offers
+            .count_backlog_bytes(&downloader.cache.origins, trusted_peers.collect());
     }
 
     /// Spends the downlink in order of demand, then on unreferenced bundles, then on history.

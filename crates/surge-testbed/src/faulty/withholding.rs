@@ -1,11 +1,15 @@
-//! Withholds votes, or the data of endorser blocks.
+//! Withholds votes, or the data of blocks and endorser blocks.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use rand::Rng;
-use surge_consensus::{EbHash, Timestamp};
+use surge_consensus::{BlockHash, EbHash, Timestamp};
 use surge_protocol::{
     Event, JobResult, Message, ObjectKey, Output,
+    chain::ChainMessage,
     diffusion::{ChunkMessage, DiffusionMessage},
     production::Draft,
     votes::VoteMessage,
@@ -44,11 +48,12 @@ fn remove_votes(message: &mut Message) -> bool {
     !matches!(message, Message::Votes(VoteMessage::OwnVote { .. }))
 }
 
-/// Offers bundles and manifests to all peers, but sends them to one only. Even that peer gets the
-/// node's own manifests at a random time before the vote deadline, so that some of them reach just
-/// enough voters for a certificate.
+/// Offers bundles, manifests and other pools' bodies to all peers, but sends them to one only. Even
+/// that peer gets the node's own manifests at a random time before the vote deadline, so that some of
+/// them reach just enough voters for a certificate.
 #[derive(Default)]
 pub struct DataWithholding {
+    own_blocks: BTreeSet<BlockHash>,
     release_times: BTreeMap<EbHash, Timestamp>,
     delayed_outputs: Vec<(Timestamp, Output)>,
 }
@@ -82,6 +87,18 @@ impl Behavior for DataWithholding {
     }
 
     fn filter_output(&mut self, context: &mut Context, output: Output) -> Option<Output> {
+        if let Output::Send {
+            message: Message::Chain(ChainMessage::Header(header)),
+            ..
+        } = &output
+            && context
+                .keys
+                .pool
+                .as_ref()
+                .is_some_and(|pool| pool.pool_id == header.issuer())
+        {
+            self.own_blocks.insert(header.hash());
+        }
         let Output::Send {
             peer,
             message: Message::Diffusion(message),
@@ -90,12 +107,17 @@ impl Behavior for DataWithholding {
         else {
             return Some(output);
         };
-        let is_data = matches!(
-            message,
+        let is_data = match message {
+            DiffusionMessage::Chunks(ObjectKey::Body(hash), _)
+                if self.own_blocks.contains(hash) =>
+            {
+                false
+            }
             DiffusionMessage::Bundle(_)
-                | DiffusionMessage::Segment { .. }
-                | DiffusionMessage::Chunks(ObjectKey::Manifest(_), ChunkMessage::Data { .. })
-        );
+            | DiffusionMessage::Segment { .. }
+            | DiffusionMessage::Chunks(_, ChunkMessage::Data { .. }) => true,
+            _ => false,
+        };
         if is_data && context.peer_salts.keys().next() != Some(peer) {
             context.count_action("withheld_data");
             return None;

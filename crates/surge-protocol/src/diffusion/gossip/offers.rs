@@ -109,8 +109,9 @@ impl OfferTable {
             .collect()
     }
 
-    /// Returns the size of the offered bundles that indicate load rather than misbehaviour.
-    pub fn count_backlog_bytes(&self, origins: &Origins) -> u64 {
+    /// Returns the size of the offered bundles that indicate load rather than misbehaviour. Only the
+    /// offers of `trusted_peers` count.
+    pub fn count_backlog_bytes(&self, origins: &Origins, trusted_peers: PeerSet) -> u64 {
         let mut shared_bytes = 0;
         let mut exclusive_bytes = [0; MAX_PEERS];
         for (&offer, entry) in &self.entries {
@@ -118,9 +119,11 @@ impl OfferTable {
                 .get_rank(offer)
                 .is_some_and(|rank| rank <= MAX_BACKLOG_RANK)
             {
-                match entry.holders.iter().next() {
-                    Some(peer) if entry.holders.len() == 1 => exclusive_bytes[peer] += offer.size(),
-                    _ => shared_bytes += offer.size(),
+                let holders = entry.holders & trusted_peers;
+                match holders.iter().next() {
+                    None => {}
+                    Some(peer) if holders.len() == 1 => exclusive_bytes[peer] += offer.size(),
+                    Some(_) => shared_bytes += offer.size(),
                 }
             }
         }

@@ -146,3 +146,20 @@ fn offer_of_an_unregistered_origin_serves_an_eb_that_needs_the_bundle() {
     network.run_for_ms(300);
     assert!(network.nodes[1].has_endorser_block(&data));
 }
+
+#[test]
+fn download_backlog_counts_only_offers_of_peers_with_stake() {
+    for (staked_node_count, has_backlog) in [(1, false), (3, true)] {
+        let mut network = Network::new(3);
+        network.staked_node_count = staked_node_count;
+        for _ in 0..60 {
+            let bundle = network.create_bundle(0, 30);
+            (1..3).for_each(|peer| network.nodes[peer].publish_bundle(bundle.clone()));
+        }
+        (1..3).for_each(|peer| network.connect_nodes(0, peer));
+        network.run_for_ms(400);
+        let diffusion = &network.nodes[0].diffusion;
+        assert!(diffusion.gossip.offers.count_offers() > 20);
+        assert_eq!(diffusion.download_backlog_bytes() > 0, has_backlog);
+    }
+}
