@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use super::utxo::UtxoView;
 use super::{Lane, LedgerDiff, LedgerState};
-use crate::write_set::{IdIndex, TransactionWrites, decode_segment};
-use crate::{OutputReference, WriteSetError, WriteSetSegment};
+use crate::write_set::{ExpandedTransaction, IdIndex, decode_segment};
+use crate::{WriteSetError, WriteSetSegment};
 
 /// Segments that are decoded at once. A false one can take about 1 MB, and each pass reads the
 /// transaction ids of all layers.
@@ -52,26 +52,26 @@ fn push_segments(
             })
             .ok_or_else(|| create_mismatch(segment))?;
         for transaction in &transactions {
-            push_writes(view, diff, transaction.as_writes())?;
+            push_transaction(diff, transaction)?;
         }
     }
     Ok(())
 }
 
-fn push_writes(
-    view: &UtxoView,
+fn push_transaction(
     diff: &mut LedgerDiff,
-    writes: TransactionWrites,
+    transaction: &ExpandedTransaction,
 ) -> Result<(), WriteSetError> {
-    let require_outputs = |inputs: &[OutputReference]| -> Result<Vec<_>, _> {
-        let require_output = |input| {
-            view.get_output_after(diff, input)
-                .ok_or(WriteSetError::MissingInput(*input))
-        };
-        inputs.iter().map(require_output).collect()
-    };
-    require_outputs(writes.reference_inputs)?;
-    let spent = require_outputs(writes.inputs)?;
+    let writes = transaction.as_writes();
+    let dependencies = writes.inputs.iter().chain(writes.reference_inputs);
+    let outputs = dependencies
+        .zip(&transaction.resolved)
+        .map(|(input, output)| {
+            let unspent = output.clone().filter(|_| diff.get_spender(input).is_none());
+            unspent.ok_or(WriteSetError::MissingInput(*input))
+        });
+    let mut spent: Vec<_> = outputs.collect::<Result<_, _>>()?;
+    spent.truncate(writes.inputs.len());
     diff.push(writes, spent);
     Ok(())
 }

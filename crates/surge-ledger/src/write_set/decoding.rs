@@ -57,21 +57,25 @@ impl IdIndex {
         }
     }
 
-    /// Returns the least unspent reference that `id`, which may be a prefix, and `index` describe.
+    /// Returns the least unspent output that the prefix `id` and `index` describe. A whole `id`
+    /// resolves even if its output is missing.
     fn resolve_input(
         &self,
         id: &[u8],
         index: u16,
-        is_unspent: impl Fn(&OutputReference) -> bool,
-    ) -> Option<OutputReference> {
+        get_output: impl Fn(&OutputReference) -> Option<Output>,
+    ) -> Option<(OutputReference, Option<Output>)> {
+        let resolve_id = |id: TransactionId| {
+            let reference = id.get_output_reference(index);
+            (reference, get_output(&reference))
+        };
         if let Ok(id) = id.try_into() {
-            return Some(TransactionId(Hash32(id)).get_output_reference(index));
+            return Some(resolve_id(TransactionId(Hash32(id))));
         }
-        let candidates = self.0.get(id)?.iter();
+        let candidates = self.0.get(id)?.iter().copied().map(resolve_id);
         candidates
-            .map(|id| id.get_output_reference(index))
-            .filter(is_unspent)
-            .min()
+            .filter(|(_, output)| output.is_some())
+            .min_by_key(|(reference, _)| *reference)
     }
 }
 
@@ -81,6 +85,8 @@ pub(crate) struct ExpandedTransaction {
     fee: Coin,
     inputs: Vec<OutputReference>,
     reference_inputs: Vec<OutputReference>,
+    /// The outputs at `inputs`, then at `reference_inputs`, even if the segment spends them earlier.
+    pub resolved: Vec<Option<Output>>,
     outputs: Vec<Output>,
     collateral_return_index: Option<u16>,
 }
@@ -143,18 +149,18 @@ impl PackedSegment {
         for (id, packed) in self.iter_ids().zip(&self.transactions) {
             let get_output =
                 |input: &OutputReference| created.get(input).cloned().or_else(|| get_output(input));
-            let mut resolve_inputs = |indexes: &[u16]| -> Option<Vec<_>> {
-                let is_unspent = |input: &OutputReference| get_output(input).is_some();
+            let mut resolve_inputs = |indexes: &[u16]| -> Option<(Vec<_>, Vec<_>)> {
                 let resolve_input =
-                    |&index| id_index.resolve_input(input_ids.next()?, index, is_unspent);
+                    |&index| id_index.resolve_input(input_ids.next()?, index, get_output);
                 indexes.iter().map(resolve_input).collect()
             };
-            let inputs = resolve_inputs(&packed.input_indexes)?;
-            let reference_inputs = resolve_inputs(&packed.reference_input_indexes)?;
-            let owner = inputs
+            let (inputs, mut resolved) = resolve_inputs(&packed.input_indexes)?;
+            let (reference_inputs, referenced) = resolve_inputs(&packed.reference_input_indexes)?;
+            let owner = resolved
                 .first()
-                .and_then(get_output)
-                .map(|output| output.payment_credential());
+                .and_then(Option::as_ref)
+                .map(Output::payment_credential);
+            resolved.extend(referenced);
             let outputs = packed.outputs.iter().map(|output| output.expand(owner));
             let outputs: Vec<_> = outputs.collect::<Option<_>>()?;
             let first_index = packed.collateral_return_index.unwrap_or(0);
@@ -164,6 +170,7 @@ impl PackedSegment {
                 fee: packed.fee,
                 inputs,
                 reference_inputs,
+                resolved,
                 outputs,
                 collateral_return_index: packed.collateral_return_index,
             });

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use minicbor::Encode;
 use surge_crypto::{Hash32, codec};
 
-pub(crate) use self::decoding::{IdIndex, decode_segment};
+pub(crate) use self::decoding::{ExpandedTransaction, IdIndex, decode_segment};
 pub use self::encoding::{WriteSetForm, encode_write_set};
 use crate::{Coin, EncodedOutput, Output, OutputReference, TransactionId, VerifiedTransaction};
 
