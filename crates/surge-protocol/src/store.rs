@@ -41,6 +41,12 @@ pub enum ObjectKey {
 }
 
 impl ObjectKey {
+    /// Iterates over the keys of the objects that a node needs to execute `block`.
+    pub fn iter_block(block: &AppliedBlock) -> impl Iterator<Item = Self> {
+        let eb_keys = block.iter_manifests().flat_map(Self::iter_endorser_block);
+        eb_keys.chain([Self::Body(block.hash)])
+    }
+
     /// Iterates over the keys of `manifest` and its bundles.
     pub fn iter_endorser_block(manifest: &Manifest) -> impl Iterator<Item = Self> {
         let entries = manifest.entries().iter();

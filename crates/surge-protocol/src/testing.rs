@@ -3,14 +3,16 @@
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use surge_consensus::{
-    AnnouncementId, AppliedBlock, ChainConfig, CheckpointCertificate, Header, Height, Timestamp,
-    ValidatedEb, verify_skipped_blocks,
+    AnnouncementId, AppliedBlock, ChainConfig, Checkpoint, CheckpointCertificate, CheckpointLink,
+    Header, Height, Timestamp, ValidatedEb, VoteSubject, testing::TestNetwork,
+    verify_skipped_blocks,
 };
-use surge_ledger::TransactionId;
+use surge_ledger::{Slot, TransactionId, VerifiedTransaction};
 
 use crate::{
-    Admission, ConfirmedBlock, Effects, HistoryGap, Job, JobContext, JobResult, NodeSettings,
-    Object, ObjectKey, ProtocolLimits, Record, Skip, Store, TransactionLocation,
+    Admission, AdmissionStatus, ConfirmedBlock, Effects, HistoryGap, Job, JobContext, JobResult,
+    NO_EXPIRY_SLOT, NodeSettings, Object, ObjectKey, ProtocolLimits, Record, Skip, Store,
+    TransactionLocation,
 };
 
 /// Returns the effects of a node with default settings on the chain of `config`.
@@ -19,10 +21,12 @@ pub fn create_effects(config: &ChainConfig, now: Timestamp, random_seed: [u8; 32
     Effects::new(now, random_seed, limits)
 }
 
-/// A [`Store`] whose contents a test can read and change. It never deletes anything.
+/// A [`Store`] whose contents a test can read and change. It keeps the headers of confirmed blocks,
+/// so that a node can restart from genesis.
 #[derive(Debug, Default)]
 pub struct MemoryStore {
     pub objects: BTreeMap<ObjectKey, Object>,
+    expiry_slots: BTreeMap<ObjectKey, Slot>,
     pub headers: Vec<Header>,
     pub committed_ebs: BTreeMap<AnnouncementId, Arc<ValidatedEb>>,
     pub backfill_heights: Range<Height>,
@@ -35,12 +39,18 @@ pub struct MemoryStore {
 }
 
 impl MemoryStore {
-    /// Stores `records`. A test adds blocks that were not skipped to `confirmed_blocks` and
-    /// `locations` itself.
     pub fn write_records(&mut self, records: Vec<Record>) {
         for record in records {
             match record {
-                Record::Object { object, .. } => _ = self.objects.insert(object.key(), object),
+                Record::Object {
+                    object,
+                    expiry_slot,
+                } => {
+                    let slot = self.expiry_slots.entry(object.key()).or_default();
+                    *slot = expiry_slot.max(*slot);
+                    self.objects.insert(object.key(), object);
+                }
+                Record::Confirm(block) => self.confirm_block(&block),
                 Record::Header(header) => self.headers.push(header),
                 Record::CommittedEb { id, eb, .. } => _ = self.committed_ebs.insert(id, eb),
                 Record::Admission(admission) => _ = self.admissions.insert(admission.id, admission),
@@ -53,11 +63,11 @@ impl MemoryStore {
                 }
                 Record::IndexSkipped(data) => {
                     assert!(self.history_gap.remove_first(data.height));
-                    for (transaction, index) in data.list_transactions().iter().zip(0..) {
-                        let height = data.height;
-                        self.locations
-                            .insert(transaction.id(), TransactionLocation { height, index });
-                    }
+                    let transactions = data.list_transactions();
+                    self.index_transactions(
+                        data.height,
+                        transactions.iter().map(|transaction| transaction.id()),
+                    );
                 }
                 Record::Justified(proof) => self.justified = Some(proof),
                 Record::Finalized(proof) => {
@@ -66,6 +76,29 @@ impl MemoryStore {
                 _ => {}
             }
         }
+    }
+
+    fn confirm_block(&mut self, block: &AppliedBlock) {
+        self.confirmed_blocks.insert(block.height, block.into());
+        self.index_transactions(
+            block.height,
+            block
+                .diffs()
+                .flat_map(|diff| diff.transaction_ids())
+                .copied(),
+        );
+        self.expiry_slots
+            .extend(ObjectKey::iter_block(block).map(|key| (key, NO_EXPIRY_SLOT)));
+        self.objects.retain(|key, _| {
+            self.expiry_slots
+                .get(key)
+                .is_none_or(|slot| *slot >= block.slot)
+        });
+    }
+
+    fn index_transactions(&mut self, height: Height, ids: impl Iterator<Item = TransactionId>) {
+        self.locations
+            .extend(ids.zip((0..).map(|index| TransactionLocation { height, index })));
     }
 
     /// Runs `job` on this store, with an empty vote cache.
@@ -124,4 +157,38 @@ pub fn create_skip(
         target: target.expect("the summary is that of the outputs"),
         slot: 5,
     })
+}
+
+/// Creates the record of `transaction`, admitted in slot 1.
+pub fn create_admission(transaction: &VerifiedTransaction, status: AdmissionStatus) -> Record {
+    Record::Admission(Admission {
+        id: transaction.id(),
+        admitted_slot: 1,
+        status,
+        bytes: transaction.bytes().clone(),
+    })
+}
+
+/// Creates a certificate of the first pool that finalizes `height`.
+pub fn create_finality_proof(network: &TestNetwork, height: u64) -> CheckpointCertificate {
+    let source = Checkpoint {
+        round: height,
+        block: network.genesis_block.hash,
+        height,
+        snapshot_index: 0,
+        state_hash: None,
+    };
+    let link = CheckpointLink {
+        nominee: None,
+        source,
+        target: Checkpoint {
+            round: height + 1,
+            ..source
+        },
+    };
+    let committee = &network.genesis_block.praos.context().committee;
+    CheckpointCertificate {
+        link,
+        certificate: network.create_certificate(committee, VoteSubject::Checkpoint(link), [0]),
+    }
 }

@@ -93,8 +93,8 @@ fn remove_objects(
 
 fn list_eb_keys(reader: &Reader, block: &ConfirmedBlock) -> Vec<ObjectKey> {
     let mut keys = Vec::new();
-    for eb in &block.endorser_blocks {
-        if let Some(Object::Manifest(manifest)) = reader.get_object(&ObjectKey::Manifest(eb.hash)) {
+    for hash in block.iter_eb_hashes() {
+        if let Some(Object::Manifest(manifest)) = reader.get_object(&ObjectKey::Manifest(hash)) {
             keys.extend(ObjectKey::iter_endorser_block(&manifest));
         }
     }

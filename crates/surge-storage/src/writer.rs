@@ -320,10 +320,7 @@ impl<'a> BatchBuilder<'a> {
 
     /// Keeps the objects of `block` for good, and deletes those that no later block can reference.
     fn end_leases(&mut self, block: &AppliedBlock) {
-        let eb_keys = block
-            .iter_manifests()
-            .flat_map(ObjectKey::iter_endorser_block);
-        for key in eb_keys.chain([ObjectKey::Body(block.hash)]) {
+        for key in ObjectKey::iter_block(block) {
             self.keep_object(key);
         }
         let tables = &self.reader.tables;

@@ -15,7 +15,7 @@ use surge_consensus::testing::{BlockContent, TestNetwork};
 use surge_consensus::{AppliedBlock, ChainRule, EbData};
 use surge_ledger::{Slot, VerifiedTransaction};
 use surge_protocol::{
-    Admission, AdmissionStatus, Expiry, Object, Record, RecoveredState, SignedKind,
+    AdmissionStatus, Expiry, Object, Record, RecoveredState, SignedKind, testing::create_admission,
 };
 use tempfile::TempDir;
 
@@ -141,15 +141,6 @@ impl Fixture {
 
 fn open_database(network: &TestNetwork, path: &Path) -> (Database, RecoveredState) {
     Database::open(path, &network.config, &network.genesis).unwrap()
-}
-
-fn create_admission(transaction: &VerifiedTransaction, status: AdmissionStatus) -> Record {
-    Record::Admission(Admission {
-        id: transaction.id(),
-        admitted_slot: 1,
-        status,
-        bytes: transaction.bytes().clone(),
-    })
 }
 
 fn create_expiry(is_final: bool) -> AdmissionStatus {

@@ -1,33 +1,10 @@
 //! What each record does, before and after a restart.
 
-use surge_consensus::{Checkpoint, CheckpointCertificate, CheckpointLink, VoteSubject};
-use surge_protocol::{ObjectKey, Store, TransactionLocation};
+use surge_consensus::CheckpointCertificate;
+use surge_protocol::{ObjectKey, Store, TransactionLocation, testing::create_finality_proof};
 
 use super::*;
 use crate::StorageError;
-
-fn create_certificate(network: &TestNetwork, height: u64) -> CheckpointCertificate {
-    let source = Checkpoint {
-        round: height,
-        block: network.genesis_block.hash,
-        height,
-        snapshot_index: 0,
-        state_hash: None,
-    };
-    let link = CheckpointLink {
-        nominee: None,
-        source,
-        target: Checkpoint {
-            round: height + 1,
-            ..source
-        },
-    };
-    let committee = &network.genesis_block.praos.context().committee;
-    CheckpointCertificate {
-        link,
-        certificate: network.create_certificate(committee, VoteSubject::Checkpoint(link), [0]),
-    }
-}
 
 #[test]
 fn confirmation_indexes_transactions_in_ledger_order() {
@@ -89,9 +66,9 @@ fn restart_recovers_headers_checkpoints_and_the_signing_record() {
     fixture.write_durably(&[
         Record::PeerAddresses(peer_addresses.clone()),
         Record::Header(child.header.clone().unwrap()),
-        Record::Finalized(create_certificate(&fixture.network, 300)),
-        Record::Finalized(create_certificate(&fixture.network, 5)),
-        Record::Justified(create_certificate(&fixture.network, 301)),
+        Record::Finalized(create_finality_proof(&fixture.network, 300)),
+        Record::Finalized(create_finality_proof(&fixture.network, 5)),
+        Record::Justified(create_finality_proof(&fixture.network, 301)),
         create_signed_record(SignedKind::Header, 90),
         create_signed_record(SignedKind::Vote, 80),
     ]);

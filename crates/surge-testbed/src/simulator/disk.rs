@@ -1,5 +1,8 @@
 //! The durable contents of one node's store.
 
+#[cfg(test)]
+mod tests;
+
 use std::{collections::BTreeMap, net::SocketAddr, ops::Range, sync::Arc};
 
 use fixedbitset::FixedBitSet;
@@ -207,7 +210,9 @@ impl Disk {
             .retain(|&(height, _), _| height > block.height);
         self.open_admissions.retain(|id, _| {
             let location = self.archive.get_transaction_location(id);
-            location.is_none_or(|location| location.height > block.height)
+            location.is_none_or(|location| {
+                location.height > block.height || self.history_gap.contains(location.height)
+            })
         });
         self.confirmed = block;
     }

@@ -70,10 +70,7 @@ impl Archive {
                 ids.zip(0..)
                     .map(|(&id, index)| (id, TransactionLocation { height, index })),
             );
-            let keys = block
-                .iter_manifests()
-                .flat_map(ObjectKey::iter_endorser_block)
-                .chain([ObjectKey::Body(block.hash)]);
+            let keys = ObjectKey::iter_block(block);
             chain.blocks.push((
                 block.into(),
                 keys.filter_map(|key| self.find_object(&key)).collect(),
