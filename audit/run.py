@@ -5,8 +5,9 @@ import json
 import subprocess
 import sys
 import threading
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 from clients import History, follow_events
@@ -24,13 +25,18 @@ def list_phases(audit_class: type[Audit]) -> list[str]:
     return [name.removeprefix("run_") for name in vars(audit_class) if name.startswith("run_")]
 
 
-def run_phases(binary: Path, directory: Path, phases: list[str], has_slow_links: bool) -> History:
+@contextmanager
+def start_audit(
+    binary: Path, directory: Path, has_slow_links: bool, devnet_options: Sequence[str] = ()
+) -> Iterator[Audit]:
+    """Run a new devnet under the load of checking clients."""
     directory.mkdir()
     history, stop = History(directory / "history.jsonl.gz"), threading.Event()
     directory /= "devnet"
     with history.file, ExitStack() as cleanup:
         log = cleanup.enter_context(directory.with_suffix(".log").open("w"))
         options = ["--nodes", str(POOL_COUNT), "--confirmation-depth", "2", "--rtt-ms", "50"]
+        options += devnet_options
         if has_slow_links:
             options += ["--link-mbit-s", str(SLOW_LINK_MBIT_S)]
         devnet = cleanup.enter_context(
@@ -52,14 +58,16 @@ def run_phases(binary: Path, directory: Path, phases: list[str], has_slow_links:
             cleanup.callback(executor.submit(client.run_until, stop).result)
         cleanup.callback(stop.set)
         audit.check_confirmation()
-        for phase in phases:
-            history.phase = phase
-            print(f"Phase {phase}", flush=True)
-            getattr(audit, f"run_{phase}")()
-            audit.check_convergence()
-            audit.check_confirmation()
+        yield audit
         print(f"Confirmed payments: {sum(client.confirmed_count for client in audit.clients)}")
-    return history
+
+
+def report_violations(history: History) -> int:
+    """Print the verdict and return the exit code."""
+    print(f"Answers by status code: {dict(history.answer_counts)}")
+    for (phase, claim), count in history.violation_counts.items():
+        print(f"FAILED in {phase}, {count} times: {claim}")
+    return int(bool(history.violation_counts))
 
 
 def main() -> int:
@@ -78,13 +86,15 @@ def main() -> int:
     phases = arguments.phases or (lane_phases if arguments.slow_links else basic_phases)
     if not arguments.slow_links and set(phases) & set(lane_phases):
         parser.error(f"the phases {lane_phases} require --slow-links")
-    history = run_phases(
-        arguments.binary.resolve(), arguments.output_directory, phases, arguments.slow_links
-    )
-    print(f"Answers by status code: {dict(history.answer_counts)}")
-    for (phase, claim), count in history.violation_counts.items():
-        print(f"FAILED in {phase}, {count} times: {claim}")
-    return int(bool(history.violation_counts))
+    binary = arguments.binary.resolve()
+    with start_audit(binary, arguments.output_directory, arguments.slow_links) as audit:
+        for phase in phases:
+            audit.history.phase = phase
+            print(f"Phase {phase}", flush=True)
+            getattr(audit, f"run_{phase}")()
+            audit.check_convergence()
+            audit.check_confirmation()
+    return report_violations(audit.history)
 
 
 if __name__ == "__main__":
