@@ -14,6 +14,22 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: The node is not synced, so it does not forge, vote or admit transactions.
+      - alert: SurgeProblem
+        expr: surge_problem == 1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "The node reports the problem {{ $labels.cause }}. `surge query status` describes it."
+      - alert: SurgeBlocksLost
+        expr: increase(surge_missed_blocks_total[1h]) > 0 or increase(surge_orphaned_own_blocks_total[1d]) > 3 + 0.2 * increase(surge_forged_blocks_total[1d])
+        labels: { severity: warning }
+        annotations:
+          summary: The pool missed a leader slot, or over a fifth of its blocks were orphaned.
+      - alert: SurgeVotesMissed
+        expr: increase(surge_ebs_missed_total[10m]) > 10 + 0.2 * increase(surge_ebs_approved_total[10m])
+        labels: { severity: warning }
+        annotations:
+          summary: The pool misses votes. surge_eb_abstentions_total names the reasons.
       - alert: SurgeChainStalled
         expr: changes(surge_tip_height[3m]) == 0
         for: 3m
@@ -71,7 +87,7 @@ groups:
         expr: (surge_kes_expiry_timestamp_seconds > 0) - time() < 14 * 86400
         labels: { severity: warning }
         annotations:
-          summary: The KES key expires within 14 days. Run `surge pool rotate-kes` and restart.
+          summary: The KES key expires within 14 days. Run `surge pool rotate-kes` and reload the node.
       - alert: SurgeEquivocation
         expr: surge_equivocations_total > 0 unless surge_equivocations_total == surge_equivocations_total offset 10m
         labels: { severity: warning }
