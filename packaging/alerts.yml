@@ -21,7 +21,7 @@ groups:
         annotations:
           summary: "The node reports the problem {{ $labels.cause }}. `surge query status` describes it."
       - alert: SurgeBlocksLost
-        expr: increase(surge_missed_blocks_total[1h]) > 0 or increase(surge_orphaned_own_blocks_total[1d]) > 3 + 0.2 * increase(surge_forged_blocks_total[1d])
+        expr: increase(surge_leader_slots_total[1h]) - increase(surge_forged_blocks_total[1h]) > 0.5 or increase(surge_orphaned_own_blocks_total[1d]) > 3 + 0.2 * increase(surge_forged_blocks_total[1d])
         labels: { severity: warning }
         annotations:
           summary: The pool missed a leader slot, or over a fifth of its blocks were orphaned.
