@@ -69,6 +69,32 @@ impl UnsignedTransaction {
     }
 }
 
+impl BuiltTransaction {
+    /// Returns `transaction`, whose only witnesses are signatures, with those of `keys` added.
+    pub fn add_signatures(
+        transaction: &[u8],
+        keys: &[ed25519::SecretKey],
+    ) -> Result<Vec<u8>, codec::DecodeError> {
+        let fields = crate::cbor::Fields::<4>::from_array("transaction", transaction)?;
+        let (body, auxiliary_data) = (fields.require(0)?, fields.require(3)?);
+        let id = Hash32::digest(body);
+        let mut witnesses: BTreeMap<usize, Vec<KeyWitness>> = fields.decode(1)?;
+        let signatures = keys
+            .iter()
+            .map(|key| (key.public_key(), key.sign(id.as_ref())));
+        witnesses
+            .entry(witness_set::SIGNATURES)
+            .or_default()
+            .extend(signatures);
+        Ok(codec::encode(&(
+            Raw(body),
+            witnesses,
+            true,
+            Raw(auxiliary_data),
+        )))
+    }
+}
+
 /// A map with integer keys that omits absent and empty fields.
 #[derive(Clone, Debug, Default)]
 pub(super) struct FieldMap(BTreeMap<usize, Raw<Vec<u8>>>);

@@ -5,8 +5,10 @@ mod key;
 mod pool;
 mod pool_files;
 mod query;
+mod schedule;
 mod setup;
 mod stake;
+mod transaction;
 mod wallet;
 
 use std::fmt::Display;
@@ -28,6 +30,9 @@ pub enum OperatorCommand {
     /// Creates, registers, maintains and retires a pool.
     #[command(subcommand)]
     Pool(pool::PoolCommand),
+    /// Signs a pool's transaction offline, or submits it.
+    #[command(subcommand)]
+    Transaction(transaction::TransactionCommand),
     /// Delegates stake and withdraws rewards.
     #[command(subcommand)]
     Stake(stake::StakeCommand),
@@ -46,6 +51,7 @@ impl OperatorCommand {
             Self::Genesis(command) => command.run(),
             Self::Config(command) => command.run(),
             Self::Pool(command) => block_on(command.run()),
+            Self::Transaction(command) => block_on(command.run()),
             Self::Stake(command) => block_on(command.run()),
             Self::Query(command) => block_on(command.run()),
             Self::Pay(command) => block_on(command.run()),

@@ -7,18 +7,22 @@ use surge_consensus::NodeKeys;
 use surge_crypto::{codec, ed25519};
 use surge_ledger::{
     Coin, Credential, Epoch, JOINT_ENDORSEMENT_LABEL, Margin, ParameterProposal, PoolParameters,
-    PoolUpdate, ProtocolVersion, StakeAction, TransactionBuilder,
+    PoolUpdate, ProtocolVersion, RewardAddress, StakeAction, TransactionBuilder,
 };
 use surge_node::api::types::Pool;
 use surge_node::read_json;
+use surge_testbed::key_file::KeyRole;
+use surge_testbed::process::write_json;
 
-use super::key::get_reward_address;
 use super::parse_assignment;
-use super::pool_files::{NODE_KEYS_FILE, PoolDirectory, PoolSecrets};
+use super::pool_files::{NODE_KEYS_FILE, PoolDirectory, PoolSecrets, check_absent};
+use super::schedule::ScheduleCommand;
 use super::stake::add_delegation;
+use super::transaction::TransactionFile;
 use super::wallet::{Wallet, WalletOptions};
 
 const BASIS_POINTS_PER_UNIT: u64 = 10_000;
+const OFFLINE_VALIDITY_MS: u64 = 24 * 3_600_000;
 
 #[derive(clap::Subcommand)]
 pub enum PoolCommand {
@@ -49,6 +53,16 @@ pub enum PoolCommand {
         #[arg(long, value_name = "FILE")]
         genesis: PathBuf,
     },
+    /// Generates new keys for a directory that has only `cold.skey`. Run `update` afterwards.
+    Recover {
+        #[command(flatten)]
+        pool: PoolDirectory,
+        /// The chain's genesis file.
+        #[arg(long, value_name = "FILE")]
+        genesis: PathBuf,
+    },
+    /// Prints the upcoming slots that the pool leads.
+    Schedule(ScheduleCommand),
     /// Generates and registers a voting key, which the committee expects two epochs later.
     RotateVotingKey(Signers),
     /// Endorses a parameter change, which takes effect if 75% of stake endorses the same one.
@@ -81,9 +95,19 @@ pub enum PoolCommand {
 #[derive(clap::Args)]
 pub struct Signers {
     #[command(flatten)]
-    pool: PoolDirectory,
+    authority: Authority,
     #[command(flatten)]
     wallet: WalletOptions,
+}
+
+/// Where the signatures of a pool's offline keys come from.
+#[derive(clap::Args)]
+struct Authority {
+    #[command(flatten)]
+    pool: PoolDirectory,
+    /// Only builds the transaction, without the cold key, for `surge transaction sign`. It is valid for a day.
+    #[arg(long, value_name = "FILE")]
+    build: Option<PathBuf>,
 }
 
 #[derive(clap::Args)]
@@ -105,29 +129,34 @@ impl PoolCommand {
             Self::Create(pool) => println!("{}", pool.create_keys()?),
             Self::Register { terms, signers } => register_pool(terms, signers).await?,
             Self::Retire { epoch, signers } => {
-                let (secrets, wallet) = signers.open().await?;
-                send_action(
-                    &secrets,
-                    &wallet,
-                    StakeAction::RetirePool {
-                        pool_id: secrets.keys.pool_id,
-                        epoch,
-                    },
-                )
-                .await?;
+                let (authority, secrets, wallet) = signers.open().await?;
+                authority
+                    .send_action(
+                        &wallet,
+                        StakeAction::RetirePool {
+                            pool_id: secrets.keys.pool_id,
+                            epoch,
+                        },
+                    )
+                    .await?;
             }
             Self::RotateKes { pool, genesis } => {
-                pool.read_secrets()?
-                    .replace_kes_key(&read_json(&genesis)?)?;
-                eprintln!("Restart the node with the new {NODE_KEYS_FILE}.");
+                pool.replace_kes_key(&read_json(&genesis)?)?;
+                eprintln!("Reload the node with the new {NODE_KEYS_FILE}.");
             }
+            Self::Recover { pool, genesis } => {
+                println!("{}", pool.recover_keys(&read_json(&genesis)?)?)
+            }
+            Self::Schedule(command) => command.run().await?,
             Self::RotateVotingKey(signers) => {
-                let (mut secrets, wallet) = signers.open().await?;
+                let (authority, mut secrets, wallet) = signers.open().await?;
                 // The key is on disk before the chain can expect it.
                 secrets.add_voting_key()?;
-                send_action(&secrets, &wallet, secrets.create_key_registration()?).await?;
+                authority
+                    .send_action(&wallet, secrets.create_key_registration()?)
+                    .await?;
                 eprintln!(
-                    "Restart the node with the new {NODE_KEYS_FILE} before epoch {}.",
+                    "Reload the node with the new {NODE_KEYS_FILE} before epoch {}.",
                     wallet.status.epoch + 2
                 );
             }
@@ -159,26 +188,56 @@ impl PoolCommand {
 }
 
 impl Signers {
-    async fn open(self) -> Result<(PoolSecrets, Wallet)> {
-        Ok((self.pool.read_secrets()?, self.wallet.open().await?))
+    async fn open(self) -> Result<(Authority, PoolSecrets, Wallet)> {
+        let secrets = self.authority.pool.read_secrets()?;
+        let wallet = match &self.authority.build {
+            Some(path) => {
+                check_absent(path)?;
+                self.wallet.open_with_validity(OFFLINE_VALIDITY_MS).await?
+            }
+            None => self.wallet.open().await?,
+        };
+        Ok((self.authority, secrets, wallet))
     }
 }
 
-async fn send_action(secrets: &PoolSecrets, wallet: &Wallet, action: StakeAction) -> Result<()> {
-    wallet
-        .send_transaction(
-            TransactionBuilder::new().add_stake_action(action),
-            &[&secrets.cold_key],
-        )
-        .await
+impl Authority {
+    async fn send_action(&self, wallet: &Wallet, action: StakeAction) -> Result<()> {
+        let builder = TransactionBuilder::new().add_stake_action(action);
+        self.send_transaction(wallet, builder, vec![KeyRole::Cold])
+            .await
+    }
+
+    async fn send_transaction(
+        &self,
+        wallet: &Wallet,
+        builder: TransactionBuilder,
+        missing_signers: Vec<KeyRole>,
+    ) -> Result<()> {
+        let unsigned = wallet
+            .balance_transaction(builder, 1 + missing_signers.len())
+            .await?;
+        let cbor = unsigned.sign(&[&wallet.keys.payment]).bytes.into();
+        let mut file = TransactionFile {
+            cbor,
+            missing_signers,
+        };
+        if let Some(path) = &self.build {
+            return write_json(path, &file);
+        }
+        file.sign(&self.pool)?;
+        wallet.submit_transaction(file.cbor).await
+    }
 }
 
 /// Registers the pool, its keys and its owner's delegation in one transaction.
 async fn register_pool(terms: PoolTerms, signers: Signers) -> Result<()> {
-    let stake_key = signers.pool.read_stake_key()?;
-    let (secrets, wallet) = signers.open().await?;
+    let (authority, secrets, wallet) = signers.open().await?;
     let pool_id = secrets.keys.pool_id;
-    let reward_address = get_reward_address(wallet.network_id(), &stake_key);
+    let reward_address = RewardAddress {
+        network_id: wallet.network_id(),
+        credential: Credential::Key(authority.pool.read_owner()?),
+    };
     let parameters = PoolParameters {
         vrf_key_hash: secrets.keys.vrf.public_key().hash(),
         pledge: terms.pledge,
@@ -205,20 +264,20 @@ async fn register_pool(terms: PoolTerms, signers: Signers) -> Result<()> {
         builder = builder.add_deposit(wallet.parameters.ledger.pool_deposit);
     }
     let builder = add_delegation(&wallet, builder, reward_address, pool_id).await?;
-    wallet
-        .send_transaction(builder, &[&secrets.cold_key, &stake_key])
+    authority
+        .send_transaction(&wallet, builder, vec![KeyRole::Cold, KeyRole::Stake])
         .await
 }
 
 async fn endorse_proposal(proposal: ParameterProposal, signers: Signers) -> Result<()> {
-    let (secrets, wallet) = signers.open().await?;
+    let (authority, secrets, wallet) = signers.open().await?;
     check_proposal_epoch(proposal.epoch, &wallet)?;
     wallet.parameters.apply_changes(&proposal.changes)?;
     let action = StakeAction::UpdatePool {
         pool_id: secrets.keys.pool_id,
         update: PoolUpdate::Endorsement(proposal),
     };
-    send_action(&secrets, &wallet, action).await
+    authority.send_action(&wallet, action).await
 }
 
 async fn endorse_jointly(

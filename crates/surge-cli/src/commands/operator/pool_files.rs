@@ -5,10 +5,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use surge_consensus::{Genesis, NodeKeys, OperationalCertificate, PoolKeys, generate_pool};
-use surge_crypto::{Hash28, Hash32, bls, ed25519, kes};
+use surge_consensus::{Genesis, NodeKeys, OperationalCertificate, PoolKeys};
+use surge_crypto::{Hash28, Hash32, bls, ed25519, kes, vrf};
 use surge_ledger::{Coin, GenesisPool, PoolId, PoolKeyRegistration, PoolUpdate, StakeAction};
 use surge_node::{get_time, read_json, read_keys, write_keys};
+use surge_testbed::driver::get_unix_time_s;
 use surge_testbed::key_file::{KeyRole, read_signing_key, write_signing_key};
 use surge_testbed::process::write_json;
 
@@ -79,46 +80,99 @@ impl PoolDirectory {
         }
         fs::create_dir_all(&self.dir)
             .with_context(|| format!("cannot create {}", self.dir.display()))?;
-        let pool = generate_pool(&rand::random(), 0);
-        let stake_key = ed25519::SecretKey::from_seed(&rand::random());
-        write_signing_key(&self.dir.join(COLD_KEY_FILE), KeyRole::Cold, &pool.cold_key)?;
-        write_signing_key(&self.dir.join(STAKE_KEY_FILE), KeyRole::Stake, &stake_key)?;
-        write_keys(&self.dir.join(NODE_KEYS_FILE), &pool.keys)?;
-        let GenesisPool {
-            id,
-            vrf_key_hash,
-            keys,
-            ..
-        } = pool.genesis_pool;
-        let public_keys = PublicKeys {
-            version: PUBLIC_KEYS_VERSION,
-            id,
-            vrf_key_hash,
-            keys,
-            reward_key_hash: stake_key.public_key().hash(),
-        };
-        write_json(&self.dir.join(PUBLIC_KEYS_FILE), &public_keys)?;
-        Ok(id)
+        let cold_key = self.create_offline_key(KeyRole::Cold)?;
+        self.create_node_keys(&cold_key, 0, 0)
     }
 
-    /// Reads the key of the account that owns the pool and receives its rewards.
-    pub fn read_stake_key(&self) -> Result<ed25519::SecretKey> {
-        read_signing_key(&self.dir.join(STAKE_KEY_FILE), KeyRole::Stake)
+    /// Generates the keys that a directory with only the cold key lacks, and returns the pool's id.
+    pub fn recover_keys(&self, genesis: &Genesis) -> Result<PoolId> {
+        check_absent(&self.dir.join(NODE_KEYS_FILE))?;
+        // The time exceeds every earlier counter, so the new certificate revokes the lost ones.
+        let (counter, cold_key) = (get_unix_time_s(), self.read_offline_key(KeyRole::Cold)?);
+        self.create_node_keys(&cold_key, counter, get_kes_period(genesis)?)
+    }
+
+    /// Replaces the KES key in the key file by one that starts in the current KES period.
+    pub fn replace_kes_key(&self, genesis: &Genesis) -> Result<()> {
+        let (mut secrets, cold_key) = (self.read_secrets()?, self.read_offline_key(KeyRole::Cold)?);
+        let keys = &mut secrets.keys;
+        ensure!(
+            keys.pool_id.0 == cold_key.public_key().hash(),
+            "{} does not belong to the pool of {COLD_KEY_FILE}",
+            secrets.keys_file.display()
+        );
+        let counter = keys.operational_certificate.counter + 1;
+        (keys.kes, keys.operational_certificate) =
+            create_kes_key(&cold_key, counter, get_kes_period(genesis)?);
+        secrets.save_keys()
+    }
+
+    /// Reads the cold key, or the key of the account that owns the pool and receives its rewards.
+    pub fn read_offline_key(&self, role: KeyRole) -> Result<ed25519::SecretKey> {
+        read_signing_key(&self.get_offline_key_file(role), role)
+    }
+
+    /// Returns the hash of the owner's stake key, which may be offline.
+    pub fn read_owner(&self) -> Result<Hash28> {
+        if self.get_offline_key_file(KeyRole::Stake).exists() {
+            return Ok(self.read_offline_key(KeyRole::Stake)?.public_key().hash());
+        }
+        Ok(read_genesis_pool(&self.dir.join(PUBLIC_KEYS_FILE), 0)?.reward_key_hash)
+    }
+
+    fn get_offline_key_file(&self, role: KeyRole) -> PathBuf {
+        self.dir.join(if role == KeyRole::Cold {
+            COLD_KEY_FILE
+        } else {
+            STAKE_KEY_FILE
+        })
+    }
+
+    fn create_offline_key(&self, role: KeyRole) -> Result<ed25519::SecretKey> {
+        let key = ed25519::SecretKey::from_seed(&rand::random());
+        write_signing_key(&self.get_offline_key_file(role), role, &key)?;
+        Ok(key)
+    }
+
+    fn create_node_keys(
+        &self,
+        cold_key: &ed25519::SecretKey,
+        counter: u64,
+        kes_period: u64,
+    ) -> Result<PoolId> {
+        if !self.get_offline_key_file(KeyRole::Stake).exists() {
+            self.create_offline_key(KeyRole::Stake)?;
+        }
+        let (kes, operational_certificate) = create_kes_key(cold_key, counter, kes_period);
+        let pool_id = operational_certificate.pool_id();
+        let node_key = ed25519::SecretKey::from_seed(&rand::random());
+        let voting_key = bls::SecretKey::from_seed(&rand::random());
+        let vrf = vrf::SecretKey::from_seed(&rand::random());
+        let public_keys = PublicKeys {
+            version: PUBLIC_KEYS_VERSION,
+            id: pool_id,
+            vrf_key_hash: vrf.public_key().hash(),
+            keys: PoolKeyRegistration::new(pool_id, &voting_key, &node_key),
+            reward_key_hash: self.read_owner()?,
+        };
+        let pool = Some(PoolKeys {
+            pool_id,
+            vrf,
+            kes,
+            operational_certificate,
+            voting_keys: vec![voting_key],
+        });
+        write_keys(&self.dir.join(NODE_KEYS_FILE), &NodeKeys { node_key, pool })?;
+        write_json(&self.dir.join(PUBLIC_KEYS_FILE), &public_keys)?;
+        Ok(pool_id)
     }
 
     pub fn read_secrets(&self) -> Result<PoolSecrets> {
-        let cold_key = read_signing_key(&self.dir.join(COLD_KEY_FILE), KeyRole::Cold)?;
         let keys_file = self.dir.join(NODE_KEYS_FILE);
         let NodeKeys { node_key, pool } = read_keys(&keys_file)?;
-        let keys = pool.filter(|keys| keys.pool_id.0 == cold_key.public_key().hash());
-        let keys = keys.with_context(|| {
-            format!(
-                "{} does not belong to the pool of {COLD_KEY_FILE}",
-                keys_file.display()
-            )
-        })?;
+        let keys =
+            pool.with_context(|| format!("{} holds the key of a relay", keys_file.display()))?;
         Ok(PoolSecrets {
-            cold_key,
             keys,
             node_key,
             keys_file,
@@ -126,9 +180,23 @@ impl PoolDirectory {
     }
 }
 
-/// A pool's cold key and the keys of its node.
+fn get_kes_period(genesis: &Genesis) -> Result<u64> {
+    let config = genesis.build_config()?;
+    Ok(config.get_kes_period(config.get_slot(get_time())))
+}
+
+fn create_kes_key(
+    cold_key: &ed25519::SecretKey,
+    counter: u64,
+    period: u64,
+) -> (kes::SecretKey, OperationalCertificate) {
+    let key = kes::SecretKey::from_seed(&rand::random());
+    let certificate = OperationalCertificate::sign(cold_key, key.public_key(), counter, period);
+    (key, certificate)
+}
+
+/// The keys of a pool's node.
 pub struct PoolSecrets {
-    pub cold_key: ed25519::SecretKey,
     pub keys: PoolKeys,
     node_key: ed25519::SecretKey,
     keys_file: PathBuf,
@@ -156,21 +224,6 @@ impl PoolSecrets {
         self.keys
             .voting_keys
             .push(bls::SecretKey::from_seed(&rand::random()));
-        self.save_keys()
-    }
-
-    /// Replaces the KES key in the key file by one that starts in the current KES period.
-    pub fn replace_kes_key(&mut self, genesis: &Genesis) -> Result<()> {
-        let config = genesis.build_config()?;
-        let period = config.get_kes_period(config.get_slot(get_time()));
-        let counter = self.keys.operational_certificate.counter + 1;
-        self.keys.kes = kes::SecretKey::from_seed(&rand::random());
-        self.keys.operational_certificate = OperationalCertificate::sign(
-            &self.cold_key,
-            self.keys.kes.public_key(),
-            counter,
-            period,
-        );
         self.save_keys()
     }
 

@@ -6,8 +6,8 @@ use anyhow::{Context, Result, bail};
 use surge_consensus::Parameters;
 use surge_crypto::ed25519;
 use surge_ledger::{
-    Address, AssetId, BuildError, BuiltTransaction, Coin, LedgerParameters, Output,
-    OutputReference, Slot, TransactionBuilder, Value,
+    Address, AssetId, BuildError, Coin, LedgerParameters, Output, OutputReference, Slot,
+    TransactionBuilder, UnsignedTransaction, Value, compute_transaction_id,
 };
 use surge_node::api::types::{NodeStatus, UnspentOutput};
 use surge_testbed::driver::NodeApi;
@@ -30,11 +30,31 @@ pub struct WalletOptions {
     /// The fee as a percentage of the minimum. A higher fee has priority under overload.
     #[arg(long, value_name = "PERCENT", default_value_t = 100, value_parser = clap::value_parser!(u64).range(100..=100_000))]
     fee_percent: u64,
+    #[command(flatten)]
+    submit: SubmitOptions,
+}
+
+#[derive(clap::Args)]
+pub struct SubmitOptions {
     /// The status of the transaction to wait for.
     #[arg(long, value_name = "STATUS", default_value = "included")]
     until: TargetStatus,
     #[command(flatten)]
     node: NodeOptions,
+}
+
+impl SubmitOptions {
+    pub async fn submit_transaction(&self, cbor: Vec<u8>) -> Result<()> {
+        let (api, id) = (self.node.connect()?, compute_transaction_id(&cbor)?);
+        // The id lets the user find out whether a submission without an answer arrived.
+        api.submit_transaction(cbor.into())
+            .await
+            .with_context(|| format!("cannot submit transaction {id}"))?;
+        println!("{id}");
+        wait_for_status(&api, id, self.until, WAIT_TIMEOUT)
+            .await
+            .map(drop)
+    }
 }
 
 /// A wallet's keys, and what a node reported when the command started.
@@ -49,10 +69,15 @@ pub struct Wallet {
 
 impl WalletOptions {
     pub async fn open(self) -> Result<Wallet> {
-        let (keys, api) = (self.files.read_keys()?, self.node.connect()?);
+        self.open_with_validity(VALIDITY_MS).await
+    }
+
+    /// Opens a wallet whose transactions stay valid for `validity_ms`.
+    pub async fn open_with_validity(self, validity_ms: u64) -> Result<Wallet> {
+        let (keys, api) = (self.files.read_keys()?, self.submit.node.connect()?);
         let mut parameters: Parameters = api.get_json("/v1/parameters").await?;
         let status = api.get_status().await?;
-        let ttl = status.current_slot + VALIDITY_MS / status.slot_length_ms.max(1);
+        let ttl = status.current_slot + validity_ms / status.slot_length_ms.max(1);
         let later: Parameters = api.get_json(&format!("/v1/parameters?slot={ttl}")).await?;
         raise_prices(&mut parameters.ledger, &later.ledger);
         Ok(Wallet {
@@ -91,21 +116,28 @@ impl Wallet {
         builder: TransactionBuilder,
         other_keys: &[&ed25519::SecretKey],
     ) -> Result<()> {
+        let keys = [&[&self.keys.payment], other_keys].concat();
+        let transaction = self
+            .balance_transaction(builder, keys.len())
+            .await?
+            .sign(&keys);
+        self.submit_transaction(transaction.bytes.into()).await
+    }
+
+    pub async fn submit_transaction(&self, cbor: Vec<u8>) -> Result<()> {
+        self.options.submit.submit_transaction(cbor).await
+    }
+
+    /// Adds the inputs, the change, the TTL and the fee for `signer_count` signatures.
+    pub async fn balance_transaction(
+        &self,
+        builder: TransactionBuilder,
+        signer_count: usize,
+    ) -> Result<UnsignedTransaction> {
         let builder = builder
             .set_ttl(self.ttl)
             .set_fee_percent(self.options.fee_percent);
-        let keys = [&[&self.keys.payment], other_keys].concat();
-        let BuiltTransaction { id, bytes, .. } =
-            self.select_inputs(builder, self.list_funds().await?, &keys)?;
-        // The id lets the user find out whether a submission without an answer arrived.
-        self.api
-            .submit_transaction(bytes)
-            .await
-            .with_context(|| format!("cannot submit transaction {id}"))?;
-        println!("{id}");
-        wait_for_status(&self.api, id, self.options.until, WAIT_TIMEOUT)
-            .await
-            .map(drop)
+        self.select_inputs(builder, self.list_funds().await?, signer_count)
     }
 
     /// Returns the outputs at the wallet's base and enterprise address, after pending transactions.
@@ -135,17 +167,18 @@ impl Wallet {
         &self,
         mut builder: TransactionBuilder,
         mut funds: Vec<(OutputReference, Output)>,
-        keys: &[&ed25519::SecretKey],
-    ) -> Result<BuiltTransaction> {
+        signer_count: usize,
+    ) -> Result<UnsignedTransaction> {
         let address = self.keys.get_address(self.network_id());
         loop {
-            let error = match builder
-                .clone()
-                .build(&self.parameters.ledger, &address, keys)
-            {
-                Ok(transaction) => return Ok(transaction),
-                Err(error) => error,
-            };
+            let error =
+                match builder
+                    .clone()
+                    .balance(&self.parameters.ledger, &address, signer_count)
+                {
+                    Ok(transaction) => return Ok(transaction),
+                    Err(error) => error,
+                };
             let quantities = funds.iter().map(|(_, output)| match &error {
                 BuildError::InsufficientAsset { asset, .. } => output.value().get_quantity(asset),
                 BuildError::NoInputs | BuildError::InsufficientCoin { .. } => output.coin(),

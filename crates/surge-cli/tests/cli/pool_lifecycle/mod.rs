@@ -111,11 +111,41 @@ fn wait_for_participation(network: &Network, pool_id: &str) {
     });
 }
 
+fn move_offline_keys(network: &Network, source: &str, destination: &str) {
+    let (source, destination) = (network.get_path(source), network.get_path(destination));
+    std::fs::create_dir_all(&destination).unwrap();
+    for name in ["cold.skey", "stake.skey"] {
+        std::fs::rename(source.join(name), destination.join(name)).unwrap();
+    }
+}
+
 fn join_network(network: &mut Network) -> String {
     let pool_id = network.run("pool create --dir newcomer");
+    for name in ["keys.json", "stake.skey", "pool.json"] {
+        std::fs::remove_file(network.get_path("newcomer").join(name)).unwrap();
+    }
+    assert_eq!(
+        network.run("pool recover --dir newcomer --genesis genesis.json"),
+        pool_id
+    );
     network.add_node("newcomer");
+    move_offline_keys(network, "newcomer", "offline");
     let relay = format!("--api-url {}", network.endpoints["relay"].api_url());
-    network.run(&format!("pool register --dir newcomer --pledge 0 --cost 1000 --margin-basis-points 500 {FAUCET} {relay} {CONFIRMED}"));
+    network.run(&format!("pool register --dir newcomer --pledge 0 --cost 1000 --margin-basis-points 500 {FAUCET} {relay} --build registration.json"));
+    let submit = format!("transaction submit registration.json {relay} {CONFIRMED}");
+    assert!(
+        network
+            .try_run(&submit)
+            .unwrap_err()
+            .contains("is not signed")
+    );
+    assert!(
+        network
+            .run("transaction sign --dir offline registration.json")
+            .contains("cost: 1000,")
+    );
+    network.run(&submit);
+    move_offline_keys(network, "offline", "newcomer");
     let address = network.run(&format!("key create {DELEGATOR}"));
     network.run(&format!(
         "pay --to {address} --lovelace {POOL_STAKE} {FAUCET} {relay} {CONFIRMED}"

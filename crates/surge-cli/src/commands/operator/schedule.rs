@@ -1,0 +1,81 @@
+//! `surge pool schedule`.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use serde::Deserialize;
+use serde_json::json;
+use surge_consensus::{Committee, EpochContext, Genesis, StakeDistribution, evaluate_leadership};
+use surge_crypto::Hash32;
+use surge_ledger::{Epoch, PoolStake};
+use surge_node::api::types::Pool;
+use surge_node::read_json;
+
+use super::connection::NodeOptions;
+use super::pool_files::PoolDirectory;
+
+#[derive(clap::Args)]
+pub struct ScheduleCommand {
+    #[command(flatten)]
+    pool: PoolDirectory,
+    /// The chain's genesis file.
+    #[arg(long, value_name = "FILE")]
+    genesis: PathBuf,
+    /// How far to look ahead. The schedule ends with the current epoch.
+    #[arg(long, value_name = "SECONDS", default_value_t = 3_600)]
+    duration_s: u32,
+    #[command(flatten)]
+    node: NodeOptions,
+}
+
+#[derive(Deserialize)]
+struct EpochNonce {
+    epoch: Epoch,
+    nonce: Hash32,
+}
+
+impl ScheduleCommand {
+    pub async fn run(self) -> Result<()> {
+        let config = read_json::<Genesis>(&self.genesis)?.build_config()?;
+        let (keys, api) = (self.pool.read_secrets()?.keys, self.node.connect()?);
+        let (status, pools, nonce) = loop {
+            let status = api.get_status().await?;
+            let pools: Vec<Pool> = api.get_json("/v1/pools").await?;
+            let EpochNonce { epoch, nonce } =
+                api.get_json("/api/v0/epochs/latest/parameters").await?;
+            if epoch == status.epoch {
+                break (status, pools, nonce);
+            }
+        };
+        ensure!(
+            status.genesis_hash == config.genesis_hash,
+            "{} is not the genesis of the node's chain",
+            self.genesis.display()
+        );
+        let stakes = pools.iter().map(|pool| PoolStake {
+            id: pool.id,
+            stake: pool.active_stake,
+            vrf_key_hash: keys.vrf.public_key().hash(),
+            voting_key: None,
+            node_key: None,
+        });
+        let context = EpochContext {
+            epoch: status.epoch,
+            snapshot_index: 0,
+            nonce,
+            stake: Arc::new(StakeDistribution::new(stakes.collect())),
+            committee: Arc::new(Committee::new(&[], 0)),
+            parameters: config.initial_parameters.clone(),
+        };
+        let slot_count = config.count_slots(1_000 * u64::from(self.duration_s));
+        let slots = (status.current_slot + 1..=status.current_slot + slot_count)
+            .take_while(|&slot| config.get_epoch(slot) == status.epoch)
+            .filter(|&slot| {
+                evaluate_leadership(&config, &context, &keys.pool_id, &keys.vrf, slot).is_some()
+            })
+            .map(|slot| json!({"slot": slot, "time_ms": config.get_slot_start(slot).0 / 1_000}));
+        println!("{}", serde_json::to_string_pretty(&Vec::from_iter(slots))?);
+        Ok(())
+    }
+}
