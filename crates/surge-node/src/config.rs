@@ -26,6 +26,8 @@ pub enum ConfigError {
         path: PathBuf,
         cause: Box<toml::de::Error>,
     },
+    #[error("{path}: the peer address {address:?} is not of the form host:port")]
+    Address { path: PathBuf, address: String },
     #[error("{path}: {key} is {value}, but must be from {} to {}", range.start(), range.end())]
     OutOfRange {
         path: PathBuf,
@@ -142,12 +144,12 @@ impl NodeConfig {
             path: path.into(),
             cause: Box::new(cause),
         })?;
-        config.check_ranges(path)?;
+        config.check_values(path)?;
         config.resolve_paths(path.parent().unwrap_or(path));
         Ok(config)
     }
 
-    fn check_ranges(&self, path: &Path) -> Result<(), ConfigError> {
+    pub(crate) fn check_values(&self, path: &Path) -> Result<(), ConfigError> {
         let check_range = |key, value, range: RangeInclusive<f64>| {
             if range.contains(&value) {
                 return Ok(());
@@ -160,6 +162,17 @@ impl NodeConfig {
             })
         };
         let peers = &self.peers;
+        let mut names = peers
+            .public_address
+            .iter()
+            .chain(&peers.bootstrap_addresses)
+            .chain(&peers.relay_addresses);
+        if let Some(name) = names.find(|name| !has_host_and_port(name)) {
+            return Err(ConfigError::Address {
+                path: path.into(),
+                address: name.clone(),
+            });
+        }
         check_range("peers.link_mbit_s", peers.link_mbit_s, LINK_MBIT_S_RANGE)?;
         check_range(
             "peers.target_peer_count",
@@ -210,6 +223,12 @@ impl NodeConfig {
             *path = directory.join(&path);
         }
     }
+}
+
+fn has_host_and_port(name: &str) -> bool {
+    name.rsplit_once(':').is_some_and(|(host, port)| {
+        !host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok()
+    })
 }
 
 /// Converts a rate in Mb/s.

@@ -27,8 +27,10 @@ pub enum NodeError {
         address: SocketAddr,
         cause: io::Error,
     },
-    #[error("cannot resolve {address:?} as host:port: {cause}")]
-    Resolve { address: String, cause: io::Error },
+    #[error("no name in peers.relay_addresses resolves")]
+    NoRelay,
+    #[error(transparent)]
+    Config(#[from] crate::ConfigError),
     #[error(transparent)]
     Limits(#[from] LimitsError),
     #[error(transparent)]
@@ -40,7 +42,7 @@ pub enum NodeError {
 impl NodeError {
     pub(crate) fn in_file(
         path: &Path,
-        cause: impl std::error::Error + Send + Sync + 'static,
+        cause: impl Into<Box<dyn std::error::Error + Send + Sync>>,
     ) -> Self {
         Self::File {
             path: path.into(),

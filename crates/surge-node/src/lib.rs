@@ -16,7 +16,7 @@ pub use clock::get_time;
 pub use config::{
     ConfigError, DelayGroup, LinkEmulation, NodeConfig, PeerConfig, TrustedCheckpoint,
 };
-pub use driver::{DriverHooks, NodeWrapper, run_node};
+pub use driver::{DriverHooks, NodeWrapper, check_setup, run_node};
 pub use error::NodeError;
 pub use files::{read_json, read_keys, write_keys};
 pub use signing_record::SigningRecordFile;

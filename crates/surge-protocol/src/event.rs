@@ -2,7 +2,7 @@
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
-use surge_consensus::{Height, Timestamp};
+use surge_consensus::{Height, PoolKeys, Timestamp};
 use surge_crypto::ed25519;
 use surge_ledger::{ProtocolVersion, Slot, TransactionError, VerifiedTransaction};
 
@@ -115,6 +115,10 @@ pub enum Event {
     /// The wall clock's time, which may step in either direction. It precedes each tick, unless
     /// the wall clock always equals the monotonic one.
     WallClock(Timestamp),
+    /// The current addresses of the configured names.
+    AddressesResolved(crate::peers::ConfiguredAddresses),
+    /// The operator has installed new keys.
+    PoolKeysReplaced(Box<PoolKeys>),
 }
 
 /// An action for the driver.

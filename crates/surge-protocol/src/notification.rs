@@ -25,6 +25,8 @@ pub enum Notification {
     BackfillChanged { block_count: u64 },
     /// The causes for which the node does not do its job changed. It starts with none.
     ProblemsChanged(Arc<[Problem]>),
+    /// The wall clock minus the median of the peers' clocks, sent every few seconds.
+    ClockCompared { offset_us: i64 },
     /// This node sent a block of its own.
     BlockForged(Header),
     /// Follows `BlockForged` if the body is empty because the parent was not executed in time.

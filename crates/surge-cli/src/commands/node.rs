@@ -3,7 +3,7 @@
 use std::{path::PathBuf, sync::Arc};
 
 use anyhow::Result;
-use surge_node::{DriverHooks, NodeConfig, read_json, run_node};
+use surge_node::{DriverHooks, read_json, run_node};
 use surge_testbed::{faulty, process::exit_with_parent, record::FaultRecord};
 
 #[derive(clap::Args)]
@@ -26,7 +26,7 @@ impl NodeCommand {
             exit_with_parent(pid)?;
         }
         configure_allocator();
-        Ok(run_node(NodeConfig::load(&self.config)?, hooks)?)
+        Ok(run_node(&self.config, hooks)?)
     }
 }
 

@@ -26,6 +26,8 @@ use crate::{
 
 /// Period at which the protocol's metrics are copied for the API.
 const METRICS_INTERVAL: Duration = Duration::from_millis(250);
+/// Exceeds the longest delay between two dials of one address.
+const INCOMPATIBILITY_REPORT_DURATION: Duration = Duration::from_secs(120);
 /// The node reports a stall once a write, or every queued job, has waited this long.
 const STALL_THRESHOLD: Duration = Duration::from_secs(5);
 
@@ -64,6 +66,7 @@ pub struct EventLoop<'a> {
     /// Peers of which a message was dropped, so that no later one may be delivered.
     closing_peers: HashSet<PeerId>,
     needs_restart: bool,
+    incompatible_peer_seen_at: Option<Instant>,
 }
 
 impl<'a> EventLoop<'a> {
@@ -89,6 +92,7 @@ impl<'a> EventLoop<'a> {
             pending_writes: PendingWrites::new(Instant::now()),
             closing_peers: HashSet::new(),
             needs_restart: false,
+            incompatible_peer_seen_at: None,
         }
     }
 
@@ -111,7 +115,7 @@ impl<'a> EventLoop<'a> {
                 self.submit_commands();
                 if Instant::now() >= next_metrics_update {
                     next_metrics_update = Instant::now() + METRICS_INTERVAL;
-                    self.report_stalls();
+                    self.report_problems();
                     metrics.set_protocol_metrics(self.machine.collect_metrics());
                 }
             }
@@ -130,7 +134,16 @@ impl<'a> EventLoop<'a> {
         true
     }
 
-    fn report_stalls(&mut self) {
+    fn has_incompatible_peer(&self) -> bool {
+        self.incompatible_peer_seen_at
+            .is_some_and(|time| time.elapsed() < INCOMPATIBILITY_REPORT_DURATION)
+    }
+
+    fn report_problems(&mut self) {
+        self.handle_event(Event::HostProblem {
+            problem: Problem::IncompatiblePeer,
+            is_present: self.has_incompatible_peer(),
+        });
         let job_delay = self
             .shared
             .block_jobs
@@ -174,6 +187,12 @@ impl<'a> EventLoop<'a> {
                 self.shared.metrics.remove_peer(peer);
                 self.closing_peers.remove(&peer);
                 self.handle_event(Event::PeerDisconnected { peer });
+            }
+            NetworkEvent::Incompatible(address) => {
+                if !self.has_incompatible_peer() {
+                    tracing::warn!(%address, "a dialed node has another genesis or wire version");
+                }
+                self.incompatible_peer_seen_at = Some(Instant::now());
             }
             NetworkEvent::ConnectFailed(address) => {
                 self.handle_event(Event::ConnectFailed { address })
@@ -303,6 +322,12 @@ impl<'a> EventLoop<'a> {
     }
 
     fn observe_notification(&self, notification: &Notification) {
+        if let Notification::ClockCompared { offset_us } = notification {
+            self.shared
+                .metrics
+                .clock_offset_seconds
+                .set(*offset_us as f64 / 1e6);
+        }
         if let Notification::ChainChanged(view) = notification {
             self.shared
                 .confirmed_slot
@@ -319,6 +344,7 @@ fn get_event_label(event: &Event) -> &'static str {
         Event::PeerConnected { .. }
         | Event::PeerDisconnected { .. }
         | Event::ConnectFailed { .. } => "connection",
+        Event::AddressesResolved(_) | Event::PoolKeysReplaced(_) => "reload",
         Event::Message { .. } => "message",
         Event::Submit { .. } => "submission",
         Event::JobFinished(_) => "job_result",

@@ -11,12 +11,14 @@
 mod disk;
 mod event_loop;
 mod pending_writes;
+mod reload;
 mod settings;
 mod tasks;
 mod workers;
 
 use std::{
     io,
+    path::Path,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering},
@@ -33,6 +35,8 @@ use surge_storage::{Database, StorageError};
 use tokio::{
     net::TcpListener,
     runtime::{self, Runtime},
+    signal::unix::{SignalKind, signal},
+    sync::watch,
 };
 
 use self::{
@@ -75,8 +79,9 @@ impl Default for DriverHooks {
 
 /// Runs a node until SIGINT or SIGTERM. It starts again if its store turns out to be corrupt, or
 /// its clock was far ahead.
-pub fn run_node(config: NodeConfig, hooks: DriverHooks) -> Result<(), NodeError> {
+pub fn run_node(config_file: &Path, hooks: DriverHooks) -> Result<(), NodeError> {
     loop {
+        let config = NodeConfig::load(config_file)?;
         let runtime = runtime::Builder::new_multi_thread()
             .worker_threads(
                 thread::available_parallelism()
@@ -87,8 +92,8 @@ pub fn run_node(config: NodeConfig, hooks: DriverHooks) -> Result<(), NodeError>
             .thread_name("api")
             .enable_all()
             .build()?;
-        let result =
-            Instance::start(&config, &hooks, &runtime).and_then(|instance| instance.run(&config));
+        let result = Instance::start(config_file, &config, &hooks, &runtime)
+            .and_then(|instance| instance.run(&config));
         runtime.shutdown_timeout(API_SHUTDOWN_TIMEOUT);
         match result? {
             Exit::Stopped => return Ok(()),
@@ -98,6 +103,17 @@ pub fn run_node(config: NodeConfig, hooks: DriverHooks) -> Result<(), NodeError>
             }
         }
     }
+}
+
+/// Checks what a node checks at its start, apart from its keys, sockets and store.
+pub fn check_setup(
+    config_file: &Path,
+    config: &NodeConfig,
+    chain: &ChainConfig,
+) -> Result<(), NodeError> {
+    config.check_values(config_file)?;
+    let settings = settings::build_settings(config, Default::default());
+    Ok(ProtocolLimits::from_genesis(chain, &settings).check_consistency()?)
 }
 
 enum Exit {
@@ -186,14 +202,22 @@ struct Instance {
 
 impl Instance {
     fn start(
+        config_file: &Path,
         config: &NodeConfig,
         hooks: &DriverHooks,
         runtime: &Runtime,
     ) -> Result<Self, NodeError> {
+        let _context = runtime.enter();
+        let hangups = signal(SignalKind::hangup())?;
         let keys = files::read_keys(&config.keys_file)?;
         let (socket, listener) = bind_sockets(config, runtime)?;
         let local_address = socket.local_address;
-        let settings = settings::build_settings(config, local_address)?;
+        let mut resolver = settings::Resolver::default();
+        let addresses = resolver.resolve_addresses(&config.peers, local_address);
+        if addresses.relays.is_empty() && !config.peers.relay_addresses.is_empty() {
+            return Err(NodeError::NoRelay);
+        }
+        let settings = settings::build_settings(config, addresses);
         let genesis: Genesis = files::read_json(&config.genesis_file)?;
         let chain = genesis
             .build_config()
@@ -222,18 +246,7 @@ impl Instance {
             confirmed_slot: AtomicU64::default(),
             is_stopping: AtomicBool::default(),
         });
-        if let Some(pool) = &keys.pool {
-            let end_period = pool
-                .operational_certificate
-                .start_period
-                .saturating_add(kes::PERIOD_COUNT.into());
-            let expiry =
-                chain.get_slot_start(end_period.saturating_mul(chain.consensus.kes_period_slots));
-            shared
-                .metrics
-                .kes_expiry_timestamp_seconds
-                .set((expiry.0 / 1_000_000) as i64);
-        }
+        reload::publish_kes_expiry(&shared.metrics, &chain, &keys);
         let (submission_sender, submissions) =
             tokio::sync::mpsc::channel(tasks::MAX_OUTSTANDING_SUBMISSION_COUNT);
         let api = ApiState::new(
@@ -244,8 +257,18 @@ impl Instance {
             submission_sender,
             shared.metrics.clone(),
         );
-        let _context = runtime.enter();
-        spawn_api(config, listener, api.clone(), shared.clone())?;
+        let (api_config, api_config_receiver) = watch::channel(config.api.clone());
+        let reloader = reload::Reloader {
+            config_file: config_file.into(),
+            config: config.clone(),
+            chain: chain.clone(),
+            node_key: keys.node_key.public_key(),
+            local_address,
+            resolver,
+            api_config,
+        };
+        tokio::spawn(reloader.run(shared.clone(), hangups));
+        spawn_api(api_config_receiver, listener, api.clone(), shared.clone())?;
         tokio::spawn(tasks::forward_submissions(shared.clone(), submissions));
         tokio::spawn(tasks::forward_damaged_heights(
             shared.clone(),
@@ -352,17 +375,12 @@ fn bind_sockets(
 /// Serves the API until a signal arrives. The state machine stops only after the API, so that the
 /// submissions in progress get their answers.
 fn spawn_api(
-    config: &NodeConfig,
+    config: watch::Receiver<api::ApiConfig>,
     listener: TcpListener,
     api: Arc<ApiState>,
     shared: Arc<Shared>,
 ) -> io::Result<()> {
-    let server = api::serve(
-        listener,
-        tokio::sync::watch::channel(config.api.clone()).1,
-        api,
-        tasks::listen_for_signals()?,
-    );
+    let server = api::serve(listener, config, api, tasks::listen_for_signals()?);
     tokio::spawn(async move {
         if let Err(error) = server.await {
             tracing::error!(%error, "the API failed");

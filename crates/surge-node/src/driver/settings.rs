@@ -1,47 +1,22 @@
 //! Derives the state machine's settings from the configuration.
 
 use std::{
-    io,
+    collections::BTreeMap,
     net::{SocketAddr, ToSocketAddrs},
 };
 
-use surge_protocol::{NodeSettings, chain::ChainPoint};
+use surge_protocol::{NodeSettings, chain::ChainPoint, peers::ConfiguredAddresses};
 
-use crate::{NodeConfig, NodeError, config::convert_to_bytes_per_s};
+use crate::{NodeConfig, PeerConfig, config::convert_to_bytes_per_s};
 
-/// Resolves the host names of `node_config`. `local_address` is that of the bound peer socket.
-pub fn build_settings(
-    node_config: &NodeConfig,
-    local_address: SocketAddr,
-) -> Result<NodeSettings, NodeError> {
+pub fn build_settings(node_config: &NodeConfig, addresses: ConfiguredAddresses) -> NodeSettings {
     let config = &node_config.peers;
-    let public_address = match &config.public_address {
-        Some(address) => Some(resolve_address(address, local_address)?),
-        None => Some(local_address).filter(|address| !address.ip().is_unspecified()),
-    };
-    let mut bootstrap_addresses = Vec::new();
-    let mut last_error = None;
-    for address in &config.bootstrap_addresses {
-        match resolve_address(address, local_address) {
-            Ok(address) => bootstrap_addresses.push(address),
-            Err(error) => {
-                tracing::warn!(%error, "skipping a bootstrap address");
-                last_error = Some(error);
-            }
-        }
-    }
-    // One retired bootstrap host must not prevent a restart.
-    if let Some(error) = last_error.filter(|_| bootstrap_addresses.is_empty()) {
-        return Err(error);
-    }
-    Ok(NodeSettings {
+    NodeSettings {
         link_bytes_per_s: convert_to_bytes_per_s(config.link_mbit_s),
         target_peer_count: config.target_peer_count,
-        public_address,
-        bootstrap_addresses,
-        relay_addresses: (config.relay_addresses.iter())
-            .map(|address| resolve_address(address, local_address))
-            .collect::<Result<_, _>>()?,
+        public_address: addresses.public,
+        bootstrap_addresses: addresses.bootstrap,
+        relay_addresses: addresses.relays,
         snapshot_threshold: std::time::Duration::from_secs(config.snapshot_threshold_s),
         trusted_checkpoint: (node_config.trusted_checkpoint).map(|trusted| ChainPoint {
             height: trusted.height.get(),
@@ -51,19 +26,55 @@ pub fn build_settings(
             .memory_budget_mb
             .map(|megabytes| u64::from(megabytes) * 1_000_000),
         random_seed: rand::random(),
-    })
+    }
 }
 
-fn resolve_address(address: &str, local_address: SocketAddr) -> Result<SocketAddr, NodeError> {
-    let resolved = address.to_socket_addrs().and_then(|mut candidates| {
-        candidates
-            .find(|candidate| candidate.is_ipv4() || local_address.is_ipv6())
-            .ok_or_else(|| {
-                io::Error::other("it has no IPv4 address, and peers.listen_address is IPv4")
-            })
-    });
-    resolved.map_err(|cause| NodeError::Resolve {
-        address: address.into(),
-        cause,
-    })
+/// Resolves names to all their records. A name that fails to resolve keeps its last records.
+#[derive(Default)]
+pub struct Resolver {
+    records: BTreeMap<String, Vec<SocketAddr>>,
+}
+
+impl Resolver {
+    /// `local_address` is that of the bound peer socket.
+    pub fn resolve_addresses(
+        &mut self,
+        config: &PeerConfig,
+        local_address: SocketAddr,
+    ) -> ConfiguredAddresses {
+        let mut resolve_names = |names: &[String]| {
+            let addresses = names
+                .iter()
+                .flat_map(|name| self.resolve_name(name, local_address));
+            Vec::from_iter(addresses)
+        };
+        ConfiguredAddresses {
+            public: match config.public_address.as_slice() {
+                [] => Some(local_address).filter(|address| !address.ip().is_unspecified()),
+                names => resolve_names(names).first().copied(),
+            },
+            bootstrap: resolve_names(&config.bootstrap_addresses),
+            relays: resolve_names(&config.relay_addresses),
+        }
+    }
+
+    fn resolve_name(&mut self, name: &str, local_address: SocketAddr) -> Vec<SocketAddr> {
+        let records = self.records.entry(name.to_owned()).or_default();
+        match name.to_socket_addrs() {
+            Ok(addresses) => {
+                *records = addresses
+                    .filter(|address| address.is_ipv4() || local_address.is_ipv6())
+                    .collect();
+                records.sort_unstable();
+                if records.is_empty() {
+                    tracing::warn!(
+                        name,
+                        "a name has no IPv4 address, and peers.listen_address is IPv4"
+                    );
+                }
+            }
+            Err(error) => tracing::warn!(name, %error, "cannot resolve a name"),
+        }
+        records.clone()
+    }
 }

@@ -16,7 +16,6 @@ use super::{
     send_queue::{SendOrder, SendQueue},
     tls,
 };
-use crate::clock;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Time for which a closing connection tries to deliver its last messages.
@@ -25,8 +24,8 @@ const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 pub const MAX_SEND_QUEUE_BYTES: usize = 8 << 20;
 /// Period at which a connection that reached its ingress bound is read again.
 const READ_RETRY_INTERVAL: Duration = Duration::from_millis(10);
-/// Period at which a node tells a peer its wall clock, in a QUIC datagram.
-const CLOCK_REPORT_INTERVAL: Duration = Duration::from_secs(30);
+/// The TLS alert with which a server rejects every offered application protocol.
+const NO_APPLICATION_PROTOCOL: u8 = 120;
 /// Time for which a partial packet waits to be filled by a stream that was preempted.
 const MAX_FLUSH_DELAY: Duration = Duration::from_millis(20);
 /// Slightly above the usual size of a packet's header, tag and stream frame header, so that the
@@ -45,8 +44,6 @@ enum Phase {
 pub struct Connection {
     pub peer: PeerId,
     pub quic: quinn_proto::Connection,
-    /// The local clock minus the peer's, in seconds.
-    pub clock_offset_s: Option<f64>,
     phase: Phase,
     ingress: Ingress,
     send_queue: SendQueue,
@@ -56,7 +53,6 @@ pub struct Connection {
     last_full_packet: Option<(Priority, Instant)>,
     /// While congestion control holds bytes back: the number of stream frames sent until then.
     blocked_at_frame_count: Option<u64>,
-    next_clock_report: Instant,
     reported_lost_packets: u64,
 }
 
@@ -65,7 +61,6 @@ impl Connection {
         Self {
             peer,
             quic,
-            clock_offset_s: None,
             phase: Phase::Handshaking {
                 deadline: now + HANDSHAKE_TIMEOUT,
             },
@@ -74,7 +69,6 @@ impl Connection {
             needs_flush: true,
             last_full_packet: None,
             blocked_at_frame_count: None,
-            next_clock_report: now,
             reported_lost_packets: 0,
         }
     }
@@ -173,7 +167,16 @@ impl Connection {
                 Event::Stream(StreamEvent::Finished { .. } | StreamEvent::Stopped { .. }) => {
                     close_reason = Some("a stream has ended".into());
                 }
-                Event::ConnectionLost { reason } => close_reason = Some(reason.to_string()),
+                Event::ConnectionLost { reason } => {
+                    if let quinn_proto::ConnectionError::ConnectionClosed(close) = &reason
+                        && self.quic.side().is_client()
+                        && close.error_code
+                            == quinn_proto::TransportErrorCode::crypto(NO_APPLICATION_PROTOCOL)
+                    {
+                        events.push_back(NetworkEvent::Incompatible(self.quic.remote_address()));
+                    }
+                    close_reason = Some(reason.to_string());
+                }
                 _ => {}
             }
         }
@@ -192,8 +195,6 @@ impl Connection {
         }
         if let Some(reason) = close_reason {
             self.close(now, &reason, events);
-        } else if self.phase == Phase::Open {
-            self.exchange_clocks(now);
         }
     }
 
@@ -209,20 +210,6 @@ impl Connection {
         self.phase = Phase::Open;
         events.push_back(NetworkEvent::Connected(self.peer, info));
         Some(())
-    }
-
-    fn exchange_clocks(&mut self, now: Instant) {
-        if now >= self.next_clock_report {
-            self.next_clock_report = now + CLOCK_REPORT_INTERVAL;
-            let report = Bytes::copy_from_slice(&clock::get_time().0.to_be_bytes());
-            self.needs_flush |= self.quic.datagrams().send(report, true).is_ok();
-        }
-        while let Some(report) = self.quic.datagrams().recv() {
-            if let Ok(time_us) = report[..].try_into().map(u64::from_be_bytes) {
-                let elapsed_s = (clock::get_time().0 as f64 - time_us as f64) / 1e6;
-                self.clock_offset_s = Some(elapsed_s - self.quic.rtt().as_secs_f64() / 2.0);
-            }
-        }
     }
 
     fn has_unread_bytes(&self) -> bool {

@@ -18,7 +18,7 @@ mod tls;
 mod transport;
 mod udp;
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use bytes::{Bytes, BytesMut};
 use surge_protocol::{PeerId, PeerInfo, Priority};
@@ -50,6 +50,8 @@ pub enum NetworkEvent {
     Connected(PeerId, PeerInfo),
     Disconnected(PeerId),
     ConnectFailed(SocketAddr),
+    /// Precedes the `ConnectFailed` of a node with another genesis or wire version.
+    Incompatible(SocketAddr),
     /// Drop `permit` once the message is processed.
     Message {
         peer: PeerId,
@@ -62,6 +64,8 @@ pub enum NetworkEvent {
 #[derive(Debug)]
 struct Datagram {
     address: SocketAddr,
+    /// The local end's address. A reply must come from the one that was dialed.
+    local_ip: Option<IpAddr>,
     payload: BytesMut,
 }
 

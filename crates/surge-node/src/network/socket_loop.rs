@@ -149,9 +149,6 @@ impl SocketLoop<'_> {
                 self.metrics
                     .lost_packets
                     .inc_by(self.transport.take_lost_packet_count());
-                self.metrics
-                    .clock_offset_seconds
-                    .set(self.transport.get_clock_offset_s().unwrap_or(0.0));
             }
 
             let link_timeout = self.link.as_ref().and_then(EmulatedLink::poll_timeout);

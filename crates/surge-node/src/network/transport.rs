@@ -116,13 +116,17 @@ impl Transport {
     pub(super) fn handle_datagram(
         &mut self,
         now: Instant,
-        Datagram { address, payload }: Datagram,
+        Datagram {
+            address,
+            local_ip,
+            payload,
+        }: Datagram,
     ) {
         self.buffer.clear();
         let response =
             match self
                 .endpoint
-                .handle(now, address, None, None, payload, &mut self.buffer)
+                .handle(now, address, local_ip, None, payload, &mut self.buffer)
             {
                 Some(DatagramEvent::ConnectionEvent(handle, event)) => {
                     if let Some(connection) = self.connections.get_mut(&handle) {
@@ -246,6 +250,7 @@ impl Transport {
 
     fn copy_datagram(&self, transmit: &Transmit) -> Datagram {
         Datagram {
+            local_ip: transmit.src_ip,
             address: transmit.destination,
             payload: self.buffer[..transmit.size].into(),
         }
@@ -284,16 +289,5 @@ impl Transport {
             .values_mut()
             .map(|connection| connection.take_lost_packet_count())
             .sum()
-    }
-
-    /// Returns the local clock minus the median of the peers' clocks, in seconds.
-    pub(super) fn get_clock_offset_s(&self) -> Option<f64> {
-        let mut offsets: Vec<f64> = self
-            .connections
-            .values()
-            .filter_map(|connection| connection.clock_offset_s)
-            .collect();
-        offsets.sort_by(f64::total_cmp);
-        offsets.get(offsets.len() / 2).copied()
     }
 }

@@ -59,6 +59,7 @@ impl PeerSocket {
                 let payloads = slot[..received.len].chunks(received.stride.max(1));
                 datagrams.extend(payloads.map(|payload| Datagram {
                     address,
+                    local_ip: received.dst_ip,
                     payload: payload.into(),
                 }));
             }
@@ -72,6 +73,7 @@ impl PeerSocket {
         let mut datagrams = datagrams.into_iter().peekable();
         while let Some(Datagram {
             mut address,
+            local_ip,
             mut payload,
         }) = datagrams.next()
         {
@@ -80,8 +82,10 @@ impl PeerSocket {
             let max_bytes = segment_bytes * self.state.max_gso_segments().min(MAX_SEGMENT_COUNT);
             while payload.len() < max_bytes
                 && payload.len().is_multiple_of(segment_bytes)
-                && let Some(next) = datagrams
-                    .next_if(|next| next.address == address && next.payload.len() <= segment_bytes)
+                && let Some(next) = datagrams.next_if(|next| {
+                    (next.address, next.local_ip) == (address, local_ip)
+                        && next.payload.len() <= segment_bytes
+                })
             {
                 payload.extend_from_slice(&next.payload);
             }
@@ -94,7 +98,7 @@ impl PeerSocket {
                 ecn: None,
                 contents: &payload,
                 segment_size,
-                src_ip: None,
+                src_ip: local_ip,
             };
             if let Err(error) = self.state.try_send((&self.socket).into(), &transmit) {
                 tracing::debug!(%address, %error, "cannot send a datagram");

@@ -14,7 +14,9 @@ use minicbor::{CborLen, Decode, Encode};
 use surge_consensus::Timestamp;
 use surge_ledger::{Coin, ProtocolVersion};
 
-use crate::{Effects, Output, PeerId, Priority, Problem, VersionedMessage, peers::PeerWeight};
+use crate::{
+    Effects, Notification, Output, PeerId, Priority, Problem, VersionedMessage, peers::PeerWeight,
+};
 
 /// Clocks that differ by more cannot agree on whether an announcement was on time.
 const MAX_OFFSET_US: i128 = 1_000_000;
@@ -140,6 +142,9 @@ impl Clock {
         let now = self.monotonic_time;
         if self.query_at <= now {
             self.query_at = now + QUERY_INTERVAL;
+            effects.notify(Notification::ClockCompared {
+                offset_us: self.compute_median_offset_us(),
+            });
             for (&peer, clock) in &mut self.peers {
                 if clock.queried_at.is_none() {
                     clock.queried_at = Some(now);
@@ -172,6 +177,17 @@ impl Clock {
             let difference_us = self.wall_offset_us - self.offset_us;
             (difference_us.abs() > MAX_OFFSET_US).then_some(Problem::ClockStep)
         }
+    }
+
+    fn compute_median_offset_us(&self) -> i64 {
+        let ranges = self.peers.values().flat_map(|clock| &clock.offset_range_us);
+        let mut offsets = Vec::from_iter(
+            ranges.map(|range| self.wall_offset_us - range.start().midpoint(*range.end())),
+        );
+        offsets.sort_unstable();
+        offsets
+            .get(offsets.len() / 2)
+            .map_or(0, |&offset_us| offset_us as i64)
     }
 
     fn accept_wall_clock(&mut self) {

@@ -53,6 +53,8 @@ pub enum Problem {
     CertificateRevoked { actual: u64, minimum: u64 },
     #[error("another node signs blocks with this pool's keys; stop one of them")]
     DuplicateProducer,
+    #[error("a node that this one dialed has another genesis, or no wire version in common")]
+    IncompatiblePeer,
 }
 
 impl Problem {

@@ -14,7 +14,7 @@ use crate::{
     clock::Clock,
     diffusion::{Demand, Diffusion},
     finality::{Finality, SigningRecord},
-    health::Health,
+    health::{Health, OwnBlocks},
     lane::Lane,
     mempool::Mempool,
     peers::PeerManager,
@@ -35,6 +35,7 @@ pub struct Node {
     pool_keys: Option<PoolKeys>,
     clock: Clock,
     health: Health,
+    own_blocks: OwnBlocks,
     peers: PeerManager,
     diffusion: Diffusion,
     mempool: Mempool,
@@ -104,6 +105,7 @@ impl Node {
         }
         Self {
             clock: Clock::new(now),
+            own_blocks: OwnBlocks::new(config.get_slot(signing_floor)),
             health: Health::new(config.clone(), keys.node_key.public_key()),
             peers: PeerManager::new(
                 &mut effects,
@@ -149,12 +151,14 @@ impl Node {
         }
         let problems = [
             self.clock.find_problem(),
+            self.own_blocks.find_problem(effects.now),
             self.sync.find_problem(),
             self.chain.find_missing_history(),
             self.finality.find_problem(self.chain.view()),
         ];
         self.health
             .update_problems(effects, praos, problems.into_iter().flatten());
+        self.lane.set_synced(self.may_sign());
     }
 
     fn handle_tick(&mut self) {
@@ -323,6 +327,8 @@ impl StateMachine for Node {
                 self.health.set_host_problem(problem, is_present);
                 self.update_health();
             }
+            Event::AddressesResolved(addresses) => self.peers.set_addresses(effects, addresses),
+            Event::PoolKeysReplaced(keys) => self.pool_keys = Some(*keys),
             Event::WallClock(time) => self.clock.set_wall_time(time),
         }
         self.route_internal_events();
@@ -335,6 +341,7 @@ impl StateMachine for Node {
     fn collect_metrics(&self) -> Vec<Metric> {
         let mut metrics = Vec::new();
         self.health.collect_metrics(&mut metrics);
+        self.own_blocks.collect_metrics(&mut metrics);
         self.peers.collect_metrics(&mut metrics);
         self.diffusion.collect_metrics(&mut metrics);
         self.mempool.collect_metrics(&mut metrics);

@@ -72,6 +72,23 @@ impl AddressBook {
         }
     }
 
+    /// Replaces the bootstrap addresses, and forgets the former ones.
+    pub fn set_bootstrap_addresses(&mut self, addresses: &[SocketAddr]) {
+        let get_entry = |address: &SocketAddr| {
+            (
+                *address,
+                self.records.get(address).copied().unwrap_or_default(),
+            )
+        };
+        let mut records: IndexMap<_, _> = addresses.iter().map(get_entry).collect();
+        let learned_records = self.records.split_off(self.bootstrap_count);
+        self.bootstrap_count = records.len();
+        records.extend(learned_records);
+        self.unreachable
+            .retain(|address| records.contains_key(address) || !self.records.contains_key(address));
+        self.records = records;
+    }
+
     /// Writes the learned addresses, if they have changed and a write is due.
     pub fn store_addresses(&mut self, effects: &mut Effects) {
         if self.has_unstored_addresses && self.store_at <= effects.now {

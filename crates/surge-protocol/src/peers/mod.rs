@@ -92,6 +92,14 @@ pub struct PeerWeight {
     pub is_sampled: bool,
 }
 
+/// The addresses of the names in a node's configuration. See [`NodeSettings`] for their meanings.
+#[derive(Clone, Debug, Default)]
+pub struct ConfiguredAddresses {
+    pub public: Option<SocketAddr>,
+    pub bootstrap: Vec<SocketAddr>,
+    pub relays: Vec<SocketAddr>,
+}
+
 /// A change of mesh membership.
 #[derive(Clone, Debug)]
 pub enum PeerEvent {
@@ -176,6 +184,24 @@ impl PeerManager {
         };
         manager.advertise_pool(effects);
         manager
+    }
+
+    /// Replaces the configured addresses. Whether the node is behind relays never changes.
+    pub fn set_addresses(&mut self, effects: &mut Effects, addresses: ConfiguredAddresses) {
+        if self.relay_addresses.is_empty() {
+            self.own_address = addresses.public;
+            self.address_book
+                .set_bootstrap_addresses(&addresses.bootstrap);
+        } else if !addresses.relays.is_empty() {
+            self.address_book.set_bootstrap_addresses(&addresses.relays);
+            let former_relays = (self.connections.iter())
+                .filter(|(_, connection)| !addresses.relays.contains(&connection.info.address));
+            for peer in Vec::from_iter(former_relays.map(|(&peer, _)| peer)) {
+                self.close_connection(effects, peer, "the peer is no longer a relay of this node");
+            }
+            self.relay_addresses = addresses.relays;
+        }
+        self.advertise_pool(effects);
     }
 
     pub fn handle_connected(&mut self, effects: &mut Effects, peer: PeerId, info: PeerInfo) {

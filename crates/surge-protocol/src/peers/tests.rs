@@ -502,3 +502,25 @@ fn advertisement_cannot_be_forged_or_replayed_over_a_reachable_one() {
             .unwrap()
     );
 }
+
+#[test]
+fn changed_bootstrap_and_relay_addresses_are_dialed() {
+    let mut network = Network::with_stakes(&[1, 0, 0], |node, settings| {
+        settings.bootstrap_addresses.clear();
+        settings
+            .relay_addresses
+            .extend((node == 0).then(|| get_address(1)));
+    });
+    network.run_for(5);
+    assert_eq!(network.list_neighbors(), [vec![1], vec![0], vec![]]);
+    for (manager, effects) in &mut network.nodes[..2] {
+        let addresses = ConfiguredAddresses {
+            public: None,
+            bootstrap: vec![get_address(2)],
+            relays: vec![get_address(2)],
+        };
+        manager.set_addresses(effects, addresses);
+    }
+    network.run_for(10);
+    assert_eq!(network.list_neighbors()[..2], [[2], [2]]);
+}

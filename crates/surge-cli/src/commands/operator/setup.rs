@@ -9,7 +9,7 @@ use surge_consensus::{ChainRule, Genesis, NodeKeys};
 use surge_crypto::ed25519;
 use surge_ledger::{Address, Coin, GenesisOutput, LedgerGenesis, Value};
 use surge_node::api::ApiConfig;
-use surge_node::{NodeConfig, PeerConfig, write_keys};
+use surge_node::{NodeConfig, PeerConfig, check_setup, read_keys, write_keys};
 use surge_testbed::driver::get_unix_time_s;
 use surge_testbed::process::write_json;
 
@@ -77,6 +77,9 @@ pub struct ConfigCommand {
     /// A node from which peer discovery starts. Repeat it for several.
     #[arg(long, value_name = "HOST:PORT")]
     bootstrap: Vec<String>,
+    /// A relay of this producer, which then contacts no other node. Repeat it for several.
+    #[arg(long, value_name = "HOST:PORT", conflicts_with_all = ["bootstrap", "public_address"])]
+    relay: Vec<String>,
     /// The UDP address for peer traffic.
     #[arg(long, value_name = "IP:PORT", default_value_t = PeerConfig::default().listen_address)]
     listen_address: SocketAddr,
@@ -105,15 +108,23 @@ impl ConfigCommand {
                 listen_address: self.listen_address,
                 public_address: self.public_address,
                 bootstrap_addresses: self.bootstrap,
+                relay_addresses: self.relay,
                 ..PeerConfig::default()
             },
             api: ApiConfig::new(self.api_address),
             link_emulation: None,
         };
+        let (chain, _) = genesis
+            .build()
+            .with_context(|| self.genesis.display().to_string())?;
+        check_setup(&config_file, &config, &chain)?;
+        let keys_file = self.dir.join(&config.keys_file);
+        if keys_file.exists() {
+            read_keys(&keys_file)?;
+        }
         fs::create_dir_all(&self.dir)
             .with_context(|| format!("cannot create {}", self.dir.display()))?;
         write_json(&self.dir.join(&config.genesis_file), &genesis)?;
-        let keys_file = self.dir.join(&config.keys_file);
         if !keys_file.exists() {
             let node_key = ed25519::SecretKey::from_seed(&rand::random());
             write_keys(

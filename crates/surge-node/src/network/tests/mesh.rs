@@ -66,6 +66,7 @@ impl Host {
             match event {
                 NetworkEvent::Connected(peer, info) => self.peers.push((peer, info)),
                 NetworkEvent::Disconnected(peer) => self.peers.retain(|(id, _)| *id != peer),
+                NetworkEvent::Incompatible(_) => {}
                 NetworkEvent::ConnectFailed(address) => self.failed_addresses.push(address),
                 NetworkEvent::Message {
                     message, permit, ..
