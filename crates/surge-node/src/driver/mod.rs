@@ -29,7 +29,6 @@ use std::{
 };
 
 use surge_consensus::{ChainConfig, Genesis, NodeKeys};
-use surge_crypto::kes;
 use surge_protocol::{Event, JobContext, Node, ProtocolLimits, StateMachine, votes::VoteCache};
 use surge_storage::{Database, StorageError};
 use tokio::{

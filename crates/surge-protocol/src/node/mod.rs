@@ -14,7 +14,7 @@ use crate::{
     clock::Clock,
     diffusion::{Demand, Diffusion},
     finality::{Finality, SigningRecord},
-    health::{Health, OwnBlocks},
+    health::Health,
     lane::Lane,
     mempool::Mempool,
     peers::PeerManager,
@@ -35,7 +35,6 @@ pub struct Node {
     pool_keys: Option<PoolKeys>,
     clock: Clock,
     health: Health,
-    own_blocks: OwnBlocks,
     peers: PeerManager,
     diffusion: Diffusion,
     mempool: Mempool,
@@ -105,7 +104,6 @@ impl Node {
         }
         Self {
             clock: Clock::new(now),
-            own_blocks: OwnBlocks::new(config.get_slot(signing_floor)),
             health: Health::new(config.clone(), keys.node_key.public_key()),
             peers: PeerManager::new(
                 &mut effects,
@@ -151,7 +149,6 @@ impl Node {
         }
         let problems = [
             self.clock.find_problem(),
-            self.own_blocks.find_problem(effects.now),
             self.sync.find_problem(),
             self.chain.find_missing_history(),
             self.finality.find_problem(self.chain.view()),
@@ -341,7 +338,6 @@ impl StateMachine for Node {
     fn collect_metrics(&self) -> Vec<Metric> {
         let mut metrics = Vec::new();
         self.health.collect_metrics(&mut metrics);
-        self.own_blocks.collect_metrics(&mut metrics);
         self.peers.collect_metrics(&mut metrics);
         self.diffusion.collect_metrics(&mut metrics);
         self.mempool.collect_metrics(&mut metrics);

@@ -321,17 +321,20 @@ async fn endorse_jointly(
 
 /// The ledger ignores a joint endorsement without a quorum, so this reports it beforehand.
 async fn check_quorum(nodes: &[NodeKeys], wallet: &Wallet) -> Result<()> {
-    let (mut signer_stake, mut total_stake) = (0, 0);
-    for pool in wallet.api.get_json::<Vec<Pool>>("/v1/pools").await? {
-        total_stake += u128::from(pool.live_stake);
-        if nodes
+    let committee: surge_node::api::types::CommitteeReport =
+        wallet.api.get_json("/v1/committee").await?;
+    let pool_ids = Vec::from_iter(
+        nodes
             .iter()
             .flat_map(|node| &node.pool)
-            .any(|keys| keys.pool_id == pool.id)
-        {
-            signer_stake += u128::from(pool.live_stake);
-        }
-    }
+            .map(|keys| keys.pool_id),
+    );
+    let seats = committee
+        .seats
+        .iter()
+        .filter(|seat| pool_ids.contains(&seat.pool_id));
+    let signer_stake: u128 = seats.map(|seat| u128::from(seat.stake)).sum();
+    let total_stake = u128::from(committee.total_stake);
     ensure!(
         4 * signer_stake >= 3 * total_stake,
         "the pools of the key files have {signer_stake} of {total_stake} lovelace of stake; 75% is required"

@@ -8,8 +8,8 @@ use serde::Deserialize;
 use serde_json::json;
 use surge_consensus::{Committee, EpochContext, Genesis, StakeDistribution, evaluate_leadership};
 use surge_crypto::Hash32;
-use surge_ledger::{Epoch, PoolStake};
-use surge_node::api::types::Pool;
+use surge_ledger::{Epoch, PoolId, PoolStake};
+use surge_node::api::types;
 use surge_node::read_json;
 
 use super::connection::NodeOptions;
@@ -39,13 +39,14 @@ impl ScheduleCommand {
     pub async fn run(self) -> Result<()> {
         let config = read_json::<Genesis>(&self.genesis)?.build_config()?;
         let (keys, api) = (self.pool.read_secrets()?.keys, self.node.connect()?);
-        let (status, pools, nonce) = loop {
+        let (status, pool, total_stake, nonce) = loop {
             let status = api.get_status().await?;
-            let pools: Vec<Pool> = api.get_json("/v1/pools").await?;
+            let pool: types::Pool = api.get_json(&format!("/v1/pools/{}", keys.pool_id)).await?;
+            let committee: types::CommitteeReport = api.get_json("/v1/committee").await?;
             let EpochNonce { epoch, nonce } =
                 api.get_json("/api/v0/epochs/latest/parameters").await?;
             if epoch == status.epoch {
-                break (status, pools, nonce);
+                break (status, pool, committee.total_stake, nonce);
             }
         };
         ensure!(
@@ -53,9 +54,14 @@ impl ScheduleCommand {
             "{} is not the genesis of the node's chain",
             self.genesis.display()
         );
-        let stakes = pools.iter().map(|pool| PoolStake {
-            id: pool.id,
-            stake: pool.active_stake,
+        // Only the pool's share matters, so one entry stands for all other pools.
+        let other_pools = (
+            PoolId(Default::default()),
+            total_stake.saturating_sub(pool.active_stake),
+        );
+        let stakes = [(pool.id, pool.active_stake), other_pools].map(|(id, stake)| PoolStake {
+            id,
+            stake,
             vrf_key_hash: keys.vrf.public_key().hash(),
             voting_key: None,
             node_key: None,
@@ -64,7 +70,7 @@ impl ScheduleCommand {
             epoch: status.epoch,
             snapshot_index: 0,
             nonce,
-            stake: Arc::new(StakeDistribution::new(stakes.collect())),
+            stake: Arc::new(StakeDistribution::new(stakes.into())),
             committee: Arc::new(Committee::new(&[], 0)),
             parameters: config.initial_parameters.clone(),
         };
