@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use surge_crypto::Hash32;
 use surge_ledger::{LedgerGenesis, LedgerState, ProtocolVersion};
 
+use crate::parameters::get_default_body_bytes;
 use crate::stake::ValidatorSet;
 use crate::{
     AppliedBlock, ChainConfig, ChainRule, ConsensusParameters, LaneTiming, MAX_BODY_BYTES,
@@ -86,9 +87,10 @@ impl Genesis {
 
     /// Replaces every parameter with the default of a chain that starts at `version`.
     pub fn reset_to_version(&mut self, version: ProtocolVersion) {
-        self.consensus = ConsensusParameters::new(self.chain_rule);
+        self.consensus = ConsensusParameters::for_version(self.chain_rule, version);
         self.lane = LaneTiming::new(self.chain_rule);
         self.parameters = Parameters::new(self.chain_rule).with_version(version);
+        self.parameters.max_body_bytes = get_default_body_bytes(self.chain_rule, version);
     }
 
     /// Validates the genesis, and returns the chain's constants and its block of height 0.

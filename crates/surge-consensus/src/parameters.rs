@@ -72,18 +72,26 @@ impl ConsensusParameters {
 
     /// Returns the defaults of `chain_rule`.
     pub fn new(chain_rule: ChainRule) -> Self {
+        Self::for_version(chain_rule, ProtocolVersion::LATEST)
+    }
+
+    /// Returns the defaults of a chain that starts at `version`.
+    pub(crate) fn for_version(chain_rule: ChainRule, version: ProtocolVersion) -> Self {
         const KES_PERIOD_MS: u64 = 36 * 3_600_000;
-        let slot_length_ms = match chain_rule {
-            ChainRule::Cip164 => 1_000,
-            ChainRule::Pipelined => 250,
-        };
+        // Under `pipelined`, `security_parameter` covers three hours. An epoch has 10k/f slots.
+        let (slot_length_ms, security_parameter, epoch_length_slots, checkpoint_round_ms) =
+            match (chain_rule, version) {
+                (ChainRule::Cip164, _) => (1_000, 2_160, 432_000, 10_000),
+                (ChainRule::Pipelined, ProtocolVersion::V1) => (250, 2_160, 432_000, 10_000),
+                (ChainRule::Pipelined, _) => (125, 4_320, 864_000, 5_000),
+            };
         Self {
             slot_length_ms,
             slots_per_block: 20,
-            epoch_length_slots: 432_000,
-            security_parameter: 2_160,
+            epoch_length_slots,
+            security_parameter,
             confirmation_depth: 20,
-            checkpoint_round_ms: 10_000,
+            checkpoint_round_ms,
             committee_size: 1_000,
             delta_slots: 5,
             kes_period_slots: KES_PERIOD_MS / slot_length_ms,
@@ -257,7 +265,7 @@ impl Parameters {
         };
         Self {
             ledger: LedgerParameters::default(),
-            max_body_bytes: 90_112,
+            max_body_bytes: get_default_body_bytes(chain_rule, ProtocolVersion::LATEST),
             max_eb_bytes,
             max_commit_bytes: max_eb_bytes,
             budget_depth_bytes: 36_000_000,
@@ -267,5 +275,14 @@ impl Parameters {
             protocol_version: ProtocolVersion::LATEST,
             work: Some(WorkLimits::default()),
         }
+    }
+}
+
+/// Returns the `max_body_bytes` of a chain that starts at `version`. Under `pipelined`, ranking
+/// blocks carry 36 transactions of 500 B per second.
+pub(crate) fn get_default_body_bytes(chain_rule: ChainRule, version: ProtocolVersion) -> u64 {
+    match (chain_rule, version) {
+        (ChainRule::Cip164, _) | (_, ProtocolVersion::V1) => 90_112,
+        (ChainRule::Pipelined, _) => 49_152,
     }
 }

@@ -353,7 +353,7 @@ fn restore_from_disk(network: &TestNetwork, block: &AppliedBlock) -> Arc<Applied
 fn live_and_restarted_nodes_agree_on_committed_and_skipped_blocks() {
     let network = TestNetwork::with_genesis(ChainRule::Pipelined, &STAKES, |genesis| {
         genesis.consensus.confirmation_depth = 1;
-        genesis.consensus.checkpoint_round_ms = 5_000;
+        genesis.consensus.slot_length_ms = 250;
         genesis.consensus.epoch_length_slots = 120
     });
     let mut tip = restore_from_disk(&network, &network.genesis_block);

@@ -139,9 +139,9 @@ fn declared_sizes_and_the_bundle_lifetime_are_exact() {
     let network = create_network();
     let data = network.create_endorser_block(0, &[network.create_payment(0)]);
     let reference = data.get_reference();
-    assert!(validate_at(&network, 480, reference, &data).is_ok());
+    assert!(validate_at(&network, 960, reference, &data).is_ok());
     assert_error!(
-        validate_at(&network, 481, reference, &data),
+        validate_at(&network, 961, reference, &data),
         EbError::ExpiredBundle { .. }
     );
     let understated = EbReference {
@@ -212,7 +212,7 @@ fn the_bucket_refills_at_its_rate_up_to_its_depth() {
         budget::get_available_bytes(&network.config, &network.genesis.parameters, parent, slot)
     };
     assert_eq!(get_available(None, 0), 36_000_000);
-    assert_eq!(get_available(Some((100, 7)), 116), 4_400_007);
+    assert_eq!(get_available(Some((100, 7)), 132), 4_400_007);
     assert_eq!(get_available(Some((100, 7)), 99), 7);
     assert_eq!(get_available(Some((0, u64::MAX)), u64::MAX), 36_000_000);
 }

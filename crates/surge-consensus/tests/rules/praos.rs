@@ -35,9 +35,9 @@ fn each_header_field_is_checked() {
         fields.body_chunk_hashes =
             vec![Hash32::default(); (size as usize).div_ceil(BODY_CHUNK_BYTES)];
     };
-    assert!(apply_edited(&|fields| set_body_bytes(fields, 90_112)).is_ok());
+    assert!(apply_edited(&|fields| set_body_bytes(fields, 49_152)).is_ok());
     assert_error!(
-        apply_edited(&|fields| set_body_bytes(fields, 90_113)),
+        apply_edited(&|fields| set_body_bytes(fields, 49_153)),
         HeaderError::BodyTooLarge { .. }
     );
     assert_error!(

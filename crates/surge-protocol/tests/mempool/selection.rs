@@ -12,17 +12,18 @@ use crate::node::*;
 fn the_lane_switches_on_for_a_valid_backlog_of_three_blocks() {
     let network = create_network();
     let mut node = TestNode::new(&network);
-    let payments: Vec<_> = (0..541)
+    let max_count = 3 * network.genesis.parameters.max_body_bytes as usize / 500;
+    let payments: Vec<_> = (0..=max_count)
         .map(|index| network.create_payment(index))
         .collect();
     let orphans: Vec<_> = (600..700)
         .map(|index| network.create_child(&network.create_payment(index)))
         .collect();
-    node.receive_transactions(&payments[..540]);
+    node.receive_transactions(&payments[..max_count]);
     node.receive_transactions(&payments[1..100]);
     node.receive_transactions(&orphans);
     assert!(!node.should_announce());
-    node.receive_transactions(&payments[540..]);
+    node.receive_transactions(&payments[max_count..]);
     assert!(node.should_announce());
 
     node.announce_endorser_block(&node.select_endorser_block(1_000_000).unwrap());

@@ -161,7 +161,7 @@ fn a_revived_parent_is_bundled_before_its_child() {
     }
     node.add_body(&[&parent]);
     node.roll_back_chain();
-    node.advance_seconds(60);
+    node.advance_seconds(30);
     node.add_body(&[]);
     node.advance_seconds(6);
     assert_eq!(node.get_sealed_ids(), [parent.id(), child.id()].repeat(2));
