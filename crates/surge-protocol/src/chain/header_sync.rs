@@ -30,7 +30,8 @@ pub(super) struct HeaderSync {
     peers: BTreeMap<PeerId, PeerChain>,
     /// Flooded headers of each election inside the flood window.
     elections: BTreeMap<(Slot, PoolId), Vec<BlockHash>>,
-    new_headers: Vec<Header>,
+    /// Each with the peer that flooded it.
+    new_headers: Vec<(Header, Option<PeerId>)>,
     /// Headers from the node's own disk whose blocks have not been applied again, by height.
     stored_headers: Vec<Header>,
 }
@@ -88,7 +89,7 @@ impl HeaderSync {
     }
 
     /// Returns the headers that entered the tree since the previous call.
-    pub fn take_new_headers(&mut self) -> Vec<Header> {
+    pub fn take_new_headers(&mut self) -> Vec<(Header, Option<PeerId>)> {
         mem::take(&mut self.new_headers)
     }
 
@@ -181,7 +182,9 @@ impl HeaderSync {
         if flooded.len() == MAX_FLOODED_HEADERS_PER_ELECTION || flooded.contains(&header.hash()) {
             return Ok(());
         }
-        self.insert_header(tree, &header)?;
+        if tree.insert_header(&self.config, &header)? {
+            self.new_headers.push((header.clone(), source));
+        }
         self.elections
             .entry(election)
             .or_default()
@@ -196,7 +199,7 @@ impl HeaderSync {
         header: &Header,
     ) -> Result<(), InsertError> {
         if tree.insert_header(&self.config, header)? {
-            self.new_headers.push(header.clone());
+            self.new_headers.push((header.clone(), None));
         }
         Ok(())
     }

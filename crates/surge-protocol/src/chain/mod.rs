@@ -65,8 +65,8 @@ pub enum ChainJobResult {
 /// What the chain reports to the other components.
 #[derive(Debug)]
 pub(crate) enum ChainEvent {
-    /// A verified header entered the tree. Its block may still be invalid.
-    HeaderVerified(Anchor),
+    /// A verified header entered the tree, flooded by this peer. Its block may still be invalid.
+    HeaderVerified(Anchor, Option<PeerId>),
     ViewChanged(Arc<ChainView>),
     /// The block at this height is being applied without all its bundles.
     BundlesPostponed(Height),
@@ -170,11 +170,11 @@ impl Chain {
     }
 
     pub fn poll_event(&mut self) -> Option<ChainEvent> {
-        for header in self.header_sync.take_new_headers() {
+        for (header, source) in self.header_sync.take_new_headers() {
             self.check_required_blocks(&header);
             self.events.extend(
                 self.get_anchor(&header.hash())
-                    .map(ChainEvent::HeaderVerified),
+                    .map(|anchor| ChainEvent::HeaderVerified(anchor, source)),
             );
             self.is_dirty = true;
         }

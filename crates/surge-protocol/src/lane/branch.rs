@@ -131,7 +131,7 @@ impl Lane {
             if self.equivocations.has_equivocated(&anchor.header)
                 && self.view.tip().get_anchor(&anchor.header.hash()).is_none()
             {
-                self.insert_header_announcement(effects, anchor.clone());
+                self.insert_header_announcement(effects, anchor.clone(), None);
             }
         }
     }

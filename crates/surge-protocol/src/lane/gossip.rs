@@ -100,7 +100,7 @@ impl Lane {
             announcement.index,
             entry.id,
         );
-        self.insert_entry(effects, entry);
+        self.insert_entry(effects, entry, source);
     }
 
     pub(super) fn request_missing_ancestor(&mut self, effects: &mut Effects) {

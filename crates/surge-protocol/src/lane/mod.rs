@@ -26,7 +26,7 @@ use surge_consensus::{
     Anchor, Announcement, AnnouncementId, Bundle, Certificate, ChainConfig, Committee, Timestamp,
     ValidatedEb,
 };
-use surge_ledger::{Coin, PoolId, WriteSetSegment};
+use surge_ledger::{Coin, PoolId, ProtocolVersion, WriteSetSegment};
 
 pub(crate) use self::{
     budget::collect_bundles,
@@ -43,6 +43,7 @@ use crate::{
     BranchView, ChainView, Effects, Notification, PeerId,
     diffusion::{Diffusion, EbDemand},
     limits::EndorsementLimits,
+    votes::Route,
 };
 
 /// How often branches are recomputed without an event, to notice deadlines.
@@ -57,6 +58,7 @@ pub(crate) enum LaneEvent {
         committee: Arc<Committee>,
         voting_ends: Timestamp,
         expires: Timestamp,
+        route: Option<Route>,
     },
     Validated,
     SegmentMismatch(WriteSetSegment),
@@ -164,23 +166,29 @@ impl Lane {
         self.is_synced = is_synced;
     }
 
-    pub fn handle_header(&mut self, effects: &mut Effects, anchor: Anchor) {
+    pub fn handle_header(&mut self, effects: &mut Effects, anchor: Anchor, source: Option<PeerId>) {
         let id = AnnouncementId(anchor.header.hash().0);
         let has_capacity = self.equivocations.has_capacity(&anchor.header, 0);
         self.equivocations
             .record_message(effects.now, &anchor.header, 0, id);
         if has_capacity {
-            self.insert_header_announcement(effects, anchor);
+            self.insert_header_announcement(effects, anchor, source);
         }
     }
 
-    fn insert_header_announcement(&mut self, effects: &mut Effects, anchor: Anchor) {
+    fn insert_header_announcement(
+        &mut self,
+        effects: &mut Effects,
+        anchor: Anchor,
+        source: Option<PeerId>,
+    ) {
         if let Some(announcement) = anchor.header.announcement()
             && !self.graph.entries.contains_key(&announcement.id())
         {
             self.insert_entry(
                 effects,
                 PendingEb::new(&self.config, announcement, anchor, None),
+                source,
             );
         }
     }
@@ -250,7 +258,12 @@ impl Lane {
         self.is_dirty = true;
     }
 
-    fn insert_entry(&mut self, effects: &mut Effects, mut entry: PendingEb) {
+    fn insert_entry(
+        &mut self,
+        effects: &mut Effects,
+        mut entry: PendingEb,
+        source: Option<PeerId>,
+    ) {
         let expires = entry.get_commit_deadline(&self.config);
         if effects.now > expires {
             return;
@@ -273,7 +286,15 @@ impl Lane {
         );
         let voting_ends = entry.get_quorum_deadline(&self.config);
         let committee = entry.anchor.context.committee.clone();
+        let equivocation_wait = Duration::from_millis(self.config.lane.get_equivocation_wait_ms());
+        let route = Route {
+            upstream: source,
+            ends: entry.time + equivocation_wait + self.limits.aggregation_timeout,
+        };
+        // Nodes of version 1 do not pass votes upstream.
+        let has_route = entry.anchor.context.parameters.protocol_version >= ProtocolVersion::V2;
         self.events.push_back(LaneEvent::Announced {
+            route: has_route.then_some(route),
             id,
             committee,
             voting_ends,

@@ -134,7 +134,9 @@ impl Node {
     fn route_chain_event(&mut self, event: ChainEvent) {
         let effects = &mut self.effects;
         match event {
-            ChainEvent::HeaderVerified(anchor) => self.lane.handle_header(effects, anchor),
+            ChainEvent::HeaderVerified(anchor, source) => {
+                self.lane.handle_header(effects, anchor, source)
+            }
             ChainEvent::ViewChanged(view) => {
                 let parameters = &view.tip().praos.context().parameters;
                 effects.limits = ProtocolLimits::new(&self.config, parameters, &self.settings);
@@ -174,14 +176,14 @@ impl Node {
                 committee,
                 voting_ends,
                 expires,
+                route,
             } => {
-                self.votes.open_subject(
-                    effects,
-                    VoteSubject::EndorserBlock(id),
-                    committee,
-                    voting_ends,
-                    expires,
-                );
+                let subject = VoteSubject::EndorserBlock(id);
+                self.votes
+                    .open_subject(effects, subject, committee, voting_ends, expires);
+                if let Some(route) = route {
+                    self.votes.set_route(&subject, route);
+                }
             }
             LaneEvent::Validated => self.chain.handle_data_progress(),
             LaneEvent::SegmentMismatch(segment) => self.diffusion.reject_segment(effects, &segment),

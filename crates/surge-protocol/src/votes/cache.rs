@@ -8,7 +8,7 @@ use surge_consensus::Vote;
 use surge_crypto::Hash32;
 
 /// The cache holds the votes of this many most recently added subjects.
-const MAX_CACHED_SUBJECTS: usize = 16;
+const MAX_CACHED_SUBJECTS: usize = 64;
 
 /// Valid votes by the signing digest of their subject, which also determines the committee.
 #[derive(Debug, Default)]

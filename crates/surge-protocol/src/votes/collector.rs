@@ -20,6 +20,16 @@ const IDLE_REQUEST_INTERVAL: Duration = Duration::from_secs(2);
 /// After voting ends, the time between certificate requests doubles up to this value.
 const MAX_REQUEST_INTERVAL: Duration = Duration::from_secs(4);
 
+/// One hop toward the announcer. Each node passes verified votes to the peer that first sent it the
+/// announcement, so they climb a tree of shortest paths, and only its root verifies them all.
+#[derive(Clone, Copy, Debug)]
+pub struct Route {
+    /// `None` at the root.
+    pub upstream: Option<PeerId>,
+    /// From this time on, the node polls all its peers, because a faulty one can drop a subtree.
+    pub ends: Timestamp,
+}
+
 /// The state of an open subject that has no certificate yet.
 #[derive(Debug)]
 pub(super) struct Collector {
@@ -29,6 +39,9 @@ pub(super) struct Collector {
     tally: Option<Tally>,
     /// The first certificate from each peer.
     unverified_certificates: BTreeMap<PeerId, Certificate>,
+    route: Option<Route>,
+    /// The pool's own vote, until all peers have been sent it.
+    unpushed_vote: Option<Vote>,
     has_voted: bool,
     is_verifying_votes: bool,
     /// Whether a job aggregates or verifies a certificate.
@@ -48,6 +61,8 @@ impl Collector {
             context,
             voting_ends,
             unverified_certificates: BTreeMap::new(),
+            route: None,
+            unpushed_vote: None,
             has_voted: false,
             is_verifying_votes: false,
             is_certifying: false,
@@ -82,20 +97,28 @@ impl Collector {
         })
     }
 
-    /// Counts the pool's own vote, which is now durable.
-    pub fn add_own_vote(&mut self, effects: &mut Effects, vote: Vote) {
+    pub fn set_route(&mut self, route: Route) {
+        self.route = Some(route);
+    }
+
+    /// Counts and sends the pool's own vote, which is now durable.
+    pub fn add_own_vote(&mut self, effects: &mut Effects, peers: &PeerSet, vote: Vote) {
         let Some(tally) = &mut self.tally else { return };
         tally.add_verified(vote);
+        self.unpushed_vote = Some(vote);
+        self.advance_route(effects);
+        self.push_own_vote(effects, peers);
         self.shorten_request_interval(effects.now);
         self.start_certification(effects);
     }
 
-    pub fn add_votes(&mut self, now: Timestamp, peer: PeerId, votes: &[Vote]) {
+    pub fn add_votes(&mut self, effects: &mut Effects, peer: PeerId, votes: &[Vote]) {
         if let Some(tally) = &mut self.tally
             && !votes.is_empty()
         {
             tally.add_unverified(peer, votes);
-            self.shorten_request_interval(now);
+            self.shorten_request_interval(effects.now);
+            self.advance_route(effects);
         }
     }
 
@@ -139,6 +162,7 @@ impl Collector {
                 Err(_) => tally.reset_received_seats(),
             }
         }
+        self.advance_route(effects);
         self.start_certification(effects);
     }
 
@@ -192,6 +216,7 @@ impl Collector {
 
     pub fn remove_peer(&mut self, peer: PeerId) {
         self.unverified_certificates.remove(&peer);
+        self.route.take_if(|route| route.upstream == Some(peer));
         self.awaited_reply
             .take_if(|(awaited_peer, _)| *awaited_peer == peer);
         if let Some(tally) = &mut self.tally {
@@ -202,6 +227,11 @@ impl Collector {
     /// Ends voting, times out the outstanding request and sends the next one, as each is due.
     pub fn handle_tick(&mut self, effects: &mut Effects, peers: &mut PeerSet) {
         let now = effects.now;
+        self.route.take_if(|route| route.ends <= now);
+        if self.route.is_some() {
+            return;
+        }
+        self.push_own_vote(effects, peers);
         if now > self.voting_ends && self.tally.take().is_some() {
             self.awaited_reply = None;
             self.request_interval = REQUEST_INTERVAL;
@@ -217,6 +247,30 @@ impl Collector {
             self.start_vote_verification(effects);
         }
         self.send_request(effects, peers);
+    }
+
+    /// Passes the newly verified votes upstream, and verifies the queued ones without delay.
+    fn advance_route(&mut self, effects: &mut Effects) {
+        let (Some(route), Some(tally)) = (self.route, &mut self.tally) else {
+            return;
+        };
+        if let Some(peer) = route.upstream {
+            let (subject, votes) = (
+                self.context.subject,
+                tally.serve_votes(peer, &Bitmap::new(0)),
+            );
+            if !votes.is_empty() {
+                effects.send(peer, Priority::Vote, VoteMessage::Votes { subject, votes });
+            }
+        }
+        self.start_vote_verification(effects);
+    }
+
+    fn push_own_vote(&mut self, effects: &mut Effects, peers: &PeerSet) {
+        if let Some(vote) = self.unpushed_vote.take_if(|_| self.route.is_none()) {
+            let subject = self.context.subject;
+            peers.broadcast(effects, &VoteMessage::OwnVote { subject, vote }, |_| true);
+        }
     }
 
     fn send_request(&mut self, effects: &mut Effects, peers: &PeerSet) {

@@ -7,6 +7,9 @@
 //! 4. A node that reaches the quorum aggregates a certificate and floods it. A node with a
 //!    certificate drops the votes and answers every request with the certificate.
 //!
+//! The votes on an announcement first take a faster and cheaper [`Route`], and steps 1 and 2 begin only
+//! if that yields no certificate.
+//!
 //! Messages about a subject that is not open are dropped without verification. A node that opens a
 //! subject late recovers by asking.
 
@@ -34,6 +37,7 @@ pub use message::{MAX_VOTES_PER_MESSAGE, VoteMessage};
 
 use crate::{Effects, PeerId, PeerInfo, Priority, Record, SignedKind, WriteTicket};
 use collector::Collector;
+pub use collector::Route;
 use jobs::{Outcome, SubjectContext};
 use peer_set::PeerSet;
 
@@ -140,6 +144,15 @@ impl VotePool {
         }
     }
 
+    /// Sends the votes on an open subject along `route` until that ends.
+    pub fn set_route(&mut self, subject: &VoteSubject, route: Route) {
+        if let Some(collector) = self.collectors.get_mut(subject)
+            && route.upstream.is_none_or(|peer| self.peers.contains(peer))
+        {
+            collector.set_route(route);
+        }
+    }
+
     /// Signs and stores the pool's vote, which is sent once it is durable. Returns `false`, without
     /// signing, if the subject is not open or already certified, voting has ended, the pool has
     /// voted, or `keys` match no seat.
@@ -189,9 +202,7 @@ impl VotePool {
             .pop_front_if(|(ticket, ..)| *ticket <= written_ticket)
         {
             if let Some(collector) = self.collectors.get_mut(&subject) {
-                collector.add_own_vote(effects, vote);
-                self.peers
-                    .broadcast(effects, &VoteMessage::OwnVote { subject, vote }, |_| true);
+                collector.add_own_vote(effects, &self.peers, vote);
             }
         }
     }
@@ -205,7 +216,7 @@ impl VotePool {
             VoteMessage::OwnVote { subject, vote } => {
                 self.counters.received_votes += 1;
                 if let Some(collector) = self.collectors.get_mut(&subject) {
-                    collector.add_votes(effects.now, peer, &[vote]);
+                    collector.add_votes(effects, peer, &[vote]);
                 }
             }
             VoteMessage::VoteRequest {
@@ -294,7 +305,7 @@ impl VotePool {
         self.counters.received_votes += vote_count as u64;
         self.peers.record_reply(peer);
         if let Some(collector) = self.collectors.get_mut(&subject) {
-            collector.add_votes(effects.now, peer, votes);
+            collector.add_votes(effects, peer, votes);
             collector.complete_request(effects, peer);
         }
     }

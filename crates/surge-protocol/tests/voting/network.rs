@@ -195,6 +195,26 @@ impl Network {
         }
     }
 
+    /// Returns the peer from which each node first receives a flood from node 0, within its partition.
+    pub fn find_upstreams(&self) -> BTreeMap<usize, Option<PeerId>> {
+        let mut upstreams = BTreeMap::new();
+        let mut arrivals = BTreeSet::from([(Duration::ZERO, 0_usize, None)]);
+        while let Some((time, index, upstream)) = arrivals.pop_first() {
+            if self.nodes[index].partition == 0 && !upstreams.contains_key(&index) {
+                upstreams.insert(index, upstream);
+                let peers = self.nodes[index].peers.iter();
+                arrivals.extend(peers.map(|&peer| {
+                    (
+                        time + get_delay(index, peer),
+                        peer,
+                        Some(PeerId(index as u64)),
+                    )
+                }));
+            }
+        }
+        upstreams
+    }
+
     pub fn connect_nodes(&mut self, first: usize, second: usize) {
         for (index, peer_index) in [(first, second), (second, first)] {
             let info = PeerInfo {

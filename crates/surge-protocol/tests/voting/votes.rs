@@ -5,8 +5,8 @@ use std::time::Duration;
 use surge_consensus::testing::TestNetwork;
 use surge_consensus::{AnnouncementId, Bitmap, Certificate, ChainRule, Vote, VoteSubject};
 use surge_crypto::Hash32;
-use surge_protocol::TICK_INTERVAL;
-use surge_protocol::votes::VoteMessage;
+use surge_protocol::votes::{Route, VoteMessage};
+use surge_protocol::{PeerId, TICK_INTERVAL};
 
 use crate::network::{Network, TestNode, WRITE_LATENCY};
 
@@ -78,7 +78,12 @@ fn count_certified(nodes: &[TestNode]) -> usize {
 
 /// Lets the first `voter_count` pools vote while those from `online_count` on are silent. Checks
 /// the simulated latency, traffic and CPU time against their budgets.
-fn check_diffusion(pool_count: usize, voter_count: usize, online_count: usize) {
+fn check_diffusion(
+    pool_count: usize,
+    voter_count: usize,
+    online_count: usize,
+    has_route: bool,
+) -> usize {
     let mut network = create_mesh(pool_count);
     network.nodes[online_count..]
         .iter_mut()
@@ -90,6 +95,11 @@ fn check_diffusion(pool_count: usize, voter_count: usize, online_count: usize) {
         .for_each(|node| node.sent_bytes = 0);
     network.run_for(3 * SECOND);
     let vote_time = network.now;
+    for (index, upstream) in network.find_upstreams().into_iter().filter(|_| has_route) {
+        let node = &mut network.nodes[index];
+        let ends = vote_time + node.effects.limits.endorsement.aggregation_timeout;
+        node.votes.set_route(&SUBJECT, Route { upstream, ends });
+    }
     cast_votes(&mut network.nodes[..voter_count]);
     while count_certified(&network.nodes) < online_count {
         assert!(network.now < vote_time + 5 * SECOND);
@@ -106,7 +116,7 @@ fn check_diffusion(pool_count: usize, voter_count: usize, online_count: usize) {
     let cpu_ms = compute_mean(|node| node.job_cost.as_millis() as usize);
     let received_count = compute_mean(|node| node.get_metric("votes_received_total") as usize);
     println!(
-        "| {pool_count} | {voter_count} | {online_count} | {latency:?} | {received_count} | {sent_bytes} | {cpu_ms} |"
+        "| {pool_count} | {voter_count} | {online_count} | {has_route} | {latency:?} | {received_count} | {sent_bytes} | {cpu_ms} |"
     );
     assert!(received_count <= voter_count);
     // 20 kB/s and 60 ms/s for 600 seats, at 0.46 subjects per second.
@@ -118,11 +128,34 @@ fn check_diffusion(pool_count: usize, voter_count: usize, online_count: usize) {
     certificate
         .verify(&network.config.genesis_hash, &SUBJECT, committee)
         .unwrap();
+    received_count
 }
 
 #[test]
 fn exact_quorum_certifies_while_all_other_pools_are_silent() {
-    check_diffusion(80, 60, 60);
+    let [polled_count, routed_count] =
+        [false, true].map(|has_route| check_diffusion(80, 60, 60, has_route));
+    assert!(routed_count * 4 < polled_count);
+}
+
+#[test]
+fn polling_certifies_when_every_route_ends_at_a_silent_peer() {
+    let mut network = create_mesh(8);
+    network.nodes[0].partition = 1;
+    let route = Route {
+        upstream: Some(PeerId(0)),
+        ends: network.now + SECOND,
+    };
+    for index in 1..8 {
+        network.connect_nodes(0, index);
+        network.nodes[index].votes.set_route(&SUBJECT, route);
+    }
+    network.run_for(SECOND / 4);
+    cast_votes(&mut network.nodes[1..]);
+    network.run_for(SECOND / 2);
+    assert_eq!(count_certified(&network.nodes), 0);
+    network.run_for(2 * SECOND);
+    assert_eq!(count_certified(&network.nodes), 7);
 }
 
 #[test]
@@ -136,7 +169,9 @@ fn large_networks_meet_the_budgets() {
         (1_000, 1_000, 1_000),
         (1_000, 760, 760),
     ] {
-        check_diffusion(pool_count, voter_count, online_count);
+        for has_route in [false, true] {
+            check_diffusion(pool_count, voter_count, online_count, has_route);
+        }
     }
 }
 

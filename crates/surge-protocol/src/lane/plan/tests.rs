@@ -46,7 +46,11 @@ impl Fixture {
         let mut view = ChainView::clone(&lane.view);
         let block = network.extend_chain(view.tip(), content);
         effects.now = network.config.get_slot_start(block.slot);
-        lane.handle_header(effects, block.get_anchor(&block.hash).unwrap().clone());
+        lane.handle_header(
+            effects,
+            block.get_anchor(&block.hash).unwrap().clone(),
+            None,
+        );
         let id = AnnouncementId(block.hash.0);
         view.unconfirmed.push(block);
         lane.set_chain(effects, Arc::new(view));
