@@ -373,7 +373,7 @@ fn invalid_page_or_chunk_bans_its_sender() {
         fixture.harness.edit_reply = edit_reply;
         fixture.offer_snapshot();
         assert_eq!(
-            fixture.harness.job_names.contains(&"decode_chunk"),
+            fixture.harness.job_names.contains(&"decode_snapshot_index"),
             has_index
         );
         assert_eq!(fixture.harness.get_metric("peer_bans_total", None), 1);

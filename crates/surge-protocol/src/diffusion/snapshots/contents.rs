@@ -51,7 +51,7 @@ impl SnapshotIndex {
 }
 
 #[derive(Clone, Debug)]
-pub(super) enum Part {
+pub enum Part {
     Page(Bytes),
     Chunk(OutputChunk),
 }

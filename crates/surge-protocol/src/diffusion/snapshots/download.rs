@@ -20,9 +20,9 @@ use crate::{Effects, Job, JobClass, PeerId, Priority, cost};
 
 /// A download fails after this time without a new part.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
-/// Bounds the memory that a false snapshot can fill. It holds about two million new outputs.
+/// Bounds the memory that an invalid snapshot can fill. It holds about two million new outputs.
 const MAX_DECODED_BYTES: usize = 256_000_000;
-/// Requests pause while this many chunks wait for a worker.
+/// Requests pause while this many parts wait for a worker.
 const MAX_DECODING_COUNT: usize = 64;
 
 #[derive(Debug)]
@@ -31,7 +31,7 @@ pub(super) struct Download {
     /// The parts to request, in random order, so that nodes that download together can serve each
     /// other. The value tells whether to send fingerprints, which ends after one mismatch.
     missing: IndexMap<usize, bool>,
-    /// The sender of each chunk that a job decodes, and whether it got fingerprints.
+    /// The sender of each part that a job decodes, and whether it got fingerprints.
     decoding: BTreeMap<usize, (PeerId, bool)>,
     /// The decoded index and the node's own outputs.
     index: Option<(Arc<SnapshotIndex>, OutputChunk)>,
@@ -45,13 +45,17 @@ impl Download {
     pub fn new(effects: &mut Effects, page_count: usize) -> Self {
         Self {
             status: SnapshotStatus::Missing,
-            missing: shuffle_parts(effects, 0..page_count),
+            missing: shuffle_parts(effects, 0..page_count, false),
             decoding: BTreeMap::new(),
             index: None,
             decoded_bytes: 0,
             part_bytes: PAGE_BYTES as u64,
             progress_time: effects.now,
         }
+    }
+
+    fn has_all_parts(&self) -> bool {
+        self.missing.is_empty() && self.decoding.is_empty()
     }
 
     /// Returns the node's own outputs in the range of a part, and its hash. `None` for a page.
@@ -62,10 +66,10 @@ impl Download {
     }
 }
 
-fn shuffle_parts(effects: &mut Effects, indexes: Range<usize>) -> IndexMap<usize, bool> {
+fn shuffle_parts(effects: &mut Effects, indexes: Range<usize>, sends_fingerprints: bool) -> IndexMap<usize, bool> {
     let mut indexes = Vec::from_iter(indexes);
     indexes.shuffle(&mut effects.rng);
-    indexes.into_iter().map(|index| (index, true)).collect()
+    indexes.into_iter().map(|index| (index, sends_fingerprints)).collect()
 }
 
 impl SnapshotExchange {
@@ -130,56 +134,33 @@ impl Diffusion {
         key: PartKey,
         bytes: Bytes,
     ) {
-        let (sender, index, size) = (
-            self.scheduler.mesh[peer].id,
-            key.index as usize,
-            bytes.len() as u64,
-        );
-        let is_requested = self
-            .scheduler
-            .get_request(RequestKey::Part(key), peer)
-            .is_some();
-        let download = self
-            .snapshots
-            .find_download(key.snapshot_id)
-            .filter(|_| is_requested);
-        let Some((used_fingerprints, download, snapshot)) =
-            download.and_then(|(download, snapshot)| {
-                Some((download.missing.swap_remove(&index)?, download, snapshot))
-            })
-        else {
-            return self
-                .scheduler
-                .discard_reply(effects.now, RequestKey::Part(key), peer, size);
-        };
-        download.part_bytes = size.clamp(PAGE_BYTES as u64 / 8, 2 * PAGE_BYTES as u64);
-        if let Some((base, hash)) = download.select_base(snapshot, index) {
-            let dictionary = snapshot.dictionary.clone();
-            download.decoding.insert(index, (sender, used_fingerprints));
-            effects.spawn(Job::new(
-                "decode_chunk",
-                JobClass::Lane,
-                cost::PROCESS_CHUNK,
-                move |_| {
-                    SnapshotJobResult::ChunkDecoded(
-                        key,
-                        base.apply_difference(&bytes, &dictionary, hash),
-                    )
-                },
-            ));
-        } else if bytes.len() <= PAGE_BYTES
-            && Hash32::digest(&bytes) == snapshot.descriptor.page_hashes[index]
-        {
-            self.insert_part(effects, key, Part::Page(bytes));
+        let (request_key, size) = (RequestKey::Part(key), bytes.len() as u64);
+        let is_requested = self.scheduler.get_request(request_key, peer).is_some();
+        let sender = self.scheduler.mesh[peer].id;
+        if is_requested && self.verify_part(effects, sender, key, bytes).is_some() {
+            self.scheduler.finish_request(effects.now, request_key, peer, size);
         } else {
-            download.missing.insert(index, false);
-            effects.report_violation(
-                sender,
-                format_args!("sent a false snapshot page at index {index}"),
-            );
+            self.scheduler.discard_reply(effects.now, request_key, peer, size);
         }
-        self.scheduler
-            .finish_request(effects.now, RequestKey::Part(key), peer, size);
+    }
+
+    /// Spawns the job that checks a part against its hash. Returns `None` if it is not missing.
+    fn verify_part(&mut self, effects: &mut Effects, sender: PeerId, key: PartKey, bytes: Bytes) -> Option<()> {
+        let (download, snapshot) = self.snapshots.find_download(key.snapshot_id)?;
+        let index = key.index as usize;
+        let used_fingerprints = download.missing.swap_remove(&index)?;
+        download.decoding.insert(index, (sender, used_fingerprints));
+        download.part_bytes = bytes.len().clamp(PAGE_BYTES / 8, 2 * PAGE_BYTES) as u64;
+        let (base, dictionary) = (download.select_base(snapshot, index), snapshot.dictionary.clone());
+        let page_hash = snapshot.descriptor.page_hashes.get(index).copied();
+        effects.spawn(Job::new("decode_snapshot_part", JobClass::Lane, cost::PROCESS_CHUNK, move |_| {
+            let part = match base {
+                Some((outputs, hash)) => (outputs.apply_difference(&bytes, &dictionary, hash)).map(|(chunk, size)| (Part::Chunk(chunk), size)),
+                None => (bytes.len() <= PAGE_BYTES && Some(Hash32::digest(&bytes)) == page_hash).then_some((Part::Page(bytes), 0)),
+            };
+            SnapshotJobResult::PartDecoded(key, part)
+        }));
+        Some(())
     }
 
     pub(super) fn begin_chunks(
@@ -192,22 +173,22 @@ impl Diffusion {
         let download = self.snapshots.find_download(id);
         // The job may belong to an earlier download of the same snapshot.
         if let Some((download, snapshot)) =
-            download.filter(|(download, _)| download.index.is_none() && download.missing.is_empty())
+            download.filter(|(download, _)| download.index.is_none() && download.has_all_parts())
         {
             let indexes = snapshot.parts.len()..snapshot.parts.len() + index.chunk_count();
             snapshot.dictionary = index.create_dictionary();
             snapshot.parts.resize(indexes.end, None);
-            download.missing = shuffle_parts(effects, indexes);
+            download.missing = shuffle_parts(effects, indexes, true);
             download.index = Some((index, outputs));
             download.progress_time = effects.now;
         }
     }
 
-    pub(super) fn finish_chunk(
+    pub(super) fn finish_part(
         &mut self,
         effects: &mut Effects,
         key: PartKey,
-        chunk: Option<(OutputChunk, usize)>,
+        part: Option<(Part, usize)>,
     ) {
         let Some((download, _)) = self.snapshots.find_download(key.snapshot_id) else {
             return;
@@ -216,12 +197,12 @@ impl Diffusion {
         let Some((sender, used_fingerprints)) = download.decoding.remove(&index) else {
             return;
         };
-        let Some((chunk, size)) = chunk else {
+        let Some((part, size)) = part else {
             // Fingerprints can collide, so only a mismatch without them proves a fault.
             if !used_fingerprints {
                 effects.report_violation(
                     sender,
-                    format_args!("sent a false snapshot chunk at index {index}"),
+                    format_args!("sent an invalid snapshot part at index {index}"),
                 );
             }
             download.missing.shift_insert(0, index, false);
@@ -232,7 +213,7 @@ impl Diffusion {
             let reason = format!("its new outputs exceed {MAX_DECODED_BYTES} bytes");
             return self.end_download(key.snapshot_id, SnapshotStatus::Failed(reason));
         }
-        self.insert_part(effects, key, Part::Chunk(chunk));
+        self.insert_part(effects, key, part);
     }
 
     pub(super) fn check_download(&mut self, now: Timestamp) {
@@ -269,7 +250,7 @@ impl Diffusion {
         };
         snapshot.parts[key.index as usize] = Some(part);
         download.progress_time = effects.now;
-        if !download.missing.is_empty() || !download.decoding.is_empty() {
+        if !download.has_all_parts() {
             return;
         }
         let snapshot = snapshot.clone();

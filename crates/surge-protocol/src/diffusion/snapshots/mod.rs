@@ -18,7 +18,7 @@ use surge_ledger::OutputChunk;
 
 pub use self::message::{PartKey, SnapshotDescriptor, SnapshotMessage};
 use self::{
-    contents::{MAX_PAGE_COUNT, Snapshot, SnapshotIndex},
+    contents::{MAX_PAGE_COUNT, Part, Snapshot, SnapshotIndex},
     download::Download,
 };
 use super::{Diffusion, DiffusionEvent, DiffusionMessage, peer::PeerIndex};
@@ -45,7 +45,7 @@ pub struct SnapshotDemand {
 pub enum SnapshotStatus {
     Missing,
     Failed(String),
-    /// The block is the target, but its state hash may be false.
+    /// The block is the target, but its state hash is unverified.
     Complete(Arc<AppliedBlock>),
 }
 
@@ -56,8 +56,8 @@ pub enum SnapshotJobResult {
     PartEncoded(PeerId, PartKey, Bytes),
     /// The index of the snapshot with this id, and the node's own outputs.
     IndexDecoded(Hash32, Result<Arc<SnapshotIndex>, String>, OutputChunk),
-    /// The chunk and its size, if it matches its hash.
-    ChunkDecoded(PartKey, Option<(OutputChunk, usize)>),
+    /// The part and the size of its new outputs, if it matches its hash.
+    PartDecoded(PartKey, Option<(Part, usize)>),
     Restored(Hash32, Result<Arc<AppliedBlock>, String>),
 }
 
@@ -178,7 +178,7 @@ impl Diffusion {
             SnapshotJobResult::IndexDecoded(id, Ok(index), outputs) => {
                 self.begin_chunks(effects, id, index, outputs)
             }
-            SnapshotJobResult::ChunkDecoded(key, chunk) => self.finish_chunk(effects, key, chunk),
+            SnapshotJobResult::PartDecoded(key, part) => self.finish_part(effects, key, part),
             SnapshotJobResult::Restored(id, Ok(block)) => {
                 self.end_download(id, SnapshotStatus::Complete(block))
             }
