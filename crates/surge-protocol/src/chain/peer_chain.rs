@@ -9,8 +9,10 @@ use super::{
 };
 use crate::ChainView;
 
-/// How far headers are fetched beyond the selected tip. It is also the longest skip to a snapshot.
+/// How far headers are fetched beyond the selected tip, or beyond a near justified block.
 const MAX_LOOKAHEAD_HEIGHT: Height = 1_024;
+/// The farthest justified block that snapshot sync reaches. All bodies up to it are held in memory.
+const MAX_SNAPSHOT_DISTANCE: Height = 4_320;
 /// Most forks are shallow, so a first request starts only this far below the tip.
 const SHALLOW_FORK_DEPTH: Height = 2;
 
@@ -98,11 +100,16 @@ impl PeerChain {
                 .saturating_sub(SHALLOW_FORK_DEPTH),
         };
         let from_height = known_height.max(view.confirmed.height) + 1;
-        (from_height <= view.tip().height + MAX_LOOKAHEAD_HEIGHT).then_some(
-            ChainMessage::GetHeaders {
-                from_height,
-                target: target.hash,
-            },
-        )
+        let is_near =
+            (view.tip().height..=view.tip().height + MAX_SNAPSHOT_DISTANCE).contains(&min_height);
+        let base_height = if is_near {
+            min_height
+        } else {
+            view.tip().height
+        };
+        (from_height <= base_height + MAX_LOOKAHEAD_HEIGHT).then_some(ChainMessage::GetHeaders {
+            from_height,
+            target: target.hash,
+        })
     }
 }

@@ -14,7 +14,7 @@ use super::{
     Behavior, Context, get_draft,
     unseen::{self, Fund},
 };
-use crate::{network::derive_pool, record::FaultRecord};
+use crate::record::FaultRecord;
 
 /// The unseen data of an EB, as a share of what the budget's rate carries until the vote deadline.
 const DEADLINE_PERCENT_RANGE: std::ops::RangeInclusive<u64> = 10..=70;
@@ -27,12 +27,8 @@ pub struct LateData {
 
 impl LateData {
     pub fn new(fault: &FaultRecord) -> Self {
-        let colluders = fault
-            .nodes
-            .iter()
-            .filter_map(|&node| derive_pool(&fault.seed.to_le_bytes(), node, 1).keys.pool);
         Self {
-            colluders: colluders.collect(),
+            colluders: super::derive_target_keys(fault),
             private_ebs: IndexSet::new(),
         }
     }

@@ -4,6 +4,7 @@
 //! node's keys. The simulator and the benchmark's faulty processes run the same wrapper. Each
 //! behaviour counts what it did in the `faulty_actions_total` metric.
 
+mod checkpoint_withholding;
 mod chunk_server;
 mod conflicting_block;
 mod context;
@@ -17,7 +18,7 @@ mod withholding;
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
-use surge_consensus::{ChainConfig, NodeKeys, Timestamp};
+use surge_consensus::{ChainConfig, NodeKeys, PoolKeys, Timestamp};
 use surge_protocol::{Event, JobResult, Metric, Node, Output, StateMachine, production::Draft};
 
 pub(crate) use self::unseen::list_genesis_outputs;
@@ -26,7 +27,7 @@ use self::{
     inbound_slots::{InboundSlots, SlotUse},
     unseen_body::UnseenBodies,
 };
-use crate::{record::FaultRecord, scenario::FaultKind};
+use crate::{network::derive_pool, record::FaultRecord, scenario::FaultKind};
 
 /// One deviation from the protocol. It is called only while its fault is active.
 trait Behavior: Send {
@@ -88,10 +89,19 @@ pub fn wrap_node(
     })
 }
 
+/// Returns the keys of all targets of `fault`, so that they can collude.
+fn derive_target_keys(fault: &FaultRecord) -> Vec<PoolKeys> {
+    let derive_keys = |&node: &usize| derive_pool(&fault.seed.to_le_bytes(), node, 1).keys.pool;
+    fault.nodes.iter().filter_map(derive_keys).collect()
+}
+
 fn create_behavior(fault: &FaultRecord) -> Option<Box<dyn Behavior>> {
     Some(match fault.kind {
         FaultKind::Equivocate => Box::new(equivocation::Equivocation::default()),
         FaultKind::WithholdVotes => Box::new(withholding::VoteWithholding),
+        FaultKind::WithholdCheckpoints => Box::new(
+            checkpoint_withholding::CheckpointWithholding::new(derive_target_keys(fault)),
+        ),
         FaultKind::WithholdData => Box::new(withholding::DataWithholding::default()),
         FaultKind::ConflictingBlock => Box::new(conflicting_block::ConflictingBlocks::default()),
         FaultKind::Spam => Box::new(spam::Spam::default()),

@@ -164,7 +164,11 @@ impl NetworkLayout<'_> {
             signing_record_file: None,
             trusted_checkpoint: None,
             peers: PeerConfig {
-                relay_addresses: Vec::new(),
+                relay_addresses: self
+                    .settings
+                    .iter_fixed_peers(index)
+                    .map(|node| self.endpoints[node].address.to_string())
+                    .collect(),
                 listen_address: get_listen_address(endpoint.address),
                 public_address: Some(endpoint.address.to_string()),
                 bootstrap_addresses: bootstrap_nodes

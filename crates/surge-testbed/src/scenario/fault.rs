@@ -49,6 +49,8 @@ pub enum FaultKind {
     Equivocate,
     /// The targets cast no vote.
     WithholdVotes,
+    /// The targets forge private forks, and release checkpoint certificates when they revert most.
+    WithholdCheckpoints,
     /// The targets do not serve the data of endorser blocks.
     WithholdData,
     /// The targets forge ranking blocks that conflict with pending endorser blocks.

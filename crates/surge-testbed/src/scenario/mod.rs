@@ -45,6 +45,8 @@ pub struct NetworkSettings {
     pub node_count: usize,
     /// Number of nodes without stake. They have the highest indexes.
     pub relay_count: usize,
+    /// If not empty, the only nodes to which the relays connect.
+    pub relay_peers: Vec<usize>,
     /// Capacity of each node in each direction, in IP bytes of peer traffic.
     pub link_mbit_s: f64,
     pub loss_percent: f64,
@@ -66,6 +68,7 @@ impl Default for NetworkSettings {
         Self {
             node_count: 5,
             relay_count: 0,
+            relay_peers: Vec::new(),
             link_mbit_s: 10.0,
             loss_percent: 0.0,
             region_weights: vec![0.4, 0.4, 0.2],
@@ -130,6 +133,12 @@ impl Scenario {
 }
 
 impl NetworkSettings {
+    /// Iterates over the nodes to which `node` is restricted, if any.
+    pub(crate) fn iter_fixed_peers(&self, node: usize) -> impl Iterator<Item = usize> {
+        let is_relay = node + self.relay_count >= self.node_count;
+        self.relay_peers.iter().copied().filter(move |_| is_relay)
+    }
+
     pub(crate) fn validate(&self) -> Result<()> {
         check_range("network.node_count", self.node_count, 1..=MAX_NODE_COUNT)?;
         check_range(
@@ -137,6 +146,13 @@ impl NetworkSettings {
             self.relay_count,
             0..=self.node_count - 1,
         )?;
+        for &node in &self.relay_peers {
+            check_range(
+                "an element of network.relay_peers",
+                node,
+                0..=self.node_count - self.relay_count - 1,
+            )?;
+        }
         check_range("network.link_mbit_s", self.link_mbit_s, 0.1..=100_000.0)?;
         check_range("network.loss_percent", self.loss_percent, 0.0..=100.0)?;
         check_range(

@@ -58,7 +58,12 @@ impl Host<'_> {
     pub(super) fn start_process(&mut self) {
         let (plan, config) = (self.world.plan, &self.world.config);
         let settings = NodeSettings {
-            relay_addresses: Vec::new(),
+            relay_addresses: plan
+                .scenario
+                .network
+                .iter_fixed_peers(self.index)
+                .map(get_address)
+                .collect(),
             link_bytes_per_s: (plan.scenario.network.link_mbit_s * 125_000.0) as u64,
             target_peer_count: plan.scenario.network.target_peer_count,
             public_address: Some(get_address(self.index)),

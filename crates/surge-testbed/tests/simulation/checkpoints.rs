@@ -26,3 +26,32 @@ fn only_the_majority_stays_ready_in_a_partition_without_a_quorum() {
         assert_eq!(list_readiness_changes(&run, 4, 10..90), [false]);
     }
 }
+
+#[test]
+fn quorum_on_empty_or_old_disks_waits_for_the_history_and_then_confirms() {
+    for (kind, version) in [("wipe_disk", 1), ("wipe_disk", 2), ("old_disk", 2)] {
+        let faults =
+            describe_fault(kind, 0..3, 100..102) + &describe_fault("pause", 3..4, 100..190);
+        let run = Run::new(&format!(
+            "protocol_version = {version}\nepoch_length_slots = 75\n{}{faults}",
+            describe_surge(4, 5)
+        ));
+        for node in 0..3 {
+            assert!(!list_readiness_changes(&run, node, 102..190).contains(&true));
+            assert!(run.count_confirmations(node, 190..250) > 0);
+        }
+        assert_eq!(run.iter_blocks(102..190).count(), 0);
+    }
+}
+
+#[test]
+fn withheld_checkpoints_revert_no_confirmed_block_and_start_a_cool_down() {
+    let run = Run::new(&format!(
+        "security_parameter = 400\n[network]\nnode_count = 3\n[load]\ntrader_count = 10\n\
+         phases = [{{ duration_s = 4000, tx_per_s = 0.05 }}]\n{}",
+        describe_fault("withhold_checkpoints", 0..1, 0..1_800)
+    ));
+    run.assert_counted("faulty_actions_total", Some("released_checkpoint"));
+    assert_eq!(run.count_confirmations(1, 1_800..2_800), 0);
+    assert!(run.count_confirmations(1, 3_800..3_860) > 0);
+}

@@ -66,10 +66,17 @@ impl Download {
     }
 }
 
-fn shuffle_parts(effects: &mut Effects, indexes: Range<usize>, sends_fingerprints: bool) -> IndexMap<usize, bool> {
+fn shuffle_parts(
+    effects: &mut Effects,
+    indexes: Range<usize>,
+    sends_fingerprints: bool,
+) -> IndexMap<usize, bool> {
     let mut indexes = Vec::from_iter(indexes);
     indexes.shuffle(&mut effects.rng);
-    indexes.into_iter().map(|index| (index, sends_fingerprints)).collect()
+    indexes
+        .into_iter()
+        .map(|index| (index, sends_fingerprints))
+        .collect()
 }
 
 impl SnapshotExchange {
@@ -138,28 +145,47 @@ impl Diffusion {
         let is_requested = self.scheduler.get_request(request_key, peer).is_some();
         let sender = self.scheduler.mesh[peer].id;
         if is_requested && self.verify_part(effects, sender, key, bytes).is_some() {
-            self.scheduler.finish_request(effects.now, request_key, peer, size);
+            self.scheduler
+                .finish_request(effects.now, request_key, peer, size);
         } else {
-            self.scheduler.discard_reply(effects.now, request_key, peer, size);
+            self.scheduler
+                .discard_reply(effects.now, request_key, peer, size);
         }
     }
 
     /// Spawns the job that checks a part against its hash. Returns `None` if it is not missing.
-    fn verify_part(&mut self, effects: &mut Effects, sender: PeerId, key: PartKey, bytes: Bytes) -> Option<()> {
+    fn verify_part(
+        &mut self,
+        effects: &mut Effects,
+        sender: PeerId,
+        key: PartKey,
+        bytes: Bytes,
+    ) -> Option<()> {
         let (download, snapshot) = self.snapshots.find_download(key.snapshot_id)?;
         let index = key.index as usize;
         let used_fingerprints = download.missing.swap_remove(&index)?;
         download.decoding.insert(index, (sender, used_fingerprints));
         download.part_bytes = bytes.len().clamp(PAGE_BYTES / 8, 2 * PAGE_BYTES) as u64;
-        let (base, dictionary) = (download.select_base(snapshot, index), snapshot.dictionary.clone());
+        let (base, dictionary) = (
+            download.select_base(snapshot, index),
+            snapshot.dictionary.clone(),
+        );
         let page_hash = snapshot.descriptor.page_hashes.get(index).copied();
-        effects.spawn(Job::new("decode_snapshot_part", JobClass::Lane, cost::PROCESS_CHUNK, move |_| {
-            let part = match base {
-                Some((outputs, hash)) => (outputs.apply_difference(&bytes, &dictionary, hash)).map(|(chunk, size)| (Part::Chunk(chunk), size)),
-                None => (bytes.len() <= PAGE_BYTES && Some(Hash32::digest(&bytes)) == page_hash).then_some((Part::Page(bytes), 0)),
-            };
-            SnapshotJobResult::PartDecoded(key, part)
-        }));
+        effects.spawn(Job::new(
+            "decode_snapshot_part",
+            JobClass::Lane,
+            cost::PROCESS_CHUNK,
+            move |_| {
+                let part = match base {
+                    Some((outputs, hash)) => (outputs.apply_difference(&bytes, &dictionary, hash))
+                        .map(|(chunk, size)| (Part::Chunk(chunk), size)),
+                    None => (bytes.len() <= PAGE_BYTES
+                        && Some(Hash32::digest(&bytes)) == page_hash)
+                        .then_some((Part::Page(bytes), 0)),
+                };
+                SnapshotJobResult::PartDecoded(key, part)
+            },
+        ));
         Some(())
     }
 

@@ -3,6 +3,7 @@
 use std::{cmp::Reverse, collections::HashMap};
 
 use itertools::Itertools;
+use surge_consensus::ConsensusParameters;
 
 use super::{
     stops_process,
@@ -23,7 +24,7 @@ pub(super) const MAX_CONNECTED_SKEW_MS: u64 = 30_000;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Reach {
     /// The node is stopped, has no running peer or no usable clock, is on a side of a partition
-    /// that has no quorum, or has lost confirmed history that no node in its reach has.
+    /// that has no quorum, or has lost confirmed history that no node in its reach has. Or the winning blocks may be private.
     Disconnected,
     /// The node reaches every running node, but no majority of stake votes, so it cannot be ready.
     MinorityNetwork,
@@ -52,20 +53,29 @@ pub(super) struct Connectivity {
 }
 
 impl Connectivity {
-    pub fn new(record: &RunRecord, stakes: &[u64], committee_size: usize) -> Self {
+    pub fn new(record: &RunRecord, stakes: &[u64], consensus: &ConsensusParameters) -> Self {
         let total_stake = stakes.iter().sum();
         let mut seat_stakes = stakes.to_vec();
         for node in (0..stakes.len())
             .sorted_by_key(|&node| Reverse(stakes[node]))
-            .skip(committee_size)
+            .skip(consensus.committee_size.into())
         {
             seat_stakes[node] = 0;
         }
+        let cool_down_ms =
+            consensus.security_parameter * consensus.slots_per_block * consensus.slot_length_ms;
+        let withholdings =
+            (record.faults.iter()).filter(|fault| fault.kind == FaultKind::WithholdCheckpoints);
+        let cool_downs = Vec::from_iter(
+            withholdings
+                .map(|fault| fault.end_ms..fault.end_ms.saturating_add(cool_down_ms as RunTime)),
+        );
         let fault_times = record
             .faults
             .iter()
             .flat_map(|fault| [fault.start_ms, fault.end_ms]);
         let times = fault_times
+            .chain(cool_downs.iter().map(|period| period.end))
             .filter(|&time| time < record.end_ms)
             .chain([0, record.end_ms])
             .sorted()
@@ -75,7 +85,12 @@ impl Connectivity {
             let is_active =
                 |fault: &&FaultRecord| (fault.start_ms..fault.end_ms).contains(&start_ms);
             let faults: Vec<_> = record.faults.iter().filter(is_active).collect();
-            let reaches = compute_reaches(&faults, &mut histories, &seat_stakes, total_stake);
+            let mut reaches = compute_reaches(&faults, &mut histories, &seat_stakes, total_stake);
+            if cool_downs.iter().any(|period| period.contains(&start_ms)) {
+                reaches
+                    .iter_mut()
+                    .for_each(|reach| *reach = Reach::Network.min(*reach));
+            }
             for (history, reach) in histories.iter_mut().zip(&reaches) {
                 if *reach == Reach::Quorum {
                     history.stored_ms = end_ms;
@@ -147,9 +162,12 @@ fn compute_reaches(
     }
 
     let running_count = running_nodes.count();
+    let has_private_forks =
+        (faults.iter()).any(|fault| fault.kind == FaultKind::WithholdCheckpoints);
     let get_reach = |node: usize| {
         let stake = stake_by_side[&get_side(node)];
-        if is_stopped(node)
+        if has_private_forks
+            || is_stopped(node)
             || histories[node].is_lost()
             || iter_faults(node).any(|fault| fault.skew_ms.unsigned_abs() > MAX_CONNECTED_SKEW_MS)
         {
