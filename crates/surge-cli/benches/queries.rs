@@ -104,6 +104,8 @@ impl Benchmark {
             &directory.join(manifest.faucet.signing_key_file),
             KeyRole::Payment,
         )?;
+        // This installs the TLS provider that every HTTP client needs.
+        NodeApi::connect_all(vec![manifest.nodes[0].api_url.clone()])?;
         Ok(Self {
             client: Client::builder()
                 .no_proxy()

@@ -28,6 +28,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const TRANSACTIONS_PER_BLOCK: usize = 10_000;
 /// Thirty minutes at 2,000 transactions per second.
 const BLOCKS_PER_SURGE: usize = 360;
+const QUEUED_STEP_COUNT: usize = 4;
 
 #[derive(Parser)]
 struct Arguments {
@@ -131,7 +132,7 @@ fn generate_steps(
         );
         let blocks = network.commit_endorser_block(&tip, &data, &[]);
         tip = blocks[1].clone();
-        sent_steps.truncate(2);
+        sent_steps.truncate(QUEUED_STEP_COUNT + 2);
         let generator_time = cpu_time + get_cpu_time(ClockId::ThreadCPUTime) - start_time;
         sent_steps.push_front(Arc::new(Step {
             data,
@@ -294,8 +295,8 @@ fn main() {
     let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     std::thread::scope(|scope| {
         let ((sender, steps), network, mut sample_ids) =
-            (mpsc::sync_channel(0), &network, Vec::new());
-        let (batch_sender, batches) = mpsc::sync_channel(0);
+            (mpsc::sync_channel(QUEUED_STEP_COUNT), &network, Vec::new());
+        let (batch_sender, batches) = mpsc::sync_channel(QUEUED_STEP_COUNT);
         scope.spawn(move || generate_transactions(network, &script, &batch_sender));
         scope.spawn(move || generate_steps(network, batches, &sender));
         for surge_number in 1..=arguments.surge_count {

@@ -168,7 +168,7 @@ impl LedgerDiff {
     }
 
     /// Returns those of [`Self::created`] that have `key`.
-    pub(super) fn find_created(&self, key: &OutputKey) -> Vec<OutputReference> {
+    pub fn find_created(&self, key: &OutputKey) -> Vec<OutputReference> {
         let candidates = self.get_key_index().iter_candidates(&key.to_prefix());
         let resolve_candidate = |index| {
             let transaction_index = self

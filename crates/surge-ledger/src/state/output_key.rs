@@ -16,7 +16,7 @@ const ASSET_TAG: u8 = 4;
 const REFERENCE_SCRIPT_TAG: u8 = 5;
 
 /// Selects outputs.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum OutputKey {
     Address(Address),
     Payment(Credential),

@@ -28,6 +28,7 @@ mod paging;
 mod paths;
 mod pending;
 mod quantity;
+mod reference_cache;
 mod routes;
 mod scripts;
 mod server;

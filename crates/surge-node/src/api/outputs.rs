@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use itertools::Either;
 use surge_consensus::AppliedBlock;
 use surge_ledger::{AssetId, Credential, Output, OutputKey, OutputReference, TransactionId};
 
@@ -45,31 +44,52 @@ pub fn list_outputs<const MAX_SIZE: usize>(
     asset: Option<&AssetId>,
     paging: Paging<MAX_SIZE>,
 ) -> ApiResult<Vec<ListedOutput>> {
-    let (ledger, references, created) = match source {
+    match source {
         OutputSource::Block(selector) => {
-            let ledger = &chain.select_state(selector)?.ledger;
-            let references = ledger.iter_references(key, paging.is_reversed());
-            (ledger, Either::Left(references), CreatedOutputs::new())
+            let (block, created) = (chain.select_state(selector)?, CreatedOutputs::new());
+            Ok(
+                chain.read_references(block, key, paging.is_reversed(), |references| {
+                    select_page(block, references, &created, asset, paging)
+                }),
+            )
         }
         OutputSource::Pending => {
-            let ledger = &chain.get_verified_tip()?.ledger;
+            let tip = chain.get_verified_tip()?;
             let (mut references, created) =
-                apply_pending(chain, key, ledger.iter_references(key, false))?;
+                chain.read_references(tip, key, false, |references| {
+                    apply_pending(chain, key, references)
+                })?;
             if paging.is_reversed() {
                 references.reverse();
             }
-            (ledger, Either::Right(references.into_iter()), created)
+            Ok(select_page(
+                tip,
+                references.into_iter(),
+                &created,
+                asset,
+                paging,
+            ))
         }
-    };
+    }
+}
+
+/// Resolves one page of `references`, in `created` or else in the state after `block`.
+fn select_page<const MAX_SIZE: usize>(
+    block: &AppliedBlock,
+    references: impl Iterator<Item = OutputReference>,
+    created: &CreatedOutputs,
+    asset: Option<&AssetId>,
+    paging: Paging<MAX_SIZE>,
+) -> Vec<ListedOutput> {
     let resolve_output = |reference| {
         let pending = created.get(&reference).cloned();
         Some(ListedOutput {
             reference,
             is_pending: pending.is_some(),
-            output: pending.or_else(|| ledger.get_output(&reference))?,
+            output: pending.or_else(|| block.ledger.get_output(&reference))?,
         })
     };
-    Ok(match asset {
+    match asset {
         Some(asset) => {
             let outputs = references.filter_map(resolve_output);
             paging.select_ordered_page(
@@ -81,7 +101,7 @@ pub fn list_outputs<const MAX_SIZE: usize>(
             .into_iter()
             .filter_map(resolve_output)
             .collect(),
-    })
+    }
 }
 
 fn get_credential(key: &OutputKey) -> Option<Credential> {

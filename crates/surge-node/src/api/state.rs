@@ -21,6 +21,7 @@ use super::error::ApiResult;
 use super::genesis_outputs::GenesisOutputs;
 use super::history::Indexer;
 use super::pending::PendingTransactions;
+use super::reference_cache::ReferenceCache;
 use crate::get_time;
 use crate::metrics::Metrics;
 
@@ -70,6 +71,7 @@ pub struct ApiState {
     pub(super) indexer: Indexer,
     pub(super) block_totals: BlockTotals,
     pub(super) pending: PendingTransactions,
+    pub(super) reference_cache: ReferenceCache,
 
     last_tick_time: Mutex<Option<Timestamp>>,
     query_permits: [Arc<Semaphore>; 5],
@@ -111,6 +113,7 @@ impl ApiState {
             indexer: Indexer::default(),
             block_totals: BlockTotals::default(),
             pending: PendingTransactions::default(),
+            reference_cache: ReferenceCache::default(),
 
             query_permits: std::array::from_fn(|_| Arc::new(Semaphore::new(QUERY_THREAD_COUNT))),
         })
