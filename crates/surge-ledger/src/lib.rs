@@ -12,6 +12,7 @@
 mod address;
 mod builder;
 mod cbor;
+pub mod costly;
 mod error;
 mod execution_parameters;
 mod genesis;

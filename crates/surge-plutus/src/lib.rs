@@ -8,6 +8,7 @@
 //! [`Program::evaluate`] runs it. The crate knows nothing of transactions.
 
 mod arena;
+mod assembler;
 mod builtin;
 mod builtins;
 mod cost_model;
@@ -18,6 +19,7 @@ mod meter;
 mod value;
 
 pub use arena::Arena;
+pub use assembler::Expression;
 pub use builtin::Builtin;
 pub use cost_model::CostModel;
 pub use data::Data;

@@ -29,7 +29,7 @@ pub struct ExUnits {
 }
 
 impl ExUnits {
-    pub(crate) const MAX: Self = Self {
+    pub const MAX: Self = Self {
         memory: u64::MAX,
         steps: u64::MAX,
     };
