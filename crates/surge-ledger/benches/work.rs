@@ -189,8 +189,7 @@ fn main() {
         &[&[0x81; 199][..], &[0]].concat().repeat(80)[..],
     ]
     .concat();
-    let native_script =
-        NativeScript::new(ScriptExpression::ScriptAll(vec![
+    let native_script = NativeScript::new(ScriptExpression::ScriptAll(vec![
             ScriptExpression::ScriptAll(
                 vec![ScriptExpression::ScriptAll(Vec::new())]
             );

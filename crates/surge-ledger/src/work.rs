@@ -12,7 +12,7 @@ pub type Work = u64;
 
 // Verification: decoding and signatures, once per node.
 const VERIFY_TRANSACTION: Work = 3_000;
-const VERIFY_BYTE: Work = 30;
+const VERIFY_BYTE: Work = 80;
 const VERIFY_SIGNATURE: Work = 35_000;
 const VERIFY_KEY_REGISTRATION: Work = 2_500_000;
 
@@ -23,13 +23,13 @@ const READ_OUTPUT_BYTE: Work = 5;
 const WRITE_OUTPUT: Work = 2_000;
 const WRITE_OUTPUT_BYTE: Work = 30;
 const APPLY_STAKE_ACTION: Work = 20_000;
-const READ_NATIVE_SCRIPT_BYTE: Work = 30;
+const READ_NATIVE_SCRIPT_BYTE: Work = 60;
 const HASH_COST_MODELS: Work = 10_000;
 
 // Plutus scripts, once per node.
 const STEPS_PER_WORK_UNIT: u64 = 500;
 const START_SCRIPT: Work = 25_000;
-const DECODE_SCRIPT_BYTE: Work = 30;
+const DECODE_SCRIPT_BYTE: Work = 50;
 const CONVERT_CONTEXT_BYTE: Work = 100;
 
 impl VerifiedTransaction {

@@ -165,10 +165,13 @@ impl<'a> Machine<'a, '_> {
             State::Compute(first_child)
         };
         let (step, state) = match self.program.terms[term as usize] {
-            Term::Variable(index) => (
-                Step::Variable,
-                State::Return(look_up_variable(environment, index)?),
-            ),
+            Term::Variable(index) => {
+                self.meter.charge_lookup(index)?;
+                (
+                    Step::Variable,
+                    State::Return(look_up_variable(environment, index)?),
+                )
+            }
             Term::Delay => (Step::Delay, State::Return(Value::Delay(first_child))),
             Term::Lambda => (Step::Lambda, State::Return(Value::Lambda(first_child))),
             Term::Apply { argument: term } => (

@@ -18,6 +18,9 @@ const STEPS_PER_WRITTEN_WORD: Saturating<u64> = Saturating(2_500);
 const STEPS_PER_COMPARED_WORD: Saturating<u64> = Saturating(300);
 const STEPS_PER_WORD_PRODUCT: Saturating<u64> = Saturating(1_000);
 const STEPS_PER_DIVIDED_WORD: Saturating<u64> = Saturating(5_000);
+/// The lookup of a variable beyond this de Bruijn index misses the processor's first cache.
+const MAX_NEAR_VARIABLE_INDEX: u32 = 256;
+const STEPS_PER_DISTANT_VARIABLE: u64 = 45_000;
 
 /// Execution units: the budget or the cost of a script.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode, CborLen)]
@@ -86,6 +89,16 @@ impl<'m> Meter<'m> {
     #[inline]
     pub fn charge_step(&mut self, step: Step) -> Result<(), EvaluationError> {
         self.charge_units(self.model.step_costs[step as usize])
+    }
+
+    /// Charges for the distance of a variable, beyond its step.
+    #[inline]
+    pub fn charge_lookup(&mut self, index: u32) -> Result<(), EvaluationError> {
+        if index <= MAX_NEAR_VARIABLE_INDEX {
+            return Ok(());
+        }
+        self.operand_steps += STEPS_PER_DISTANT_VARIABLE;
+        self.check_budget(self.get_used_units())
     }
 
     /// Charges for a call, before it runs.

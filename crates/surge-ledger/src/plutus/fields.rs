@@ -54,10 +54,6 @@ impl PlutusFields {
             return Ok(None);
         }
         UnsupportedFeature::Plutus.require_version_2(version)?;
-        if witnesses.redeemer_field.is_some() {
-            // The mempool does not run scripts.
-            return Err(UnsupportedFeature::Plutus.into());
-        }
         let share_bytes = |part| transaction.slice_ref(part);
         let redeemers = witnesses
             .redeemer_field

@@ -8,9 +8,9 @@ use super::redeemer::Redeemer;
 use super::{PlutusFields, check_script_data_hash, compute_script_data_hash};
 use crate::rules::ResolvedTransaction;
 use crate::{
-    Coin, CostModel, Credential, Datum, ExecutionParameters, Language, Output, OutputReference,
-    PlutusError, RedeemerPointer, RedeemerTag, Script, Slot, StakeAction, TransactionError,
-    UnsupportedFeature, VerifiedTransaction, value,
+    Coin, CostModel, Credential, Datum, EncodedOutput, ExecutionParameters, Language, Output,
+    OutputReference, PlutusError, RedeemerPointer, RedeemerTag, Script, Slot, StakeAction,
+    TransactionError, UnsupportedFeature, VerifiedTransaction, address, value,
 };
 
 /// A part of a transaction that a credential authorizes.
@@ -198,18 +198,30 @@ fn find_datum<'a>(
 
 /// Checks the script data hash, and that the transaction can be shown to its scripts.
 pub(crate) fn check_invocations(
-    transaction: &VerifiedTransaction,
+    resolved: &ResolvedTransaction<'_>,
     fields: &PlutusFields,
     invocations: &[Invocation<'_>],
     parameters: &ExecutionParameters,
     slot: Slot,
 ) -> Result<(), TransactionError> {
-    let mut models = BTreeMap::new();
+    let (transaction, mut models) = (resolved.transaction, BTreeMap::new());
     for invocation in invocations {
         models.insert(
             invocation.language,
             invocation.require_cost_model(parameters)?,
         );
+    }
+    let created = transaction
+        .iter_body_outputs()
+        .map(EncodedOutput::address_bytes);
+    let mut addresses = resolved
+        .spent
+        .iter()
+        .chain(&resolved.referenced)
+        .map(Output::address_bytes)
+        .chain(created);
+    if !models.is_empty() && addresses.any(address::is_byron) {
+        return Err(PlutusError::ByronAddressInContext.into());
     }
     let horizon = slot.saturating_add(parameters.forecast_slots);
     if let Some(ttl) = transaction

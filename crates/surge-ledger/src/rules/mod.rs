@@ -88,7 +88,7 @@ impl<'a> ResolvedTransaction<'a> {
         witnesses::check_datums(self, &invocations)?;
         if let Some(fields) = transaction.plutus() {
             let execution = parameters.require_execution()?;
-            plutus::check_invocations(transaction, fields, &invocations, execution, context.slot)?;
+            plutus::check_invocations(self, fields, &invocations, execution, context.slot)?;
             collateral::check_collateral(self, fields, execution)?;
         }
         Ok(invocations)

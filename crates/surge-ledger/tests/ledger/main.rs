@@ -12,6 +12,7 @@ macro_rules! assert_error {
 
 mod decoding;
 mod fixture;
+mod plutus;
 mod properties;
 mod rules;
 mod stake;

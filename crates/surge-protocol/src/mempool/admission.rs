@@ -11,6 +11,7 @@ use super::{
     flow::MAX_WAIT,
     get_memory_limit,
     local::{Rank, Stage},
+    scripts::Submitter,
     validation::Ancestors,
 };
 use crate::{Effects, Job, JobClass, Output, SubmissionId, SubmitError, cost};
@@ -19,7 +20,7 @@ use crate::{Effects, Job, JobClass, Output, SubmissionId, SubmitError, cost};
 const SELECTION_DELAY: Duration = Duration::from_secs(6);
 /// Most submissions that wait for the disk.
 const MAX_UNANSWERED_SUBMISSIONS: usize = 65_536;
-const OVERLOADED: SubmitError = SubmitError::Overloaded {
+pub(super) const OVERLOADED: SubmitError = SubmitError::Overloaded {
     retry_after: Duration::from_secs(5),
 };
 
@@ -35,6 +36,18 @@ impl Mempool {
             let result = Err(OVERLOADED);
             return effects.emit(Output::SubmitResult { id, result });
         }
+        if !self.defer_admission(effects, Submitter::Client(id), &transaction) {
+            self.finish_submission(effects, id, transaction);
+        }
+    }
+
+    /// Continues [`Self::submit`] once no script needs to run.
+    pub(super) fn finish_submission(
+        &mut self,
+        effects: &mut Effects,
+        id: SubmissionId,
+        transaction: Arc<VerifiedTransaction>,
+    ) {
         match self.admit_transaction(effects, transaction.clone()) {
             // The transaction or its parent may be pending, but only on disk.
             Err(_) if self.stored.is_loading() => {
@@ -115,6 +128,8 @@ impl Mempool {
             }
         }
         let result = match result {
+            // An input was missing when its scripts were due to run.
+            Ok(_) if self.scripts.is_unchecked(&transaction) => Err(OVERLOADED),
             Ok(work) => self.enqueue_transaction(effects, transaction, work, ancestors),
             Err(TransactionError::BatchWorkExceeded { .. }) => Err(OVERLOADED),
             Err(error) => Err(error.into()),

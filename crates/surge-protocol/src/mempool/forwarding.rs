@@ -12,7 +12,10 @@ use surge_ledger::{
     verify_transactions,
 };
 
-use super::{JobOutput, Mempool, MempoolJobResult, MempoolMessage, local::Stage, segments::Views};
+use super::{
+    JobOutput, Mempool, MempoolJobResult, MempoolMessage, local::Stage, scripts::Submitter,
+    segments::Views,
+};
 use crate::{Effects, Job, JobClass, PeerId, Priority, cost};
 
 /// Wait for a bundle with a forwarded transaction, before another pool is tried.
@@ -244,6 +247,9 @@ impl Mempool {
         let mut refused_ids = Vec::new();
         for transaction in transactions {
             let id = transaction.id();
+            if can_bundle && self.defer_admission(effects, Submitter::Peer(peer), &transaction) {
+                continue;
+            }
             if !can_bundle || self.admit_transaction(effects, transaction).is_err() {
                 refused_ids.push(id);
             }

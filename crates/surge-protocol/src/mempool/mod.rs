@@ -3,7 +3,7 @@
 //! A transaction passes through the modules in this order:
 //!
 //! 1. `admission` validates it and writes it to disk, within the limits of `speculation`. `local`
-//!    tracks it from then on.
+//!    tracks it from then on. Its Plutus `scripts` run in a job beforehand.
 //! 2. `release` takes it from the fee queue when `flow` permits, and `claims` checks that no other
 //!    node is about to bundle it. A node without stake hands it to a pool in `forwarding`.
 //! 3. Its bundle reaches the `pool` of every node, from which a producer's `selection` reads.
@@ -25,6 +25,7 @@ mod metrics;
 mod pool;
 mod recovery;
 mod release;
+mod scripts;
 mod segments;
 mod selection;
 mod speculation;
@@ -122,6 +123,7 @@ enum JobOutput {
         is_complete: bool,
     },
     Outcomes(Outcomes),
+    Scripts(scripts::CheckResults),
 }
 
 #[derive(Debug, Default)]
@@ -168,6 +170,7 @@ pub struct Mempool {
     staging: Staging,
     sealed: VecDeque<Arc<VerifiedBundle>>,
     pool: BundlePool,
+    scripts: scripts::ScriptChecks,
     next_service_time: Timestamp,
     counters: Counters,
 }
@@ -204,6 +207,7 @@ impl Mempool {
             staging: Staging::default(),
             sealed: VecDeque::new(),
             pool: BundlePool::new(config.clone()),
+            scripts: Default::default(),
             next_service_time: effects.now,
             counters: Counters::default(),
             parameters: chain.tip().praos.context().parameters.clone(),
@@ -223,6 +227,7 @@ impl Mempool {
     pub fn remove_peer(&mut self, effects: &mut Effects, peer: PeerId) {
         self.claims.remove_peer(effects, peer);
         self.forwarder.remove_peer(peer);
+        self.scripts.remove_peer(peer);
         let ids = self
             .local
             .collect_ids(|entry| entry.stage == Stage::Forwarded(peer));
@@ -259,6 +264,7 @@ impl Mempool {
             JobOutput::Admissions(loaded) => self.resume_admissions(effects, loaded),
             JobOutput::IndexChecked { is_complete: true } => self.close_history_gap(effects),
             JobOutput::IndexChecked { is_complete: false } => {}
+            JobOutput::Scripts(results) => self.finish_script_job(effects, results),
             JobOutput::Outcomes(outcomes) => self.apply_outcomes(outcomes),
         }
         self.publish_pending(effects, Vec::new());
@@ -289,6 +295,7 @@ impl Mempool {
             self.release_transactions(effects);
             self.seal_bundles(effects);
         }
+        self.handle_script_deadlines(effects);
         self.claims.flush_claims(effects);
         self.publish_pending(effects, Vec::new());
     }
@@ -351,6 +358,7 @@ impl Mempool {
         {
             return;
         }
+        self.start_script_jobs(effects);
         let age = effects
             .now
             .duration_since(self.config.get_slot_start(bundle.bundle.slot()));

@@ -8,6 +8,7 @@ use surge_consensus::{
     AppliedBlock, BundleHash, ChainConfig, MAX_BUNDLE_TRANSACTIONS, Manifest, ManifestEntry,
     Timestamp, VerifiedBundle, budget,
 };
+use surge_crypto::ed25519;
 use surge_ledger::{Slot, TransactionId, VerifiedTransaction, restore_transaction};
 
 use super::{
@@ -78,6 +79,8 @@ struct PoolEntry {
     unselected: Mask,
     /// Transactions that landed by another path, lost a conflict or expired.
     obsolete: Mask,
+    /// Transactions whose Plutus scripts have not passed their check.
+    unchecked: Mask,
     /// The last check at which the live branch selected from the bundle.
     selection_time: Timestamp,
 }
@@ -102,15 +105,19 @@ impl PoolEntry {
     /// the bundle in the pool anyway, so the cost per check is constant when amortized.
     fn mark_obsolete(&mut self, slot: Slot, views: &Views) {
         for (index, transaction) in iter_masked(&self.bundle, self.get_open_mask()) {
-            let mut segments = views.iter_recent(CHECK_BLOCK_COUNT).rev();
             let is_obsolete = transaction.ttl().is_some_and(|ttl| ttl <= slot)
-                || segments.any(|segment| segment.find_spent_input(transaction).is_some());
+                || has_spent_input(transaction, views);
             if !is_obsolete {
                 return;
             }
             self.obsolete |= 1 << index;
         }
     }
+}
+
+fn has_spent_input(transaction: &VerifiedTransaction, views: &Views) -> bool {
+    let mut segments = views.iter_recent(CHECK_BLOCK_COUNT).rev();
+    segments.any(|segment| segment.find_spent_input(transaction).is_some())
 }
 
 /// The bundles that wait for a commit.
@@ -129,6 +136,8 @@ pub(super) struct BundlePool {
     entries: IndexMap<BundleHash, PoolEntry, RandomState>,
     /// Every entry once, in order of its next check.
     checks: VecDeque<(Timestamp, BundleHash)>,
+    /// The origin, bundle and index of the unchecked transactions that no check has been queued for.
+    new_unchecked: Vec<(ed25519::PublicKey, BundleHash, usize)>,
     total_bytes: u64,
     next_sequence: u64,
     /// Producers have taken what they could of the bundles that arrived before this time.
@@ -147,6 +156,7 @@ impl BundlePool {
             config,
             entries: IndexMap::default(),
             checks: VecDeque::new(),
+            new_unchecked: Vec::new(),
             total_bytes: 0,
             next_sequence: 0,
             selection_horizon: Timestamp::default(),
@@ -182,6 +192,14 @@ impl BundlePool {
         self.next_sequence += 1;
         let all = !Mask::MAX.unbounded_shl(bundle.transactions.len() as u32);
         let sequence = self.next_sequence;
+        let mut unchecked = 0;
+        for (index, transaction) in bundle.transactions.iter().enumerate() {
+            if transaction.has_plutus_scripts() {
+                unchecked |= 1 << index;
+                self.new_unchecked
+                    .push((*bundle.bundle.origin(), hash, index));
+            }
+        }
         let entry = PoolEntry {
             summary: Summary::new(&views.get_context().parameters.ledger, &bundle.transactions),
             bundle,
@@ -190,6 +208,7 @@ impl BundlePool {
             uncommitted: all,
             unselected: all,
             obsolete: 0,
+            unchecked,
             selection_time: Timestamp::default(),
         };
         self.total_bytes += entry.count_memory_bytes();
@@ -292,6 +311,33 @@ impl BundlePool {
         }
     }
 
+    pub fn take_new_unchecked(&mut self) -> Vec<(ed25519::PublicKey, BundleHash, usize)> {
+        std::mem::take(&mut self.new_unchecked)
+    }
+
+    /// Returns a transaction of the bundle `hash`, and whether a block could still select it.
+    pub fn get_bundled(
+        &self,
+        hash: BundleHash,
+        index: usize,
+        views: &Views,
+    ) -> Option<(Arc<VerifiedTransaction>, bool)> {
+        let entry = self.entries.get(&hash)?;
+        let transaction = &entry.bundle.transactions[index];
+        let is_open = entry.get_open_mask() >> index & 1 == 1;
+        Some((
+            transaction.clone(),
+            is_open && !has_spent_input(transaction, views),
+        ))
+    }
+
+    /// Makes a transaction with Plutus scripts selectable.
+    pub fn mark_checked(&mut self, hash: BundleHash, index: usize) {
+        if let Some(entry) = self.entries.get_mut(&hash) {
+            entry.unchecked &= !(1 << index);
+        }
+    }
+
     /// Returns a transaction of an unreferenced bundle or of a rolled-back body.
     pub fn find_transaction(&mut self, id: &TransactionId) -> Option<&Arc<VerifiedTransaction>> {
         let index = self.transaction_index.get_or_insert_with(|| {
@@ -316,7 +362,7 @@ impl BundlePool {
         let candidates = entries.into_iter().map(|entry| Candidate {
             bundle: entry.bundle.clone(),
             arrival_time: entry.arrival_time,
-            mask: entry.uncommitted & !entry.obsolete,
+            mask: entry.uncommitted & !entry.obsolete & !entry.unchecked,
             summary: entry.summary,
         });
         candidates.filter(|candidate| candidate.mask != 0).collect()
@@ -328,7 +374,11 @@ impl BundlePool {
         let mut backlog = Backlog::default();
         for entry in self.entries.values() {
             let is_skipped = entry.arrival_time + SKIP_MARGIN < self.selection_horizon;
-            let open = if is_skipped { 0 } else { entry.get_open_mask() };
+            let open = if is_skipped {
+                0
+            } else {
+                entry.get_open_mask() & !entry.unchecked
+            };
             let mask = open | entry.uncommitted & !entry.unselected;
             if mask == 0 {
                 continue;

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use foldhash::{HashSet, fast::RandomState};
 use indexmap::IndexMap;
 use surge_ledger::{
-    Epoch, Lane, LedgerState, TransactionError, TransactionId, VerifiedTransaction, Work,
+    Epoch, Lane, LedgerBatch, LedgerState, TransactionError, TransactionId, VerifiedTransaction,
+    Work,
 };
 
 use super::Mempool;
@@ -34,16 +35,7 @@ impl Mempool {
         transaction: &VerifiedTransaction,
         ancestors: &Ancestors,
     ) -> Result<Work, TransactionError> {
-        // The epoch may have begun since the last tick.
-        self.update_parameters(effects);
-        let slot = self.get_slot(effects);
-        let epoch = self.config.get_epoch(slot);
-        let context =
-            self.config
-                .create_batch_context(self.get_parameters(), slot, epoch, Lane::Ranking);
-        let mut batch = self
-            .select_ledger(transaction, epoch)
-            .begin_batch(&self.get_parameters().ledger, context);
+        let mut batch = self.begin_validation(effects, transaction);
         if !self.validation_budget.has_tokens(effects.now) {
             batch.set_work_limit(transaction.get_verification_work() + ORDINARY_WORK);
         }
@@ -60,6 +52,23 @@ impl Mempool {
             .take(effects.now, batch.consumed_work());
         self.validation_budget.limit_debt(WORK_BURST);
         result
+    }
+
+    /// Returns an empty batch on the live branch, in which to check `transaction` now.
+    pub(super) fn begin_validation(
+        &mut self,
+        effects: &Effects,
+        transaction: &VerifiedTransaction,
+    ) -> LedgerBatch {
+        // The epoch may have begun since the last tick.
+        self.update_parameters(effects);
+        let slot = self.get_slot(effects);
+        let epoch = self.config.get_epoch(slot);
+        let context =
+            self.config
+                .create_batch_context(self.get_parameters(), slot, epoch, Lane::Ranking);
+        self.select_ledger(transaction, epoch)
+            .begin_batch(&self.get_parameters().ledger, context)
     }
 
     /// Returns the ancestors of `transaction` that only the pool has, parents first, or `None` if
@@ -106,6 +115,7 @@ impl Mempool {
                 return None;
             }
             match self.validate_transaction(effects, &candidate, &valid) {
+                Ok(_) if self.scripts.is_unchecked(&candidate) => return None,
                 Ok(_) => drop(valid.insert(candidate.id(), candidate)),
                 Err(TransactionError::BatchWorkExceeded { .. }) => return None,
                 Err(_) => {}

@@ -132,6 +132,7 @@ impl Drafter {
             config.create_batch_context(&context.parameters, *slot, context.epoch, Lane::Ranking);
         let mut batch = ledger.begin_batch(&context.parameters.ledger, batch_context);
         batch.set_work_limit(context.parameters.get_work_limits().max_body_ns);
+        batch.assume_scripts_checked();
         transactions.retain(|transaction| batch.apply(transaction).is_ok());
         let encodings = transactions
             .iter()

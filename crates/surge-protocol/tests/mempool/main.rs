@@ -5,5 +5,6 @@ mod congestion;
 mod model;
 mod node;
 mod peers;
+mod scripts;
 mod selection;
 mod settlement;

@@ -1,7 +1,7 @@
 //! Outputs, addresses and values in a script context.
 
 use super::{ContextBuilder, Node, Result};
-use crate::{Coin, Credential, Datum, Output, OutputReference, PlutusError, address, value};
+use crate::{Coin, Credential, Datum, Output, OutputReference, address, value};
 
 impl<'a> ContextBuilder<'a> {
     pub(super) fn create_inputs(
@@ -32,14 +32,11 @@ impl<'a> ContextBuilder<'a> {
                 .map(|hash| arena.create_bytes(hash)),
         );
         let value = self.create_value(Some(output.coin()), output.asset_bytes());
-        Ok(arena.create_constr(0, [self.create_address(output)?, value, datum, script_hash]))
+        Ok(arena.create_constr(0, [self.create_address(output), value, datum, script_hash]))
     }
 
-    fn create_address(self, output: &Output) -> Result<Node<'a>> {
+    fn create_address(self, output: &Output) -> Node<'a> {
         let (arena, bytes) = (self.arena, output.address_bytes());
-        if address::is_byron(bytes) {
-            return Err(PlutusError::ByronAddressInContext.into());
-        }
         let hash = output
             .stake_credential()
             .map(|credential| self.create_staking_hash(credential));
@@ -47,7 +44,7 @@ impl<'a> ContextBuilder<'a> {
             arena.create_constr(1, pointer.map(|number| arena.create_integer(number)))
         });
         let payment = self.create_credential(output.payment_credential());
-        Ok(arena.create_constr(0, [payment, self.create_option(hash.or(pointer))]))
+        arena.create_constr(0, [payment, self.create_option(hash.or(pointer))])
     }
 
     pub(super) fn create_credential(self, credential: Credential) -> Node<'a> {

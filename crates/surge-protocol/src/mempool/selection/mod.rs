@@ -240,5 +240,8 @@ fn begin_batch(
     lane: Lane,
 ) -> LedgerBatch {
     let batch_context = config.create_batch_context(&context.parameters, slot, context.epoch, lane);
-    ledger.begin_batch(&context.parameters.ledger, batch_context)
+    let mut batch = ledger.begin_batch(&context.parameters.ledger, batch_context);
+    // The pool offers only transactions whose scripts have passed.
+    batch.assume_scripts_checked();
+    batch
 }

@@ -1,0 +1,169 @@
+//! Plutus scripts run in jobs, before admission and before selection.
+
+use std::sync::Arc;
+
+use surge_consensus::{Bundle, VerifiedBundle, testing::TestNetwork, verify_bundles};
+use surge_ledger::{
+    ExUnits, PlutusError, ProtocolVersion, TransactionBuilder, TransactionError,
+    costly::CostlyScript,
+};
+use surge_protocol::{JobResult, Output, SubmissionId, SubmitError, testing::MemoryStore};
+
+use crate::node::*;
+
+const UNITS: ExUnits = ExUnits {
+    memory: 100_000,
+    steps: 100_000_000,
+};
+
+fn begin_mint(
+    network: &TestNetwork,
+    fund_index: usize,
+    script: &CostlyScript,
+) -> TransactionBuilder {
+    script.add_to(
+        network.begin_payment(fund_index),
+        network.funds[fund_index].0,
+    )
+}
+
+/// Returns a transaction whose script succeeds, and one whose script fails.
+fn create_mints(network: &TestNetwork) -> [Transaction; 2] {
+    [
+        (0, CostlyScript::create_succeeding(UNITS)),
+        (1, CostlyScript::create_failing(UNITS)),
+    ]
+    .map(|(index, script)| network.sign_transaction(begin_mint(network, index, &script)))
+}
+
+fn create_bundle(
+    network: &TestNetwork,
+    pool_index: usize,
+    transactions: &[Transaction],
+) -> Arc<VerifiedBundle> {
+    let encodings = transactions
+        .iter()
+        .map(|transaction| transaction.bytes().clone());
+    let key = &network.pools[pool_index].keys.node_key;
+    let bundle = Bundle::sign_for_version(
+        &network.config,
+        ProtocolVersion::V2,
+        key,
+        0,
+        false,
+        encodings.collect(),
+    );
+    verify_bundles(&network.config, &[bundle])
+        .remove(0)
+        .unwrap()
+}
+
+#[test]
+fn a_child_that_is_submitted_at_once_shares_the_verdict_of_its_parents_script() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let chains =
+        create_mints(&network).map(|parent| [parent.clone(), network.create_child(&parent)]);
+    for (transaction, id) in chains.as_flattened().iter().zip(0..) {
+        node.mempool
+            .submit(&mut node.effects, SubmissionId(id), transaction.clone());
+    }
+    node.advance_seconds(5);
+    assert!(
+        matches!(
+            node.answers[..],
+            [
+                Ok(()),
+                Ok(()),
+                Err(SubmitError::Invalid(TransactionError::Plutus(
+                    PlutusError::ScriptFailed(_)
+                ))),
+                Err(SubmitError::Invalid(TransactionError::MissingInput(_))),
+            ]
+        ),
+        "{:?}",
+        node.answers
+    );
+    assert_eq!(node.get_sealed_ids(), collect_ids(&chains[0]));
+    assert_eq!(node.select_body(40_000), collect_ids(&chains[0]));
+}
+
+#[test]
+fn selection_takes_a_bundled_transaction_only_after_a_job_has_confirmed_its_flag() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let [valid, failing] = create_mints(&network);
+    let forfeiture = network.sign_transaction(
+        begin_mint(&network, 1, &CostlyScript::create_failing(UNITS)).forfeit_collateral(),
+    );
+    node.add_bundle(create_bundle(
+        &network,
+        1,
+        &[failing.clone(), valid.clone()],
+    ));
+    assert_eq!(node.select_body(40_000), []);
+    node.process_outputs();
+    assert_eq!(node.select_body(40_000), [valid.id()]);
+    assert!(
+        node.submit_transaction(&network.create_child(&failing))
+            .is_err()
+    );
+
+    node.add_bundle(create_bundle(&network, 2, &[forfeiture]));
+    node.process_outputs();
+    assert_eq!(node.select_body(40_000).len(), 2);
+    // This validates the EB with its scripts.
+    node.announce_endorser_block(&node.select_endorser_block(1_000_000).unwrap());
+}
+
+#[test]
+fn a_bundled_script_runs_once_its_parent_has_arrived() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let parent = network.create_payment(0);
+    let (reference, output) = parent.iter_outputs().last().unwrap();
+    let builder = TransactionBuilder::new().add_input(reference, &output.to_output());
+    let child =
+        network.sign_transaction(CostlyScript::create_succeeding(UNITS).add_to(builder, reference));
+    for transaction in [&child, &parent] {
+        node.add_bundle(create_bundle(
+            &network,
+            1,
+            std::slice::from_ref(transaction),
+        ));
+        node.advance_seconds(2);
+    }
+    assert_eq!(node.select_body(40_000), [parent.id(), child.id()]);
+}
+
+#[test]
+fn the_failing_scripts_of_one_origin_do_not_delay_another() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let script = CostlyScript::create_failing(ExUnits {
+        memory: 1_000,
+        steps: 10_000_000_000,
+    });
+    let junk = Vec::from_iter(
+        (10..40).map(|index| network.sign_transaction(begin_mint(&network, index, &script))),
+    );
+    let [valid, _] = create_mints(&network);
+    for (pool_index, transactions) in [&junk[..15], &junk[15..], std::slice::from_ref(&valid)]
+        .into_iter()
+        .enumerate()
+    {
+        node.add_bundle(create_bundle(&network, pool_index, transactions));
+    }
+    for _ in 0..3 {
+        let job =
+            std::iter::from_fn(|| node.effects.poll_output()).find_map(|output| match output {
+                Output::Job(job) => Some(job),
+                _ => None,
+            });
+        let JobResult::Mempool(result) = MemoryStore::default().run_job(job.unwrap()) else {
+            panic!("unexpected job result")
+        };
+        node.mempool.handle_job_result(&mut node.effects, result);
+    }
+    assert_eq!(node.select_body(40_000), [valid.id()]);
+}
