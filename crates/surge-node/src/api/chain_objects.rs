@@ -104,6 +104,8 @@ impl Chain<'_> {
         else {
             return Ok(BlockBody::default());
         };
+        // The store keeps bodies for longer, but only for peers that sync from a snapshot.
+        self.require_unpruned(record.height())?;
         match self.store.get_object(&ObjectKey::Body(record.block.hash)) {
             Some(Object::Body(_, body)) if body.matches(header) => Ok(body),
             _ => Err(self.report_missing_object(record)),

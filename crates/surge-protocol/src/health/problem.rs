@@ -35,6 +35,10 @@ pub enum Problem {
         "a checkpoint certificate signs another state hash than this node computed; delete data_directory and sync again"
     )]
     StateHashMismatch,
+    #[error(
+        "no peer serves the transactions of the block at height {0}; if all have pruned them, restore a newer backup"
+    )]
+    BackfillStalled(Height),
     #[error("the pool is not in this epoch's stake distribution")]
     PoolInactive,
     #[error("the VRF key in keys_file is not the registered one, so the pool cannot forge")]

@@ -31,6 +31,8 @@ pub struct SyncLimits {
     pub snapshot_candidate_count: usize,
     /// Ends a repair for which no peer has the data, so that another can start.
     pub repair_timeout: Duration,
+    /// Backfill is reported as a problem if one block takes this long. It has only spare capacity.
+    pub backfill_stall_timeout: Duration,
 }
 
 impl SyncLimits {
@@ -52,6 +54,7 @@ impl SyncLimits {
             snapshot_candidate_count: (count_blocks(SNAPSHOT_CANDIDATE_SPAN) as usize)
                 .max(MIN_SNAPSHOT_CANDIDATE_COUNT),
             repair_timeout: 2 * block_timeout,
+            backfill_stall_timeout: 20 * block_timeout,
         }
     }
 }

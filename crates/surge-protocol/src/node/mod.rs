@@ -150,6 +150,7 @@ impl Node {
         let problems = [
             self.clock.find_problem(),
             self.sync.find_problem(),
+            self.sync.backfill.find_problem(effects),
             self.chain.find_missing_history(),
             self.finality.find_problem(self.chain.view()),
         ];
@@ -163,14 +164,7 @@ impl Node {
         let effects = &mut self.effects;
         self.peers.handle_tick(effects);
         self.chain.handle_tick(effects);
-        if (self.sync).handle_tick(
-            effects,
-            &mut self.chain,
-            &mut self.finality,
-            &self.diffusion,
-        ) {
-            self.route_sync_state();
-        }
+        self.advance_sync();
         // Signing decisions below must see the chain's newest view and sync status.
         self.route_internal_events();
         let (may_sign, effects) = (self.may_sign(), &mut self.effects);

@@ -156,6 +156,30 @@ impl Node {
         }
     }
 
+    pub(super) fn advance_sync(&mut self) {
+        let Self {
+            effects,
+            sync,
+            chain,
+            finality,
+            diffusion,
+            ..
+        } = self;
+        sync.backfill.handle_tick(effects);
+        let step = sync
+            .snapshot
+            .handle_tick(effects, chain, finality, diffusion);
+        finality.demand_proof(step.unproved_height);
+        chain.set_replay_mode(effects, step.replay_mode);
+        if let Some(skip) = step.skip {
+            sync.backfill.add_skip(effects, &skip);
+            chain.write_skip(effects, skip);
+        }
+        if sync.update_state(effects, chain, finality) {
+            self.route_sync_state();
+        }
+    }
+
     pub(super) fn route_sync_state(&mut self) {
         let (effects, state) = (&mut self.effects, self.sync.state());
         let (is_synced, has_evidence) = (self.sync.is_synced(), state == SyncState::Ready);

@@ -11,7 +11,7 @@ use super::SyncJobResult;
 use crate::diffusion::{Demand, Diffusion, EbDemand, EbStatus};
 use crate::{
     BlockData, ChainView, ConfirmedBlock, Effects, HistoryGap, Job, JobClass, Metric,
-    NO_EXPIRY_SLOT, Notification, Object, Priority, Record, RecoveredState, Skip, cost,
+    NO_EXPIRY_SLOT, Notification, Object, Priority, Problem, Record, RecoveredState, Skip, cost,
 };
 
 /// Blocks that are demanded at once, so that the link stays busy between two of them.
@@ -31,6 +31,8 @@ pub(crate) struct Backfill {
     window: VecDeque<(Header, bool)>,
     /// The damaged block under repair, and the deadline.
     repair: Option<(Header, Timestamp)>,
+    /// Since when the block at `next_height` has been the next to complete.
+    progress_time: Option<Timestamp>,
     is_reading_header: bool,
     reported_block_count: u64,
     needs_advance: bool,
@@ -44,6 +46,7 @@ impl Backfill {
             next_height: recovered.backfill_heights.start,
             heights: recovered.backfill_heights.clone(),
             repair: None,
+            progress_time: None,
             window: VecDeque::new(),
             is_reading_header: false,
             reported_block_count: 0,
@@ -62,7 +65,7 @@ impl Backfill {
     }
 
     /// Records that the blocks of `skip` lack their transactions. This write precedes that of `skip`.
-    pub(super) fn add_skip(&mut self, effects: &mut Effects, skip: &Skip) {
+    pub fn add_skip(&mut self, effects: &mut Effects, skip: &Skip) {
         self.add_height(effects, skip.heights().start);
         self.add_height(effects, skip.target.height);
         self.gap.add_skip(skip);
@@ -100,7 +103,14 @@ impl Backfill {
         }
     }
 
-    pub(super) fn handle_tick(&mut self, effects: &Effects) {
+    pub fn find_problem(&self, effects: &Effects) -> Option<Problem> {
+        let deadline = self.progress_time? + effects.limits.sync.backfill_stall_timeout;
+        (deadline <= effects.now).then_some(Problem::BackfillStalled(self.next_height))
+    }
+
+    pub fn handle_tick(&mut self, effects: &Effects) {
+        self.progress_time =
+            (self.count_blocks() > 0).then(|| self.progress_time.unwrap_or(effects.now));
         self.needs_advance |= self.repair.is_some();
         self.repair
             .take_if(|(_, deadline)| *deadline <= effects.now);
@@ -132,6 +142,7 @@ impl Backfill {
             }
             self.window.pop_front();
             self.next_height += 1;
+            self.progress_time = None;
             self.needs_advance = true;
         }
         self.extend_window(effects);

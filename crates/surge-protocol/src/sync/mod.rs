@@ -19,7 +19,6 @@ use crate::{
     ChainView, ConfirmedBlock, Effects, Metric, NodeSettings, PeerId, PeerInfo, Priority, Problem,
     RecoveredState, VersionedMessage,
     chain::{Chain, ChainMessage, ChainPoint},
-    diffusion::Diffusion,
     finality::Finality,
     token_bucket::TokenBucket,
 };
@@ -169,22 +168,13 @@ impl Synchronizer {
         }
     }
 
-    /// Advances snapshot sync and updates the state. Returns whether the state changed.
-    pub fn handle_tick(
+    /// Returns whether the state has changed.
+    pub fn update_state(
         &mut self,
         effects: &mut Effects,
-        chain: &mut Chain,
-        finality: &mut Finality,
-        diffusion: &Diffusion,
+        chain: &Chain,
+        finality: &Finality,
     ) -> bool {
-        self.backfill.handle_tick(effects);
-        if let Some(skip) = self
-            .snapshot
-            .handle_tick(effects, chain, finality, diffusion)
-        {
-            self.backfill.add_skip(effects, &skip);
-            chain.write_skip(effects, skip);
-        }
         let previous = self.state();
         self.status
             .update_state(effects, &self.peers, chain, finality);

@@ -28,6 +28,15 @@ const MAX_CHECKPOINT_AGE_ROUNDS: Round = 2;
 const OFFER_WAIT: Duration = Duration::from_secs(4);
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(10);
 
+/// What snapshot sync needs from the other components after a tick.
+pub(crate) struct SnapshotStep {
+    pub replay_mode: ReplayMode,
+    /// The height whose finality proof it lacks.
+    pub unproved_height: Option<Height>,
+    /// The blocks to confirm, once an attempt has succeeded.
+    pub skip: Option<Arc<Skip>>,
+}
+
 #[derive(Debug)]
 pub(crate) struct SnapshotSync {
     config: Arc<ChainConfig>,
@@ -70,14 +79,14 @@ impl SnapshotSync {
         self.new_demand.take()
     }
 
-    /// Starts, continues or ends an attempt. Returns the blocks to confirm once it has succeeded.
-    pub(super) fn handle_tick(
+    /// Starts, continues or ends an attempt.
+    pub fn handle_tick(
         &mut self,
         effects: &mut Effects,
-        chain: &mut Chain,
-        finality: &mut Finality,
+        chain: &Chain,
+        finality: &Finality,
         diffusion: &Diffusion,
-    ) -> Option<Arc<Skip>> {
+    ) -> SnapshotStep {
         self.attempt
             .take_if(|attempt| attempt.target.height <= chain.view().tip().height);
         let result = self.continue_attempt(effects, chain, finality, diffusion);
@@ -92,12 +101,15 @@ impl SnapshotSync {
         if mem::replace(&mut self.has_demand, demand.is_some()) || self.has_demand {
             self.new_demand = Some(demand.unwrap_or_default());
         }
-        finality.demand_proof(self.attempt.as_ref().and_then(Attempt::get_unproved_height));
-        chain.set_replay_mode(effects, self.select_replay_mode(effects.now, finality));
-        skip.inspect(|skip| {
+        if let Some(skip) = &skip {
             self.skipped_block_count += skip.blocks.len() as u64;
             self.timeout_factor = 1;
-        })
+        }
+        SnapshotStep {
+            replay_mode: self.select_replay_mode(effects.now, finality),
+            unproved_height: self.attempt.as_ref().and_then(Attempt::get_unproved_height),
+            skip,
+        }
     }
 
     pub(super) fn handle_verification(

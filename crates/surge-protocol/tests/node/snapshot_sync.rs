@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use surge_consensus::{testing::*, *};
 use surge_ledger::{ProtocolVersion, VerifiedTransaction};
 use surge_protocol::{
-    Admission, AdmissionStatus, Message, Store,
+    Admission, AdmissionStatus, Message, Problem, Store,
     chain::{ChainMessage, ChainPoint},
     diffusion::{DiffusionMessage, SnapshotMessage},
 };
@@ -296,6 +296,13 @@ fn stalled_replay_falls_back_to_a_snapshot_below_the_threshold() {
     assert_eq!(
         fixture.harness.get_tip().state_hash,
         fixture.blocks[SNAPSHOT_HEIGHT].state_hash
+    );
+    fixture.harness.run_for_ms(600_000);
+    assert!(
+        fixture
+            .harness
+            .problems
+            .contains(&Problem::BackfillStalled(2))
     );
 }
 
