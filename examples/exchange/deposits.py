@@ -1,46 +1,63 @@
-"""Credits deposits exactly once, and only when their block is confirmed."""
+"""Credits deposits of ada and tokens exactly once, and only when their block is confirmed."""
 
 import sqlite3
 from collections.abc import Iterator
+from typing import Any
 
 from gateway import Gateway
 
+# A quantity is text, because a token's balance can exceed SQLite's 64-bit integers.
 SCHEMA = """
-CREATE TABLE IF NOT EXISTS accounts (address TEXT PRIMARY KEY, lovelace INTEGER NOT NULL);
+CREATE TABLE IF NOT EXISTS accounts (address TEXT PRIMARY KEY);
+CREATE TABLE IF NOT EXISTS balances (
+    address TEXT, unit TEXT, quantity TEXT NOT NULL, PRIMARY KEY (address, unit)
+);
 CREATE TABLE IF NOT EXISTS credited_blocks (height INTEGER PRIMARY KEY);
 """
 
 
 class DepositLedger:
     def __init__(self, gateway: Gateway, database_path: str) -> None:
+        """Opens the database. A new one starts at the current confirmed block."""
         self.gateway = gateway
         self.database = sqlite3.connect(database_path)
         self.database.executescript(SCHEMA)
+        if self._get_credited_height() is None:
+            self._credit_block(gateway.get_json("/v1/status")["confirmed"]["height"], [])
 
     def open_account(self, address: str) -> None:
+        """Adds an unused address. It takes effect at the next call of `follow_chain`."""
         with self.database:
-            self.database.execute("INSERT INTO accounts VALUES (?, 0)", [address])
+            self.database.execute("INSERT INTO accounts VALUES (?)", [address])
 
-    def get_balance(self, address: str) -> int:
-        query = "SELECT lovelace FROM accounts WHERE address = ?"
-        return int(self.database.execute(query, [address]).fetchone()[0])
+    def get_balance(self, address: str, unit: str = "lovelace") -> int:
+        query = "SELECT quantity FROM balances WHERE address = ? AND unit = ?"
+        row = self.database.execute(query, [address, unit]).fetchone()
+        return int(row[0]) if row else 0
 
     def follow_chain(self) -> Iterator[int]:
-        """Credits each confirmed block after the last credited one, and yields its height."""
-        query = "SELECT coalesce(max(height), 0) + 1 FROM credited_blocks"
-        (next_height,) = self.database.execute(query).fetchone()
-        for height in self.gateway.stream_confirmed_heights(next_height):
-            # One database transaction, so a crash neither skips nor repeats a block.
-            with self.database:
-                self.database.execute("INSERT INTO credited_blocks VALUES (?)", [height])
-                self.database.executemany(
-                    "UPDATE accounts SET lovelace = lovelace + ? WHERE address = ?",
-                    self._read_payments(height),
-                )
-            yield height
+        """Credits each further confirmed block that touches an account, and yields its height."""
+        addresses = [row[0] for row in self.database.execute("SELECT address FROM accounts")]
+        next_height = (self._get_credited_height() or 0) + 1
+        for block in self.gateway.stream_confirmed_blocks(addresses, next_height):
+            self._credit_block(block["height"], block["transactions"])
+            yield block["height"]
 
-    def _read_payments(self, height: int) -> Iterator[tuple[int, str]]:
-        for transaction_id in self.gateway.get_json(f"/v1/blocks/{height}/transactions"):
-            for output in self.gateway.get_json(f"/api/v0/txs/{transaction_id}/utxos")["outputs"]:
-                quantities = {entry["unit"]: entry["quantity"] for entry in output["amount"]}
-                yield int(quantities["lovelace"]), output["address"]
+    def _get_credited_height(self) -> int | None:
+        query = "SELECT max(height) FROM credited_blocks"
+        height: int | None = self.database.execute(query).fetchone()[0]
+        return height
+
+    def _credit_block(self, height: int, transactions: list[Any]) -> None:
+        # One database transaction, so a crash neither skips nor repeats a block.
+        with self.database:
+            self.database.execute("INSERT INTO credited_blocks VALUES (?)", [height])
+            for transaction in transactions:
+                for output in transaction["outputs"]:
+                    self._credit_output(output)
+
+    def _credit_output(self, output: Any) -> None:
+        for unit, quantity in {"lovelace": output["lovelace"], **output["assets"]}.items():
+            balance = self.get_balance(output["address"], unit) + int(quantity)
+            row = [output["address"], unit, str(balance)]
+            self.database.execute("REPLACE INTO balances VALUES (?, ?, ?)", row)

@@ -1,6 +1,5 @@
 """One surge node: pycardano's own Blockfrost client, and the /v1 routes that it lacks."""
 
-import itertools
 import json
 import time
 from collections.abc import Iterator
@@ -31,7 +30,8 @@ class Wallet:
 class Gateway:
     def __init__(self, url: str) -> None:
         self.url = url
-        self.context = cardano.BlockFrostChainContext("surge", base_url=f"{url}/api")
+        # Under /pending, the SDK sees the outputs of this node's pending transactions.
+        self.context = cardano.BlockFrostChainContext("surge", base_url=f"{url}/pending/api")
 
     def get_json(self, path: str, **parameters: str | int) -> Any:
         response = requests.get(self.url + path, parameters, timeout=REQUEST_TIMEOUT_S)
@@ -40,16 +40,7 @@ class Gateway:
 
     def list_spendable_outputs(self, address: cardano.Address) -> list[cardano.UTxO]:
         """Returns the outputs that `address` has once this node's pending transactions land."""
-        path = f"/v1/addresses/{address}/utxos"
-        pages = (self.get_json(path, page=page, pending="true") for page in itertools.count(1))
-        return [
-            cardano.UTxO(
-                cardano.TransactionInput.from_primitive([row["transaction_id"], row["index"]]),
-                cardano.TransactionOutput.from_cbor(row["cbor"]),
-            )
-            for page in itertools.takewhile(bool, pages)
-            for row in page
-        ]
+        return self.context.utxos(address)
 
     def begin_transaction(self, wallet: Wallet) -> cardano.TransactionBuilder:
         """Returns a builder that may spend the pending outputs of `wallet`."""
@@ -62,9 +53,9 @@ class Gateway:
         transaction = builder.build_and_sign([wallet.key], change_address=wallet.address)
         return str(self.context.submit_tx(transaction))
 
-    def pay_lovelace(self, sender: Wallet, receiver: cardano.Address, lovelace: int) -> str:
+    def pay_value(self, sender: Wallet, receiver: cardano.Address, value: cardano.Value) -> str:
         builder = self.begin_transaction(sender)
-        builder.add_output(cardano.TransactionOutput(receiver, cardano.Value(lovelace)))
+        builder.add_output(cardano.TransactionOutput(receiver, value))
         return self.submit_transaction(builder, sender)
 
     def wait_for_confirmation(self, transaction_id: str) -> dict[str, Any]:
@@ -81,13 +72,24 @@ class Gateway:
             time.sleep(POLL_INTERVAL_S)
         raise TimeoutError(f"{transaction_id} is not confirmed after {STATUS_TIMEOUT_S} s")
 
-    def stream_confirmed_heights(self, from_height: int) -> Iterator[int]:
-        """Yields each height from `from_height` once it is final, until the node disconnects."""
-        url = f"{self.url}/v1/events?from_height={from_height}"
-        with requests.get(url, stream=True, timeout=REQUEST_TIMEOUT_S) as response:
+    def stream_confirmed_blocks(self, addresses: list[str], from_height: int) -> Iterator[Any]:
+        """Yields each final block that touches `addresses`, and reconnects after a failure."""
+        while True:
+            try:
+                for event in self._read_feed(addresses, from_height):
+                    if event["type"] == "confirmation":
+                        from_height = event["height"] + 1
+                        yield event
+            except requests.RequestException as error:
+                if error.response is not None and "Retry-After" not in error.response.headers:
+                    raise
+            time.sleep(POLL_INTERVAL_S)
+
+    def _read_feed(self, addresses: list[str], from_height: int) -> Iterator[Any]:
+        url = f"{self.url}/v1/feed?confirmed=true&from_height={from_height}"
+        body = {"addresses": addresses}
+        with requests.post(url, json=body, stream=True, timeout=REQUEST_TIMEOUT_S) as response:
             response.raise_for_status()
-            for line in response.iter_lines():
+            for line in response.iter_lines(chunk_size=None):
                 if line.startswith(b"data:"):
-                    event = json.loads(line.removeprefix(b"data:"))
-                    if event["type"] == "confirmation" and event["height"] >= from_height:
-                        yield event["height"]
+                    yield json.loads(line.removeprefix(b"data:"))

@@ -20,19 +20,21 @@ def run_exchange(gateway: Gateway, faucet: Wallet) -> None:
 
     # No step waits for a block: each spends outputs that are still pending.
     for wallet in (batcher, trader):
-        gateway.pay_lovelace(faucet, wallet.address, 1_000 * ADA)
+        gateway.pay_value(faucet, wallet.address, cardano.Value(1_000 * ADA))
     print("minted 1000 tokens:", market.mint_tokens(trader.address, 1_000))
     orders = [market.place_order(trader, 100, price_lovelace=25 * ADA) for _ in range(4)]
     print("placed 4 orders and cancelled 1:", market.cancel_order(trader, orders.pop()))
     settlement_ids = [market.settle_order(order) for order in orders]
     print("settled 3 orders in a chain:", *settlement_ids, sep="\n  ")
-    deposit_id = gateway.pay_lovelace(trader, deposit_address, 50 * ADA)
+    deposit = cardano.Value(50 * ADA, market.create_tokens(200))
+    deposit_id = gateway.pay_value(trader, deposit_address, deposit)
     print("waiting for the confirmation of deposit", deposit_id, flush=True)
 
-    for height in ledger.follow_chain():
-        if balance := ledger.get_balance(str(deposit_address)):
-            print(f"credited {balance // ADA} ada at confirmed height {height}")
-            break
+    height = next(ledger.follow_chain())
+    unit = f"{market.policy.hash()}{market.token_name.hex()}"
+    ada = ledger.get_balance(str(deposit_address)) // ADA
+    tokens = ledger.get_balance(str(deposit_address), unit)
+    print(f"credited {ada} ada and {tokens} tokens at confirmed height {height}")
     gateway.wait_for_confirmation(settlement_ids[-1])
     (pool,) = gateway.context.utxos(batcher.address)
     (token_count,) = pool.output.amount.multi_asset[market.policy.hash()].values()

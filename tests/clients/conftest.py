@@ -1,24 +1,37 @@
-"""Starts one devnet for all client tests. SURGE_BINARY names the program to test."""
+"""Starts one devnet per test process. SURGE_BINARY names the program to test."""
 
+import contextlib
 import json
 import os
+import socket
 import subprocess
-import time
 from types import SimpleNamespace
 
 import pycardano
 import pytest
 import requests
+import trustme
+from gateway import Wallet
+from support import TOKEN, wait_until
 
-START_TIMEOUT_S = 120
-
-
-def wait_until(condition, process):
-    deadline = time.monotonic() + START_TIMEOUT_S
-    while not condition():
-        assert process.poll() is None, f"surge devnet exited with {process.returncode}"
-        assert time.monotonic() < deadline, f"the devnet is not ready after {START_TIMEOUT_S} s"
-        time.sleep(0.2)
+# The location has only `proxy_pass`, so buffering and timeouts are nginx's defaults.
+NGINX_CONFIG = """
+daemon off;
+master_process off;
+pid nginx.pid;
+events {}
+http {
+    access_log off;
+    client_body_temp_path temp; proxy_temp_path temp; fastcgi_temp_path temp;
+    uwsgi_temp_path temp; scgi_temp_path temp;
+    server {
+        listen 127.0.0.1:%(port)d ssl;
+        ssl_certificate server.pem;
+        ssl_certificate_key server.pem;
+        location /surge/ { proxy_pass %(upstream_url)s/; }
+    }
+}
+"""
 
 
 def has_forged(url):
@@ -26,18 +39,63 @@ def has_forged(url):
     return status["synced"] and status["tip"]["height"] > 0
 
 
-@pytest.fixture(scope="session")
-def devnet(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("clients") / "devnet"
-    arguments = ["devnet", "--nodes", "3", "--confirmation-depth", "2", "--dir", directory]
-    with subprocess.Popen([os.environ["SURGE_BINARY"], *arguments]) as process:
+@contextlib.contextmanager
+def run_process(*command):
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         try:
-            wait_until((directory / "devnet.json").exists, process)
-            manifest = json.loads((directory / "devnet.json").read_bytes())
-            urls = [node["api_url"] for node in manifest["nodes"]]
-            wait_until(lambda: all(map(has_forged, urls)), process)
-            key_path = directory / manifest["faucet"]["signing_key_file"]
-            faucet_key = pycardano.PaymentSigningKey.load(str(key_path))
-            yield SimpleNamespace(directory=directory, urls=urls, faucet_key=faucet_key)
+            yield process
         finally:
             process.terminate()
+            process.communicate()
+
+
+@contextlib.contextmanager
+def run_devnet(directory):
+    arguments = ["devnet", "--nodes", "3", "--confirmation-depth", "2", "--dir", directory]
+    with run_process(os.environ["SURGE_BINARY"], *arguments) as process:
+        assert any("is ready" in line for line in process.stdout), "surge devnet has exited"
+        yield json.loads((directory / "devnet.json").read_bytes())
+
+
+@pytest.fixture(scope="session")
+def devnet(tmp_path_factory):
+    """Node 1 requires TOKEN, which its element of `urls` contains."""
+    directory = tmp_path_factory.mktemp("clients") / "devnet"
+    with run_devnet(directory) as manifest:
+        config_path = directory / manifest["nodes"][1]["config_file"]
+        config_path.write_text(f'{config_path.read_text()}\n[[api.tokens]]\nsecret = "{TOKEN}"\n')
+    with run_devnet(directory) as manifest:
+        urls = [node["api_url"] for node in manifest["nodes"]]
+        urls[1] += f"/token/{TOKEN}"
+        key_path = directory / manifest["faucet"]["signing_key_file"]
+        devnet = SimpleNamespace(
+            directory=directory,
+            nodes=manifest["nodes"],
+            urls=urls,
+            faucet=Wallet(pycardano.PaymentSigningKey.load(str(key_path))),
+            wait_until_synced=lambda: wait_until(lambda: all(map(has_forged, urls))),
+        )
+        devnet.wait_until_synced()
+        yield devnet
+
+
+@pytest.fixture
+def tls_proxy(devnet, tmp_path):
+    """An nginx in front of node 1."""
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        address = listener.getsockname()
+    authority = trustme.CA()
+    authority.cert_pem.write_to_path(tmp_path / "ca.pem")
+    certificate = authority.issue_cert("127.0.0.1")
+    certificate.private_key_and_cert_chain_pem.write_to_path(tmp_path / "server.pem")
+    values = {"port": address[1], "upstream_url": devnet.nodes[1]["api_url"]}
+    (tmp_path / "nginx.conf").write_text(NGINX_CONFIG % values)
+
+    def is_listening():
+        with socket.socket() as client:
+            return client.connect_ex(address) == 0
+
+    with run_process("nginx", "-e", "stderr", "-p", tmp_path, "-c", "nginx.conf"):
+        wait_until(is_listening)
+        url = f"https://127.0.0.1:{address[1]}/surge"
+        yield SimpleNamespace(url=url, certificate_path=str(tmp_path / "ca.pem"))

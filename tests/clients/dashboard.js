@@ -1,34 +1,61 @@
-// Drives the dashboard in Chromium and saves a screenshot.
+// Drives the dashboard of a node that requires a token, while a payment lands and the node hangs.
 import assert from "node:assert/strict";
-import { chromium } from "playwright-core";
+import { testDashboard } from "./browser.js";
 
-const { NODE_URL, TRANSACTION_ID, METADATA, SCREENSHOT, CHROMIUM = "/usr/bin/chromium" } = process.env;
-const browser = await chromium.launch({ executablePath: CHROMIUM });
-const page = await browser.newPage({ viewport: { width: 1280, height: 900 } });
-const problems = [];
-page.on("pageerror", (error) => problems.push(error.message));
-page.on("request", (request) => request.url().startsWith(NODE_URL) || problems.push(request.url()));
+const { NODE_URL, NODE_PID, TOKEN, TRANSACTION, FEE, RECEIVER, METADATA } = process.env;
 
-async function expectLookup(query, expectedText) {
-  await page.getByLabel("Block or transaction").fill(query);
-  await page.getByRole("button", { name: "Look up" }).click();
-  await page.locator("#result pre", { hasText: expectedText }).waitFor();
+/** Returns a function that waits until both pages have called it, and then runs `action` once. */
+function createBarrier(action) {
+  let [waitingCount, release] = [0];
+  const result = new Promise((resolve) => (release = resolve)).then(action);
+  return () => (++waitingCount === 2 && release(), result);
 }
 
-await page.goto(NODE_URL);
-await page.locator("#sync", { hasText: "synced" }).waitFor();
-await page.locator("#peers code").nth(1).waitFor();
-assert.equal(await page.locator("#peers code").count(), 2);
-await page.locator("#blocks a").first().click();
-await page.locator("#result pre", { hasText: "state_hash" }).waitFor();
-await expectLookup("1", '"height": 1');
-await expectLookup("not a block", "expected a block height");
-await expectLookup("ab".repeat(32), "has not admitted it");
-await expectLookup(TRANSACTION_ID, METADATA);
-assert.equal(await page.locator("#injected").count(), 0);
-await page.screenshot({ path: SCREENSHOT, fullPage: true });
+const submitPayment = createBarrier(async () => (await fetch(`${NODE_URL}/api/v0/tx/submit`, { method: "POST", body: Buffer.from(TRANSACTION, "hex") })).json());
+const suspendNode = createBarrier(() => process.kill(NODE_PID, "SIGSTOP"));
+const resumeNode = createBarrier(() => process.kill(NODE_PID, "SIGCONT"));
+process.on("exit", () => process.kill(NODE_PID, "SIGCONT"));
 
-await page.setViewportSize({ width: 375, height: 700 });
-assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 375);
-assert.deepEqual(problems, []);
-await browser.close();
+await testDashboard(async ({ page, waitForText, submitForm, expectLookup, saveScreenshot }) => {
+  await waitForText("#sync", "token required");
+  await submitForm("API token", "wrong ✗");
+  await waitForText("#error", "does not know this token");
+  await submitForm("API token", TOKEN);
+  await waitForText("#sync", /^synced$/);
+  await expectLookup("not a block", "Enter a block height");
+  await expectLookup("ab".repeat(32), "no transaction that it knows");
+
+  const transactionId = await submitPayment();
+  await expectLookup(transactionId.toUpperCase(), "1,234.000000 ada");
+  await waitForText("#result", FEE);
+  const receiverLink = page.getByRole("link", { name: RECEIVER });
+  await receiverLink.focus();
+  await receiverLink.evaluate((link) => getSelection().selectAllChildren(link));
+  await waitForText("#lookup-status", "confirmed");
+  assert.deepEqual(await page.evaluate(() => [document.activeElement.textContent, String(getSelection())]), [RECEIVER, RECEIVER]);
+  await page.getByText("CBOR and metadata").click();
+  await waitForText("#result pre", METADATA);
+  assert.equal(await page.locator("#injected").count(), 0);
+  await saveScreenshot("transaction");
+
+  await receiverLink.click();
+  await waitForText("#result", /Unspent outputs.*1,234.000000 ada/);
+  await saveScreenshot("address");
+  await page.getByRole("link", { name: transactionId }).click();
+  await page.locator("dd[data-key=Block] a").click();
+  await waitForText("#result table a", transactionId);
+  await saveScreenshot("block");
+
+  // The press spans two refreshes.
+  await expectLookup("0", "Block 0");
+  await page.locator("#blocks a").first().click({ delay: 2500 });
+  await waitForText("#result h2", /Block [1-9]/);
+
+  await suspendNode();
+  await waitForText("#sync", "disconnected", 15_000);
+  await resumeNode();
+  await waitForText("#sync", /^synced$/);
+  await page.locator("#backlog-chart path[d*='h0M']").waitFor({ state: "attached" });
+  assert.ok(await page.evaluate(() => document.querySelector("#backlog-chart text").getBoundingClientRect().height >= 12));
+  await saveScreenshot("outage");
+});

@@ -1,12 +1,9 @@
 // Pays, mints, locks an order and settles it with Lucid Evolution. Prints the settlement's id.
 import assert from "node:assert/strict";
-import { Blockfrost, CML, Constr, Data, Lucid, mintingPolicyToId, paymentCredentialOf, scriptFromNative, validatorToAddress } from "@lucid-evolution/lucid";
+import { Constr, Data, mintingPolicyToId, paymentCredentialOf, scriptFromNative, validatorToAddress } from "@lucid-evolution/lucid";
+import { connectLucid } from "./lucid_wallet.js";
 
-const { NODE_URL, SIGNING_KEY } = process.env;
-const status = await (await fetch(`${NODE_URL}/v1/status`)).json();
-const slotConfig = { zeroTime: status.start_time_ms, zeroSlot: 0, slotLength: status.slot_length_ms };
-const lucid = await Lucid(new Blockfrost(`${NODE_URL}/api/v0`), "Custom", { slotConfig });
-lucid.selectWallet.fromPrivateKey(CML.PrivateKey.from_normal_bytes(Buffer.from(SIGNING_KEY, "hex")).to_bech32());
+const lucid = await connectLucid("/api/v0");
 
 async function landTransaction(builder) {
   const signed = await (await builder.complete()).sign.withWallet().complete();

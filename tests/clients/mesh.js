@@ -1,16 +1,12 @@
 // Pays, mints, locks an order and settles it with Mesh. Prints the settlement's id.
 import assert from "node:assert/strict";
-import { BlockfrostProvider, MeshTxBuilder, MeshWallet, deserializeAddress, mConStr0, resolveNativeScriptHash, serializeNativeScript, stringToHex } from "@meshsdk/core";
+import { MeshTxBuilder, deserializeAddress, mConStr0, resolveNativeScriptHash, serializeNativeScript, stringToHex } from "@meshsdk/core";
+import { connectMesh } from "./mesh_wallet.js";
 
-const { NODE_URL, SIGNING_KEY } = process.env;
-const provider = new BlockfrostProvider(`${NODE_URL}/api/v0`);
-const wallet = new MeshWallet({ networkId: 0, fetcher: provider, submitter: provider, key: { type: "cli", payment: `5820${SIGNING_KEY}` } });
-await wallet.init();
-const address = await wallet.getChangeAddress("enterprise");
+const { provider, address, submitTransaction } = await connectMesh("/api/v0");
 
 async function landTransaction(builder) {
-  const unsigned = await builder.changeAddress(address).selectUtxosFrom(await provider.fetchAddressUTxOs(address)).complete();
-  const id = await wallet.submitTx(await wallet.signTx(unsigned));
+  const id = await submitTransaction(builder);
   await new Promise((resolve) => provider.onTxConfirmed(id, resolve));
   return id;
 }

@@ -7,8 +7,7 @@ from pathlib import Path
 import pycardano as cardano
 import pytest
 from gateway import Gateway, Wallet
-
-ADA = 1_000_000
+from support import ACCEPTING_SCRIPT, ADA, FAILING_SCRIPT
 
 
 def get_balance(context, wallet):
@@ -18,8 +17,7 @@ def get_balance(context, wallet):
 def test_pays_mints_swaps_and_confirms_on_another_node(devnet):
     context = cardano.BlockFrostChainContext("unused", base_url=f"{devnet.urls[0]}/api")
     observer = Gateway(devnet.urls[2])
-    seller, buyer = Wallet(devnet.faucet_key), Wallet()
-    assert context.genesis_param.slot_length == 0.25
+    seller, buyer = devnet.faucet, Wallet()
 
     def confirm_transaction(builder, *wallets):
         transaction = builder.build_and_sign([wallet.key for wallet in wallets], seller.address)
@@ -48,7 +46,7 @@ def test_pays_mints_swaps_and_confirms_on_another_node(devnet):
 
 
 def test_reports_why_a_transaction_is_invalid(devnet):
-    gateway, faucet = Gateway(devnet.urls[0]), Wallet(devnet.faucet_key)
+    gateway, faucet = Gateway(devnet.urls[0]), devnet.faucet
     builder = gateway.begin_transaction(faucet)
     builder.add_output(cardano.TransactionOutput(Wallet().address, 5 * ADA))
     unsigned = cardano.Transaction(builder.build(faucet.address), cardano.TransactionWitnessSet())
@@ -56,9 +54,44 @@ def test_reports_why_a_transaction_is_invalid(devnet):
         gateway.context.submit_tx(unsigned)
 
 
+def begin_mint(gateway, wallet, script):
+    builder = cardano.TransactionBuilder(gateway.context).add_input_address(wallet.address)
+    policy_id = cardano.script_hash(script).payload
+    builder.mint = cardano.MultiAsset.from_primitive({policy_id: {b"PLUTUS": 7}})
+    return builder.add_minting_script(script, cardano.Redeemer(0))
+
+
+def test_mints_locks_and_spends_a_pending_output_with_plutus(devnet):
+    gateway, faucet, receiver = Gateway(devnet.urls[1]), devnet.faucet, Wallet()
+    address = cardano.Address(cardano.script_hash(ACCEPTING_SCRIPT), network=faucet.address.network)
+    builder = begin_mint(gateway, faucet, ACCEPTING_SCRIPT)
+    value = cardano.Value(5 * ADA, builder.mint)
+    builder.add_output(cardano.TransactionOutput(address, value, datum=1))
+    lock_id = gateway.submit_transaction(builder, faucet)
+
+    outputs = gateway.context.utxos(address)
+    (locked,) = [utxo for utxo in outputs if str(utxo.input.transaction_id) == lock_id]
+    builder = cardano.TransactionBuilder(gateway.context).add_input_address(faucet.address)
+    builder.add_script_input(locked, ACCEPTING_SCRIPT, redeemer=cardano.Redeemer(0))
+    builder.add_output(cardano.TransactionOutput(receiver.address, value))
+    spend = builder.build_and_sign([faucet.key], faucet.address)
+    # The start of the machine and its four steps, at mainnet's costs.
+    assert gateway.context.evaluate_tx(spend) == {"spend:0": cardano.ExecutionUnits(500, 64_100)}
+    observer = Gateway(devnet.urls[2])
+    observer.wait_for_confirmation(gateway.context.submit_tx(spend))
+    assert get_balance(observer.context, receiver) == value
+
+
+def test_evaluation_names_the_failing_script(devnet):
+    builder = begin_mint(Gateway(devnet.urls[0]), devnet.faucet, FAILING_SCRIPT)
+    script_hash = cardano.script_hash(FAILING_SCRIPT)
+    with pytest.raises(cardano.TransactionFailedException, match=str(script_hash)):
+        builder.build(devnet.faucet.address)
+
+
 def test_example_exchange(devnet):
     script = Path(__file__).parents[2] / "examples/exchange/main.py"
     command = [sys.executable, script, devnet.directory]
     output = subprocess.check_output(command, text=True, timeout=600)
-    assert "credited 50 ada" in output
+    assert "credited 50 ada and 200 tokens" in output
     assert "the pool holds 300 tokens" in output
