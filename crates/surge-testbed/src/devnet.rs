@@ -120,7 +120,8 @@ pub async fn run_devnet(
 
 async fn wait_until_synced(manifest: &DevnetManifest, processes: &mut [NodeProcess]) -> Result<()> {
     for api in NodeApi::connect_all(manifest.nodes.iter().map(|node| node.api_url.clone()))? {
-        while !api.get_status().await.is_ok_and(|status| status.synced) {
+        // Unlike the status, readiness needs no token.
+        while !api.is_ready().await.unwrap_or(false) {
             if let Some(exit) = processes.iter_mut().find_map(NodeProcess::poll_exit) {
                 bail!(exit);
             }
