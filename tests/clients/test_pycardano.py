@@ -6,8 +6,9 @@ from pathlib import Path
 
 import pycardano as cardano
 import pytest
+import requests
 from gateway import Gateway, Wallet
-from support import ACCEPTING_SCRIPT, ADA, FAILING_SCRIPT
+from support import ACCEPTING_SCRIPT, ADA, FAILING_SCRIPT, wait_until
 
 
 def get_balance(context, wallet):
@@ -19,27 +20,29 @@ def test_pays_mints_swaps_and_confirms_on_another_node(devnet):
     observer = Gateway(devnet.urls[2])
     seller, buyer = devnet.faucet, Wallet()
 
-    def confirm_transaction(builder, *wallets):
+    def land_transaction(builder, *wallets):
         transaction = builder.build_and_sign([wallet.key for wallet in wallets], seller.address)
         assert context.submit_tx(transaction) == str(transaction.id)
-        observer.wait_for_confirmation(str(transaction.id))
+        url = f"{devnet.urls[0]}/api/v0/txs/{transaction.id}"
+        wait_until(lambda: requests.get(url, timeout=10).ok)
         return transaction
 
     builder = cardano.TransactionBuilder(context).add_input_address(seller.address)
     builder.add_output(cardano.TransactionOutput(buyer.address, 100 * ADA))
-    confirm_transaction(builder, seller)
+    land_transaction(builder, seller)
 
     policy = cardano.ScriptPubkey(seller.key_hash)
     tokens = cardano.MultiAsset.from_primitive({policy.hash().payload: {b"TOKEN": 500}})
     builder = cardano.TransactionBuilder(context, mint=tokens, native_scripts=[policy])
     builder.auxiliary_data = cardano.AuxiliaryData(cardano.Metadata({674: {"msg": ["mint"]}}))
-    confirm_transaction(builder.add_input_address(seller.address), seller)
+    land_transaction(builder.add_input_address(seller.address), seller)
 
     expected = cardano.Value(60 * ADA, tokens)
     builder = cardano.TransactionBuilder(context).add_input_address(seller.address)
     builder.add_input(*context.utxos(buyer.address))
     builder.add_output(cardano.TransactionOutput(buyer.address, expected))
-    swap = confirm_transaction(builder, seller, buyer)
+    swap = land_transaction(builder, seller, buyer)
+    observer.wait_for_confirmation(str(swap.id))
     assert get_balance(observer.context, buyer) == expected
     assert observer.get_json(f"/api/v0/txs/{swap.id}/cbor")["cbor"] == swap.to_cbor_hex()
     assert observer.context.submit_tx(swap) == str(swap.id)

@@ -107,10 +107,9 @@ impl Benchmark {
         // This installs the TLS provider that every HTTP client needs.
         NodeApi::connect_all(vec![manifest.nodes[0].api_url.clone()])?;
         Ok(Self {
-            client: Client::builder()
-                .no_proxy()
-                .timeout(REQUEST_TIMEOUT)
-                .build()?,
+            client: NodeApi::connect(&manifest.nodes[0].api_url, None)?
+                .http_client()
+                .clone(),
             url: manifest.nodes[0].api_url.clone(),
             wallet: Wallet {
                 key,
@@ -122,7 +121,9 @@ impl Benchmark {
     }
 
     fn begin_query(&self, path: &str) -> RequestBuilder {
-        self.client.get(format!("{}{path}", self.url))
+        self.client
+            .get(format!("{}{path}", self.url))
+            .timeout(REQUEST_TIMEOUT)
     }
 
     async fn get_json<T: serde::de::DeserializeOwned>(&self, path: &str) -> Result<T> {
@@ -135,6 +136,7 @@ impl Benchmark {
         Ok(self
             .client
             .post(format!("{}/api/v0/tx/submit", self.url))
+            .timeout(REQUEST_TIMEOUT)
             .body(transaction.bytes))
     }
 

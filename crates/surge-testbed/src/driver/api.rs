@@ -66,6 +66,11 @@ impl NodeApi {
         }
     }
 
+    /// The connection pool, for requests that no method here sends.
+    pub fn http_client(&self) -> &reqwest::Client {
+        &self.http
+    }
+
     /// Repeats a request for up to `retry_timeout` while it times out or is answered with
     /// `Retry-After`. Every request is idempotent, including a submission.
     pub fn with_retry_timeout(self, retry_timeout: Duration) -> Self {
