@@ -17,3 +17,21 @@ Figures come from the unit tests in `peers/tests.rs`, which model delay but no b
   and would still split a network with 18 nodes per machine. A full node instead evicts a peer of the
   host with the most slots, if that has two more than the newcomer's host. Nodes that all share one
   address behave as before. The transport reserves a quarter of its connections likewise.
+
+## Selection by stake
+
+Identities and addresses cost nothing, so ten hosts could take every inbound slot and one could fill the
+address book. These options were compared by argument; only the third was built.
+
+| Option | Why not, or why |
+|---|---|
+| Unsigned hints of (node key, address), checked in the handshake | False hints make the draws of honest pools fail while the adversary's succeed, so the bias remains |
+| Relay addresses in the pool certificate, as on Cardano | A change needs the cold key and an epoch, and the released ledger drops them |
+| Advertisements signed by the node key, pulled by a bitmap of missing pools | One entry per pool, about 150 B. Flooding them instead would cost a copy per peer |
+
+An advertisement has no timestamp, because a pool whose clock was once ahead could never replace it. Only
+its pool may replace an entry that works; anyone may replace one whose dial failed.
+
+Inbound slots could go by a stake-weighted lottery, but equal pools would then displace each other for
+minutes after every start. A newcomer displaces only a peer with a sixteenth of its stake. In the unit
+test, 30 pools among 300 nodes without stake each have at least seven pools as peers after a minute.

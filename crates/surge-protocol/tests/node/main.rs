@@ -6,6 +6,7 @@ mod catch_up;
 mod confirmation;
 mod equivocation;
 mod harness;
+mod health;
 mod malformed;
 mod nomination;
 mod repair;

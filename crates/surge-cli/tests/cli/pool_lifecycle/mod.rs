@@ -165,12 +165,34 @@ fn rotate_keys(network: &mut Network, pool_id: &str) {
     let old_key = network.query(&format!("pool {pool_id}"))["voting_key"].take();
     network.run("pool rotate-kes --dir newcomer --genesis genesis.json");
     let rotation = network.run(&format!("pool rotate-voting-key --dir newcomer {FAUCET}"));
-    network.restart_node("newcomer");
+    network.reload_node("newcomer");
     network.run(&format!("wait {rotation} --timeout-s 120"));
     assert_ne!(
         network.query(&format!("pool {pool_id}"))["voting_key"],
         old_key
     );
+}
+
+/// Checks that a block of the pool appears in a slot that its schedule named beforehand, and none in another.
+fn check_schedule(network: &Network, pool_id: &str) {
+    let mut slots = Vec::new();
+    wait_until("the pool forges in a scheduled slot", || {
+        let height = network.query_integer("status", "/tip/height").unwrap();
+        let block = network.query(&format!("block {height}"));
+        let slot = block["slot"].as_u64();
+        if slot > slots.last().copied().flatten() {
+            let schedule = network.run("pool schedule --dir newcomer --genesis genesis.json");
+            let entries: Vec<serde_json::Value> = serde_json::from_str(&schedule).unwrap();
+            slots = entries.iter().map(|entry| entry["slot"].as_u64()).collect();
+            return false;
+        }
+        let is_covered = block["issuer"] == pool_id && slot >= slots[0];
+        assert!(
+            !is_covered || slots.contains(&slot),
+            "slot {slot:?} is not in {slots:?}"
+        );
+        is_covered
+    });
 }
 
 fn withdraw_rewards(network: &Network, payment_key: &str, stake_key: &str, min_amount: u64) {
@@ -228,6 +250,9 @@ fn a_pool_joins_forges_votes_rotates_its_keys_and_retires_under_load() {
         ));
     }
     wait_for_participation(&network, &pool_id);
+    network.restart_node("newcomer");
+    wait_for_participation(&network, &pool_id);
+    check_schedule(&network, &pool_id);
 
     network.run(&format!(
         "pool retire --dir newcomer --epoch {} {FAUCET}",

@@ -87,6 +87,13 @@ impl Network {
             .insert(name, command.stderr(log.unwrap()).spawn().unwrap());
     }
 
+    pub fn reload_node(&self, name: &str) {
+        crate::support::send_signal(
+            self.processes[name].id().into(),
+            rustix::process::Signal::HUP,
+        );
+    }
+
     pub fn stop_node(&mut self, name: &str) {
         if let Some(mut process) = self.processes.remove(name) {
             process.kill().unwrap();

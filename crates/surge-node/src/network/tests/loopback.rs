@@ -39,11 +39,29 @@ impl Host {
         link: Option<&LinkEmulation>,
         metrics: &'scope Metrics,
     ) -> Self {
-        let socket = PeerSocket::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        Self::spawn_on_chain(
+            scope,
+            index,
+            link,
+            metrics,
+            [127, 0, 0, 1],
+            Hash32::default(),
+        )
+    }
+
+    fn spawn_on_chain<'scope>(
+        scope: &'scope Scope<'scope, '_>,
+        index: usize,
+        link: Option<&LinkEmulation>,
+        metrics: &'scope Metrics,
+        listen_ip: [u8; 4],
+        genesis_hash: Hash32,
+    ) -> Self {
+        let socket = PeerSocket::bind((listen_ip, 0).into()).unwrap();
         let address = socket.local_address;
         let transport = Transport::new(
             &create_key(index),
-            &Hash32::default(),
+            &genesis_hash,
             LINK_BYTES_PER_S,
             true,
             Instant::now(),
@@ -185,5 +203,37 @@ fn the_partition_file_cuts_and_restores_a_link() {
         ));
         fs::remove_file(&path).unwrap();
         client.connect(server.address);
+    });
+}
+
+#[test]
+fn node_on_every_interface_replies_from_the_dialed_address() {
+    let metrics = Metrics::default();
+    thread::scope(|scope| {
+        let server = Host::spawn_on_chain(scope, 0, None, &metrics, [0; 4], Hash32::default());
+        let address = ([127, 0, 0, 2], server.address.port()).into();
+        assert_eq!(
+            Host::spawn(scope, 1, None, &metrics)
+                .connect(address)
+                .1
+                .address,
+            address
+        );
+    });
+}
+
+#[test]
+fn dialer_learns_that_a_node_has_another_genesis() {
+    let metrics = Metrics::default();
+    thread::scope(|scope| {
+        let server =
+            Host::spawn_on_chain(scope, 0, None, &metrics, [127, 0, 0, 1], Hash32([1; 32]));
+        let client = Host::spawn(scope, 1, None, &metrics);
+        client
+            .network
+            .submit_commands(vec![Command::Connect(server.address)]);
+        assert!(
+            matches!(client.wait_for_event(), NetworkEvent::Incompatible(address) if address == server.address)
+        );
     });
 }

@@ -1,0 +1,115 @@
+//! The problems that stop a node from signing or from being ready.
+
+use std::time::Duration;
+
+use surge_consensus::{testing::BlockContent, *};
+use surge_ledger::{
+    ParameterProposal, PoolUpdate, ProtocolVersion, StakeAction, verify_transaction,
+};
+use surge_protocol::{Event, Problem, TICK_INTERVAL};
+
+use crate::harness::Harness;
+
+const OWN_POOL_INDEX: usize = 3;
+
+fn list_causes(harness: &Harness) -> Vec<&'static str> {
+    let causes = harness.problems.iter().map(Problem::get_cause);
+    // The scripted peer casts no checkpoint votes.
+    causes
+        .filter(|cause| *cause != "no_majority_evidence")
+        .collect()
+}
+
+fn give_stake_to_own_pool(genesis: &mut Genesis) {
+    genesis.ledger.pools[OWN_POOL_INDEX].stake = 1_000_000_000;
+}
+
+#[test]
+fn pool_forges_nothing_during_a_clock_step_and_resumes_after_it() {
+    let mut harness = Harness::with_genesis(ChainRule::Pipelined, give_stake_to_own_pool);
+    for (offset_s, expected_causes) in [(3_600, vec!["clock_step"]), (0, vec![])] {
+        let forged_count = harness.get_metric("forged_blocks_total", None);
+        for _ in 0..2_000 {
+            harness.handle_event(Event::WallClock(
+                harness.now + Duration::from_secs(offset_s),
+            ));
+            harness.run_until(harness.now + TICK_INTERVAL);
+        }
+        assert_eq!(list_causes(&harness), expected_causes);
+        assert_eq!(
+            harness.get_metric("forged_blocks_total", None) > forged_count,
+            offset_s == 0
+        );
+    }
+}
+
+#[test]
+fn each_wrong_credential_is_named_until_the_keys_are_replaced() {
+    let mut harness = Harness::new(ChainRule::Pipelined);
+    let (own, other) = (
+        harness.network.get_pool_keys(OWN_POOL_INDEX),
+        harness.network.get_pool_keys(0),
+    );
+    let mut wrong = PoolKeys {
+        vrf: other.vrf,
+        voting_keys: other.voting_keys,
+        ..own.clone()
+    };
+    wrong.operational_certificate.start_period = 1;
+    let wrong_causes = vec![
+        "vrf_key_mismatch",
+        "voting_key_mismatch",
+        "kes_period_invalid",
+    ];
+    for (keys, expected_causes) in [(wrong, wrong_causes), (own, vec![])] {
+        harness.handle_event(Event::PoolKeysReplaced(Box::new(keys)));
+        harness.run_for_ms(11_000);
+        assert_eq!(list_causes(&harness), expected_causes);
+    }
+}
+
+#[test]
+fn node_warns_of_an_unknown_version_and_stops_at_its_activation() {
+    let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
+        genesis.ledger.pools[0].stake = 9_000_000_000;
+        genesis.consensus.confirmation_depth = 2;
+        genesis.consensus.epoch_length_slots = 400;
+    });
+    let (network, version) = (
+        &harness.network,
+        ProtocolVersion(ProtocolVersion::LATEST.0 + 1),
+    );
+    let changes = [("protocol_version".into(), version.0.into())].into();
+    let action = StakeAction::UpdatePool {
+        pool_id: network.pools[0].genesis_pool.id,
+        update: PoolUpdate::Endorsement(ParameterProposal { epoch: 2, changes }),
+    };
+    let keys = [&network.wallet_key, &network.pools[0].cold_key];
+    let built = (network.begin_payment(0).add_stake_action(action)).build(
+        &network.genesis.parameters.ledger,
+        &network.wallet_address,
+        &keys,
+    );
+    let mut transactions = vec![verify_transaction(&built.unwrap().bytes).unwrap()];
+    let expected_problems = [
+        None,
+        Some(Problem::UpgradeRequired(version)),
+        Some(Problem::UnsupportedVersion(version)),
+    ];
+    for (epoch, expected) in (0..).zip(expected_problems) {
+        let content = BlockContent {
+            min_slot: 400 * epoch,
+            transactions: std::mem::take(&mut transactions),
+            ..BlockContent::default()
+        };
+        let block = harness.forge_block(&harness.get_tip(), content);
+        harness.send_block(&block);
+        harness.run_for_ms(500);
+        assert_eq!(
+            list_causes(&harness),
+            Vec::from_iter(expected.as_ref().map(Problem::get_cause))
+        );
+    }
+    assert_eq!(harness.get_tip().height, 2);
+    assert_eq!(harness.get_metric("peer_bans_total", None), 0);
+}
