@@ -29,7 +29,7 @@ pub struct EbReference {
 impl EbReference {
     /// Returns what a node that holds none of the data must download. Size limits apply to it.
     pub fn referenced_bytes(&self) -> u64 {
-        u64::from(self.manifest_bytes) + u64::from(self.bundle_bytes)
+        u64::from(self.manifest_bytes).saturating_add(self.bundle_bytes.into())
     }
 }
 

@@ -2,9 +2,9 @@
 
 use std::fmt;
 
+use minicbor::bytes::ByteSlice;
 use minicbor::encode::Write;
 use minicbor::{CborLen, Decode, Decoder, Encode, Encoder, decode, encode};
-use surge_crypto::codec;
 
 /// A subset of `0..len`. Its CBOR form is `[len, bytes]`, least significant bit first.
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
@@ -50,7 +50,9 @@ impl Bitmap {
             "index {index} is outside a bitmap of {} bits",
             self.len
         );
-        self.bytes[index / 8] |= 1 << (index % 8);
+        if let Some(byte) = self.bytes.get_mut(index / 8) {
+            *byte |= 1 << (index % 8);
+        }
     }
 
     /// Whether `index` is set. An index out of range is not.
@@ -70,7 +72,7 @@ impl Bitmap {
         nonzero_bytes.flat_map(|(byte_index, byte)| {
             (0..8)
                 .filter(move |bit| byte & (1 << bit) != 0)
-                .map(move |bit| byte_index * 8 + bit)
+                .map(move |bit| byte_index.saturating_mul(8) | bit)
         })
     }
 
@@ -101,7 +103,7 @@ impl<C> Encode<C> for Bitmap {
 
 impl<'b, C> Decode<'b, C> for Bitmap {
     fn decode(decoder: &mut Decoder<'b>, _: &mut C) -> Result<Self, decode::Error> {
-        let (len, bytes): (usize, &minicbor::bytes::ByteSlice) = decoder.decode()?;
+        let (len, bytes): (usize, &ByteSlice) = decoder.decode()?;
         let expected_bytes = len.div_ceil(8);
         if bytes.len() != expected_bytes {
             return Err(decode::Error::message(format_args!(
@@ -113,7 +115,7 @@ impl<'b, C> Decode<'b, C> for Bitmap {
             len,
             bytes: bytes[..].into(),
         };
-        match (len..expected_bytes * 8).find(|index| bitmap.contains(*index)) {
+        match (len..expected_bytes.saturating_mul(8)).find(|index| bitmap.contains(*index)) {
             Some(index) => Err(decode::Error::message(format_args!(
                 "bitmap of {len} bits has padding bit {index} set"
             ))),
@@ -124,6 +126,6 @@ impl<'b, C> Decode<'b, C> for Bitmap {
 
 impl<C> CborLen<C> for Bitmap {
     fn cbor_len(&self, context: &mut C) -> usize {
-        1 + self.len.cbor_len(context) + codec::bytes::cbor_len(&self.bytes, context)
+        (self.len, <&ByteSlice>::from(&*self.bytes)).cbor_len(context)
     }
 }

@@ -83,15 +83,15 @@ impl BlockBody {
     pub fn compute_transaction_capacity(commits: &[EbCommit], max_body_bytes: u64) -> u64 {
         /// The outer array's header and the longest header of the transaction array.
         const ARRAY_HEADER_BYTES: usize = 1 + 3;
-        max_body_bytes.saturating_sub((minicbor::len(commits) + ARRAY_HEADER_BYTES) as u64)
+        max_body_bytes
+            .saturating_sub(minicbor::len(commits).saturating_add(ARRAY_HEADER_BYTES) as u64)
     }
 
     /// Returns how many leading `commits` fit in a body.
     pub fn count_fitting_commits(commits: &[EbCommit], max_body_bytes: u64) -> usize {
         (1..=commits.len())
-            .take_while(|&count| {
-                Self::compute_transaction_capacity(&commits[..count], max_body_bytes) > 0
-            })
+            .filter_map(|count| commits.get(..count))
+            .take_while(|prefix| Self::compute_transaction_capacity(prefix, max_body_bytes) > 0)
             .count()
     }
 

@@ -92,7 +92,9 @@ pub fn compute_charge(
     is_paid: impl Fn(&BundleHash) -> bool,
 ) -> Result<u64, BudgetError> {
     let unpaid = data.compute_totals(|hash| !is_paid(hash));
-    let charge = data.manifest.bytes().len() as u64 + unpaid.bundle_bytes;
+    let charge = unpaid
+        .bundle_bytes
+        .saturating_add(data.manifest.bytes().len() as u64);
     let selected_bytes = unpaid.transaction_bytes;
     let maximum = compute_max_charge(parameters, selected_bytes);
     ensure!(

@@ -57,7 +57,7 @@ impl Committee {
 
     /// The least stake that certifies a subject: 75% of [`Self::total_stake`], rounded up.
     pub fn quorum_stake(&self) -> Coin {
-        self.total_stake - self.total_stake / 4
+        self.total_stake.saturating_sub(self.total_stake / 4)
     }
 
     /// Returns the seat of `pool_id`.

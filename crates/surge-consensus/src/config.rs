@@ -40,12 +40,14 @@ pub struct ChainConfig {
 impl ChainConfig {
     /// Returns the slot that contains `time`, or 0 before the chain starts.
     pub fn get_slot(&self, time: Timestamp) -> Slot {
-        self.count_elapsed_ms(time) / self.consensus.slot_length_ms
+        count_periods(self.count_elapsed_ms(time), self.consensus.slot_length_ms)
     }
 
     /// Returns the time at which `slot` begins.
     pub fn get_slot_start(&self, slot: Slot) -> Timestamp {
-        self.start_time + Duration::from_millis(slot.saturating_mul(self.consensus.slot_length_ms))
+        let elapsed_ms = slot.saturating_mul(self.consensus.slot_length_ms);
+        self.start_time
+            .saturating_add(Duration::from_millis(elapsed_ms))
     }
 
     /// Returns the mapping from slots to the times that Plutus scripts see.
@@ -58,7 +60,7 @@ impl ChainConfig {
 
     /// Returns the epoch that contains `slot`.
     pub fn get_epoch(&self, slot: Slot) -> Epoch {
-        slot / self.consensus.epoch_length_slots
+        count_periods(slot, self.consensus.epoch_length_slots)
     }
 
     /// Converts `duration_ms` to slots, rounding up.
@@ -68,7 +70,10 @@ impl ChainConfig {
 
     /// Returns the checkpoint round that contains `time`, or 0 before the chain starts.
     pub fn get_round(&self, time: Timestamp) -> Round {
-        self.count_elapsed_ms(time) / self.consensus.checkpoint_round_ms
+        count_periods(
+            self.count_elapsed_ms(time),
+            self.consensus.checkpoint_round_ms,
+        )
     }
 
     /// Returns whether the block at `height` has the confirmation depth under `tip_height`. The
@@ -80,7 +85,8 @@ impl ChainConfig {
     /// Returns the time at which `round` begins.
     pub fn get_round_start(&self, round: Round) -> Timestamp {
         let elapsed_ms = round.saturating_mul(self.consensus.checkpoint_round_ms);
-        self.start_time + Duration::from_millis(elapsed_ms)
+        self.start_time
+            .saturating_add(Duration::from_millis(elapsed_ms))
     }
 
     /// Returns the slot of announcement `index` of the block at `anchor_slot`.
@@ -153,7 +159,7 @@ impl ChainConfig {
 
     /// Returns the KES period that contains `slot`, counted from the start of the chain.
     pub fn get_kes_period(&self, slot: Slot) -> u64 {
-        slot / self.consensus.kes_period_slots
+        count_periods(slot, self.consensus.kes_period_slots)
     }
 
     /// Returns whether genesis, rather than a block, created the outputs of `id`.
@@ -169,4 +175,9 @@ impl ChainConfig {
     fn count_elapsed_ms(&self, time: Timestamp) -> u64 {
         time.0.saturating_sub(self.start_time.0) / 1_000
     }
+}
+
+/// Returns the number of whole periods in `elapsed`. A valid genesis has no `period` of zero.
+fn count_periods(elapsed: u64, period: u64) -> u64 {
+    elapsed.checked_div(period).unwrap_or(0)
 }

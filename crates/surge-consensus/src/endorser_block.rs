@@ -161,10 +161,13 @@ impl EbData {
         let entries = self.manifest.entries().iter().zip(&self.bundles);
         for (entry, bundle) in entries.filter(|(entry, _)| is_counted(&entry.bundle)) {
             if counted_bundles.insert(entry.bundle) {
-                totals.bundle_bytes += u64::from(bundle.bundle.size());
+                totals.bundle_bytes = totals
+                    .bundle_bytes
+                    .saturating_add(bundle.bundle.size().into());
             }
             let selected = entry.select_from(bundle.bundle.transactions());
-            totals.transaction_bytes += selected.map(|bytes| bytes.len() as u64).sum::<u64>();
+            let selected_bytes = selected.map(|bytes| bytes.len() as u64).sum();
+            totals.transaction_bytes = totals.transaction_bytes.saturating_add(selected_bytes);
         }
         totals
     }

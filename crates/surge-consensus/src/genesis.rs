@@ -197,7 +197,7 @@ fn check_consensus(consensus: &ConsensusParameters) -> Result<(), GenesisError> 
     check_field!(consensus.slot_length_ms, at least 1);
     check_field!(consensus.delta_slots, at least 1);
     // Praos's security needs block rate × Δ to be at most Cardano's 0.25.
-    check_field!(consensus.slots_per_block, at least 4 * consensus.delta_slots);
+    check_field!(consensus.slots_per_block, at least consensus.delta_slots.saturating_mul(4));
     check_field!(consensus.security_parameter, at least 1);
     check_field!(
         consensus.confirmation_depth,
@@ -231,6 +231,7 @@ fn check_lane(lane: &LaneTiming) -> Result<(), GenesisError> {
 
 pub(crate) fn check_parameters(parameters: &Parameters) -> Result<(), GenesisError> {
     let max_bundle_bytes = MAX_BUNDLE_BYTES as u64;
+    let min_eb_bytes = max_bundle_bytes.saturating_mul(2);
     check_range(
         "parameters.protocol_version",
         parameters.protocol_version.0.into(),
@@ -242,12 +243,12 @@ pub(crate) fn check_parameters(parameters: &Parameters) -> Result<(), GenesisErr
         parameters.max_body_bytes,
         max_bundle_bytes..=MAX_BODY_BYTES as u64
     );
-    check_field!(parameters.max_eb_bytes, at least 2 * max_bundle_bytes);
+    check_field!(parameters.max_eb_bytes, at least min_eb_bytes);
     check_field!(parameters.max_commit_bytes, at least parameters.max_eb_bytes);
-    check_field!(parameters.budget_depth_bytes, at least 2 * max_bundle_bytes);
+    check_field!(parameters.budget_depth_bytes, at least min_eb_bytes);
     check_field!(parameters.budget_rate_bytes_s, at least 1);
     check_field!(parameters.budget_allowance_bytes, at least 0);
-    check_field!(parameters.budget_burst_bytes, at least 2 * max_bundle_bytes);
+    check_field!(parameters.budget_burst_bytes, at least min_eb_bytes);
     ensure!(
         parameters.work.is_some() == (parameters.protocol_version >= ProtocolVersion::V2),
         GenesisError::WorkLimitsPresence

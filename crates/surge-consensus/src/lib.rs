@@ -9,6 +9,18 @@
 //! 4. A later ranking block carries that certificate in an [`EbCommit`].
 //!
 //! The crate has no clock, disk or thread of its own.
+// A panic on a peer's input would stop every node at once.
+#![cfg_attr(
+    not(test),
+    deny(
+        clippy::arithmetic_side_effects,
+        clippy::expect_used,
+        clippy::indexing_slicing,
+        clippy::panic,
+        clippy::unreachable,
+        clippy::unwrap_used
+    )
+)]
 
 /// Returns `error` unless `condition` holds.
 macro_rules! ensure {
@@ -20,6 +32,11 @@ macro_rules! ensure {
 }
 
 pub mod budget;
+#[allow(
+    clippy::arithmetic_side_effects,
+    clippy::expect_used,
+    clippy::indexing_slicing
+)]
 pub mod testing;
 
 mod announcement;

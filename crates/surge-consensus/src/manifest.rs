@@ -146,7 +146,9 @@ pub(crate) fn split_segments(
     iter::from_fn(move || {
         let mut total_bytes = 0;
         let fitting = entries.iter().take_while(|entry| {
-            total_bytes += u64::from(entry.bundle_bytes) * u64::from(Bundle::MAX_EXPANSION);
+            let max_bytes =
+                u64::from(entry.bundle_bytes).saturating_mul(Bundle::MAX_EXPANSION.into());
+            total_bytes = max_bytes.saturating_add(total_bytes);
             total_bytes <= MAX_SEGMENT_TRANSACTION_BYTES
         });
         let count = fitting.count().max(1);

@@ -89,13 +89,14 @@ pub(crate) fn enact_proposal(
     context: &EpochContext,
     parent_epoch: Epoch,
 ) -> Option<Parameters> {
-    let due_epochs = parent_epoch + 2..=context.epoch + 1;
+    let due_epochs = parent_epoch.checked_add(2)?..=context.epoch.checked_add(1)?;
     let mut stake_by_proposal = BTreeMap::<_, Coin>::new();
     for (pool_id, proposal) in ledger.iter_endorsements() {
         if let Some(pool) = context.stake.get_pool(&pool_id)
             && due_epochs.contains(&proposal.epoch)
         {
-            *stake_by_proposal.entry(proposal).or_default() += pool.stake;
+            let stake = stake_by_proposal.entry(proposal).or_default();
+            *stake = stake.saturating_add(pool.stake);
         }
     }
     let (proposal, _) = stake_by_proposal

@@ -64,8 +64,12 @@ impl ConsensusParameters {
     /// A checkpoint lies at most one epoch past the confirmed block. If k blocks could span many
     /// epochs, a burst would bury them all at once, and each epoch would add two rounds of delay.
     pub fn compute_min_epoch_slots(&self) -> u64 {
-        let round_slots = (3 * self.checkpoint_round_ms).div_ceil(self.slot_length_ms);
-        (3 * self.confirmation_depth)
+        let round_slots = self
+            .checkpoint_round_ms
+            .saturating_mul(3)
+            .div_ceil(self.slot_length_ms);
+        self.confirmation_depth
+            .saturating_mul(3)
             .saturating_mul(self.slots_per_block)
             .saturating_add(round_slots)
     }
@@ -94,7 +98,7 @@ impl ConsensusParameters {
             checkpoint_round_ms,
             committee_size: 1_000,
             delta_slots: 5,
-            kes_period_slots: KES_PERIOD_MS / slot_length_ms,
+            kes_period_slots: KES_PERIOD_MS.div_ceil(slot_length_ms),
         }
     }
 }
@@ -134,7 +138,7 @@ impl LaneTiming {
         Self {
             header_diffusion_ms: 1_000,
             vote_deadline_ms,
-            min_commit_age_ms: vote_deadline_ms + DIFFUSION_PERIOD_MS,
+            min_commit_age_ms: DIFFUSION_PERIOD_MS.saturating_add(vote_deadline_ms),
             max_commit_age_ms: 180_000,
             follow_up_interval_ms: 1_000,
             bundle_lifetime_ms: 120_000,

@@ -15,7 +15,11 @@ pub struct Timestamp(#[n(0)] pub u64);
 impl Timestamp {
     /// Converts seconds since the Unix epoch.
     pub fn from_secs(seconds: u64) -> Self {
-        Self(0) + Duration::from_secs(seconds)
+        Self(0).saturating_add(Duration::from_secs(seconds))
+    }
+
+    pub(crate) fn saturating_add(self, duration: Duration) -> Self {
+        Self(self.0.saturating_add(count_microseconds(duration)))
     }
 
     /// Returns the time elapsed since `earlier`, or zero if `earlier` is later.
@@ -32,13 +36,13 @@ impl Add<Duration> for Timestamp {
     type Output = Self;
 
     fn add(self, duration: Duration) -> Self {
-        Self(self.0.saturating_add(count_microseconds(duration)))
+        self.saturating_add(duration)
     }
 }
 
 impl AddAssign<Duration> for Timestamp {
     fn add_assign(&mut self, duration: Duration) {
-        *self = *self + duration;
+        *self = self.saturating_add(duration);
     }
 }
 

@@ -122,7 +122,7 @@ impl Certificate {
         let stake = self
             .signers
             .iter_ones()
-            .map(|index| seats[index].stake)
+            .filter_map(|index| Some(seats.get(index)?.stake))
             .sum();
         if stake < committee.quorum_stake() {
             return Err(CertificateError::InsufficientStake {

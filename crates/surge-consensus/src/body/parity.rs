@@ -21,6 +21,7 @@ fn encode_parity<'a>(body_bytes: u32, data: impl ExactSizeIterator<Item = &'a [u
     if parity_count == 0 {
         return Vec::new();
     }
+    #[allow(clippy::expect_used, reason = "MAX_BODY_BYTES bounds the chunk counts")]
     let parity = reed_solomon_simd::encode(data.len(), parity_count, data.map(pad_chunk))
         .expect("the code supports the chunk counts of every body");
     parity.into_iter().map(Bytes::from).collect()
@@ -34,7 +35,7 @@ impl BlockBody {
 
     /// Returns the number of parity chunks of a body of `body_bytes`.
     pub fn count_parity_chunks(body_bytes: u32) -> usize {
-        (Self::count_data_chunks(body_bytes) + 1) / DATA_CHUNKS_PER_PARITY_CHUNK
+        Self::count_data_chunks(body_bytes).saturating_add(1) / DATA_CHUNKS_PER_PARITY_CHUNK
     }
 
     /// Computes the chunks that follow the data chunks.
@@ -58,7 +59,8 @@ impl BlockBody {
             let mut chunk = chunk
                 .clone()
                 .or(recovered.remove(&index).map(Bytes::from))?;
-            chunk.truncate(body_bytes as usize - index * BODY_CHUNK_BYTES);
+            chunk
+                .truncate((body_bytes as usize).checked_sub(index.checked_mul(BODY_CHUNK_BYTES)?)?);
             chunks.push(chunk);
         }
         chunks.extend(encode_parity(body_bytes, chunks.iter().map(AsRef::as_ref)));

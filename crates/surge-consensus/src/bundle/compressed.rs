@@ -60,13 +60,14 @@ pub fn decode<C>(decoder: &mut Decoder, _: &mut C) -> Result<Bundle, DecodeError
     if decoder.datatype()? == Type::Array {
         let start = decoder.position();
         decoder.skip()?;
-        return decode_bundle(&decoder.input()[start..decoder.position()]);
+        let bytes = decoder.input().get(start..decoder.position());
+        return decode_bundle(bytes.ok_or_else(DecodeError::end_of_input)?);
     }
     let frame = decoder.bytes()?;
     let bytes = zstd::bulk::decompress(frame, MAX_BUNDLE_BYTES).map_err(DecodeError::custom)?;
     let bundle = decode_bundle(&bytes)?;
     // Budgets count the content, so a padded frame must not be forwarded.
-    if frame.len() <= bytes.len() + MAX_FRAME_OVERHEAD_BYTES {
+    if frame.len() <= bytes.len().saturating_add(MAX_FRAME_OVERHEAD_BYTES) {
         *bundle.0.compressed_bytes.lock() = Some(frame.into());
         return Ok(bundle);
     }

@@ -35,9 +35,9 @@ fn split_token<'a>(input: &mut &'a [u8]) -> Option<(&'a [u8], Option<usize>)> {
     let (head_bytes, argument) = match additional_info {
         ..24 => (1, usize::from(additional_info)),
         24..28 => {
-            let bytes = input.get(1..=1 << (additional_info - 24))?;
+            let bytes = input.get(1..=1 << additional_info.checked_sub(24)?)?;
             let argument = (bytes.iter()).fold(0, |value, &byte| value << 8 | usize::from(byte));
-            (1 + bytes.len(), argument)
+            (bytes.len().checked_add(1)?, argument)
         }
         _ => (1, 0),
     };
@@ -60,11 +60,12 @@ fn list_implied_hashes(transaction: &[u8]) -> Option<(usize, Vec<Vec<u8>>)> {
     };
     let (body, witness_set, _is_valid, auxiliary_data) =
         (skip_item()?, skip_item()?, skip_item()?, skip_item()?);
-    let keys = transaction[witness_set]
-        .windows(WITNESS_PREFIX.len() + 32)
+    let keys = transaction
+        .get(witness_set)?
+        .windows(WITNESS_PREFIX.len().checked_add(32)?)
         .filter_map(|window| window.strip_prefix(&WITNESS_PREFIX))
         .take(MAX_KEY_COUNT);
-    let mut hashes = vec![Hash32::digest(&transaction[auxiliary_data]).0.to_vec()];
+    let mut hashes = vec![Hash32::digest(transaction.get(auxiliary_data)?).0.to_vec()];
     hashes.extend(keys.map(|key| Hash28::digest(key).0.to_vec()));
     Some((body.end, hashes))
 }
@@ -92,13 +93,13 @@ impl Streams<Vec<u8>> {
                 continue;
             };
             let string = input.split_off(..string_bytes)?;
-            let is_in_body = transaction.len() - input.len() <= body_end;
+            let is_in_body = transaction.len().checked_sub(input.len())? <= body_end;
             if is_in_body && let Some((index, offset)) = find_hash(string, &hashes) {
                 let (prefix, rest) = string.split_at(offset.into());
                 self.structure.extend([index, offset]);
                 self.strings.extend(prefix);
                 self.strings
-                    .extend(&rest[hashes[usize::from(index)].len()..]);
+                    .extend(rest.get(hashes.get(usize::from(index))?.len()..)?);
             } else {
                 self.structure.push(NO_HASH);
                 self.strings.extend(string);
@@ -124,9 +125,11 @@ impl Streams<&[u8]> {
             if index != NO_HASH {
                 let offset = usize::from(*self.structure.split_off_first()?);
                 let hash_bytes = if index == 0 { 32 } else { 28 };
-                remaining_bytes = remaining_bytes.checked_sub(offset + hash_bytes)?;
+                remaining_bytes = remaining_bytes
+                    .checked_sub(offset)?
+                    .checked_sub(hash_bytes)?;
                 transaction.extend(self.strings.split_off(..offset)?);
-                let range = transaction.len()..transaction.len() + hash_bytes;
+                let range = transaction.len()..transaction.len().checked_add(hash_bytes)?;
                 transaction.resize(range.end, 0);
                 omitted_hashes.push((usize::from(index), range));
             }
@@ -134,7 +137,9 @@ impl Streams<&[u8]> {
         }
         let (_, hashes) = list_implied_hashes(&transaction)?;
         for (index, range) in omitted_hashes {
-            transaction[range].copy_from_slice(hashes.get(index)?);
+            transaction
+                .get_mut(range)?
+                .copy_from_slice(hashes.get(index)?);
         }
         (transaction.len() == size).then_some(transaction)
     }

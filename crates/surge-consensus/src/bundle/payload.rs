@@ -42,6 +42,7 @@ impl<'a, 'input: 'a, C> Decode<'input, C> for Payload<'a> {
 }
 
 /// Returns `bytes` as a Zstandard frame.
+#[allow(clippy::expect_used, reason = "no input makes it fail")]
 pub(super) fn compress_bytes(bytes: &[u8]) -> Box<[u8]> {
     let frame = zstd::bulk::compress(bytes, COMPRESSION_LEVEL);
     frame.expect("compression in memory does not fail").into()
@@ -73,7 +74,7 @@ pub(super) fn unpack_transactions(frame: &[u8]) -> Option<Vec<Bytes>> {
     let mut decoder = Decoder::new(&content);
     let mut streams = Streams {
         structure: decoder.bytes().ok()?,
-        strings: &content[decoder.position()..],
+        strings: content.get(decoder.position()..)?,
     };
     let mut transactions = Vec::new();
     while !streams.structure.is_empty() && transactions.len() < MAX_BUNDLE_TRANSACTIONS {
@@ -88,7 +89,7 @@ fn split_transactions(concatenation: &[u8]) -> Option<Vec<Bytes>> {
         let start = decoder.position();
         decoder.skip().ok()?;
         transactions.push(Bytes::copy_from_slice(
-            &concatenation[start..decoder.position()],
+            concatenation.get(start..decoder.position())?,
         ));
     }
     (decoder.position() == concatenation.len()).then_some(transactions)

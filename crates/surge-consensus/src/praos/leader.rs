@@ -97,7 +97,11 @@ fn is_below_threshold(
     output: &vrf::Output,
 ) -> bool {
     let digest = Hash32::digest_parts("surge/vrf/election", &[&output.0]);
-    let value = u64::from_be_bytes(std::array::from_fn(|index| digest.0[index]));
+    let value = digest
+        .0
+        .first_chunk()
+        .copied()
+        .map_or(u64::MAX, u64::from_be_bytes);
     let total_stake = context.stake.total_stake();
     u128::from(value) < compute_threshold(pool.stake, total_stake, config.consensus.slots_per_block)
 }
@@ -107,6 +111,7 @@ fn is_below_threshold(
 ///
 /// Genesis validation ensures `slots_per_block >= 4`, so every operand is below 1 and no product
 /// overflows. Each series has at most 32 terms, so the error is below 2⁻⁵⁷.
+#[allow(clippy::arithmetic_side_effects)]
 fn compute_threshold(stake: Coin, total_stake: Coin, slots_per_block: u64) -> u128 {
     // -ln(1 - f) = f + f²/2 + f³/3 + ...
     let mut logarithm = 0;

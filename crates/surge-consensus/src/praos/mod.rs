@@ -87,9 +87,12 @@ impl Nonces {
 /// the next nonce, so that all forks agree on it. An epoch shorter than 10k/f keeps that ratio.
 fn is_in_stability_window(config: &ChainConfig, slot: Slot) -> bool {
     let consensus = &config.consensus;
-    let window_slots = (4 * consensus.security_parameter * consensus.slots_per_block)
-        .min(consensus.epoch_length_slots * 4 / 10);
-    slot % consensus.epoch_length_slots >= consensus.epoch_length_slots - window_slots
+    let window_slots = consensus
+        .security_parameter
+        .saturating_mul(consensus.slots_per_block)
+        .saturating_mul(4)
+        .min(consensus.epoch_length_slots.saturating_mul(4) / 10);
+    config.get_epoch(slot.saturating_add(window_slots)) > config.get_epoch(slot)
 }
 
 /// The state that validates the next header of a chain. Cloning it is cheap.
@@ -141,7 +144,7 @@ impl PraosState {
         let validators = self.next_validators.clone()?;
         let parts = [self.nonces.candidate.as_ref(), self.context.nonce.as_ref()];
         let nonce = Hash32::digest_parts("surge/nonce/epoch", &parts);
-        let snapshot_index = self.context.snapshot_index + 1;
+        let snapshot_index = self.context.snapshot_index.checked_add(1)?;
         Some(EpochContext::new(epoch, snapshot_index, nonce, validators))
     }
 
@@ -220,7 +223,7 @@ impl PraosState {
             actual == expected,
             HeaderError::ParentHash { actual, expected }
         );
-        let (actual, expected) = (header.height, self.height + 1);
+        let (actual, expected) = (header.height, self.height.saturating_add(1));
         ensure!(actual == expected, HeaderError::Height { actual, expected });
         let (slot, parent_slot) = (header.slot, self.slot);
         ensure!(
@@ -283,7 +286,7 @@ fn check_declarations(
     let actual = header.body_chunk_hashes.len();
     let expected = BlockBody::count_data_chunks(header.body_bytes);
     let has_parity = config.is_execution_deferred(parameters)
-        && actual == expected + BlockBody::count_parity_chunks(header.body_bytes);
+        && actual == expected.saturating_add(BlockBody::count_parity_chunks(header.body_bytes));
     ensure!(
         actual == expected || has_parity,
         HeaderError::ChunkCount { actual, expected }
