@@ -1,6 +1,7 @@
 //! Runs a scenario on real node processes on this machine, or against nodes on other hosts.
 
 mod sizing;
+mod stalled_clients;
 
 use std::{fs, path::Path};
 
@@ -47,6 +48,7 @@ pub async fn run_bench(
         is_emulated: true,
     };
     layout.write_plan(plan, clock.start_time_s, 0..endpoints.len())?;
+    stalled_clients::configure_token(&plan.faults, &directory)?;
     let start_node = |index| NodeProcess::start(NodeFiles::new(&directory, index));
     let mut nodes = (0..endpoints.len())
         .map(start_node)
@@ -96,7 +98,14 @@ async fn run_and_check(
     mut injector: FaultInjector<'_>,
     on_progress: impl FnMut(Progress),
 ) -> Result<(RunRecord, Vec<Violation>)> {
-    let apis = NodeApi::connect_all(endpoints.iter().map(Endpoint::api_url))?;
+    let mut apis = NodeApi::connect_all(endpoints.iter().map(Endpoint::api_url))?;
+    for &node in stalled_clients::iter_faults(&plan.faults).flat_map(|fault| &fault.nodes) {
+        apis[node] = NodeApi::connect(
+            &endpoints[node].api_url(),
+            Some(stalled_clients::LOAD_TOKEN),
+        )?;
+    }
+    let _connections = stalled_clients::spawn_connections(&plan.faults, endpoints, clock)?;
     let load = LoadSource::Generated {
         workload: plan.workload.clone(),
         config: plan.create_genesis(clock.start_time_s).build_config()?,
@@ -106,6 +115,7 @@ async fn run_and_check(
     let replay = replay_chain(plan, &record, apis).await?;
     record.replayed_blocks = replay.blocks;
     violations.extend(check_history(plan, &record));
+    violations.extend(stalled_clients::check_answer_times(&record));
     violations.extend(replay.violations);
     Ok((record, violations))
 }

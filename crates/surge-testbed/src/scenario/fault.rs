@@ -59,6 +59,8 @@ pub enum FaultKind {
     Spam,
     /// The targets' clocks are offset by `skew_ms`.
     ClockSkew,
+    /// Thousands of idle and stalled connections occupy the targets' API. Processes only.
+    StalledClients,
     /// The targets fill their blocks with valid transactions that no other node has. That is honest.
     UnseenBodies,
     /// The targets forge full bodies that fail execution.
@@ -92,7 +94,11 @@ impl FaultKind {
 
     /// Whether the targets deviate from the protocol.
     pub fn is_byzantine(self) -> bool {
-        !self.is_outage() && !matches!(self, Self::ClockSkew | Self::UnseenBodies)
+        !self.is_outage()
+            && !matches!(
+                self,
+                Self::ClockSkew | Self::StalledClients | Self::UnseenBodies
+            )
     }
 
     /// Whether the targets give up their own mesh, and so serve no client.

@@ -31,6 +31,11 @@ pub struct World<'a> {
 
 impl<'a> World<'a> {
     pub fn new(plan: &'a NetworkPlan, settings: &'a Settings) -> Result<Self> {
+        let needs_processes = |fault: &FaultRecord| fault.kind == FaultKind::StalledClients;
+        anyhow::ensure!(
+            !plan.faults.iter().any(needs_processes),
+            "a simulation has no HTTP connections; run stalled_clients with `surge bench`"
+        );
         let (config, genesis_block) = plan.create_genesis(settings.start_time_s).build()?;
         Ok(Self {
             plan,
