@@ -23,6 +23,8 @@ use crate::limits::{MempoolLimits, ProtocolLimits};
 pub(super) const MAX_WAIT: Duration = Duration::from_secs(30);
 /// Ratio of the wait in an entry node's queue to the wait for the links.
 const HOLD_FACTOR: u32 = 4;
+/// That ratio while an overload builds up, because the backlog of the links lags behind the queues.
+const PREDICTION_FACTOR: u32 = 7;
 /// Time for which a bundle is offered but not yet downloaded on uncongested links.
 const DOWNLOAD_DELAY: Duration = Duration::from_secs(1);
 /// Period over which the arrival rate of bundles is measured.
@@ -179,14 +181,24 @@ impl FlowControl {
         let queue_wait = self.compute_release_time(bytes_ahead);
         match level > self.median_level {
             true => queue_wait,
-            false => self.get_backlog() + queue_wait.max(HOLD_FACTOR * self.link_wait),
+            false => self.get_backlog() + queue_wait.max(PREDICTION_FACTOR * self.link_wait),
         }
     }
 
     /// Releases the first `size` of `queued_bytes` if that is due, and returns whether it was.
-    pub fn try_release(&mut self, size: u64, queued_bytes: u64, is_held: bool) -> bool {
-        let hold_time = (HOLD_FACTOR * self.link_wait).mul_f64(size as f64 / queued_bytes as f64);
-        let hold_end_time = self.hold_start_time + hold_time * u32::from(is_held);
+    /// `held_since` is its time of admission, or `None` if it overtakes the backlog.
+    pub fn try_release(
+        &mut self,
+        size: u64,
+        queued_bytes: u64,
+        held_since: Option<Timestamp>,
+    ) -> bool {
+        let hold_time = HOLD_FACTOR * self.link_wait;
+        // By rate alone, a queue without arrivals would decay exponentially, and its tail would starve.
+        let hold_end_time = match held_since.is_some_and(|time| self.now < time + hold_time) {
+            true => self.hold_start_time + hold_time.mul_f64(size as f64 / queued_bytes as f64),
+            false => self.hold_start_time,
+        };
         let is_due = self.pacing_time < self.now && hold_end_time <= self.now;
         if is_due {
             self.hold_start_time = hold_end_time;

@@ -41,12 +41,13 @@ impl Mempool {
         while let Some(entry) = self.local.peek_queue() {
             let (transaction, rank) = (entry.transaction.clone(), entry.rank);
             let is_ordinary = rank.level == FeeLevel::default();
+            let held_since = is_ordinary.then(|| self.config.get_slot_start(entry.admitted_slot));
             let (size, queued_bytes) = (
                 transaction.size() as u64,
                 self.local.sizes().count_queued_bytes(),
             );
             if is_ordinary && self.is_near_origin_limit
-                || !self.flow.try_release(size, queued_bytes, is_ordinary)
+                || !self.flow.try_release(size, queued_bytes, held_since)
             {
                 break;
             }
