@@ -23,6 +23,8 @@ const GENERATION_PERIOD: Duration = Duration::from_secs(6);
 const MAX_KEYS_PER_MESSAGE: usize = 800;
 /// Longest wait for a denial, whatever delay the parent advertises.
 const MAX_CLAIM_WAIT: Duration = Duration::from_secs(2);
+/// Time after a denial for which a node expects more. Most traffic has no duplicates.
+const DENIAL_MEMORY: Duration = Duration::from_secs(10);
 /// Queueing delay that one hop adds to a claim and its denial on a loaded link.
 const HOP_QUEUE_DELAY: Duration = Duration::from_millis(50);
 
@@ -63,6 +65,7 @@ pub(super) struct ClaimTree {
     generations: [HashMap<ClaimKey, Claimant>; 2],
     next_rotation_time: Timestamp,
     unsent_keys: Vec<ClaimKey>,
+    last_denial_time: Timestamp,
 }
 
 impl ClaimTree {
@@ -119,9 +122,17 @@ impl ClaimTree {
         )
     }
 
-    /// Returns how long a denial takes to arrive.
-    pub fn get_claim_wait(&self) -> Duration {
-        let delay_ms = self.parent.map_or(0, |(_, delay_ms)| delay_ms);
+    /// Records that a claim of this node was denied, even if too late.
+    pub fn record_denial(&mut self, now: Timestamp) {
+        self.last_denial_time = now;
+    }
+
+    /// Returns how long a denial takes to arrive, or zero if none is expected.
+    pub fn get_claim_wait(&self, now: Timestamp) -> Duration {
+        let parent = self
+            .parent
+            .filter(|_| now < self.last_denial_time + DENIAL_MEMORY);
+        let delay_ms = parent.map_or(0, |(_, delay_ms)| delay_ms);
         MAX_CLAIM_WAIT.min(Duration::from_millis(delay_ms.into()))
     }
 

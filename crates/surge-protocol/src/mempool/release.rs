@@ -62,6 +62,7 @@ impl Mempool {
 
     /// Withdraws a staged transaction that another node claimed first.
     pub(super) fn hold_duplicate(&mut self, effects: &Effects, id: &TransactionId) {
+        self.claims.record_denial(effects.now);
         if self.local.get_stage(id) == Some(Stage::Staged) && self.local.record_denial(id) {
             self.counters.denied += 1;
             self.local
@@ -102,7 +103,7 @@ impl Mempool {
         let is_immediate = rank.is_urgent && self.flow.fits_bodies(true);
         let (mut ready_time, mut seal_time) = (effects.now, effects.now);
         if self.flow.is_link_busy() && !is_immediate {
-            ready_time += self.claims.get_claim_wait();
+            ready_time += self.claims.get_claim_wait(effects.now);
             seal_time = ready_time
                 + self
                     .flow

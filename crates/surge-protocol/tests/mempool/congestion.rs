@@ -42,7 +42,7 @@ fn a_stalled_lane_admits_its_unused_budget_and_30_s_more_and_then_only_high_fees
 }
 
 #[test]
-fn a_link_backlog_slows_the_release_and_leaves_no_queue_behind() {
+fn a_link_backlog_slows_the_release_and_holds_no_transaction_beyond_four_times_its_wait() {
     let mut node = TestNode::new(&create_slow_network());
     node.advance_step();
     node.mempool.set_download_backlog(4 * SLOW_BYTES_PER_S);
@@ -50,8 +50,7 @@ fn a_link_backlog_slows_the_release_and_leaves_no_queue_behind() {
     node.advance_seconds(3);
     let sealed_count = node.get_sealed_ids().len();
     assert!((2..10).contains(&sealed_count), "{sealed_count} sealed");
-    node.mempool.set_download_backlog(0);
-    node.advance_seconds(3);
+    node.advance_seconds(10);
     assert_eq!(node.get_metric("mempool_queued_bytes"), 0);
 }
 

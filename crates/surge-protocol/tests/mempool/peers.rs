@@ -56,16 +56,34 @@ fn run_nodes(nodes: &mut [TestNode], seconds: u32) {
     }
 }
 
-/// Creates the nodes, with enough traffic for the next seconds that duplicates would be costly.
+/// Creates the nodes, with enough traffic for the next seconds that duplicates would be costly. Each
+/// pool has just learned of a duplicate.
 fn create_busy_nodes(network: &TestNetwork) -> Vec<TestNode> {
     let (mut nodes, traffic) = (
         create_nodes(network),
         create_payments(network, 1_000..3_000),
     );
+    for first_index in [0, 1] {
+        let duplicate = network.create_payment(3_000 + first_index);
+        for index in [first_index, 1 - first_index, 2] {
+            nodes[index].submit_transaction(&duplicate).unwrap();
+            run_nodes(&mut nodes, 1);
+        }
+    }
+    diffuse_bundles(&mut nodes);
+    nodes.iter_mut().for_each(|node| node.sealed.clear());
     nodes
         .iter_mut()
         .for_each(|node| node.receive_transactions(&traffic));
     nodes
+}
+
+fn diffuse_bundles(nodes: &mut [TestNode]) {
+    for bundle in Vec::from_iter(nodes.iter().flat_map(|node| node.sealed.clone())) {
+        nodes
+            .iter_mut()
+            .for_each(|node| node.add_bundle(bundle.clone()));
+    }
 }
 
 fn count_sealed(nodes: &[TestNode]) -> usize {
@@ -82,15 +100,7 @@ fn copies_sent_to_every_node_are_bundled_once() {
             .for_each(|node| node.submit_transaction(&payment).unwrap());
     }
     run_nodes(&mut nodes, 3);
-    for bundle in nodes
-        .iter()
-        .flat_map(|node| node.sealed.clone())
-        .collect::<Vec<_>>()
-    {
-        nodes
-            .iter_mut()
-            .for_each(|node| node.add_bundle(bundle.clone()));
-    }
+    diffuse_bundles(&mut nodes);
     run_nodes(&mut nodes, 30);
     assert_eq!(count_sealed(&nodes), 50);
 }
