@@ -121,18 +121,22 @@ pub async fn get_parameters(
     ))
 }
 
+/// Size of a transaction with one input, one output and one signature.
+const MIN_PAYMENT_BYTES: u64 = 190;
+
 /// Returns the minimum fee and the fee that currently lands in time.
 #[utoipa::path(get, path = "/v1/fees", responses((status = 200, body = Fees)))]
 pub async fn get_fees(State(state): SharedState) -> ApiResult<Json<Fees>> {
     let parameters = &state.get_epoch_context()?.parameters.ledger;
+    let marginal_fee = state.metrics.get_protocol_metric("mempool_fee_per_byte");
+    // Clients pay this price without the constant fee, so it must cover that at any size.
+    let priority_fee = marginal_fee
+        .filter(|fee| *fee > parameters.fee_per_byte)
+        .map(|fee| fee + parameters.fee_constant.div_ceil(MIN_PAYMENT_BYTES));
     Ok(Json(Fees {
         min_fee_constant: parameters.fee_constant,
         min_fee_per_byte: parameters.fee_per_byte,
-        recommended_fee_per_byte: state
-            .metrics
-            .get_protocol_metric("mempool_fee_per_byte")
-            .unwrap_or(0)
-            .max(parameters.fee_per_byte),
+        recommended_fee_per_byte: priority_fee.unwrap_or(parameters.fee_per_byte),
     }))
 }
 
