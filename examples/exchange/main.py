@@ -1,4 +1,4 @@
-"""Runs a small exchange on a devnet: mint, orders, a cancellation, settlements and a deposit."""
+"""Runs a small exchange on a devnet: orders, settlements, a liquidation and a deposit."""
 
 import argparse
 import json
@@ -7,25 +7,31 @@ from pathlib import Path
 import pycardano as cardano
 from deposits import DepositLedger
 from gateway import Gateway, Wallet
+from lending import Lending
 from market import Market
 
 ADA = 1_000_000
 
 
 def run_exchange(gateway: Gateway, faucet: Wallet) -> None:
-    batcher, trader, deposit_address = Wallet(), Wallet(), Wallet().address
+    batcher, trader, oracle, deposit_address = Wallet(), Wallet(), Wallet(), Wallet().address
     market = Market(gateway, batcher, b"SURGE")
     ledger = DepositLedger(gateway, ":memory:")
     ledger.open_account(str(deposit_address))
 
     # No step waits for a block: each spends outputs that are still pending.
-    for wallet in (batcher, trader):
+    for wallet in (batcher, trader, oracle):
         gateway.pay_value(faucet, wallet.address, cardano.Value(1_000 * ADA))
     print("minted 1000 tokens:", market.mint_tokens(trader.address, 1_000))
     orders = [market.place_order(trader, 100, price_lovelace=25 * ADA) for _ in range(4)]
     print("placed 4 orders and cancelled 1:", market.cancel_order(trader, orders.pop()))
     settlement_ids = [market.settle_order(order) for order in orders]
     print("settled 3 orders in a chain:", *settlement_ids, sep="\n  ")
+    lending = Lending(market, oracle)
+    position = lending.open_position(trader, Wallet(), 100, debt_lovelace=15 * ADA)
+    price = lending.publish_price(lovelace_per_token=200_000)
+    liquidation_id = lending.liquidate_position(batcher, position, price)
+    print("liquidated a position at the oracle's price:", liquidation_id)
     deposit = cardano.Value(50 * ADA, market.create_tokens(200))
     deposit_id = gateway.pay_value(trader, deposit_address, deposit)
     print("waiting for the confirmation of deposit", deposit_id, flush=True)
@@ -35,7 +41,7 @@ def run_exchange(gateway: Gateway, faucet: Wallet) -> None:
     ada = ledger.get_balance(str(deposit_address)) // ADA
     tokens = ledger.get_balance(str(deposit_address), unit)
     print(f"credited {ada} ada and {tokens} tokens at confirmed height {height}")
-    gateway.wait_for_confirmation(settlement_ids[-1])
+    gateway.wait_for_confirmation(liquidation_id)
     (pool,) = gateway.context.utxos(batcher.address)
     (token_count,) = pool.output.amount.multi_asset[market.policy.hash()].values()
     print(f"the pool holds {token_count} tokens")

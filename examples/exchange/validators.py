@@ -1,0 +1,67 @@
+"""Locks and spends outputs under the Aiken validators in contracts/."""
+
+import json
+from dataclasses import dataclass
+from pathlib import Path
+
+import pycardano as cardano
+from gateway import Gateway, Wallet
+
+BLUEPRINT_PATH = Path(__file__).parent / "contracts/plutus.json"
+# Covers the minimum value of an output with tokens and a datum.
+DEPOSIT_LOVELACE = 2_000_000
+
+
+@dataclass
+class OutputReference(cardano.PlutusData):
+    CONSTR_ID = 0
+    transaction_id: bytes
+    index: int
+
+
+def create_output(
+    gateway: Gateway,
+    builder: cardano.TransactionBuilder,
+    wallet: Wallet,
+    output: cardano.TransactionOutput,
+) -> cardano.UTxO:
+    """Submits `builder` with `output` as its first output, which is then pending."""
+    transaction_id = gateway.submit_transaction(builder.add_output(output), wallet)
+    return cardano.UTxO(cardano.TransactionInput.from_primitive([transaction_id, 0]), output)
+
+
+class Validator:
+    def __init__(self, gateway: Gateway, name: str) -> None:
+        validators = json.loads(BLUEPRINT_PATH.read_bytes())["validators"]
+        (code,) = (
+            row["compiledCode"] for row in validators if row["title"] == f"{name}.{name}.spend"
+        )
+        self.gateway = gateway
+        self.script = cardano.PlutusV3Script(bytes.fromhex(code))
+
+    def lock_tokens(
+        self, wallet: Wallet, tokens: cardano.MultiAsset, datum: cardano.PlutusData
+    ) -> cardano.UTxO:
+        address = cardano.Address(cardano.script_hash(self.script), network=wallet.address.network)
+        output = cardano.TransactionOutput(
+            address, cardano.Value(DEPOSIT_LOVELACE, tokens), datum=datum
+        )
+        return create_output(self.gateway, self.gateway.begin_transaction(wallet), wallet, output)
+
+    def begin_spend(self, wallet: Wallet, locked: cardano.UTxO) -> cardano.TransactionBuilder:
+        builder = cardano.TransactionBuilder(self.gateway.context)
+        # Spending all of them leaves the wallet one output, on which its next transaction chains.
+        for output in self.gateway.list_spendable_outputs(wallet.address):
+            builder.add_input(output)
+        return builder.add_script_input(locked, self.script, redeemer=cardano.Redeemer(0))
+
+
+def create_payment(
+    locked: cardano.UTxO, key_hash: bytes, lovelace: int
+) -> cardano.TransactionOutput:
+    """Returns a payment that the validators accept for spending `locked`, and for no other input."""
+    address = cardano.Address(
+        cardano.VerificationKeyHash(key_hash), network=locked.output.address.network
+    )
+    reference = OutputReference(bytes(locked.input.transaction_id), locked.input.index)
+    return cardano.TransactionOutput(address, cardano.Value(lovelace), datum=reference)
