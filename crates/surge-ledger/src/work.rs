@@ -23,6 +23,8 @@ const READ_OUTPUT_BYTE: Work = 5;
 const WRITE_OUTPUT: Work = 2_000;
 const WRITE_OUTPUT_BYTE: Work = 30;
 const APPLY_STAKE_ACTION: Work = 20_000;
+/// It compares the VRF key with that of every pool. The price covers 5,000 pools.
+const REGISTER_POOL: Work = 100_000;
 const READ_NATIVE_SCRIPT_BYTE: Work = 60;
 const HASH_COST_MODELS: Work = 10_000;
 
@@ -59,7 +61,12 @@ impl VerifiedTransaction {
                 .map(|output| compute_write_work(output.0))
                 .sum::<Work>()
             + WRITE_OUTPUT_BYTE * self.extras().mint.len() as u64
-            + APPLY_STAKE_ACTION * self.extras().stake_actions.len() as u64
+            + self
+                .extras()
+                .stake_actions
+                .iter()
+                .map(get_action_work)
+                .sum::<Work>()
             + HASH_COST_MODELS * u64::from(self.has_plutus_scripts())
     }
 
@@ -83,6 +90,13 @@ impl VerifiedTransaction {
     /// Returns the part of the application work that a transaction with a missing input consumes.
     pub(crate) fn get_lookup_work(&self) -> Work {
         APPLY_TRANSACTION + LOOK_UP_OUTPUT * self.iter_dependencies().count() as u64
+    }
+}
+
+fn get_action_work(action: &StakeAction) -> Work {
+    match action {
+        StakeAction::RegisterPool { .. } => REGISTER_POOL,
+        _ => APPLY_STAKE_ACTION,
     }
 }
 

@@ -69,6 +69,27 @@ pub enum JobResult {
     Done(()),
 }
 
+impl JobResult {
+    /// Returns the ledger work that the job turned out to have. The simulator charges it if it
+    /// exceeds the job's estimate, which is made before transactions are decoded and resolved.
+    pub fn get_known_work(&self) -> Duration {
+        Duration::from_nanos(match self {
+            Self::Diffusion(diffusion::DiffusionJobResult::BundleVerified(_, Ok(bundle))) => bundle
+                .transactions
+                .iter()
+                .map(|transaction| transaction.get_verification_work())
+                .sum(),
+            Self::Lane(lane::LaneJobResult::Validated { result: Ok(eb), .. }) => {
+                eb.diff.consumed_work()
+            }
+            Self::Chain(chain::ChainJobResult::BlockApplied {
+                result: Ok(block), ..
+            }) => block.body_diff.work().unwrap_or(0),
+            _ => 0,
+        })
+    }
+}
+
 type JobFunction = Box<dyn FnOnce(&JobContext) -> JobResult + Send>;
 
 /// A function that the driver runs outside the state machine. Jobs may finish in any order.

@@ -156,6 +156,7 @@ impl LedgerBatch {
 
     /// Hashes the net change and returns the new state with its diff.
     pub fn finish(mut self) -> (LedgerState, Arc<LedgerDiff>) {
+        self.diff.consumed_work = self.consumed_work();
         self.diff.work = Some(self.applied_work);
         self.state.finish_diff(self.diff, self.context.lane)
     }

@@ -64,6 +64,8 @@ pub struct LedgerDiff {
     collateral_return_indexes: Option<BTreeMap<TransactionId, u16>>,
     #[cbor(skip)]
     pub(super) work: Option<Work>,
+    #[cbor(skip)]
+    pub(super) consumed_work: Work,
 }
 
 impl LedgerDiff {
@@ -80,6 +82,11 @@ impl LedgerDiff {
     /// The total work of the transactions, unless the diff was decoded or made from a write set.
     pub fn work(&self) -> Option<Work> {
         self.work
+    }
+
+    /// The [`crate::LedgerBatch::consumed_work`] of the batch that made the diff, or 0.
+    pub fn consumed_work(&self) -> Work {
+        self.consumed_work
     }
 
     /// The outputs that the diff adds to the UTxO set, in order of creation.

@@ -7,8 +7,7 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
-use eventsource_stream::Eventsource;
-use futures_util::{Stream, StreamExt};
+use futures_util::{Stream, StreamExt, TryStreamExt};
 use reqwest::{
     RequestBuilder, Response,
     header::{AUTHORIZATION, CONTENT_TYPE, HeaderMap, RETRY_AFTER},
@@ -217,10 +216,9 @@ impl NodeApi {
         let response = self
             .send_request(self.create_get("/v1/events?from_height=1"))
             .await?;
-        Ok(response
-            .bytes_stream()
-            .eventsource()
-            .map(|event| Ok(serde_json::from_str(&event?.data)?)))
+        let events = sse_stream::SseStream::from_bytes_stream(response.bytes_stream());
+        let payloads = events.try_filter_map(|event| std::future::ready(Ok(event.data)));
+        Ok(payloads.map(|data| Ok(serde_json::from_str(&data?)?)))
     }
 
     async fn send_request(&self, request: RequestBuilder) -> Result<Response> {
