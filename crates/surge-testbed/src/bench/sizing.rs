@@ -33,7 +33,10 @@ pub fn create_builtin_scenario(override_settings: impl FnOnce(&mut Scenario)) ->
 
 /// Returns the seconds that the nodes need to load the genesis.
 pub(super) fn estimate_start_duration_s(plan: &NetworkPlan) -> u64 {
-    1 + (2 * plan.nodes.len() / count_cores()) as u64
+    const OUTPUTS_PER_S: usize = 100_000;
+    let load_s = plan.scenario.load.idle_output_count as usize / OUTPUTS_PER_S;
+    1 + (2 * plan.nodes.len() / count_cores() + load_s * plan.nodes.len().div_ceil(count_cores()))
+        as u64
 }
 
 pub(super) fn check_free_space(plan: &NetworkPlan, directory: &Path) -> Result<()> {

@@ -1,36 +1,76 @@
 //! Makes the chain commit endorser blocks that many honest nodes lack.
 //!
-//! A producer adds about as much unseen data to each EB as the links can deliver by the vote
-//! deadline, so only a part of the honest stake votes. The colluders add their votes in private,
-//! and reveal a certificate only in the block that commits it. EBs that miss the quorum still
-//! occupy the links of those who lack the certified ones.
+//! A producer adds up to as much unseen data to an EB as one link delivers by the vote deadline.
+//! Every colluder derives that data at once and serves it, so mostly their neighbours get it in
+//! time. The colluders add their votes in private, and reveal a certificate only in the block that
+//! commits it. EBs that miss the quorum still occupy the links of those who lack the certified ones.
 
-use indexmap::IndexSet;
+use indexmap::{IndexMap, IndexSet};
 use rand::Rng;
-use surge_consensus::{AnnouncementId, PoolKeys, Vote, VoteSubject};
-use surge_protocol::{Event, Message, Notification, Output, production::Draft, votes::VoteMessage};
+use surge_consensus::{
+    AnnouncementId, Bundle, BundleHash, EbReference, NodeKeys, Timestamp, Vote, VoteSubject,
+};
+use surge_ledger::{PoolId, Slot, Work};
+use surge_protocol::{
+    Event, Message, Notification, Output, diffusion::DiffusionMessage, votes::VoteMessage,
+};
 
 use super::{
     Behavior, Context, get_draft,
-    unseen::{self, Fund},
+    unseen::{self, Content},
 };
 use crate::record::FaultRecord;
 
 /// The unseen data of an EB, as a share of what the budget's rate carries until the vote deadline.
-const DEADLINE_PERCENT_RANGE: std::ops::RangeInclusive<u64> = 10..=70;
+const DEADLINE_PERCENT_RANGE: std::ops::RangeInclusive<u64> = 10..=80;
+/// Covers the unseen data of several EBs.
+const MAX_BUNDLE_COUNT: usize = 1_000;
 
 pub struct LateData {
-    colluders: Vec<PoolKeys>,
+    colluders: IndexMap<PoolId, NodeKeys>,
+    /// The newest unseen bundles of the colluders.
+    bundles: IndexMap<BundleHash, Bundle>,
+    /// Until then, the previous EB with unseen data occupies the links.
+    next_attack_time: Timestamp,
     /// The announcements of the colluders.
     private_ebs: IndexSet<AnnouncementId>,
 }
 
 impl LateData {
     pub fn new(fault: &FaultRecord) -> Self {
+        let pools = super::derive_target_keys(fault)
+            .filter_map(|keys| Some((keys.pool.as_ref()?.pool_id, keys)));
         Self {
-            colluders: super::derive_target_keys(fault),
+            colluders: pools.collect(),
+            bundles: IndexMap::new(),
+            next_attack_time: Timestamp::default(),
             private_ebs: IndexSet::new(),
         }
+    }
+
+    fn derive_bundles(
+        &mut self,
+        context: &Context,
+        issuer: PoolId,
+        slot: Slot,
+        eb: EbReference,
+    ) -> Option<()> {
+        let limits = (eb.referenced_bytes() * 11 / 10, Work::MAX);
+        let (bundles, _) = unseen::build_bundles(
+            context,
+            &Content::Padding,
+            &self.colluders[&issuer].node_key,
+            slot,
+            limits,
+        )?;
+        self.bundles.extend(
+            bundles
+                .iter()
+                .map(|verified| (verified.bundle.hash(), verified.bundle.clone())),
+        );
+        self.bundles
+            .drain(..self.bundles.len().saturating_sub(MAX_BUNDLE_COUNT));
+        Some(())
     }
 
     /// Gives the node the votes of all colluders, as if a peer had sent them.
@@ -40,7 +80,7 @@ impl LateData {
             context.peer_salts.keys().next()?,
         );
         let committee = &context.view.as_ref()?.tip().praos.context().committee;
-        for keys in &self.colluders {
+        for keys in self.colluders.values().flat_map(|keys| &keys.pool) {
             let signature = subject.sign(&context.config.genesis_hash, &keys.voting_keys[0]);
             let vote = Vote {
                 seat: committee.find_seat(&keys.pool_id)?,
@@ -58,41 +98,45 @@ impl LateData {
 impl Behavior for LateData {
     fn filter_event(&mut self, context: &mut Context, mut event: Event) -> Option<Event> {
         let config = context.config.clone();
-        let (fund, slot, proposal, data) = match get_draft(&mut event) {
-            Some(Draft::Block {
-                header:
-                    surge_consensus::HeaderDraft {
-                        slot,
-                        proposal: Some(proposal),
-                        ..
-                    },
-                data: Some(data),
-                ..
-            }) => (Fund::FirstAnnouncement, *slot, proposal, data),
-            Some(Draft::FollowUp {
-                announcement,
-                anchor,
-                data,
-            }) => {
-                let slot = config.get_announcement_slot(anchor.slot, announcement.index);
-                (Fund::FollowUp, slot, &mut announcement.proposal, data)
-            }
-            _ => return Some(event),
+        let Some(draft) = get_draft(&mut event).filter(|_| context.now >= self.next_attack_time)
+        else {
+            return Some(event);
         };
         let deadline_bytes =
             config.initial_parameters.budget_rate_bytes_s * config.lane.vote_deadline_ms / 1_000;
         let max_bytes = deadline_bytes * context.rng.random_range(DEADLINE_PERCENT_RANGE) / 100;
-        if unseen::extend_endorser_block(context, fund, slot, max_bytes, proposal, data).is_some() {
+        if unseen::extend_endorser_block(context, &Content::Padding, draft, max_bytes).is_some() {
+            self.next_attack_time =
+                context.now + std::time::Duration::from_millis(config.lane.vote_deadline_ms);
             context.count_action("unseen_eb");
         }
         Some(event)
     }
 
-    fn filter_output(&mut self, context: &mut Context, output: Output) -> Option<Output> {
+    fn filter_output(&mut self, context: &mut Context, mut output: Output) -> Option<Output> {
         match output {
-            Output::Notify(Notification::EbAnnounced { id, issuer, .. })
-                if self.colluders.iter().any(|keys| keys.pool_id == issuer) =>
-            {
+            Output::Send {
+                peer,
+                message: Message::Diffusion(DiffusionMessage::GetBundles { ref mut hashes, .. }),
+                ..
+            } => {
+                for hash in hashes.extract_if(.., |hash| self.bundles.contains_key(hash)) {
+                    let message = DiffusionMessage::Bundle(self.bundles[&hash].clone()).into();
+                    context
+                        .injected_events
+                        .push(Event::Message { peer, message });
+                }
+                if hashes.is_empty() {
+                    return None;
+                }
+            }
+            Output::Notify(Notification::EbAnnounced {
+                id,
+                issuer,
+                slot,
+                eb,
+            }) if self.colluders.contains_key(&issuer) => {
+                self.derive_bundles(context, issuer, slot, eb);
                 self.private_ebs.insert(id);
             }
             Output::Notify(Notification::EbValidated { id, .. })

@@ -8,6 +8,7 @@ mod checkpoint_withholding;
 mod chunk_server;
 mod conflicting_block;
 mod context;
+mod costly_blocks;
 mod equivocation;
 mod inbound_slots;
 mod late_data;
@@ -18,13 +19,14 @@ mod withholding;
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
-use surge_consensus::{ChainConfig, NodeKeys, PoolKeys, Timestamp};
+use surge_consensus::{ChainConfig, NodeKeys, Timestamp};
 use surge_protocol::{Event, JobResult, Metric, Node, Output, StateMachine, production::Draft};
 
 pub(crate) use self::unseen::list_genesis_outputs;
 use self::{
     context::Context,
     inbound_slots::{InboundSlots, SlotUse},
+    unseen::Content,
     unseen_body::UnseenBodies,
 };
 use crate::{network::derive_pool, record::FaultRecord, scenario::FaultKind};
@@ -90,23 +92,37 @@ pub fn wrap_node(
 }
 
 /// Returns the keys of all targets of `fault`, so that they can collude.
-fn derive_target_keys(fault: &FaultRecord) -> Vec<PoolKeys> {
-    let derive_keys = |&node: &usize| derive_pool(&fault.seed.to_le_bytes(), node, 1).keys.pool;
-    fault.nodes.iter().filter_map(derive_keys).collect()
+fn derive_target_keys(fault: &FaultRecord) -> impl Iterator<Item = NodeKeys> {
+    fault
+        .nodes
+        .iter()
+        .map(|&node| derive_pool(&fault.seed.to_le_bytes(), node, 1).keys)
 }
 
 fn create_behavior(fault: &FaultRecord) -> Option<Box<dyn Behavior>> {
     Some(match fault.kind {
         FaultKind::Equivocate => Box::new(equivocation::Equivocation::default()),
         FaultKind::WithholdVotes => Box::new(withholding::VoteWithholding),
-        FaultKind::WithholdCheckpoints => Box::new(
-            checkpoint_withholding::CheckpointWithholding::new(derive_target_keys(fault)),
-        ),
+        FaultKind::WithholdCheckpoints => {
+            Box::new(checkpoint_withholding::CheckpointWithholding::new(
+                derive_target_keys(fault)
+                    .filter_map(|keys| keys.pool)
+                    .collect(),
+            ))
+        }
         FaultKind::WithholdData => Box::new(withholding::DataWithholding::default()),
         FaultKind::ConflictingBlock => Box::new(conflicting_block::ConflictingBlocks::default()),
         FaultKind::Spam => Box::new(spam::Spam::default()),
-        FaultKind::UnseenBodies => Box::new(UnseenBodies { is_void: false }),
-        FaultKind::VoidBodies => Box::new(UnseenBodies { is_void: true }),
+        FaultKind::UnseenBodies => Box::new(UnseenBodies {
+            is_void: false,
+            content: Content::Padding,
+        }),
+        FaultKind::VoidBodies => Box::new(UnseenBodies {
+            is_void: true,
+            content: Content::Padding,
+        }),
+        FaultKind::CostlyBlocks => Box::new(costly_blocks::CostlyBlocks::new()),
+        FaultKind::CostlySpam => Box::new(spam::Spam::with_needless_signatures()),
         FaultKind::LateData => Box::new(late_data::LateData::new(fault)),
         FaultKind::SilentPeers => Box::new(InboundSlots::new(SlotUse::Silent)),
         FaultKind::LyingPeers => Box::new(InboundSlots::new(SlotUse::Lying)),

@@ -8,7 +8,7 @@ use rand::{Rng, seq::IteratorRandom};
 use surge_consensus::{
     Announcement, AnnouncementId, Bundle, FollowUp, Header, Timestamp, Vote, VoteSubject,
 };
-use surge_crypto::Hash32;
+use surge_crypto::{Hash32, ed25519};
 use surge_ledger::{Address, OutputReference, TransactionBuilder, TransactionId, Value};
 use surge_protocol::{
     Event, Message, Notification, Output, Priority,
@@ -32,6 +32,8 @@ const MAX_RETAINED_COUNT: usize = 256;
 #[derive(Default)]
 pub struct Spam {
     next_burst_time: Timestamp,
+    /// Their signatures replace the padding of junk transactions.
+    needless_keys: Vec<ed25519::SecretKey>,
     junk_bundles: IndexMap<ShortId, Bundle>,
     /// The first votes that the node sent.
     old_votes: Vec<(VoteSubject, Vote)>,
@@ -86,9 +88,19 @@ impl Behavior for Spam {
 }
 
 impl Spam {
+    pub fn with_needless_signatures() -> Self {
+        const WITNESS_BYTES: usize = 101;
+        Self {
+            needless_keys: surge_ledger::costly::create_signing_keys(
+                (JUNK_TRANSACTION_BYTES / WITNESS_BYTES - 3) as u64,
+            ),
+            ..Self::default()
+        }
+    }
+
     /// Pushes a bundle of correctly signed transactions without inputs to one peer, and offers it to all.
     fn send_junk_bundle(&mut self, context: &mut Context) -> Option<()> {
-        let bundle = create_junk_bundle(context)?;
+        let bundle = create_junk_bundle(context, &self.needless_keys)?;
         let peer = *context.peer_salts.keys().choose(&mut context.rng)?;
         context.send_message(
             peer,
@@ -161,12 +173,16 @@ impl Spam {
     }
 }
 
-fn create_junk_bundle(context: &mut Context) -> Option<Bundle> {
+fn create_junk_bundle(
+    context: &mut Context,
+    needless_keys: &[ed25519::SecretKey],
+) -> Option<Bundle> {
     let (config, key) = (&context.config, &context.keys.node_key);
     let slot = config.get_slot(context.now);
     let parameters = &config.initial_parameters.ledger;
     let address = Address::from_key(parameters.network_id, &key.public_key());
     let input = surge_ledger::Output::new(&address, &Value::from_coin(100_000_000));
+    let keys: Vec<_> = needless_keys.iter().chain([key]).collect();
     let transactions = (0..JUNK_TRANSACTIONS_PER_BUNDLE).map(|_| {
         let reference = OutputReference {
             transaction_id: TransactionId(Hash32(context.rng.random())),
@@ -175,7 +191,7 @@ fn create_junk_bundle(context: &mut Context) -> Option<Bundle> {
         let transaction = TransactionBuilder::new()
             .add_input(reference, &input)
             .pad_to(JUNK_TRANSACTION_BYTES)
-            .build(parameters, &address, &[key]);
+            .build(parameters, &address, &keys);
         Some(transaction.ok()?.bytes)
     });
     Some(Bundle::sign(

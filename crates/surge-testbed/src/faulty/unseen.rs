@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
-use surge_consensus::{Bundle, EbData, EbProposal, ManifestEntry, VerifiedBundle};
+use surge_consensus::{Bundle, EbData, ManifestEntry, VerifiedBundle};
 use surge_crypto::{Hash32, ed25519};
 use surge_ledger::{
-    Address, Coin, GenesisOutput, Lane, Slot, TEST_NETWORK_ID, TransactionBuilder, Value,
-    VerifiedTransaction, Work, verify_transaction,
+    Address, Coin, GenesisOutput, Slot, TEST_NETWORK_ID, TransactionBuilder, Value,
+    VerifiedTransaction, Work, costly::CostlyScript, verify_transaction,
 };
+
+use surge_protocol::production::Draft;
 
 use super::Context;
 
@@ -16,6 +18,8 @@ const MAX_TRANSACTION_BYTES: u64 = 15_000;
 const MIN_TRANSACTION_BYTES: u64 = 500;
 /// Covers a transaction's rounding, its bundle's header and its manifest entry.
 const OVERHEAD_BYTES: u64 = 250;
+/// Exceeds the work of reading and spending one input.
+const INPUT_WORK: Work = 100_000;
 /// Pays the fees of the largest endorser block.
 const OUTPUT_COIN: Coin = 100_000_000_000;
 
@@ -23,8 +27,13 @@ const OUTPUT_COIN: Coin = 100_000_000_000;
 #[derive(Clone, Copy, strum::EnumCount)]
 pub(super) enum Fund {
     Body,
-    FirstAnnouncement,
-    FollowUp,
+    EndorserBlock,
+}
+
+/// What makes the transactions a burden.
+pub(super) enum Content {
+    Padding,
+    Script(CostlyScript),
 }
 
 fn derive_key() -> ed25519::SecretKey {
@@ -44,48 +53,107 @@ pub fn list_genesis_outputs(slot_count: u16) -> Vec<GenesisOutput> {
 /// Builds a chain of transactions within `max_bytes` and `max_work`, and returns it with its work.
 pub(super) fn build_transactions(
     context: &Context,
+    content: &Content,
     fund: Fund,
     slot: Slot,
     (mut max_bytes, max_work): (u64, Work),
 ) -> Option<(Vec<Arc<VerifiedTransaction>>, Work)> {
     let (config, tip, key) = (&context.config, context.view.as_ref()?.tip(), derive_key());
     let parameters = tip.praos.get_parameters(config, slot);
-    let batch_context =
-        config.create_batch_context(parameters, slot, config.get_epoch(slot), Lane::Endorser);
-    let mut batch = tip.ledger.begin_batch(&parameters.ledger, batch_context);
-    batch.set_work_limit(max_work);
+
     let funds = create_genesis_output(u16::MAX);
     let mut input = funds.iter_outputs(fund as usize).nth(slot as usize)?;
-    let mut transactions = Vec::new();
+    // No block has slot 0, so this output stays unspent.
+    let (collateral, _) = funds.iter_outputs(fund as usize).next()?;
+    let (mut transactions, mut total_work) = (Vec::new(), 0);
     while max_bytes >= MIN_TRANSACTION_BYTES + OVERHEAD_BYTES {
-        let size = (max_bytes - OVERHEAD_BYTES).min(MAX_TRANSACTION_BYTES);
-        let builder = TransactionBuilder::new()
-            .add_input(input.0, &input.1)
-            .pad_to(size as usize);
+        let builder = TransactionBuilder::new().add_input(input.0, &input.1);
+        let (builder, size) = match content {
+            Content::Padding => {
+                let size = (max_bytes - OVERHEAD_BYTES).min(MAX_TRANSACTION_BYTES);
+                (builder.pad_to(size as usize), size)
+            }
+            Content::Script(script) => (script.add_to(builder, collateral), MIN_TRANSACTION_BYTES),
+        };
         let unsigned = builder
             .balance(&parameters.ledger, &funds.address, 1)
             .ok()?;
         input = unsigned.get_outputs().pop()?;
         let transaction = verify_transaction(&unsigned.sign(&[&key]).bytes).ok()?;
-        if batch.apply(&transaction).is_err() {
+        let work = transaction.get_stateless_work() + INPUT_WORK;
+        if work > max_work - total_work {
             break;
         }
+        total_work += work;
         max_bytes -= size + OVERHEAD_BYTES;
         transactions.push(transaction);
     }
-    (!transactions.is_empty()).then(|| (transactions, batch.applied_work()))
+    (!transactions.is_empty()).then_some((transactions, total_work))
 }
 
-/// Appends up to `max_bytes` of unseen bundles to an EB, as far as its budgets allow.
+/// Returns the bundles of up to `max_bytes` of unseen transactions, with their work. They are the
+/// same for everyone who has `origin_key`, and a lower limit gives a prefix of them.
+pub(super) fn build_bundles(
+    context: &Context,
+    content: &Content,
+    origin_key: &ed25519::SecretKey,
+    slot: Slot,
+    (max_bytes, max_work): (u64, Work),
+) -> Option<(Vec<Arc<VerifiedBundle>>, Work)> {
+    let max_bytes = max_bytes - max_bytes % (MAX_TRANSACTION_BYTES + OVERHEAD_BYTES);
+    let (transactions, work) = build_transactions(
+        context,
+        content,
+        Fund::EndorserBlock,
+        slot,
+        (max_bytes, max_work),
+    )?;
+    let version = context
+        .view
+        .as_ref()?
+        .tip()
+        .praos
+        .get_parameters(&context.config, slot)
+        .protocol_version;
+    let bundles = transactions.into_iter().map(|transaction| {
+        let bundle = Bundle::sign_for_version(
+            &context.config,
+            version,
+            origin_key,
+            slot,
+            false,
+            vec![transaction.bytes().clone()],
+        );
+        Arc::new(VerifiedBundle {
+            bundle,
+            transactions: vec![transaction],
+        })
+    });
+    Some((bundles.collect(), work))
+}
+
+/// Appends up to `max_bytes` of unseen bundles to the EB of `draft`, as far as its budgets allow.
 pub(super) fn extend_endorser_block(
     context: &Context,
-    fund: Fund,
-    slot: Slot,
+    content: &Content,
+    draft: &mut Draft,
     max_bytes: u64,
-    proposal: &mut EbProposal,
-    data: &mut Arc<EbData>,
 ) -> Option<()> {
     let config = &context.config;
+    let (slot, proposal, data) = match draft {
+        Draft::Block { header, data, .. } => {
+            (header.slot, header.proposal.as_mut()?, data.as_mut()?)
+        }
+        Draft::FollowUp {
+            announcement,
+            anchor,
+            data,
+        } => (
+            config.get_announcement_slot(anchor.slot, announcement.index),
+            &mut announcement.proposal,
+            data,
+        ),
+    };
     let parameters = context
         .view
         .as_ref()?
@@ -102,17 +170,20 @@ pub(super) fn extend_endorser_block(
     let max_work =
         (parameters.get_work_limits().max_eb_ns / 2).min(proposal.work_level.unwrap_or(Work::MAX));
     let max_bytes = max_bytes.min(spare_bytes).min(proposal.budget_level);
-    let (transactions, work) = build_transactions(context, fund, slot, (max_bytes, max_work))?;
+    let (added, work) = build_bundles(
+        context,
+        content,
+        &context.keys.node_key,
+        slot,
+        (max_bytes, max_work),
+    )?;
     let (mut entries, mut bundles) = (data.manifest.entries().to_vec(), data.bundles.to_vec());
-    for transaction in transactions {
-        let encodings = vec![transaction.bytes().clone()];
-        let bundle = Bundle::sign(config, &context.keys.node_key, slot, false, encodings);
-        entries.push(ManifestEntry::new(&bundle, [0]));
-        bundles.push(Arc::new(VerifiedBundle {
-            bundle,
-            transactions: vec![transaction],
-        }));
-    }
+    entries.extend(
+        added
+            .iter()
+            .map(|verified| ManifestEntry::new(&verified.bundle, [0])),
+    );
+    bundles.extend(added);
     *data = Arc::new(EbData::new(entries, bundles));
     let previous = std::mem::replace(&mut proposal.eb, data.get_reference());
     proposal.budget_level -= proposal.eb.referenced_bytes() - previous.referenced_bytes();

@@ -8,12 +8,13 @@ use surge_protocol::{Event, production::Draft};
 
 use super::{
     Behavior, Context, get_draft,
-    unseen::{self, Fund},
+    unseen::{self, Content, Fund},
 };
 
 pub struct UnseenBodies {
     /// Whether the body ends in a missing input, which makes it void after all its work is done.
     pub is_void: bool,
+    pub content: Content,
 }
 
 impl Behavior for UnseenBodies {
@@ -58,7 +59,7 @@ impl UnseenBodies {
             BlockBody::compute_transaction_capacity(body.commits(), parameters.max_body_bytes);
         let limits = (max_bytes, parameters.get_work_limits().max_body_ns);
         let (mut transactions, _) =
-            unseen::build_transactions(context, Fund::Body, header.slot, limits)?;
+            unseen::build_transactions(context, &self.content, Fund::Body, header.slot, limits)?;
         if self.is_void {
             // The last transaction then precedes the one that creates its input.
             transactions.last_chunk_mut::<2>()?.reverse();

@@ -21,13 +21,12 @@ use crate::{
     faulty,
     record::{FaultRecord, RunTime, convert_to_run_time},
     scenario::{Fault, NetworkSettings, Scenario, StakeDistribution, check_range},
-    workload::{LoadConfig, Upgrade, Workload},
+    workload::{LoadConfig, RowKind, Upgrade, Workload},
 };
 
 /// The stake of all pools together, before rounding.
 const TOTAL_STAKE: f64 = 1e15;
-/// The first nodes are the bootstrap nodes, from which all others discover their peers.
-const BOOTSTRAP_NODE_COUNT: usize = 3;
+
 /// Time from the start of the chain to the start of the load, in which the mesh forms.
 pub const LOAD_START_MS: RunTime = 15_000;
 
@@ -81,6 +80,10 @@ impl NetworkPlan {
         genesis.build_config().context("invalid [chain] table")?;
         let load = complete_load(scenario, &genesis, &nodes, &faults)?;
         let workload = Workload::new(&load, scenario.seed, node_count)?;
+        anyhow::ensure!(
+            genesis.parameters.ledger.execution.is_some() || !workload.has_kind(RowKind::Costly),
+            "the load has rows of the kind costly, which need chain.protocol_version 2"
+        );
         genesis.ledger.outputs = workload.get_genesis_outputs();
         Ok(Self {
             scenario: scenario.clone(),
@@ -225,18 +228,18 @@ fn complete_load(
     let attackers = faults
         .iter()
         .filter(|fault| fault.kind.takes_inbound_slots());
-    load.unused_nodes = attackers.flat_map(|fault| fault.nodes.clone()).collect();
+    let private_nodes =
+        (0..nodes.len()).filter(|&node| scenario.network.iter_fixed_peers(node).next().is_some());
+    load.unused_nodes = attackers
+        .flat_map(|fault| fault.nodes.clone())
+        .chain(private_nodes)
+        .collect();
     Ok(load)
 }
 
 /// Returns the time of offset 0 of the load.
 pub fn get_load_start(config: &ChainConfig) -> Timestamp {
     config.start_time + Duration::from_millis(LOAD_START_MS.into())
-}
-
-/// Returns the nodes from which `node` starts peer discovery.
-pub fn list_bootstrap_nodes(node: usize, node_count: usize) -> impl Iterator<Item = usize> {
-    (0..node_count.min(BOOTSTRAP_NODE_COUNT)).filter(move |&index| index != node)
 }
 
 /// Assigns regions and stake, and derives every key from `key_seed`.

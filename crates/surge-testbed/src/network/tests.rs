@@ -38,3 +38,14 @@ fn stake_fraction_selects_at_least_that_share() {
     let plan = create_plan("node_count = 10", "stake_fraction = 0.3", Vec::new());
     assert_eq!(plan.faults[0].nodes.len(), 3);
 }
+
+#[test]
+fn every_scenario_file_is_valid() {
+    let entries = walkdir::WalkDir::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios"));
+    let files = entries
+        .into_iter()
+        .map(Result::unwrap)
+        .filter(|entry| entry.file_type().is_file());
+    let scenarios = files.map(|file| Scenario::load(file.path(), |_| {}));
+    assert!(!scenarios.collect::<Result<Vec<_>>>().unwrap().is_empty());
+}

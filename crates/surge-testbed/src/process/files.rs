@@ -14,7 +14,7 @@ use surge_consensus::{ChainConfig, Genesis, NodeKeys};
 use surge_node::{DelayGroup, LinkEmulation, NodeConfig, PeerConfig, api::ApiConfig};
 
 use crate::{
-    network::{NetworkPlan, list_bootstrap_nodes},
+    network::NetworkPlan,
     record::FaultRecord,
     scenario::{FaultKind, NetworkSettings},
 };
@@ -154,7 +154,7 @@ impl NetworkLayout<'_> {
 
     fn create_config(&self, index: usize) -> NodeConfig {
         let endpoint = &self.endpoints[index];
-        let bootstrap_nodes = list_bootstrap_nodes(index, self.endpoints.len());
+        let get_address = |node: usize| self.endpoints[node].address.to_string();
         NodeConfig {
             genesis_file: Path::new("..").join(GENESIS_FILE),
             keys_file: KEYS_FILE.into(),
@@ -164,15 +164,17 @@ impl NetworkLayout<'_> {
             signing_record_file: None,
             trusted_checkpoint: None,
             peers: PeerConfig {
+                listen_address: get_listen_address(endpoint.address),
+                public_address: Some(endpoint.address.to_string()),
                 relay_addresses: self
                     .settings
                     .iter_fixed_peers(index)
-                    .map(|node| self.endpoints[node].address.to_string())
+                    .map(get_address)
                     .collect(),
-                listen_address: get_listen_address(endpoint.address),
-                public_address: Some(endpoint.address.to_string()),
-                bootstrap_addresses: bootstrap_nodes
-                    .map(|node| self.endpoints[node].address.to_string())
+                bootstrap_addresses: self
+                    .settings
+                    .iter_bootstrap_nodes(index)
+                    .map(get_address)
                     .collect(),
                 link_mbit_s: self.settings.link_mbit_s,
                 target_peer_count: self.settings.target_peer_count,

@@ -67,6 +67,10 @@ pub enum FaultKind {
     VoidBodies,
     /// The targets collude to commit endorser blocks that many nodes lack.
     LateData,
+    /// The targets fill the work limits of their ranking and endorser blocks.
+    CostlyBlocks,
+    /// Like `Spam`, but the junk consists of signatures.
+    CostlySpam,
     /// The targets take every inbound slot that they can, and send nothing.
     SilentPeers,
     /// Like `SilentPeers`, but the targets claim a longer chain, another time and false bundles.
@@ -111,7 +115,10 @@ impl FaultKind {
 
     /// Whether the targets spend genesis outputs.
     pub fn needs_funds(self) -> bool {
-        matches!(self, Self::UnseenBodies | Self::VoidBodies | Self::LateData)
+        matches!(
+            self,
+            Self::UnseenBodies | Self::VoidBodies | Self::LateData | Self::CostlyBlocks
+        )
     }
 }
 

@@ -15,6 +15,8 @@ pub use fault::{Fault, FaultKind};
 
 /// Upper bound on `network.node_count`.
 pub const MAX_NODE_COUNT: usize = 10_000;
+/// All other nodes discover their peers from this many of the first ones.
+const BOOTSTRAP_NODE_COUNT: usize = 3;
 /// Upper bound on every time in a scenario, so that the times of a run fit a `RunTime`.
 const MAX_DURATION_S: f64 = 604_800.0;
 
@@ -47,6 +49,9 @@ pub struct NetworkSettings {
     pub relay_count: usize,
     /// If not empty, the only nodes to which the relays connect.
     pub relay_peers: Vec<usize>,
+    /// If it is positive, it sets `relay_count`, and each pool connects only to its own relays.
+    pub relays_per_pool: usize,
+
     /// Capacity of each node in each direction, in IP bytes of peer traffic.
     pub link_mbit_s: f64,
     pub loss_percent: f64,
@@ -68,6 +73,8 @@ impl Default for NetworkSettings {
         Self {
             node_count: 5,
             relay_count: 0,
+            relays_per_pool: 0,
+
             relay_peers: Vec::new(),
             link_mbit_s: 10.0,
             loss_percent: 0.0,
@@ -113,6 +120,7 @@ impl Scenario {
     pub fn parse(text: &str, override_settings: impl FnOnce(&mut Self)) -> Result<Self> {
         let mut scenario: Self = toml::from_str(text)?;
         override_settings(&mut scenario);
+        scenario.network.assign_relays()?;
         scenario.validate()?;
         Ok(scenario)
     }
@@ -133,10 +141,43 @@ impl Scenario {
 }
 
 impl NetworkSettings {
+    fn assign_relays(&mut self) -> Result<()> {
+        if self.relays_per_pool > 0 {
+            check_range(
+                "network.node_count",
+                self.node_count,
+                self.relays_per_pool.saturating_add(1)..=MAX_NODE_COUNT,
+            )?;
+            let pool_count = self.node_count / (self.relays_per_pool + 1);
+            self.relay_count = self.node_count - pool_count;
+        }
+        Ok(())
+    }
+
+    /// Returns the nodes from which `node` starts peer discovery.
+    pub fn iter_bootstrap_nodes(&self, node: usize) -> impl Iterator<Item = usize> {
+        let is_public = |&index: &usize| self.iter_fixed_peers(index).next().is_none();
+        let count = if is_public(&node) {
+            BOOTSTRAP_NODE_COUNT
+        } else {
+            0
+        };
+        (0..self.node_count)
+            .filter(is_public)
+            .take(count)
+            .filter(move |&index| index != node)
+    }
+
     /// Iterates over the nodes to which `node` is restricted, if any.
     pub(crate) fn iter_fixed_peers(&self, node: usize) -> impl Iterator<Item = usize> {
-        let is_relay = node + self.relay_count >= self.node_count;
-        self.relay_peers.iter().copied().filter(move |_| is_relay)
+        let pool_count = self.node_count - self.relay_count;
+        let own_relays = (1..=self.relays_per_pool).map(move |index| node + index * pool_count);
+        let relay_peers = self
+            .relay_peers
+            .iter()
+            .copied()
+            .filter(move |_| node >= pool_count);
+        relay_peers.chain(own_relays.filter(move |_| node < pool_count))
     }
 
     pub(crate) fn validate(&self) -> Result<()> {
@@ -153,6 +194,7 @@ impl NetworkSettings {
                 0..=self.node_count - self.relay_count - 1,
             )?;
         }
+
         check_range("network.link_mbit_s", self.link_mbit_s, 0.1..=100_000.0)?;
         check_range("network.loss_percent", self.loss_percent, 0.0..=100.0)?;
         check_range(

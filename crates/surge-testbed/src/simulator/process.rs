@@ -8,19 +8,16 @@ use surge_consensus::Timestamp;
 use surge_ledger::verify_transactions;
 use surge_protocol::{
     Event, JobClass, JobResult, Node, NodeSettings, Notification, Output, Problem, Record,
-    StateMachine, SubmissionId, SubmitError, TICK_INTERVAL, WriteTicket,
+    StateMachine, SubmissionId, SubmitError, TICK_INTERVAL, WriteTicket, get_sync_interval,
 };
 
 use super::{
     event_queue::{EventQueue, NEVER},
     host::{Host, Observation},
     transport::get_address,
-    workers::Workers,
+    workers::{Workers, get_verification_cost},
 };
-use crate::{faulty, network::list_bootstrap_nodes, record::Answer};
-
-/// The longest time for which a write that nothing waits for stays unsynced.
-const GROUP_COMMIT_INTERVAL: Duration = Duration::from_millis(250);
+use crate::{faulty, record::Answer};
 
 /// Something that happens inside a process at a known time.
 pub enum Task {
@@ -35,8 +32,7 @@ struct UnsyncedWrite {
     ticket: WriteTicket,
     records: Vec<Record>,
     write_time: Timestamp,
-    /// When the sync that this write asked for ends.
-    deadline: Timestamp,
+    is_urgent: bool,
 }
 
 /// Everything that is lost when a node is killed, except its connections.
@@ -45,10 +41,18 @@ pub struct Process {
     pub tasks: EventQueue<Task>,
     workers: Workers,
     unsynced_writes: VecDeque<UnsyncedWrite>,
+    last_sync_end: Timestamp,
+    /// When the next sync ends.
     sync_deadline: Timestamp,
 }
 
 impl Process {
+    /// Returns when the sync that `write` asks for ends. One sync runs at a time.
+    fn compute_sync_end(&self, write: &UnsyncedWrite, sync_duration: Duration) -> Timestamp {
+        let interval = get_sync_interval(write.is_urgent).max(sync_duration);
+        (write.write_time + sync_duration).max(self.last_sync_end + interval)
+    }
+
     pub fn get_next_time(&self) -> Timestamp {
         self.tasks.get_next_time().min(self.sync_deadline)
     }
@@ -58,16 +62,19 @@ impl Host<'_> {
     pub(super) fn start_process(&mut self) {
         let (plan, config) = (self.world.plan, &self.world.config);
         let settings = NodeSettings {
+            link_bytes_per_s: (plan.scenario.network.link_mbit_s * 125_000.0) as u64,
+            target_peer_count: plan.scenario.network.target_peer_count,
+            public_address: Some(get_address(self.index)),
             relay_addresses: plan
                 .scenario
                 .network
                 .iter_fixed_peers(self.index)
                 .map(get_address)
                 .collect(),
-            link_bytes_per_s: (plan.scenario.network.link_mbit_s * 125_000.0) as u64,
-            target_peer_count: plan.scenario.network.target_peer_count,
-            public_address: Some(get_address(self.index)),
-            bootstrap_addresses: list_bootstrap_nodes(self.index, plan.nodes.len())
+            bootstrap_addresses: plan
+                .scenario
+                .network
+                .iter_bootstrap_nodes(self.index)
                 .map(get_address)
                 .collect(),
             memory_budget_bytes: None,
@@ -98,6 +105,7 @@ impl Host<'_> {
             tasks,
             workers: Workers::default(),
             unsynced_writes: VecDeque::new(),
+            last_sync_end: self.now,
             sync_deadline: NEVER,
         });
         self.observations.push((self.now, Observation::Started));
@@ -180,11 +188,10 @@ impl Host<'_> {
             self.handle_output(&mut process, output);
         }
         while let Some(job) = process.workers.start_job() {
-            let (class, finish_time) = (
-                job.class,
-                self.now + job.cost * self.world.settings.job_cost_factor,
-            );
+            let (class, estimated_cost) = (job.class, job.cost);
             let result = self.world.jobs.run_job(self.now, job, &self.disk);
+            let cost = estimated_cost.max(get_verification_cost(&result));
+            let finish_time = self.now + cost * self.world.settings.job_cost_factor;
             process
                 .tasks
                 .push(finish_time, Task::FinishJob(class, Box::new(result)));
@@ -216,19 +223,16 @@ impl Host<'_> {
                 records,
                 is_urgent,
             } => {
-                let sync_start_time = if is_urgent {
-                    self.now
-                } else {
-                    self.now + GROUP_COMMIT_INTERVAL
-                };
-                let deadline = sync_start_time + self.world.settings.disk_sync_duration;
-                process.sync_deadline = process.sync_deadline.min(deadline);
-                process.unsynced_writes.push_back(UnsyncedWrite {
+                let write = UnsyncedWrite {
                     ticket,
                     records,
                     write_time: self.now,
-                    deadline,
-                });
+                    is_urgent,
+                };
+                let deadline =
+                    process.compute_sync_end(&write, self.world.settings.disk_sync_duration);
+                process.sync_deadline = process.sync_deadline.min(deadline);
+                process.unsynced_writes.push_back(write);
             }
             Output::WriteSigningRecord(record) => self.signing_record = record,
             Output::SubmitResult { id, result } => self.answer_submission(id, result),
@@ -280,10 +284,11 @@ impl Host<'_> {
             .unsynced_writes
             .partition_point(|write| write.write_time <= sync_start_time);
         let writes: Vec<_> = process.unsynced_writes.drain(..synced_count).collect();
+        process.last_sync_end = self.now;
         process.sync_deadline = process
             .unsynced_writes
             .iter()
-            .map(|write| write.deadline)
+            .map(|write| process.compute_sync_end(write, self.world.settings.disk_sync_duration))
             .min()
             .unwrap_or(NEVER);
         let Some(ticket) = writes.last().map(|write| write.ticket) else {

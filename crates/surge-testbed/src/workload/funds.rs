@@ -13,6 +13,7 @@ use surge_ledger::{
 };
 
 use super::{
+    LoadConfig,
     row::{Row, RowKind},
     segment::Segments,
 };
@@ -22,6 +23,9 @@ use super::{
 const CHANGE_MATURITY_MS: u32 = 60_000;
 /// Covers the minimum coin of any output that the load creates.
 const MIN_OUTPUT_COIN: Coin = 3_000_000;
+
+const MAX_SCRIPT_FEE: Coin = 2_000_000;
+const OUTPUTS_PER_IDLE_ACCOUNT: usize = 1_000;
 
 /// A key and the genesis entries that it owns.
 #[derive(Debug)]
@@ -40,7 +44,7 @@ pub(super) struct Funds {
     pub wallet_output_counts: BTreeMap<u32, [usize; 2]>,
     /// By market. Each owns that market's pool output.
     pub batchers: BTreeMap<u32, Account>,
-    /// By market. Each owns one position per liquidation or double spend.
+    /// By market. Each owns one position per row that spends one.
     pub liquidators: BTreeMap<u32, Account>,
     /// The coin of a payment, order or position. It can pay the largest fee of the load.
     pub unit_coin: Coin,
@@ -48,12 +52,7 @@ pub(super) struct Funds {
 }
 
 impl Funds {
-    pub fn new(
-        rows: &[Row],
-        segments: Segments,
-        seed: u64,
-        mut outputs: Vec<GenesisOutput>,
-    ) -> Self {
+    pub fn new(rows: &[Row], segments: Segments, seed: u64, config: &LoadConfig) -> Self {
         let parameters = LedgerParameters::default();
         let max_fee_percent = rows
             .iter()
@@ -65,8 +64,10 @@ impl Funds {
             .map(|row| usize::from(row.size_bytes))
             .max()
             .unwrap_or(0);
+        let script_fee =
+            MAX_SCRIPT_FEE * u64::from(rows.iter().any(|row| row.kind == RowKind::Costly));
         let unit_coin = MIN_OUTPUT_COIN
-            + parameters.compute_min_fee(max_size + 1_000, 0) * max_fee_percent / 50;
+            + (parameters.compute_min_fee(max_size + 1_000, 0) + script_fee) * max_fee_percent / 50;
         let use_count = rows
             .last()
             .map_or(0, |row| u64::from(row.offset_ms / CHANGE_MATURITY_MS))
@@ -82,10 +83,8 @@ impl Funds {
 
         let mut market_counts: BTreeMap<u32, usize> = BTreeMap::new();
         for row in rows.iter().filter(|row| row.kind != RowKind::Transfer) {
-            *market_counts.entry(row.market.into()).or_default() += usize::from(matches!(
-                row.kind,
-                RowKind::Liquidation | RowKind::DoubleSpend
-            ));
+            *market_counts.entry(row.market.into()).or_default() +=
+                usize::from(row.kind.spends_position());
         }
         let settlement_count = rows
             .iter()
@@ -99,6 +98,23 @@ impl Funds {
             .iter()
             .map(|(&trader, counts)| (trader, counts.iter().sum()));
 
+        let mut outputs = config.leading_outputs.clone();
+        let idle_count = config.idle_output_count;
+        let idle_counts = (0..idle_count)
+            .step_by(OUTPUTS_PER_IDLE_ACCOUNT)
+            .map(|first| {
+                (
+                    first,
+                    OUTPUTS_PER_IDLE_ACCOUNT.min((idle_count - first) as usize),
+                )
+            });
+        create_accounts(
+            &mut outputs,
+            seed,
+            "idle",
+            idle_counts.collect(),
+            &Value::from_coin(MIN_OUTPUT_COIN),
+        );
         Self {
             traders: create_accounts(
                 &mut outputs,
@@ -125,7 +141,9 @@ impl Funds {
     pub fn get_signer(&self, row: &Row) -> &Account {
         match row.kind {
             RowKind::Settle => &self.batchers[&row.market.into()],
-            RowKind::Liquidation | RowKind::DoubleSpend => &self.liquidators[&row.market.into()],
+            RowKind::Liquidation | RowKind::DoubleSpend | RowKind::Costly => {
+                &self.liquidators[&row.market.into()]
+            }
             RowKind::Transfer | RowKind::Order | RowKind::Cancel | RowKind::Endorsement => {
                 &self.traders[&row.trader]
             }
@@ -154,10 +172,7 @@ fn count_wallet_outputs(rows: &[Row], segments: Segments) -> BTreeMap<u32, [usiz
     for row in rows {
         let change_times = &mut wallets[row.trader as usize].get_or_insert_default()
             [segments.get_wallet_index(row)];
-        if matches!(
-            row.kind,
-            RowKind::Settle | RowKind::Liquidation | RowKind::DoubleSpend
-        ) {
+        if row.kind == RowKind::Settle || row.kind.spends_position() {
             continue;
         }
         change_times.pop_front_if(|time| *time + CHANGE_MATURITY_MS <= row.offset_ms);

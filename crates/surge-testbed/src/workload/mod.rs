@@ -14,7 +14,7 @@ mod tests;
 mod trace;
 mod upgrade;
 
-use std::{path::PathBuf, time::Duration};
+use std::{path::PathBuf, sync::LazyLock, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
@@ -22,7 +22,7 @@ use rayon::prelude::*;
 use serde::Deserialize;
 use surge_consensus::{ChainConfig, Timestamp};
 use surge_crypto::ed25519;
-use surge_ledger::GenesisOutput;
+use surge_ledger::{ExecutionParameters, GenesisOutput, costly::CostlyScript};
 
 use self::{
     funds::Funds,
@@ -38,6 +38,11 @@ pub use self::{
 };
 use crate::scenario::check_range;
 
+/// The script of a [`RowKind::Costly`] row.
+pub(crate) static COSTLY_SCRIPT: LazyLock<CostlyScript> = LazyLock::new(|| {
+    CostlyScript::create_succeeding(ExecutionParameters::default().get_max_units())
+});
+
 /// The `[load]` table of a scenario.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields, default)]
@@ -47,6 +52,8 @@ pub struct LoadConfig {
     pub market_count: u16,
     pub trader_zipf_exponent: f64,
     pub market_zipf_exponent: f64,
+    /// Further genesis outputs, which no row spends.
+    pub idle_output_count: u32,
     /// Age at which a client sends a copy of a row that is still pending to another node.
     pub resend_after_s: Option<u32>,
     pub trace: Option<PathBuf>,
@@ -68,6 +75,7 @@ impl Default for LoadConfig {
             market_count: 100,
             trader_zipf_exponent: 0.8,
             market_zipf_exponent: 1.0,
+            idle_output_count: 0,
             resend_after_s: None,
             trace: None,
             phases: Vec::new(),
@@ -103,7 +111,7 @@ impl Workload {
         config.upgrade.insert_rows(&mut table, node_count);
         let segments = Segments::new(node_count);
         Ok(Self {
-            funds: Funds::new(&table.rows, segments, seed, config.leading_outputs.clone()),
+            funds: Funds::new(&table.rows, segments, seed, config),
             segments,
             table,
             upgrade: config.upgrade.clone(),
@@ -125,6 +133,10 @@ impl Workload {
 
     pub fn duration(&self) -> Duration {
         Duration::from_millis(self.table.duration_ms.into())
+    }
+
+    pub fn has_kind(&self, kind: RowKind) -> bool {
+        self.table.rows.iter().any(|row| row.kind == kind)
     }
 
     pub fn row_count(&self) -> usize {

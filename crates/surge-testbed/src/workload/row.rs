@@ -31,9 +31,17 @@ pub enum RowKind {
     Liquidation,
     /// Conflicting transactions for one funded position go to different nodes.
     DoubleSpend,
+    /// Spends a funded position and runs the costliest script.
+    Costly,
     /// A pool endorses the upgrade of `chain.upgrade_epoch`.
     #[serde(skip_deserializing)]
     Endorsement,
+}
+
+impl RowKind {
+    pub(super) fn spends_position(self) -> bool {
+        matches!(self, Self::Liquidation | Self::DoubleSpend | Self::Costly)
+    }
 }
 
 /// Indexes of the nodes that a row is sent to.

@@ -24,6 +24,27 @@ fn unseen_bodies_are_full_and_valid() {
 }
 
 #[test]
+fn surge_lands_while_colluders_commit_late_data() {
+    let chain = "budget_rate_bytes_s = 100000\n";
+    let network = describe_surge(10, 120).replace("[load]", "link_mbit_s = 1\n[load]");
+    let run = Run::new(&format!(
+        "{chain}{network}{}",
+        describe_fault("late_data", 8..10, 0..120)
+    ));
+    run.assert_counted("faulty_actions_total", Some("withheld_certificate"));
+    // The transactions of the load have 6 kB.
+    let objects = run
+        .iter_blocks(0..120)
+        .filter_map(|block| run.simulation.chain.get_objects(block));
+    assert!(
+        objects
+            .flat_map(|objects| objects.bundles)
+            .any(|bundle| bundle.transactions()[0].len() > 10_000)
+    );
+    run.assert_all_landed();
+}
+
+#[test]
 fn pools_keep_signing_while_peers_without_stake_take_their_slots() {
     for kind in ["silent_peers", "lying_peers", "downloading_peers"] {
         let network = describe_surge(16, 40).replace("[load]", "relay_count = 12\n[load]");
@@ -36,4 +57,24 @@ fn pools_keep_signing_while_peers_without_stake_take_their_slots() {
         );
         assert!(run.report.load.latency_s.p99.unwrap() <= 60.0, "{kind}");
     }
+}
+
+#[test]
+fn surge_lands_when_pools_connect_only_to_their_relays() {
+    let run = Run::new(&describe_surge(9, 30).replace("[load]", "relays_per_pool = 2\n[load]"));
+    assert!(run.iter_admissions(0..30).all(|attempt| attempt.node >= 3));
+    assert!(run.iter_ebs(0..30).count() > 0);
+    run.assert_all_landed();
+}
+
+#[test]
+fn costly_transactions_and_blocks_cost_no_leader_slot() {
+    let load = describe_surge(4, 12).replace(" }]", ", mix = { transfer = 4, costly = 1 } }]");
+    let faults =
+        describe_fault("costly_blocks", 0..4, 8..10) + &describe_fault("costly_spam", 3..4, 0..3);
+    let run = Run::new(&(load + &faults));
+    run.assert_counted("faulty_actions_total", Some("costly_eb"));
+    run.assert_counted("faulty_actions_total", Some("junk_bundle"));
+    assert_eq!(run.report.chain.lost_leader_slot_count, 0);
+    run.assert_all_landed();
 }

@@ -50,7 +50,8 @@ fn ebs_certify_while_10_or_24_percent_withhold_votes() {
 
 #[test]
 fn turnout_counts_honest_stake_beyond_the_quorum() {
-    let late_pool = describe_fault("clock_skew", 9..10, 0..200) + "skew_ms = 2500";
+    // A clock that is 950 ms ahead passes the node's own check, but makes most announcements late.
+    let late_pool = describe_fault("clock_skew", 9..10, 0..200) + "skew_ms = 950";
     let lazy_pools = describe_fault("withhold_votes", 8..10, 0..200);
     for (faults, expected) in [
         (String::new(), 0.95..=1.0),
@@ -142,11 +143,36 @@ fn surge_lands_under_spam() {
 }
 
 #[test]
-fn pool_with_a_skewed_clock_abstains_and_rejoins() {
+fn pool_with_a_skewed_clock_is_not_ready_and_signs_nothing_until_it_rejoins() {
+    // A certificate stops at the quorum, so it shows the pool's vote only while that is needed.
+    let silent_pool = describe_fault("withhold_votes", 0..1, 45..70);
     let run = Run::new(
-        &(describe_surge(5, 60) + &describe_fault("clock_skew", 4..5, 10..40) + "skew_ms = 2500"),
+        &(describe_surge(5, 60)
+            + &silent_pool
+            + &describe_fault("clock_skew", 4..5, 10..40)
+            + "skew_ms = 2500"),
     );
-    run.assert_counted("eb_abstentions_total", Some("late_announcement"));
+    for (period_s, is_ready) in [(9..11, false), (39..50, true)] {
+        assert!(
+            run.iter_events(4, period_s)
+                .any(|event| event == NodeEventKind::Readiness { is_ready })
+        );
+    }
+    let pool_id = run.plan.nodes[4].keys.pool.as_ref().unwrap().pool_id;
+    let has_voted = |eb: &surge_consensus::AppliedEb| {
+        let mut commits = run
+            .iter_blocks(0..200)
+            .flat_map(|block| block.body.commits());
+        let commit = commits
+            .find(|commit| commit.announcement.id() == eb.id)
+            .unwrap();
+        commit
+            .certificate
+            .signers
+            .contains(eb.committee.find_seat(&pool_id).unwrap().into())
+    };
+    assert!(run.iter_ebs(10..30).count() > 0 && !run.iter_ebs(10..30).any(has_voted));
+    assert!(run.iter_ebs(40..70).any(has_voted));
     run.assert_all_landed();
 }
 

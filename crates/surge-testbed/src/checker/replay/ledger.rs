@@ -107,7 +107,7 @@ impl Ledger {
             }
         }
         let mut balance = Quantities::new();
-        for input in transaction.inputs() {
+        for input in transaction.consumes() {
             let (source, index) = get_output_key(&input);
             let Some(value) = self.outputs.remove(&(source, index)) else {
                 findings.add_violation(Promise::NoDoubleSpend, format_args!("transaction {id} at {position:?} spends {source}#{index}, which is spent or was never created"));
@@ -115,10 +115,10 @@ impl Ledger {
             };
             add_quantities(&mut balance, &value, 1);
         }
-        for (index, output) in (0..).zip(transaction.outputs()) {
+        for (index, output) in transaction.produces() {
             let value = self.read_value(&output);
             add_quantities(&mut balance, &value, -1);
-            self.outputs.insert((id, index), value);
+            self.outputs.insert((id, index as u64), value);
         }
         if let Some((asset, excess)) = self.find_imbalance(&transaction, balance) {
             let asset = asset.map(|index| &self.assets[index as usize]);
@@ -136,6 +136,12 @@ impl Ledger {
         transaction: &MultiEraTx,
         mut balance: Quantities,
     ) -> Option<(Asset, i128)> {
+        if !transaction.is_valid() {
+            // A failed script forfeits the collateral's lovelace, and has no other effect.
+            return balance
+                .into_iter()
+                .find(|&(asset, excess)| excess < 0 || (asset.is_some() && excess > 0));
+        }
         add_quantities(&mut balance, &self.read_assets(&transaction.mints()), 1);
         let withdrawals: Vec<_> = transaction.withdrawals_sorted_set();
         let mut lovelace: i128 = withdrawals

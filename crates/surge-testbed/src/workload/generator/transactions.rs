@@ -14,7 +14,7 @@ use super::{
     holdings::{ExpectedOutput, Order},
 };
 use crate::workload::{
-    RowEffects,
+    COSTLY_SCRIPT, RowEffects,
     row::{Row, RowKind},
 };
 
@@ -41,6 +41,7 @@ impl LoadGenerator<'_> {
             RowKind::Settle => vec![self.build_settlement(row)],
             RowKind::Liquidation => vec![self.build_liquidation(row)],
             RowKind::DoubleSpend => self.build_double_spend(row),
+            RowKind::Costly => vec![self.build_costly_transaction(row)],
             RowKind::Endorsement => vec![self.build_endorsement(row)],
         }
     }
@@ -131,6 +132,12 @@ impl LoadGenerator<'_> {
             .take(conflicting_count)
             .map(build_conflicting)
             .collect()
+    }
+
+    fn build_costly_transaction(&mut self, row: &Row) -> Draft {
+        let inputs = [self.take_position(row.market)];
+        let builder = COSTLY_SCRIPT.add_to(TransactionBuilder::new(), inputs[0].reference);
+        self.balance_transaction(row, &inputs, builder).0
     }
 
     fn build_endorsement(&mut self, row: &Row) -> Draft {
