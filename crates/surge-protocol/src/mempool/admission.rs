@@ -120,7 +120,7 @@ impl Mempool {
                 return Ok(());
             }
             if matches!(error, TransactionError::MissingInput(_)) {
-                let candidates = self.collect_untracked_ancestors(&transaction);
+                let candidates = self.collect_untracked_ancestors(effects.now, &transaction);
                 ancestors = self
                     .filter_valid(effects, candidates.ok_or(OVERLOADED)?)
                     .ok_or(OVERLOADED)?;
@@ -239,6 +239,8 @@ impl Mempool {
         if ttl >= get_min_ttl(SELECTION_DELAY)
             || parameters.protocol_version == ProtocolVersion::V1
             || transaction.is_ranking_block_only()
+ // Junk raises the arrival rate, but does not switch the lane on.
+|| self.views.branch.endorser_blocks.is_empty() && !self.pool.is_lane_stalled()
             || self
                 .flow
                 .fits_bodies(fees::is_urgent(&parameters.ledger, transaction))

@@ -145,7 +145,7 @@ impl Mempool {
             };
             if !stage.is_expired() && !self.stored.has_gap && !self.stored.is_loading() {
                 // A rollback or a cut can remove a parent that another node admitted.
-                let ancestors = self.collect_untracked_ancestors(&transaction);
+                let ancestors = self.collect_untracked_ancestors(now, &transaction);
                 queue.extend(self.track_ancestors(effects, ancestors.unwrap_or_default()));
             }
             match self.check_validity(effects, &transaction, stage) {

@@ -21,6 +21,7 @@ mod flow;
 mod forwarding;
 mod lifecycle;
 mod local;
+mod message;
 mod metrics;
 mod pool;
 mod recovery;
@@ -34,16 +35,14 @@ mod validation;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use minicbor::{CborLen, Decode, Encode};
-use surge_consensus::{BlockHash, ChainConfig, Parameters, Timestamp, VerifiedBundle};
+use surge_consensus::{ChainConfig, Parameters, Timestamp, VerifiedBundle};
 use surge_crypto::ed25519;
-use surge_ledger::{
-    Epoch, LedgerState, Slot, TransactionError, TransactionId, VerifiedTransaction,
-};
+use surge_ledger::{Epoch, LedgerState, Slot, TransactionError, VerifiedTransaction};
 
 pub use self::{
     claims::ClaimKey,
     forwarding::EncodedTransaction,
+    message::MempoolMessage,
     selection::MempoolSnapshot,
     status::{PendingChange, TransactionState, get_transaction_state},
 };
@@ -76,33 +75,6 @@ fn get_memory_limit(max_bytes: u64, is_urgent: bool) -> u64 {
         max_bytes / 8 * 7
     }
 }
-
-/// A message between the mempools of two peers.
-#[derive(Clone, Debug, Encode, Decode, CborLen)]
-pub enum MempoolMessage {
-    /// Asks a pool to admit transactions for a node without stake.
-    #[n(0)]
-    Forward(#[n(0)] Vec<EncodedTransaction>),
-    /// The forwarded transactions that the pool did not admit.
-    #[n(1)]
-    Refuse(#[n(0)] Vec<TransactionId>),
-    /// The sender has a path to the issuer of block `root`, with this round-trip time.
-    #[n(2)]
-    Route {
-        #[n(0)]
-        root: BlockHash,
-        #[n(1)]
-        delay_ms: u16,
-    },
-    /// The sender, or a node below it in the claim tree, is about to bundle these transactions.
-    #[n(3)]
-    Claim(#[n(0)] Vec<ClaimKey>),
-    /// Another node claimed these transactions first.
-    #[n(4)]
-    Deny(#[n(0)] Vec<ClaimKey>),
-}
-
-impl crate::VersionedMessage for MempoolMessage {}
 
 /// The result of a job that the mempool spawned.
 #[derive(Clone, Debug)]

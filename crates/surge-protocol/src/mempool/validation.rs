@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use foldhash::{HashSet, fast::RandomState};
 use indexmap::IndexMap;
+use surge_consensus::Timestamp;
 use surge_ledger::{
     Epoch, Lane, LedgerBatch, LedgerState, TransactionError, TransactionId, VerifiedTransaction,
     Work,
@@ -12,16 +13,13 @@ use surge_ledger::{
 use super::Mempool;
 use crate::Effects;
 
-/// Most ancestors that one transaction may have in the bundles of other nodes.
-const MAX_UNTRACKED_ANCESTORS: usize = 2_048;
-
+/// Work of searching for an ancestor, per input and output.
+const SEARCH_WORK: Work = 4_000;
 /// Work per second for which validation may occupy the state machine's thread, and the largest burst.
 pub(super) const WORK_PER_S: Work = 400_000_000;
 pub(super) const WORK_BURST: Work = 50_000_000;
-/// Work, besides verification, up to which a transaction is validated even beyond that budget.
+/// Work, besides verification and scripts, up to which a transaction is validated even beyond that budget.
 const ORDINARY_WORK: Work = 400_000;
-/// The same for the number of its untracked ancestors.
-const ORDINARY_ANCESTOR_COUNT: usize = 32;
 
 /// Untracked transactions by id, parents first.
 pub(super) type Ancestors = IndexMap<TransactionId, Arc<VerifiedTransaction>, RandomState>;
@@ -37,7 +35,8 @@ impl Mempool {
     ) -> Result<Work, TransactionError> {
         let mut batch = self.begin_validation(effects, transaction);
         if !self.validation_budget.has_tokens(effects.now) {
-            batch.set_work_limit(transaction.get_verification_work() + ORDINARY_WORK);
+            let other_work = transaction.get_stateless_work() - transaction.get_application_work();
+            batch.set_work_limit(other_work.saturating_add(ORDINARY_WORK));
         }
         let result = batch.check_transaction(transaction, |reference| {
             (self.local.get_output(reference))
@@ -72,20 +71,28 @@ impl Mempool {
     }
 
     /// Returns the ancestors of `transaction` that only the pool has, parents first, or `None` if
-    /// there are more than [`MAX_UNTRACKED_ANCESTORS`]. They may be invalid.
+    /// the search exceeds the work budget. They may be invalid.
     pub(super) fn collect_untracked_ancestors(
         &mut self,
+        now: Timestamp,
         transaction: &Arc<VerifiedTransaction>,
     ) -> Option<Vec<Arc<VerifiedTransaction>>> {
+        let mut remaining_work = match self.validation_budget.has_tokens(now) {
+            true => WORK_BURST,
+            false => ORDINARY_WORK,
+        };
         let mut ancestors = Vec::new();
         let mut visited_ids = HashSet::default();
         let mut stack = vec![(transaction.clone(), false)];
         while let Some((current, is_expanded)) = stack.pop() {
             if is_expanded {
                 ancestors.push(current);
-            } else if visited_ids.len() > MAX_UNTRACKED_ANCESTORS {
-                return None;
             } else if visited_ids.insert(current.id()) {
+                let work = SEARCH_WORK
+                    * (current.iter_dependencies().count() + current.iter_outputs().count())
+                        as Work;
+                remaining_work = remaining_work.checked_sub(work)?;
+                self.validation_budget.take(now, work);
                 stack.push((current.clone(), true));
                 for input in current.iter_dependencies() {
                     if self.local.get_entry(&input.transaction_id).is_none()
@@ -110,10 +117,7 @@ impl Mempool {
         candidates: Vec<Arc<VerifiedTransaction>>,
     ) -> Option<Ancestors> {
         let mut valid = Ancestors::default();
-        for (index, candidate) in candidates.into_iter().enumerate() {
-            if index >= ORDINARY_ANCESTOR_COUNT && !self.validation_budget.has_tokens(effects.now) {
-                return None;
-            }
+        for candidate in candidates {
             match self.validate_transaction(effects, &candidate, &valid) {
                 Ok(_) if self.scripts.is_unchecked(&candidate) => return None,
                 Ok(_) => drop(valid.insert(candidate.id(), candidate)),

@@ -125,6 +125,21 @@ fn a_short_ttl_goes_into_a_body_or_is_refused_with_an_acceptable_one() {
 }
 
 #[test]
+fn a_search_for_ancestors_is_charged_even_if_the_submission_is_invalid() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let chain = std::iter::successors(Some(network.create_payment(0)), |parent| {
+        Some(network.create_child(parent))
+    });
+    let chain = Vec::from_iter(chain.take(500));
+    node.receive_transactions(&chain[1..499]);
+    let results = Vec::from_iter((0..20).map(|_| node.submit_transaction(&chain[499])));
+    assert!(matches!(results[0], Err(SubmitError::Invalid(_))));
+    assert!(matches!(results[19], Err(SubmitError::Overloaded { .. })));
+    assert_eq!(count_admitted(&mut node, 1..10), 9);
+}
+
+#[test]
 fn costly_transactions_have_a_work_budget_that_ordinary_ones_do_not_need() {
     let network = TestNetwork::new(ChainRule::Pipelined, &[1]);
     let mut node = TestNode::new(&network);

@@ -1,16 +1,19 @@
 //! The bundles of all origins that still hold a transaction which a block might select.
 
+mod backlog;
+
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use foldhash::fast::RandomState;
 use indexmap::{IndexMap, IndexSet};
 use surge_consensus::{
     AppliedBlock, BundleHash, ChainConfig, MAX_BUNDLE_TRANSACTIONS, Manifest, ManifestEntry,
-    Timestamp, VerifiedBundle, budget,
+    Timestamp, VerifiedBundle,
 };
 use surge_crypto::ed25519;
 use surge_ledger::{Slot, TransactionId, VerifiedTransaction, restore_transaction};
 
+pub(super) use self::backlog::Backlog;
 use super::{
     JobOutput, MempoolJobResult,
     fees::Summary,
@@ -21,8 +24,6 @@ use crate::{Effects, Job, JobClass, cost, store::restore_bundle};
 
 /// Memory of a bundle besides its transactions.
 const ENTRY_OVERHEAD_BYTES: u64 = 512;
-/// Producers have skipped a bundle once they select those that arrived this much later.
-const SKIP_MARGIN: Duration = Duration::from_secs(2);
 /// Period at which each bundle is checked for transactions that can no longer be selected.
 const CHECK_INTERVAL: Duration = Duration::from_secs(8);
 /// Blocks against which a check compares. Far fewer arrive in one [`CHECK_INTERVAL`].
@@ -118,16 +119,6 @@ impl PoolEntry {
 fn has_spent_input(transaction: &VerifiedTransaction, views: &Views) -> bool {
     let mut segments = views.iter_recent(CHECK_BLOCK_COUNT).rev();
     segments.any(|segment| segment.find_spent_input(transaction).is_some())
-}
-
-/// The bundles that wait for a commit.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Backlog {
-    /// Time until the byte and work budgets can pay for all of them.
-    pub budget_wait: Duration,
-    /// Size of those that wait for an EB, and the longest such wait.
-    pub unreferenced_bytes: u64,
-    pub max_age: Duration,
 }
 
 #[derive(Debug)]
@@ -366,50 +357,6 @@ impl BundlePool {
             summary: entry.summary,
         });
         candidates.filter(|candidate| candidate.mask != 0).collect()
-    }
-
-    /// Measures the bundles that no block has committed and no producer has skipped.
-    pub fn measure_backlog(&self, now: Timestamp, views: &Views) -> Backlog {
-        let (mut bytes, mut work) = (0_u64, 0_u64);
-        let mut backlog = Backlog::default();
-        for entry in self.entries.values() {
-            let is_skipped = entry.arrival_time + SKIP_MARGIN < self.selection_horizon;
-            let open = if is_skipped {
-                0
-            } else {
-                entry.get_open_mask() & !entry.unchecked
-            };
-            let mask = open | entry.uncommitted & !entry.unselected;
-            if mask == 0 {
-                continue;
-            }
-            let get_share = |total: u64, mask: Mask| {
-                total / entry.bundle.transactions.len() as u64 * u64::from(mask.count_ones())
-            };
-            let size = entry.bundle.bundle.size().into();
-            bytes += get_share(size, mask);
-            backlog.unreferenced_bytes += get_share(size, open);
-            work = work.saturating_add(get_share(entry.summary.stateless_work, mask));
-            if open != 0 && !entry.summary.has_urgent {
-                backlog.max_age = backlog.max_age.max(now.duration_since(entry.arrival_time));
-            }
-        }
-        let (config, parameters) = (&self.config, &views.get_context().parameters);
-        let (slot, committed) = (config.get_slot(now), views.chain.tip().last_committed_eb);
-        let byte_level = committed.map(|eb| (eb.slot, eb.budget_level));
-        let work_level = committed.and_then(|eb| Some((eb.slot, eb.work_level?)));
-        let excess_bytes = bytes.saturating_sub(budget::get_available_bytes(
-            config, parameters, byte_level, slot,
-        ));
-        let excess_work = budget::get_available_work(config, parameters, work_level, slot)
-            .map_or(0, |available| work.saturating_sub(available));
-        let compute_wait = |excess: u64, rate: u64| {
-            Duration::from_millis(excess.saturating_mul(1_000) / rate.max(1))
-        };
-        backlog.budget_wait = compute_wait(excess_bytes, parameters.budget_rate_bytes_s).max(
-            compute_wait(excess_work, parameters.get_work_limits().budget_rate_ns_s),
-        );
-        backlog
     }
 
     pub fn selection_horizon(&self) -> Timestamp {

@@ -1,0 +1,34 @@
+//! The wire format of forwarding and claims.
+
+use minicbor::{CborLen, Decode, Encode};
+use surge_consensus::BlockHash;
+use surge_ledger::TransactionId;
+
+use super::{ClaimKey, EncodedTransaction};
+
+/// A message between the mempools of two peers.
+#[derive(Clone, Debug, Encode, Decode, CborLen)]
+pub enum MempoolMessage {
+    /// Asks a pool to admit transactions for a node without stake.
+    #[n(0)]
+    Forward(#[n(0)] Vec<EncodedTransaction>),
+    /// The forwarded transactions that the pool did not admit.
+    #[n(1)]
+    Refuse(#[n(0)] Vec<TransactionId>),
+    /// The sender has a path to the issuer of block `root`, with this round-trip time.
+    #[n(2)]
+    Route {
+        #[n(0)]
+        root: BlockHash,
+        #[n(1)]
+        delay_ms: u16,
+    },
+    /// The sender, or a node below it in the claim tree, is about to bundle these transactions.
+    #[n(3)]
+    Claim(#[n(0)] Vec<ClaimKey>),
+    /// Another node claimed these transactions first.
+    #[n(4)]
+    Deny(#[n(0)] Vec<ClaimKey>),
+}
+
+impl crate::VersionedMessage for MempoolMessage {}
