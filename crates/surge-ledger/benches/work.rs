@@ -180,6 +180,47 @@ fn list_stake_cases(base: &Case) -> [(&'static str, Case); 3] {
     ]
 }
 
+fn share_witness_datum(base: &Case, datum: &[u8]) -> Case {
+    let script = surge_plutus::Expression::create_unit()
+        .wrap_in_lambda()
+        .to_script(Language::V3);
+    let owner = Credential::Script(Script::from_plutus(Language::V3, &script).hash());
+    let (address, value) = (
+        Address::new(TEST_NETWORK_ID, owner, None),
+        Value::from_coin(9_000_000),
+    );
+    let locked = Output::with_script(
+        &address,
+        &value,
+        Some(Datum::Hash(Hash32::digest(datum))),
+        None,
+    )
+    .unwrap();
+    let builder = TransactionBuilder::new()
+        .add_plutus_script(Language::V3, &script)
+        .add_datum(datum)
+        .add_collateral(base.outputs[0].0);
+    let case = Case {
+        builder,
+        ..base.clone()
+    }
+    .add_inputs(&locked, 150, TransactionBuilder::add_input);
+    case.edit_builder(150, |builder, index| {
+        let pointer = RedeemerPointer {
+            tag: RedeemerTag::Spend,
+            index: index.into(),
+        };
+        builder.set_redeemer(
+            pointer,
+            &[0],
+            ExUnits {
+                memory: 500,
+                steps: 64_100,
+            },
+        )
+    })
+}
+
 fn main() {
     let base = Case::new();
     let coin = Value::from_coin(100_000_000);
@@ -219,6 +260,10 @@ fn main() {
         steps: 1_000_000,
     }));
     let cases = [
+        (
+            "150 scripts with one datum",
+            share_witness_datum(&base, &[&[0x98, 40], &nested_lists[2..8_002]].concat()),
+        ),
         (
             "payment",
             add_outputs(&base, &plain, 1).edit_builder(1, |builder, _| builder.pad_to(500)),

@@ -38,6 +38,10 @@ fn list_operands() -> Vec<(String, Expression)> {
             "pairing".to_owned(),
             Expression::call_builtin(MillerLoop, [g1.clone(), g2.clone()]),
         ),
+        (
+            "indexes".to_owned(),
+            Expression::from_integer_list(&[3; 4_000]),
+        ),
         ("g1".to_owned(), g1),
         ("g2".to_owned(), g2),
     ];

@@ -36,8 +36,21 @@ impl Expression {
     }
 
     pub fn from_integer(value: impl Into<BigInt>) -> Self {
-        let doubled: BigInt = value.into() << 1;
-        Self::from_type(0).push_natural(if doubled.sign() == Sign::Minus {
+        Self::from_type(0).push_integer(value.into())
+    }
+
+    pub fn from_integer_list(values: &[i64]) -> Self {
+        let elements = values
+            .iter()
+            .map(|&value| Self(Vec::new()).push_integer(value.into()));
+        Self::from_tag(4)
+            .push_list([7, 5, 0].map(Self::from_tag))
+            .push_list(elements)
+    }
+
+    fn push_integer(self, value: BigInt) -> Self {
+        let doubled: BigInt = value << 1;
+        self.push_natural(if doubled.sign() == Sign::Minus {
             !doubled
         } else {
             doubled

@@ -143,6 +143,9 @@ impl<'m> Meter<'m> {
 
 fn measure_arguments(builtin: Builtin, arguments: &[Value<'_>]) -> Result<Sizes, EvaluationError> {
     let mut sizes: Sizes = std::array::from_fn(|index| arguments[index].get_size());
+    if builtin == Builtin::WriteBits {
+        sizes[1] = arguments[1].to_list()?.1.iter().count() as u64;
+    }
     // An argument that states the length of the result has that length as its size.
     let length_index = match builtin {
         Builtin::ReplicateByte => 0,
@@ -163,6 +166,7 @@ fn compute_arithmetic_steps(builtin: Builtin, sizes: Sizes) -> Saturating<u64> {
         | EqualsByteString
         | LessThanByteString
         | LessThanEqualsByteString => STEPS_PER_COMPARED_WORD * x.min(y),
+        ConsByteString => STEPS_PER_DIVIDED_WORD * x,
         MultiplyInteger => STEPS_PER_WORD_PRODUCT * x * y,
         DivideInteger | QuotientInteger | RemainderInteger | ModInteger => {
             STEPS_PER_WORD_PRODUCT * (x - y) * y + STEPS_PER_DIVIDED_WORD * x.max(y)

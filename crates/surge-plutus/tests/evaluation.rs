@@ -217,3 +217,21 @@ fn only_the_last_traces_are_kept() {
         .evaluate(&arena, model, &[], BUDGET);
     assert_eq!(evaluation.traces, vec!["é".repeat(128); 32]);
 }
+
+#[test]
+fn writing_bits_pays_for_each_index() {
+    let [few_steps, many_steps] = [1, 101].map(|count| {
+        let arguments = [
+            Expression::from_bytes(&[0]),
+            Expression::from_integer_list(&vec![3; count]),
+            Expression::from_bool(true),
+        ];
+        evaluate_term(
+            Language::V3,
+            &Expression::call_builtin(WriteBits, arguments),
+        )
+        .1
+        .steps
+    });
+    assert_eq!(many_steps - few_steps, 100 * 18_848);
+}

@@ -100,6 +100,8 @@ fn run_scripts(
 ) -> Result<Vec<(RedeemerPointer, ExUnits)>, TransactionError> {
     let arena = Arena::default();
     let (mut programs, mut transaction_infos) = (BTreeMap::new(), BTreeMap::new());
+    // Many inputs may name one witness datum, whose work counts once.
+    let mut datums = BTreeMap::new();
     let (mut results, mut used) = (Vec::new(), ExUnits::default());
     for invocation in invocations {
         let Invocation {
@@ -115,7 +117,11 @@ fn run_scripts(
         let info = get_or_try_insert(transaction_infos.entry(language), || {
             builder.create_transaction_info(resolved, invocations, schedule)
         })?;
-        let arguments = builder.create_arguments(info, invocation)?;
+        let decode_datum = |datum: &[u8]| {
+            get_or_try_insert(datums.entry(datum.as_ptr()), || arena.decode_data(datum)).copied()
+        };
+        let datum = invocation.datum.map(decode_datum).transpose()?;
+        let arguments = builder.create_arguments(info, datum, invocation)?;
         let program = get_or_try_insert(programs.entry(hash), || {
             Program::decode(&arena, language, invocation.script)
         })?;

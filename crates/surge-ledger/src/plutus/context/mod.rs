@@ -92,13 +92,10 @@ impl<'a> ContextBuilder<'a> {
     pub fn create_arguments(
         self,
         info: Node<'a>,
+        datum: Option<Node<'a>>,
         invocation: &Invocation<'_>,
     ) -> Result<Vec<Node<'a>>> {
         let arena = self.arena;
-        let datum = invocation
-            .datum
-            .map(|datum| arena.decode_data(datum))
-            .transpose()?;
         let redeemer = arena.decode_data(&invocation.redeemer.data)?;
         Ok(if self.language == Language::V3 {
             let script_info = self.create_purpose(invocation, Some(self.create_option(datum)));
