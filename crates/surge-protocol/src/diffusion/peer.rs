@@ -79,6 +79,22 @@ impl FromIterator<PeerIndex> for PeerSet {
 pub(super) struct Window {
     pub bytes: u64,
     pub request_count: usize,
+    /// How far the limit of `request_count` is below [`MAX_PENDING_REQUESTS`].
+    reduction: usize,
+}
+
+impl Window {
+    pub fn get_max_request_count(&self) -> usize {
+        MAX_PENDING_REQUESTS - self.reduction
+    }
+
+    pub fn increase_limit(&mut self) {
+        self.reduction = self.reduction.saturating_sub(1);
+    }
+
+    pub fn decrease_limit(&mut self) {
+        self.reduction += (self.get_max_request_count() + 2) / 4;
+    }
 }
 
 /// Returns a bucket for the link's rate divided by `divisor`, with a burst of `burst_s` seconds.

@@ -189,6 +189,7 @@ impl RequestScheduler {
         self.downlink.take(now, size);
         let request = self.remove_request(key, peer)?;
         self.mesh[peer].has_delivered = true;
+        self.mesh[peer].windows[usize::from(key.is_chunk())].increase_limit();
         if request.priority == Priority::History {
             self.history_bytes += size;
         }
@@ -226,6 +227,10 @@ impl RequestScheduler {
         let requests = Vec::from_iter(matching.map(|&(request, _)| request));
         for request in &requests {
             self.remove_request(request.key, request.peer);
+            // A busy peer stays a holder of these, and drops a node that floods it with retries.
+            if matches!(request.key, RequestKey::Segment(_) | RequestKey::Part(_)) {
+                self.mesh[request.peer].windows[0].decrease_limit();
+            }
         }
         self.failed_requests.extend(&requests);
         requests
@@ -248,7 +253,7 @@ impl RequestScheduler {
         }
         let duration = PEER_WINDOW.max(TOTAL_WINDOW / self.mesh.members().len().max(1));
         window.bytes < self.mesh.count_goodput_bytes(duration)
-            && window.request_count < MAX_PENDING_REQUESTS
+            && window.request_count < window.get_max_request_count()
     }
 
     /// Returns the time that a peer with an idle uplink needs for its outstanding requests.
