@@ -10,6 +10,7 @@ use axum::response::IntoResponse;
 use axum::{Json, Router, routing::get};
 use parking_lot::RwLock;
 use serde_json::{Value, json};
+use surge_protocol::{Problem, SubmitError};
 use tower_http::cors::{AllowHeaders, AllowOrigin, Any, CorsLayer};
 use utoipa::OpenApi;
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -117,9 +118,11 @@ async fn get_health() -> Json<Value> {
 async fn get_readiness(State(state): SharedState) -> ApiResult<Json<Value>> {
     let problems = state.get_view().problems;
     if let Some(problem) = problems.iter().find(|problem| problem.prevents_readiness()) {
-        return Err(surge_protocol::SubmitError::Unavailable(problem.clone()).into());
+        return Err(SubmitError::Unavailable(problem.clone()).into());
     }
-    state.get_synced_view()?;
+    if !state.get_synced_view()?.is_current() {
+        return Err(SubmitError::Unavailable(Problem::NoMajorityEvidence).into());
+    }
     state.database.read()?;
     Ok(Json(json!({"is_ready": true})))
 }

@@ -62,6 +62,7 @@ async fn no_route_asserts_an_absence_without_evidence() {
         );
     }
     assert_eq!(fixture.get_json("/v1/status").await["synced"], false);
+    assert_eq!(fixture.get_status_code("/ready").await, 503);
     for path in [
         format!("/v1/transactions/{id}"),
         format!("/api/v0/txs/{id}"),

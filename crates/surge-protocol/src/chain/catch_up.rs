@@ -39,6 +39,10 @@ impl Chain {
         self.confirmation = Some(Confirmation::start_skip(effects, skip));
     }
 
+    pub fn is_execution_lagging(&self, effects: &Effects) -> bool {
+        self.get_execution_lag(effects.now) > effects.limits.chain.max_execution_lag
+    }
+
     pub fn is_confirming(&self) -> bool {
         self.confirmation.is_some()
     }

@@ -343,8 +343,14 @@ impl Chain {
             Some(_) if justified != self.base => (justified, None),
             _ => (self.base, self.get_adopted_header()),
         };
-        let descendants = self.tree.collect_descendants(base).into_iter().rev();
-        let preferred = descendants.filter(|header| is_preferred(&self.config, header, tip));
+        // Finding the descendants visits every unconfirmed block, and is rarely needed.
+        let is_better = |header: &&Header| is_preferred(&self.config, header, tip);
+        let better = (self
+            .tree
+            .iter_from_height(tip.map_or(0, |header| header.height)))
+        .find(is_better);
+        let descendants = better.map_or_else(Vec::new, |_| self.tree.collect_descendants(base));
+        let preferred = descendants.into_iter().rev().filter(is_better);
         let adopted_tip = tip.map(Header::hash).into_iter();
         let targets = adopted_tip
             .chain(preferred.map(Header::hash))

@@ -28,6 +28,10 @@ pub enum Problem {
     )]
     NoMajorityEvidence,
     #[error(
+        "the node fetches or validates endorser blocks more slowly than the network certifies them"
+    )]
+    Lagging,
+    #[error(
         "the signing record or trusted_checkpoint names the block at height {0}, which the node has not fetched yet; if the recorded history is lost on every node, run `surge reset-signing-record`"
     )]
     HistoryMissing(Height),
@@ -80,7 +84,7 @@ impl Problem {
         self.prevents_signing()
             || matches!(
                 self,
-                Self::DiskFull | Self::StoreStalled | Self::WorkerStalled
+                Self::Lagging | Self::DiskFull | Self::StoreStalled | Self::WorkerStalled
             )
     }
 }

@@ -9,7 +9,7 @@ use surge_ledger::VerifiedTransaction;
 
 use crate::{
     Effects, Event, JobResult, Message, Metric, NodeSettings, Notification, Output, PeerId,
-    ProtocolLimits, RecoveredState, StateMachine, SubmissionId, SubmitError,
+    Problem, ProtocolLimits, RecoveredState, StateMachine, SubmissionId, SubmitError,
     chain::{Chain, ChainPoint},
     clock::Clock,
     diffusion::{Demand, Diffusion},
@@ -147,7 +147,10 @@ impl Node {
         {
             self.health.check_credentials(effects.now, praos, keys);
         }
+        // A lagging node would mistake its own backlog for overload of the network.
+        let is_lagging = self.chain.is_execution_lagging(effects) || self.lane.is_trailing();
         let problems = [
+            (is_lagging && self.sync.is_synced()).then_some(Problem::Lagging),
             self.clock.find_problem(),
             self.sync.find_problem(),
             self.sync.backfill.find_problem(effects),
@@ -220,10 +223,7 @@ impl Node {
     }
 
     fn handle_submission(&mut self, id: SubmissionId, transaction: Arc<VerifiedTransaction>) {
-        // A trailing node would mistake its own backlog for overload of the network.
-        let is_lagging = self.chain.get_execution_lag(self.effects.now)
-            > self.effects.limits.chain.max_execution_lag;
-        let error = if !self.sync.is_synced() || is_lagging || self.lane.is_trailing() {
+        let error = if !self.sync.is_synced() {
             SubmitError::NotSynced
         } else if let Some(problem) = self.health.find_readiness_problem() {
             SubmitError::Unavailable(problem.clone())

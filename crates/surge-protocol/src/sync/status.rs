@@ -115,7 +115,7 @@ impl SyncStatus {
         self.state = if !is_current || !has_checkpoints {
             SyncState::CatchingUp
         } else if is_lagging
-            || chain.get_execution_lag(now) > effects.limits.chain.max_execution_lag
+            || chain.is_execution_lagging(effects)
             || !finality.has_majority_evidence(effects)
         {
             SyncState::Synced
