@@ -213,26 +213,25 @@ impl BlockTree {
         }
         self.invalid_hashes.insert(hash);
         let descendants = self.collect_descendant_hashes(hash);
-        self.retain_entries(|key, _| *key != hash && !descendants.contains(key));
+        self.retain_entries(|key| *key != hash && !descendants.contains(key));
     }
 
     /// Makes `root` the root and removes everything that does not descend from it.
     pub fn advance_root(&mut self, root: Arc<AppliedBlock>) {
         let descendants = self.collect_descendant_hashes(root.hash);
-        self.retain_entries(|hash, _| descendants.contains(hash));
+        self.retain_entries(|hash| descendants.contains(hash));
         self.root = root;
     }
 
-    /// Removes every header without a checked body that is not in the ancestry of one of `leaves`.
+    /// Removes every unadopted header that is not in the ancestry of one of `leaves`.
     pub fn prune_unapplied(&mut self, leaves: impl Iterator<Item = BlockHash>) {
         let mut reachable = BTreeSet::new();
         for leaf in leaves {
             self.iter_ancestry(&leaf)
                 .find(|header| !reachable.insert(header.hash()));
         }
-        self.retain_entries(|hash, entry| {
-            !matches!(entry.state, EntryState::Verified(_)) || reachable.contains(hash)
-        });
+        reachable.extend(self.entries.keys().filter(|hash| self.is_adopted(hash)));
+        self.retain_entries(|hash| reachable.contains(hash));
     }
 
     /// Returns the tip of the best adopted chain through `base`. A tie keeps `current_tip`.
@@ -273,8 +272,8 @@ impl BlockTree {
             .collect()
     }
 
-    fn retain_entries(&mut self, is_retained: impl Fn(&BlockHash, &Entry) -> bool) {
-        self.entries.retain(|hash, entry| is_retained(hash, entry));
+    fn retain_entries(&mut self, is_retained: impl Fn(&BlockHash) -> bool) {
+        self.entries.retain(|hash, _| is_retained(hash));
         self.heights
             .retain(|(_, hash)| self.entries.contains_key(hash));
     }

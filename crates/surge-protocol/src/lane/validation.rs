@@ -63,38 +63,31 @@ impl Lane {
             if !matches!(entry.validation, Validation::Waiting) || entry.is_verifying_replacement {
                 continue;
             }
-            match diffusion.get_endorser_block(&eb) {
-                EbStatus::Missing => {}
+            let build_ledger = || self.build_base_ledger(entry, &ancestors);
+            let (job, data, ticket) = match diffusion.get_endorser_block(&eb) {
+                EbStatus::Complete { data, ticket } => {
+                    let create_job =
+                        |ledger| self.create_validation_job(entry, ledger, data.clone());
+                    (build_ledger().map(create_job), Some(data), Some(ticket))
+                }
+                // Another announcement with the same manifest may be the certified one.
+                EbStatus::WriteSet(write_set) if entry.certificate.is_some() => {
+                    let create_job = |ledger| create_write_set_job(entry, ledger, write_set);
+                    (build_ledger().map(create_job), None, None)
+                }
+                EbStatus::WriteSet(_) | EbStatus::Missing => continue,
                 EbStatus::Invalid(reason) => {
                     tracing::warn!(id = %entry.id, reason, "rejected an invalid EB");
                     self.invalid_count += 1;
                     started.push((entry.id, Validation::Invalid, entry.data_ticket));
                     self.is_dirty = true;
+                    continue;
                 }
-                EbStatus::Complete { data, ticket } => {
-                    let Some(ledger) = self.build_base_ledger(entry, &ancestors) else {
-                        continue;
-                    };
-                    effects.spawn(self.create_validation_job(entry, ledger, data.clone()));
-                    started.push((
-                        entry.id,
-                        Validation::Running {
-                            data: Some(data),
-                            view: self.view.clone(),
-                        },
-                        Some(ticket),
-                    ));
-                }
-                // Another announcement with the same manifest may be the certified one.
-                EbStatus::WriteSet(_) if entry.certificate.is_none() => {}
-                EbStatus::WriteSet(write_set) => {
-                    let Some(ledger) = self.build_base_ledger(entry, &ancestors) else {
-                        continue;
-                    };
-                    effects.spawn(create_write_set_job(entry, ledger, write_set));
-                    let view = self.view.clone();
-                    started.push((entry.id, Validation::Running { data: None, view }, None));
-                }
+            };
+            if let Some(job) = job {
+                effects.spawn(job);
+                let view = self.view.clone();
+                started.push((entry.id, Validation::Running { data, view }, ticket));
             }
         }
         for (id, validation, ticket) in started {
