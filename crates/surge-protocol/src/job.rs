@@ -4,7 +4,7 @@ use std::{fmt, time::Duration};
 
 use surge_crypto::Hash32;
 
-use crate::{Store, chain, diffusion, finality, lane, mempool, production, sync, votes};
+use crate::{Store, chain, diffusion, endorsement, finality, mempool, production, sync, votes};
 
 /// CPU time of unit operations on one core. The simulator charges these for each job.
 /// `journal/node-performance.md` has the measured job times.
@@ -58,7 +58,7 @@ pub struct JobContext<'a> {
 #[derive(Clone, Debug, derive_more::From)]
 pub enum JobResult {
     Chain(chain::ChainJobResult),
-    Lane(lane::LaneJobResult),
+    Endorsement(endorsement::EndorsementJobResult),
     Production(production::ProductionJobResult),
     Diffusion(diffusion::DiffusionJobResult),
     Mempool(mempool::MempoolJobResult),
@@ -79,9 +79,10 @@ impl JobResult {
                 .iter()
                 .map(|transaction| transaction.get_verification_work())
                 .sum(),
-            Self::Lane(lane::LaneJobResult::Validated { result: Ok(eb), .. }) => {
-                eb.diff.consumed_work()
-            }
+            Self::Endorsement(endorsement::EndorsementJobResult::Validated {
+                result: Ok(eb),
+                ..
+            }) => eb.diff.consumed_work(),
             Self::Chain(chain::ChainJobResult::BlockApplied {
                 result: Ok(block), ..
             }) => block.body_diff.work().unwrap_or(0),

@@ -9,7 +9,7 @@
 //! 1. [`mempool`] admits it, stores it and seals it into a bundle.
 //! 2. [`diffusion`] carries the bundle to every node, over the mesh that [`peers`] maintains.
 //! 3. A producer selects it for a ranking block or an endorser block (EB).
-//! 4. [`lane`] validates the EB and decides to vote; [`votes`] gathers the certificate.
+//! 4. [`endorsement`] validates the EB and decides to vote; [`votes`] gathers the certificate.
 //! 5. [`chain`] applies the ranking block that commits the EB.
 //! 6. [`finality`] finalizes a checkpoint over that block, which confirms the transaction.
 #![deny(clippy::iter_over_hash_type)]
@@ -17,8 +17,8 @@
 pub mod chain;
 pub mod clock;
 pub mod diffusion;
+pub mod endorsement;
 pub mod finality;
-pub mod lane;
 pub mod limits;
 pub mod mempool;
 pub mod peers;

@@ -3,7 +3,7 @@
 use minicbor::{CborLen, Decode, Encode};
 use surge_ledger::ProtocolVersion;
 
-use crate::{chain, clock, diffusion, finality, lane, mempool, peers, sync, votes};
+use crate::{chain, clock, diffusion, endorsement, finality, mempool, peers, sync, votes};
 
 /// Returns the version of the wire format that carries the messages of `version`. Peers agree on
 /// it, and on the genesis hash, in the handshake. Each wire version extends the previous one.
@@ -67,7 +67,7 @@ pub enum Message {
     #[n(1)]
     Chain(#[n(0)] chain::ChainMessage),
     #[n(2)]
-    Lane(#[n(0)] lane::LaneMessage),
+    Endorsement(#[n(0)] endorsement::EndorsementMessage),
     #[n(3)]
     Diffusion(#[n(0)] diffusion::DiffusionMessage),
     #[n(4)]
@@ -96,7 +96,7 @@ impl VersionedMessage for Message {
             Self::Peers(message) => message.get_min_version(),
             Self::Clock(message) => message.get_min_version(),
             Self::Chain(message) => message.get_min_version(),
-            Self::Lane(message) => message.get_min_version(),
+            Self::Endorsement(message) => message.get_min_version(),
             Self::Diffusion(message) => message.get_min_version(),
             Self::Votes(message) => message.get_min_version(),
             Self::Finality(message) => message.get_min_version(),
@@ -112,7 +112,7 @@ impl Message {
         match self {
             Self::Peers(_) | Self::Clock(_) => "peers",
             Self::Chain(_) | Self::Sync(_) => "header",
-            Self::Lane(_) => "announcement",
+            Self::Endorsement(_) => "announcement",
             Self::Diffusion(message) => message.kind(),
             Self::Votes(_) => "vote",
             Self::Finality(_) => "checkpoint",

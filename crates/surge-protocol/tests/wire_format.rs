@@ -12,8 +12,8 @@ use surge_protocol::diffusion::{
     BundleOffer, ChunkMessage, DiffusionMessage, PartKey, SegmentKey, SnapshotDescriptor,
     SnapshotMessage,
 };
+use surge_protocol::endorsement::EndorsementMessage;
 use surge_protocol::finality::FinalityMessage;
-use surge_protocol::lane::LaneMessage;
 use surge_protocol::mempool::{EncodedTransaction, MempoolMessage};
 use surge_protocol::peers::{Advertisement, Endpoint, PeerMessage};
 use surge_protocol::sync::SyncMessage;
@@ -217,8 +217,8 @@ fn chain_and_lane_messages_match_the_schema() {
     );
     check_variants(
         vec![
-            LaneMessage::GetAncestry(follow_up.announcement().id()),
-            LaneMessage::FollowUp(follow_up),
+            EndorsementMessage::GetAncestry(follow_up.announcement().id()),
+            EndorsementMessage::FollowUp(follow_up),
         ],
         Message::from,
     );

@@ -12,7 +12,7 @@ use super::{Chain, ChainEvent, ChainJobResult, adoption::Candidate};
 use crate::{
     Effects, Job, JobClass, Priority, Record, RecoveredState, cost,
     diffusion::{Diffusion, EbDemand, EbStatus},
-    lane::Lane,
+    endorsement::Endorsement,
 };
 
 /// EBs are fetched before their certificates are verified only under this many verified headers.
@@ -37,10 +37,14 @@ impl Execution {
     }
 
     /// Returns the result of an earlier validation, and whether the node may lack its bundles.
-    fn find_validated(&self, lane: &Lane, announcement: &Announcement) -> Option<(EbInput, bool)> {
+    fn find_validated(
+        &self,
+        endorsement: &Endorsement,
+        announcement: &Announcement,
+    ) -> Option<(EbInput, bool)> {
         let id = announcement.id();
-        let (eb, lacks_bundles) = match lane.get_validated(announcement) {
-            Some(eb) => (eb, lane.lacks_bundles(&id)),
+        let (eb, lacks_bundles) = match endorsement.get_validated(announcement) {
+            Some(eb) => (eb, endorsement.lacks_bundles(&id)),
             None => (self.stored_ebs.get(&id)?, self.may_lack_stored_bundles),
         };
         Some((EbInput::Validated(eb.clone()), lacks_bundles))
@@ -61,7 +65,7 @@ impl Chain {
         &mut self,
         effects: &mut Effects,
         diffusion: &Diffusion,
-        lane: &Lane,
+        endorsement: &Endorsement,
         candidates: &[Candidate],
     ) -> Vec<EbDemand> {
         let (mut demand, mut demanded_bytes) = (Vec::new(), 0);
@@ -82,7 +86,10 @@ impl Chain {
                 .zip(block);
             let mut inputs = Vec::new();
             for commit in body.commits() {
-                if let Some(input) = self.execution.find_validated(lane, &commit.announcement) {
+                if let Some(input) = self
+                    .execution
+                    .find_validated(endorsement, &commit.announcement)
+                {
                     inputs.push(input);
                     continue;
                 }

@@ -39,7 +39,7 @@ use self::{
 use crate::{
     ChainView, Effects, PeerId, Priority, RecoveredState,
     diffusion::{Demand, Diffusion},
-    lane::Lane,
+    endorsement::Endorsement,
 };
 
 /// How often headers that nothing refers to are removed from the tree.
@@ -321,7 +321,7 @@ impl Chain {
         &mut self,
         effects: &mut Effects,
         diffusion: &Diffusion,
-        lane: &Lane,
+        endorsement: &Endorsement,
     ) -> Option<Demand> {
         if !mem::take(&mut self.is_dirty) {
             return None;
@@ -361,7 +361,7 @@ impl Chain {
         let bodies = self.advance_adoption(effects, diffusion, &candidates);
         Some(Demand {
             bodies,
-            endorser_blocks: self.advance_execution(effects, diffusion, lane, &candidates),
+            endorser_blocks: self.advance_execution(effects, diffusion, endorsement, &candidates),
             snapshot: None,
         })
     }

@@ -13,9 +13,9 @@ use crate::{
     chain::{Chain, ChainPoint},
     clock::Clock,
     diffusion::{Demand, Diffusion},
+    endorsement::Endorsement,
     finality::{Finality, SigningRecord},
     health::Health,
-    lane::Lane,
     mempool::Mempool,
     peers::PeerManager,
     production::{Producer, Sources},
@@ -39,7 +39,7 @@ pub struct Node {
     diffusion: Diffusion,
     mempool: Mempool,
     chain: Chain,
-    lane: Lane,
+    endorsement: Endorsement,
     votes: VotePool,
     finality: Finality,
     producer: Producer,
@@ -115,7 +115,7 @@ impl Node {
             ),
             diffusion: Diffusion::new(config.clone(), &settings, view.clone()),
             sync,
-            lane: Lane::new(&effects, config.clone(), view, signing_floor),
+            endorsement: Endorsement::new(&effects, config.clone(), view, signing_floor),
             mempool,
             votes: VotePool::new(config.clone()),
             producer: Producer::new(config.clone(), signing_floor),
@@ -148,7 +148,7 @@ impl Node {
             self.health.check_credentials(effects.now, praos, keys);
         }
         // A lagging node would mistake its own backlog for overload of the network.
-        let is_lagging = self.chain.is_execution_lagging(effects) || self.lane.is_trailing();
+        let is_lagging = self.chain.is_execution_lagging(effects) || self.endorsement.is_lagging();
         let problems = [
             (is_lagging && self.sync.is_synced()).then_some(Problem::Lagging),
             self.clock.find_problem(),
@@ -159,7 +159,7 @@ impl Node {
         ];
         self.health
             .update_problems(effects, praos, problems.into_iter().flatten());
-        self.lane.set_synced(self.may_sign());
+        self.endorsement.set_synced(self.may_sign());
     }
 
     fn handle_tick(&mut self) {
@@ -175,7 +175,7 @@ impl Node {
             let sources = Sources {
                 chain: &self.chain,
                 may_sign,
-                lane: &self.lane,
+                endorsement: &self.endorsement,
                 mempool: &self.mempool,
             };
             self.producer.handle_tick(effects, sources, keys);
@@ -187,7 +187,7 @@ impl Node {
             &mut self.votes,
             self.pool_keys.as_ref().filter(|_| may_sign),
         );
-        self.lane.handle_tick(effects);
+        self.endorsement.handle_tick(effects);
         self.votes.handle_tick(effects);
         self.mempool.handle_tick(effects);
         self.mempool
@@ -205,9 +205,10 @@ impl Node {
             _ if !self.peers.is_active(peer) => {}
             Message::Clock(message) => self.clock.handle_message(effects, peer, message),
             Message::Chain(message) => self.chain.handle_message(effects, peer, message),
-            Message::Lane(message) => self
-                .lane
-                .handle_message(effects, &self.chain, peer, message),
+            Message::Endorsement(message) => {
+                self.endorsement
+                    .handle_message(effects, &self.chain, peer, message)
+            }
             Message::Diffusion(message) => self.diffusion.handle_message(effects, peer, message),
             Message::Votes(message) => self.votes.handle_message(effects, peer, message),
             Message::Finality(message) => {
@@ -240,12 +241,12 @@ impl Node {
         let (may_sign, effects) = (self.may_sign(), &mut self.effects);
         match result {
             JobResult::Chain(result) => self.chain.handle_job_result(effects, result),
-            JobResult::Lane(result) => self.lane.handle_job_result(effects, result),
+            JobResult::Endorsement(result) => self.endorsement.handle_job_result(effects, result),
             JobResult::Production(result) => {
                 let sources = Sources {
                     chain: &self.chain,
                     may_sign,
-                    lane: &self.lane,
+                    endorsement: &self.endorsement,
                     mempool: &self.mempool,
                 };
                 if let Some(keys) = &mut self.pool_keys {
@@ -337,7 +338,7 @@ impl StateMachine for Node {
         self.mempool.collect_metrics(&mut metrics);
         self.chain.collect_metrics(&mut metrics);
         self.sync.collect_metrics(&mut metrics);
-        self.lane.collect_metrics(&mut metrics);
+        self.endorsement.collect_metrics(&mut metrics);
         self.votes.collect_metrics(&mut metrics);
         self.finality.collect_metrics(&mut metrics);
         self.producer.collect_metrics(&mut metrics);

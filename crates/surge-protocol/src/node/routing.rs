@@ -7,7 +7,7 @@ use crate::{
     Notification, ProtocolLimits,
     chain::ChainEvent,
     diffusion::{Demand, DiffusionEvent},
-    lane::LaneEvent,
+    endorsement::EndorsementEvent,
     peers::PeerEvent,
     production::Product,
     sync::SyncState,
@@ -24,7 +24,7 @@ impl Node {
                 self.peers.ban_peer(&mut self.effects, peer, reason);
             } else if let Some(event) = self.peers.poll_event() {
                 self.route_peer_event(event);
-            } else if let Some(event) = self.lane.poll_event() {
+            } else if let Some(event) = self.endorsement.poll_event() {
                 self.route_lane_event(event);
             } else if let Some(event) = self.chain.poll_event() {
                 self.route_chain_event(event);
@@ -66,7 +66,7 @@ impl Node {
                 slot,
                 data,
             } => {
-                self.lane
+                self.endorsement
                     .handle_follow_up(effects, &self.chain, None, follow_up);
                 self.diffusion.publish_endorser_block(effects, slot, data);
             }
@@ -77,9 +77,9 @@ impl Node {
     fn advance_validation(&mut self) -> bool {
         let (effects, diffusion) = (&mut self.effects, &self.diffusion);
         let updates = [
-            self.chain.advance(effects, diffusion, &self.lane),
+            self.chain.advance(effects, diffusion, &self.endorsement),
             self.sync.snapshot.poll_demand(),
-            self.lane
+            self.endorsement
                 .advance(effects, diffusion)
                 .map(|endorser_blocks| Demand {
                     endorser_blocks,
@@ -111,7 +111,7 @@ impl Node {
                 self.finality.add_peer(effects, peer);
                 self.chain.add_peer(effects, peer);
                 self.sync.add_peer(effects, peer, &info);
-                self.lane.add_peer(effects, peer);
+                self.endorsement.add_peer(effects, peer);
                 self.diffusion.add_peer(effects, peer, &info);
                 self.diffusion
                     .update_peer_stakes(|peer| self.peers.get_weight(peer).stake > 0);
@@ -123,7 +123,7 @@ impl Node {
                 self.finality.remove_peer(effects, peer);
                 self.chain.remove_peer(peer);
                 self.sync.remove_peer(peer);
-                self.lane.remove_peer(peer);
+                self.endorsement.remove_peer(peer);
                 self.diffusion.remove_peer(effects, peer);
                 self.votes.remove_peer(effects, peer);
                 self.mempool.remove_peer(effects, peer);
@@ -135,7 +135,7 @@ impl Node {
         let effects = &mut self.effects;
         match event {
             ChainEvent::HeaderVerified(anchor, source) => {
-                self.lane.handle_header(effects, anchor, source)
+                self.endorsement.handle_header(effects, anchor, source)
             }
             ChainEvent::ViewChanged(view) => {
                 let parameters = &view.tip().praos.context().parameters;
@@ -147,7 +147,7 @@ impl Node {
                 self.diffusion
                     .update_peer_stakes(|peer| self.peers.get_weight(peer).stake > 0);
                 self.sync.backfill.set_chain(effects, view.clone());
-                self.lane.set_chain(effects, view);
+                self.endorsement.set_chain(effects, view);
             }
             ChainEvent::BundlesPostponed(height) => self.sync.backfill.add_height(effects, height),
             ChainEvent::SegmentMismatch(segment) => {
@@ -185,17 +185,17 @@ impl Node {
         let (is_synced, has_evidence) = (self.sync.is_synced(), state == SyncState::Ready);
         let height = self.chain.view().tip().height;
         tracing::info!(?state, height, "the sync status changed");
-        self.lane.set_synced(is_synced);
+        self.endorsement.set_synced(is_synced);
         self.mempool.set_synced(effects, is_synced);
         self.mempool.set_chain_evidence(has_evidence);
         effects.notify(Notification::MajorityEvidenceChanged { has_evidence });
         effects.notify(Notification::SyncChanged { is_synced });
     }
 
-    fn route_lane_event(&mut self, event: LaneEvent) {
+    fn route_lane_event(&mut self, event: EndorsementEvent) {
         let effects = &mut self.effects;
         match event {
-            LaneEvent::Announced {
+            EndorsementEvent::Announced {
                 id,
                 committee,
                 voting_ends,
@@ -209,9 +209,11 @@ impl Node {
                     self.votes.set_route(&subject, route);
                 }
             }
-            LaneEvent::Validated => self.chain.handle_data_progress(),
-            LaneEvent::SegmentMismatch(segment) => self.diffusion.reject_segment(effects, &segment),
-            LaneEvent::Vote(id) => {
+            EndorsementEvent::Validated => self.chain.handle_data_progress(),
+            EndorsementEvent::SegmentMismatch(segment) => {
+                self.diffusion.reject_segment(effects, &segment)
+            }
+            EndorsementEvent::Vote(id) => {
                 if let Some(keys) = &self.pool_keys
                     && self.health.permits_signing()
                     && self
@@ -221,7 +223,7 @@ impl Node {
                     effects.notify(Notification::EbVoted { id });
                 }
             }
-            LaneEvent::BranchChanged(view, branch) => {
+            EndorsementEvent::BranchChanged(view, branch) => {
                 self.mempool.set_chain(effects, view, branch.clone());
                 effects.notify(Notification::BranchChanged(branch));
             }
@@ -238,7 +240,7 @@ impl Node {
         match subject {
             VoteSubject::EndorserBlock(id) => {
                 self.mempool.record_certificate();
-                self.lane
+                self.endorsement
                     .handle_certificate(effects, id, certificate, signer_stake)
             }
             VoteSubject::Checkpoint(link) => {
@@ -254,12 +256,13 @@ impl Node {
     fn route_diffusion_event(&mut self, event: DiffusionEvent) {
         match event {
             DiffusionEvent::Bundle(bundle) => {
-                self.lane.record_bundle(self.effects.now, &bundle.bundle);
+                self.endorsement
+                    .record_bundle(self.effects.now, &bundle.bundle);
                 self.mempool.add_bundle(&mut self.effects, bundle);
             }
             DiffusionEvent::Progress => {
                 self.chain.handle_data_progress();
-                self.lane.handle_data_progress();
+                self.endorsement.handle_data_progress();
                 self.sync.backfill.handle_data_progress();
             }
             DiffusionEvent::InvalidBody(hash) => self

@@ -10,7 +10,7 @@ use surge_ledger::{Lane, LedgerState, Slot, Work};
 
 use crate::{
     BranchView,
-    lane::{AnnouncementPlan, BlockPlan, collect_bundles},
+    endorsement::{AnnouncementPlan, BlockPlan, collect_bundles},
     mempool::MempoolSnapshot,
 };
 

@@ -23,7 +23,8 @@ use surge_ledger::Slot;
 pub use self::draft::Draft;
 use self::task::Task;
 use crate::{
-    Effects, Metric, Record, SignedKind, WriteTicket, chain::Chain, lane::Lane, mempool::Mempool,
+    Effects, Metric, Record, SignedKind, WriteTicket, chain::Chain, endorsement::Endorsement,
+    mempool::Mempool,
 };
 
 /// A draft for a slot, or `None` if a follow-up would be empty.
@@ -55,7 +56,7 @@ pub(crate) enum Product {
 #[derive(Clone, Copy)]
 pub(crate) struct Sources<'a> {
     pub chain: &'a Chain,
-    pub lane: &'a Lane,
+    pub endorsement: &'a Endorsement,
     pub mempool: &'a Mempool,
     pub may_sign: bool,
 }

@@ -70,7 +70,9 @@ impl Producer {
         keys: &PoolKeys,
         slot: Slot,
     ) -> Option<Task> {
-        let Sources { chain, lane, .. } = sources;
+        let Sources {
+            chain, endorsement, ..
+        } = sources;
         let parent = chain.get_adopted_header();
         if parent.is_some_and(|parent| parent.slot >= slot) {
             return None;
@@ -87,7 +89,7 @@ impl Producer {
                 height: parent.height + 1,
                 parent_hash: parent.hash(),
                 parent_state_hash: None,
-                eb_tip: lane.find_newest_announcement(parent),
+                eb_tip: endorsement.find_newest_announcement(parent),
                 proposal: None,
             };
             task.draft = Some(Draft::Block {
@@ -99,7 +101,7 @@ impl Producer {
             return Some(task);
         }
 
-        let plan = lane.plan_block(effects.now, &context.parameters, slot);
+        let plan = endorsement.plan_block(effects.now, &context.parameters, slot);
         let body_count = (context.parameters.max_body_bytes / SMALL_TRANSACTION_BYTES) as usize;
         let drafter = self.create_drafter(sources, context, slot);
         task.draft = Some(drafter.draft_commits(&plan, leader_proof.clone()));
@@ -144,9 +146,10 @@ impl Producer {
             return None;
         }
         let context = tip.praos.context().clone();
-        let plan = sources
-            .lane
-            .plan_follow_up(effects.now, &context.parameters, slot, index)?;
+        let plan =
+            sources
+                .endorsement
+                .plan_follow_up(effects.now, &context.parameters, slot, index)?;
         let drafter = self.create_drafter(sources, context, slot);
         task.spawn_job(effects, drafter, usize::MAX, move |drafter| {
             drafter.draft_follow_up(plan, index)

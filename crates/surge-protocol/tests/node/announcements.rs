@@ -2,7 +2,7 @@
 
 use surge_consensus::{testing::*, *};
 use surge_crypto::ed25519;
-use surge_protocol::{Message, diffusion::DiffusionMessage, lane::LaneMessage};
+use surge_protocol::{Message, diffusion::DiffusionMessage, endorsement::EndorsementMessage};
 
 use crate::harness::Harness;
 
@@ -134,7 +134,7 @@ fn requested_ancestors_stay_within_the_limit_of_their_election() {
         let parent = branch.last().map(|follow_up| follow_up.announcement().id());
         harness.send_in_slot(harness.sign_follow_up(index, parent, proposal.clone()));
         for ancestor in branch.into_iter().rev() {
-            harness.send_message(LaneMessage::FollowUp(ancestor));
+            harness.send_message(EndorsementMessage::FollowUp(ancestor));
         }
     }
     assert_eq!(

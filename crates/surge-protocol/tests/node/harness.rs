@@ -8,8 +8,8 @@ use surge_ledger::Slot;
 use surge_protocol::{
     chain::{ChainMessage, ChainPoint},
     diffusion::Diffusion,
+    endorsement::EndorsementMessage,
     finality::{FinalityMessage, SigningRecord},
-    lane::LaneMessage,
     peers::PeerMessage,
     sync::SyncMessage,
     testing::MemoryStore,
@@ -279,7 +279,7 @@ impl Harness {
         let slot =
             config.get_announcement_slot(self.get_tip().slot, follow_up.announcement().index);
         self.run_until(config.get_slot_start(slot));
-        self.send_message(LaneMessage::FollowUp(follow_up));
+        self.send_message(EndorsementMessage::FollowUp(follow_up));
     }
 
     pub fn send_message(&mut self, message: impl Into<Message>) {

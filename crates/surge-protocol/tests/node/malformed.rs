@@ -3,7 +3,7 @@
 use surge_consensus::{testing::*, *};
 use surge_protocol::{
     chain::{ChainMessage, ChainPoint},
-    lane::LaneMessage,
+    endorsement::EndorsementMessage,
 };
 
 use crate::harness::Harness;
@@ -106,7 +106,7 @@ fn requested_ancestor_must_precede_its_child() {
         // By index 16, the ancestors are too old to be flooded.
         harness.send_in_slot(harness.sign_follow_up(16, parent, proposal));
         for follow_up in ancestors.into_iter().rev() {
-            harness.send_message(LaneMessage::FollowUp(follow_up));
+            harness.send_message(EndorsementMessage::FollowUp(follow_up));
         }
         assert_eq!(
             harness.get_metric("ebs_announced_total", None),
@@ -125,7 +125,7 @@ fn eb_tip_must_not_name_a_future_announcement() {
         ..BlockContent::default()
     };
     harness.send_block(&harness.forge_block(&harness.get_tip(), content));
-    harness.send_message(LaneMessage::FollowUp(follow_up));
+    harness.send_message(EndorsementMessage::FollowUp(follow_up));
     assert_eq!(harness.get_metric("ebs_announced_total", None), 0);
 }
 

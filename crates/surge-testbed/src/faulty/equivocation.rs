@@ -8,7 +8,7 @@ use surge_consensus::{
 };
 use surge_protocol::{
     Event, JobResult, Message, ObjectKey, Output, PeerId, Priority, chain::ChainMessage,
-    lane::LaneMessage, production::Draft,
+    endorsement::EndorsementMessage, production::Draft,
 };
 
 use super::{Behavior, Context, chunk_server::ChunkServer};
@@ -110,7 +110,7 @@ impl Equivocation {
                     proposal,
                     ..announcement.clone()
                 };
-                LaneMessage::FollowUp(
+                EndorsementMessage::FollowUp(
                     FollowUp::sign(
                         &context.config,
                         announcement,
@@ -179,8 +179,8 @@ fn has_same_position(left: &Message, right: &Message) -> bool {
             Message::Chain(ChainMessage::Header(right)),
         ) => left.slot == right.slot && left.issuer() == right.issuer(),
         (
-            Message::Lane(LaneMessage::FollowUp(left)),
-            Message::Lane(LaneMessage::FollowUp(right)),
+            Message::Endorsement(EndorsementMessage::FollowUp(left)),
+            Message::Endorsement(EndorsementMessage::FollowUp(right)),
         ) => {
             let (left, right) = (left.announcement(), right.announcement());
             (left.anchor, left.index) == (right.anchor, right.index)

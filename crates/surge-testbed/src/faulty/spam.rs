@@ -13,7 +13,7 @@ use surge_ledger::{Address, OutputReference, TransactionBuilder, TransactionId, 
 use surge_protocol::{
     Event, Message, Notification, Output, Priority,
     diffusion::{BundleOffer, DiffusionMessage, ShortId},
-    lane::LaneMessage,
+    endorsement::EndorsementMessage,
     votes::VoteMessage,
 };
 
@@ -153,7 +153,7 @@ impl Spam {
         };
         let follow_up =
             FollowUp::sign(&config, announcement, anchor, context.keys.pool.as_mut()?).ok()?;
-        context.broadcast_message(Priority::Control, LaneMessage::FollowUp(follow_up));
+        context.broadcast_message(Priority::Control, EndorsementMessage::FollowUp(follow_up));
         context.count_action("stale_announcement");
         Some(())
     }

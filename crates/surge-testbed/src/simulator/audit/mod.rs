@@ -9,8 +9,8 @@ use surge_consensus::{AnnouncementId, BlockHash, FollowUp, Round, VoteSubject};
 use surge_crypto::{Hash32, codec};
 use surge_ledger::{PoolId, Slot};
 use surge_protocol::{
-    Message, Notification, Record, SignedKind, chain::ChainMessage, lane::LaneMessage,
-    votes::VoteMessage,
+    Message, Notification, Record, SignedKind, chain::ChainMessage,
+    endorsement::EndorsementMessage, votes::VoteMessage,
 };
 
 use crate::record::Violation;
@@ -91,7 +91,7 @@ impl SigningAudit {
             Message::Chain(ChainMessage::Header(header)) if header.issuer() == self.pool_id => {
                 header.hash().0
             }
-            Message::Lane(LaneMessage::FollowUp(follow_up))
+            Message::Endorsement(EndorsementMessage::FollowUp(follow_up))
                 if self
                     .durable_digests
                     .contains(&follow_up.announcement().anchor.0) =>

@@ -3,10 +3,10 @@
 use surge_consensus::{AnnouncementId, VoteSubject};
 use surge_ledger::Coin;
 
-use super::{Lane, LaneJobResult, graph::PendingEb};
+use super::{Endorsement, EndorsementJobResult, graph::PendingEb};
 use crate::{Effects, Job, JobClass, cost};
 
-impl Lane {
+impl Endorsement {
     /// Spawns the verification, unless the replaced EB is unknown or already has a certificate.
     pub(super) fn verify_replacement(&self, effects: &mut Effects, entry: &mut PendingEb) {
         if let Some(replacement) = entry.announcement.proposal.replaces.clone()
@@ -25,7 +25,7 @@ impl Lane {
                         replacement
                             .certificate
                             .verify(&genesis_hash, &subject, &committee);
-                    LaneJobResult::ReplacementVerified {
+                    EndorsementJobResult::ReplacementVerified {
                         id,
                         signer_stake: result.ok(),
                     }

@@ -9,7 +9,7 @@ use surge_consensus::{
 use surge_ledger::{Coin, LedgerState};
 
 use super::{
-    Lane, LaneEvent,
+    Endorsement, EndorsementEvent,
     graph::{PendingEb, Validation},
     voting::{Abstention, VoteState},
 };
@@ -18,9 +18,9 @@ use crate::{
     diffusion::{Diffusion, EbDemand, EbStatus},
 };
 
-/// The result of a job that the lane spawned.
+/// The result of a job of this component.
 #[derive(Clone, Debug)]
-pub enum LaneJobResult {
+pub enum EndorsementJobResult {
     /// The verdict on an EB.
     Validated {
         id: AnnouncementId,
@@ -34,7 +34,7 @@ pub enum LaneJobResult {
     },
 }
 
-impl Lane {
+impl Endorsement {
     /// Starts the validation of every EB that is ready, and lists the EBs whose data is needed.
     pub(super) fn start_validations(
         &mut self,
@@ -99,10 +99,12 @@ impl Lane {
         demand
     }
 
-    pub fn handle_job_result(&mut self, effects: &mut Effects, result: LaneJobResult) {
+    pub fn handle_job_result(&mut self, effects: &mut Effects, result: EndorsementJobResult) {
         match result {
-            LaneJobResult::Validated { id, result } => self.finish_validation(effects, id, result),
-            LaneJobResult::ReplacementVerified { id, signer_stake } => {
+            EndorsementJobResult::Validated { id, result } => {
+                self.finish_validation(effects, id, result)
+            }
+            EndorsementJobResult::ReplacementVerified { id, signer_stake } => {
                 self.adopt_replacement_certificate(effects, id, signer_stake)
             }
         }
@@ -140,12 +142,12 @@ impl Lane {
                     id,
                     transaction_count,
                 });
-                self.events.push_back(LaneEvent::Validated);
+                self.events.push_back(EndorsementEvent::Validated);
             }
             (Err(ref error), _) if let Some(segment) = error.get_mismatched_segment() => {
                 entry.validation = Validation::Waiting;
                 self.events
-                    .push_back(LaneEvent::SegmentMismatch(segment.clone()));
+                    .push_back(EndorsementEvent::SegmentMismatch(segment.clone()));
             }
             // On a state after its anchor's, a valid EB fails if a confirmed block conflicts with it.
             (_, Validation::Running { view, .. })
@@ -228,7 +230,7 @@ impl Lane {
                 .and_then(|()| {
                     validate_endorser_block(&config, &context, &ledger, slot, &proposal.eb, &data)
                 });
-            LaneJobResult::Validated {
+            EndorsementJobResult::Validated {
                 id,
                 result: result.map_err(Box::new),
             }
@@ -282,7 +284,7 @@ fn create_write_set_job(entry: &PendingEb, ledger: LedgerState, write_set: Arc<E
     let cost = cost::APPLY_WRITES * write_set.manifest.count_transactions() as u32;
     Job::new("apply_write_set", JobClass::Lane, cost, move |_| {
         let result = write_set.apply_to(&ledger, scope);
-        LaneJobResult::Validated {
+        EndorsementJobResult::Validated {
             id,
             result: result.map(|(_, eb)| eb).map_err(Box::new),
         }

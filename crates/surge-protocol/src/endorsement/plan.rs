@@ -11,9 +11,9 @@ use surge_consensus::{
 };
 use surge_ledger::{Slot, Work};
 
-use super::{Lane, budget::BudgetState, graph::PendingEb, voting::VoteState};
+use super::{Endorsement, budget::BudgetState, graph::PendingEb, voting::VoteState};
 
-/// Everything that a producer needs from the lane to announce an EB.
+/// Everything that a producer needs from this component to announce an EB.
 #[derive(Clone, Debug)]
 pub(crate) struct AnnouncementPlan {
     /// The parent of the next announcement.
@@ -33,7 +33,7 @@ pub(crate) struct AnnouncementPlan {
     pub paid_manifests: Vec<Manifest>,
 }
 
-/// Everything that a producer needs from the lane to forge a block.
+/// Everything that a producer needs from this component to forge a block.
 #[derive(Clone, Debug)]
 pub(crate) struct BlockPlan {
     pub commits: Vec<(EbCommit, Arc<ValidatedEb>)>,
@@ -51,7 +51,7 @@ impl BlockPlan {
     }
 }
 
-impl Lane {
+impl Endorsement {
     /// Returns the `eb_tip` of a child of the unexecuted block `parent`, which keeps the branch live.
     pub fn find_newest_announcement(&self, parent: &Header) -> Option<AnnouncementId> {
         self.graph

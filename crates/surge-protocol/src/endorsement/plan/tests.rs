@@ -12,7 +12,7 @@ use crate::{ChainView, Effects};
 struct Fixture {
     network: TestNetwork,
     effects: Effects,
-    lane: Lane,
+    endorsement: Endorsement,
 }
 
 impl Fixture {
@@ -25,7 +25,7 @@ impl Fixture {
         };
         let effects = crate::testing::create_effects(&network.config, now, [0; 32]);
         Self {
-            lane: Lane::new(&effects, network.config.clone(), Arc::new(view), now),
+            endorsement: Endorsement::new(&effects, network.config.clone(), Arc::new(view), now),
             effects,
             network,
         }
@@ -35,7 +35,7 @@ impl Fixture {
         let Self {
             network,
             effects,
-            lane,
+            endorsement,
         } = self;
         let data = network.create_endorser_block(0, &[network.create_payment(0)]);
         let content = BlockContent {
@@ -43,17 +43,17 @@ impl Fixture {
             eb_tip,
             ..BlockContent::default()
         };
-        let mut view = ChainView::clone(&lane.view);
+        let mut view = ChainView::clone(&endorsement.view);
         let block = network.extend_chain(view.tip(), content);
         effects.now = network.config.get_slot_start(block.slot);
-        lane.handle_header(
+        endorsement.handle_header(
             effects,
             block.get_anchor(&block.hash).unwrap().clone(),
             None,
         );
         let id = AnnouncementId(block.hash.0);
         view.unconfirmed.push(block);
-        lane.set_chain(effects, Arc::new(view));
+        endorsement.set_chain(effects, Arc::new(view));
         id
     }
 
@@ -62,13 +62,17 @@ impl Fixture {
         let certificate =
             self.network
                 .create_certificate(committee, VoteSubject::EndorserBlock(id), 0..1);
-        self.lane
-            .handle_certificate(&mut self.effects, id, certificate, committee.total_stake());
+        self.endorsement.handle_certificate(
+            &mut self.effects,
+            id,
+            certificate,
+            committee.total_stake(),
+        );
     }
 
     fn plan_eb_tip(&self, delay: Duration) -> Option<AnnouncementId> {
         let (config, now) = (&self.network.config, self.effects.now + delay);
-        self.lane
+        self.endorsement
             .plan_block(now, &config.initial_parameters, config.get_slot(now))
             .eb_tip
     }
@@ -87,7 +91,7 @@ fn block_waits_for_a_new_eb_until_the_timeout_and_only_while_the_lane_certifies(
     );
     assert_eq!(fixture.plan_eb_tip(Duration::from_secs(1)), Some(child));
     assert_eq!(
-        fixture.plan_eb_tip(fixture.lane.limits.validation_timeout),
+        fixture.plan_eb_tip(fixture.endorsement.limits.validation_timeout),
         Some(parent)
     );
 }
@@ -97,9 +101,9 @@ fn quorum_is_lost_from_a_failed_vote_until_a_newer_certificate() {
     let mut fixture = Fixture::new();
     let [first, second] = [None, None].map(|eb_tip| fixture.announce_eb(eb_tip));
     let now = fixture.effects.now + Duration::from_secs(20);
-    assert!(!fixture.lane.is_quorum_lost(now));
-    fixture.lane.record_decision(first, None);
-    assert!(fixture.lane.is_quorum_lost(now));
+    assert!(!fixture.endorsement.is_quorum_lost(now));
+    fixture.endorsement.record_decision(first, None);
+    assert!(fixture.endorsement.is_quorum_lost(now));
     fixture.certify_eb(second);
-    assert!(!fixture.lane.is_quorum_lost(now));
+    assert!(!fixture.endorsement.is_quorum_lost(now));
 }

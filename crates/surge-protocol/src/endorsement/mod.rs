@@ -1,4 +1,4 @@
-//! The second lane: announcements of endorser blocks (EBs), their validation and the decision to vote.
+//! Announcements of endorser blocks (EBs), their validation and the decision to vote.
 //!
 //! The live branch is the ancestry of the tip's newest announcement, or else of its `eb_tip`.
 //! Voters vote only on it. A producer continues it as far as it is usable.
@@ -38,7 +38,7 @@ use self::{
     traffic::TrafficModel,
     voting::Abstention,
 };
-pub use self::{gossip::LaneMessage, validation::LaneJobResult};
+pub use self::{gossip::EndorsementMessage, validation::EndorsementJobResult};
 use crate::{
     BranchView, ChainView, Effects, Notification, PeerId,
     diffusion::{Diffusion, EbDemand},
@@ -49,9 +49,9 @@ use crate::{
 /// How often branches are recomputed without an event, to notice deadlines.
 const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 
-/// What the lane reports to the other components.
+/// What endorsement reports to the other components.
 #[derive(Debug)]
-pub(crate) enum LaneEvent {
+pub(crate) enum EndorsementEvent {
     /// Votes for an announcement count until `voting_ends`, and its certificate until `expires`.
     Announced {
         id: AnnouncementId,
@@ -69,12 +69,12 @@ pub(crate) enum LaneEvent {
 }
 
 #[derive(Debug)]
-pub(crate) struct Lane {
+pub(crate) struct Endorsement {
     config: Arc<ChainConfig>,
     limits: EndorsementLimits,
     view: Arc<ChainView>,
     is_synced: bool,
-    is_trailing: bool,
+    is_lagging: bool,
     /// The node votes for no announcement whose slot began at or before this time.
     signing_floor: Timestamp,
     graph: AnnouncementGraph,
@@ -82,7 +82,7 @@ pub(crate) struct Lane {
     traffic: TrafficModel,
     /// The live branch, up to the first EB that can no longer be committed.
     live_branch: Vec<AnnouncementId>,
-    /// The ids of the last [`LaneEvent::BranchChanged`]; `None` after the chain has changed.
+    /// The ids of the last [`EndorsementEvent::BranchChanged`]; `None` after the chain has changed.
     reported_branch: Option<Vec<AnnouncementId>>,
     missing_ancestor: Option<AnnouncementId>,
     /// When each peer's next request may be served.
@@ -90,7 +90,7 @@ pub(crate) struct Lane {
     next_request_time: Timestamp,
     next_refresh_time: Timestamp,
     is_dirty: bool,
-    events: VecDeque<LaneEvent>,
+    events: VecDeque<EndorsementEvent>,
     announced_count: u64,
     approved_count: u64,
     certified_count: u64,
@@ -101,7 +101,7 @@ pub(crate) struct Lane {
     conflicting_block_counts: BTreeMap<PoolId, u64>,
 }
 
-impl Lane {
+impl Endorsement {
     pub fn new(
         effects: &Effects,
         config: Arc<ChainConfig>,
@@ -114,7 +114,7 @@ impl Lane {
             config,
             view,
             is_synced: false,
-            is_trailing: false,
+            is_lagging: false,
             graph: AnnouncementGraph::default(),
             equivocations: EquivocationDetector::default(),
             traffic: TrafficModel::default(),
@@ -136,7 +136,7 @@ impl Lane {
         }
     }
 
-    pub fn poll_event(&mut self) -> Option<LaneEvent> {
+    pub fn poll_event(&mut self) -> Option<EndorsementEvent> {
         self.events.pop_front()
     }
 
@@ -158,8 +158,8 @@ impl Lane {
     }
 
     /// Returns whether the node lacks data that a quorum validated several seconds ago.
-    pub fn is_trailing(&self) -> bool {
-        self.is_trailing
+    pub fn is_lagging(&self) -> bool {
+        self.is_lagging
     }
 
     pub fn set_synced(&mut self, is_synced: bool) {
@@ -253,7 +253,7 @@ impl Lane {
         Some(self.start_validations(effects, diffusion))
     }
 
-    /// Tells the lane that the data of an EB has arrived.
+    /// Records that the data of an EB has arrived.
     pub fn handle_data_progress(&mut self) {
         self.is_dirty = true;
     }
@@ -293,7 +293,7 @@ impl Lane {
         };
         // Nodes of version 1 do not pass votes upstream.
         let has_route = entry.anchor.context.parameters.protocol_version >= ProtocolVersion::V2;
-        self.events.push_back(LaneEvent::Announced {
+        self.events.push_back(EndorsementEvent::Announced {
             route: has_route.then_some(route),
             id,
             committee,

@@ -4,10 +4,10 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use surge_consensus::{AnnouncementId, ChainRule, Timestamp};
 
-use super::{Lane, LaneEvent, graph::MissingAncestor, validation::update_conflict};
+use super::{Endorsement, EndorsementEvent, graph::MissingAncestor, validation::update_conflict};
 use crate::{BranchView, ChainView, Effects};
 
-impl Lane {
+impl Endorsement {
     pub fn set_chain(&mut self, effects: &mut Effects, view: Arc<ChainView>) {
         self.insert_selected_announcements(effects, &view);
         // An honest producer may miss or cut an uncertified EB, and with it all descendants. Under
@@ -81,7 +81,7 @@ impl Lane {
             .iter()
             .map_while(|entry| Some((entry.id, entry.validated()?.clone())))
             .collect();
-        self.is_trailing = selected
+        self.is_lagging = selected
             .get(validated.len())
             .is_some_and(|entry| entry.time + self.limits.lagging_age <= now);
         let ids = Some(validated.iter().map(|(id, _)| *id).collect());
@@ -89,7 +89,7 @@ impl Lane {
             self.reported_branch = ids;
             let branch = Arc::new(BranchView::new(&tip.ledger, validated));
             self.events
-                .push_back(LaneEvent::BranchChanged(self.view.clone(), branch));
+                .push_back(EndorsementEvent::BranchChanged(self.view.clone(), branch));
         }
     }
 

@@ -1,9 +1,9 @@
-//! The counters and gauges of [`Lane`].
+//! The counters and gauges of [`Endorsement`].
 
-use super::Lane;
+use super::Endorsement;
 use crate::Metric;
 
-impl Lane {
+impl Endorsement {
     pub fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
         metrics.extend([
             Metric::new(

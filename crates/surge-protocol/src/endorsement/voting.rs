@@ -8,7 +8,7 @@ use std::time::Duration;
 use surge_consensus::{AnnouncementId, LaneTiming, Timestamp};
 
 use super::{
-    Lane, LaneEvent,
+    Endorsement, EndorsementEvent,
     graph::{PendingEb, Validation},
 };
 use crate::Effects;
@@ -127,7 +127,7 @@ fn decide_vote(
     }
 }
 
-impl Lane {
+impl Endorsement {
     /// Votes for each announcement that meets every condition, and gives up at its deadline.
     pub(super) fn decide_votes(&mut self, effects: &Effects) {
         let decisions: Vec<_> = (self.graph.entries.values())
@@ -163,7 +163,7 @@ impl Lane {
         match abstention {
             None => {
                 self.approved_count += 1;
-                self.events.push_back(LaneEvent::Vote(id));
+                self.events.push_back(EndorsementEvent::Vote(id));
             }
             Some(reason) => {
                 tracing::debug!(%id, slot = entry.slot, %reason, "abstained from an EB");

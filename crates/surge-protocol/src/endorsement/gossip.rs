@@ -6,17 +6,17 @@ use minicbor::{CborLen, Decode, Encode};
 use rand::seq::IteratorRandom;
 use surge_consensus::{Anchor, AnnouncementId, FollowUp};
 
-use super::{Lane, graph::PendingEb};
+use super::{Endorsement, graph::PendingEb};
 use crate::{Effects, PeerId, Priority, chain::Chain};
 
-/// Upper bound on the follow-ups that answer one [`LaneMessage::GetAncestry`].
+/// Upper bound on the follow-ups that answer one [`EndorsementMessage::GetAncestry`].
 const MAX_ANCESTRY_COUNT: usize = 8;
 /// Interval between requests for a missing ancestor. A peer is served at twice this rate at most.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(300);
 
 /// A peer message about announcements.
 #[derive(Clone, Debug, Encode, Decode, CborLen)]
-pub enum LaneMessage {
+pub enum EndorsementMessage {
     #[n(0)]
     FollowUp(#[n(0)] FollowUp),
     /// Asks for the follow-ups in the ancestry of an announcement, newest first.
@@ -24,9 +24,9 @@ pub enum LaneMessage {
     GetAncestry(#[n(0)] AnnouncementId),
 }
 
-impl crate::VersionedMessage for LaneMessage {}
+impl crate::VersionedMessage for EndorsementMessage {}
 
-impl Lane {
+impl Endorsement {
     pub fn add_peer(&mut self, effects: &mut Effects, peer: PeerId) {
         self.peers.insert(peer, effects.now);
     }
@@ -40,13 +40,13 @@ impl Lane {
         effects: &mut Effects,
         chain: &Chain,
         peer: PeerId,
-        message: LaneMessage,
+        message: EndorsementMessage,
     ) {
         match message {
-            LaneMessage::FollowUp(follow_up) => {
+            EndorsementMessage::FollowUp(follow_up) => {
                 self.handle_follow_up(effects, chain, Some(peer), follow_up)
             }
-            LaneMessage::GetAncestry(id) => self.serve_ancestry(effects, peer, id),
+            EndorsementMessage::GetAncestry(id) => self.serve_ancestry(effects, peer, id),
         }
     }
 
@@ -91,7 +91,7 @@ impl Lane {
             effects.send(
                 peer,
                 Priority::Control,
-                LaneMessage::FollowUp(follow_up.clone()),
+                EndorsementMessage::FollowUp(follow_up.clone()),
             );
         }
         self.equivocations.record_message(
@@ -109,7 +109,7 @@ impl Lane {
             && let Some(&peer) = self.peers.keys().choose(&mut effects.rng)
         {
             self.next_request_time = effects.now + REQUEST_INTERVAL;
-            effects.send(peer, Priority::Control, LaneMessage::GetAncestry(id));
+            effects.send(peer, Priority::Control, EndorsementMessage::GetAncestry(id));
         }
     }
 
@@ -128,7 +128,11 @@ impl Lane {
             .iter_ancestry(Some(id))
             .map_while(|entry| entry.follow_up.clone());
         for follow_up in follow_ups.take(MAX_ANCESTRY_COUNT) {
-            effects.send(peer, Priority::Vote, LaneMessage::FollowUp(follow_up));
+            effects.send(
+                peer,
+                Priority::Vote,
+                EndorsementMessage::FollowUp(follow_up),
+            );
         }
     }
 
