@@ -89,9 +89,15 @@ impl LedgerState {
         )
     }
 
-    /// Returns the output at `reference` if it is unspent. For many lookups, a batch is faster.
+    /// Returns the output at `reference` if it is unspent.
     pub fn get_output(&self, reference: &OutputReference) -> Option<Output> {
         self.utxo.get_view().get_output(reference)
+    }
+
+    /// Returns a faster [`Self::get_output`] for many lookups, which collects the layers only once.
+    pub fn create_output_lookup(&self) -> impl Fn(&OutputReference) -> Option<Output> + use<> {
+        let view = self.utxo.get_view();
+        move |reference| view.get_output(reference)
     }
 
     /// Returns all unspent outputs in ascending order of reference.

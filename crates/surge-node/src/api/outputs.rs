@@ -33,7 +33,8 @@ pub struct ListedOutput {
 /// Iterates in chain order over the outputs with `key` that are unspent after `block`.
 pub fn iter_unspent(block: &AppliedBlock, key: &OutputKey) -> impl Iterator<Item = Output> {
     let references = block.ledger.iter_references(key, false);
-    references.filter_map(|reference| block.ledger.get_output(&reference))
+    let get_output = block.ledger.create_output_lookup();
+    references.filter_map(move |reference| get_output(&reference))
 }
 
 /// Returns one page of the outputs that have `key`, and that hold `asset` if it is given.
@@ -81,12 +82,13 @@ fn select_page<const MAX_SIZE: usize>(
     asset: Option<&AssetId>,
     paging: Paging<MAX_SIZE>,
 ) -> Vec<ListedOutput> {
+    let get_output = block.ledger.create_output_lookup();
     let resolve_output = |reference| {
         let pending = created.get(&reference).cloned();
         Some(ListedOutput {
             reference,
             is_pending: pending.is_some(),
-            output: pending.or_else(|| block.ledger.get_output(&reference))?,
+            output: pending.or_else(|| get_output(&reference))?,
         })
     };
     match asset {
