@@ -4,14 +4,15 @@ use std::{fs, io, path::PathBuf};
 
 use surge_consensus::ChainConfig;
 use surge_crypto::{Hash32, codec};
-use surge_protocol::finality::SigningRecord;
+use surge_protocol::{Store, finality::SigningRecord};
 
 use crate::{NodeConfig, NodeError, files};
 
-/// The signing record of one key file on one chain. A checksum precedes its encoding.
+/// The signing record of one key file on one chain. A checksum of both chain and encoding comes first.
 #[derive(Clone, Debug)]
 pub struct SigningRecordFile {
     pub path: PathBuf,
+    genesis_hash: Hash32,
 }
 
 impl SigningRecordFile {
@@ -19,6 +20,7 @@ impl SigningRecordFile {
         let extension = format!("{:.16}.signing-record", chain.genesis_hash.to_string());
         let path = config.signing_record_file.clone();
         Self {
+            genesis_hash: chain.genesis_hash,
             path: path.unwrap_or_else(|| config.keys_file.with_added_extension(extension)),
         }
     }
@@ -33,12 +35,12 @@ impl SigningRecordFile {
         };
         let content = bytes
             .split_first_chunk()
-            .filter(|(checksum, content)| Hash32::digest(content).0 == **checksum);
+            .filter(|(checksum, content)| self.compute_checksum(content).0 == **checksum);
         content
             .and_then(|(_, content)| codec::decode(content).ok())
             .ok_or_else(|| {
                 let cause =
-                    "the signing record is corrupt; delete it with `surge reset-signing-record`";
+                    "the signing record is corrupt or belongs to another chain; delete it with `surge reset-signing-record`";
                 NodeError::in_file(&self.path, io::Error::other(cause))
             })
     }
@@ -47,7 +49,14 @@ impl SigningRecordFile {
         let content = codec::encode(record);
         files::replace_file(
             &self.path,
-            &[Hash32::digest(&content).as_ref(), &content].concat(),
+            &[self.compute_checksum(&content).as_ref(), &content].concat(),
+        )
+    }
+
+    fn compute_checksum(&self, content: &[u8]) -> Hash32 {
+        Hash32::digest_parts(
+            "surge/signing-record",
+            &[self.genesis_hash.as_ref(), content],
         )
     }
 
@@ -64,6 +73,34 @@ impl SigningRecordFile {
     }
 }
 
+/// Refuses a store that has confirmed another block than `record` or `trusted_checkpoint` names.
+pub(crate) fn check_stored_chain(
+    config: &NodeConfig,
+    record: &SigningRecord,
+    store: &dyn Store,
+) -> Result<(), NodeError> {
+    let recorded =
+        (record.find_finalized()).map(|point| ("the signing record", point.height, point.block));
+    let trusted = (config.trusted_checkpoint)
+        .map(|point| ("trusted_checkpoint", point.height.get(), point.hash));
+    for (source, height, expected) in recorded.into_iter().chain(trusted) {
+        if let Some(block) = store
+            .get_confirmed_block(height)
+            .filter(|block| block.hash != expected)
+        {
+            let cause = format!(
+                "its block at height {height} is {}, but {source} names {expected}",
+                block.hash
+            );
+            return Err(NodeError::in_file(
+                &config.data_directory,
+                io::Error::other(cause),
+            ));
+        }
+    }
+    Ok(())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -72,6 +109,7 @@ mod tests {
     fn record_starts_empty_persists_and_is_refused_when_corrupt() {
         let directory = tempfile::tempdir().unwrap();
         let file = SigningRecordFile {
+            genesis_hash: Hash32::default(),
             path: directory.path().join("record"),
         };
         let mut record = file.open_record().unwrap();

@@ -81,6 +81,34 @@ fn devnet_resumes_its_chain_and_a_wiped_node_rejoins_from_another_directory() {
     assert!(restarted.stop(Signal::TERM).success());
     assert!(devnet.stop(Signal::TERM).success());
     assert!(!nodes.iter().any(is_listening));
+    check_history_guards(&workspace, "net/node-0/config.toml");
+}
+
+/// `config_file` must be that of a stopped node that has confirmed a block.
+fn check_history_guards(workspace: &Workspace, config_file: &str) {
+    let reset = format!("reset-signing-record --config {config_file}");
+    assert!(
+        workspace
+            .run(&reset, 2)
+            .contains("add --accept-history-loss")
+    );
+    assert!(
+        workspace
+            .run(&format!("{reset} --accept-history-loss"), 0)
+            .contains("Deleted")
+    );
+
+    let text = fs::read_to_string(workspace.get_path(config_file)).unwrap();
+    let hash = "00".repeat(32);
+    workspace.write_file(
+        config_file,
+        &format!("trusted_checkpoint = {{ height = 1, hash = '{hash}' }}\n{text}"),
+    );
+    let output = workspace.run(&format!("node --config {config_file}"), 2);
+    assert!(
+        output.contains(&format!("trusted_checkpoint names {hash}")),
+        "{output}"
+    );
 }
 
 #[test]

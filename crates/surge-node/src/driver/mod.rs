@@ -231,6 +231,7 @@ impl Instance {
                 }
                 error => error.into(),
             })?;
+        crate::signing_record::check_stored_chain(config, &signing_record, &database)?;
         tracing::info!(genesis_hash = %chain.genesis_hash, confirmed_height = recovered.confirmed.height, peer_address = %local_address, api_address = %listener.local_addr()?, "starting");
 
         let (input_sender, inputs) = mpsc::channel();

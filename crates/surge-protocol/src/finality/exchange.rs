@@ -1,0 +1,225 @@
+//! Exchanges checkpoint certificates with peers, and verifies theirs.
+
+use std::time::Duration;
+
+use surge_consensus::{CertificateError, CheckpointCertificate, CheckpointLink, Height, Timestamp};
+use surge_crypto::codec;
+
+use super::{Finality, FinalityMessage, catch_up::find_max_provable_height, get_committee};
+use crate::{ChainView, Effects, Job, JobClass, PeerId, Priority, cost};
+
+/// Minimum time between a reply to a peer's proof request and the next request that is served.
+const MIN_SERVE_INTERVAL: Duration = Duration::from_millis(50);
+
+/// A node that catches up fetches an older proof once it has this many unconfirmed blocks. Their
+/// effects stay in memory, and the newest finalized block may be two epochs ahead.
+const MAX_CATCH_UP_BLOCK_COUNT: usize = 64;
+
+/// The result of a job that [`Finality`] spawned.
+#[derive(Clone, Debug)]
+pub enum FinalityJobResult {
+    /// A peer's certificate was verified.
+    Verified {
+        certificate: Box<CheckpointCertificate>,
+        result: Result<(), CertificateError>,
+    },
+    /// The store was searched for the proof that `peer` requested.
+    ProofRead {
+        peer: PeerId,
+        proof: Option<Box<CheckpointCertificate>>,
+    },
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Peer {
+    /// The certificates of the newest status, at most two. `None` until a status arrives.
+    status: Option<Vec<CheckpointCertificate>>,
+    nomination: Option<CheckpointCertificate>,
+    /// The newest reply to a proof request.
+    proof: Option<CheckpointCertificate>,
+    is_reading_proof: bool,
+    next_serve_time: Timestamp,
+}
+
+impl Peer {
+    fn iter_status(&self) -> impl Iterator<Item = &CheckpointCertificate> {
+        self.status.iter().flatten().chain(&self.nomination)
+    }
+}
+
+impl Finality {
+    /// Whether `peer` has reported a certificate that this node has not stored. `None` until it
+    /// reports. It can be true for a moment in every round, while a certificate spreads.
+    pub fn is_peer_ahead(&self, peer: PeerId) -> Option<bool> {
+        let mut status = self.peers.get(&peer)?.status.as_ref()?.iter();
+        Some(status.any(|certificate| self.durable.is_advanced_by(&certificate.link)))
+    }
+
+    /// Adds a mesh peer and sends it the newest certificates.
+    pub fn add_peer(&mut self, effects: &mut Effects, peer: PeerId) {
+        self.peers.insert(peer, Peer::default());
+        self.durable.send_status(effects, peer);
+    }
+
+    /// Drops all state of `peer`.
+    pub fn remove_peer(&mut self, _effects: &mut Effects, peer: PeerId) {
+        self.peers.remove(&peer);
+    }
+
+    /// Processes a message from a mesh peer.
+    pub fn handle_message(
+        &mut self,
+        effects: &mut Effects,
+        peer: PeerId,
+        message: FinalityMessage,
+        view: &ChainView,
+    ) {
+        let Some(state) = self.peers.get_mut(&peer) else {
+            return;
+        };
+        match message {
+            FinalityMessage::Status {
+                justified,
+                finalized,
+            } => {
+                let certificates = [finalized, justified].into_iter().flatten();
+                state.status = Some(certificates.map(|boxed| *boxed).collect());
+            }
+            FinalityMessage::Nomination(certificate) => state.nomination = Some(*certificate),
+            FinalityMessage::ProofRequest { max_height } => {
+                if !state.is_reading_proof && effects.now >= state.next_serve_time {
+                    state.is_reading_proof = true;
+                    effects.spawn(create_read_job(peer, max_height));
+                }
+            }
+            FinalityMessage::Proof(proof) => {
+                state.proof = proof.map(|boxed| *boxed);
+                self.catch_up.record_reply(effects.now, peer);
+            }
+        }
+        self.verify_next_certificate(effects, view);
+    }
+
+    /// Processes the result of a verification or a disk read.
+    pub fn handle_job_result(
+        &mut self,
+        effects: &mut Effects,
+        view: &ChainView,
+        result: FinalityJobResult,
+    ) {
+        match result {
+            FinalityJobResult::Verified {
+                certificate,
+                result,
+            } => {
+                let sender = self.verifying_peer.take();
+                match (result, sender) {
+                    (Ok(()), _) => self.handle_certificate(effects, view, &certificate),
+                    (Err(error), Some(peer)) if self.peers.remove(&peer).is_some() => {
+                        effects.report_violation(
+                            peer,
+                            format_args!("invalid checkpoint certificate: {error}"),
+                        );
+                    }
+                    (Err(_), _) => {}
+                }
+            }
+            FinalityJobResult::ProofRead { peer, proof } => {
+                if let Some(state) = self.peers.get_mut(&peer) {
+                    state.is_reading_proof = false;
+                    state.next_serve_time = effects.now + MIN_SERVE_INTERVAL;
+                    effects.send(peer, Priority::Vote, FinalityMessage::Proof(proof));
+                }
+            }
+        }
+    }
+
+    pub(super) fn request_older_proof(&mut self, effects: &mut Effects, view: &ChainView) {
+        let is_unverifiable = |certificate: &CheckpointCertificate| {
+            self.durable.is_advanced_by(&certificate.link)
+                && get_committee(view, &certificate.link).is_none()
+        };
+        let needs_older_proof = self.finalized().height > view.tip().height
+            && view.unconfirmed.len() >= MAX_CATCH_UP_BLOCK_COUNT;
+        let proved_height = if needs_older_proof {
+            self.durable
+                .older_finalized
+                .height
+                .max(view.confirmed.height)
+        } else {
+            self.finalized().height
+        };
+        let missing_height = self
+            .get_missing_height()
+            .filter(|&height| height < self.finalized().height);
+        let peers = self.peers.iter().filter(|(_, peer)| {
+            missing_height.is_some() || needs_older_proof || peer.iter_status().any(is_unverifiable)
+        });
+        let requests = peers.filter_map(|(id, peer)| {
+            let height = find_max_provable_height(view, peer.proof.as_ref());
+            Some((
+                *id,
+                missing_height.or((height > proved_height).then_some(height))?,
+            ))
+        });
+        self.catch_up.request_proof(effects, requests);
+    }
+
+    /// Verifies one new certificate whose committee is known, from the longest-connected peer that
+    /// has one.
+    pub(super) fn verify_next_certificate(&mut self, effects: &mut Effects, view: &ChainView) {
+        if self.verifying_peer.is_some() {
+            return;
+        }
+        let proofs = self.newest_proofs();
+        let is_useful = |link: &CheckpointLink| {
+            let unconfirmed_heights = view.confirmed.height + 1..=view.tip().height;
+            proofs.is_advanced_by(link)
+                || self.is_demanded(link)
+                || proofs.is_older_proof(link) && unconfirmed_heights.contains(&link.source.height)
+        };
+        let candidate = self.peers.iter().find_map(|(id, peer)| {
+            let certificates = peer.iter_status().chain(&peer.proof);
+            certificates
+                .filter(|certificate| is_useful(&certificate.link))
+                .find_map(|certificate| {
+                    Some((
+                        *id,
+                        get_committee(view, &certificate.link)?,
+                        Box::new(certificate.clone()),
+                    ))
+                })
+        });
+        let Some((peer, committee, certificate)) = candidate else {
+            return;
+        };
+        self.verifying_peer = Some(peer);
+        let genesis_hash = self.config.genesis_hash;
+        let key = codec::encode(&(genesis_hash, &certificate));
+        let job = Job::new(
+            "verify_checkpoint",
+            JobClass::Lane,
+            cost::VERIFY_CERTIFICATE,
+            move |_| {
+                let result = certificate.verify(&genesis_hash, &committee).map(drop);
+                FinalityJobResult::Verified {
+                    certificate,
+                    result,
+                }
+            },
+        );
+        effects.spawn(job.with_key(&[&key]));
+    }
+}
+
+fn create_read_job(peer: PeerId, max_height: Height) -> Job {
+    Job::new(
+        "read_finality_proof",
+        JobClass::Background,
+        cost::READ_RECORD,
+        move |context| {
+            let proof = context.store.get_finality_proof(max_height).map(Box::new);
+            FinalityJobResult::ProofRead { peer, proof }
+        },
+    )
+}
