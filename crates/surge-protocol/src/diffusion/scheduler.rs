@@ -16,7 +16,7 @@ use crate::{ObjectKey, Priority, token_bucket::TokenBucket};
 
 /// Requests for this much link time may be sent at once. It bounds the queue in front of the
 /// downlink, which has no priorities and therefore delays blocks.
-const REQUEST_BURST: Duration = Duration::from_millis(75);
+const REQUEST_BURST: Duration = Duration::from_millis(50);
 /// Requests for this much link time may be outstanding at one peer, or at all peers if that is more.
 const PEER_WINDOW: Duration = Duration::from_millis(55);
 const TOTAL_WINDOW: Duration = Duration::from_millis(600);

@@ -22,7 +22,7 @@ const BODY_FANOUT: usize = 4;
 /// A manifest has until its vote, so it is pushed only as far as almost no copy is a duplicate.
 const MANIFEST_FANOUT: usize = 2;
 /// One target is the farthest of this many, so that each chunk soon reaches every region.
-const FAR_SAMPLE_COUNT: usize = 4;
+const FAR_SAMPLE_COUNT: usize = 8;
 /// A chunk belongs to the stripe of its index modulo this.
 const STRIPE_COUNT: u16 = 16;
 /// Least and most peers among which a node divides its subscriptions.
@@ -42,11 +42,11 @@ impl Transfer {
         let mut copies = Vec::new();
         for index in (0..=u16::MAX).take(self.chunks.len()) {
             let targets = self.select_targets(effects, mesh, index, first_fanout);
-            copies.extend(targets.into_iter().map(|peer| (peer, index)));
+            copies.extend((0..).zip(targets).map(|(round, peer)| (round, index, peer)));
         }
-        // The copies with the longest way leave first.
-        copies.sort_by_key(|&(peer, _)| Reverse(mesh[peer].round_trip_time));
-        for &(peer, index) in &copies {
+        // Every chunk leaves once before any leaves twice.
+        copies.sort_unstable();
+        for &(_, index, peer) in &copies {
             self.push_copy(
                 effects,
                 mesh,
@@ -67,8 +67,8 @@ impl Transfer {
         push_hop_count: u8,
         is_new_body: bool,
     ) {
+        let remaining_count = push_hop_count.min(MAX_PUSH_HOP_COUNT).saturating_sub(1);
         if push_hop_count > 0 || is_new_body && self.is_flooded() {
-            let remaining_count = push_hop_count.min(MAX_PUSH_HOP_COUNT).saturating_sub(1);
             for peer in self.select_targets(effects, mesh, index, self.get_fanout()) {
                 self.push_copy(effects, mesh, peer, index, remaining_count);
             }
@@ -76,7 +76,8 @@ impl Transfer {
         for peer in (mesh.members() & !self.chunks[usize::from(index)].informed).iter() {
             if is_new_body
                 && mesh[peer].served_stripes >> (index % STRIPE_COUNT) & 1 == 1
-                && let Some(message) = self.prepare_chunk(effects, mesh, peer, index, 0)
+                && let Some(message) =
+                    self.prepare_chunk(effects, mesh, peer, index, remaining_count)
                 && !mesh.try_send_reply(effects, peer, Priority::Block, message)
             {
                 self.chunks[usize::from(index)].informed.remove(peer);
@@ -135,6 +136,10 @@ impl Transfer {
 
     /// Scores the peers by their part in this complete body, and subscribes at the best ones.
     pub fn update_subscriptions(&self, effects: &mut Effects, mesh: &mut Mesh) {
+        if self.is_flooded() {
+            return;
+        }
+        let used_stripes = u16::MAX >> usize::from(STRIPE_COUNT).saturating_sub(self.chunks.len());
         for index in mesh.members().iter() {
             // The limit keeps one lucky position next to a producer from outweighing many blocks.
             let delivered = self
@@ -143,7 +148,7 @@ impl Transfer {
                 .filter(|chunk| chunk.sender == Some(index));
             let peer = &mut mesh[index];
             let reward = match delivered.take(2).count() as i32 {
-                0 if peer.subscribed_stripes != 0 => -128,
+                0 if (peer.subscribed_stripes & used_stripes).count_ones() > 1 => -128,
                 chunk_count => 256 * chunk_count,
             };
             peer.relay_score += reward - peer.relay_score / 8;
