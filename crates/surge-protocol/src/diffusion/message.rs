@@ -203,6 +203,17 @@ pub enum ChunkMessage {
 }
 
 impl DiffusionMessage {
+    /// Returns whether the message carries an item that can be requested.
+    pub fn is_data(&self) -> bool {
+        matches!(
+            self,
+            Self::Bundle(_)
+                | Self::Segment { .. }
+                | Self::Snapshot(SnapshotMessage::Part(..))
+                | Self::Chunks(_, ChunkMessage::Data { .. })
+        )
+    }
+
     /// Label under which metrics and reports count this message's bytes.
     pub fn kind(&self) -> &'static str {
         match self {

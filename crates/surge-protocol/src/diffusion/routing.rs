@@ -6,15 +6,26 @@ use surge_consensus::Timestamp;
 use surge_ledger::WriteSetForm;
 
 use super::{
-    ChunkMessage, Diffusion, DiffusionJobResult, DiffusionMessage, PACKET_OVERHEAD_BYTES,
-    SnapshotMessage, peer::PeerSet, scheduler::RequestKey, server::PeerRequest,
+    Diffusion, DiffusionJobResult, DiffusionMessage, PACKET_OVERHEAD_BYTES, peer::PeerSet,
+    scheduler::RequestKey, server::PeerRequest,
 };
-use crate::{Effects, PeerId, Priority};
+use crate::{Effects, Message, PeerId, Priority};
 
 /// Most that a message without data costs the request budget, so that a large one cannot stall requests.
 const MAX_CONTROL_CHARGE_BYTES: u64 = 1_500;
 
 impl Diffusion {
+    /// Subtracts a message that no request has paid for from the request budget. Without that, a node
+    /// that requests at its full rate would keep a standing queue in front of its downlink.
+    pub fn record_message(&mut self, now: Timestamp, message: &Message) {
+        if !matches!(message, Message::Diffusion(message) if message.is_data()) {
+            let bytes = minicbor::len(message) as u64 + PACKET_OVERHEAD_BYTES;
+            self.scheduler
+                .downlink
+                .take(now, bytes.min(MAX_CONTROL_CHARGE_BYTES));
+        }
+    }
+
     pub fn handle_message(&mut self, effects: &mut Effects, id: PeerId, message: DiffusionMessage) {
         let Self {
             gossip,
@@ -27,18 +38,12 @@ impl Diffusion {
         let Some(peer) = mesh.find_peer(id) else {
             return;
         };
-        if !matches!(
-            message,
-            DiffusionMessage::Bundle(_)
-                | DiffusionMessage::Segment { .. }
-                | DiffusionMessage::Snapshot(SnapshotMessage::Part(..))
-                | DiffusionMessage::Chunks(_, ChunkMessage::Data { .. })
-        ) {
-            let bytes = minicbor::len(&message) as u64 + PACKET_OVERHEAD_BYTES;
-            scheduler
-                .downlink
-                .take(now, bytes.min(MAX_CONTROL_CHARGE_BYTES));
-            mesh.record_overhead(now, peer, bytes);
+        if !message.is_data() {
+            mesh.record_overhead(
+                now,
+                peer,
+                minicbor::len(&message) as u64 + PACKET_OVERHEAD_BYTES,
+            );
         }
         match message {
             DiffusionMessage::Subscribe { salt } => {

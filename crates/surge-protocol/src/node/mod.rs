@@ -200,6 +200,7 @@ impl Node {
 
     fn handle_message(&mut self, peer: PeerId, message: Message) {
         let effects = &mut self.effects;
+        self.diffusion.record_message(effects.now, &message);
         match message {
             Message::Peers(message) => self.peers.handle_message(effects, peer, message),
             _ if !self.peers.is_active(peer) => {}
