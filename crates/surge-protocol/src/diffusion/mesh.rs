@@ -159,8 +159,12 @@ impl Mesh {
         priority: Priority,
         message: DiffusionMessage,
     ) -> bool {
-        let priority =
-            self.admit_request(effects.now, index, priority, minicbor::len(&message) as u64);
+        // The encoded length of a bundle would compress it, even for a request that is refused.
+        let bytes = match &message {
+            DiffusionMessage::Bundle(bundle) => bundle.size().into(),
+            other => minicbor::len(other) as u64,
+        };
+        let priority = self.admit_request(effects.now, index, priority, bytes);
         self.refusal_count += u64::from(priority.is_none());
         priority
             .map(|priority| self.send_data(effects, index, priority, message))

@@ -50,7 +50,7 @@ impl RequestServer {
         request: PeerRequest,
     ) {
         let (peer, priority) = (mesh[index].id, priority.max(Priority::Committed));
-        let class = if priority == Priority::History {
+        let class = if priority == Priority::History || !mesh[index].has_stake {
             JobClass::Background
         } else {
             JobClass::Lane
