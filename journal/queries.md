@@ -13,7 +13,8 @@ The alternatives were rejected by argument and not built.
   neither for the state machine nor for a large response.
 - **The address index is in memory**, one vector of references per address, so any page costs the
   same. On disk it would add four random entries per transaction; `storage.md` measures 18 µs for two.
-  The first address query builds it, so a node that serves none pays nothing.
+  The first address query builds it, so a node that serves none pays nothing. `utxo-on-disk.md`
+  later moved it to disk.
 - **An event's id is a position on the chain.** A log of events would have to be bounded, would be
   lost in a restart and would differ between nodes.
 

@@ -23,6 +23,31 @@ worker then blocks on sending a flush request to that queue. Nothing is flushed 
 A second worker was not tried: by the source, it spins while the other compacts. The writer now
 rotates memtables itself. With that alone: 332 MiB, and a restart of 2.1 s and 75 MiB.
 
+## A second deadlock
+
+A gateway that admitted 3 MB/s hung for good, with 30 runs in level 0 of the replica and an idle worker.
+The engine queues one compaction step per flush, and spends it on the level that is furthest over its
+size. With three levels a flush needs more than one step, so level 0 grows. At 30 runs the writer sleeps
+until it shrinks, but without writes there is no flush, and so no further step.
+
+| Option, by argument | Verdict |
+|---|---|
+| More workers, or larger tables | Moves the threshold |
+| redb | 2-3 times the CPU and over 4 times the bytes written, when the engines were first compared |
+| RocksDB | A C++ build, and fjall would stay for the migration |
+| Turn the engine's halts off, and run the missing steps ourselves | Built |
+
+No loop of ours waits for a condition now. The price is a few more calls outside fjall's documented
+interface, all in `engine.rs`, with the version pinned. The test there hangs with the engine's own flow
+control.
+
+## Group commit
+
+A submission waited for a sync every 250 ms. Syncing each at once would cost two `fdatasync` calls of
+0.1 ms CPU each, so 0.4 core at 2,000 tx/s. Syncs now start at once, but at least 5 ms apart. At
+`4fb6e1d`, with a load average of about 45, an idle node answered in 7-10 ms at p50, and the only gateway
+of 2,000 tx/s in 7 ms at p50 and 33 ms at p99. At a load average of 85 that was 12 ms and 160 ms.
+
 ## CPU
 
 The three variants ran side by side. The first is the store of commit 819c617.
@@ -111,6 +136,7 @@ backup and filters.
 
 - **The UTxO set in the tree.** It would add 40,000 entries to each confirmation for a set that only
   a restart reads. One delta record per block and a background snapshot cost one entry.
+  `utxo-on-disk.md` later replaced the snapshot.
 - **Salvage from the damaged store.** fjall refuses to open after a journal checksum error, and
   silently truncates after other damage, so nothing can be salvaged reliably. Hence the replica,
   at the price of a second `fdatasync` for each group with an admission or a signature. Its sequence
