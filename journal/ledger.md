@@ -59,3 +59,24 @@ The byte budget limits bytes, so no transaction may cost much more CPU per byte 
 Two could. Cardano's 200 KiB of reference scripts per transaction became 4 KiB. A BLS proof of
 possession costs about 2 ms, or 4 cores at 1 MB/s of 500 B transactions; checking it only after the
 inputs would have moved it to the state machine's thread, so such a transaction is padded to 4 KiB.
+
+That reasoning missed the bytes that a transaction only names. 440 references to outputs of 1,200
+assets took a reported 40 ms, because locating an output's parts validated its CBOR again. Validating
+once at the entry and then reading only headers gives 3-5 ms by itself. Protocol version 2 prices
+what remains as work. The first price of 30 ns per transaction byte was too low (nested metadata took
+2.0 times its work); at 80 ns the highest ratio is 0.73. Adding a work fee to Cardano's would break
+every SDK, so the minimum is the larger of the two.
+
+## Two decoders
+
+Pallas's derived decoders accept surplus elements and refuse some indefinite lengths, so version 2
+has its own. Verification knows no version, since a transaction can be in flight at the activation:
+it tries version 2, then 1, and a batch checks its own. Nodes of version 1 ban the relay of a bundle
+that they cannot decode, so their bundle format keeps exactly their verdicts.
+
+On 3,000,000 mutants, version 1 gave the released crate's verdict every time; 518,354 were valid
+under it, and the two versions disagreed on 112,791. Against CML 6.2, 1,691 structural mutants agree.
+The test lists the kinds that do not, nearly all of which are rules that CML does not enforce.
+
+Exact libsodium verdicts would rule out batch verification, which halves the cost of a signature.
+Refusing small-order points closes the case in which someone other than the owner can sign.

@@ -46,7 +46,9 @@ fn list_operands(language: Language) -> Vec<Vec<Expression>> {
         ["", "a", "é𝄞", "ab"].map(Expression::from_text).into(),
         [false, true].map(Expression::from_bool).into(),
         vec![Expression::create_unit()],
-        [&[][..], &[0, 7, 3], &[-1], &[64]].map(Expression::from_integer_list).into(),
+        [&[][..], &[0, 7, 3], &[-1], &[64]]
+            .map(Expression::from_integer_list)
+            .into(),
         vec![
             call(UnListData, data[4].clone()),
             call(UnListData, data[5].clone()),
