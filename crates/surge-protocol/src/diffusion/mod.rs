@@ -293,6 +293,11 @@ impl Diffusion {
         self.downloader.get_endorser_block(eb)
     }
 
+    /// Returns whether a demanded EB gets only spare capacity, because it is unlikely to be committed.
+    pub fn is_speculative(&self, effects: &Effects, eb: &EbReference) -> bool {
+        self.downloader.is_speculative(effects, eb)
+    }
+
     /// Returns how many bytes the node downloads and holds for a demanded EB.
     pub fn estimate_download_bytes(&self, eb: &EbReference) -> u64 {
         let ratio = if self.downloader.uses_write_set(eb.hash) {
@@ -355,7 +360,7 @@ impl Diffusion {
             .count_backlog_bytes(&downloader.cache.origins, trusted_peers.collect());
     }
 
-    /// Spends the downlink in order of demand, then on unreferenced bundles, then on history.
+    /// Spends the downlink in order of demand, then on unreferenced bundles, then on the rest.
     fn request_bundles(&mut self, effects: &mut Effects) {
         let Self {
             gossip,

@@ -55,6 +55,8 @@ pub(super) struct PendingEb {
     pub exceeds_budget: bool,
     /// Whether the EB was on the live branch in its voting period, so a certificate may exist.
     pub was_votable: bool,
+    /// Whether its data gets only spare capacity, so that it is not worth waiting for.
+    pub is_speculative: bool,
     /// Whether a much later descendant is certified.
     pub is_overtaken: bool,
     /// Whether a job is verifying the certificate in `replaces`, which the budget check needs.
@@ -84,6 +86,7 @@ impl PendingEb {
             link_queue: LinkQueue::default(),
             exceeds_budget: false,
             was_votable: false,
+            is_speculative: false,
             is_overtaken: false,
             is_verifying_replacement: false,
         }

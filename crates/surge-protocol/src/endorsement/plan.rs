@@ -143,6 +143,7 @@ impl Endorsement {
             .map_while(|id| self.graph.entries.get(id))
             .take_while(|entry| {
                 entry.slot <= slot
+                    && !entry.is_speculative
                     && now < entry.time + self.limits.validation_timeout
                     && self.may_reach_quorum(now, entry)
             })

@@ -50,7 +50,9 @@ impl Endorsement {
             let eb = entry.announcement.proposal.eb;
             let priority = if entry.certificate.is_some() {
                 Priority::Certified
-            } else if entry.has_missed_quorum(&self.config, effects.now) {
+            } else if entry.has_missed_quorum(&self.config, effects.now)
+                || !self.live_branch.contains(&entry.id)
+            {
                 Priority::Loose
             } else {
                 Priority::Uncertified
@@ -94,6 +96,10 @@ impl Endorsement {
             if let Some(entry) = self.graph.entries.get_mut(&id) {
                 (entry.validation, entry.data_ticket) = (validation, ticket);
             }
+        }
+        for entry in self.graph.entries.values_mut() {
+            entry.is_speculative =
+                diffusion.is_speculative(effects, &entry.announcement.proposal.eb);
         }
         demand.sort_by_key(|item| (item.priority, item.slot));
         demand

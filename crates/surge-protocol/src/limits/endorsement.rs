@@ -20,6 +20,9 @@ pub struct EndorsementLimits {
     pub lagging_age: Duration,
     /// How long votes may take to reach the announcer, and its certificate to come back.
     pub aggregation_timeout: Duration,
+    /// An uncertified EB that lacks more data neither outranks unreferenced bundles, nor does a
+    /// producer wait for it. Unbounded if that data may count toward Δ.
+    pub max_unseen_bytes: u64,
 }
 
 impl EndorsementLimits {
@@ -42,6 +45,10 @@ impl EndorsementLimits {
             validation_timeout: equivocation_wait + header_diffusion,
             lagging_age: vote_deadline + equivocation_wait,
             aggregation_timeout: header_diffusion * 3 / 4,
+            max_unseen_bytes: match config.is_execution_deferred(parameters) {
+                true => base.count_budget_bytes(header_diffusion),
+                false => u64::MAX,
+            },
         }
     }
 }

@@ -47,6 +47,21 @@ pub(super) struct Collection {
     pub write_set: Option<WriteSetDownload>,
 }
 
+impl Assembly {
+    /// Returns whether the EB is unlikely to be committed: it has no certificate, and is abandoned
+    /// or references much unseen data. Otherwise any producer could fill every link for its tenure.
+    pub fn is_speculative(&self, effects: &Effects) -> bool {
+        match (&self.state, self.priority) {
+            (_, Priority::Loose) => true,
+            (AssemblyState::Collecting(collection), Priority::Uncertified) => {
+                let missing_bytes: u64 = collection.missing.values().copied().map(u64::from).sum();
+                missing_bytes > effects.limits.endorsement.max_unseen_bytes
+            }
+            _ => false,
+        }
+    }
+}
+
 impl Collection {
     /// Returns whether bundles may be requested from peers that have not offered them.
     pub fn is_offer_wait_over(
@@ -77,6 +92,12 @@ impl Downloader {
             AssemblyState::Collecting(collection) => Some(collection),
             _ => None,
         }
+    }
+
+    pub fn is_speculative(&self, effects: &Effects, eb: &EbReference) -> bool {
+        self.assemblies
+            .get(eb)
+            .is_some_and(|assembly| assembly.is_speculative(effects))
     }
 
     pub fn is_bundle_missing(&self, hash: BundleHash) -> bool {
@@ -142,8 +163,19 @@ impl Downloader {
 
     pub fn add_to_assemblies(&mut self, effects: &mut Effects, verified: &Arc<VerifiedBundle>) {
         let (hash, size) = (verified.bundle.hash(), verified.bundle.size());
-        for eb in self.iter_waiting_ebs(hash).collect::<Vec<_>>() {
-            self.cache.reference_bundle(effects.now, hash);
+        let waiting_ebs = Vec::from_iter(self.iter_waiting_ebs(hash));
+        if !waiting_ebs
+            .iter()
+            .any(|eb| self.is_speculative(effects, eb))
+        {
+            self.speculation_allowance
+                .record_other_bundle(effects.now, size.into());
+        }
+        for eb in waiting_ebs {
+            // The bundles of a speculative EB stay charged to their origins.
+            if !self.is_speculative(effects, &eb) {
+                self.cache.reference_bundle(effects.now, hash);
+            }
             let Some(collection) = self.get_collection(&eb) else {
                 continue;
             };

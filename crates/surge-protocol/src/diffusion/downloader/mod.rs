@@ -3,6 +3,7 @@
 mod assembly;
 mod demand;
 mod sources;
+mod speculation;
 mod write_sets;
 
 use std::{
@@ -17,6 +18,7 @@ use surge_consensus::{
 
 use self::assembly::{Assembly, AssemblyState};
 pub use self::demand::{Demand, EbDemand};
+use self::speculation::SpeculationAllowance;
 pub(super) use self::write_sets::WRITE_SET_SIZE_RATIO;
 use super::{
     DiffusionEvent, DiffusionMessage, EbStatus,
@@ -42,6 +44,7 @@ pub(super) struct Downloader {
     bodies: Vec<BlockHash>,
     assemblies: IndexMap<EbReference, Assembly>,
     probe_allowance: TokenBucket,
+    speculation_allowance: SpeculationAllowance,
     /// Until this time, certified EBs are fetched as write sets.
     pub catch_up_deadline: Timestamp,
     pub write_set_count: u64,
@@ -59,6 +62,7 @@ impl Downloader {
             bodies: Vec::new(),
             assemblies: IndexMap::new(),
             probe_allowance: TokenBucket::new(probe_bytes_per_s, 2 * probe_bytes_per_s),
+            speculation_allowance: SpeculationAllowance::new(link_bytes_per_s),
             catch_up_deadline: Timestamp::default(),
             write_set_count: 0,
         }
@@ -105,13 +109,13 @@ impl Downloader {
         }
     }
 
-    /// Requests the data of the EBs that are history, or of the others. `find_holders` returns the
-    /// peers that have offered a bundle, or `None` if it has already arrived.
+    /// Requests the data of the EBs that are history or speculative, or of the others.
+    /// `find_holders` returns the peers that have offered a bundle, or `None` if it has already arrived.
     pub fn request_endorser_blocks(
         &mut self,
         effects: &mut Effects,
         scheduler: &mut RequestScheduler,
-        is_history: bool,
+        is_background: bool,
         find_holders: &impl Fn(BundleHash) -> Option<PeerSet>,
     ) {
         let mut download_count = 0;
@@ -120,8 +124,14 @@ impl Downloader {
             if !scheduler.downlink.has_tokens(now) {
                 return;
             }
+            let is_speculative = assembly.is_speculative(effects);
+            let priority = if is_speculative {
+                Priority::Loose
+            } else {
+                priority
+            };
             let collection = match &mut assembly.state {
-                _ if (priority == Priority::History) != is_history => continue,
+                _ if (priority >= Priority::Loose) != is_background => continue,
                 AssemblyState::Finished(_) => continue,
                 AssemblyState::AwaitingManifest => {
                     self.chunks
@@ -150,7 +160,9 @@ impl Downloader {
             let is_probing_limited = priority == Priority::Uncertified;
             let mut batches: BTreeMap<PeerIndex, Vec<BundleHash>> = BTreeMap::new();
             for (&hash, &bytes) in &collection.missing {
-                if !scheduler.has_capacity(now) {
+                if !scheduler.has_capacity(now)
+                    || is_speculative && !self.speculation_allowance.has_tokens(now)
+                {
                     break;
                 }
                 let Some(holders) = find_holders(hash) else {
@@ -171,6 +183,9 @@ impl Downloader {
                     && is_probing_limited
                 {
                     self.probe_allowance.take(now, bytes);
+                }
+                if is_speculative {
+                    self.speculation_allowance.record_request(now, bytes);
                 }
                 scheduler.insert_request(
                     now,

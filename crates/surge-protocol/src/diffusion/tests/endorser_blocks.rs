@@ -380,3 +380,21 @@ fn bundle_of_a_future_slot_is_not_stored_for_an_eb() {
             .eq([&ObjectKey::Manifest(data.manifest.hash())])
     );
 }
+
+#[test]
+fn mostly_unseen_eb_gets_the_whole_link_only_once_it_is_certified() {
+    let mut network = Network::new(5);
+    let data = create_endorser_block(&mut network, 125, 30);
+    for peer in 1..5 {
+        network.nodes[peer].publish_endorser_block(&data);
+        network.connect_nodes(0, peer);
+    }
+    network.nodes[0].set_demand(create_demand([data.get_reference()], Priority::Uncertified));
+    network.run_for_ms(4_000);
+    assert!(
+        (1..LINK_BYTES_PER_S / 3).contains(&(network.nodes[0].get_received_bytes("bundle") as u64))
+    );
+    network.nodes[0].set_demand(create_demand([data.get_reference()], Priority::Certified));
+    network.run_for_ms(3_000);
+    assert!(network.nodes[0].has_endorser_block(&data));
+}
