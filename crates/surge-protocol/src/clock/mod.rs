@@ -179,6 +179,26 @@ impl Clock {
         }
     }
 
+    /// Returns how far the clocks of over a tenth of the peers' stake are ahead of the protocol's time.
+    pub fn estimate_peer_lead(&self, get_weight: impl Fn(PeerId) -> PeerWeight) -> Duration {
+        let mut leads = Vec::from_iter(self.peers.iter().filter_map(|(&peer, clock)| {
+            let range = clock.offset_range_us.as_ref()?;
+            let lead_us = range.start().midpoint(*range.end()) - self.offset_us;
+            Some((
+                u64::try_from(lead_us).unwrap_or(0),
+                u128::from(get_weight(peer).stake),
+            ))
+        }));
+        leads.sort_unstable();
+        let total_stake: u128 = leads.iter().map(|(_, stake)| stake).sum();
+        let mut leading_stake = 0;
+        let lead = leads.iter().rfind(|(_, stake)| {
+            leading_stake += stake;
+            10 * leading_stake > total_stake
+        });
+        Duration::from_micros(lead.map_or(0, |&(lead_us, _)| lead_us))
+    }
+
     fn compute_median_offset_us(&self) -> i64 {
         let ranges = self.peers.values().flat_map(|clock| &clock.offset_range_us);
         let mut offsets = Vec::from_iter(

@@ -145,3 +145,16 @@ fn delayed_report_is_no_disagreement() {
     assert!(fixture.clock.peers[&PeerId(0)].offset_range_us.is_some());
     assert_eq!(fixture.clock.find_problem(), None);
 }
+
+#[test]
+fn peer_lead_needs_over_a_tenth_of_the_stake() {
+    for (leading_stake, expected_ms) in [(10, 0), (11, 900)] {
+        let mut fixture = Fixture::new(
+            0,
+            &[(leading_stake, true, 900), (60, true, 0), (30, true, -900)],
+        );
+        fixture.run_for(5, 0);
+        let lead = (fixture.clock).estimate_peer_lead(|peer| fixture.peers[peer.0 as usize].0);
+        assert!(lead.abs_diff(Duration::from_millis(expected_ms)) <= TICK_INTERVAL);
+    }
+}

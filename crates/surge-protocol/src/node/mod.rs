@@ -178,6 +178,10 @@ impl Node {
                 endorsement: &self.endorsement,
                 mempool: &self.mempool,
             };
+            let lead = self
+                .clock
+                .estimate_peer_lead(|peer| self.peers.get_weight(peer));
+            self.producer.set_peer_clock_lead(lead);
             self.producer.handle_tick(effects, sources, keys);
         }
         self.finality.handle_tick(

@@ -15,7 +15,8 @@ use std::{
 
 use bytes::Bytes;
 use surge_consensus::{
-    BlockBody, BlockHash, ChainConfig, EbData, FollowUp, Header, Height, PoolKeys, Timestamp,
+    BlockBody, BlockHash, ChainConfig, ChainRule, EbData, FollowUp, Header, Height, PoolKeys,
+    Timestamp,
 };
 use surge_crypto::codec;
 use surge_ledger::Slot;
@@ -32,6 +33,8 @@ use crate::{
 pub struct ProductionJobResult {
     slot: Slot,
     parent_hash: BlockHash,
+    /// Tells the result of a replaced task from that of its successor.
+    task_start_time: Timestamp,
     pub draft: Option<Box<Draft>>,
 }
 
@@ -66,7 +69,12 @@ pub(crate) struct Producer {
     config: Arc<ChainConfig>,
     /// Every slot up to this one has been considered, or began before the node started.
     checked_slot: Slot,
-    /// Each with the time at which a block is signed even if its draft is incomplete.
+    /// The same for follow-ups, which may be signed early.
+    checked_follow_up_slot: Slot,
+    /// Whether so many voters' clocks are ahead that a punctual announcement may miss its quorum.
+    /// The pool then announces only in follow-ups, and sends them half of L_hdr before their slots.
+    announces_early: bool,
+    /// Each with the time at which a follow-up is due, or a block is signed with an incomplete draft.
     tasks: BTreeMap<Slot, (Task, Timestamp)>,
     /// The height of the last signed block, and until when the next one waits for its adoption.
     last_block: (Height, Timestamp),
@@ -83,6 +91,9 @@ impl Producer {
     pub fn new(config: Arc<ChainConfig>, signing_floor: Timestamp) -> Self {
         Self {
             checked_slot: config.get_slot(signing_floor),
+            checked_follow_up_slot: config
+                .get_slot(signing_floor + get_announcement_margin(&config)),
+            announces_early: false,
             config,
             tasks: BTreeMap::new(),
             last_block: Default::default(),
@@ -93,6 +104,12 @@ impl Producer {
             late_draft_count: 0,
             max_draft_duration: Duration::ZERO,
         }
+    }
+
+    /// Records how far the clocks of a significant share of the peers are ahead.
+    pub fn set_peer_clock_lead(&mut self, lead: Duration) {
+        self.announces_early = self.config.chain_rule == ChainRule::Pipelined
+            && lead > get_announcement_margin(&self.config) * 4 / 5;
     }
 
     /// Starts a task if the pool leads an upcoming slot or a follow-up of its block is due, and
@@ -107,11 +124,23 @@ impl Producer {
         while self.checked_slot < self.config.get_slot(horizon) {
             self.checked_slot += 1;
             let slot = self.checked_slot;
-            let task = self
-                .start_block(effects, sources, keys, slot)
-                .or_else(|| self.start_follow_up(effects, sources, keys, slot));
+            let task = self.start_block(effects, sources, keys, slot);
             self.tasks
                 .extend(task.map(|task| (slot, (task, horizon + limits.draft_timeout))));
+        }
+        let lead = get_announcement_margin(&self.config) * self.announces_early.into();
+        self.checked_follow_up_slot = self
+            .checked_follow_up_slot
+            .max(current_slot.saturating_sub(1));
+        while self.checked_follow_up_slot < self.config.get_slot(horizon + lead) {
+            self.checked_follow_up_slot += 1;
+            let slot = self.checked_follow_up_slot;
+            // An early signature would evolve the KES key past the period of the slots before it.
+            let is_same_period =
+                self.config.get_kes_period(slot) == self.config.get_kes_period(current_slot);
+            let due_time = self.config.get_slot_start(slot) - lead * is_same_period.into();
+            let task = self.start_follow_up(effects, sources, keys, slot);
+            self.tasks.extend(task.map(|task| (slot, (task, due_time))));
         }
         self.advance_tasks(effects, sources, keys);
     }
@@ -125,6 +154,7 @@ impl Producer {
     ) {
         if let Some((task, _)) = self.tasks.get_mut(&result.slot)
             && task.parent_hash == result.parent_hash
+            && task.start_time == result.task_start_time
             && task.running_job_count > 0
         {
             task.running_job_count -= 1;
@@ -144,7 +174,7 @@ impl Producer {
                 Some(Draft::Block { .. }) => {
                     self.advance_block(effects, sources, keys, slot, task, deadline)
                 }
-                _ => self.advance_follow_up(effects, sources, keys, slot, task),
+                _ => self.advance_follow_up(effects, sources, keys, slot, task, deadline),
             };
             self.tasks
                 .extend(remaining.map(|task| (slot, (task, deadline))));
@@ -204,17 +234,18 @@ impl Producer {
         keys: &mut PoolKeys,
         slot: Slot,
         task: Task,
+        due_time: Timestamp,
     ) -> Option<Task> {
         let slot_start = self.config.get_slot_start(slot);
         // An announcement that reaches the voters late fails, and so do its descendants.
-        let deadline = slot_start + Duration::from_millis(self.config.lane.header_diffusion_ms / 2);
+        let deadline = slot_start + get_announcement_margin(&self.config);
         if !sources.may_sign
             || effects.now > deadline
             || task.parent_hash != sources.chain.get_adopted_point().hash
         {
             return None;
         }
-        if effects.now < slot_start || task.running_job_count > 0 {
+        if effects.now < due_time || task.running_job_count > 0 {
             return Some(task);
         }
         self.sign_draft(effects, keys, slot, task.draft?, false);
@@ -316,4 +347,9 @@ impl Producer {
             ),
         ]);
     }
+}
+
+/// Returns how early or late a follow-up may be sent. The rest of L_hdr is left for its diffusion.
+fn get_announcement_margin(config: &ChainConfig) -> Duration {
+    Duration::from_millis(config.lane.header_diffusion_ms / 2)
 }

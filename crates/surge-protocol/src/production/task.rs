@@ -49,11 +49,12 @@ impl Task {
     ) {
         let count = drafter.mempool.estimate_transaction_count();
         let cost = cost::SELECT_TRANSACTION * count.min(max_count) as u32;
-        let parent_hash = self.parent_hash;
+        let (parent_hash, task_start_time) = (self.parent_hash, self.start_time);
         self.running_job_count += 1;
         effects.spawn(Job::new("draft", JobClass::Block, cost, move |_| {
             ProductionJobResult {
                 slot: drafter.slot,
+                task_start_time,
                 parent_hash,
                 draft: create_draft(&drafter).map(Box::new),
             }
@@ -110,7 +111,7 @@ impl Producer {
         };
         let stages = [(false, body_count)]
             .into_iter()
-            .chain(announcement.is_due.then_some((true, usize::MAX)));
+            .chain((announcement.is_due && !self.announces_early).then_some((true, usize::MAX)));
         for (may_announce, max_count) in stages {
             let (plan, leader_proof) = (plan.clone(), leader_proof.clone());
             task.spawn_job(effects, drafter.clone(), max_count, move |drafter| {
