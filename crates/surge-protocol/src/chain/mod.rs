@@ -25,7 +25,7 @@ use std::{
 
 use surge_consensus::{
     AdoptedBlock, Anchor, AppliedBlock, BlockError, BlockHash, ChainConfig, Checkpoint, Header,
-    Height, Timestamp, is_preferred,
+    Height, Timestamp,
 };
 use surge_ledger::WriteSetSegment;
 use tracing::{error, warn};
@@ -344,13 +344,14 @@ impl Chain {
             _ => (self.base, self.get_adopted_header()),
         };
         // Finding the descendants visits every unconfirmed block, and is rarely needed.
-        let is_better = |header: &&Header| is_preferred(&self.config, header, tip);
+        // A block that loses a tie may still get a child, which then needs no second fetch.
+        let is_competing = |header: &&Header| tip.is_none_or(|tip| header.height >= tip.height);
         let better = (self
             .tree
             .iter_from_height(tip.map_or(0, |header| header.height)))
-        .find(is_better);
+        .find(is_competing);
         let descendants = better.map_or_else(Vec::new, |_| self.tree.collect_descendants(base));
-        let preferred = descendants.into_iter().rev().filter(is_better);
+        let preferred = descendants.into_iter().rev().filter(is_competing);
         let adopted_tip = tip.map(Header::hash).into_iter();
         let targets = adopted_tip
             .chain(preferred.map(Header::hash))
