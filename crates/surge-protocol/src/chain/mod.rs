@@ -343,18 +343,20 @@ impl Chain {
             Some(_) if justified != self.base => (justified, None),
             _ => (self.base, self.get_adopted_header()),
         };
-        // Finding the descendants visits every unconfirmed block, and is rarely needed.
         // A block that loses a tie may still get a child, which then needs no second fetch.
-        let is_competing = |header: &&Header| tip.is_none_or(|tip| header.height >= tip.height);
-        let better = (self
+        let is_competing = |header: &&Header| {
+            tip.is_none_or(|tip| header.height >= tip.height && header.hash() != tip.hash())
+        };
+        // Finding the descendants visits every unconfirmed block, and is rarely needed.
+        let competitor = (self
             .tree
             .iter_from_height(tip.map_or(0, |header| header.height)))
         .find(is_competing);
-        let descendants = better.map_or_else(Vec::new, |_| self.tree.collect_descendants(base));
-        let preferred = descendants.into_iter().rev().filter(is_competing);
+        let descendants = competitor.map_or_else(Vec::new, |_| self.tree.collect_descendants(base));
+        let competing = descendants.into_iter().rev().filter(is_competing);
         let adopted_tip = tip.map(Header::hash).into_iter();
         let targets = adopted_tip
-            .chain(preferred.map(Header::hash))
+            .chain(competing.map(Header::hash))
             .chain([base])
             .chain(self.list_nominee_targets())
             .chain(self.header_sync.iter_horizon_blocks());

@@ -382,7 +382,7 @@ fn bundle_of_a_future_slot_is_not_stored_for_an_eb() {
 }
 
 #[test]
-fn mostly_unseen_eb_gets_the_whole_link_only_once_it_is_certified() {
+fn mostly_unseen_eb_gets_a_busy_link_only_once_it_is_certified() {
     let mut network = Network::new(5);
     let data = create_endorser_block(&mut network, 125, 30);
     for peer in 1..5 {
@@ -390,7 +390,16 @@ fn mostly_unseen_eb_gets_the_whole_link_only_once_it_is_certified() {
         network.connect_nodes(0, peer);
     }
     network.nodes[0].set_demand(create_demand([data.get_reference()], Priority::Uncertified));
-    network.run_for_ms(4_000);
+    let other_bundle = network.create_bundle(0, 30);
+    let add_traffic = |network: &mut Network| {
+        let node = &mut network.nodes[0];
+        (node.diffusion.downloader).add_to_assemblies(&mut node.effects, &other_bundle);
+    };
+    (0..100).for_each(|_| add_traffic(&mut network));
+    for _ in 0..80 {
+        (0..3).for_each(|_| add_traffic(&mut network));
+        network.run_for_ms(50);
+    }
     assert!(
         (1..LINK_BYTES_PER_S / 3).contains(&(network.nodes[0].get_received_bytes("bundle") as u64))
     );
