@@ -22,6 +22,8 @@ use crate::{limits::DiffusionLimits, token_bucket::TokenBucket};
 const MIN_RESERVED_BYTES: u64 = 1_024;
 /// Charged per bundle on top of its size, for its index entries and offers.
 const BUNDLE_CHARGE_BYTES: u64 = 512;
+/// In the rank, an overdue byte counts as this many further unreferenced bytes.
+const OVERDUE_WEIGHT: u64 = 64;
 /// A bundle is charged one byte per this much verification work, if that exceeds its size.
 const WORK_PER_CHARGED_BYTE: Work = 500;
 /// Verification work per second for all origins that are above their share: half a core.
@@ -174,8 +176,10 @@ impl Origins {
     fn get_rank_within_limit(&self, offer: BundleOffer) -> Option<u32> {
         let class = usize::from(offer.is_urgent());
         let account = self.accounts.get(&offer.origin())?;
+        let used_bytes =
+            account.unreferenced_bytes[class] + OVERDUE_WEIGHT * account.overdue_bytes[class];
         (account.reserved_bytes > 0 && !self.exceeds_limit(account, class, 100))
-            .then(|| (account.unreferenced_bytes[class] / account.get_share(class) + 1).ilog2())
+            .then(|| (used_bytes / account.get_share(class) + 1).ilog2())
     }
 
     /// Returns whether `account` has reached `percent` of a limit. It may hold at most half of the
