@@ -212,18 +212,18 @@ class LaneAudit(Audit):
         queued = [sign_payment(self.funds.pop())]
         while len(queued) < QUEUED_PAYMENT_COUNT:
             queued.append(sign_payment(queued[-1].created))
-        # A child never overtakes its queued parent, so the rival is not bundled during the batch.
-        rival = sign_payment(queued[-1].created)
-        child = sign_payment(rival.created)
+        # A child never overtakes its queued parent, so the original is not bundled during the batch.
+        original = sign_payment(queued[-1].created)
+        child = sign_payment(original.created)
         minimum_fee = 2 * FEE * 11 // 10
-        underpriced = sign_payment(rival.spent, minimum_fee - 1)
-        replacement = sign_payment(rival.spent, minimum_fee)
-        payments = [rival, child, underpriced, replacement]
+        underpriced = sign_payment(original.spent, minimum_fee - 1)
+        replacement = sign_payment(original.spent, minimum_fee)
+        payments = [original, child, underpriced, replacement]
         batch = {"transactions": [payment.cbor.hex() for payment in queued + payments]}
         code, outcomes = history.send_request(node, "/v1/transactions", batch)
         codes = [outcome["status_code"] for outcome in outcomes] if code == 200 else [code]
         expected_codes = [200] * len(queued) + [200, 200, 400, 200]
-        claim = "a replacement pays 10% more than the rival and its descendants"
+        claim = "a replacement pays 10% more than the original and its descendants"
         history.check_claim(codes == expected_codes, claim, codes[::-1])
 
         def check_statuses(
@@ -242,7 +242,9 @@ class LaneAudit(Audit):
         holds = statuses[:3] == replaced[:3] and statuses[3] in ("pending", "included")
         history.check_claim(holds, "a replacement survives a restart", statuses)
         deadline = time.monotonic() + ADMISSION_LOAD_TIMEOUT_S
-        while (code := history.submit_payment(node, rival)) == 503 and time.monotonic() < deadline:
+        while (
+            code := history.submit_payment(node, original)
+        ) == 503 and time.monotonic() < deadline:
             time.sleep(0.01)
         history.check_claim(code == 400, "a replaced payment is refused", code)
         decided = ["final", "final", "404", "confirmed"]

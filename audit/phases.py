@@ -101,19 +101,19 @@ class Audit:
         for payment in (sign_payment(fund, fee=1), sign_payment(fund, ttl=1)):
             answers = (submit_payment(node, payment), get_status(node, payment))
             self.history.check_claim(answers == (400, "404"), "a refusal leaves no status", answers)
-        rivals = [(node, sign_payment(fund, FEE + node.index)) for node in self.nodes]
-        admitted = [rival for rival in rivals if submit_payment(*rival) == 200]
+        submissions = [(node, sign_payment(fund, FEE + node.index)) for node in self.nodes]
+        admitted = [submission for submission in submissions if submit_payment(*submission) == 200]
         expected = ["confirmed"] + ["final"] * (len(admitted) - 1)
 
         def list_statuses() -> list[str]:
-            return sorted(get_status(*rival) for rival in admitted)
+            return sorted(get_status(*submission) for submission in admitted)
 
         is_decided = wait_until(lambda: list_statuses() == expected, CONFIRMATION_TIMEOUT_S)
         self.history.check_claim(
-            is_decided, "one rival confirms and the rest expire", list_statuses()
+            is_decided, "one conflicting payment confirms and the rest expire", list_statuses()
         )
         with self.stop_nodes(*range(POOL_COUNT)):
-            print(f"  {len(admitted)} rivals were admitted")
+            print(f"  {len(admitted)} conflicting payments were admitted")
         self.check_convergence()
         statuses = list_statuses()
         self.history.check_claim(statuses == expected, "final statuses survive a restart", statuses)

@@ -71,3 +71,12 @@ and it compared a status with an admission that came after it.
 ## Ten thousand seeds
 
 Seeds 0 to 9,999 all pass at 055d400 and at 379e4f6, in about 240 core-minutes each.
+
+## Checks for wrong answers
+
+Outside probes found wrong answers that every seed had passed. The clients asked only the node that had admitted a transaction, never submitted one twice, and took any expiry as the end. The checker had no evidence to judge. Probes now supply it. On the node of `1d57c1b`, before the fixes, 57 of the first 120 seeds failed, on `answers_agree` or `expiry_becomes_final` in all but two. A fixed partition test failed on `absence_is_true`.
+
+| Later finding | Outcome |
+|---|---|
+| Most of the stake gets one forward clock step, signs future rounds, and confirms nothing until that time | Outside the clock assumption. Steps of over 30 s now hit at most a third of the stake |
+| A former spammer's own junk fills its share, so its clients wait for the bundle lifetime | The last burst no longer counts rows that enter there |

@@ -17,6 +17,62 @@ The key number is measured by clients, so their rules decide it: when they fail 
 
 These came from reasoning about the scenarios. No alternative was measured.
 
+## Wallets that build on what exists
+
+The first generator learned only of refusals. One expired settlement therefore invalidated its market for the rest of a run, and recovery could not be measured. Clients now report each row as admitted, included, settled, refused or expired.
+
+| Option | Result |
+|---|---|
+| Ask a node for the wallet's outputs before each row | Not built: it doubles the requests, and makes arrivals wait for answers |
+| Keep each output's versions, and spend the newest whose row has not failed | Chosen. An expiry that a rollback withdraws corrects itself, because the rows built meanwhile fail in turn |
+| Resend after twice the usual latency | Not built: it would turn a transaction that a node has dropped into one that lands in time. At 60 s, a resend cannot move any figure across that target, and the randomized seeds never resend |
+
+The generator had collapsed near 7,000 rows a second with 3.5 copies each, while the nodes were idle. It sent one HTTP request per copy, signed on one thread, and scanned every open row each second. With batches above 8,000 requests a second, a signing thread per 5,000 rows a second and a timer per row, it sent 20,000 rows a second with 3.5 copies to six processes for 30 s. The send delay was 9 ms at p50 and 185 ms at p99, on a host whose CPU was 83% busy. The three changes were not measured separately.
+
+### The released node with these clients
+
+The node of `c9592f3`, which behaves as the release does, with the clients of `6060605`: `surge simulate scenarios/NAME.toml --node-count 30`, with the scenario files of that commit. `relay-gateway` names node 39, and was not run.
+
+| Name | p50, s | p99, s | Confirmed p99, s | Refused | Expired | Landed, tx/s |
+|---|---:|---:|---:|---:|---:|---:|
+| `surge/10-minutes` | 24.0 | 42.6 | 170 | 0 | 0 | 1,826 |
+| `surge/30-minutes` | 24.4 | 44.1 | 195 | 0 | 0 | 1,942 |
+| `surge/5-minutes` | 23.9 | 37.0 | 175 | 0 | 0 | 1,687 |
+| `surge/conflicting-10-percent` | 31.4 | 75.0 | 222 | 0 | 0 | 1,833 |
+| `surge/conflicting-2-percent` | 24.8 | 45.8 | 170 | 0 | 0 | 1,827 |
+| `surge/equivocate` | 24.3 | 42.1 | 171 | 0 | 0 | 1,826 |
+| `surge/failures-at-peak` | 24.7 | 43.0 | 205 | 0 | 0 | 1,926 |
+| `surge/fork-switch` | 24.1 | 46.9 | 170 | 0 | 0 | 1,827 |
+| `surge/kill` | 24.0 | 42.6 | 170 | 0 | 0 | 1,827 |
+| `surge/late-confirmation` | 23.6 | 36.1 | 181 | 0 | 0 | 1,838 |
+| `surge/saturated` | 33.9 | miss | miss | 229,660 | 0 | 2,004 |
+| `surge/spam` | 24.1 | 42.7 | 170 | 0 | 0 | 1,827 |
+| `surge/withhold-data` | 24.9 | 41.6 | 175 | 0 | 0 | 1,826 |
+| `surge/withhold-votes` | 24.0 | 42.6 | 170 | 0 | 0 | 1,826 |
+| `traffic/bots` | 25.1 | 35.8 | 175 | 0 | 0 | 1,578 |
+| `traffic/bursts` | 27.3 | 51.3 | 147 | 0 | 0 | 1,508 |
+| `traffic/conflicts` | 23.8 | 44.0 | 147 | 0 | 0 | 1,673 |
+| `traffic/duplicates` | 23.2 | 39.5 | 179 | 0 | 0 | 1,498 |
+| `traffic/five-gateways` | 25.0 | 41.3 | 166 | 0 | 0 | 1,651 |
+| `traffic/gateway-crash` | 24.6 | 43.1 | 194 | 0 | 0 | 1,673 |
+| `traffic/hot-market` | 24.1 | 37.3 | 153 | 0 | 0 | 1,615 |
+| `traffic/lane-switch` | 23.5 | 54.3 | 152 | 0 | 0 | 353 |
+| `traffic/launch` | 25.0 | 41.3 | 166 | 0 | 0 | 1,651 |
+| `traffic/market-crash` | 24.1 | 41.1 | 154 | 0 | 0 | 1,573 |
+| `traffic/no-quorum` | 251.5 | miss | miss | 159,449 | 0 | 206 |
+| `traffic/normal` | 5.8 | 32.0 | 204 | 0 | 0 | 15 |
+| `traffic/one-gateway` | 25.2 | 41.4 | 166 | 0 | 0 | 1,649 |
+| `traffic/overload` | miss | miss | miss | 4,715,624 | 0 | 1,951 |
+| `traffic/partition-node-10-minutes` | 24.2 | 45.6 | 174 | 10 | 2 | 1,893 |
+| `traffic/partition-node-20-seconds` | 25.0 | 41.3 | 166 | 0 | 0 | 1,651 |
+| `traffic/partition-tenth-10-minutes` | 25.1 | miss | miss | 63,767 | 699 | 1,814 |
+| `traffic/partition-tenth-20-seconds` | 25.1 | 40.3 | 168 | 0 | 0 | 1,659 |
+| `traffic/pause-node-10-minutes` | 24.2 | 45.6 | 174 | 0 | 0 | 1,893 |
+| `traffic/pause-node-20-seconds` | 25.0 | 41.3 | 166 | 0 | 0 | 1,651 |
+| `traffic/pause-tenth-10-minutes` | 24.8 | 57.7 | 195 | 0 | 0 | 1,895 |
+| `traffic/pause-tenth-20-seconds` | 25.1 | 41.4 | 166 | 0 | 0 | 1,651 |
+| `traffic/restart-after-surge` | 24.2 | 41.1 | 199 | 0 | 0 | 1,915 |
+
 ## Compact records
 
 A transaction id is 32 incompressible bytes: 115 MB for the surge. The merge therefore generates the load again, and a host stores only answers and positions, in the generator's order. Request times are rounded to seconds. Each reported index is stored relative to the index in the block's id list, so that it is zero unless a node gave a wrong answer. Block and state hashes stay whole, because the check compares them across hosts.

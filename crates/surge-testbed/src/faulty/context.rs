@@ -11,7 +11,7 @@ use surge_consensus::{ChainConfig, EbHash, EbProposal, EbReference, NodeKeys, Ti
 use surge_crypto::Hash32;
 use surge_protocol::{
     BranchView, ChainView, Event, Message, Notification, Output, PeerId, Priority,
-    diffusion::DiffusionMessage,
+    diffusion::{BundleOffer, DiffusionMessage, ShortId},
 };
 
 /// The node's keys, peers and chain, and the wrapper's outputs.
@@ -74,6 +74,23 @@ impl Context {
             priority,
             message: message.into(),
         });
+    }
+
+    pub fn send_inventory(
+        &mut self,
+        peer: PeerId,
+        offers: Vec<BundleOffer>,
+        requests: Vec<ShortId>,
+    ) {
+        self.send_message(
+            peer,
+            Priority::Control,
+            DiffusionMessage::Inventory {
+                queue_delay_ms: 0,
+                offers,
+                requests,
+            },
+        );
     }
 
     pub fn broadcast_message(&mut self, priority: Priority, message: impl Into<Message>) {

@@ -73,15 +73,7 @@ impl InboundSlots {
             let offers = (0..FALSE_OFFERS_PER_ROUND)
                 .map(|_| BundleOffer(context.rng.random()))
                 .collect();
-            context.send_message(
-                peer,
-                Priority::Control,
-                DiffusionMessage::Inventory {
-                    queue_delay_ms: 0,
-                    offers,
-                    requests: Vec::new(),
-                },
-            );
+            context.send_inventory(peer, offers, Vec::new());
         }
     }
 
@@ -125,15 +117,7 @@ impl InboundSlots {
                 self.download_end_time =
                     context.now + Duration::from_micros(size_bytes * 1_000_000 / rate_bytes_s);
                 let requests = offers.into_iter().map(BundleOffer::id).collect();
-                context.send_message(
-                    peer,
-                    Priority::Control,
-                    DiffusionMessage::Inventory {
-                        queue_delay_ms: 0,
-                        offers: Vec::new(),
-                        requests,
-                    },
-                );
+                context.send_inventory(peer, Vec::new(), requests);
                 context.count_action("useless_request");
             }
             _ => {}

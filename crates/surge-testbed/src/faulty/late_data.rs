@@ -5,6 +5,8 @@
 //! time. The colluders add their votes in private, and reveal a certificate only in the block that
 //! commits it. EBs that miss the quorum still occupy the links of those who lack the certified ones.
 
+use std::{ops::RangeInclusive, time::Duration};
+
 use indexmap::{IndexMap, IndexSet};
 use rand::Rng;
 use surge_consensus::{
@@ -22,7 +24,7 @@ use super::{
 use crate::record::FaultRecord;
 
 /// The unseen data of an EB, as a share of what the budget's rate carries until the vote deadline.
-const DEADLINE_PERCENT_RANGE: std::ops::RangeInclusive<u64> = 10..=80;
+const DEADLINE_PERCENT_RANGE: RangeInclusive<u64> = 10..=80;
 /// Covers the unseen data of several EBs.
 const MAX_BUNDLE_COUNT: usize = 1_000;
 
@@ -107,7 +109,7 @@ impl Behavior for LateData {
         let max_bytes = deadline_bytes * context.rng.random_range(DEADLINE_PERCENT_RANGE) / 100;
         if unseen::extend_endorser_block(context, &Content::Padding, draft, max_bytes).is_some() {
             self.next_attack_time =
-                context.now + std::time::Duration::from_millis(config.lane.vote_deadline_ms);
+                context.now + Duration::from_millis(config.lane.vote_deadline_ms);
             context.count_action("unseen_eb");
         }
         Some(event)

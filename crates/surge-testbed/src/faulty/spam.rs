@@ -109,15 +109,7 @@ impl Spam {
         );
         for (peer, salt) in context.peer_salts.clone() {
             let offers = vec![BundleOffer::new(&bundle, salt)];
-            context.send_message(
-                peer,
-                Priority::Control,
-                DiffusionMessage::Inventory {
-                    queue_delay_ms: 0,
-                    offers,
-                    requests: Vec::new(),
-                },
-            );
+            context.send_inventory(peer, offers, Vec::new());
         }
         context.count_action("junk_bundle");
         self.junk_bundles.insert(bundle.hash().into(), bundle);

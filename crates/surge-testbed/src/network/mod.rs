@@ -1,13 +1,14 @@
 //! Derives a concrete network from a scenario's seed: regions, stake, keys, genesis and the
 //! targets of each fault. `bench`, `simulate` and the commands for many hosts use the same plan.
 
+mod faults;
 #[cfg(test)]
 mod tests;
 
 use std::{path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
-use itertools::Itertools;
+
 use rand::{SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use surge_consensus::{
@@ -16,11 +17,12 @@ use surge_consensus::{
 use surge_crypto::{Hash32, ed25519};
 use surge_ledger::{Coin, GenesisPool, LedgerGenesis, PoolId};
 
+use self::faults::plan_fault;
 use crate::{
     client::{TARGET_LATENCY_MS, is_honest},
     faulty,
     record::{FaultRecord, RunTime, convert_to_run_time},
-    scenario::{Fault, NetworkSettings, Scenario, StakeDistribution, check_range},
+    scenario::{NetworkSettings, Scenario, StakeDistribution, check_range},
     workload::{LoadConfig, RowKind, Upgrade, Workload},
 };
 
@@ -345,63 +347,4 @@ fn assign_stakes(regions: &[usize], stakes: &[Coin]) -> Vec<Coin> {
         }
     }
     assigned_stakes
-}
-
-fn plan_fault(
-    fault: &Fault,
-    earlier_faults: &[FaultRecord],
-    nodes: &[PlannedNode],
-    seed: u64,
-    rng: &mut ChaCha8Rng,
-) -> FaultRecord {
-    let mut targets = match (fault.stake_fraction, &fault.nodes, fault.targets_of) {
-        (Some(fraction), ..) => select_by_stake(nodes, fraction, rng),
-        (_, Some(indexes), _) => indexes.clone(),
-        (.., Some(index)) => earlier_faults[index].nodes.clone(),
-        _ => nodes
-            .iter()
-            .positions(|node| {
-                Some(node.region) == fault.region || (fault.relays && node.stake == 0)
-            })
-            .collect(),
-    };
-    targets.sort_unstable();
-    targets.dedup();
-    let convert_offset =
-        |offset_s| LOAD_START_MS + convert_to_run_time(Duration::from_secs_f64(offset_s));
-    FaultRecord {
-        kind: fault.kind,
-        nodes: targets,
-        start_ms: convert_offset(fault.at_s),
-        end_ms: convert_offset(fault.at_s + fault.duration_s),
-        skew_ms: fault.skew_ms.unwrap_or(0),
-        seed,
-    }
-}
-
-/// Selects random pools that hold at least `fraction` of the stake, and as little more as a fixed
-/// number of draws finds. A fault is thus never weaker than the scenario states.
-fn select_by_stake(nodes: &[PlannedNode], fraction: f64, rng: &mut ChaCha8Rng) -> Vec<usize> {
-    const DRAW_COUNT: usize = 64;
-    /// Absorbs rounding, so that a tenth of ten equal pools is one pool.
-    const TOLERANCE: f64 = 1e-9;
-    let total_stake: Coin = nodes.iter().map(|node| node.stake).sum();
-    let required_stake = (total_stake as f64 * fraction * (1.0 - TOLERANCE)) as Coin;
-    let mut pools: Vec<usize> = (0..nodes.len())
-        .filter(|&index| nodes[index].stake > 0)
-        .collect();
-    let draw_selection = |_| {
-        pools.shuffle(rng);
-        let (mut stake, mut count) = (0, 0);
-        while stake < required_stake {
-            stake += nodes[pools[count]].stake;
-            count += 1;
-        }
-        (stake, pools[..count].to_vec())
-    };
-    (0..DRAW_COUNT)
-        .map(draw_selection)
-        .min_by_key(|(stake, _)| *stake)
-        .unwrap_or_default()
-        .1
 }

@@ -8,6 +8,7 @@ mod html;
 mod load;
 mod metrics;
 mod plot;
+mod recovery;
 mod resources;
 mod stages;
 mod statistics;

@@ -15,7 +15,7 @@ use super::{
     event_queue::{EventQueue, NEVER},
     host::{Host, Observation},
     transport::get_address,
-    workers::{Workers, get_verification_cost},
+    workers::Workers,
 };
 use crate::{faulty, record::Answer};
 
@@ -190,7 +190,7 @@ impl Host<'_> {
         while let Some(job) = process.workers.start_job() {
             let (class, estimated_cost) = (job.class, job.cost);
             let result = self.world.jobs.run_job(self.now, job, &self.disk);
-            let cost = estimated_cost.max(get_verification_cost(&result));
+            let cost = estimated_cost.max(result.get_known_work());
             let finish_time = self.now + cost * self.world.settings.job_cost_factor;
             process
                 .tasks

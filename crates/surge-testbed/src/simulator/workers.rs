@@ -10,9 +10,7 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use surge_consensus::Timestamp;
 use surge_crypto::Hash32;
-use surge_protocol::{
-    Job, JobClass, JobContext, JobResult, Store, diffusion::DiffusionJobResult, votes::VoteCache,
-};
+use surge_protocol::{Job, JobClass, JobContext, JobResult, Store, votes::VoteCache};
 
 /// Workers for all classes but [`JobClass::Block`], as in the production driver.
 const SHARED_WORKER_COUNT: usize = 2;
@@ -55,20 +53,6 @@ impl Workers {
             JobClass::Lane | JobClass::Background => self.busy_shared_worker_count -= 1,
         }
     }
-}
-
-/// Returns the work of a verified bundle, which its job cannot estimate before decoding it.
-pub fn get_verification_cost(result: &JobResult) -> Duration {
-    let JobResult::Diffusion(DiffusionJobResult::BundleVerified(_, Ok(bundle))) = result else {
-        return Duration::ZERO;
-    };
-    Duration::from_nanos(
-        bundle
-            .transactions
-            .iter()
-            .map(|transaction| transaction.get_verification_work())
-            .sum(),
-    )
 }
 
 #[derive(Default)]

@@ -192,7 +192,7 @@ fn outages_that_the_spare_link_cannot_replay_converge_from_write_sets() {
 }
 
 #[test]
-fn nodes_skip_to_a_snapshot_after_a_long_outage() {
+fn nodes_sync_from_a_snapshot_after_a_long_outage() {
     for (rule, kind) in [
         ("pipelined", "partition"),
         ("pipelined", "wipe_disk"),

@@ -232,17 +232,12 @@ fn check_parents(
     latest: &LatestSamples,
     findings: &mut Findings,
 ) {
-    let StatusSample {
-        node,
-        at_ms,
-        transaction_id: id,
-        status,
-    } = sample;
+    let (node, at_ms, id) = (sample.node, sample.at_ms, sample.transaction_id);
     let parents = row
         .effects
         .parent_rows
         .iter()
-        .filter(|_| status == ReportedStatus::Pending);
+        .filter(|_| sample.status == ReportedStatus::Pending);
     for parent_id in
         parents.map(|&parent| history.record.rows[parent as usize].submissions[0].transaction_id)
     {

@@ -268,11 +268,11 @@ fn requires_convergence_within_60_s_of_each_outage() {
 #[test]
 fn detects_a_double_spend() {
     assert_broken(&[NoDoubleSpend], |record| {
-        let rival = Submission {
+        let conflicting = Submission {
             transaction_id: TransactionId(Hash32([1; 32])),
             ..record.get_submission().clone()
         };
-        record.rows[0].submissions.push(rival);
+        record.rows[0].submissions.push(conflicting);
     });
 }
 
