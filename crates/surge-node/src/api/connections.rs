@@ -11,7 +11,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep};
 
 use super::access::ClientId;
 
@@ -20,6 +20,10 @@ use super::access::ClientId;
 const ANONYMOUS_RESERVE_DIVISOR: usize = 4;
 /// Time after a request in which its connection is not evicted, so that a burst gets its answers.
 const GRACE_PERIOD: Duration = Duration::from_millis(400);
+const GRACE_POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// Most evicted connections that have yet to close. Waiting for each one would limit the rate of
+/// new connections to one per turn of the run queue.
+pub const MAX_CLOSING_COUNT: usize = 256;
 
 struct Entry {
     eviction: Arc<Notify>,
@@ -31,6 +35,7 @@ struct Entries {
     /// The connections of each client, by the sequence number of their last request.
     by_client: HashMap<ClientId, BTreeMap<u64, Entry>>,
     next_sequence: u64,
+    count: usize,
 }
 
 type EntryKey = (ClientId, u64);
@@ -38,6 +43,7 @@ type EntryKey = (ClientId, u64);
 impl Entries {
     fn insert(&mut self, client: ClientId, eviction: Arc<Notify>) -> EntryKey {
         self.next_sequence += 1;
+        self.count += 1;
         let connections = self.by_client.entry(client).or_default();
         let evictable_at = Instant::now() + GRACE_PERIOD;
         connections.insert(
@@ -52,11 +58,12 @@ impl Entries {
 
     fn remove(&mut self, (client, sequence): EntryKey) -> Option<Arc<Notify>> {
         let connections = self.by_client.get_mut(&client)?;
-        let eviction = connections.remove(&sequence).map(|entry| entry.eviction);
+        let eviction = connections.remove(&sequence)?.eviction;
+        self.count -= 1;
         if connections.is_empty() {
             self.by_client.remove(&client);
         }
-        eviction
+        Some(eviction)
     }
 
     fn select_victim(&self, anonymous_reserve: usize) -> Option<EntryKey> {
@@ -82,22 +89,17 @@ impl ConnectionTable {
     pub fn new(capacity: usize) -> Arc<Self> {
         Arc::new(Self {
             capacity,
-            permits: Arc::new(Semaphore::new(capacity)),
+            permits: Arc::new(Semaphore::new(capacity + MAX_CLOSING_COUNT)),
             entries: Mutex::default(),
         })
     }
 
-    /// Adds a connection from `address`. In a full table, it first evicts one and waits for its drop.
+    /// Adds a connection from `address`. In a full table, it first evicts one.
     pub async fn insert(self: &Arc<Self>, address: IpAddr) -> Arc<Connection> {
-        let mut acquisition = std::pin::pin!(self.permits.clone().acquire_owned());
-        let permit = loop {
-            let Some(retry_at) = self.evict_if_full() else {
-                break acquisition.await;
-            };
-            if let Ok(permit) = timeout_at(retry_at, &mut acquisition).await {
-                break permit;
-            }
-        };
+        while !self.try_free_entry() {
+            sleep(GRACE_POLL_INTERVAL).await;
+        }
+        let permit = self.permits.clone().acquire_owned().await;
         let eviction = Arc::new(Notify::new());
         let client = ClientId::from_address(address);
         let key = self.entries.lock().insert(client, eviction.clone());
@@ -110,19 +112,17 @@ impl ConnectionTable {
         })
     }
 
-    /// Returns the time at which to try again if the victim is still in its grace period.
-    fn evict_if_full(&self) -> Option<Instant> {
-        if self.permits.available_permits() > 0 {
-            return None;
-        }
+    /// Returns false if the table is full and the victim is still in its grace period.
+    fn try_free_entry(&self) -> bool {
         let mut entries = self.entries.lock();
-        let key = entries.select_victim(self.capacity / ANONYMOUS_RESERVE_DIVISOR)?;
-        let evictable_at = entries.by_client[&key.0][&key.1].evictable_at;
-        if evictable_at > Instant::now() {
-            return Some(evictable_at);
+        if entries.count >= self.capacity
+            && let Some(key) = entries.select_victim(self.capacity / ANONYMOUS_RESERVE_DIVISOR)
+            && entries.by_client[&key.0][&key.1].evictable_at <= Instant::now()
+            && let Some(eviction) = entries.remove(key)
+        {
+            eviction.notify_one();
         }
-        entries.remove(key)?.notify_one();
-        None
+        entries.count < self.capacity
     }
 }
 
@@ -158,6 +158,19 @@ impl Drop for Connection {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_full_table_admits_a_connection_before_the_evicted_one_has_closed() {
+        let (table, address, start) = (
+            ConnectionTable::new(1),
+            [127, 0, 0, 1].into(),
+            Instant::now(),
+        );
+        let first = table.insert(address).await;
+        let _second = table.insert(address).await;
+        assert_eq!(start.elapsed(), GRACE_PERIOD);
+        assert!(futures_util::FutureExt::now_or_never(first.wait_for_eviction()).is_some());
+    }
 
     #[test]
     fn eviction_selects_the_oldest_connection_of_the_largest_anonymous_client() {

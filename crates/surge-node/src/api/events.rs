@@ -1,7 +1,7 @@
 //! Serves the steps of one client's [`Cursor`] as server-sent events.
 
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use axum::http::{HeaderMap, StatusCode};
@@ -61,6 +61,8 @@ struct Subscription<F> {
     cursor: Cursor,
     /// The last value sent.
     is_synced: Option<bool>,
+    /// The chain and the sync status for which every event has been sent.
+    completed: Option<(Weak<ChainView>, bool)>,
 }
 
 struct Batch {
@@ -105,14 +107,20 @@ impl<F: EventFormat> Subscription<F> {
             self.receiver.mark_unchanged();
             let view = Some(self.state.get_view()).filter(|view| !view.is_stopping)?;
             let is_synced = view.is_current();
-            if self.is_synced.is_some() {
+            let position = (Arc::downgrade(&view.chain), view.is_synced);
+            let is_complete = self.completed.as_ref().is_some_and(|(chain, is_synced)| {
+                chain.ptr_eq(&position.0) && *is_synced == position.1
+            });
+            if self.is_synced.is_some() && !is_complete {
                 let batch = self.compute_batch(view).await.ok()?;
                 self.cursor = batch.cursor;
                 match batch.has_more {
                     _ if !batch.events.is_empty() => return Some(batch.events),
                     Ok(true) => continue,
                     Err(error) if error.status != StatusCode::SERVICE_UNAVAILABLE => return None,
-                    Ok(false) | Err(_) => {}
+                    Ok(false) => self.completed = Some(position),
+                    // The next change of the node repeats the step.
+                    Err(_) => {}
                 }
             }
             if self.is_synced.replace(is_synced) != Some(is_synced) {
@@ -174,6 +182,7 @@ pub async fn stream_events<F: EventFormat>(
         format,
         cursor,
         is_synced: None,
+        completed: None,
     };
     let batches = stream::unfold(subscription, |mut subscription| async move {
         let events = subscription.wait_for_events().await?;

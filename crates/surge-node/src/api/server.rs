@@ -16,15 +16,15 @@ use tokio::time::{sleep, timeout};
 
 use super::access::AccessControl;
 use super::base_url::extract_options;
-use super::connections::{Connection, ConnectionTable};
+use super::connections::{Connection, ConnectionTable, MAX_CLOSING_COUNT};
 use super::limits::ClientQuotas;
 use super::submit::Submitter;
 use super::{ApiConfig, ApiState, history, outputs, routes};
 
 /// Most open connections. One with an unanswered request takes 27 kB.
 const MAX_CONNECTION_COUNT: u64 = 4_096;
-/// File descriptors that clients must leave to the store and the peer transport.
-const RESERVED_DESCRIPTOR_COUNT: u64 = 512;
+/// File descriptors that clients must leave to the store, the peer transport and closing connections.
+const RESERVED_DESCRIPTOR_COUNT: u64 = 512 + MAX_CLOSING_COUNT as u64;
 /// Closes a connection that is idle or sends its headers too slowly.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
 /// Closes a connection whose client reads nothing of a response.

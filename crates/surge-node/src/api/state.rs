@@ -56,6 +56,7 @@ pub enum QueryClass {
     Bulk,
     History,
     Evaluation,
+    Events,
 }
 
 /// The state that all requests share.
@@ -74,7 +75,7 @@ pub struct ApiState {
     pub(super) reference_cache: ReferenceCache,
 
     last_tick_time: Mutex<Option<Timestamp>>,
-    query_permits: [Arc<Semaphore>; 5],
+    query_permits: [Arc<Semaphore>; 6],
 }
 
 impl ApiState {

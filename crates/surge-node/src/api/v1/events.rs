@@ -50,7 +50,7 @@ impl From<BlockPoint> for PointEvent {
 struct AllBlocks;
 
 impl EventFormat for AllBlocks {
-    const QUERY_CLASS: QueryClass = QueryClass::Lookup;
+    const QUERY_CLASS: QueryClass = QueryClass::Events;
 
     fn describe_step(&self, chain: &Chain, step: CursorStep) -> ApiResult<Option<Value>> {
         let event = match step {
