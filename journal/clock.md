@@ -18,6 +18,9 @@ everyone. So a node yields only if the stake majority disagrees and no peer that
 A one-way report looked 20 s late after a pause of the process. A query and its answer instead bound the
 offset by an interval, which a delay only widens.
 
+Reports first carried the raw wall clock. In 5 of 900 random seeds, a majority took the same brief step,
+confirmed each other, and signed for rounds up to 47 minutes ahead. A report now omits an unaccepted step.
+
 An accepted step back slows the time to an eighth until the wall clock has caught up. Beyond 45 s, as after
 a boot with a wrong clock, the driver creates the state machine again.
 

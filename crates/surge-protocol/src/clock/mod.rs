@@ -28,7 +28,8 @@ const SLOWDOWN_FACTOR: i128 = 8;
 /// A longer accepted step back restarts the state machine instead.
 const MAX_SLOWDOWN_US: i128 = 45_000_000;
 
-/// Measures a peer's wall clock.
+/// Measures a peer's wall clock. A report omits a step that its sender has not accepted, so nodes
+/// with one faulty time server do not confirm each other's step.
 #[derive(Clone, Debug, Encode, Decode, CborLen)]
 pub enum ClockMessage {
     #[n(0)]
@@ -119,7 +120,7 @@ impl Clock {
     pub fn handle_message(&mut self, effects: &mut Effects, peer: PeerId, message: ClockMessage) {
         match message {
             ClockMessage::Query => {
-                let report = ClockMessage::Report(self.apply_offset(self.wall_offset_us));
+                let report = ClockMessage::Report(self.apply_offset(self.accepted_offset_us));
                 effects.send(peer, Priority::Control, report);
             }
             ClockMessage::Report(time) => {
@@ -159,9 +160,11 @@ impl Clock {
         let Some(stepped_at) = self.stepped_at else {
             return;
         };
-        if comparison.agreeing_stake > comparison.disagreeing_stake
-            || comparison.disagreeing_stake == 0 && stepped_at + UNCONFIRMED_STEP_DELAY <= now
-        {
+        // A step that has lasted as long as its size cannot cause a longer halt by being accepted.
+        let step_us = (self.wall_offset_us - self.accepted_offset_us).abs();
+        let has_lasted = stepped_at + UNCONFIRMED_STEP_DELAY <= now
+            && (comparison.disagreeing_stake == 0 || subtract_times(now, stepped_at) >= step_us);
+        if comparison.agreeing_stake > comparison.disagreeing_stake || has_lasted {
             self.accept_wall_clock();
             if self.offset_us - self.accepted_offset_us > MAX_SLOWDOWN_US {
                 effects.emit(Output::Restart);

@@ -158,3 +158,18 @@ fn peer_lead_needs_over_a_tenth_of_the_stake() {
         assert!(lead.abs_diff(Duration::from_millis(expected_ms)) <= TICK_INTERVAL);
     }
 }
+
+#[test]
+fn step_is_reported_to_peers_only_once_it_has_lasted_as_long_as_its_size() {
+    let mut fixture = Fixture::new(0, &[(70, true, 0)]);
+    for (duration_s, expected_offset_ms) in [(99, 0), (2, 100_000)] {
+        fixture.run_for(duration_s, 100_000);
+        let (clock, effects) = (&mut fixture.clock, &mut fixture.effects);
+        clock.handle_message(effects, PeerId(0), ClockMessage::Query);
+        let expected = shift_time(fixture.true_time, expected_offset_ms);
+        assert!(matches!(
+            std::iter::from_fn(|| effects.poll_output()).last(),
+            Some(Output::Send { message: crate::Message::Clock(ClockMessage::Report(time)), .. }) if time == expected
+        ));
+    }
+}
