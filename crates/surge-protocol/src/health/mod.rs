@@ -1,6 +1,7 @@
 //! Collects the reasons for which a node must not sign or take submissions, and reports them.
 
 mod credentials;
+mod own_blocks;
 mod problem;
 
 use std::{sync::Arc, time::Duration};
@@ -8,6 +9,7 @@ use std::{sync::Arc, time::Duration};
 use surge_consensus::{ChainConfig, PoolKeys, PraosState, Timestamp};
 use surge_crypto::ed25519;
 
+pub(crate) use self::own_blocks::OwnBlocks;
 pub use self::problem::Problem;
 use crate::{Effects, Metric, Notification};
 

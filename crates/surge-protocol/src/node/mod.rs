@@ -15,7 +15,7 @@ use crate::{
     diffusion::{Demand, Diffusion},
     endorsement::Endorsement,
     finality::{Finality, SigningRecord},
-    health::Health,
+    health::{Health, OwnBlocks},
     mempool::Mempool,
     peers::PeerManager,
     production::{Producer, Sources},
@@ -35,6 +35,7 @@ pub struct Node {
     pool_keys: Option<PoolKeys>,
     clock: Clock,
     health: Health,
+    own_blocks: OwnBlocks,
     peers: PeerManager,
     diffusion: Diffusion,
     mempool: Mempool,
@@ -104,6 +105,7 @@ impl Node {
         }
         Self {
             clock: Clock::new(now),
+            own_blocks: OwnBlocks::new(config.get_slot(signing_floor)),
             health: Health::new(config.clone(), keys.node_key.public_key()),
             peers: PeerManager::new(
                 &mut effects,
@@ -152,6 +154,7 @@ impl Node {
         let problems = [
             (is_lagging && self.sync.is_synced()).then_some(Problem::Lagging),
             self.clock.find_problem(),
+            self.own_blocks.find_problem(effects.now),
             self.sync.find_problem(),
             self.sync.backfill.find_problem(effects),
             self.chain.find_missing_history(),
@@ -338,6 +341,7 @@ impl StateMachine for Node {
     fn collect_metrics(&self) -> Vec<Metric> {
         let mut metrics = Vec::new();
         self.health.collect_metrics(&mut metrics);
+        self.own_blocks.collect_metrics(&mut metrics);
         self.peers.collect_metrics(&mut metrics);
         self.diffusion.collect_metrics(&mut metrics);
         self.mempool.collect_metrics(&mut metrics);

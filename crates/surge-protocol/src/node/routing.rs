@@ -50,6 +50,7 @@ impl Node {
                 is_lagging,
             } => {
                 tracing::info!(height = header.height, slot = header.slot, hash = %header.hash(), "forged a block");
+                self.own_blocks.record_forged(&header);
                 self.chain.publish_header(effects, header.clone());
                 self.diffusion.publish_body(effects, &header, body);
                 if let Some(data) = data {
@@ -135,11 +136,18 @@ impl Node {
         let effects = &mut self.effects;
         match event {
             ChainEvent::HeaderVerified(anchor, source) => {
+                if (self.pool_keys.as_ref())
+                    .is_some_and(|keys| keys.pool_id == anchor.header.issuer())
+                {
+                    self.own_blocks.check_header(effects.now, &anchor.header);
+                }
+
                 self.endorsement.handle_header(effects, anchor, source)
             }
             ChainEvent::ViewChanged(view) => {
                 let parameters = &view.tip().praos.context().parameters;
                 effects.limits = ProtocolLimits::new(&self.config, parameters, &self.settings);
+                self.own_blocks.set_chain(&view);
                 effects.notify(Notification::ChainChanged(view.clone()));
                 self.peers
                     .set_stake(effects, &view.confirmed.praos.context().stake);
@@ -185,7 +193,8 @@ impl Node {
         let (is_synced, has_evidence) = (self.sync.is_synced(), state == SyncState::Ready);
         let height = self.chain.view().tip().height;
         tracing::info!(?state, height, "the sync status changed");
-        self.endorsement.set_synced(is_synced);
+        self.endorsement
+            .set_synced(is_synced && self.health.permits_signing());
         self.mempool.set_synced(effects, is_synced);
         self.mempool.set_chain_evidence(has_evidence);
         effects.notify(Notification::MajorityEvidenceChanged { has_evidence });
@@ -215,7 +224,6 @@ impl Node {
             }
             EndorsementEvent::Vote(id) => {
                 if let Some(keys) = &self.pool_keys
-                    && self.health.permits_signing()
                     && self
                         .votes
                         .cast_vote(effects, VoteSubject::EndorserBlock(id), keys)

@@ -113,3 +113,21 @@ fn node_warns_of_an_unknown_version_and_stops_at_its_activation() {
     assert_eq!(harness.get_tip().height, 2);
     assert_eq!(harness.get_metric("peer_bans_total", None), 0);
 }
+
+#[test]
+fn only_a_block_that_another_node_signed_reveals_a_duplicate_producer() {
+    let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
+        genesis.ledger.pools[OWN_POOL_INDEX].stake = 1_000_000_000_000
+    });
+    harness.run_for_ms(20_000);
+    assert!(harness.get_metric("forged_blocks_total", None) > 0);
+    assert!(list_causes(&harness).is_empty());
+    let content = BlockContent {
+        transactions: vec![harness.network.create_payment(0)],
+        ..BlockContent::default()
+    };
+    let block = harness.forge_block(&harness.get_tip(), content);
+    harness.send_block(&block);
+    harness.run_for_ms(500);
+    assert_eq!(list_causes(&harness), ["duplicate_producer"]);
+}
