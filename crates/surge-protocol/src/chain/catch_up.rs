@@ -93,14 +93,10 @@ impl Chain {
         Some((base.clone(), headers))
     }
 
-    /// Rejects a new header that conflicts with a required block, whichever quorum vouches for it.
-    pub(super) fn check_required_blocks(&mut self, header: &Header) {
+    /// Returns whether `block` conflicts with a required one. No quorum can make the node follow it,
+    /// but it may be an honest orphan, so it is not counted as invalid and costs no peer a ban.
+    pub(super) fn is_excluded(&self, block: ChainPoint) -> bool {
         let mut required = self.required_blocks.iter();
-        if required.any(|point| point.height == header.height && point.hash != header.hash()) {
-            self.invalidate_block(
-                header.hash(),
-                "it conflicts with the signing record or trusted_checkpoint",
-            );
-        }
+        required.any(|point| point.height == block.height && point.hash != block.hash)
     }
 }

@@ -171,7 +171,9 @@ impl Chain {
 
     pub fn poll_event(&mut self) -> Option<ChainEvent> {
         for (header, source) in self.header_sync.take_new_headers() {
-            self.check_required_blocks(&header);
+            if self.is_excluded((&header).into()) {
+                self.tree.invalidate(header.hash());
+            }
             self.events.extend(
                 self.get_anchor(&header.hash())
                     .map(|anchor| ChainEvent::HeaderVerified(anchor, source)),
@@ -192,6 +194,9 @@ impl Chain {
     }
 
     pub fn handle_message(&mut self, effects: &mut Effects, peer: PeerId, message: ChainMessage) {
+        if matches!(message, ChainMessage::Tip(tip) if self.is_excluded(tip)) {
+            return;
+        }
         let tree = &mut self.tree;
         match message {
             ChainMessage::Header(header) => {

@@ -182,6 +182,10 @@ fn quorum_cannot_replace_a_recorded_or_trusted_block() {
         harness.run_for_ms(120_000);
         assert!(!harness.is_synced && harness.get_tip().height < 3);
         assert_eq!(harness.view.confirmed.height, 0);
+        harness.announce_tip(&fork[2]);
+        for name in ["invalid_blocks_total", "peer_bans_total"] {
+            assert_eq!(harness.get_metric(name, None), 0, "{name}");
+        }
     }
 }
 

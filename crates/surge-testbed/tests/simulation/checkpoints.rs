@@ -52,6 +52,7 @@ fn withheld_checkpoints_revert_no_confirmed_block_and_start_a_cool_down() {
         describe_fault("withhold_checkpoints", 0..1, 0..1_800)
     ));
     run.assert_counted("faulty_actions_total", Some("released_checkpoint"));
+    assert!((100..400).contains(&run.report.chain.max_rollback_block_count));
     assert_eq!(run.count_confirmations(1, 1_800..2_800), 0);
     assert!(run.count_confirmations(1, 3_800..3_860) > 0);
 }

@@ -32,6 +32,7 @@ use super::{Behavior, Context};
 const MAX_DEFICIT_BLOCK_COUNT: Height = 4;
 /// The blocks that honest pools may add while they fetch what the coalition releases.
 const RELEASE_MARGIN_BLOCK_COUNT: Height = 8;
+const ROLLBACK_TIMEOUT: Duration = Duration::from_secs(30);
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
@@ -46,6 +47,8 @@ pub struct CheckpointWithholding {
     /// The chain that the coalition has published last.
     published: Option<ChainView>,
     next_announcement_time: Timestamp,
+    /// Until then, honest pools may still be returning to the chain of a released certificate.
+    rollback_deadline: Timestamp,
 }
 
 struct WithheldCertificate {
@@ -159,7 +162,7 @@ impl CheckpointWithholding {
             .is_some_and(|withheld| withheld.public_chain.is_none())
         {
             self.release_certificate(context, &private, public.tip().height);
-        } else {
+        } else if context.now >= self.rollback_deadline {
             self.advance_fork(context, &mut private, &public);
         }
         self.private = Some(private);
@@ -216,6 +219,7 @@ impl CheckpointWithholding {
             let mut prefix = private.view.clone();
             prefix.unconfirmed.retain(|block| block.height <= height);
             self.published = Some(prefix);
+            self.rollback_deadline = context.now + ROLLBACK_TIMEOUT;
             context.count_action("released_checkpoint");
             publish_certificate(context, withheld.certificate);
         }
