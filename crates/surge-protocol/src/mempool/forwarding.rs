@@ -1,5 +1,5 @@
-//! A node without stake cannot sign bundles, so it submits its transactions to the pools among its
-//! peers. It stays responsible for them, and sends again whatever no bundle carries in time.
+//! A node without stake, or a pool near its limit as an origin, submits its transactions to the pools
+//! among its peers. It stays responsible, and sends again whatever no bundle carries in time.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -243,7 +243,7 @@ impl Mempool {
                     .report_violation(peer, format!("forwarded an invalid transaction: {error}"));
             }
         };
-        let can_bundle = self.is_synced && self.has_stake;
+        let can_bundle = self.is_synced && self.can_bundle();
         let mut refused_ids = Vec::new();
         for transaction in transactions {
             let id = transaction.id();

@@ -35,9 +35,11 @@ pub(super) type Staging = [VecDeque<StagedTransaction>; 2];
 impl Mempool {
     /// Takes transactions from the queue, highest fee first, while flow control permits.
     pub(super) fn release_transactions(&mut self, effects: &mut Effects) {
-        if !self.has_stake && !self.forwarder.select_targets(effects.now, &self.views) {
-            return;
-        }
+        let can_bundle = self.can_bundle();
+        // Under a backlog, other pools are near their limits too, and selection will free this node's.
+        let can_forward = !can_bundle
+            && (!self.has_stake || !self.has_backlog())
+            && self.forwarder.select_targets(effects.now, &self.views);
         while let Some(entry) = self.local.peek_queue() {
             let (transaction, rank) = (entry.transaction.clone(), entry.rank);
             let is_ordinary = rank.level == FeeLevel::default();
@@ -46,18 +48,28 @@ impl Mempool {
                 transaction.size() as u64,
                 self.local.sizes().count_queued_bytes(),
             );
-            if is_ordinary && self.is_near_origin_limit
+            let is_bundled_here = can_bundle || self.has_stake && !is_ordinary && !can_forward;
+            if !is_bundled_here && !can_forward
                 || !self.flow.try_release(size, queued_bytes, held_since)
             {
                 break;
             }
-            if self.has_stake {
+            if is_bundled_here {
                 self.stage_transaction(effects, transaction, rank);
             } else {
                 self.forward_transaction(effects, &transaction);
             }
         }
         self.forwarder.flush_batches(effects);
+    }
+
+    /// Returns whether peers will fetch further ordinary bundles of this node.
+    pub(super) fn can_bundle(&self) -> bool {
+        self.has_stake && !self.is_near_origin_limit
+    }
+
+    fn has_backlog(&self) -> bool {
+        !self.flow.get_backlog().is_zero() || self.backlog.max_age >= PRIORITY_AGE
     }
 
     /// Withdraws a staged transaction that another node claimed first.
@@ -110,9 +122,7 @@ impl Mempool {
                     .get_seal_delay(self.views.get_context().committee.seats().len());
         }
         // A bundle of its own costs every node its overhead, and gains nothing without a backlog.
-        let has_backlog =
-            !self.flow.get_backlog().is_zero() || self.backlog.max_age >= PRIORITY_AGE;
-        let is_urgent = is_immediate || has_backlog && rank.level > FeeLevel::default();
+        let is_urgent = is_immediate || self.has_backlog() && rank.level > FeeLevel::default();
         self.staging[usize::from(is_urgent)].push_back(StagedTransaction {
             transaction,
             ready_time,

@@ -141,6 +141,20 @@ fn a_relay_moves_a_chain_from_a_refusing_pool_to_another() {
 }
 
 #[test]
+fn a_pool_near_its_origin_limit_forwards_to_one_that_is_not() {
+    let network = create_network();
+    let mut nodes = create_nodes(&network);
+    nodes[..2]
+        .iter_mut()
+        .for_each(|node| node.mempool.set_origin_limit(true));
+    let payment = network.create_payment(0);
+    nodes[1].submit_transaction(&payment).unwrap();
+    run_nodes(&mut nodes, 3);
+    assert_eq!(nodes[2].get_sealed_ids(), [payment.id()]);
+    assert_eq!(count_sealed(&nodes), 1);
+}
+
+#[test]
 fn malformed_messages_are_violations() {
     let mut node = create_nodes(&create_network()).remove(0);
     let create_batch =

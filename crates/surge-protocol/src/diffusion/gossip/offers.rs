@@ -110,7 +110,8 @@ impl OfferTable {
     }
 
     /// Returns the size of the offered bundles that indicate load rather than misbehaviour. Only the
-    /// offers of `trusted_peers` count.
+    /// offers of `trusted_peers` count. A bundle that over two thirds of them hold is this node's
+    /// backlog after an outage, not the network's.
     pub fn count_backlog_bytes(&self, origins: &Origins, trusted_peers: PeerSet) -> u64 {
         let mut shared_bytes = 0;
         let mut exclusive_bytes = [0; MAX_PEERS];
@@ -122,6 +123,7 @@ impl OfferTable {
                 let holders = entry.holders & trusted_peers;
                 match holders.iter().next() {
                     None => {}
+                    Some(_) if 3 * holders.len() > 2 * trusted_peers.len() => {}
                     Some(peer) if holders.len() == 1 => exclusive_bytes[peer] += offer.size(),
                     Some(_) => shared_bytes += offer.size(),
                 }

@@ -148,13 +148,17 @@ fn offer_of_an_unregistered_origin_serves_an_eb_that_needs_the_bundle() {
 }
 
 #[test]
-fn download_backlog_counts_only_offers_of_peers_with_stake() {
-    for (staked_node_count, has_backlog) in [(1, false), (3, true)] {
+fn download_backlog_counts_only_offers_of_some_peers_with_stake() {
+    for (staked_node_count, holder_count, has_backlog) in
+        [(1, 1, false), (3, 1, true), (3, 2, false)]
+    {
         let mut network = Network::new(3);
         network.staked_node_count = staked_node_count;
-        for _ in 0..60 {
+        for index in 0..60 {
             let bundle = network.create_bundle(0, 30);
-            (1..3).for_each(|peer| network.nodes[peer].publish_bundle(bundle.clone()));
+            for offset in 0..holder_count {
+                network.nodes[1 + (index + offset) % 2].publish_bundle(bundle.clone());
+            }
         }
         (1..3).for_each(|peer| network.connect_nodes(0, peer));
         network.run_for_ms(400);
