@@ -78,5 +78,5 @@ Outside probes found wrong answers that every seed had passed. The clients asked
 
 | Later finding | Outcome |
 |---|---|
-| Most of the stake gets one forward clock step, signs future rounds, and confirms nothing until that time | Outside the clock assumption. Steps of over 30 s now hit at most a third of the stake |
+| Most of the stake gets one forward clock step, signs future rounds, and confirms nothing until that time | Peers that share a step no longer confirm it |
 | A former spammer's own junk fills its share, so its clients wait for the bundle lifetime | The last burst no longer counts rows that enter there |

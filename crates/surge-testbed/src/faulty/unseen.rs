@@ -113,7 +113,8 @@ pub(super) fn build_bundles(
         .as_ref()?
         .tip()
         .praos
-        .get_parameters(&context.config, slot)
+        .context()
+        .parameters
         .protocol_version;
     let bundles = transactions.into_iter().map(|transaction| {
         let bundle = Bundle::sign_for_version(
@@ -166,9 +167,15 @@ pub(super) fn extend_endorser_block(
             .referenced_bytes()
             .max(proposal.eb.transaction_bytes.into()),
     );
-    // The other half is for the transactions that the EB already has.
-    let max_work =
-        (parameters.get_work_limits().max_eb_ns / 2).min(proposal.work_level.unwrap_or(Work::MAX));
+    let transactions = data.bundles.iter().flat_map(|bundle| &bundle.transactions);
+    let used_work = transactions
+        .map(|transaction| transaction.get_stateless_work() + INPUT_WORK)
+        .sum();
+    let max_work = parameters
+        .get_work_limits()
+        .max_eb_ns
+        .saturating_sub(used_work)
+        .min(proposal.work_level.unwrap_or(Work::MAX));
     let max_bytes = max_bytes.min(spare_bytes).min(proposal.budget_level);
     let (added, work) = build_bundles(
         context,
@@ -177,6 +184,15 @@ pub(super) fn extend_endorser_block(
         slot,
         (max_bytes, max_work),
     )?;
+    // Another fault of this node may have added them.
+    let added_hash = added[0].bundle.hash();
+    if data
+        .bundles
+        .iter()
+        .any(|verified| verified.bundle.hash() == added_hash)
+    {
+        return None;
+    }
     let (mut entries, mut bundles) = (data.manifest.entries().to_vec(), data.bundles.to_vec());
     entries.extend(
         added

@@ -30,8 +30,6 @@ const PROBE_DELAY_S: u32 = 15;
 pub(super) const PROBE_DURATION_S: u32 = 10;
 pub(super) const PROBE_TTL_S: u32 = 600;
 
-const MAX_CLOCK_STEP_MS: i64 = 3_600_000;
-
 const FAULT_KINDS: [FaultKind; 18] = {
     use FaultKind::*;
     [
@@ -277,13 +275,12 @@ impl Generator {
         let fault_count = self.draw(1..=5);
         let generate_fault = |_| {
             let kind = *FAULT_KINDS.choose(&mut self.0)?;
-            let max_skew_ms = self.choose(&[500, 3_000, 30_000, MAX_CLOCK_STEP_MS]);
+            // A node that loses both its disk and its clock cannot know what it has signed.
             let candidates = match kind {
                 FaultKind::Kill | FaultKind::Pause | FaultKind::Partition => &all_nodes,
                 FaultKind::WipeDisk | FaultKind::OldDisk if has_intact_node => &all_nodes,
                 FaultKind::ClockSkew if has_intact_node => return None,
-                // A majority with one wrong time would sign for it, and then wait until it has come.
-                FaultKind::ClockSkew if max_skew_ms < MAX_CLOCK_STEP_MS => &majority,
+                FaultKind::ClockSkew => &majority,
                 _ => &minority,
             };
             let target_count = self.draw(1..=candidates.len().max(1) as u32) as usize;
@@ -291,8 +288,7 @@ impl Generator {
                 .iter()
                 .copied()
                 .choose_multiple(&mut self.0, target_count);
-            (!nodes.is_empty())
-                .then(|| self.generate_fault(kind, nodes, max_skew_ms, load_period_s))
+            (!nodes.is_empty()).then(|| self.generate_fault(kind, nodes, load_period_s))
         };
         (0..fault_count).filter_map(generate_fault).collect()
     }
@@ -301,7 +297,7 @@ impl Generator {
         &mut self,
         kind: FaultKind,
         nodes: Vec<u32>,
-        max_skew_ms: i64,
+
         load_period_s: &RangeInclusive<u32>,
     ) -> Table {
         let max_duration_ms = self.choose(&[3_000, 15_000, 40_000, 90_000]);
@@ -312,6 +308,7 @@ impl Generator {
             duration_s = (f64::from(self.draw(max_duration_ms / 10..=max_duration_ms)) / 1e3)
         };
         if kind == FaultKind::ClockSkew {
+            let max_skew_ms: i64 = self.choose(&[500, 3_000, 30_000, 3_600_000]);
             fault.insert(
                 "skew_ms".into(),
                 self.0.random_range(-max_skew_ms..=max_skew_ms).into(),
