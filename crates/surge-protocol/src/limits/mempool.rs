@@ -29,6 +29,9 @@ pub struct MempoolLimits {
     pub max_eb_transactions: usize,
     /// Work after which the selection of an EB stops, counting failed candidates.
     pub max_selection_work: Work,
+    /// Most script work in one EB. A voter that has not run those scripts yet does so on one worker,
+    /// and must finish before the next EB.
+    pub max_eb_script_work: Work,
     /// Wait for an unknown parent to land again, before its child is reported as expired.
     pub orphan_timeout: Duration,
 }
@@ -57,6 +60,10 @@ impl MempoolLimits {
                 / base.block_interval.as_millis() as u64,
             max_eb_transactions: max_eb_transactions as usize,
             max_selection_work: max_eb_transactions * TYPICAL_SELECTION_WORK,
+            max_eb_script_work: match config.chain_rule {
+                ChainRule::Cip164 => parameters.get_work_limits().max_eb_ns,
+                ChainRule::Pipelined => config.lane.follow_up_interval_ms * 800_000,
+            },
             orphan_timeout: 12 * base.block_interval,
         }
     }

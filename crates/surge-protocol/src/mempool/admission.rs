@@ -106,7 +106,7 @@ impl Mempool {
     ) -> Result<(), SubmitError> {
         let id = transaction.id();
         let entry = self.local.get_entry(&id);
-        if entry.is_some_and(|entry| entry.is_recorded && !entry.stage.is_expired()) {
+        if entry.is_some_and(|entry| entry.is_pending()) {
             return Ok(());
         }
         let mut ancestors = Ancestors::default();

@@ -50,6 +50,7 @@ pub(super) struct Summary {
     /// The earliest TTL, or 0 if only a ranking block may carry a transaction.
     pub min_eb_ttl: Slot,
     pub stateless_work: Work,
+    pub script_work: Work,
 }
 
 impl Summary {
@@ -67,6 +68,7 @@ impl Summary {
                     false => transaction.ttl().unwrap_or(Slot::MAX),
                 },
                 stateless_work,
+                script_work: transaction.get_script_work(),
             }
         });
         let merged = summaries.reduce(|first, second| Self {
@@ -76,6 +78,7 @@ impl Summary {
             has_urgent: first.has_urgent || second.has_urgent,
             min_eb_ttl: first.min_eb_ttl.min(second.min_eb_ttl),
             stateless_work: first.stateless_work.saturating_add(second.stateless_work),
+            script_work: first.script_work.saturating_add(second.script_work),
         });
         merged.unwrap_or_default()
     }

@@ -116,7 +116,7 @@ impl Mempool {
         });
         for id in ids {
             let entry = self.local.get_entry(&id);
-            if entry.is_some_and(|entry| entry.stage.is_expired() || !entry.is_recorded) {
+            if entry.is_some_and(|entry| !entry.is_pending()) {
                 self.record_pending(&id);
             }
             self.local
@@ -137,7 +137,7 @@ impl Mempool {
                 continue;
             };
             let (transaction, stage) = (entry.transaction.clone(), entry.stage);
-            let is_pending = entry.is_recorded && !stage.is_expired();
+            let is_pending = entry.is_pending();
             let (active_stage, deadline) = match entry.bundle_time {
                 // Producers may still hold that bundle.
                 Some(_) => (Stage::Bundled(now), now + SELECTION_TIMEOUT),
@@ -244,9 +244,7 @@ impl Mempool {
             }
             self.revalidate_transactions(effects, vec![id]);
             match self.local.get_entry(&id) {
-                Some(entry) if entry.stage.is_expired() || !entry.is_recorded => {
-                    unresolved_ids.push(id)
-                }
+                Some(entry) if !entry.is_pending() => unresolved_ids.push(id),
                 Some(entry) if entry.stage.is_active() && stage.is_active() => {
                     self.counters.rebundled += u64::from(matches!(stage, Stage::Bundled(_)));
                     self.local.set_stage(&id, Stage::Queued, ttl_time);

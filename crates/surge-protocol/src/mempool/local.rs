@@ -94,6 +94,13 @@ pub(super) struct Entry {
     was_denied: bool,
 }
 
+impl Entry {
+    /// Whether its stored status is `pending`.
+    pub fn is_pending(&self) -> bool {
+        self.is_recorded && !self.stage.is_expired()
+    }
+}
+
 /// Sizes of the tracked transactions that no block or EB has.
 #[derive(Debug, Default)]
 pub(super) struct Sizes {

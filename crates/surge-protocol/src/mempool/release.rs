@@ -29,8 +29,16 @@ pub(super) struct StagedTransaction {
     seal_time: Timestamp,
 }
 
-/// The content of the next ordinary and urgent bundles, indexed by urgency.
-pub(super) type Staging = [VecDeque<StagedTransaction>; 2];
+/// Transactions of different classes are sealed separately, because EBs select them at different times.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum BundleClass {
+    Urgent,
+    Ordinary,
+    DeferredScripts,
+}
+
+/// The content of the next bundle of each [`BundleClass`].
+pub(super) type Staging = [VecDeque<StagedTransaction>; 3];
 
 impl Mempool {
     /// Takes transactions from the queue, highest fee first, while flow control permits.
@@ -84,17 +92,19 @@ impl Mempool {
 
     /// Seals every bundle that is full or has waited long enough.
     pub(super) fn seal_bundles(&mut self, effects: &mut Effects) {
-        for is_urgent in [true, false] {
+        for class in [
+            BundleClass::Urgent,
+            BundleClass::Ordinary,
+            BundleClass::DeferredScripts,
+        ] {
             let is_staged = |staged: &StagedTransaction| {
                 self.local.get_stage(&staged.transaction.id()) == Some(Stage::Staged)
             };
-            self.staging[usize::from(is_urgent)].retain(is_staged);
-            while let Some(count) =
-                count_sealable(&self.staging[usize::from(is_urgent)], effects.now)
-            {
-                let staged = self.staging[usize::from(is_urgent)].drain(..count);
+            self.staging[class as usize].retain(is_staged);
+            while let Some(count) = count_sealable(&self.staging[class as usize], effects.now) {
+                let staged = self.staging[class as usize].drain(..count);
                 let transactions = staged.map(|staged| staged.transaction).collect();
-                self.seal_bundle(effects, transactions, is_urgent);
+                self.seal_bundle(effects, transactions, class == BundleClass::Urgent);
             }
         }
     }
@@ -122,8 +132,14 @@ impl Mempool {
                     .get_seal_delay(self.views.get_context().committee.seats().len());
         }
         // A bundle of its own costs every node its overhead, and gains nothing without a backlog.
-        let is_urgent = is_immediate || self.has_backlog() && rank.level > FeeLevel::default();
-        self.staging[usize::from(is_urgent)].push_back(StagedTransaction {
+        let class = if is_immediate || self.has_backlog() && rank.level > FeeLevel::default() {
+            BundleClass::Urgent
+        } else if transaction.has_plutus_scripts() && self.count_deferred_ebs() > 0 {
+            BundleClass::DeferredScripts
+        } else {
+            BundleClass::Ordinary
+        };
+        self.staging[class as usize].push_back(StagedTransaction {
             transaction,
             ready_time,
             seal_time,

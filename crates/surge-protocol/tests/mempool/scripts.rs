@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use surge_consensus::{Bundle, VerifiedBundle, testing::TestNetwork, verify_bundles};
 use surge_ledger::{
-    ExUnits, PlutusError, ProtocolVersion, TransactionBuilder, TransactionError,
-    costly::CostlyScript,
+    ExUnits, ExecutionParameters, PlutusError, ProtocolVersion, TransactionBuilder,
+    TransactionError, costly::CostlyScript,
 };
 use surge_protocol::{JobResult, Output, SubmissionId, SubmitError, testing::MemoryStore};
 
@@ -166,4 +166,33 @@ fn the_failing_scripts_of_one_origin_do_not_delay_another() {
         node.mempool.handle_job_result(&mut node.effects, result);
     }
     assert_eq!(node.select_body(40_000), [valid.id()]);
+}
+
+#[test]
+fn scripts_beyond_the_room_of_ebs_refuse_only_new_scripts() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let script = CostlyScript::create_succeeding(ExecutionParameters::default().get_max_units());
+    let create_mint = |index| network.sign_transaction(begin_mint(&network, index, &script));
+    let pending = create_mint(0);
+    node.effects.limits.mempool.max_eb_script_work = 2 * pending.get_script_work();
+    node.submit_transaction(&pending).unwrap();
+    node.add_bundle(create_bundle(
+        &network,
+        1,
+        &Vec::from_iter((1..20).map(create_mint)),
+    ));
+    node.advance_seconds(3);
+    node.receive_transactions(&create_payments(&network, 100..200));
+    assert_eq!(node.select_all().len(), 102);
+
+    node.announce_endorser_block(&node.select_endorser_block(u64::MAX).unwrap());
+    node.advance_seconds(1);
+    assert!(matches!(
+        node.submit_transaction(&create_mint(20)),
+        Err(SubmitError::Overloaded { .. })
+    ));
+    node.submit_transaction(&pending).unwrap();
+    node.submit_transaction(&network.create_payment(21))
+        .unwrap();
 }

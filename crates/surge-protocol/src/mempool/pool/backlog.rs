@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use surge_consensus::{Timestamp, budget};
+use surge_ledger::Work;
 
-use super::{BundlePool, Mask, Views};
+use super::{BundlePool, Mask, Views, iter_masked};
 
 /// Producers have skipped a bundle once they select those that arrived this much later.
 const SKIP_MARGIN: Duration = Duration::from_secs(2);
@@ -17,6 +18,8 @@ pub(in crate::mempool) struct Backlog {
     /// Size of those that wait for an EB, and the longest such wait.
     pub unreferenced_bytes: u64,
     pub max_age: Duration,
+    /// Work of the checked scripts that EBs had no room for.
+    pub deferred_script_work: Work,
 }
 
 impl BundlePool {
@@ -26,6 +29,12 @@ impl BundlePool {
         let mut backlog = Backlog::default();
         for entry in self.entries.values() {
             let is_skipped = entry.arrival_time + SKIP_MARGIN < self.selection_horizon;
+            if is_skipped && entry.summary.script_work > 0 {
+                let deferred = iter_masked(&entry.bundle, entry.get_open_mask() & !entry.unchecked);
+                backlog.deferred_script_work += deferred
+                    .map(|(_, transaction)| transaction.get_script_work())
+                    .sum::<Work>();
+            }
             let open = if is_skipped {
                 0
             } else {

@@ -36,6 +36,9 @@ const RESULT_RETENTION: Duration = Duration::from_secs(150);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(125);
 const MAX_RETRY_DOUBLINGS: u32 = 6;
 
+/// Script backlog from which further scripts are refused, or twice that for those with priority.
+const MAX_DEFERRED_EB_COUNT: u64 = 8;
+
 /// The id does not cover the `is_valid` flag.
 type CheckKey = (TransactionId, bool);
 
@@ -149,6 +152,14 @@ impl Mempool {
         submitter: Submitter,
         transaction: &Arc<VerifiedTransaction>,
     ) -> bool {
+        // A pending transaction must not be refused, even after the result of its check is forgotten.
+        if self
+            .local
+            .get_entry(&transaction.id())
+            .is_some_and(|entry| entry.is_pending())
+        {
+            return false;
+        }
         let source = submitter.into();
         let mut parent_ids = transaction
             .iter_dependencies()
@@ -158,10 +169,11 @@ impl Mempool {
         {
             return false;
         }
-        if self
-            .scripts
-            .queues
-            .push_request(source, Request::Admission(submitter, transaction.clone()))
+        if !self.exceeds_script_backlog(transaction)
+            && self
+                .scripts
+                .queues
+                .push_request(source, Request::Admission(submitter, transaction.clone()))
         {
             self.start_script_jobs(effects);
         } else {
@@ -169,6 +181,19 @@ impl Mempool {
             self.resume_admission(effects, submitter, Err((transaction.id(), OVERLOADED)));
         }
         true
+    }
+
+    /// Returns how many EBs the scripts would fill that earlier EBs had no room for.
+    pub(super) fn count_deferred_ebs(&self) -> u64 {
+        self.backlog.deferred_script_work / self.flow.limits().max_eb_script_work.max(1)
+    }
+
+    /// Returns whether `transaction` is new and its scripts would wait too long for an EB. Other
+    /// transactions never wait for scripts.
+    fn exceeds_script_backlog(&self, transaction: &VerifiedTransaction) -> bool {
+        let has_priority = self.rank_transaction(transaction).level > Default::default();
+        self.scripts.is_unchecked(transaction)
+            && self.count_deferred_ebs() >= MAX_DEFERRED_EB_COUNT << u32::from(has_priority)
     }
 
     pub(super) fn handle_script_deadlines(&mut self, effects: &mut Effects) {

@@ -58,6 +58,7 @@ impl MempoolSnapshot {
             sizes: Sizes::default(),
             selected: Vec::new(),
             justified_count: 0,
+            remaining_script_work: self.limits.max_eb_script_work,
             children: HashMap::default(),
             budget: WorkBudget::new(self.limits.max_selection_work),
         };
@@ -118,6 +119,7 @@ struct ManifestBuilder<'a> {
     paid: &'a HashSet<BundleHash>,
     available_bytes: u64,
     min_ttl: Slot,
+    remaining_script_work: Work,
     batch: LedgerBatch,
     /// By candidate index.
     is_referenced: Vec<bool>,
@@ -185,6 +187,7 @@ impl ManifestBuilder<'_> {
         };
         let is_excluded = || {
             transaction.ttl().is_some_and(|ttl| ttl < self.min_ttl)
+                || self.remaining_script_work == 0 && transaction.has_plutus_scripts()
                 || transaction.iter_dependencies().any(is_outbid)
         };
         match self
@@ -193,6 +196,9 @@ impl ManifestBuilder<'_> {
         {
             Some(Ok(())) => {
                 self.sizes = sizes;
+                self.remaining_script_work = self
+                    .remaining_script_work
+                    .saturating_sub(transaction.get_script_work());
                 self.is_referenced[position.candidate_index] = true;
                 self.selected.push(position);
                 if sizes.get_charge()
