@@ -66,7 +66,7 @@ noise: about 0.1 s for bundles and 0.05 s for bodies.
   when its header arrives, and offering each chunk at once rather than at the next tick. At 600
   nodes, six push hops gained 0.03 s over three and tripled the duplicates.
 
-Erasure coding was not built. With 600 whole nodes at peak, full bodies take 0.90 / 0.99 s, and the
+Before the [push relay](block-relay.md), with 600 whole nodes at peak, full bodies take 0.90 / 0.99 s, and the
 slowest of 25 blocks was adopted in 1.00 s.
 
 ## Manifests

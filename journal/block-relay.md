@@ -1,0 +1,71 @@
+# Block relay
+
+**Problem.** A block every 2.5 s needs Δ of at most 625 ms. With chunk pull, 600 simulated nodes needed
+0.66 s for an 8 kB body and 0.9 s for 88 kB, although the header alone takes 0.23 s. Each hop cost an
+offer, a tick, a request and the reply, and each of them waited in a downlink queue.
+
+## Options
+
+Figures are from a throwaway event model, not from the node: 600 nodes of degree 12 in three regions,
+10 Mb/s, a 45 kB body, a mean of 14 ms of processing and queueing per hop, and 40 random meshes per row.
+Times are until 95% of the honest nodes have the body, p50 / p95. Withholding nodes offer chunks and send
+none, and no node knows them in advance. A fanout lists the random pushes at each hop.
+
+| Design | ms | With 20% withholding, ms | Copies received |
+|---|---|---|---:|
+| Pull, after a fanout of 2, 2, 2, 2 (the previous design) | 785 / 838 | 1,277 / 1,371 | 1.0 |
+| Fanout 3, 4, 4, 4; 4 parity chunks; no subscriptions | 624 / 674 | 816 / 883 | 1.4 |
+| The same with one parent per stripe | 524 / 571 | 633 / 719 | 2.4 |
+| The same with two parents | 493 / 525 | 565 / 669 | 3.4 |
+| Two parents, no parity | 539 / 585 | 693 / 940 | 2.6 |
+| Two parents, 2 parity chunks | 505 / 534 | 587 / 681 | 3.0 |
+| One parent, 11 parity chunks | 509 / 562 | 605 / 701 | 3.0 |
+| Two parents; requests wait 50 ms after the offer | 503 / 535 | 579 / 687 | 3.1 |
+| **Two parents; the last random hop also has a far target** | 487 / 503 | 544 / 577 | 3.5 |
+
+- Subscriptions gain the most, 130 ms. They cap the duplicates, which random pushes do not: a fanout of
+  3 at every hop was slower than two parents, at 3.5 copies against 2.2.
+- Parity gains 50 ms without faults and 130 ms with them, because a node no longer waits for its slowest chunk.
+- Pushing only to near peers after the first hop was a wrong guess: p95 rose by about 100 ms, because
+  some chunks reached the smallest region late.
+- Three parents would gain 30-60 ms under withholding, for 4.5 copies. That is 1.7% more of the link.
+
+The transport alternates among peers per message, which the first model lacked. With that added:
+
+| Change, cumulative | ms |
+|---|---|
+| The producer sends its far copies first | 492 / 512 |
+| It sends every chunk once before any twice | 483 / 508 |
+| A copy for a subscription keeps the hop count of the random push | 471 / 489 |
+| Random pushes overtake other chunks (not kept) | 468 / 483 |
+| The far target is the farthest of 8, not of 4 | 458 / 474 |
+
+## On the node
+
+RESULTS
+
+Tried on 60 simulated nodes, each within the noise of 15 blocks: reserving the downlink when the header
+arrives, and requesting only the last four chunks. A request burst of 35 ms instead of 75 gained about
+15 ms; it is now 50 ms.
+
+**Not built.** References to transactions that peers hold do not shorten Δ, which must hold for unseen
+bodies; they would save at most 5% of the link. Trees over all pools, one per chunk, need a connection
+between every pair of pools.
+
+## Packed bundles
+
+The byte budget counted uncompressed bytes, because any relay could change a bundle's frame. Signing the
+frame makes its size a fact that voters can check. Zstandard alone gains little on the three or four
+transactions that one of 600 origins collects in a second, so the origin first omits the implied hashes
+and separates structure from keys and signatures. With 600 simulated nodes, bundles take 0.86 B per byte
+of padded 500 B transfers, headers included, and 0.75 B for mixed traffic. Mixed traffic of 2,500 tx/s
+for 50 s then landed with nothing refused, at p99 13.8 s. References to ids in earlier bundles were
+rejected: a bundle must decode by itself.
+
+## Junk
+
+Junk and honest bundles look alike while no EB is certified, so the limit per origin had to be generous,
+and 5% of stake could fill the spare capacity of every link. A bundle that certified EBs have passed over
+is different. With a limit on those alone, junk from 10% of stake took about 11% of the link (60 simulated
+nodes). With such origins also ranked last, it took 4% (40 nodes, 140 s, against the same seed without
+spam), and p99 rose from 14.4 to 14.5 s.
