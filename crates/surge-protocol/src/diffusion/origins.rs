@@ -108,6 +108,12 @@ impl Origins {
         (rank == 0 || !self.is_work_exhausted).then_some(rank)
     }
 
+    /// Returns the reservation and the credit of the origin of `offer`.
+    pub fn get_share(&self, offer: BundleOffer) -> u64 {
+        let account = self.accounts.get(&offer.origin());
+        account.map_or(0, |account| account.get_share(offer.is_urgent().into()))
+    }
+
     /// Returns whether the normal bundles of `origin` use over three quarters of a limit.
     pub fn is_near_limit(&self, origin: &ed25519::PublicKey) -> bool {
         let account = self.accounts.get(&OriginHint::new(origin, self.salt));

@@ -22,7 +22,7 @@ const PEER_WINDOW: Duration = Duration::from_millis(55);
 const TOTAL_WINDOW: Duration = Duration::from_millis(600);
 /// Most requests outstanding at one peer, and most of its requests that wait for the disk.
 pub(super) const MAX_PENDING_REQUESTS: usize = 128;
-/// A peer that reports a longer uplink queue gets one request at a time.
+/// A peer that reports a longer uplink queue has its window divided by the number of peers.
 const CONGESTED_QUEUE_DELAY: Duration = Duration::from_millis(120);
 /// Time past its expected arrival after which a request counts as failed.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
@@ -248,10 +248,13 @@ impl RequestScheduler {
     fn has_window(&self, now: Timestamp, index: PeerIndex, is_chunk: bool) -> bool {
         let peer = &self.mesh[index];
         let window = &peer.windows[usize::from(is_chunk)];
-        if !is_chunk && (!peer.is_reliable(now) || peer.queue_delay > CONGESTED_QUEUE_DELAY) {
+        if !is_chunk && !peer.is_reliable(now) {
             return window.request_count == 0;
         }
-        let duration = PEER_WINDOW.max(TOTAL_WINDOW / self.mesh.members().len().max(1));
+        let mut duration = PEER_WINDOW.max(TOTAL_WINDOW / self.mesh.members().len().max(1));
+        if !is_chunk && peer.queue_delay > CONGESTED_QUEUE_DELAY {
+            duration /= self.mesh.members().len().max(1);
+        }
         window.bytes < self.mesh.count_goodput_bytes(duration)
             && window.request_count < window.get_max_request_count()
     }

@@ -32,6 +32,7 @@ const STAKELESS_DISTANCE: Duration = Duration::from_secs(2);
 /// Range of the time between two replacements of a random peer, which end any lasting eclipse.
 const ROTATION_INTERVAL: std::ops::Range<Duration> =
     Duration::from_secs(120)..Duration::from_secs(480);
+const MIN_ROTATION_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Why an outbound peer was chosen.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,6 +42,9 @@ pub(super) enum Role {
     /// Drawn in proportion to stake.
     Staked,
     Near,
+    /// A pool that is much farther than all other peers, so that the blocks which this node
+    /// forges reach every region directly. It takes a near slot.
+    Far,
 }
 
 /// Ranks the candidates for a near slot. Any pool displaces a node without stake.
@@ -62,6 +66,7 @@ pub(super) struct DialSchedule {
     probe_at: Timestamp,
     probe_count: u32,
     rotate_at: Option<Timestamp>,
+    started_at: Option<Timestamp>,
 }
 
 #[derive(Debug)]
@@ -126,6 +131,7 @@ impl PeerManager {
                     SLOW_PROBE_INTERVAL
                 };
             self.dial_candidate(effects, Role::Near);
+            self.dial_far_pool(effects);
         }
         if self
             .dial_schedule
@@ -140,8 +146,17 @@ impl PeerManager {
             };
             self.dial_candidate(effects, role);
         }
+        // The first draws are from the few addresses that the node has learned, mostly of its own
+        // region. So rotation starts fast, and slows down as the node ages.
+        let age = now.duration_since(*self.dial_schedule.started_at.get_or_insert(now));
+        let max_interval = MIN_ROTATION_INTERVAL.max(age / 3);
         let rotate_at = &mut self.dial_schedule.rotate_at;
-        rotate_at.get_or_insert_with(|| now + effects.rng.random_range(ROTATION_INTERVAL));
+        rotate_at.get_or_insert_with(|| {
+            now + effects
+                .rng
+                .random_range(ROTATION_INTERVAL)
+                .min(max_interval)
+        });
     }
 
     /// Returns the distance below which a node may take a near slot.
@@ -166,14 +181,18 @@ impl PeerManager {
             .connections
             .get(&new_peer)
             .and_then(|connection| connection.role);
-        let borrowing_role = (new_role == Some(Role::Staked)).then_some(Role::Random);
+        let borrowing_role = match new_role {
+            Some(Role::Staked) => Some(Role::Random),
+            Some(Role::Far) => Some(Role::Near),
+            _ => None,
+        };
         let Some(role) = new_role.into_iter().chain(borrowing_role).find(has_excess) else {
             return;
         };
         let peers = self.iter_active(Some(role));
         let excess = match role {
             Role::Near => peers.max_by_key(|(_, connection)| connection.compute_distance()),
-            Role::Random | Role::Staked => peers
+            Role::Random | Role::Staked | Role::Far => peers
                 .filter(|&(peer, _)| peer != new_peer)
                 .choose(&mut effects.rng),
         };
@@ -202,7 +221,10 @@ impl PeerManager {
             Role::Random => drawn_count
                 .saturating_sub(self.iter_active(Some(Role::Staked)).count())
                 .max(1),
-            Role::Near => (outbound_count / 2).max(1),
+            Role::Near => (outbound_count / 2)
+                .saturating_sub(self.iter_active(Some(Role::Far)).count())
+                .max(1),
+            Role::Far => 1,
         }
     }
 
@@ -235,10 +257,42 @@ impl PeerManager {
         }
     }
 
+    /// Fills the far slot with a pool whose round-trip time an earlier probe has measured.
+    fn dial_far_pool(&mut self, effects: &mut Effects) {
+        let now = effects.now;
+        if self.count_reserved_slots(now, Role::Far) > 0 || !self.relay_addresses.is_empty() {
+            return;
+        }
+        let pools = self.connections.values().filter(|connection| {
+            connection.state == ConnectionState::Active && connection.stake > 0
+        });
+        let Some(longest) = pools
+            .map(|connection| connection.info.round_trip_time)
+            .max()
+        else {
+            return;
+        };
+        let threshold = longest * 4 / 3 + MIN_ROUND_TRIP_GAIN;
+        let is_eligible = |address| {
+            self.address_book.get_record(address).is_some_and(|record| {
+                record.retry_at <= now
+                    && record.round_trip_time > Some(threshold)
+                    && record.identity.is_some_and(|identity| {
+                        self.directory.get_stake(&identity) > 0
+                            && !self.is_refused(now, &identity)
+                            && self.find_member(&identity).is_none()
+                    })
+            })
+        };
+        if let Some(address) = self.address_book.select_candidate(effects, is_eligible) {
+            self.dial_address(effects, address, Role::Far);
+        }
+    }
+
     fn dial_candidate(&mut self, effects: &mut Effects, role: Role) {
         let now = effects.now;
         let threshold = match role {
-            Role::Random | Role::Staked => Duration::MAX,
+            Role::Random | Role::Staked | Role::Far => Duration::MAX,
             Role::Near => self.get_near_threshold(),
         };
         let is_eligible = |address, identity: Option<ed25519::PublicKey>| {

@@ -354,6 +354,7 @@ impl PeerManager {
             ("random", Some(Role::Random)),
             ("staked", Some(Role::Staked)),
             ("near", Some(Role::Near)),
+            ("far", Some(Role::Far)),
         ] {
             let count = self.iter_active(role).count() as u64;
             metrics.push(

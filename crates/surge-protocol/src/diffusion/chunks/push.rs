@@ -36,9 +36,13 @@ impl Transfer {
         mesh: &mut Mesh,
         pool_count: usize,
     ) -> usize {
-        // Beyond a third of the network, many copies would be duplicates.
+        // The last hop sends at most this many copies of a chunk. More would mostly be duplicates.
+        let max_copy_count = match self.key {
+            ObjectKey::Body(_) => pool_count,
+            _ => pool_count / 3,
+        };
         let (fanout, first_fanout) = (self.get_fanout(), self.get_fanout().min(PRODUCER_FANOUT));
-        let hop_count = (pool_count / 3 / first_fanout).max(1).ilog(fanout) as u8;
+        let hop_count = (max_copy_count / first_fanout).max(1).ilog(fanout) as u8;
         let mut copies = Vec::new();
         for index in (0..=u16::MAX).take(self.chunks.len()) {
             let targets = self.select_targets(effects, mesh, index, first_fanout);

@@ -96,7 +96,12 @@ impl BundleGossip {
         if !scheduler.has_capacity(now) {
             return;
         }
-        let candidates = self.offers.list_candidates(&cache.origins);
+        let mesh = &scheduler.mesh;
+        let idle_peers =
+            (mesh.members().iter()).filter(|&peer| mesh[peer].queue_delay <= TICK_INTERVAL);
+        let candidates = self
+            .offers
+            .list_candidates(&cache.origins, idle_peers.collect());
         let mut peers =
             (candidates.iter()).fold(PeerSet::default(), |all, &(_, holders)| all | holders);
         let mut remaining: [_; MAX_PEERS] = std::array::from_fn(|_| candidates.iter());

@@ -21,10 +21,14 @@ const HOLDER_PENALTY: Duration = Duration::from_secs(1);
 /// region with a backlog all fetch the same bundles from afar and have nothing to give each other.
 const MAX_JITTER: Duration = Duration::from_secs(1);
 
-/// Origins above this rank, which junk soon reaches, do not count toward the download backlog.
-const MAX_BACKLOG_RANK: u32 = 4;
+/// Origins above this rank, which junk soon reaches, do not count toward the download backlog,
+/// and get only the spare capacity of other nodes' uplinks.
+const MAX_REGULAR_RANK: u32 = 3;
 /// Most that the offers of one peer alone, which may be false, add to the download backlog.
 const MAX_BACKLOG_BYTES_PER_PEER: u64 = 600_000;
+/// An origin adds at most its share divided by this, about 10 s of its usual traffic. New junk has a low
+/// rank until it has been fetched, however much of it is offered.
+const BACKLOG_SHARE_DIVISOR: u64 = 3;
 
 #[derive(Debug)]
 struct Entry {
@@ -92,14 +96,24 @@ impl OfferTable {
     }
 
     /// Lists the offers with their holders, in fetch order: by the origin's rank, then by age and rarity.
-    pub fn list_candidates(&self, origins: &Origins) -> Vec<(BundleOffer, PeerSet)> {
+    pub fn list_candidates(
+        &self,
+        origins: &Origins,
+        idle_peers: PeerSet,
+    ) -> Vec<(BundleOffer, PeerSet)> {
         let mut candidates: Vec<_> = self
             .entries
             .iter()
             .filter_map(|(&offer, entry)| {
                 let due_at =
                     entry.first_offered_at + entry.jitter + HOLDER_PENALTY * entry.holders.len();
-                Some(((origins.get_rank(offer)?, due_at), offer, entry.holders))
+                let rank = origins.get_rank(offer)?;
+                let holders = if rank <= MAX_REGULAR_RANK {
+                    entry.holders
+                } else {
+                    entry.holders & idle_peers
+                };
+                Some(((rank, due_at), offer, holders))
             })
             .collect();
         candidates.sort_by_key(|&(order, ..)| order);
@@ -113,19 +127,26 @@ impl OfferTable {
     /// offers of `trusted_peers` count. A bundle that over two thirds of them hold is this node's
     /// backlog after an outage, not the network's.
     pub fn count_backlog_bytes(&self, origins: &Origins, trusted_peers: PeerSet) -> u64 {
+        let mut allowances = BTreeMap::new();
         let mut shared_bytes = 0;
         let mut exclusive_bytes = [0; MAX_PEERS];
         for (&offer, entry) in &self.entries {
             if origins
                 .get_rank(offer)
-                .is_some_and(|rank| rank <= MAX_BACKLOG_RANK)
+                .is_some_and(|rank| rank <= MAX_REGULAR_RANK)
             {
                 let holders = entry.holders & trusted_peers;
+                if holders.is_empty() || 3 * holders.len() > 2 * trusted_peers.len() {
+                    continue;
+                }
+                let allowance = allowances
+                    .entry((offer.origin(), offer.is_urgent()))
+                    .or_insert_with(|| origins.get_share(offer) / BACKLOG_SHARE_DIVISOR);
+                let size = offer.size().min(*allowance);
+                *allowance -= size;
                 match holders.iter().next() {
-                    None => {}
-                    Some(_) if 3 * holders.len() > 2 * trusted_peers.len() => {}
-                    Some(peer) if holders.len() == 1 => exclusive_bytes[peer] += offer.size(),
-                    Some(_) => shared_bytes += offer.size(),
+                    Some(peer) if holders.len() == 1 => exclusive_bytes[peer] += size,
+                    _ => shared_bytes += size,
                 }
             }
         }
