@@ -112,12 +112,18 @@ pub(super) fn render_page(report: &Report) -> Result<String> {
     Ok(page.into_string())
 }
 
+/// Returns the latency plot as a file of its own.
+pub(super) fn render_latency_svg(report: &Report) -> Result<String> {
+    let [_, latency, _] = create_plots(report);
+    latency.render_svg_file(get_plot_end_s(report), &report.chain.faults)
+}
+
+fn get_plot_end_s(report: &Report) -> f64 {
+    let last_interval = report.load.load_intervals.last();
+    last_interval.map_or(1.0, |interval| get_midpoint_s(interval.start_s))
+}
+
 fn render_plot(report: &Report, plot: &Plot) -> Result<Markup> {
-    let end_s = report
-        .load
-        .load_intervals
-        .last()
-        .map_or(0.0, |interval| get_midpoint_s(interval.start_s));
     Ok(html! {
         h2 { (plot.title) }
         div.legend {
@@ -129,7 +135,7 @@ fn render_plot(report: &Report, plot: &Plot) -> Result<Markup> {
         }
         @for (class, width_px) in PLOT_LAYOUTS {
             div class=(class) {
-                (PreEscaped(plot.render_svg(width_px, end_s.max(1.0), &report.chain.faults)?))
+                (PreEscaped(plot.render_svg(width_px, get_plot_end_s(report), &report.chain.faults)?))
             }
         }
     })

@@ -120,6 +120,10 @@ pub fn write_report(
             output_directory.join("report.html"),
             html::render_page(&report)?,
         )?;
+        fs::write(
+            output_directory.join("latency.svg"),
+            html::render_latency_svg(&report)?,
+        )?;
         metrics::write_metrics(record, &output_directory.join("metrics.csv"))?;
         transactions::write_transactions(record, &output_directory.join("transactions.csv"))
     };

@@ -1,11 +1,12 @@
 //! Draws values over the time of a run as SVG, with the faults marked.
 
 use anyhow::Result;
-use plotters::prelude::*;
+use plotters::{coord::Shift, prelude::*};
 
 use super::{FaultFigures, load::INTERVAL_MS, statistics::convert_to_seconds};
 
 const HEIGHT_PX: u32 = 280;
+const FONT: (&str, u32) = ("sans-serif", 15);
 /// Colours of the series, in order. They repeat in a plot with more series.
 const COLORS: [RGBColor; 8] = [
     RGBColor(0, 114, 178),
@@ -41,22 +42,39 @@ impl Plot {
     pub fn render_svg(&self, width_px: u32, end_s: f64, faults: &[FaultFigures]) -> Result<String> {
         let mut svg = String::new();
         self.draw_chart(
-            SVGBackend::with_string(&mut svg, (width_px, HEIGHT_PX)),
+            SVGBackend::with_string(&mut svg, (width_px, HEIGHT_PX)).into_drawing_area(),
             end_s,
             faults,
         )?;
         Ok(svg)
     }
 
-    fn draw_chart(&self, backend: SVGBackend, end_s: f64, faults: &[FaultFigures]) -> Result<()> {
+    /// Like [`Self::render_svg`], with the background, title and legend that the page otherwise has.
+    pub fn render_svg_file(&self, end_s: f64, faults: &[FaultFigures]) -> Result<String> {
+        let mut svg = String::new();
+        let area = SVGBackend::with_string(&mut svg, (960, HEIGHT_PX + 30)).into_drawing_area();
+        area.fill(&WHITE)?;
+        for ((series, color), x_px) in self.iter_colored_series().zip((72..).step_by(50)) {
+            area.draw_text(&series.label, &FONT.into_font().color(&color), (x_px, 12))?;
+        }
+        self.draw_chart(area.titled(self.title, FONT)?, end_s, faults)?;
+        drop(area);
+        Ok(svg)
+    }
+
+    fn draw_chart(
+        &self,
+        area: DrawingArea<SVGBackend, Shift>,
+        end_s: f64,
+        faults: &[FaultFigures],
+    ) -> Result<()> {
         let values = self
             .series
             .iter()
             .flat_map(|series| &series.points)
             .map(|point| point.1);
         let max_value = values.chain(self.limit).fold(1.0, f64::max) * 1.1;
-        let font = ("sans-serif", 15);
-        let area = backend.into_drawing_area();
+
         let mut chart = ChartBuilder::on(&area)
             .margin(12)
             .x_label_area_size(40)
@@ -69,7 +87,7 @@ impl Plot {
             .bold_line_style(BLACK.mix(0.07))
             .x_labels(area.dim_in_pixel().0 as usize / 80)
             .y_labels(6)
-            .label_style(font)
+            .label_style(FONT)
             .x_label_formatter(&format_label)
             .y_label_formatter(&format_label)
             .x_desc("seconds from the start of the load")
@@ -81,7 +99,7 @@ impl Plot {
             chart.draw_series([Text::new(
                 fault.kind.to_string(),
                 (fault.start_s, max_value * level),
-                font,
+                FONT,
             )])?;
         }
         if let Some(limit) = self.limit {
