@@ -60,3 +60,27 @@ We expected the shorter interval to cost more. It costs less here, because the f
 appears while the slower nodes have received fewer votes. We kept 200 ms for the case that this run
 omits: a subject without a quorum is polled until its deadline, at a cost proportional to the rate.
 An EB cannot be committed before it is 18 s old, so half a second gains nothing.
+
+## Routing votes to the announcer
+
+Deferred execution put certification on the critical path, and raised the rate to 1.5 subjects a second.
+Polling would then cost 44 kB/s and 0.11 core at 600 seats, by the figures above.
+
+The flood of an announcement already builds a tree of shortest paths: each node's first sender. Votes now
+climb that tree (commit `23056a8`). This is the "elected aggregator" option without new connections or
+messages. A node verifies what it passes on, so an invalid vote still identifies its sender. Aggregating at
+each hop would be possible, because subtrees are disjoint, but the fallback could not reuse such aggregates,
+and the root receives only 32 kB of plain votes.
+
+Same command and model as above, means per node:
+
+| Seats | Online | Last node certified: polled | Routed | Bytes sent: polled | Routed | CPU ms: polled | Routed |
+|---:|---:|---:|---:|---:|---:|---:|---:|
+| 40 | 40 | 0.53 s | 0.33 s | 5,668 | 2,654 | 13 | 7 |
+| 600 | 600 | 1.43 s | 0.40 s | 29,152 | 3,917 | 75 | 9 |
+| 600 | 456 | 2.45 s | 0.48 s | 29,160 | 4,047 | 83 | 11 |
+| 1,000 | 760 | 2.58 s | 0.50 s | 45,266 | 4,665 | 122 | 11 |
+
+Offline nodes relay no announcement, so they are in no tree. A node that relays announcements and drops
+votes does break it. Polling then starts 750 ms later than it did without routes. With 20% of stake doing
+that on 40 simulated nodes, the mean time to a certificate rose from 3.19 to 4.24 s.
