@@ -15,8 +15,7 @@ use std::{
 
 use bytes::Bytes;
 use surge_consensus::{
-    BlockBody, BlockHash, ChainConfig, ChainRule, EbData, FollowUp, Header, Height, PoolKeys,
-    Timestamp,
+    BlockBody, BlockHash, ChainConfig, EbData, FollowUp, Header, Height, PoolKeys, Timestamp,
 };
 use surge_crypto::codec;
 use surge_ledger::Slot;
@@ -71,6 +70,7 @@ pub(crate) struct Producer {
     checked_slot: Slot,
     /// The same for follow-ups, which may be signed early.
     checked_follow_up_slot: Slot,
+    peer_clock_lead: Duration,
     /// Whether so many voters' clocks are ahead that a punctual announcement may miss its quorum.
     /// The pool then announces only in follow-ups, and sends them half of L_hdr before their slots.
     announces_early: bool,
@@ -94,6 +94,7 @@ impl Producer {
             checked_follow_up_slot: config
                 .get_slot(signing_floor + get_announcement_margin(&config)),
             announces_early: false,
+            peer_clock_lead: Duration::ZERO,
             config,
             tasks: BTreeMap::new(),
             last_block: Default::default(),
@@ -108,14 +109,16 @@ impl Producer {
 
     /// Records how far the clocks of a significant share of the peers are ahead.
     pub fn set_peer_clock_lead(&mut self, lead: Duration) {
-        self.announces_early = self.config.chain_rule == ChainRule::Pipelined
-            && lead > get_announcement_margin(&self.config) * 4 / 5;
+        self.peer_clock_lead = lead;
     }
 
     /// Starts a task if the pool leads an upcoming slot or a follow-up of its block is due, and
     /// signs the drafts that are due.
     pub fn handle_tick(&mut self, effects: &mut Effects, sources: Sources, keys: &mut PoolKeys) {
         let (limits, current_slot) = (effects.limits.chain, self.config.get_slot(effects.now));
+        let parameters = &sources.chain.get_adopted_praos_state().context().parameters;
+        self.announces_early = self.config.is_execution_deferred(parameters)
+            && self.peer_clock_lead > get_announcement_margin(&self.config) * 4 / 5;
         let horizon = effects.now + limits.draft_lead;
         // A block that is later than Δ would only cause a fork.
         self.checked_slot = self

@@ -51,14 +51,19 @@ fn ebs_certify_while_10_or_24_percent_withhold_votes() {
 #[test]
 fn turnout_counts_honest_stake_beyond_the_quorum() {
     // A clock that is 950 ms ahead passes the node's own check, but makes most announcements late.
+    // Producers of version 2 compensate for that.
     let late_pool = describe_fault("clock_skew", 9..10, 0..200) + "skew_ms = 950";
     let lazy_pools = describe_fault("withhold_votes", 8..10, 0..200);
-    for (faults, expected) in [
-        (String::new(), 0.95..=1.0),
-        (lazy_pools, 0.95..=1.0),
-        (late_pool, 0.85..=0.92),
+    for (version, faults, expected) in [
+        (2, String::new(), 0.95..=1.0),
+        (2, lazy_pools, 0.95..=1.0),
+        (1, late_pool.clone(), 0.85..=0.92),
+        (2, late_pool, 0.95..=1.0),
     ] {
-        let run = Run::new(&(describe_surge(10, 60) + &faults));
+        let run = Run::new(&format!(
+            "protocol_version = {version}\n{}{faults}",
+            describe_surge(10, 60)
+        ));
         let turnout = run.report.chain.honest_turnout_fraction.unwrap();
         assert!(expected.contains(&turnout), "{turnout} with {faults}");
     }
