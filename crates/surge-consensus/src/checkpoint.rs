@@ -9,6 +9,10 @@
 //! *nominee* of the previous round's certificate. That certificate is public once an honest pool
 //! uses it, and gives its nominee [`NOMINEE_WEIGHT`], so no fork can displace a hidden target.
 //!
+//! Nominations can be withheld too, and each can revert [`NOMINEE_WEIGHT`] blocks. A new nominee
+//! needs a public nomination in the previous round, which supersedes all withheld ones, so an
+//! adversary cannot collect nominations of several forks.
+//!
 //! Two quorums share 50% of the stake. While less than that is faulty, every certificate has an
 //! honest signer, who checked that the source is justified and that the target descends from it.
 //! One certificate therefore proves its conclusion without the chain of links before it.
@@ -25,6 +29,9 @@ use crate::{
 
 /// The blocks by which a chain must be longer to displace one that contains the newest nominee.
 pub const NOMINEE_WEIGHT: Height = 128;
+
+/// A link over more rounds has no nominee, so that pools agree on it even if their chains differ.
+const MAX_RENEWAL_DISTANCE: Round = 2;
 
 /// A block as a candidate for finality in one round.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode, CborLen)]
@@ -169,8 +176,8 @@ impl FinalityState {
     ///
     /// `chain` lists the voter's chain from the tip downwards, as checkpoints of the current round.
     /// The newest block that `is_eligible` becomes the nominee, or under protocol version 1 the
-    /// target. After a round without a certificate, a link only justifies its source's block again,
-    /// so pools agree on it even if their chains differ.
+    /// target. That requires a nomination in the previous round. Any other link justifies its
+    /// source's block again, and at most renews the newest nomination.
     pub fn select_link(
         &self,
         chain: impl Iterator<Item = Checkpoint> + Clone,
@@ -187,11 +194,14 @@ impl FinalityState {
         let newest = chain.clone().find(is_eligible).unwrap_or(link.target);
         if link.target.state_hash.is_none() {
             link.target = newest;
-        } else if link.is_finalizing() {
-            let nomination = self.nomination.filter(|(round, _)| *round == source.round);
-            let target = nomination.and_then(|(_, block)| find_block(block));
-            link.target = target.unwrap_or(link.target);
-            let nominee = cmp::max_by_key(newest, link.target, |checkpoint| checkpoint.height);
+            return Some(link);
+        }
+        let (nomination_round, nominee) = self.nomination.unzip();
+        let nominee = nominee.and_then(find_block).unwrap_or(link.target);
+        if link.is_finalizing() && nomination_round == Some(source.round) {
+            link.target = nominee;
+            link.nominee = Some(cmp::max_by_key(newest, nominee, |block| block.height).block);
+        } else if link.target.round <= source.round.saturating_add(MAX_RENEWAL_DISTANCE) {
             link.nominee = Some(nominee.block);
         }
         Some(link)

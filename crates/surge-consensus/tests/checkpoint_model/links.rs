@@ -10,16 +10,18 @@ const CHAIN: [u8; 10] = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9];
 #[test]
 fn nominations_begin_once_a_block_of_version_2_is_justified() {
     let mut state = FinalityState::new(GENESIS_HASH);
-    // In each round, the block at that height becomes eligible. Round 5 has no certificate.
+    // In each round, the block at that height becomes eligible. Rounds 5, 8 and 9 have no certificate.
     for (round, target_height, nominee_number, finalized_height) in [
         (1, 1, None, 0),
         (2, 2, None, 1),
-        (3, 2, Some(3), 2),
-        (4, 3, Some(4), 2),
-        (6, 3, None, 2),
-        (7, 3, Some(7), 3),
-        (8, 7, Some(8), 3),
-        (9, 8, Some(9), 7),
+        (3, 2, Some(2), 2),
+        (4, 2, Some(4), 2),
+        (6, 2, Some(4), 2),
+        (7, 4, Some(7), 2),
+        (10, 4, None, 2),
+        (11, 4, Some(7), 4),
+        (12, 7, Some(9), 4),
+        (13, 9, Some(9), 7),
     ] {
         let chain = list_checkpoints(&CHAIN, round, ProtocolVersion::V2).map(|block| Checkpoint {
             state_hash: block.state_hash.filter(|_| block.height >= 2),

@@ -16,13 +16,15 @@ use crate::{
 };
 
 const NO_OVERRIDE: &str = "no certificate justifies a block that an honest pool's chain omits";
-const RECOVERY: &str = "connected pools finalize their tip in four rounds, on any permitted chain";
+const ONE_REVERSAL: &str = "the nominees that a pool can still be made to weight are on one chain";
+const RECOVERY: &str = "connected pools finalize their tip in five rounds, on any permitted chain";
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Rule {
     TargetWasNominated,
     NominationIsOfPreviousRound,
     NomineeHasWeight,
+    NewNomineeFollowsNomination,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -75,8 +77,13 @@ impl NominationModel {
             Some(Rule::TargetWasNominated) => ProtocolVersion::V1,
             _ => ProtocolVersion::V2,
         };
-        pool.select_link(list_checkpoints(chain, round, version), |_| true)
-            .unwrap()
+        let mut link = pool
+            .select_link(list_checkpoints(chain, round, version), |_| true)
+            .unwrap();
+        if self.removed_rule == Some(Rule::NewNomineeFollowsNomination) && link.is_finalizing() {
+            link.nominee = chain.last().copied().map(get_block_hash);
+        }
+        link
     }
 
     fn list_certifiable_links(&self, state: &State) -> BTreeSet<CheckpointLink> {
@@ -98,7 +105,7 @@ impl NominationModel {
     fn can_recover(&self, state: &State) -> bool {
         let merged = merge_pools(state.pools);
         self.list_permitted_chains(&merged).iter().all(|chain| {
-            let recovered = (state.round..state.round + 4).fold(merged, |pool, round| {
+            let recovered = (state.round..state.round + 5).fold(merged, |pool, round| {
                 pool.apply_link(&self.select_link(pool, chain, round))
             });
             recovered.finalized.height as usize == chain.len() - 1
@@ -111,9 +118,13 @@ impl Model for NominationModel {
     type Action = State;
 
     fn init_states(&self) -> Vec<State> {
+        let pool = FinalityState {
+            nomination: Some((0, get_block_hash(0))),
+            ..FinalityState::new(GENESIS_HASH)
+        };
         vec![State {
             round: 1,
-            pools: [FinalityState::new(GENESIS_HASH); 3],
+            pools: [pool; 3],
             certified_links: Vec::new(),
         }]
     }
@@ -176,6 +187,13 @@ impl Model for NominationModel {
                 };
                 model.has_partitions || state.certified_links.iter().all(is_harmless)
             }),
+            Property::<Self>::always(ONE_REVERSAL, |model, state| {
+                let known = merge_pools(state.pools).nomination;
+                let withheld = (state.certified_links.iter())
+                    .filter_map(|link| Some((link.target.round, link.nominee?)))
+                    .filter(|&nomination| Some(nomination) > known);
+                model.has_partitions || is_on_one_chain(withheld.map(|(_, block)| block))
+            }),
             Property::always(RECOVERY, Self::can_recover),
             Property::<Self>::sometimes(PROGRESS, |_, state| {
                 (state.certified_links.iter())
@@ -201,10 +219,11 @@ fn nominations_withstand_withheld_certificates_and_partitions() {
 
 #[test]
 fn removing_any_rule_lets_a_withheld_certificate_override_the_chain() {
-    for (rule, round_count) in [
-        (Rule::TargetWasNominated, 1),
-        (Rule::NomineeHasWeight, 2),
-        (Rule::NominationIsOfPreviousRound, 5),
+    for (rule, round_count, property) in [
+        (Rule::TargetWasNominated, 1, NO_OVERRIDE),
+        (Rule::NomineeHasWeight, 2, NO_OVERRIDE),
+        (Rule::NominationIsOfPreviousRound, 5, NO_OVERRIDE),
+(Rule::NewNomineeFollowsNomination, 4, ONE_REVERSAL),
     ] {
         let model = NominationModel {
             round_count,
@@ -212,7 +231,7 @@ fn removing_any_rule_lets_a_withheld_certificate_override_the_chain() {
             removed_rule: Some(rule),
         };
         let builder = model.checker().finish_when(HasDiscoveries::AnyFailures);
-        let discovery = builder.spawn_dfs().join().discovery(NO_OVERRIDE);
+        let discovery = builder.spawn_dfs().join().discovery(property);
         assert!(discovery.is_some(), "no violation without {rule:?}");
     }
 }

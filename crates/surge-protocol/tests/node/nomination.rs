@@ -29,6 +29,8 @@ fn withheld_certificate_reverts_no_chain_that_leads_by_more_than_the_nominee_wei
         let genesis = harness.get_tip();
         let blocks = harness.create_fork(&genesis, 21);
         harness.announce_tip(&blocks[20]);
+        let renewal = certify_last_vote(&mut harness);
+        assert_eq!(renewal.nominee, Some(genesis.hash));
         let withheld = certify_last_vote(&mut harness);
         assert_eq!(
             (withheld.target.height, withheld.nominee),
