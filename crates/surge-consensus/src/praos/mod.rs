@@ -157,6 +157,18 @@ impl PraosState {
         }
     }
 
+    /// Takes the next epoch's snapshot from the state of an executed `ancestor` in the same epoch.
+    pub fn inherit_next_snapshot(&mut self, ancestor: &Self) {
+        if self.next_validators.is_none() && self.context.epoch == ancestor.context.epoch {
+            self.next_validators = ancestor.next_validators.clone();
+        }
+    }
+
+    /// Returns whether [`Self::get_epoch_context`] knows the next epoch.
+    pub fn has_next_snapshot(&self) -> bool {
+        self.next_validators.is_some()
+    }
+
     /// Returns the committee of the previous, current or next snapshot.
     pub fn get_committee(&self, snapshot_index: u64) -> Option<Arc<Committee>> {
         self.iter_validators()

@@ -20,8 +20,8 @@ pub(super) struct Candidate {
     pub depth: Height,
 }
 
-/// Lists the oldest unexecuted ancestors of each of `targets` above `skipped_height`, parents
-/// before children.
+/// Lists the oldest unexecuted and the oldest unadopted ancestors of each of `targets` above
+/// `skipped_height`, parents before children. With one window, adoption would wait for execution.
 pub(super) fn list_candidates(
     tree: &BlockTree,
     targets: impl Iterator<Item = BlockHash>,
@@ -36,8 +36,13 @@ pub(super) fn list_candidates(
                     && visited.insert(header.hash())
             },
         ));
-        let oldest = unexecuted.into_iter().rev().take(MAX_PREFETCH_BLOCK_COUNT);
-        candidates.extend(oldest.map(|(header, depth)| Candidate {
+        let unadopted_count =
+            unexecuted.partition_point(|(header, _)| !tree.is_adopted(&header.hash()));
+        let (unadopted, adopted) = unexecuted.split_at(unadopted_count);
+        let oldest = [adopted, unadopted]
+            .into_iter()
+            .flat_map(|blocks| blocks.iter().rev().take(MAX_PREFETCH_BLOCK_COUNT));
+        candidates.extend(oldest.map(|&(header, depth)| Candidate {
             header: header.clone(),
             depth,
         }));

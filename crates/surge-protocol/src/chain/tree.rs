@@ -199,6 +199,7 @@ impl BlockTree {
 
     /// Records the state after a block. Returns false if its header has been removed.
     pub fn insert_applied(&mut self, block: Arc<AppliedBlock>) -> bool {
+        self.propagate_next_snapshot(&block);
         let Some(entry) = self.entries.get_mut(&block.hash) else {
             return false;
         };
@@ -218,6 +219,7 @@ impl BlockTree {
 
     /// Makes `root` the root and removes everything that does not descend from it.
     pub fn advance_root(&mut self, root: Arc<AppliedBlock>) {
+        self.propagate_next_snapshot(&root);
         let descendants = self.collect_descendant_hashes(root.hash);
         self.retain_entries(|hash| descendants.contains(hash));
         self.root = root;
@@ -262,6 +264,21 @@ impl BlockTree {
         ChainView {
             confirmed: self.root.clone(),
             unconfirmed,
+        }
+    }
+
+    /// If the execution of `block` has revealed the next epoch's stake, passes it to the unexecuted
+    /// descendants, so that headers of that epoch do not wait for their execution too.
+    fn propagate_next_snapshot(&mut self, block: &AppliedBlock) {
+        if (self.get_praos_state(&block.hash)).is_none_or(PraosState::has_next_snapshot) {
+            return;
+        }
+        for hash in self.collect_descendant_hashes(block.hash) {
+            if let Some(EntryState::Verified(praos) | EntryState::Checked(praos, _)) =
+                self.entries.get_mut(&hash).map(|entry| &mut entry.state)
+            {
+                praos.inherit_next_snapshot(&block.praos);
+            }
         }
     }
 

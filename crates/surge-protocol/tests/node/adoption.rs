@@ -296,3 +296,55 @@ fn node_extends_a_void_block_and_names_its_pool() {
         harness.run_for_ms(6_000);
     }
 }
+
+#[test]
+fn a_lag_of_less_than_an_epoch_does_not_delay_adoption_in_the_next_epoch() {
+    const EPOCH_SLOTS: u64 = 1_000;
+    let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
+        genesis.consensus.confirmation_depth = 5;
+        genesis.consensus.epoch_length_slots = EPOCH_SLOTS;
+    });
+    let (network, mut blocks) = (harness.network.clone(), vec![harness.get_tip()]);
+    // Epochs 0 and 1 each commit an EB that the peer withholds.
+    let [first_eb, _] = [0, 1].map(|epoch| {
+        let parent = blocks.last().unwrap().clone();
+        let data = network.create_endorser_block(parent.slot, &[network.create_payment(epoch)]);
+        blocks.extend(network.commit_endorser_block(&parent, &data, &[]));
+        let content = BlockContent {
+            min_slot: (epoch as u64 + 1) * EPOCH_SLOTS,
+            ..BlockContent::default()
+        };
+        blocks.push(network.extend_chain(blocks.last().unwrap(), content));
+        data
+    });
+    harness.run_until(network.config.get_slot_start(blocks[5].slot));
+    harness.serve_blocks(&blocks[1..=5]);
+    harness.send_message(ChainMessage::Tip(ChainPoint::from(&*blocks[5])));
+    harness.run_for_ms(3_000);
+    assert_eq!(get_advertised_tip(&harness).height, 5);
+    harness.serve_endorser_block(&first_eb);
+
+    harness.run_until(network.config.get_slot_start(blocks[6].slot));
+    harness.send_message(ChainMessage::Header(blocks[6].header.clone().unwrap()));
+    harness.serve_blocks(&blocks[6..]);
+    harness.run_for_ms(3_000);
+    assert_eq!(harness.get_tip().height, 4);
+    assert_eq!(get_advertised_tip(&harness).height, 6);
+}
+
+#[test]
+fn withheld_data_does_not_delay_the_adoption_of_a_long_fork() {
+    let mut harness = Harness::new(ChainRule::Pipelined);
+    let genesis = harness.get_tip();
+    let data = harness.create_endorser_block(0..10);
+    let mut fork = Vec::from(harness.network.commit_endorser_block(&genesis, &data, &[]));
+    let own_chain = harness.create_fork(&genesis, 50);
+    harness.announce_tip(&own_chain[49]);
+    assert_eq!(harness.get_tip().height, 50);
+
+    harness.serve_blocks(&fork);
+    fork.extend(harness.create_fork(&fork[1], 49));
+    harness.announce_tip(&fork[50]);
+    harness.run_for_ms(10_000);
+    assert_eq!(get_advertised_tip(&harness).hash, fork[50].hash);
+}

@@ -394,6 +394,7 @@ impl Harness {
                     .cloned()
                     .collect();
                 headers.reverse();
+                headers.truncate(chain::MAX_HEADER_BATCH_COUNT);
                 let headers = self.header_response.take().unwrap_or(headers);
                 return Some(Event::Message {
                     peer,
