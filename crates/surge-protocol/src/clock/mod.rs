@@ -57,7 +57,10 @@ struct PeerClock {
 struct Comparison {
     agreeing_stake: Coin,
     disagreeing_stake: Coin,
-    has_agreeing_sampled_peer: bool,
+    /// The stake of the peers whose protocol version has no [`ClockMessage`].
+    unknown_stake: Coin,
+    /// Whether a peer that was drawn by stake agrees, or cannot report.
+    has_sampled_support: bool,
 }
 
 /// Every offset is relative to monotonic time.
@@ -153,10 +156,13 @@ impl Clock {
                 }
             }
         }
-        let comparison = self.compare_clocks(get_weight);
+        let comparison = self.compare_clocks(effects, get_weight);
         // Stake alone does not suffice, because a large pool can connect to every node.
-        self.is_outvoted = !comparison.has_agreeing_sampled_peer
-            && comparison.disagreeing_stake > comparison.agreeing_stake.saturating_add(own_stake);
+        self.is_outvoted = !comparison.has_sampled_support
+            && comparison
+                .disagreeing_stake
+                .saturating_sub(comparison.unknown_stake)
+                > comparison.agreeing_stake.saturating_add(own_stake);
         let Some(stepped_at) = self.stepped_at else {
             return;
         };
@@ -164,7 +170,12 @@ impl Clock {
         let step_us = (self.wall_offset_us - self.accepted_offset_us).abs();
         let has_lasted = stepped_at + UNCONFIRMED_STEP_DELAY <= now
             && (comparison.disagreeing_stake == 0 || subtract_times(now, stepped_at) >= step_us);
-        if comparison.agreeing_stake > comparison.disagreeing_stake || has_lasted {
+        if comparison
+            .agreeing_stake
+            .saturating_sub(comparison.unknown_stake)
+            > comparison.disagreeing_stake
+            || has_lasted
+        {
             self.accept_wall_clock();
             if self.offset_us - self.accepted_offset_us > MAX_SLOWDOWN_US {
                 effects.emit(Output::Restart);
@@ -218,16 +229,24 @@ impl Clock {
         self.stepped_at = None;
     }
 
-    fn compare_clocks(&self, get_weight: impl Fn(PeerId) -> PeerWeight) -> Comparison {
+    fn compare_clocks(
+        &self,
+        effects: &Effects,
+        get_weight: impl Fn(PeerId) -> PeerWeight,
+    ) -> Comparison {
         let mut comparison = Comparison::default();
         for (&peer, clock) in &self.peers {
+            let weight = get_weight(peer);
+            if effects.get_peer_version(peer) < ClockMessage::Query.get_min_version() {
+                comparison.unknown_stake = comparison.unknown_stake.saturating_add(weight.stake);
+                comparison.has_sampled_support |= weight.is_sampled;
+            }
             let Some(range) = &clock.offset_range_us else {
                 continue;
             };
-            let weight = get_weight(peer);
             let is_agreeing = (range.start() - MAX_OFFSET_US..=range.end() + MAX_OFFSET_US)
                 .contains(&self.wall_offset_us);
-            comparison.has_agreeing_sampled_peer |= is_agreeing && weight.is_sampled;
+            comparison.has_sampled_support |= is_agreeing && weight.is_sampled;
             let stake = if is_agreeing {
                 &mut comparison.agreeing_stake
             } else {

@@ -173,3 +173,17 @@ fn step_is_reported_to_peers_only_once_it_has_lasted_as_long_as_its_size() {
         ));
     }
 }
+
+#[test]
+fn wrong_report_does_not_stop_a_node_whose_other_peers_have_version_1() {
+    for (stake, is_sampled, is_step_accepted) in [(1, true, true), (1_000, false, false)] {
+        let mut fixture = Fixture::new(0, &[(500, false, HOUR_MS)]);
+        let peer = PeerId(1);
+        fixture.peers.push((PeerWeight { stake, is_sampled }, 0));
+        (fixture.effects.peer_versions).insert(peer, ProtocolVersion::V1);
+        fixture.clock.add_peer(&mut fixture.effects, peer);
+        fixture.run_for(10, 0);
+        assert_eq!(fixture.clock.find_problem(), None);
+        assert_eq!(fixture.run_for(10, HOUR_MS) != 0, is_step_accepted);
+    }
+}
