@@ -223,7 +223,7 @@ fn removing_any_rule_lets_a_withheld_certificate_override_the_chain() {
         (Rule::TargetWasNominated, 1, NO_OVERRIDE),
         (Rule::NomineeHasWeight, 2, NO_OVERRIDE),
         (Rule::NominationIsOfPreviousRound, 5, NO_OVERRIDE),
-(Rule::NewNomineeFollowsNomination, 4, ONE_REVERSAL),
+        (Rule::NewNomineeFollowsNomination, 4, ONE_REVERSAL),
     ] {
         let model = NominationModel {
             round_count,

@@ -106,6 +106,8 @@ impl SyncStatus {
             let is_confirmed = self.config.is_deep(finality.finalized().height, tip.height);
             has_enough_claims
                 && !chain.is_confirming()
+                // Adoption does not suffice, because the node would answer from an older state.
+                && tip.height >= finality.justified().height
                 && (matches_majority && has_best_chain && is_confirmed || has_stalled)
         };
         let has_checkpoints = chain.has_justified_block()

@@ -226,3 +226,20 @@ fn headers_without_bodies_do_not_stop_a_synced_pool() {
         assert!(harness.is_synced && harness.get_tip().height == 0);
     }
 }
+
+#[test]
+fn node_on_an_empty_disk_is_not_synced_before_it_has_executed_the_justified_block() {
+    let mut harness = Harness::new(ChainRule::Pipelined);
+    let withheld = harness.create_endorser_block(0..10);
+    let prefix = (harness.network).commit_endorser_block(&harness.get_tip(), &withheld, &[]);
+    let blocks = harness.create_fork(&prefix[1], 25);
+    harness.serve_blocks(&prefix);
+    harness.restart_node(false, ChainPoint::from(&*blocks[24]));
+    harness.finalize_block(&blocks[0]);
+    harness.run_for_ms(60_000);
+    assert_eq!(harness.get_tip().height, 1);
+    assert!(!harness.is_synced);
+    harness.serve_endorser_block(&withheld);
+    harness.run_for_ms(20_000);
+    assert!(harness.is_synced);
+}
