@@ -14,8 +14,11 @@ use super::{
 };
 use crate::{Effects, PeerId, PeerInfo, Priority, TICK_INTERVAL, token_bucket::TokenBucket};
 
-/// Share of the link that is left for objects after packet headers, ACKs, offers and votes.
-const GOODPUT_PERCENT: u64 = 92;
+/// Share of the link for messages. Packet headers and ACKs take another 5%. Without the remaining
+/// slack, links queue under overload and Δ exceeds its budget: see `journal/block-relay.md`.
+const GOODPUT_PERCENT: u64 = 86;
+/// Share of the link at which the uplink's queue of messages drains.
+const UPLINK_PERCENT: u64 = 92;
 /// Share of the uplink, and its burst in seconds, for all peers that have neither stake nor credit.
 const UNEARNED_LINK_SHARE: (u64, u64) = (20, 4);
 const QUEUE_REPORT_LIFETIME: Duration = Duration::from_secs(2);
@@ -88,10 +91,11 @@ impl Mesh {
         &self,
         effects: &mut Effects,
         candidates: PeerSet,
+        is_reliable: fn(&Peer, Timestamp) -> bool,
     ) -> Vec<PeerIndex> {
         let reliable = candidates
             .iter()
-            .filter(|&index| self[index].is_reliable(effects.now));
+            .filter(|&index| is_reliable(&self[index], effects.now));
         let mut targets = Vec::from_iter(reliable);
         if targets.is_empty() {
             targets.extend(candidates.iter());
@@ -115,7 +119,7 @@ impl Mesh {
     /// Updates the estimate of the uplink queue. The driver's figure alone would also count bytes
     /// that wait for a stalled peer, although they delay no other peer.
     pub fn drain_uplink_queue(&mut self, effects: &Effects) {
-        let sent_bytes = self.count_goodput_bytes(TICK_INTERVAL);
+        let sent_bytes = effects.limits.base.count_link_bytes(TICK_INTERVAL) * UPLINK_PERCENT / 100;
         let total_bytes = (self.uplink_queue_bytes + self.history_queue_bytes)
             .saturating_sub(sent_bytes)
             .min(effects.uplink_queue_bytes);

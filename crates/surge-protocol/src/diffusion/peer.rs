@@ -191,6 +191,11 @@ impl Peer {
         (self.has_stake || self.has_delivered) && self.suspected_until <= now
     }
 
+    /// Like [`Self::is_reliable`], but a busy peer that is only late with bundles still relays chunks.
+    pub fn relays_chunks(&self, now: Timestamp) -> bool {
+        self.has_delivered || self.is_reliable(now)
+    }
+
     pub fn mark_suspected(&mut self, now: Timestamp) {
         self.suspected_until = now + SUSPICION_DURATION;
     }

@@ -11,7 +11,11 @@ use surge_ledger::ProtocolVersion;
 use super::transfer::Transfer;
 use crate::{
     Effects, ObjectKey, Priority,
-    diffusion::{DiffusionMessage, mesh::Mesh, peer::PeerIndex},
+    diffusion::{
+        DiffusionMessage,
+        mesh::Mesh,
+        peer::{Peer, PeerIndex},
+    },
 };
 
 /// Most hops beyond the producer's peers over which a chunk is pushed to random peers.
@@ -110,7 +114,7 @@ impl Transfer {
         fanout: usize,
     ) -> Vec<PeerIndex> {
         let candidates = mesh.members() & !self.chunks[usize::from(index)].informed;
-        let mut targets = mesh.shuffle_push_targets(effects, candidates);
+        let mut targets = mesh.shuffle_push_targets(effects, candidates, Peer::relays_chunks);
         if self.is_flooded() {
             return targets;
         }
@@ -169,7 +173,7 @@ pub(in crate::diffusion) fn subscribe_to_stripes(effects: &mut Effects, mesh: &m
     peers.sort_by_key(|&peer| {
         (
             Reverse(mesh[peer].relay_score),
-            !mesh[peer].is_reliable(effects.now),
+            !mesh[peer].relays_chunks(effects.now),
             mesh[peer].round_trip_time,
         )
     });

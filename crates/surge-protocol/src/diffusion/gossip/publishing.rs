@@ -12,7 +12,7 @@ use super::queue_offers;
 use crate::diffusion::{
     DiffusionMessage, ShortId,
     mesh::Mesh,
-    peer::{PeerIndex, PeerSet, create_allowance},
+    peer::{Peer, PeerIndex, PeerSet, create_allowance},
 };
 use crate::{Effects, Priority, token_bucket::TokenBucket};
 
@@ -43,7 +43,8 @@ struct PushedBundle {
 impl PushedBundle {
     /// Pushes the bundle to the better of two random peers that have not been sent it.
     fn push_copy(&mut self, effects: &mut Effects, mesh: &mut Mesh) {
-        let candidates = mesh.shuffle_push_targets(effects, mesh.members() & !self.targets);
+        let candidates =
+            mesh.shuffle_push_targets(effects, mesh.members() & !self.targets, Peer::is_reliable);
         let sample = candidates.into_iter().take(2);
         if let Some(peer) = sample.min_by_key(|&peer| mesh[peer].queue_delay) {
             mesh.send_data(
