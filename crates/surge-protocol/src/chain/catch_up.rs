@@ -68,6 +68,11 @@ impl Chain {
         blocks.map(|block| block.header.slot).collect()
     }
 
+    /// Returns whether `hash` is the confirmed block or a known descendant of it.
+    pub fn contains_block(&self, hash: &BlockHash) -> bool {
+        self.tree.contains(hash)
+    }
+
     pub fn has_header_above(&self, height: Height) -> bool {
         self.tree.iter_from_height(height + 1).next().is_some()
     }

@@ -203,7 +203,9 @@ impl Producer {
             .get_adopted_header()
             .is_none_or(|header| header.slot < slot);
         let is_executed = sources.chain.view().tip().hash == tip.hash;
-        if now > slot_start + 2 * effects.limits.base.delta {
+        // A node that was catching up may have confirmed blocks beyond the parent of its draft.
+        let is_obsolete = !is_tip_earlier && !sources.chain.contains_block(&task.parent_hash);
+        if is_obsolete || now > slot_start + 2 * effects.limits.base.delta {
             self.lost_slot_count += 1;
             return None;
         }
