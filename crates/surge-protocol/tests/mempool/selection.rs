@@ -278,6 +278,24 @@ fn at_a_low_load_an_eb_takes_only_what_exceeds_three_bodies() {
 }
 
 #[test]
+fn at_a_low_load_an_eb_takes_a_chain_that_exceeds_three_bodies() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    node.reserves_for_bodies = true;
+    let [short_chain, long_chain] = [(0, 2), (1, 900)].map(|(index, length)| {
+        let chain = std::iter::successors(Some(network.create_payment(index)), |parent| {
+            Some(network.create_child(parent))
+        });
+        Vec::from_iter(chain.take(length))
+    });
+    node.receive_transactions(&short_chain);
+    node.receive_transactions(&long_chain);
+    node.advance_seconds(8);
+    assert!(node.should_announce());
+    assert_eq!(node.select_all().len(), long_chain.len());
+}
+
+#[test]
 fn costly_transactions_neither_exceed_the_work_of_a_selection_nor_outbid_cheap_ones() {
     let network = create_network();
     let mut node = TestNode::new(&network);

@@ -10,7 +10,8 @@ use surge_ledger::{
 };
 
 use super::{
-    BACKLOG_BLOCK_COUNT, Candidate, MempoolSnapshot, WorkBudget, begin_batch, compute_level,
+    BACKLOG_BLOCK_COUNT, Candidate, MAX_BACKLOG_LOOKUPS, MempoolSnapshot, WorkBudget, begin_batch,
+    compute_level,
 };
 use crate::{BranchView, mempool::fees::Summary};
 
@@ -103,25 +104,61 @@ impl MempoolSnapshot {
             summary.has_urgent || self.is_load_low
         });
         let mut reserved = builder.selected;
-        if !self.is_load_low {
-            // A chain that starts in a body is confined to bodies, which it can outgrow.
-            let ids: HashSet<_> = reserved
-                .iter()
-                .map(|transaction| transaction.id())
-                .collect();
-            let links = reserved.iter().flat_map(|child| {
-                let inputs = child
-                    .iter_dependencies()
-                    .filter(|input| ids.contains(&input.transaction_id));
-                inputs.flat_map(|input| [input.transaction_id, child.id()])
-            });
-            let chained_ids: HashSet<_> = links.collect();
-            reserved.retain(|transaction| {
-                self.is_lane_stalled || !chained_ids.contains(&transaction.id())
-            });
+        // A chain that starts in a body is confined to bodies, which it can outgrow.
+        if !self.is_lane_stalled {
+            let chained_ids = match self.is_load_low {
+                true => self.collect_backlog_ancestors(&reserved, candidates),
+                false => collect_chained_ids(&reserved),
+            };
+            reserved.retain(|transaction| !chained_ids.contains(&transaction.id()));
         }
         reserved
     }
+
+    /// Returns ids that include those of `reserved` with a descendant among the other `candidates`.
+    fn collect_backlog_ancestors(
+        &self,
+        reserved: &[Arc<VerifiedTransaction>],
+        candidates: &[Candidate],
+    ) -> HashSet<TransactionId> {
+        let reserved_ids = collect_ids(reserved);
+        let mut ancestor_ids: HashSet<_> = candidates
+            .iter()
+            .flat_map(|candidate| self.read_transactions(candidate))
+            .filter(|(_, transaction)| !reserved_ids.contains(&transaction.id()))
+            .flat_map(|(_, transaction)| iter_parent_ids(transaction))
+            .take(MAX_BACKLOG_LOOKUPS)
+            .collect();
+        for transaction in reserved.iter().rev() {
+            if ancestor_ids.contains(&transaction.id()) {
+                ancestor_ids.extend(iter_parent_ids(transaction));
+            }
+        }
+        ancestor_ids
+    }
+}
+
+fn collect_ids(transactions: &[Arc<VerifiedTransaction>]) -> HashSet<TransactionId> {
+    transactions
+        .iter()
+        .map(|transaction| transaction.id())
+        .collect()
+}
+
+fn iter_parent_ids(transaction: &VerifiedTransaction) -> impl Iterator<Item = TransactionId> {
+    transaction
+        .iter_dependencies()
+        .map(|input| input.transaction_id)
+}
+
+/// Returns the ids of the `transactions` that have a parent or a child among them.
+fn collect_chained_ids(transactions: &[Arc<VerifiedTransaction>]) -> HashSet<TransactionId> {
+    let ids = collect_ids(transactions);
+    let links = transactions.iter().flat_map(|child| {
+        let parent_ids = iter_parent_ids(child).filter(|id| ids.contains(id));
+        parent_ids.flat_map(|parent_id| [parent_id, child.id()])
+    });
+    links.collect()
 }
 
 struct BodyBuilder<'a> {
