@@ -164,7 +164,12 @@ impl Rounds {
             config.is_deep(checkpoint.height, cutoff_height)
                 && checkpoint.snapshot_index <= get_max_snapshot_index(view)
         })?;
-        link.nominee.take_if(|_| round < self.cool_down_end_round);
+        // An adversary that withholds its blocks halves the chain's growth, so a cool-down of fixed
+        // duration would permit several reversals within `security_parameter` blocks.
+        let end_height = state.justified.height + config.consensus.security_parameter;
+        let is_in_cool_down = self.cool_down_end_round > 0
+            && (round < self.cool_down_end_round || cutoff_height < end_height);
+        link.nominee.take_if(|_| is_in_cool_down);
         Some(link)
     }
 }

@@ -61,6 +61,15 @@ fn withheld_certificate_reverts_no_chain_that_leads_by_more_than_the_nominee_wei
         assert_eq!(certify_last_vote(&mut harness).nominee, None);
         let end_round = harness.signing_record.cool_down_end_round;
         harness.run_until(harness.network.config.get_round_start(end_round));
+        // Only the fork has `security_parameter` blocks above the justified one.
+        assert_eq!(
+            certify_last_vote(&mut harness).nominee.is_none(),
+            is_reverted
+        );
+        let extension = harness.create_fork(expected, 80);
+        harness.announce_tip(&extension[79]);
         assert!(certify_last_vote(&mut harness).nominee.is_some());
+        certify_last_vote(&mut harness);
+        assert_eq!(harness.signing_record.cool_down_end_round, 0);
     }
 }
