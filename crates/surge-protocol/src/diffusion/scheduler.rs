@@ -73,6 +73,24 @@ pub(super) struct Request {
     pub eb: Option<EbReference>,
 }
 
+impl Request {
+    pub fn new(
+        key: RequestKey,
+        peer: PeerIndex,
+        bytes: u64,
+        priority: Priority,
+        eb: Option<EbReference>,
+    ) -> Self {
+        Self {
+            key,
+            peer,
+            bytes,
+            priority,
+            eb,
+        }
+    }
+}
+
 #[derive(Debug)]
 pub(super) struct RequestScheduler {
     pub mesh: Mesh,

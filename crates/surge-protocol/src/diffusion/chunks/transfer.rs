@@ -246,16 +246,7 @@ impl Transfer {
             if request_count < needed_count
                 && let Some(peer) = scheduler.select_peer(now, key, priority, chunk.holders)
             {
-                scheduler.insert_request(
-                    now,
-                    Request {
-                        key,
-                        peer,
-                        bytes: CHUNK_BYTES,
-                        priority,
-                        eb: None,
-                    },
-                );
+                scheduler.insert_request(now, Request::new(key, peer, CHUNK_BYTES, priority, None));
                 batches.entry(peer).or_default().push(index);
                 request_count += 1;
             }

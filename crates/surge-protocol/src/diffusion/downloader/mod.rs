@@ -187,16 +187,7 @@ impl Downloader {
                 if is_speculative {
                     self.speculation_allowance.record_request(now, bytes);
                 }
-                scheduler.insert_request(
-                    now,
-                    Request {
-                        key,
-                        peer,
-                        bytes,
-                        priority,
-                        eb: Some(eb),
-                    },
-                );
+                scheduler.insert_request(now, Request::new(key, peer, bytes, priority, Some(eb)));
                 batches.entry(peer).or_default().push(hash);
             }
             for (peer, hashes) in batches {

@@ -109,16 +109,7 @@ impl WriteSetDownload {
             if scheduler.has_capacity(now)
                 && let Some(peer) = scheduler.select_peer(now, key, priority, sources)
             {
-                scheduler.insert_request(
-                    now,
-                    Request {
-                        key,
-                        peer,
-                        bytes,
-                        priority,
-                        eb: Some(eb),
-                    },
-                );
+                scheduler.insert_request(now, Request::new(key, peer, bytes, priority, Some(eb)));
                 let (key, form) = (
                     segment.key,
                     segment.select_form(scheduler.mesh[peer].write_set_form),

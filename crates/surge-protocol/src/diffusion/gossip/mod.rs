@@ -119,16 +119,7 @@ impl BundleGossip {
                 continue;
             };
             let (key, bytes) = (RequestKey::Bundle(offer.id()), offer.size());
-            scheduler.insert_request(
-                now,
-                Request {
-                    key,
-                    peer,
-                    bytes,
-                    priority,
-                    eb: None,
-                },
-            );
+            scheduler.insert_request(now, Request::new(key, peer, bytes, priority, None));
             scheduler.mesh[peer].unsent_requests.push(offer.id());
         }
     }
