@@ -27,7 +27,7 @@ Both models run the production rule functions under stateright.
 
 ### Checkpoints
 
-`crates/surge-consensus/tests/checkpoint_model.rs` has three honest pools, 49% Byzantine stake, five
+`crates/surge-consensus/tests/checkpoint_model/casper.rs` has three honest pools, 49% Byzantine stake, five
 blocks, four rounds, arbitrary delivery and restarts with an empty disk. None of its 114,701 states
 finalizes conflicting blocks. Removing any one rule does:
 
@@ -51,7 +51,7 @@ between epochs is not checked.
 
 ### EB votes
 
-`crates/surge-protocol/src/lane/voting/tests.rs` has an equivocating producer and two honest pools
+`crates/surge-protocol/src/endorsement/voting/tests.rs` has an equivocating producer and two honest pools
 that may be partitioned or restart with an empty disk: 19,998 states under `cip164` and 32,542 under
 `pipelined`. No pool votes for both announcements, connected pools never vote for different ones, and
 no pool votes without the data. Removing the L_hdr limit, the equivocation wait, the equivocation
