@@ -196,9 +196,15 @@ impl Mempool {
         };
         let level = rank.speculative_root.map_or(level, |_| rank.level);
         let sizes = self.local.sizes();
-        let wait = self
-            .flow
-            .predict_wait(level, sizes.count_bytes_ahead(level));
+        // At its limit as an origin, the node releases only its share of what EBs select.
+        let share_divisor = match self.is_near_origin_limit && self.has_backlog() {
+            true => (self.backlog.unreferenced_bytes / sizes.in_flight_bytes.max(1)).max(1),
+            false => 1,
+        };
+        let wait = self.flow.predict_wait(
+            level,
+            sizes.count_bytes_ahead(level).saturating_mul(share_divisor),
+        );
         if wait >= MAX_WAIT
             || sizes.total_bytes
                 >= get_memory_limit(effects.limits.mempool.max_tracked_bytes, rank.is_urgent)

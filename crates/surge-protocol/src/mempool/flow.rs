@@ -16,7 +16,7 @@ use std::{
 
 use surge_consensus::{Bundle, Timestamp};
 
-use super::fees::FeeLevel;
+use super::{fees::FeeLevel, pool::Backlog};
 use crate::limits::{MempoolLimits, ProtocolLimits};
 
 /// Predicted wait for an EB from which a transaction is refused: half of the minute that users accept.
@@ -94,6 +94,8 @@ pub(super) struct FlowControl {
     /// The two parts of the backlog.
     link_wait: Duration,
     budget_wait: Duration,
+    /// When a link of rate R would have carried the bundles that have arrived.
+    drain_time: Timestamp,
     selected_fees: FeeHistogram,
     median_level: FeeLevel,
     arrivals: RateMeter,
@@ -112,6 +114,7 @@ impl FlowControl {
             now: Timestamp::default(),
             link_wait: Duration::ZERO,
             budget_wait: Duration::ZERO,
+            drain_time: Timestamp::default(),
             selected_fees: FeeHistogram::default(),
             median_level: FeeLevel::default(),
             arrivals: RateMeter::default(),
@@ -151,13 +154,22 @@ impl FlowControl {
             .saturating_sub(DOWNLOAD_DELAY);
     }
 
-    /// Sets the time until the budgets can pay for all uncommitted bundles.
-    pub fn set_budget_wait(&mut self, wait: Duration) {
-        self.budget_wait = wait;
+    /// Sets the time until EBs may take all of `backlog`. Unused budget pays only for bundles that a
+    /// link of rate R could have carried, plus `burst_bytes`, however fast the real links are.
+    pub fn set_backlog(&mut self, backlog: &Backlog, burst_bytes: u64) {
+        // Junk arrives too, but is not part of the backlog.
+        self.drain_time = self
+            .drain_time
+            .min(self.now + self.compute_budget_time(backlog.total_bytes));
+        let burst_wait = self
+            .drain_time
+            .duration_since(self.now + self.compute_budget_time(burst_bytes));
+        self.budget_wait = backlog.budget_wait.max(burst_wait);
     }
 
     /// Records a bundle of any origin.
     pub fn record_arrival(&mut self, now: Timestamp, bundle: &Bundle) {
+        self.drain_time = self.drain_time.max(now) + self.compute_budget_time(bundle.size().into());
         self.arrivals.record_bytes(now, bundle.size().into());
         if bundle.is_urgent() {
             self.urgent_arrivals.record_bytes(now, bundle.size().into());
@@ -242,6 +254,12 @@ impl FlowControl {
     /// Returns whether the node's own transactions need over half of its uplink.
     pub fn is_gateway(&self) -> bool {
         self.releases.get_rate() > self.limits.base.link_bytes_per_s / 2
+    }
+
+    fn compute_budget_time(&self, bytes: u64) -> Duration {
+        Duration::from_micros(
+            bytes.saturating_mul(1_000_000) / self.limits.base.budget_rate_bytes_s.max(1),
+        )
     }
 
     fn compute_release_time(&self, bytes: u64) -> Duration {

@@ -258,7 +258,9 @@ impl Mempool {
         if self.next_backlog_time <= effects.now {
             self.next_backlog_time = effects.now + BACKLOG_INTERVAL;
             self.backlog = self.pool.measure_backlog(effects.now, &self.views);
-            self.flow.set_budget_wait(self.backlog.budget_wait);
+            // Producers keep within two thirds of the burst limit.
+            self.flow
+                .set_backlog(&self.backlog, self.parameters.budget_burst_bytes / 3 * 2);
             tracing::debug!(pool = ?self.backlog, total = ?self.flow.get_backlog(), queued_bytes = self.local.sizes().count_queued_bytes(), "measured the backlog");
         }
         if self.is_synced {

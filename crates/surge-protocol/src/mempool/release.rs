@@ -76,7 +76,7 @@ impl Mempool {
         self.has_stake && !self.is_near_origin_limit
     }
 
-    fn has_backlog(&self) -> bool {
+    pub(super) fn has_backlog(&self) -> bool {
         !self.flow.get_backlog().is_zero() || self.backlog.max_age >= PRIORITY_AGE
     }
 

@@ -81,6 +81,18 @@ fn only_a_fee_above_the_selected_median_overtakes_an_overload() {
 }
 
 #[test]
+fn unused_budget_does_not_offset_bundles_that_arrive_faster_than_its_rate() {
+    let network = create_slow_network();
+    let mut node = TestNode::new(&network);
+    node.receive_transactions(&create_payments(&network, 100..450));
+    node.advance_seconds(1);
+    assert_eq!(count_admitted(&mut node, 0..1), 1);
+    node.receive_transactions(&create_payments(&network, 450..520));
+    node.advance_seconds(1);
+    assert_eq!(count_admitted(&mut node, 1..2), 0);
+}
+
+#[test]
 fn a_gateway_queues_at_most_30_s_of_its_release_rate() {
     let mut node = TestNode::new(&create_slow_network());
     assert_eq!(count_admitted(&mut node, 0..400), 300);

@@ -30,6 +30,7 @@ pub fn create_slow_network() -> TestNetwork {
     TestNetwork::with_genesis(ChainRule::Pipelined, &[1; 3], |genesis| {
         genesis.parameters.budget_rate_bytes_s = SLOW_BYTES_PER_S;
         genesis.parameters.budget_depth_bytes = 32 * SLOW_BYTES_PER_S;
+        genesis.parameters.budget_burst_bytes = 12 * SLOW_BYTES_PER_S;
     })
 }
 

@@ -15,6 +15,7 @@ const SKIP_MARGIN: Duration = Duration::from_secs(2);
 pub(in crate::mempool) struct Backlog {
     /// Time until the byte and work budgets can pay for all of them.
     pub budget_wait: Duration,
+    pub total_bytes: u64,
     /// Size of those that wait for an EB, and the longest such wait.
     pub unreferenced_bytes: u64,
     pub max_age: Duration,
@@ -67,6 +68,7 @@ impl BundlePool {
         let compute_wait = |excess: u64, rate: u64| {
             Duration::from_millis(excess.saturating_mul(1_000) / rate.max(1))
         };
+        backlog.total_bytes = bytes;
         backlog.budget_wait = compute_wait(excess_bytes, parameters.budget_rate_bytes_s).max(
             compute_wait(excess_work, parameters.get_work_limits().budget_rate_ns_s),
         );
