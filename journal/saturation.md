@@ -1,5 +1,7 @@
 # Refusing a load slightly above the byte budget
 
+The mechanism of this page was replaced by [congestion-control.md](congestion-control.md).
+
 **Problem.** With compression, links carry about 1.4 MB/s of bundles, and EBs may endorse R = 1.1 MB/s.
 A load of 2,600 tx/s therefore congests no link. It was admitted for almost six minutes, until the
 median wait had reached 88 s. All figures are **simulated**, one run each, in seconds.
