@@ -18,6 +18,12 @@ timeout, which is what the p99 under faults measures, and the links have the roo
 next step if capacity rather than latency is the limit. Smaller bundle headers can gain only a part of that,
 and were not built either.
 
+Bandwidth was not the only cost. On 60 real one-core machines, 320 bundles a second of 6 transactions helped
+to overload the CPUs. The delay is now at least 70 ms times the square root of the pool count, which the rows
+above precede: 1.7 s instead of about 0.9 s with 600 pools. In that run nodes also bundled 70% of their
+transactions again, because late arrivals made their own bundles look skipped. The selection horizon now
+follows the time of sealing, and nothing is bundled again while it lags.
+
 Without the wait, the first second of a stream of duplicates is bundled more than once. `duplicates`, three
 copies of 1,800 tx/s on 40 nodes, still has 0.82 IP bytes per payload byte and a p99 of 13.1.
 

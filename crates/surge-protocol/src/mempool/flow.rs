@@ -36,6 +36,9 @@ const PACING_BURST: Duration = Duration::from_millis(250);
 /// Bytes that each node receives per bundle besides its transactions: header, offers, request and
 /// manifest entry.
 const BUNDLE_COST_BYTES: u64 = 220;
+/// Least seal delay, per square root of the pool count. Each bundle costs every node CPU time, and
+/// this permits about 100 a second with 60 pools and 300 with 600.
+const MIN_SEAL_DELAY: Duration = Duration::from_millis(70);
 const MAX_SEAL_DELAY: Duration = Duration::from_secs(3);
 
 /// Sizes of the bundles that arrived in the last [`ARRIVAL_PERIOD`].
@@ -233,7 +236,9 @@ impl FlowControl {
             .saturating_sub(self.arrivals.get_rate())
             .max(capacity.div_ceil(16));
         let cost_bytes = BUNDLE_COST_BYTES * pool_count as u64;
-        Duration::from_millis(2_000 * cost_bytes / spare_bytes_per_s).min(MAX_SEAL_DELAY)
+        Duration::from_millis(2_000 * cost_bytes / spare_bytes_per_s)
+            .max(MIN_SEAL_DELAY * pool_count.isqrt() as u32)
+            .min(MAX_SEAL_DELAY)
     }
 
     /// Returns whether duplicates and small bundles would delay other traffic.

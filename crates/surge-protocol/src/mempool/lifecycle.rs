@@ -264,7 +264,11 @@ impl Mempool {
         ttl_time: Timestamp,
     ) -> bool {
         let lane = &self.config.lane;
-        self.pool.selection_horizon() <= selectable_time + REBUNDLE_LAG
+        let horizon = self.pool.selection_horizon();
+        // Producers that are behind receive bundles in different orders, and copies would only add load.
+        let is_skipped =
+            selectable_time + REBUNDLE_LAG < horizon && now < horizon + SELECTION_TIMEOUT;
+        !is_skipped
             && now <= bundle_time + Duration::from_millis(lane.bundle_lifetime_ms)
             // An EB announced just before the TTL may arrive until its vote deadline.
             && now <= ttl_time + Duration::from_millis(lane.vote_deadline_ms)

@@ -81,6 +81,7 @@ impl Mempool {
             true => WORK_BURST,
             false => ORDINARY_WORK,
         };
+        let get_output = self.views.branch.ledger.create_output_lookup();
         let mut ancestors = Vec::new();
         let mut visited_ids = HashSet::default();
         let mut stack = vec![(transaction.clone(), false)];
@@ -96,7 +97,7 @@ impl Mempool {
                 stack.push((current.clone(), true));
                 for input in current.iter_dependencies() {
                     if self.local.get_entry(&input.transaction_id).is_none()
-                        && self.views.branch.ledger.get_output(input).is_none()
+                        && get_output(input).is_none()
                         && let Some(parent) = self.pool.find_transaction(&input.transaction_id)
                         && !self.views.has_applied(parent)
                     {

@@ -76,6 +76,20 @@ fn a_bundle_that_producers_never_saw_is_sent_again() {
 }
 
 #[test]
+fn a_bundle_is_not_sent_again_while_producers_select_old_ones() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    node.submit_transaction(&network.create_payment(0)).unwrap();
+    node.advance_seconds(30);
+    let data = network.create_endorser_block(node.get_slot(), &create_payments(&network, 1..9));
+    node.advance_seconds(30);
+    node.add_bundle(data.bundles[0].clone());
+    node.announce_endorser_block(&data);
+    node.advance_seconds(10);
+    assert_eq!(node.sealed.len(), 1);
+}
+
+#[test]
 fn a_passed_ttl_is_final_once_no_endorser_block_can_be_committed() {
     for version in [ProtocolVersion::V1, ProtocolVersion::V2] {
         let network = TestNetwork::with_genesis(ChainRule::Pipelined, &[1; 3], |genesis| {

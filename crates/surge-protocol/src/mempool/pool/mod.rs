@@ -24,6 +24,7 @@ use crate::{Effects, Job, JobClass, cost, store::restore_bundle};
 
 /// Memory of a bundle besides its transactions.
 const ENTRY_OVERHEAD_BYTES: u64 = 512;
+const INDEX_LIFETIME: Duration = Duration::from_secs(20);
 /// Period at which each bundle is checked for transactions that can no longer be selected.
 const CHECK_INTERVAL: Duration = Duration::from_secs(8);
 /// Blocks against which a check compares. Far fewer arrive in one [`CHECK_INTERVAL`].
@@ -136,9 +137,10 @@ pub(super) struct BundlePool {
     is_lane_stalled: bool,
     /// The transactions of recently rolled-back bodies, with the time of the rollback.
     rolled_back: VecDeque<(Timestamp, Arc<VerifiedTransaction>)>,
-    /// Those and the open transactions by id. Built on the first lookup after a change of the chain, so that
-    /// only a node whose clients spend other nodes' pending outputs pays for it.
+    /// Those and the bundled transactions by id. It is built on demand, so that only a node whose
+    /// clients spend unknown outputs pays for it, and dropped to release what has left the pool.
     transaction_index: Option<foldhash::HashMap<TransactionId, Arc<VerifiedTransaction>>>,
+    index_time: Timestamp,
 }
 
 impl BundlePool {
@@ -154,6 +156,7 @@ impl BundlePool {
             is_lane_stalled: false,
             rolled_back: VecDeque::new(),
             transaction_index: None,
+            index_time: Timestamp::default(),
         }
     }
 
@@ -236,7 +239,8 @@ impl BundlePool {
         views: &Views,
         flow: &mut FlowControl,
     ) {
-        self.transaction_index = None;
+        self.transaction_index
+            .take_if(|_| !change.old.blocks.is_empty());
         let encodings = change
             .old
             .blocks
@@ -259,6 +263,7 @@ impl BundlePool {
         if change.iter_removed().next().is_some() {
             self.reopen_removed(effects, change);
         }
+        let config = self.config.clone();
         for segment in change.iter_added() {
             let mut arrival_times = Vec::new();
             self.update_entries([segment].into_iter(), |entry, mask| {
@@ -267,8 +272,11 @@ impl BundlePool {
                     entry.summary.first_level,
                     u64::from(entry.bundle.bundle.size()) * (mask & 1) as u64,
                 );
-                arrival_times
-                    .extend((!entry.bundle.bundle.is_urgent()).then_some(entry.arrival_time));
+                // An overloaded node receives bundles long after the producers have.
+                let seal_time = config.get_slot_start(entry.bundle.bundle.slot());
+                arrival_times.extend(
+                    (!entry.bundle.bundle.is_urgent()).then_some(entry.arrival_time.min(seal_time)),
+                );
             });
             arrival_times.sort_unstable();
             if let Some(median) = arrival_times.get(arrival_times.len() / 2) {
@@ -279,6 +287,9 @@ impl BundlePool {
 
     /// Checks the bundles that are due, and drops those with nothing left to select.
     pub fn check_bundles(&mut self, now: Timestamp, views: &Views) {
+        if self.index_time + INDEX_LIFETIME <= now {
+            (self.transaction_index, self.index_time) = (None, now);
+        }
         let slot = self.config.get_slot(now);
         while let Some((_, hash)) = self.checks.pop_front_if(|(time, _)| *time <= now) {
             let entry = &mut self.entries[&hash];
@@ -290,7 +301,6 @@ impl BundlePool {
             // Judged before this check's marks, so that a shallow rollback still finds the bundle.
             if entry.uncommitted & !entry.obsolete == 0 || is_expired {
                 self.total_bytes -= entry.count_memory_bytes();
-                self.transaction_index.take_if(|_| is_expired);
                 self.entries.swap_remove(&hash);
                 continue;
             }
@@ -329,15 +339,15 @@ impl BundlePool {
         }
     }
 
-    /// Returns a transaction of an unreferenced bundle or of a rolled-back body.
+    /// Returns a transaction of a bundle or of a rolled-back body.
     pub fn find_transaction(&mut self, id: &TransactionId) -> Option<&Arc<VerifiedTransaction>> {
         let index = self.transaction_index.get_or_insert_with(|| {
-            let open = self
+            let bundled = self
                 .entries
                 .values()
-                .flat_map(|entry| iter_masked(&entry.bundle, entry.get_open_mask()));
+                .flat_map(|entry| &entry.bundle.transactions);
             let rolled_back = self.rolled_back.iter().map(|(_, transaction)| transaction);
-            open.map(|(_, transaction)| transaction)
+            bundled
                 .chain(rolled_back)
                 .map(|transaction| (transaction.id(), transaction.clone()))
                 .collect()

@@ -190,7 +190,7 @@ impl<'a> BodyBuilder<'a> {
             candidates,
             pending,
             batch,
-            budget: WorkBudget::new(snapshot.limits.max_selection_work / 4),
+            budget: WorkBudget::new(snapshot.limits.max_selection_work / 8),
             max_bytes,
             used_bytes: 0,
             selected: Vec::new(),

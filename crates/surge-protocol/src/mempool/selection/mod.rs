@@ -158,6 +158,7 @@ impl MempoolSnapshot {
     fn has_backlog(&self, context: &EpochContext, pending: &BranchView) -> bool {
         let threshold_bytes = BACKLOG_BLOCK_COUNT * context.parameters.max_body_bytes;
         let candidates = self.collect_unselected(pending);
+        let get_output = pending.ledger.create_output_lookup();
         let mut counted_ids = foldhash::HashSet::default();
         let (mut backlog_bytes, mut lookup_count) = (0, 0);
         candidates
@@ -170,8 +171,7 @@ impl MempoolSnapshot {
             .any(|(_, transaction)| {
                 let mut inputs = transaction.inputs().iter();
                 let has_inputs = inputs.all(|input| {
-                    counted_ids.contains(&input.transaction_id)
-                        || pending.ledger.get_output(input).is_some()
+                    counted_ids.contains(&input.transaction_id) || get_output(input).is_some()
                 });
                 if has_inputs && counted_ids.insert(transaction.id()) {
                     backlog_bytes += transaction.size() as u64;
@@ -225,11 +225,12 @@ fn compute_level(parameters: &Parameters, transaction: &VerifiedTransaction) -> 
 /// defers transactions to the next selection.
 fn is_applied(ledger: &LedgerState, eb: &ValidatedEb) -> bool {
     const SAMPLE_COUNT: usize = 64;
+    let get_output = ledger.create_output_lookup();
     let step = eb.diff.transaction_ids().len() / SAMPLE_COUNT + 1;
     eb.diff
         .spent()
         .step_by(step)
-        .all(|input| ledger.get_output(&input).is_none())
+        .all(|input| get_output(&input).is_none())
 }
 
 fn begin_batch(
