@@ -15,6 +15,8 @@ fn create_workspace(faults: &[Fault]) -> Workspace {
     let mix = "{ transfer = 5, order = 3, cancel = 1, settle = 1, double_spend = 0.3 }";
     let mut scenario =
         format!("{FAST_CHAIN}phases = [{{ duration_s = 40, tx_per_s = 50, mix = {mix} }}]\n");
+    // A resend could land a transaction that its node has stopped forwarding.
+    scenario += &format!("resend_after_s = {}\n", u32::MAX);
     for (kind, at_s, duration_s, targets) in faults {
         scenario += &format!(
             "[[faults]]\nkind = '{kind}'\nat_s = {at_s}\nduration_s = {duration_s}\n{targets}\n"

@@ -17,6 +17,40 @@ fn count_admitted(node: &mut TestNode, fund_indexes: Range<usize>) -> usize {
 }
 
 #[test]
+fn a_load_that_fits_is_released_through_30_s_without_selection() {
+    let network = create_slow_network();
+    let mut node = TestNode::new(&network);
+    for step in 0..300 {
+        if step % 10 != 0 {
+            node.submit_transaction(&network.create_payment(step))
+                .unwrap();
+        }
+        node.advance_step();
+    }
+    node.advance_seconds(1);
+    assert_eq!(node.get_sealed_ids().len(), 270);
+}
+
+#[test]
+fn one_congestion_signal_leaves_no_standing_queue() {
+    let network = create_slow_network();
+    let mut node = TestNode::new(&network);
+    for step in 0..300 {
+        if step % 2 == 0 {
+            node.submit_transaction(&network.create_payment(step))
+                .unwrap();
+        }
+        if step == 50 {
+            node.mempool.set_download_backlog(u64::MAX);
+            node.mempool.set_download_backlog(0);
+        }
+        node.advance_step();
+    }
+    node.advance_seconds(1);
+    assert_eq!(node.get_metric("mempool_queued_bytes"), 0);
+}
+
+#[test]
 fn a_stalled_lane_admits_its_unused_budget_and_30_s_more_and_then_only_high_fees() {
     let network = create_slow_network();
     let mut node = TestNode::new(&network);

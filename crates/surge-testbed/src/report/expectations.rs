@@ -86,6 +86,8 @@ pub struct RowExpectations {
     pub max_refused_count: Option<f64>,
     pub max_missed_count: Option<f64>,
     pub min_landed_count: Option<f64>,
+    /// Counts the orders that landed settlements spend, because a settlement may spend none.
+    pub min_settled_order_count: Option<f64>,
 }
 
 impl Expectations {
@@ -153,6 +155,11 @@ impl RowExpectations {
                 .iter()
                 .filter(|row| Outcome::of_row(row) == Outcome::Refused)
                 .count();
+            let settled_order_count: usize = rows
+                .iter()
+                .filter(|row| Outcome::of_row(row) == Outcome::Landed)
+                .map(|row| row.effects.settled_rows.len())
+                .sum();
             let thresholds = [
                 ("max_latency_p50_s", self.max_latency_p50_s, latency_s.p50),
                 ("max_latency_p99_s", self.max_latency_p99_s, latency_s.p99),
@@ -170,6 +177,11 @@ impl RowExpectations {
                     "min_landed_count",
                     self.min_landed_count,
                     Some(landed_count as f64),
+                ),
+                (
+                    "min_settled_order_count",
+                    self.min_settled_order_count,
+                    Some(settled_order_count as f64),
                 ),
             ];
             let window_misses = thresholds.into_iter().filter_map(describe_miss);

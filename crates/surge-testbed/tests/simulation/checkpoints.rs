@@ -56,3 +56,12 @@ fn withheld_checkpoints_revert_no_confirmed_block_and_start_a_cool_down() {
     assert_eq!(run.count_confirmations(1, 1_800..2_800), 0);
     assert!(run.count_confirmations(1, 3_800..3_860) > 0);
 }
+
+#[test]
+fn nodes_admit_and_forge_while_no_majority_votes() {
+    let run = Run::new(&(describe_surge(5, 80) + &describe_fault("withhold_votes", 2..5, 0..80)));
+    assert_eq!(list_readiness_changes(&run, 0, 0..60).last(), Some(&false));
+    assert!(run.iter_admissions(60..80).any(|attempt| attempt.node == 0));
+    assert!(run.iter_blocks(60..80).any(|block| block.body.size() > 0));
+    run.assert_all_landed();
+}

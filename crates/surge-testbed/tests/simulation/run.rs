@@ -34,8 +34,11 @@ impl Run {
     }
 
     pub fn with_settings(text: &str, settings: &Settings) -> Self {
-        let plan =
-            NetworkPlan::new(&Scenario::parse(&format!("{CHAIN}{text}"), |_| {}).unwrap()).unwrap();
+        // A resend could land a transaction that its node has stopped forwarding.
+        let disable_resend =
+            |scenario: &mut Scenario| scenario.load.resend_after_s = Some(u32::MAX);
+        let scenario = Scenario::parse(&format!("{CHAIN}{text}"), disable_resend).unwrap();
+        let plan = NetworkPlan::new(&scenario).unwrap();
         let simulation = simulate(&plan, settings, |_| {}).unwrap();
         assert_eq!(simulation.violations, []);
         assert!(

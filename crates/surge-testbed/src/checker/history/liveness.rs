@@ -8,6 +8,7 @@ use super::{
 use crate::{
     checker::findings::{Findings, Promise},
     record::RunTime,
+    scenario::FaultKind,
 };
 
 /// The longest time for which a connected node may lack the common tip.
@@ -73,7 +74,14 @@ fn check_convergence(
             .get(state.common_height as usize)
             .copied()
             .unwrap_or(RunTime::MAX);
-        if state.is_serving || reach == Reach::MinorityNetwork {
+        // Clients leave a node that is not ready, so no latency figure would show that failure.
+        let is_skewed = || {
+            history.has_fault(node, span.start, span.end, |kind| {
+                kind == FaultKind::ClockSkew
+            })
+        };
+        let is_usable = state.is_serving && (!state.is_unready || is_skewed());
+        if is_usable || reach == Reach::MinorityNetwork {
             span.start.max(next_due_ms)..span.end
         } else {
             span
@@ -88,8 +96,8 @@ fn check_convergence(
             .filter(|&&time| time <= deadline_ms)
             .count();
         findings.add_violation(Promise::Converges, format_args!(
-            "node {node}, connected since {} ms, lacked the common tip during {lag:?} ms; at {deadline_ms} ms it had {} of {due_count} winning blocks (synced: {})",
-            period.start, state.common_height, state.is_serving
+            "node {node}, connected since {} ms, lacked the common tip during {lag:?} ms; at {deadline_ms} ms it had {} of {due_count} winning blocks (synced: {}, ready: {})",
+            period.start, state.common_height, state.is_serving, !state.is_unready
         ));
     }
 }

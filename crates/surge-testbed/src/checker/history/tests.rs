@@ -423,3 +423,15 @@ fn detects_a_ready_node_that_refuses_everything() {
         });
     }
 }
+
+#[test]
+fn detects_a_node_that_stays_unready_with_a_correct_clock() {
+    for (skewed_node, expected) in [(1, &[][..]), (2, &[Converges])] {
+        assert_broken(expected, |record| {
+            record.add_fault(FaultKind::ClockSkew, &[skewed_node], 0, 409_000);
+            let events = &mut record.nodes[1].events;
+            let kind = Readiness { is_ready: false };
+            events.insert(2, NodeEvent { kind, ..events[1] });
+        });
+    }
+}

@@ -7,7 +7,6 @@ use crate::{
     client::Outcome,
     network::NetworkPlan,
     record::{Counter, RowRecord, RunRecord, RunTime, Violation},
-    scenario::FaultKind,
     simulator::{SimulatedBlock, Simulation},
 };
 
@@ -31,17 +30,10 @@ const MAX_UNUSED_COMMIT_COUNT: usize = 1;
 pub fn check_case(plan: &NetworkPlan, simulation: &Simulation) -> Vec<Violation> {
     let record = &simulation.record;
     let probe_start_ms = plan.load_end_ms() - PROBE_DURATION_S * 1_000;
-    // The junk of a former spammer fills its own share until those bundles expire.
-    let spam = record
-        .faults
-        .iter()
-        .filter(|fault| fault.kind == FaultKind::Spam);
-    let spammers: Vec<_> = spam.flat_map(|fault| fault.nodes.clone()).collect();
     let mut probe_rows = record
         .rows
         .iter()
-        .filter(|row| row.scheduled_ms >= probe_start_ms)
-        .filter(|row| !spammers.contains(&row.submissions[0].entry_node.into()));
+        .filter(|row| row.scheduled_ms >= probe_start_ms);
     let failures = [
         ("recovers_after_faults", check_drain(plan, record)),
         (
