@@ -239,13 +239,18 @@ impl Bundle {
         &self.0.transactions
     }
 
-    /// Verifies everything but the transactions.
-    pub fn verify_signature(&self, config: &ChainConfig) -> Result<(), BundleError> {
+    fn check_transaction_count(&self) -> Result<(), BundleError> {
         let count = self.transactions().len();
         ensure!(
             (1..=MAX_BUNDLE_TRANSACTIONS).contains(&count),
             BundleError::TransactionCount(count)
         );
+        Ok(())
+    }
+
+    /// Verifies everything but the transactions.
+    pub fn verify_signature(&self, config: &ChainConfig) -> Result<(), BundleError> {
+        self.check_transaction_count()?;
         self.origin()
             .verify(
                 self.get_fields().compute_signing_digest(config).as_ref(),
@@ -280,16 +285,29 @@ pub struct VerifiedBundle {
     pub transactions: Vec<Arc<VerifiedTransaction>>,
 }
 
-/// Verifies each bundle, with one signature batch for the transactions of all of them.
+/// Verifies each bundle, with one signature batch for all origins and one for all transactions.
 ///
 /// One invalid transaction makes its bundle invalid, because the origin has verified each one.
 pub fn verify_bundles(
     config: &ChainConfig,
     bundles: &[Bundle],
 ) -> Vec<Result<Arc<VerifiedBundle>, BundleError>> {
+    let digests = Vec::from_iter(
+        bundles
+            .iter()
+            .map(|bundle| bundle.get_fields().compute_signing_digest(config)),
+    );
+    let signatures = bundles
+        .iter()
+        .zip(&digests)
+        .map(|(bundle, digest)| (bundle.origin(), digest.as_ref(), &bundle.0.signature));
+    let is_batch_valid = ed25519::verify_batch(signatures).is_ok();
     let authenticated: Vec<Result<&Bundle, BundleError>> = bundles
         .iter()
-        .map(|bundle| bundle.verify_signature(config).map(|()| bundle))
+        .map(|bundle| match is_batch_valid {
+            true => bundle.check_transaction_count().map(|()| bundle),
+            false => bundle.verify_signature(config).map(|()| bundle),
+        })
         .collect();
     let encoded: Vec<Bytes> = authenticated
         .iter()

@@ -112,6 +112,7 @@ fn time_selection(network: &TestNetwork, mempool: &Mempool, pending: &BranchView
             pending,
             (context.parameters.budget_depth_bytes, u64::MAX),
             &Default::default(),
+            &false.into(),
         )
         .map(|(data, _)| data);
     Sample {

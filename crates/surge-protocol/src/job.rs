@@ -1,7 +1,11 @@
 //! Work that leaves the state machine: validation, selection and disk reads.
 
-use std::{fmt, time::Duration};
+#[cfg(test)]
+mod tests;
 
+use std::{fmt, sync::Arc, time::Duration};
+
+use surge_consensus::{Bundle, ChainConfig, verify_bundles};
 use surge_crypto::Hash32;
 
 use crate::{Store, chain, diffusion, endorsement, finality, mempool, production, sync, votes};
@@ -41,6 +45,8 @@ pub mod cost {
 pub enum JobClass {
     /// Forging and adopting ranking blocks. It has its own worker, so it never waits for another class.
     Block,
+    /// Selecting an EB. It has its own worker, because it is urgent but too long to precede adoption.
+    Draft,
     /// Bundles, EBs, votes and admission.
     Lane,
     /// Serving history and housekeeping.
@@ -74,9 +80,10 @@ impl JobResult {
     /// exceeds the job's estimate, which is made before transactions are decoded and resolved.
     pub fn get_known_work(&self) -> Duration {
         Duration::from_nanos(match self {
-            Self::Diffusion(diffusion::DiffusionJobResult::BundleVerified(_, Ok(bundle))) => bundle
-                .transactions
+            Self::Diffusion(diffusion::DiffusionJobResult::BundlesVerified(results)) => results
                 .iter()
+                .flat_map(|(_, result)| result)
+                .flat_map(|bundle| &bundle.transactions)
                 .map(|transaction| transaction.get_verification_work())
                 .sum(),
             Self::Endorsement(endorsement::EndorsementJobResult::Validated {
@@ -91,7 +98,13 @@ impl JobResult {
     }
 }
 
-type JobFunction = Box<dyn FnOnce(&JobContext) -> JobResult + Send>;
+/// A verification job of this size has about a hundred signatures. A larger batch saves little more.
+const FULL_VERIFICATION_BYTES: u32 = 48 << 10;
+
+enum Operation {
+    Call(Box<dyn FnOnce(&JobContext) -> JobResult + Send>),
+    VerifyBundles(Arc<ChainConfig>, Vec<Bundle>),
+}
 
 /// A function that the driver runs outside the state machine. Jobs may finish in any order.
 pub struct Job {
@@ -102,7 +115,7 @@ pub struct Job {
     pub cost: Duration,
     /// Jobs with equal keys have equal results on every node, so the simulator runs one of them.
     pub key: Option<Hash32>,
-    function: JobFunction,
+    operation: Operation,
 }
 
 impl Job {
@@ -118,7 +131,41 @@ impl Job {
             class,
             cost,
             key: None,
-            function,
+            operation: Operation::Call(function),
+        }
+    }
+
+    /// Creates the job that verifies `bundle`. It has only one, so that its key is the same on every node.
+    pub fn verify_bundle(config: Arc<ChainConfig>, bundle: Bundle) -> Self {
+        let hash = bundle.hash();
+        let job = Self {
+            name: "verify_bundle",
+            class: JobClass::Lane,
+            cost: cost::VERIFY_TRANSACTION * (bundle.transactions().len() as u32 + 1),
+            key: None,
+            operation: Operation::VerifyBundles(config, vec![bundle]),
+        };
+        job.with_key(&[hash.as_ref()])
+    }
+
+    /// Returns whether the job costs less after [`Self::merge`]. The driver may delay it by one tick.
+    pub fn is_mergeable(&self) -> bool {
+        matches!(&self.operation, Operation::VerifyBundles(_, bundles)
+            if bundles.iter().map(Bundle::size).sum::<u32>() < FULL_VERIFICATION_BYTES)
+    }
+
+    /// Returns a job with the results of both. Panics if either is a function call.
+    pub fn merge(mut self, later: Self) -> Self {
+        match (&mut self.operation, later.operation) {
+            (Operation::VerifyBundles(_, bundles), Operation::VerifyBundles(_, added)) => {
+                bundles.extend(added)
+            }
+            _ => panic!("cannot merge the jobs {} and {}", self.name, later.name),
+        }
+        Self {
+            cost: self.cost + later.cost,
+            key: None,
+            ..self
         }
     }
 
@@ -130,7 +177,16 @@ impl Job {
     }
 
     pub fn run(self, context: &JobContext) -> JobResult {
-        (self.function)(context)
+        match self.operation {
+            Operation::Call(function) => function(context),
+            Operation::VerifyBundles(config, bundles) => {
+                let results = bundles
+                    .iter()
+                    .map(Bundle::hash)
+                    .zip(verify_bundles(&config, &bundles));
+                diffusion::DiffusionJobResult::BundlesVerified(results.collect()).into()
+            }
+        }
     }
 }
 

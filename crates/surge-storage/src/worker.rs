@@ -4,6 +4,10 @@ use std::sync::mpsc::{self, SyncSender};
 use std::thread::{self, JoinHandle};
 
 use crate::error::Result;
+use crate::lower_thread_priority;
+
+/// A merge takes seconds of CPU and has no deadline, so on a busy core it yields to validation.
+const NICE_INCREMENT: i32 = 10;
 
 /// Handles requests in order. Dropping it waits for the queued ones.
 pub struct Worker<T>(Option<(SyncSender<T>, JoinHandle<()>)>);
@@ -15,9 +19,10 @@ impl<T: Send + 'static> Worker<T> {
         handle_request: impl FnMut(T) + Send + 'static,
     ) -> Result<Self> {
         let (sender, requests) = mpsc::sync_channel(queue_capacity);
-        let thread = thread::Builder::new()
-            .name(name.into())
-            .spawn(move || requests.into_iter().for_each(handle_request))?;
+        let thread = thread::Builder::new().name(name.into()).spawn(move || {
+            lower_thread_priority(NICE_INCREMENT);
+            requests.into_iter().for_each(handle_request)
+        })?;
         Ok(Self(Some((sender, thread))))
     }
 

@@ -71,6 +71,11 @@ fn one_bad_transaction_or_signature_invalidates_only_its_bundle() {
     assert_error!(results[2].clone(), BundleError::InvalidSignature);
     assert_error!(results[3].clone(), BundleError::TransactionCount(0));
     assert_error!(results[4].clone(), BundleError::TransactionCount(129));
+    // Here the batch of origin signatures is valid.
+    assert_error!(
+        verify_bundles(&network.config, &bundles[3..]).remove(0),
+        BundleError::TransactionCount(0)
+    );
     assert_eq!(
         results[5].as_ref().unwrap().transactions[0].bytes(),
         &payment

@@ -67,7 +67,7 @@ impl<'a> DiskWriter<'a> {
     }
 
     /// Runs until `requests` is closed and all of them are durable, or the store is unusable.
-    pub fn run(mut self, requests: &Receiver<WriteRequest>) -> Result<(), StorageError> {
+    pub fn run(mut self, requests: &Receiver<Vec<WriteRequest>>) -> Result<(), StorageError> {
         let mut next_space_check = Instant::now();
         loop {
             if Instant::now() >= next_space_check {
@@ -84,6 +84,7 @@ impl<'a> DiskWriter<'a> {
                     [first]
                         .into_iter()
                         .chain(queued)
+                        .flatten()
                         .try_for_each(|request| self.write_records(request))?;
                 }
                 Err(RecvTimeoutError::Timeout) => {}

@@ -12,12 +12,14 @@ use std::{
 
 use surge_crypto::codec;
 use surge_protocol::{
-    Event, JobClass, MAX_MESSAGE_BYTES, Message, Notification, Output, PeerId, Priority, Problem,
-    StateMachine, SubmissionId, SubmitError, TICK_INTERVAL, finality::SigningRecord,
+    Event, Job, JobClass, MAX_MESSAGE_BYTES, Message, Notification, Output, PeerId, Priority,
+    Problem, StateMachine, SubmissionId, SubmitError, TICK_INTERVAL, finality::SigningRecord,
 };
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
-use super::{Shared, disk::WriteRequest, pending_writes::PendingWrites};
+use super::{
+    Shared, batching::SubmissionBatcher, disk::WriteRequest, pending_writes::PendingWrites,
+};
 use crate::{
     api::{ApiState, Submission},
     clock::{self, MonotonicClock},
@@ -56,7 +58,12 @@ pub struct EventLoop<'a> {
     shared: &'a Shared,
     api: &'a ApiState,
     network: Network,
-    disk: Sender<WriteRequest>,
+    disk: Sender<Vec<WriteRequest>>,
+    /// The writes of the current input, which go to the disk thread together to share a sync.
+    writes: Vec<WriteRequest>,
+    batcher: SubmissionBatcher<(Submission, OwnedSemaphorePermit)>,
+    /// Collects the mergeable jobs until the next tick.
+    merged_job: Option<Job>,
     /// Goes to the disk thread with the next write.
     signing_record: Option<SigningRecord>,
     commands: Vec<Command>,
@@ -76,7 +83,7 @@ impl<'a> EventLoop<'a> {
         shared: &'a Shared,
         api: &'a ApiState,
         network: Network,
-        disk: Sender<WriteRequest>,
+        disk: Sender<Vec<WriteRequest>>,
     ) -> Self {
         Self {
             machine,
@@ -85,6 +92,9 @@ impl<'a> EventLoop<'a> {
             api,
             network,
             disk,
+            writes: Vec::new(),
+            batcher: SubmissionBatcher::new(),
+            merged_job: None,
             signing_record: None,
             commands: Vec::new(),
             replies: HashMap::new(),
@@ -112,7 +122,12 @@ impl<'a> EventLoop<'a> {
                     uplink_queue_bytes: metrics.uplink_queue_bytes.get() as u64,
                 });
                 self.api.handle_tick(now);
-                self.submit_commands();
+                let submissions = self.batcher.handle_tick();
+                self.handle_submissions(submissions);
+                self.flush_outputs();
+                if let Some(job) = self.merged_job.take() {
+                    self.queue_job(job);
+                }
                 if Instant::now() >= next_metrics_update {
                     next_metrics_update = Instant::now() + METRICS_INTERVAL;
                     self.report_problems();
@@ -124,12 +139,17 @@ impl<'a> EventLoop<'a> {
                 Ok(Input::Network(events)) => events
                     .into_iter()
                     .for_each(|event| self.handle_network_event(event)),
-                Ok(Input::Submissions(batch)) => self.handle_submissions(batch),
+                Ok(Input::Submissions(batch)) => {
+                    let batch = self
+                        .batcher
+                        .add_submissions(batch, !self.replies.is_empty());
+                    self.handle_submissions(batch)
+                }
                 Ok(Input::Event(event)) => self.handle_event(event),
                 Ok(Input::Stop) => return false,
                 Err(_) => {}
             }
-            self.submit_commands();
+            self.flush_outputs();
         }
         true
     }
@@ -148,6 +168,7 @@ impl<'a> EventLoop<'a> {
             .shared
             .block_jobs
             .get_delay()
+            .max(self.shared.draft_jobs.get_delay())
             .max(self.shared.other_jobs.get_delay());
         for (problem, delay) in [
             (Problem::StoreStalled, self.pending_writes.get_delay()),
@@ -171,7 +192,32 @@ impl<'a> EventLoop<'a> {
         }
     }
 
-    fn submit_commands(&mut self) {
+    fn queue_job(&self, job: Job) {
+        let queue = match job.class {
+            JobClass::Block => &self.shared.block_jobs,
+            JobClass::Draft => &self.shared.draft_jobs,
+            JobClass::Lane | JobClass::Background => &self.shared.other_jobs,
+        };
+        queue.push_job(job);
+    }
+
+    fn spawn_job(&mut self, mut job: Job) {
+        if job.is_mergeable()
+            && let Some(earlier) = self.merged_job.take()
+        {
+            job = earlier.merge(job);
+        }
+        match job.is_mergeable() {
+            true => self.merged_job = Some(job),
+            false => self.queue_job(job),
+        }
+    }
+
+    fn flush_outputs(&mut self) {
+        if !self.writes.is_empty() {
+            // A disk thread that has failed has sent `Input::Stop`.
+            let _ = self.disk.send(mem::take(&mut self.writes));
+        }
         if !self.commands.is_empty() {
             self.network.submit_commands(mem::take(&mut self.commands));
         }
@@ -287,18 +333,14 @@ impl<'a> EventLoop<'a> {
             Output::Disconnect { peer, reason } => {
                 self.commands.push(Command::Disconnect { peer, reason })
             }
-            Output::Job(job) if job.class == JobClass::Block => {
-                self.shared.block_jobs.push_job(job)
-            }
-            Output::Job(job) => self.shared.other_jobs.push_job(job),
+            Output::Job(job) => self.spawn_job(job),
             Output::Write {
                 ticket,
                 records,
                 is_urgent,
             } => {
                 self.pending_writes.add_write(ticket);
-                // A disk thread that has failed has sent `Input::Stop`.
-                let _ = self.disk.send(WriteRequest {
+                self.writes.push(WriteRequest {
                     ticket,
                     records,
                     is_urgent,

@@ -10,12 +10,11 @@ use surge_protocol::{Job, JobClass, JobContext, JobResult};
 
 use crate::metrics::Metrics;
 
-/// Workers for the classes other than [`JobClass::Block`]. Two verify several times the link's
+/// Workers for the classes without a worker of their own. Two verify several times the link's
 /// capacity. One core needs two as well, or no bundle is relayed while a long job runs.
 pub const SHARED_WORKER_COUNT: usize = 2;
 /// Added to the nice value of the shared workers and the API. On a busy core, packets and blocks
 /// then go first, and clients cannot starve validation.
-#[cfg(target_os = "linux")]
 const SHARED_WORKER_NICE_INCREMENT: i32 = 5;
 
 /// Jobs that wait for a worker. Each component bounds the jobs that it has outstanding.
@@ -72,6 +71,7 @@ impl JobQueue {
         while let Some((job, queued_at)) = self.wait_for_job() {
             let class = match job.class {
                 JobClass::Block => "block",
+                JobClass::Draft => "draft",
                 JobClass::Lane => "lane",
                 JobClass::Background => "background",
             };
@@ -97,16 +97,7 @@ impl JobQueue {
     }
 }
 
-/// Lowers the scheduling priority of the calling thread. Only Linux has a nice value per thread.
+/// Gives the calling thread the priority of a shared worker.
 pub fn lower_thread_priority() {
-    #[cfg(target_os = "linux")]
-    {
-        use rustix::process::{getpid, getpriority_process, setpriority_process};
-        // Relative to the main thread, because a thread inherits the value of its creator.
-        let result = getpriority_process(Some(getpid()))
-            .and_then(|nice| setpriority_process(None, nice + SHARED_WORKER_NICE_INCREMENT));
-        if let Err(error) = result {
-            tracing::warn!(%error, "cannot lower the priority of a thread");
-        }
-    }
+    surge_storage::lower_thread_priority(SHARED_WORKER_NICE_INCREMENT);
 }

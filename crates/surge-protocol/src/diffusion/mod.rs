@@ -95,7 +95,7 @@ pub enum DiffusionEvent {
 /// The result of a job that diffusion spawned.
 #[derive(Clone, Debug)]
 pub enum DiffusionJobResult {
-    BundleVerified(BundleHash, Result<Arc<VerifiedBundle>, BundleError>),
+    BundlesVerified(Vec<(BundleHash, Result<Arc<VerifiedBundle>, BundleError>)>),
     /// Those missing bundles of an EB that the disk holds.
     BundlesRead(EbReference, Vec<Arc<VerifiedBundle>>),
     RepliesRead(server::StoredReplies),

@@ -101,8 +101,10 @@ impl Diffusion {
     pub fn handle_job_result(&mut self, effects: &mut Effects, result: DiffusionJobResult) {
         let (downloader, mesh) = (&mut self.downloader, &mut self.scheduler.mesh);
         match result {
-            DiffusionJobResult::BundleVerified(hash, result) => {
-                self.finish_verification(effects, hash, result)
+            DiffusionJobResult::BundlesVerified(results) => {
+                for (hash, result) in results {
+                    self.finish_verification(effects, hash, result);
+                }
             }
             DiffusionJobResult::BundlesRead(eb, bundles) => {
                 downloader.finish_disk_check(&eb, |hash| self.verifications.contains_key(hash));

@@ -2,15 +2,15 @@
 
 use std::{sync::Arc, time::Duration};
 
-use surge_consensus::{Bundle, BundleError, BundleHash, Timestamp, VerifiedBundle, verify_bundles};
+use surge_consensus::{Bundle, BundleError, BundleHash, Timestamp, VerifiedBundle};
 
 use super::{
-    Diffusion, DiffusionEvent, DiffusionJobResult, ShortId,
+    Diffusion, DiffusionEvent, ShortId,
     gossip::queue_offers,
     peer::{PeerIndex, PeerSet},
     scheduler::RequestKey,
 };
-use crate::{Effects, Job, JobClass, PeerId, cost};
+use crate::{Effects, Job, PeerId};
 
 /// Tolerated clock skew of an origin. A bundle from further in the future is dropped even if an EB
 /// references it, because its slot determines how long the store keeps it.
@@ -65,12 +65,7 @@ impl Diffusion {
         let (config, sender) = (self.config.clone(), self.scheduler.mesh[peer].id);
         self.verifications
             .insert(hash, Verification { sender, holders });
-        // Each job has one bundle, so that its key is the same on every node.
-        let cost = cost::VERIFY_TRANSACTION * (bundle.transactions().len() as u32 + 1);
-        let job = Job::new("verify_bundle", JobClass::Lane, cost, move |_| {
-            DiffusionJobResult::BundleVerified(hash, verify_bundles(&config, &[bundle]).remove(0))
-        });
-        effects.spawn(job.with_key(&[hash.as_ref()]));
+        effects.spawn(Job::verify_bundle(config, bundle));
     }
 
     pub(super) fn finish_verification(

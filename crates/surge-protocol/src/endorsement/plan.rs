@@ -11,7 +11,12 @@ use surge_consensus::{
 };
 use surge_ledger::{Slot, Work};
 
-use super::{Endorsement, budget::BudgetState, graph::PendingEb, voting::VoteState};
+use super::{
+    Endorsement,
+    budget::BudgetState,
+    graph::{PendingEb, Validation},
+    voting::VoteState,
+};
 
 /// Everything that a producer needs from this component to announce an EB.
 #[derive(Clone, Debug)]
@@ -84,7 +89,7 @@ impl Endorsement {
         if self.config.chain_rule == ChainRule::Cip164 {
             branch.truncate(commits.len());
         }
-        let awaited = self.find_awaited_tip(now, slot);
+        let awaited = self.find_awaited_tip(now, parameters, slot);
         BlockPlan {
             eb_tip: awaited.or(self.get_branch_end(&branch)),
             announcement: self
@@ -118,17 +123,32 @@ impl Endorsement {
     /// transactions, so it waits for an EB only while the lane reaches quorums. It bypasses an EB
     /// that is younger than one follow-up interval, because its own EB then replaces that one sooner
     /// than a follow-up could extend it.
-    fn find_awaited_tip(&self, now: Timestamp, slot: Slot) -> Option<AnnouncementId> {
+    ///
+    /// With deferred execution it does not bypass an EB that lacks only CPU time: every node would
+    /// validate the same transactions again, in a larger EB that is still more likely to be bypassed.
+    fn find_awaited_tip(
+        &self,
+        now: Timestamp,
+        parameters: &Parameters,
+        slot: Slot,
+    ) -> Option<AnnouncementId> {
         let branch = self.select_branch(now, slot);
-        let is_lane_working = self.config.chain_rule == ChainRule::Pipelined
-            && branch.iter().any(|entry| entry.certificate.is_some());
+        // With deferred execution, a branch often has no certified EB, because each is committed at once.
+        let expects_quorum =
+            self.config.is_execution_deferred(parameters) && !self.is_quorum_lost(now);
+        let has_recent_certificate = (self.graph.entries.values())
+            .any(|entry| entry.certificate.is_some() && now < entry.time + self.limits.lagging_age);
+        let is_lane_working = expects_quorum && has_recent_certificate
+            || self.config.chain_rule == ChainRule::Pipelined
+                && branch.iter().any(|entry| entry.certificate.is_some());
         let oldest = self
             .graph
             .entries
             .get(self.live_branch.get(branch.len())?)?;
         let is_replaceable = slot < self.config.get_announcement_slot(oldest.slot, 1);
+        let is_validating = matches!(oldest.validation, Validation::Running { .. });
         self.find_awaited_end(now, slot, &branch)
-            .filter(|_| is_lane_working && !is_replaceable)
+            .filter(|_| is_lane_working && !is_replaceable || expects_quorum && is_validating)
     }
 
     /// Returns the last of the live EBs that extend `branch` and are too new to be validated.

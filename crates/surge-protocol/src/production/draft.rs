@@ -1,6 +1,6 @@
 //! Selects the content of a block or follow-up. Runs as a job, on snapshots.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::AtomicBool};
 
 use surge_consensus::{
     Announcement, AnnouncementId, AppliedBlock, BlockBody, ChainConfig, ChainRule, EbData,
@@ -38,6 +38,7 @@ pub(super) struct Drafter {
     pub tip: Arc<AppliedBlock>,
     pub slot: Slot,
     pub mempool: MempoolSnapshot,
+    pub is_stopped: Arc<AtomicBool>,
 }
 
 impl Drafter {
@@ -167,6 +168,7 @@ impl Drafter {
             &pending,
             (plan.available_bytes, plan.work_level.unwrap_or(Work::MAX)),
             &paid,
+            &self.is_stopped,
         )?;
         let charge =
             budget::compute_charge(&context.parameters, &data, |hash| paid.contains(hash)).ok()?;

@@ -212,6 +212,7 @@ impl Producer {
         if is_tip_earlier && (task.parent_hash != tip.hash || task.is_lagging && is_executed) {
             task = self.start_block(effects, sources, keys, slot)?;
         }
+        task.limit_selection(now, deadline);
         let (last_height, adoption_deadline) = self.last_block;
         let awaits_own_block = tip.height < last_height && now < adoption_deadline;
         let awaits_draft = (task.is_lagging || task.running_job_count > 0) && now < deadline;
@@ -224,7 +225,7 @@ impl Producer {
             tip.height + u64::from(is_tip_earlier),
             now + effects.limits.base.delta,
         );
-        match self.sign_draft(effects, keys, slot, task.draft?, task.is_lagging) {
+        match self.sign_draft(effects, keys, slot, task.draft.take()?, task.is_lagging) {
             true => self.forged_count += 1,
             false => self.lost_slot_count += 1,
         }
@@ -238,7 +239,7 @@ impl Producer {
         sources: Sources,
         keys: &mut PoolKeys,
         slot: Slot,
-        task: Task,
+        mut task: Task,
         due_time: Timestamp,
     ) -> Option<Task> {
         let slot_start = self.config.get_slot_start(slot);
@@ -250,10 +251,11 @@ impl Producer {
         {
             return None;
         }
+        task.limit_selection(effects.now, deadline);
         if effects.now < due_time || task.running_job_count > 0 {
             return Some(task);
         }
-        self.sign_draft(effects, keys, slot, task.draft?, false);
+        self.sign_draft(effects, keys, slot, task.draft.take()?, false);
         None
     }
 

@@ -1,6 +1,9 @@
 //! Starts the drafts of one slot: checks leadership, plans the content and spawns the selection.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
+};
 
 use surge_consensus::{
     BlockBody, BlockHash, ChainRule, EpochContext, HeaderDraft, PoolKeys, Timestamp,
@@ -13,6 +16,8 @@ use crate::{Effects, Job, JobClass, cost};
 
 /// Size of the smallest common transaction, for estimating the time to fill a body.
 const SMALL_TRANSACTION_BYTES: u64 = 200;
+/// The class of a job that selects an EB, and its most transactions, which the mempool limits.
+const EB_SELECTION: (JobClass, usize) = (JobClass::Draft, usize::MAX);
 
 /// The block or follow-up of one slot, until it is signed.
 #[derive(Debug)]
@@ -25,6 +30,14 @@ pub(super) struct Task {
     pub running_job_count: usize,
     /// Whether the parent is not executed, so that no job has started.
     pub is_lagging: bool,
+    /// Makes the selection of an EB end with what it has.
+    is_stopped: Arc<AtomicBool>,
+}
+
+impl Drop for Task {
+    fn drop(&mut self) {
+        self.is_stopped.store(true, Ordering::Relaxed);
+    }
 }
 
 impl Task {
@@ -36,6 +49,15 @@ impl Task {
             draft: None,
             running_job_count: 0,
             is_lagging: sources.chain.view().tip().hash != parent_hash,
+            is_stopped: Arc::default(),
+        }
+    }
+
+    /// Stops selection after two thirds of the time to `deadline`; hashing the result takes the rest.
+    /// A slow producer thus announces a smaller EB instead of none.
+    pub fn limit_selection(&self, now: Timestamp, deadline: Timestamp) {
+        if now.duration_since(self.start_time) >= 2 * deadline.duration_since(now) {
+            self.is_stopped.store(true, Ordering::Relaxed);
         }
     }
 
@@ -44,14 +66,14 @@ impl Task {
         &mut self,
         effects: &mut Effects,
         drafter: Drafter,
-        max_count: usize,
+        (class, max_count): (JobClass, usize),
         create_draft: impl FnOnce(&Drafter) -> Option<Draft> + Send + 'static,
     ) {
         let count = drafter.mempool.estimate_transaction_count();
         let cost = cost::SELECT_TRANSACTION * count.min(max_count) as u32;
         let (parent_hash, task_start_time) = (self.parent_hash, self.start_time);
         self.running_job_count += 1;
-        effects.spawn(Job::new("draft", JobClass::Block, cost, move |_| {
+        effects.spawn(Job::new("draft", class, cost, move |_| {
             ProductionJobResult {
                 slot: drafter.slot,
                 task_start_time,
@@ -104,17 +126,17 @@ impl Producer {
 
         let plan = endorsement.plan_block(effects.now, &context.parameters, slot);
         let body_count = (context.parameters.max_body_bytes / SMALL_TRANSACTION_BYTES) as usize;
-        let drafter = self.create_drafter(sources, context, slot);
+        let drafter = self.create_drafter(&task, sources, context, slot);
         task.draft = Some(drafter.draft_commits(&plan, leader_proof.clone()));
         let Some(announcement) = &plan.announcement else {
             return Some(task);
         };
-        let stages = [(false, body_count)]
+        let stages = [(false, (JobClass::Block, body_count))]
             .into_iter()
-            .chain((announcement.is_due && !self.announces_early).then_some((true, usize::MAX)));
-        for (may_announce, max_count) in stages {
+            .chain((announcement.is_due && !self.announces_early).then_some((true, EB_SELECTION)));
+        for (may_announce, selection) in stages {
             let (plan, leader_proof) = (plan.clone(), leader_proof.clone());
-            task.spawn_job(effects, drafter.clone(), max_count, move |drafter| {
+            task.spawn_job(effects, drafter.clone(), selection, move |drafter| {
                 Some(drafter.draft_block(plan, leader_proof, may_announce))
             });
         }
@@ -151,20 +173,27 @@ impl Producer {
             sources
                 .endorsement
                 .plan_follow_up(effects.now, &context.parameters, slot, index)?;
-        let drafter = self.create_drafter(sources, context, slot);
-        task.spawn_job(effects, drafter, usize::MAX, move |drafter| {
+        let drafter = self.create_drafter(&task, sources, context, slot);
+        task.spawn_job(effects, drafter, EB_SELECTION, move |drafter| {
             drafter.draft_follow_up(plan, index)
         });
         Some(task)
     }
 
-    fn create_drafter(&self, sources: Sources, context: Arc<EpochContext>, slot: Slot) -> Drafter {
+    fn create_drafter(
+        &self,
+        task: &Task,
+        sources: Sources,
+        context: Arc<EpochContext>,
+        slot: Slot,
+    ) -> Drafter {
         Drafter {
             config: self.config.clone(),
             context,
             tip: sources.chain.view().tip().clone(),
             slot,
             mempool: sources.mempool.get_snapshot(),
+            is_stopped: task.is_stopped.clone(),
         }
     }
 }

@@ -419,6 +419,7 @@ impl TestNode {
             &self.branch,
             (available_bytes, u64::MAX),
             &Default::default(),
+            &false.into(),
         )?;
         validate_endorser_block(
             config,

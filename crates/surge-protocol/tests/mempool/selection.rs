@@ -192,6 +192,7 @@ fn forging_reads_no_more_transactions_from_a_larger_mempool() {
                 pending,
                 (u64::MAX, u64::MAX),
                 &Default::default(),
+                &false.into(),
             )
             .map(|(data, _)| data);
         assert_eq!(data.unwrap().manifest.count_transactions(), max_count);
@@ -199,6 +200,24 @@ fn forging_reads_no_more_transactions_from_a_larger_mempool() {
     });
     assert_eq!(read_counts[0], read_counts[1]);
     assert!(read_counts[0] < max_count + 1_000);
+}
+
+#[test]
+fn a_stopped_selection_reads_no_further_bundle() {
+    let network = create_network();
+    let (node, _) = create_node_in_surge(&network);
+    let snapshot = node.mempool.get_snapshot();
+    let selected = snapshot.select_endorser_block(
+        &network.config,
+        network.genesis_block.praos.context(),
+        1,
+        &node.branch,
+        (u64::MAX, u64::MAX),
+        &Default::default(),
+        &true.into(),
+    );
+    assert!(selected.is_none());
+    assert_eq!(snapshot.read_count(), 0);
 }
 
 #[test]

@@ -12,7 +12,7 @@ use surge_consensus::Timestamp;
 use surge_crypto::Hash32;
 use surge_protocol::{Job, JobClass, JobContext, JobResult, Store, votes::VoteCache};
 
-/// Workers for all classes but [`JobClass::Block`], as in the production driver.
+/// Workers for the classes without a worker of their own, as in the production driver.
 const SHARED_WORKER_COUNT: usize = 2;
 /// A result that no node has used for this long is evicted. A late node then computes it again.
 const RESULT_LIFETIME: Duration = Duration::from_secs(120);
@@ -22,8 +22,9 @@ const SHARD_COUNT: usize = 64;
 #[derive(Default)]
 pub struct Workers {
     /// One queue per [`JobClass`].
-    queues: [VecDeque<Job>; 3],
-    is_block_worker_busy: bool,
+    queues: [VecDeque<Job>; 4],
+    /// For [`JobClass::Block`] and [`JobClass::Draft`].
+    is_dedicated_worker_busy: [bool; 2],
     busy_shared_worker_count: usize,
 }
 
@@ -34,10 +35,17 @@ impl Workers {
 
     /// Assigns the next job to a free worker, which stays busy until [`Self::finish_job`].
     pub fn start_job(&mut self) -> Option<Job> {
-        let [block_queue, shared_queues @ ..] = &mut self.queues;
-        if !self.is_block_worker_busy && !block_queue.is_empty() {
-            self.is_block_worker_busy = true;
-            return block_queue.pop_front();
+        let (dedicated_queues, shared_queues) = self
+            .queues
+            .split_at_mut(self.is_dedicated_worker_busy.len());
+        for (queue, is_busy) in dedicated_queues
+            .iter_mut()
+            .zip(&mut self.is_dedicated_worker_busy)
+        {
+            if !*is_busy && !queue.is_empty() {
+                *is_busy = true;
+                return queue.pop_front();
+            }
         }
         if self.busy_shared_worker_count == SHARED_WORKER_COUNT {
             return None;
@@ -49,7 +57,9 @@ impl Workers {
 
     pub fn finish_job(&mut self, class: JobClass) {
         match class {
-            JobClass::Block => self.is_block_worker_busy = false,
+            JobClass::Block | JobClass::Draft => {
+                self.is_dedicated_worker_busy[class as usize] = false
+            }
             JobClass::Lane | JobClass::Background => self.busy_shared_worker_count -= 1,
         }
     }

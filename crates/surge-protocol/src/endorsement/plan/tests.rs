@@ -97,6 +97,27 @@ fn block_waits_for_a_new_eb_until_the_timeout_and_only_while_the_lane_certifies(
 }
 
 #[test]
+fn block_waits_for_an_eb_whose_validation_is_running() {
+    let mut fixture = Fixture::new();
+    let id = fixture.announce_eb(None);
+    let delay = Duration::from_millis(500);
+    assert_eq!(fixture.plan_eb_tip(delay), None);
+    let view = fixture.endorsement.view.clone();
+    fixture
+        .endorsement
+        .graph
+        .entries
+        .get_mut(&id)
+        .unwrap()
+        .validation = Validation::Running { data: None, view };
+    assert_eq!(fixture.plan_eb_tip(delay), Some(id));
+    assert_eq!(
+        fixture.plan_eb_tip(fixture.endorsement.limits.validation_timeout),
+        None
+    );
+}
+
+#[test]
 fn quorum_is_lost_from_a_failed_vote_until_a_newer_certificate() {
     let mut fixture = Fixture::new();
     let [first, second] = [None, None].map(|eb_tip| fixture.announce_eb(eb_tip));

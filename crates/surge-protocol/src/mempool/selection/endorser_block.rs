@@ -1,6 +1,10 @@
 //! Builds an EB's manifest: urgent bundles by fee, then the others in order of arrival.
 
-use std::{cmp::Reverse, collections::BTreeSet};
+use std::{
+    cmp::Reverse,
+    collections::BTreeSet,
+    sync::atomic::{AtomicBool, Ordering},
+};
 
 use foldhash::HashMap;
 use foldhash::HashSet;
@@ -26,7 +30,9 @@ const MAX_FIRST_ENTRY_BYTES: u64 = MAX_ENTRY_BYTES + 48;
 
 impl MempoolSnapshot {
     /// Returns an EB that is valid on `pending.ledger` and is within both budgets, with its
-    /// work, or `None` if it would be empty. The bundles in `paid` are free.
+    /// work, or `None` if it would be empty. The bundles in `paid` are free. Once
+    /// `is_stopped` is set, no further bundle is added.
+    #[allow(clippy::too_many_arguments, reason = "the limits are independent")]
     pub fn select_endorser_block(
         &self,
         config: &ChainConfig,
@@ -35,6 +41,7 @@ impl MempoolSnapshot {
         pending: &BranchView,
         (available_bytes, available_work): (u64, Work),
         paid: &HashSet<BundleHash>,
+        is_stopped: &AtomicBool,
     ) -> Option<(EbData, Work)> {
         let mut candidates = self.collect_unselected(pending);
         candidates.retain(|candidate| {
@@ -63,7 +70,7 @@ impl MempoolSnapshot {
             budget: WorkBudget::new(self.limits.max_selection_work),
         };
         for index in 0..candidates.len() {
-            if builder.is_full() {
+            if builder.is_full() || is_stopped.load(Ordering::Relaxed) {
                 break;
             }
             builder.add_candidate(index);
