@@ -42,7 +42,29 @@ The transport alternates among peers per message, which the first model lacked. 
 
 ## On the node
 
-RESULTS
+Each row is one run of 80-100 s at 2,000 tx/s, in which the fault `unseen_bodies` fills the bodies to
+48 KiB. In the 600-node runs of `6c80190` and `6c503dd`, a quarter to a third of the blocks arrived as fast
+as empty ones and were probably not filled. With 20-40 full blocks per run, p95 is nearly the maximum.
+
+| Network | Commit | Faults | Δ (p95) / max, s |
+|---|---|---|---|
+| 600 simulated nodes | `6c80190` | None | 0.61 / 0.63 |
+| | Just before `a04d9ee` | None | 0.58 / 0.61 |
+| | Just before `a04d9ee` | 20% withhold data and spam | 0.63 / 0.81 |
+| | `6c503dd` | 20% withhold data | 0.50 / 0.57 |
+| | `6c503dd` | 10% spam | 0.61 / 0.68 |
+| 15 processes, QUIC over emulated links | `6c503dd` | None | 0.40 / 0.41 |
+
+**The slowest blocks came from producers without a far peer.** After a cold start of 600 nodes, 15 of 25
+producers had no peer outside their region, because they had drawn their peers from the first few addresses
+that they learned. With early rotation and one far peer (`a04d9ee`), none of 9 sampled producers had that
+problem, and the median for full bodies fell from about 0.53 to 0.47 s.
+
+**Overload fills the downlink's queue.** With 3,500 tx/s offered to 24 simulated nodes, Δ was 0.95 s when
+requests were paced to 92% of the link, 0.60 s at 88%, 0.62 s at 86% and 0.51 s at 85%. The best minute
+fell from 2,865 to 2,635 tx/s at 86%, which is the choice: 2,500 tx/s of mixed traffic need about 84% on
+600 nodes. Reserving the downlink when the header arrives did not help, because the replies that cause
+the queue have already been requested.
 
 Tried on 60 simulated nodes, each within the noise of 15 blocks: reserving the downlink when the header
 arrives, and requesting only the last four chunks. A request burst of 35 ms instead of 75 gained about
@@ -59,7 +81,7 @@ frame makes its size a fact that voters can check. Zstandard alone gains little 
 transactions that one of 600 origins collects in a second, so the origin first omits the implied hashes
 and separates structure from keys and signatures. With 600 simulated nodes, bundles take 0.86 B per byte
 of padded 500 B transfers, headers included, and 0.75 B for mixed traffic. Mixed traffic of 2,500 tx/s
-for 50 s then landed with nothing refused, at p99 13.8 s. References to ids in earlier bundles were
+for 50 s then landed with nothing refused, at p99 13.5 s (`6c503dd`). References to ids in earlier bundles were
 rejected: a bundle must decode by itself.
 
 ## Junk
@@ -69,3 +91,5 @@ and 5% of stake could fill the spare capacity of every link. A bundle that certi
 is different. With a limit on those alone, junk from 10% of stake took about 11% of the link (60 simulated
 nodes). With such origins also ranked last, it took 4% (40 nodes, 140 s, against the same seed without
 spam), and p99 rose from 14.4 to 14.5 s.
+On 600 nodes it took about 27% during its first 70 s, because the origins may spend the allowance of a whole
+bundle lifetime at once. The spammers' own clients then wait until they resend elsewhere.
