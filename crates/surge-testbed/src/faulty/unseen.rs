@@ -63,6 +63,8 @@ pub(super) fn build_transactions(
 
     let funds = create_genesis_output(u16::MAX);
     let mut input = funds.iter_outputs(fund as usize).nth(slot as usize)?;
+    // A draft may be for a slot after the end of the fault, which has no output.
+    tip.ledger.get_output(&input.0)?;
     // No block has slot 0, so this output stays unspent.
     let (collateral, _) = funds.iter_outputs(fund as usize).next()?;
     let (mut transactions, mut total_work) = (Vec::new(), 0);
