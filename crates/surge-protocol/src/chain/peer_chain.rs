@@ -39,7 +39,7 @@ impl PeerChain {
     /// Drops the final headers of a response whose elections already have two others in the tree.
     ///
     /// An honest peer may have adopted a third one, so each peer adds one per election, until two
-    /// are applied. That also bounds replacements by a rising operational certificate counter.
+    /// are adopted. That also bounds replacements by a rising operational certificate counter.
     pub fn trim_equivocations<'a>(
         &mut self,
         tree: &BlockTree,
@@ -55,9 +55,9 @@ impl PeerChain {
             if iter_rivals().count() < MAX_FLOODED_HEADERS_PER_ELECTION {
                 break;
             }
-            let applied = iter_rivals().filter_map(|other| tree.get_applied(&other.hash()));
+            let adopted = iter_rivals().filter(|other| tree.is_adopted(&other.hash()));
             if last.slot > self.surplus_header_slot
-                && applied.count() < MAX_FLOODED_HEADERS_PER_ELECTION
+                && adopted.count() < MAX_FLOODED_HEADERS_PER_ELECTION
             {
                 self.surplus_header_slot = last.slot;
                 break;

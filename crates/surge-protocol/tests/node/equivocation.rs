@@ -30,6 +30,22 @@ fn forge_rivals(harness: &mut Harness) -> Vec<ForgedBlock> {
     (0..10).map(sign_block).collect()
 }
 
+/// Returns children of `parent` from one election with distinct bodies, once their slot has begun.
+fn forge_payment_rivals<const COUNT: usize>(
+    harness: &mut Harness,
+    parent: &AppliedBlock,
+) -> [ForgedBlock; COUNT] {
+    let rivals: [_; COUNT] = std::array::from_fn(|fund_index| {
+        let content = BlockContent {
+            transactions: vec![harness.network.create_payment(fund_index)],
+            ..BlockContent::default()
+        };
+        harness.forge_block(parent, content)
+    });
+    harness.run_until(harness.network.config.get_slot_start(rivals[0].header.slot));
+    rivals
+}
+
 /// Claims `block` as the peer's tip, and answers the node's request with its header.
 fn offer_header(harness: &mut Harness, block: &ForgedBlock) {
     harness.header_response = Some(vec![block.header.clone()]);
@@ -72,14 +88,8 @@ fn rising_certificate_counter_replaces_a_block_only_once() {
 fn peer_adds_one_childless_header_beyond_the_first_two() {
     let mut harness = Harness::new(ChainRule::Pipelined);
     // The peer serves no body, so no block is applied.
-    let rivals = [0, 1, 2, 3, 4].map(|fund_index| {
-        let content = BlockContent {
-            transactions: vec![harness.network.create_payment(fund_index)],
-            ..BlockContent::default()
-        };
-        harness.forge_block(&harness.get_tip(), content)
-    });
-    harness.run_until(harness.network.config.get_slot_start(rivals[0].header.slot));
+    let parent = harness.get_tip();
+    let rivals = forge_payment_rivals::<5>(&mut harness, &parent);
     let results = rivals.map(|block| {
         offer_header(&mut harness, &block);
         has_header(&mut harness, &block)
@@ -134,4 +144,27 @@ fn node_votes_on_a_chain_through_the_third_header_of_an_election() {
     harness.run_for_ms(5_000);
     assert_eq!(harness.get_tip().hash, child.header.hash());
     assert_eq!(harness.list_voted_ids(), [get_announcement_id(&child)]);
+}
+
+#[test]
+fn two_adopted_blocks_exclude_a_third_while_execution_lags() {
+    let mut harness = Harness::new(ChainRule::Pipelined);
+    // The peer does not serve this EB, so no block after its announcement is executed.
+    let data = harness.create_endorser_block(10..20);
+    let ancestors = harness
+        .network
+        .commit_endorser_block(&harness.get_tip(), &data, &[]);
+    harness.run_until(harness.network.config.get_slot_start(ancestors[1].slot));
+    harness.serve_blocks(&ancestors);
+    harness.send_message(ChainMessage::Tip(ChainPoint::from(&*ancestors[1])));
+    harness.run_for_ms(1_000);
+    let rivals = forge_payment_rivals::<3>(&mut harness, &ancestors[1]);
+    let results = rivals.map(|block| {
+        offer_header(&mut harness, &block);
+        harness.serve_block(&block);
+        harness.run_for_ms(300);
+        has_header(&mut harness, &block)
+    });
+    assert_eq!(harness.get_tip().height, 1);
+    assert_eq!(results, [true, true, false]);
 }
