@@ -11,6 +11,7 @@ use super::{
 };
 use crate::{
     checker::is_quorum,
+    network::NetworkPlan,
     record::{FaultRecord, RunRecord, RunTime},
     scenario::FaultKind,
 };
@@ -53,7 +54,12 @@ pub(super) struct Connectivity {
 }
 
 impl Connectivity {
-    pub fn new(record: &RunRecord, stakes: &[u64], consensus: &ConsensusParameters) -> Self {
+    pub fn new(
+        plan: &NetworkPlan,
+        record: &RunRecord,
+        stakes: &[u64],
+        consensus: &ConsensusParameters,
+    ) -> Self {
         let total_stake = stakes.iter().sum();
         let mut seat_stakes = stakes.to_vec();
         for node in (0..stakes.len())
@@ -62,14 +68,17 @@ impl Connectivity {
         {
             seat_stakes[node] = 0;
         }
-        let cool_down_ms =
-            consensus.security_parameter * consensus.slots_per_block * consensus.slot_length_ms;
+        let block_times = Vec::from_iter(
+            record
+                .chain
+                .iter()
+                .map(|block| plan.get_slot_start_ms(block.point.slot)),
+        );
         let withholdings =
             (record.faults.iter()).filter(|fault| fault.kind == FaultKind::WithholdCheckpoints);
-        let cool_downs = Vec::from_iter(
-            withholdings
-                .map(|fault| fault.end_ms..fault.end_ms.saturating_add(cool_down_ms as RunTime)),
-        );
+        let cool_downs = Vec::from_iter(withholdings.map(|fault| {
+            fault.end_ms..compute_cool_down_end(fault.end_ms, &block_times, consensus)
+        }));
         let fault_times = record
             .faults
             .iter()
@@ -183,4 +192,40 @@ fn compute_reaches(
         }
     };
     (0..seat_stakes.len()).map(get_reach).collect()
+}
+
+/// Returns when a cool-down ends that a fault causes just before `fault_end_ms`. It lasts for
+/// `security_parameter` blocks of `block_times`, and at least for their expected duration.
+fn compute_cool_down_end(
+    fault_end_ms: RunTime,
+    block_times: &[RunTime],
+    consensus: &ConsensusParameters,
+) -> RunTime {
+    let duration_ms =
+        consensus.security_parameter * consensus.slots_per_block * consensus.slot_length_ms;
+    let start_height = block_times.partition_point(|&time| time <= fault_end_ms);
+    let end_block_ms = block_times.get(start_height + consensus.security_parameter as usize);
+    fault_end_ms
+        .saturating_add(duration_ms as RunTime)
+        .max(end_block_ms.copied().unwrap_or(RunTime::MAX))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cool_down_ends_after_both_its_duration_and_its_block_count() {
+        let consensus = ConsensusParameters {
+            security_parameter: 10,
+            slots_per_block: 10,
+            slot_length_ms: 100,
+            ..ConsensusParameters::new(surge_consensus::ChainRule::Pipelined)
+        };
+        let end_times = [500, 2_000, 10_000].map(|interval_ms| {
+            let block_times = Vec::from_iter((0..60_000).step_by(interval_ms));
+            compute_cool_down_end(5_000, &block_times, &consensus)
+        });
+        assert_eq!(end_times, [15_000, 26_000, RunTime::MAX]);
+    }
 }

@@ -32,7 +32,7 @@ const EVENT_DELAY_MS: RunTime = 2_000;
 pub fn check_history(plan: &NetworkPlan, record: &RunRecord) -> Vec<Violation> {
     let consensus = plan.create_genesis(record.start_time_s).consensus;
     let stakes: Vec<_> = plan.nodes.iter().map(|node| node.stake).collect();
-    let connectivity = Connectivity::new(record, &stakes, &consensus);
+    let connectivity = Connectivity::new(plan, record, &stakes, &consensus);
     let timelines: Vec<_> = record
         .nodes
         .iter()
