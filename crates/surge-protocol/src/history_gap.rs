@@ -4,7 +4,9 @@ use std::{ops::Range, sync::Arc};
 
 use foldhash::{HashMap, HashSet};
 use minicbor::{Decode, Encode};
-use surge_consensus::{AppliedBlock, BlockBody, BlockOutcome, EbData, Height, SkippedBlock};
+use surge_consensus::{
+    AppliedBlock, BlockBody, BlockOutcome, CommittedEb, EbData, Height, SkippedBlock,
+};
 use surge_ledger::{LedgerState, Slot, TransactionId, VerifiedTransaction, restore_transaction};
 
 use crate::{Admission, AdmissionStatus, ConfirmedBlock, ConfirmedEb};
@@ -93,6 +95,8 @@ impl HistoryGap {
 /// Consecutive finalized blocks after the confirmed one, and the state after the last.
 #[derive(Debug)]
 pub struct Skip {
+    /// The last committed EB before the first of `blocks`.
+    pub base_committed_eb: Option<CommittedEb>,
     /// Ends with `target`.
     pub blocks: Vec<(SkippedBlock, BlockOutcome)>,
     /// Restored from a snapshot, so it has no diffs.
@@ -109,7 +113,12 @@ impl Skip {
 
     /// Iterates over the blocks with their index entries, whose transaction counts are 0.
     pub fn iter_entries(&self) -> impl Iterator<Item = (&SkippedBlock, ConfirmedBlock)> {
-        self.blocks.iter().map(|(block, outcome)| {
+        let mut committed = self.base_committed_eb;
+        self.blocks.iter().map(move |(block, outcome)| {
+            let is_in_order = block.check_commit_order(committed).is_ok();
+            if let Some(last) = block.commits.last().filter(|_| !outcome.is_void) {
+                committed = Some(last.committed);
+            }
             let commits = block.commits.iter().zip(block.body.commits());
             let endorser_blocks = commits.map(|(verified, commit)| ConfirmedEb {
                 announcement_id: verified.id,
@@ -122,9 +131,13 @@ impl Skip {
                 hash: block.header.hash(),
                 header: Some(block.header.clone()),
                 state_hash: outcome.state_hash,
-                void_ebs: outcome
-                    .is_void
-                    .then(|| endorser_blocks.clone().map(|eb| eb.hash).collect()),
+                void_ebs: outcome.is_void.then(|| {
+                    endorser_blocks
+                        .clone()
+                        .filter(|_| is_in_order)
+                        .map(|eb| eb.hash)
+                        .collect()
+                }),
                 endorser_blocks: endorser_blocks.filter(|_| !outcome.is_void).collect(),
                 transaction_count: 0,
             };

@@ -222,7 +222,8 @@ pub struct ConfirmedBlock {
     /// Includes the transactions of `endorser_blocks`. All counts are 0 in a [`HistoryGap`].
     #[n(4)]
     pub transaction_count: u64,
-    /// The EBs that the body lists, if it is void. The block then has no EB and no transaction.
+    /// If the body is void, the EBs that a node needs to find that out. The block then has no EB
+    /// and no transaction.
     #[n(5)]
     pub void_ebs: Option<Vec<EbHash>>,
 }

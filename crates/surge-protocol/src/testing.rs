@@ -153,6 +153,7 @@ pub fn create_skip(
         verify_skipped_blocks(config, base, pairs.collect()).expect("the blocks are valid");
     let outcomes = blocks.iter().map(|block| block.get_outcome());
     Arc::new(Skip {
+        base_committed_eb: base.last_committed_eb,
         blocks: skipped.into_iter().zip(outcomes).collect(),
         target: target.expect("the summary is that of the outputs"),
         slot: 5,

@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
-use super::commit::CommitSequence;
-use crate::{Anchor, BlockBody, BlockError, ChainConfig, EpochContext, Header, VerifiedCommit};
+use super::commit::{CommitSequence, check_order};
+use crate::{
+    Anchor, BlockBody, BlockError, ChainConfig, CommittedEb, EpochContext, Header, VerifiedCommit,
+};
 
 /// A block whose header, body and certificates are valid. Cloning it is cheap.
 #[derive(Clone, Debug)]
@@ -18,6 +20,27 @@ pub struct AdoptedBlock {
     pub commits: Arc<[VerifiedCommit]>,
     /// Equal to [`AppliedBlock::anchors`](crate::AppliedBlock::anchors) of this block.
     pub anchors: Arc<[Anchor]>,
+}
+
+impl AdoptedBlock {
+    /// Checks that the first commit follows `previous`, the parent's last committed EB. A block
+    /// that fails this is executed without the data of its EBs, and no node has to keep that data.
+    pub fn check_commit_order(&self, previous: Option<CommittedEb>) -> Result<(), BlockError> {
+        let first = self.body.commits().first().zip(self.commits.first());
+        first.map_or(Ok(()), |(commit, verified)| {
+            check_order(previous, &commit.announcement, &verified.committed)
+                .map_err(|error| BlockError::Commit { index: 0, error })
+        })
+    }
+
+    /// Returns whether the first commit is too old to follow `committed` or any later EB.
+    pub fn has_stale_commit(&self, committed: CommittedEb) -> bool {
+        let position = self
+            .commits
+            .first()
+            .and_then(|commit| commit.committed.position);
+        position.is_some() && position <= committed.position
+    }
 }
 
 /// Checks `body` against the verified header of `block`, whose parent has `parent_anchors`.

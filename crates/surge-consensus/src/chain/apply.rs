@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use surge_ledger::{Epoch, Lane, LedgerDiff, LedgerState, Slot, verify_transactions};
 
-use super::commit::check_order;
 use crate::endorser_block::apply_endorser_block;
 use crate::parameter_update::enact_proposal;
 use crate::stake::ValidatorSet;
@@ -76,7 +75,8 @@ pub fn apply_block(
     execute_block(config, parent, &block, inputs)
 }
 
-/// Returns the state after `block`, given one of `inputs` per commit.
+/// Returns the state after `block`, given one of `inputs` per commit. They are ignored if
+/// [`AdoptedBlock::check_commit_order`] fails.
 ///
 /// If execution is deferred, an error only ever blames `parent` or `inputs`: a body that breaks a
 /// rule is void, and the rest of the block takes effect.
@@ -87,7 +87,11 @@ pub fn execute_block(
     inputs: &[EbInput],
 ) -> Result<Arc<AppliedBlock>, BlockError> {
     let (praos, ledger) = execute_header(config, parent, &block.header)?;
-    check_inputs(block, inputs)?;
+    let order_result = block.check_commit_order(parent.last_committed_eb);
+    let inputs = match order_result {
+        Ok(()) => check_inputs(block, inputs).map(|()| inputs)?,
+        Err(_) => &[],
+    };
     let is_deferred = config.is_execution_deferred(&block.context.parameters);
     let empty = BodyEffects {
         ledger,
@@ -96,7 +100,8 @@ pub fn execute_block(
         body_diff: Arc::default(),
     };
     let body = block.body.clone();
-    let (effects, body, void_body) = match empty.clone().execute_body(config, block, inputs) {
+    let result = order_result.and_then(|()| empty.clone().execute_body(config, block, inputs));
+    let (effects, body, void_body) = match result {
         Ok(effects) => (effects, body, None),
         Err(error) if is_deferred && error.get_mismatched_segment().is_none() => {
             let void_body = VoidBody {
@@ -215,7 +220,6 @@ impl BodyEffects {
     ) -> Result<(), CommitError> {
         let (announcement, context, slot) =
             (&commit.announcement, &verified.context, verified.slot);
-        check_order(self.last_committed_eb, announcement, &verified.committed)?;
         let (ledger, eb) = match input {
             EbInput::Validated(eb) => {
                 let result = self.ledger.apply_diff(&eb.diff);

@@ -11,7 +11,7 @@ pub struct VoidBody {
     /// The body that the header commits to.
     pub body: BlockBody,
     /// One per commit of `body`. A node needs their data to find that the body is void, so stores
-    /// keep it. Empty in a restored block.
+    /// keep it. Empty if the first commit is out of order, and in a restored block.
     pub manifests: Vec<Manifest>,
     /// The failed rule. Empty in a restored block.
     pub reason: String,

@@ -69,8 +69,16 @@ impl Chain {
         candidates: &[Candidate],
     ) -> Vec<EbDemand> {
         let (mut demand, mut demanded_bytes) = (Vec::new(), 0);
+        // By candidate: the last committed EB of its nearest executed ancestor.
+        let mut committed_ebs = BTreeMap::new();
         for Candidate { header, depth } in candidates {
             let hash = header.hash();
+            let parent = self.tree.get_applied(&header.parent_hash).cloned();
+            let committed = match &parent {
+                Some(parent) => parent.last_committed_eb,
+                None => committed_ebs.get(&header.parent_hash).copied(),
+            };
+            committed_ebs.extend(committed.map(|eb| (hash, eb)));
             let block = self.tree.get_checked(&hash).cloned();
             let Some(body) = block.as_ref().map(|block| block.body.clone()).or_else(|| {
                 diffusion
@@ -79,13 +87,14 @@ impl Chain {
             }) else {
                 continue;
             };
-            let ready = self
-                .tree
-                .get_applied(&header.parent_hash)
-                .cloned()
-                .zip(block);
+            let is_out_of_order = block.as_ref().is_some_and(|block| match parent {
+                Some(_) => block.check_commit_order(committed).is_err(),
+                None => committed.is_some_and(|eb| block.has_stale_commit(eb)),
+            });
+            let commits = if is_out_of_order { &[] } else { body.commits() };
+            let ready = parent.zip(block);
             let mut inputs = Vec::new();
-            for commit in body.commits() {
+            for commit in commits {
                 if let Some(input) = self
                     .execution
                     .find_validated(endorsement, &commit.announcement)
@@ -114,7 +123,7 @@ impl Chain {
                 }
             }
             if let Some((parent, block)) = ready
-                && inputs.len() == body.commits().len()
+                && inputs.len() == commits.len()
                 && self.busy_blocks.insert(hash)
             {
                 if inputs.iter().any(|(_, lacks_bundles)| *lacks_bundles) {

@@ -5,7 +5,7 @@
 
 use std::{collections::VecDeque, mem, ops::Range, sync::Arc};
 
-use surge_consensus::{BlockBody, Header, Height, Timestamp};
+use surge_consensus::{BlockBody, EbCommit, Header, Height, Timestamp};
 
 use super::SyncJobResult;
 use crate::diffusion::{Demand, Diffusion, EbDemand, EbStatus};
@@ -17,6 +17,30 @@ use crate::{
 /// Blocks that are demanded at once, so that the link stays busy between two of them.
 const WINDOW_BLOCK_COUNT: usize = 4;
 
+/// A block whose data the store may lack.
+#[derive(Debug)]
+struct IncompleteBlock {
+    header: Header,
+    is_void: bool,
+    /// False for a body that is void by the order of its commits. No node keeps its EBs.
+    needs_ebs: bool,
+}
+
+impl IncompleteBlock {
+    fn from_entry(block: ConfirmedBlock) -> Option<Self> {
+        let needs_ebs = !block.void_ebs.as_ref().is_some_and(Vec::is_empty);
+        Some(Self {
+            is_void: block.is_void(),
+            needs_ebs,
+            header: block.header?,
+        })
+    }
+
+    fn get_required_commits<'a>(&self, body: &'a BlockBody) -> &'a [EbCommit] {
+        if self.needs_ebs { body.commits() } else { &[] }
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct Backfill {
     view: Arc<ChainView>,
@@ -27,10 +51,10 @@ pub(crate) struct Backfill {
     gap: HistoryGap,
     /// The selected chain is complete below this height.
     next_height: Height,
-    /// The headers from `next_height` on, and whether each one's body is void.
-    window: VecDeque<(Header, bool)>,
+    /// The blocks from `next_height` on.
+    window: VecDeque<IncompleteBlock>,
     /// The damaged block under repair, and the deadline.
-    repair: Option<(Header, Timestamp)>,
+    repair: Option<(IncompleteBlock, Timestamp)>,
     /// Since when the block at `next_height` has been the next to complete.
     progress_time: Option<Timestamp>,
     is_reading_header: bool,
@@ -97,9 +121,9 @@ impl Backfill {
     }
 
     pub(super) fn start_repair(&mut self, effects: &Effects, block: Option<ConfirmedBlock>) {
-        if let Some(header) = block.and_then(|block| block.header) {
+        if let Some(block) = block.and_then(IncompleteBlock::from_entry) {
             self.repair
-                .get_or_insert((header, effects.now + effects.limits.sync.repair_timeout));
+                .get_or_insert((block, effects.now + effects.limits.sync.repair_timeout));
         }
     }
 
@@ -121,9 +145,9 @@ impl Backfill {
         self.is_reading_header = false;
         self.needs_advance |= block.is_some();
         let height = self.get_window_end();
-        let entry = block.and_then(|block| Some((block.header.clone()?, block.is_void())));
+        let entry = block.and_then(IncompleteBlock::from_entry);
         self.window
-            .extend(entry.filter(|(header, _)| header.height == height));
+            .extend(entry.filter(|block| block.header.height == height));
     }
 
     /// Returns the demand if it may have changed.
@@ -131,11 +155,11 @@ impl Backfill {
         if !mem::take(&mut self.needs_advance) {
             return None;
         }
-        if let Some((header, is_void)) = self.window.front()
-            && let Some(mut data) = store_complete_block(effects, header, diffusion)
+        if let Some(block) = self.window.front()
+            && let Some(mut data) = store_complete_block(effects, block, diffusion)
         {
             if self.gap.remove_first(data.height) {
-                if *is_void {
+                if block.is_void {
                     (data.body, data.endorser_blocks) = (BlockBody::default(), Vec::new());
                 }
                 effects.write(vec![Record::IndexSkipped(data)]);
@@ -156,10 +180,9 @@ impl Backfill {
             effects.notify(Notification::BackfillChanged { block_count });
         }
         self.repair
-            .take_if(|(header, _)| store_complete_block(effects, header, diffusion).is_some());
-        let damaged = self.repair.iter().map(|(header, _)| header);
-        let missing = self.window.iter().map(|(header, _)| header);
-        Some(create_demand(damaged.chain(missing), diffusion))
+            .take_if(|(block, _)| store_complete_block(effects, block, diffusion).is_some());
+        let damaged = self.repair.iter().map(|(block, _)| block);
+        Some(create_demand(damaged.chain(&self.window), diffusion))
     }
 
     pub(super) fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
@@ -180,7 +203,7 @@ impl Backfill {
 
     fn rewind_to(&mut self, height: Height) {
         self.next_height = self.next_height.min(height);
-        self.window.retain(|(header, _)| header.height < height);
+        self.window.retain(|block| block.header.height < height);
         self.needs_advance = true;
     }
 
@@ -195,12 +218,14 @@ impl Backfill {
         if self.window.len() == WINDOW_BLOCK_COUNT || height >= self.heights.end {
             return;
         }
-        let block = self.view.get_block(height);
-        if let Some(entry) = block.and_then(|block| Some((block.header.clone()?, block.is_void())))
+        // The confirmed block may be restored, and only the store then knows a void body's EBs.
+        let block = (self.view.get_block(height))
+            .filter(|block| !block.is_void() || height > self.view.confirmed.height);
+        if let Some(entry) = block.and_then(|block| IncompleteBlock::from_entry((&**block).into()))
         {
             self.window.push_back(entry);
             self.needs_advance = true;
-        } else if height < self.view.confirmed.height
+        } else if height <= self.view.confirmed.height
             && !mem::replace(&mut self.is_reading_header, true)
         {
             effects.spawn(create_read_job(height, SyncJobResult::BackfillBlockRead));
@@ -220,19 +245,28 @@ fn create_read_job(
     )
 }
 
-/// Demands the bodies of `headers`, and the EBs of those that have arrived, as history.
-fn create_demand<'a>(headers: impl Iterator<Item = &'a Header>, diffusion: &Diffusion) -> Demand {
+/// Demands the bodies of `blocks`, and the EBs of those that have arrived, as history.
+fn create_demand<'a>(
+    blocks: impl Iterator<Item = &'a IncompleteBlock>,
+    diffusion: &Diffusion,
+) -> Demand {
     let (mut demand, priority) = (Demand::default(), Priority::History);
-    for header in headers {
+    for block in blocks {
+        let header = &block.header;
         demand.bodies.push((header.clone(), priority));
         let body = diffusion.get_body(&header.hash()).unwrap_or_default();
         demand
             .endorser_blocks
-            .extend(body.commits().iter().map(|commit| EbDemand {
-                eb: commit.announcement.proposal.eb,
-                slot: header.slot,
-                priority,
-            }));
+            .extend(
+                block
+                    .get_required_commits(&body)
+                    .iter()
+                    .map(|commit| EbDemand {
+                        eb: commit.announcement.proposal.eb,
+                        slot: header.slot,
+                        priority,
+                    }),
+            );
     }
     demand
 }
@@ -241,13 +275,14 @@ fn create_demand<'a>(headers: impl Iterator<Item = &'a Header>, diffusion: &Diff
 /// The store would otherwise delete those that arrived after the block's confirmation.
 fn store_complete_block(
     effects: &mut Effects,
-    header: &Header,
+    block: &IncompleteBlock,
     diffusion: &Diffusion,
 ) -> Option<BlockData> {
+    let header = &block.header;
     let body = diffusion.get_body(&header.hash())?;
     let mut endorser_blocks = Vec::new();
     let mut objects = vec![Object::Body(header.hash(), body.clone())];
-    for commit in body.commits() {
+    for commit in block.get_required_commits(&body) {
         let EbStatus::Complete { data, .. } =
             diffusion.get_endorser_block(&commit.announcement.proposal.eb)
         else {

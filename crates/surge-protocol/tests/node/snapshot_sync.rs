@@ -418,3 +418,57 @@ fn skipped_block_needs_a_valid_certificate() {
         assert_eq!(result.is_ok(), is_valid);
     }
 }
+
+#[test]
+fn body_with_an_out_of_order_commit_needs_no_eb_in_replay_or_backfill() {
+    for uses_snapshot in [false, true] {
+        let mut fixture = Fixture::new();
+        let (network, parent) = (&fixture.harness.network, &fixture.blocks[1]);
+        // A certified sibling of the committed EB, whose data no node has.
+        let data = fixture.harness.create_endorser_block(30..35);
+        let announcement = Announcement {
+            index: 1,
+            proposal: network.create_proposal(&data),
+            ..parent.body.commits()[0].announcement.clone()
+        };
+        let subject = VoteSubject::EndorserBlock(announcement.id());
+        let commit = EbCommit {
+            certificate: network.create_certificate(
+                &parent.praos.context().committee,
+                subject,
+                0..3,
+            ),
+            announcement,
+        };
+        let content = BlockContent {
+            min_slot: parent.slot
+                + network
+                    .config
+                    .count_slots(network.config.lane.follow_up_interval_ms),
+            commits: vec![(commit, EbInput::Data(data))],
+            ..BlockContent::default()
+        };
+        fixture.blocks[2] = network.extend_chain(parent, content);
+        fixture.blocks[3] = network.extend_chain(&fixture.blocks[2], BlockContent::default());
+        assert!(fixture.blocks[2].is_void());
+        if !uses_snapshot {
+            fixture.harness.settings.snapshot_threshold = Duration::from_secs(86_400);
+            fixture.harness.edit_reply = Some;
+        }
+        fixture.offer_snapshot();
+        fixture.finalize_height(SNAPSHOT_HEIGHT + 1);
+        let harness = &mut fixture.harness;
+        harness.edit_reply = Some;
+        harness.run_for_ms(20_000);
+        assert_eq!(
+            harness.get_metric("skipped_blocks_total", None) > 0,
+            uses_snapshot
+        );
+        assert_eq!(harness.get_tip().state_hash, fixture.blocks[3].state_hash);
+        assert_eq!(harness.get_metric("backfill_blocks", None), 0);
+        assert_eq!(
+            harness.disk.get_confirmed_block(3).unwrap().void_ebs,
+            Some(Vec::new())
+        );
+    }
+}

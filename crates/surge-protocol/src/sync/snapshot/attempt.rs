@@ -122,6 +122,7 @@ impl Attempt {
                 let confirmed_height = chain.view().confirmed.height;
                 let blocks = self.blocks.drain(..).zip(outcomes);
                 Arc::new(Skip {
+                    base_committed_eb: chain.view().confirmed.last_committed_eb,
                     blocks: Vec::from_iter(
                         blocks.filter(|(block, _)| block.header.height > confirmed_height),
                     ),
