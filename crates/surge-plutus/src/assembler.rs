@@ -82,10 +82,6 @@ impl Expression {
         Self::from_tag(8).push_natural(tag.into()).push_list(fields)
     }
 
-    pub fn select_case(self, branches: impl IntoIterator<Item = Self>) -> Self {
-        Self::from_tag(9).push_term(self).push_list(branches)
-    }
-
     pub fn wrap_in_delay(self) -> Self {
         Self::from_tag(1).push_term(self)
     }

@@ -34,6 +34,7 @@ mod health;
 mod history_gap;
 mod job;
 mod message;
+mod metric;
 mod node;
 mod notification;
 mod store;
@@ -50,8 +51,9 @@ pub use history_gap::{BlockData, HistoryGap, Skip};
 pub use job::{Job, JobClass, JobContext, JobResult, cost};
 pub use limits::ProtocolLimits;
 pub use message::{MAX_MESSAGE_BYTES, Message, Priority, VersionedMessage, get_wire_version};
+pub use metric::Metric;
 pub use node::{Node, SUSPENSION_THRESHOLD};
-pub use notification::{Metric, Notification};
+pub use notification::Notification;
 pub use store::{
     Admission, AdmissionStatus, ConfirmedBlock, ConfirmedEb, Expiry, NO_EXPIRY_SLOT, Object,
     ObjectKey, Record, RecoveredState, SignedKind, Store, TransactionLocation, WriteTicket,

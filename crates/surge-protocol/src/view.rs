@@ -15,6 +15,14 @@ pub struct ChainView {
 }
 
 impl ChainView {
+    /// Creates a view whose tip is `confirmed`.
+    pub fn new(confirmed: Arc<AppliedBlock>) -> Self {
+        Self {
+            confirmed,
+            unconfirmed: Vec::new(),
+        }
+    }
+
     pub fn tip(&self) -> &Arc<AppliedBlock> {
         self.unconfirmed.last().unwrap_or(&self.confirmed)
     }

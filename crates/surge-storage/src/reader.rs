@@ -131,11 +131,6 @@ impl Reader {
         }
     }
 
-    /// Iterates over the admissions that are neither confirmed nor finally expired.
-    pub fn iter_open_admissions(&self) -> impl Iterator<Item = Result<Admission>> {
-        self.iter_values(&self.tables.local.live, Prefix::Admission)
-    }
-
     /// Returns the finalizing certificate with the greatest source height up to `max_height`.
     pub fn get_finality_proof(&self, max_height: Height) -> Result<Option<CheckpointCertificate>> {
         let range = Prefix::Finalized.join_number(0)..=Prefix::Finalized.join_number(max_height);

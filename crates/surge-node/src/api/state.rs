@@ -90,10 +90,7 @@ impl ApiState {
     ) -> Arc<Self> {
         let view = NodeView {
             branch: Arc::new(BranchView::new(&confirmed.ledger, Vec::new())),
-            chain: Arc::new(ChainView {
-                confirmed,
-                unconfirmed: Vec::new(),
-            }),
+            chain: Arc::new(ChainView::new(confirmed)),
             is_synced: false,
             has_majority_evidence: false,
             problems: Arc::default(),

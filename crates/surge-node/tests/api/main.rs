@@ -83,10 +83,7 @@ impl Fixture {
             .timeout(std::time::Duration::from_secs(60))
             .build()
             .unwrap();
-        let view = ChainView {
-            confirmed: genesis_block,
-            unconfirmed: Vec::new(),
-        };
+        let view = ChainView::new(genesis_block);
         let fixture = Self {
             network,
             database,

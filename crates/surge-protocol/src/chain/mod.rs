@@ -129,10 +129,7 @@ impl Chain {
             checkpoints,
             base: confirmed.hash,
             adopted_tip: confirmed.hash,
-            view: Arc::new(ChainView {
-                confirmed,
-                unconfirmed: Vec::new(),
-            }),
+            view: Arc::new(ChainView::new(confirmed)),
             header_sync,
             header_server: HeaderServer::default(),
             busy_blocks: BTreeSet::new(),

@@ -1,7 +1,7 @@
 //! The counters and gauges of [`Diffusion`].
 
 use super::Diffusion;
-use crate::Metric;
+use crate::{Metric, metric::list_metrics};
 
 #[derive(Debug, Default)]
 pub(super) struct Counters {
@@ -12,62 +12,29 @@ pub(super) struct Counters {
 
 impl Diffusion {
     pub fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
-        metrics.extend([
-            Metric::new(
-                "bundles_received_total",
-                "Bundles received from peers and verified",
-                self.counters.received_bundle_count,
-            ),
-            Metric::new(
-                "fresh_bundles_total",
-                "Received bundles that were neither expired nor history",
-                self.counters.fresh_bundle_count,
-            ),
-            Metric::new(
-                "fresh_bundle_age_ms_total",
-                "Sum of the times from the slot of a fresh bundle until it was verified",
-                self.counters.fresh_bundle_age_ms,
-            ),
-            Metric::new(
-                "write_sets_total",
-                "Certified EBs fetched as write sets, ahead of their bundles",
-                self.downloader.write_set_count,
-            ),
-            Metric::new(
-                "backfill_bytes_total",
-                "Bundles received for blocks that were already applied",
-                self.scheduler.history_bytes,
-            ),
-            Metric::new(
-                "cached_bundles",
-                "Bundles in memory",
-                self.downloader.cache.count_bundles() as u64,
-            ),
-            Metric::new(
-                "loose_bundle_bytes",
-                "Charge for bundles that no EB references",
-                self.downloader.cache.origins.count_unreferenced_bytes(),
-            ),
-            Metric::new(
-                "offered_bundles",
-                "Offered bundles that have not arrived",
-                self.gossip.offers.count_offers() as u64,
-            ),
-            Metric::new(
-                "request_timeouts_total",
-                "Requests that a peer did not answer in time",
-                self.scheduler.mesh.timeout_count,
-            ),
-            Metric::new(
-                "requests_refused_total",
-                "Requests refused because the uplink was busy",
-                self.scheduler.mesh.refusal_count,
-            ),
-            Metric::new(
-                "wasted_bytes_total",
-                "Received data that was a duplicate or unusable",
-                self.scheduler.mesh.wasted_bytes,
-            ),
-        ]);
+        metrics.extend(list_metrics! {
+            /// Bundles received from peers and verified
+            bundles_received_total: self.counters.received_bundle_count,
+            /// Received bundles that were neither expired nor history
+            fresh_bundles_total: self.counters.fresh_bundle_count,
+            /// Sum of the times from the slot of a fresh bundle until it was verified
+            fresh_bundle_age_ms_total: self.counters.fresh_bundle_age_ms,
+            /// Certified EBs fetched as write sets, ahead of their bundles
+            write_sets_total: self.downloader.write_set_count,
+            /// Bundles received for blocks that were already applied
+            backfill_bytes_total: self.scheduler.history_bytes,
+            /// Bundles in memory
+            cached_bundles: self.downloader.cache.count_bundles() as u64,
+            /// Charge for bundles that no EB references
+            loose_bundle_bytes: self.downloader.cache.origins.count_unreferenced_bytes(),
+            /// Offered bundles that have not arrived
+            offered_bundles: self.gossip.offers.count_offers() as u64,
+            /// Requests that a peer did not answer in time
+            request_timeouts_total: self.scheduler.mesh.timeout_count,
+            /// Requests refused because the uplink was busy
+            requests_refused_total: self.scheduler.mesh.refusal_count,
+            /// Received data that was a duplicate or unusable
+            wasted_bytes_total: self.scheduler.mesh.wasted_bytes,
+        });
     }
 }

@@ -1,50 +1,29 @@
 //! The counters and gauges of [`Endorsement`].
 
 use super::Endorsement;
-use crate::Metric;
+use crate::{Metric, metric::list_metrics};
 
 impl Endorsement {
     pub fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
-        metrics.extend([
-            Metric::new(
-                "ebs_announced_total",
-                "EB announcements received",
-                self.announced_count,
-            ),
-            Metric::new(
-                "ebs_approved_total",
-                "EBs that met every voting condition in time, even if already certified",
-                self.approved_count,
-            ),
-            Metric::new(
-                "ebs_missed_total",
-                "Abstentions, except from invalid, equivocated and abandoned EBs",
-                (self.abstention_counts.iter())
-                    .filter(|(reason, _)| !reason.is_caused_by_producer())
-                    .map(|(_, count)| count)
-                    .sum(),
-            ),
-            Metric::new(
-                "ebs_certified_total",
-                "EB certificates received",
-                self.certified_count,
-            ),
-            Metric::new(
-                "eb_certification_ms_total",
-                "Sum of the ages at which EBs were certified",
-                self.certification_time.as_millis() as u64,
-            ),
-            Metric::new(
-                "invalid_ebs_total",
-                "EBs that failed validation",
-                self.invalid_count,
-            ),
-            Metric::new(
-                "live_branch_ebs",
-                "Uncommitted EBs on the live branch",
-                self.live_branch.len() as u64,
-            ),
-        ]);
+        metrics.extend(list_metrics! {
+            /// EB announcements received
+            ebs_announced_total: self.announced_count,
+            /// EBs that met every voting condition in time, even if already certified
+            ebs_approved_total: self.approved_count,
+            /// Abstentions, except from invalid, equivocated and abandoned EBs
+            ebs_missed_total: (self.abstention_counts.iter())
+                .filter(|(reason, _)| !reason.is_caused_by_producer())
+                .map(|(_, count)| count)
+                .sum(),
+            /// EB certificates received
+            ebs_certified_total: self.certified_count,
+            /// Sum of the ages at which EBs were certified
+            eb_certification_ms_total: self.certification_time.as_millis() as u64,
+            /// EBs that failed validation
+            invalid_ebs_total: self.invalid_count,
+            /// Uncommitted EBs on the live branch
+            live_branch_ebs: self.live_branch.len() as u64,
+        });
         metrics.extend(self.abstention_counts.iter().map(|(reason, &count)| {
             Metric::new(
                 "eb_abstentions_total",

@@ -62,7 +62,7 @@ impl Finality {
     }
 
     /// Drops all state of `peer`.
-    pub fn remove_peer(&mut self, _effects: &mut Effects, peer: PeerId) {
+    pub fn remove_peer(&mut self, peer: PeerId) {
         self.peers.remove(&peer);
     }
 

@@ -27,7 +27,10 @@ pub use signing_record::SigningRecord;
 
 use crate::chain::Checkpoints;
 use crate::votes::VotePool;
-use crate::{ChainView, Effects, Metric, Output, PeerId, Problem, RecoveredState, WriteTicket};
+use crate::{
+    ChainView, Effects, Metric, Output, PeerId, Problem, RecoveredState, WriteTicket,
+    metric::list_metrics,
+};
 use catch_up::CatchUp;
 use exchange::Peer;
 use proofs::Proofs;
@@ -210,28 +213,16 @@ impl Finality {
 
     /// Appends this component's gauges.
     pub fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
-        metrics.extend([
-            Metric::new(
-                "justified_round",
-                "Round of the newest justified checkpoint",
-                self.justified().round,
-            ),
-            Metric::new(
-                "justified_height",
-                "Height of the newest justified checkpoint",
-                self.justified().height,
-            ),
-            Metric::new(
-                "finalized_height",
-                "Height of the newest finalized checkpoint",
-                self.finalized().height,
-            ),
-            Metric::new(
-                "cool_down_end_round",
-                "Round before which the pool nominates no block, because a certificate was withheld",
-                self.rounds.cool_down_end_round,
-            ),
-        ]);
+        metrics.extend(list_metrics! {
+            /// Round of the newest justified checkpoint
+            justified_round: self.justified().round,
+            /// Height of the newest justified checkpoint
+            justified_height: self.justified().height,
+            /// Height of the newest finalized checkpoint
+            finalized_height: self.finalized().height,
+            /// Round before which the pool nominates no block, because a certificate was withheld
+            cool_down_end_round: self.rounds.cool_down_end_round,
+        });
     }
 
     fn get_missing_height(&self) -> Option<Height> {

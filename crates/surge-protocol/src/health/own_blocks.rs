@@ -6,7 +6,7 @@ use surge_consensus::{BlockHash, Header, Height, Timestamp};
 use surge_ledger::Slot;
 
 use super::Problem;
-use crate::{ChainView, Metric};
+use crate::{ChainView, Metric, metric::list_metrics};
 
 /// Time for which a foreign block with this pool's signature is reported.
 const DUPLICATE_REPORT_DURATION: Duration = Duration::from_secs(3_600);
@@ -67,10 +67,9 @@ impl OwnBlocks {
     }
 
     pub fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
-        metrics.push(Metric::new(
-            "orphaned_own_blocks_total",
-            "Blocks of this pool that the confirmed chain omits",
-            self.orphaned_count,
-        ));
+        metrics.extend(list_metrics! {
+            /// Blocks of this pool that the confirmed chain omits
+            orphaned_own_blocks_total: self.orphaned_count,
+        });
     }
 }

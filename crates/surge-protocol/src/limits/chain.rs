@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use surge_consensus::{ChainConfig, Parameters};
+use surge_consensus::ChainConfig;
 
 use super::BaseQuantities;
 use crate::TICK_INTERVAL;
@@ -26,11 +26,7 @@ pub struct ChainLimits {
 }
 
 impl ChainLimits {
-    pub(super) fn new(
-        base: &BaseQuantities,
-        config: &ChainConfig,
-        _parameters: &Parameters,
-    ) -> Self {
+    pub(super) fn new(base: &BaseQuantities, config: &ChainConfig) -> Self {
         let lane = &config.lane;
         Self {
             flood_window: Duration::from_millis(lane.vote_deadline_ms + lane.header_diffusion_ms)

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use surge_consensus::{ChainConfig, Parameters};
+use surge_consensus::ChainConfig;
 
 use super::BaseQuantities;
 
@@ -28,11 +28,7 @@ pub struct DiffusionLimits {
 }
 
 impl DiffusionLimits {
-    pub(super) fn new(
-        base: &BaseQuantities,
-        config: &ChainConfig,
-        _parameters: &Parameters,
-    ) -> Self {
+    pub(super) fn new(base: &BaseQuantities, config: &ChainConfig) -> Self {
         let memory_bytes = base.memory_budget_bytes;
         Self {
             reserved_bytes: memory_bytes / 250,

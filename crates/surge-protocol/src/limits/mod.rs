@@ -7,7 +7,6 @@ mod chain;
 mod diffusion;
 mod endorsement;
 mod mempool;
-mod peers;
 mod sync;
 
 use std::time::Duration;
@@ -16,7 +15,7 @@ use surge_consensus::{ChainConfig, Parameters};
 
 pub use self::{
     chain::ChainLimits, diffusion::DiffusionLimits, endorsement::EndorsementLimits,
-    mempool::MempoolLimits, peers::PeerLimits, sync::SyncLimits,
+    mempool::MempoolLimits, sync::SyncLimits,
 };
 use crate::NodeSettings;
 
@@ -93,7 +92,6 @@ pub struct ProtocolLimits {
     pub diffusion: DiffusionLimits,
     pub endorsement: EndorsementLimits,
     pub mempool: MempoolLimits,
-    pub peers: PeerLimits,
     pub sync: SyncLimits,
 }
 
@@ -103,12 +101,11 @@ impl ProtocolLimits {
         let base = BaseQuantities::new(config, parameters, settings);
         Self {
             base,
-            chain: ChainLimits::new(&base, config, parameters),
-            diffusion: DiffusionLimits::new(&base, config, parameters),
+            chain: ChainLimits::new(&base, config),
+            diffusion: DiffusionLimits::new(&base, config),
             endorsement: EndorsementLimits::new(&base, config, parameters),
             mempool: MempoolLimits::new(&base, config, parameters),
-            peers: PeerLimits::new(&base, config, parameters),
-            sync: SyncLimits::new(&base, config, parameters),
+            sync: SyncLimits::new(&base, parameters),
         }
     }
 

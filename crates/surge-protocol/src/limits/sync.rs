@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use surge_consensus::{ChainConfig, Height, Parameters};
+use surge_consensus::{Height, Parameters};
 
 use super::BaseQuantities;
 
@@ -36,11 +36,7 @@ pub struct SyncLimits {
 }
 
 impl SyncLimits {
-    pub(super) fn new(
-        base: &BaseQuantities,
-        _config: &ChainConfig,
-        parameters: &Parameters,
-    ) -> Self {
+    pub(super) fn new(base: &BaseQuantities, parameters: &Parameters) -> Self {
         let count_blocks = |span: Duration| span.div_duration_f64(base.block_interval) as u64;
         let block_timeout =
             base.compute_transfer_time(parameters.max_commit_bytes) + RETRY_ALLOWANCE;

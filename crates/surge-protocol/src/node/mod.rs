@@ -309,7 +309,7 @@ impl StateMachine for Node {
             }
             Event::PeerDisconnected { peer } => {
                 effects.peer_versions.remove(&peer);
-                self.peers.handle_disconnected(effects, peer);
+                self.peers.handle_disconnected(peer);
             }
             Event::ConnectFailed { address } => self.peers.handle_connect_failed(effects, address),
             Event::Message { peer, message } => self.handle_message(peer, message),

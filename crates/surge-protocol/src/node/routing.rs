@@ -121,12 +121,12 @@ impl Node {
             }
             PeerEvent::Removed(peer) => {
                 self.clock.remove_peer(peer);
-                self.finality.remove_peer(effects, peer);
+                self.finality.remove_peer(peer);
                 self.chain.remove_peer(peer);
                 self.sync.remove_peer(peer);
                 self.endorsement.remove_peer(peer);
                 self.diffusion.remove_peer(effects, peer);
-                self.votes.remove_peer(effects, peer);
+                self.votes.remove_peer(peer);
                 self.mempool.remove_peer(effects, peer);
             }
         }

@@ -32,7 +32,9 @@ use self::dialing::{DialSchedule, Role};
 use self::directory::PoolDirectory;
 pub use self::directory::{Advertisement, Endpoint, MAX_POOL_ENDPOINTS};
 pub use self::joining::get_host;
-use crate::{Effects, Metric, NodeSettings, Output, PeerId, PeerInfo, Priority};
+use crate::{
+    Effects, Metric, NodeSettings, Output, PeerId, PeerInfo, Priority, metric::list_metrics,
+};
 
 /// Upper bound on the number of active peers, whatever the configured target.
 pub const MAX_PEERS: usize = 64;
@@ -235,7 +237,7 @@ impl PeerManager {
         self.connections.insert(peer, connection);
     }
 
-    pub fn handle_disconnected(&mut self, _effects: &mut Effects, peer: PeerId) {
+    pub fn handle_disconnected(&mut self, peer: PeerId) {
         // A redial displaces an outbound peer, so an inbound peer must not be able to cause one.
         if let Some(Connection {
             info,
@@ -362,28 +364,16 @@ impl PeerManager {
             );
         }
         let address_count = self.address_book.count_addresses() as u64;
-        metrics.extend([
-            Metric::new(
-                "known_pools",
-                "Pools whose signed addresses are known",
-                self.directory.count_pools() as u64,
-            ),
-            Metric::new(
-                "known_addresses",
-                "Addresses in the address book",
-                address_count,
-            ),
-            Metric::new(
-                "peer_bans_total",
-                "Peers banned for a protocol violation",
-                self.ban_count,
-            ),
-            Metric::new(
-                "peer_replacements_total",
-                "Peers replaced as slow",
-                self.replacement_count,
-            ),
-        ]);
+        metrics.extend(list_metrics! {
+            /// Pools whose signed addresses are known
+            known_pools: self.directory.count_pools() as u64,
+            /// Addresses in the address book
+            known_addresses: address_count,
+            /// Peers banned for a protocol violation
+            peer_bans_total: self.ban_count,
+            /// Peers replaced as slow
+            peer_replacements_total: self.replacement_count,
+        });
     }
 
     /// Returns the connection to `identity` that is active, or on which this node asked to join.

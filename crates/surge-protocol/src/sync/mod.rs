@@ -20,6 +20,7 @@ use crate::{
     RecoveredState, VersionedMessage,
     chain::{Chain, ChainMessage, ChainPoint},
     finality::Finality,
+    metric::list_metrics,
     token_bucket::TokenBucket,
 };
 
@@ -191,11 +192,10 @@ impl Synchronizer {
     }
 
     pub fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
-        metrics.push(Metric::new(
-            "synced",
-            "Whether the node has caught up and a majority of stake shares its chain",
-            (self.state() == SyncState::Ready).into(),
-        ));
+        metrics.extend(list_metrics! {
+            /// Whether the node has caught up and a majority of stake shares its chain
+            synced: (self.state() == SyncState::Ready).into(),
+        });
         self.snapshot.collect_metrics(metrics);
         self.backfill.collect_metrics(metrics);
     }

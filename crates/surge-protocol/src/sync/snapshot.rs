@@ -18,6 +18,7 @@ use crate::{
     chain::{Chain, ChainPoint, ReplayMode},
     diffusion::{Demand, Diffusion, SnapshotDemand, SnapshotStatus},
     finality::Finality,
+    metric::list_metrics,
 };
 
 mod attempt;
@@ -137,18 +138,12 @@ impl SnapshotSync {
     }
 
     pub(super) fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
-        metrics.extend([
-            Metric::new(
-                "skipped_blocks_total",
-                "Blocks confirmed through a snapshot",
-                self.skipped_block_count,
-            ),
-            Metric::new(
-                "snapshot_failures_total",
-                "Snapshots that were invalid or did not arrive",
-                self.failure_count,
-            ),
-        ]);
+        metrics.extend(list_metrics! {
+            /// Blocks confirmed through a snapshot
+            skipped_blocks_total: self.skipped_block_count,
+            /// Snapshots that were invalid or did not arrive
+            snapshot_failures_total: self.failure_count,
+        });
     }
 
     fn find_attempt(&mut self, target: ChainPoint) -> Option<&mut Attempt> {

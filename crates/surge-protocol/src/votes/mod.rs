@@ -111,7 +111,7 @@ impl VotePool {
     }
 
     /// Drops all state of `peer`.
-    pub fn remove_peer(&mut self, _effects: &mut Effects, peer: PeerId) {
+    pub fn remove_peer(&mut self, peer: PeerId) {
         self.peers.remove(peer);
         self.collectors
             .values_mut()

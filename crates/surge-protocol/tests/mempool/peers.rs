@@ -1,9 +1,8 @@
 //! Claims and forwarding between mempools.
 
 use surge_consensus::testing::TestNetwork;
-use surge_ledger::ProtocolVersion;
 use surge_protocol::{
-    PeerId, PeerInfo,
+    PeerId,
     mempool::{EncodedTransaction, MempoolMessage},
 };
 
@@ -22,13 +21,7 @@ fn create_nodes(network: &TestNetwork) -> Vec<TestNode> {
     for (first, second) in [(0, 1), (1, 2), (RELAY, 0), (RELAY, 2)] {
         for (index, peer) in [(first, second), (second, first)] {
             let identity = nodes[peer].node_key.public_key();
-            let info = PeerInfo {
-                protocol_version: ProtocolVersion::LATEST,
-                identity,
-                address: ([127, 0, 0, 1], 0).into(),
-                is_outbound: index == first,
-                round_trip_time: STEP,
-            };
+            let info = surge_protocol::testing::create_peer_info(identity, index == first, STEP);
             let node = &mut nodes[index];
             node.mempool
                 .add_peer(&mut node.effects, PeerId(peer as u64), &info);

@@ -12,7 +12,7 @@ use surge_protocol::{
     finality::{FinalityMessage, SigningRecord},
     peers::PeerMessage,
     sync::SyncMessage,
-    testing::MemoryStore,
+    testing::{MemoryStore, TICK, create_effects, poll_diffusion_message},
     *,
 };
 
@@ -94,10 +94,7 @@ impl Harness {
     pub fn with_genesis(chain_rule: ChainRule, edit_genesis: impl FnOnce(&mut Genesis)) -> Self {
         let network = TestNetwork::with_genesis(chain_rule, &STAKES, edit_genesis);
         let now = network.config.start_time;
-        let view = Arc::new(ChainView {
-            confirmed: network.genesis_block.clone(),
-            unconfirmed: Vec::new(),
-        });
+        let view = Arc::new(ChainView::new(network.genesis_block.clone()));
         let mut harness = Self {
             node: create_node(
                 &network,
@@ -108,7 +105,7 @@ impl Harness {
             ),
             server: Diffusion::new(network.config.clone(), &create_settings(), view.clone()),
             settings: create_settings(),
-            server_effects: surge_protocol::testing::create_effects(&network.config, now, [8; 32]),
+            server_effects: create_effects(&network.config, now, [8; 32]),
             server_disk: MemoryStore::default(),
             served_headers: BTreeMap::new(),
             disk: MemoryStore::default(),
@@ -312,9 +309,7 @@ impl Harness {
             self.now += TICK_INTERVAL;
             self.server_effects.now = self.now;
             self.server.handle_tick(&mut self.server_effects);
-            self.handle_event(Event::Tick {
-                uplink_queue_bytes: 0,
-            });
+            self.handle_event(TICK);
         }
     }
 
@@ -355,8 +350,12 @@ impl Harness {
         loop {
             let reply = if let Some(output) = self.node.poll_output() {
                 self.handle_node_output(output)
-            } else if let Some(output) = self.server_effects.poll_output() {
-                self.handle_server_output(output)
+            } else if let Some((peer, message)) = poll_diffusion_message(
+                &mut self.server,
+                &mut self.server_effects,
+                &mut self.server_disk,
+            ) {
+                (self.edit_reply)(message.into()).map(|message| Event::Message { peer, message })
             } else {
                 return;
             };
@@ -457,23 +456,6 @@ impl Harness {
             Output::Notify(Notification::ChainChanged(view)) => self.view = view,
             Output::Notify(Notification::SyncChanged { is_synced }) => self.is_synced = is_synced,
             Output::Notify(Notification::EbVoted { id }) => self.votes.push((id, self.now)),
-            _ => {}
-        }
-        None
-    }
-
-    fn handle_server_output(&mut self, output: Output) -> Option<Event> {
-        match output {
-            Output::Send { peer, message, .. } => {
-                return (self.edit_reply)(message).map(|message| Event::Message { peer, message });
-            }
-            Output::Write { records, .. } => self.server_disk.write_records(records),
-            Output::Job(job) => {
-                if let JobResult::Diffusion(result) = self.server_disk.run_job(job) {
-                    self.server
-                        .handle_job_result(&mut self.server_effects, result);
-                }
-            }
             _ => {}
         }
         None

@@ -11,13 +11,12 @@ use surge_consensus::{
     AppliedBlock, ChainConfig, CheckpointCertificate, Height, NodeKeys, Timestamp, VoteSubject,
 };
 use surge_crypto::{Hash32, codec};
-use surge_ledger::ProtocolVersion;
 use surge_protocol::finality::Finality;
-use surge_protocol::testing::MemoryStore;
+use surge_protocol::testing::{self, EventQueue, MemoryStore, TICK};
 use surge_protocol::votes::{VoteCache, VoteEvent, VotePool};
 use surge_protocol::{
-    ChainView, Effects, Event, JobContext, JobResult, Message, Output, PeerId, PeerInfo,
-    RecoveredState, Store, TICK_INTERVAL,
+    ChainView, Effects, Event, JobContext, JobResult, Message, Output, PeerId, RecoveredState,
+    Store, TICK_INTERVAL,
 };
 
 pub const WRITE_LATENCY: Duration = Duration::from_millis(10);
@@ -43,13 +42,7 @@ pub struct TestNode {
 
 impl TestNode {
     pub fn get_metric(&self, name: &str) -> u64 {
-        let mut metrics = Vec::new();
-        self.votes.collect_metrics(&mut metrics);
-        metrics
-            .iter()
-            .find(|metric| metric.name == name)
-            .unwrap()
-            .value
+        testing::get_metric(name, |metrics| self.votes.collect_metrics(metrics))
     }
 
     /// Follows `chain` up to the current slot, confirms finalized blocks and runs the rounds.
@@ -124,7 +117,7 @@ pub struct Network {
     pub chain: Vec<Arc<AppliedBlock>>,
     pub nodes: Vec<TestNode>,
     pub now: Timestamp,
-    events: BTreeMap<Timestamp, Vec<(usize, Event)>>,
+    events: EventQueue<(usize, Event)>,
     vote_cache: VoteCache,
 }
 
@@ -144,28 +137,17 @@ impl Network {
         }
         let now = config.start_time;
         let recovered = RecoveredState::from_genesis(chain[0].clone());
-        let ticks = (0..keys.len())
-            .map(|index| {
-                (
-                    index,
-                    Event::Tick {
-                        uplink_queue_bytes: 0,
-                    },
-                )
-            })
-            .collect();
+        let mut events = EventQueue::default();
+        (0..keys.len()).for_each(|index| events.schedule_event(now, (index, TICK)));
         let nodes = keys.into_iter().map(|keys| TestNode {
-            effects: surge_protocol::testing::create_effects(
+            effects: testing::create_effects(
                 &config,
                 now,
                 Hash32::digest(&keys.node_key.public_key().0).0,
             ),
             votes: VotePool::new(config.clone()),
             finality: Finality::new(config.clone(), &recovered, Default::default(), now),
-            view: ChainView {
-                confirmed: chain[0].clone(),
-                unconfirmed: Vec::new(),
-            },
+            view: ChainView::new(chain[0].clone()),
             keys,
             store: MemoryStore::default(),
             partition: 0,
@@ -179,7 +161,7 @@ impl Network {
             config,
             chain,
             now,
-            events: BTreeMap::from([(now, ticks)]),
+            events,
             vote_cache: VoteCache::default(),
         }
     }
@@ -217,13 +199,11 @@ impl Network {
 
     pub fn connect_nodes(&mut self, first: usize, second: usize) {
         for (index, peer_index) in [(first, second), (second, first)] {
-            let info = PeerInfo {
-                protocol_version: ProtocolVersion::LATEST,
-                identity: self.nodes[peer_index].keys.node_key.public_key(),
-                address: ([127, 0, 0, 1], 1).into(),
-                is_outbound: index == first,
-                round_trip_time: 2 * get_delay(first, second),
-            };
+            let info = testing::create_peer_info(
+                self.nodes[peer_index].keys.node_key.public_key(),
+                index == first,
+                2 * get_delay(first, second),
+            );
             let (node, peer) = (&mut self.nodes[index], PeerId(peer_index as u64));
             if node.peers.insert(peer_index) {
                 node.votes.add_peer(&mut node.effects, peer, &info);
@@ -236,8 +216,8 @@ impl Network {
         for (index, peer_index) in [(first, second), (second, first)] {
             let (node, peer) = (&mut self.nodes[index], PeerId(peer_index as u64));
             node.peers.remove(&peer_index);
-            node.votes.remove_peer(&mut node.effects, peer);
-            node.finality.remove_peer(&mut node.effects, peer);
+            node.votes.remove_peer(peer);
+            node.finality.remove_peer(peer);
         }
     }
 
@@ -275,14 +255,9 @@ impl Network {
 
     pub fn run_for(&mut self, duration: Duration) {
         let end_time = self.now + duration;
-        while let Some(entry) = self.events.first_entry()
-            && *entry.key() <= end_time
-        {
-            let (time, events) = entry.remove_entry();
+        while let Some((time, (index, event))) = self.events.poll_event(end_time) {
             self.now = time;
-            events
-                .into_iter()
-                .for_each(|(index, event)| self.deliver_event(index, event));
+            self.deliver_event(index, event);
         }
         self.now = end_time;
     }
@@ -341,9 +316,6 @@ impl Network {
     }
 
     fn schedule_event(&mut self, delay: Duration, index: usize, event: Event) {
-        self.events
-            .entry(self.now + delay)
-            .or_default()
-            .push((index, event));
+        self.events.schedule_event(self.now + delay, (index, event));
     }
 }

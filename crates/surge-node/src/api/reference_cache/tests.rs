@@ -11,10 +11,7 @@ fn list_follows_new_blocks_and_rollbacks() {
         ReferenceCache::default(),
         OutputKey::Address(network.wallet_address.clone()),
     );
-    let mut view = ChainView {
-        confirmed: network.genesis_block.clone(),
-        unconfirmed: Vec::new(),
-    };
+    let mut view = ChainView::new(network.genesis_block.clone());
     assert!(cache.get_list(&view, &key).is_none());
     cache.insert_entry(&key, Entry::Requested);
     for (fund_index, kept_block_count) in [0, 1, 2, 2, 1, 2].into_iter().enumerate() {

@@ -113,13 +113,7 @@ impl Diffusion {
             else {
                 continue;
             };
-            let request = Request {
-                key: request_key,
-                peer,
-                bytes: download.part_bytes,
-                priority,
-                eb: None,
-            };
+            let request = Request::new(request_key, peer, download.part_bytes, priority, None);
             self.scheduler.insert_request(now, request);
             let base = download
                 .select_base(snapshot, index)

@@ -10,7 +10,7 @@ use std::{
 use surge_consensus::{
     Bundle, BundleHash, ChainRule, EbData, Timestamp, VerifiedBundle, testing::TestNetwork,
 };
-use surge_ledger::ProtocolVersion;
+use surge_crypto::codec;
 use surge_ledger::Slot;
 
 use crate::{diffusion::*, testing::MemoryStore, *};
@@ -118,10 +118,7 @@ impl Network {
             random_seed: [index as u8; 32],
             ..NodeSettings::default()
         };
-        let view = ChainView {
-            confirmed: self.fixture.genesis_block.clone(),
-            unconfirmed: Vec::new(),
-        };
+        let view = ChainView::new(self.fixture.genesis_block.clone());
         TestNode {
             diffusion: Diffusion::new(self.fixture.config.clone(), &settings, Arc::new(view)),
             effects: crate::testing::create_effects(
@@ -141,13 +138,11 @@ impl Network {
 
     pub fn connect_nodes(&mut self, first: usize, second: usize) {
         for (index, remote) in [(first, second), (second, first)] {
-            let info = PeerInfo {
-                protocol_version: ProtocolVersion::LATEST,
-                identity: surge_crypto::ed25519::PublicKey([remote as u8; 32]),
-                address: ([127, 0, 0, 1], remote as u16 + 1).into(),
-                is_outbound: index == first,
-                round_trip_time: 2 * TICK_INTERVAL,
-            };
+            let info = testing::create_peer_info(
+                surge_crypto::ed25519::PublicKey([remote as u8; 32]),
+                index == first,
+                2 * TICK_INTERVAL,
+            );
             let node = &mut self.nodes[index];
             node.diffusion
                 .add_peer(&mut node.effects, PeerId(remote as u64), &info);
@@ -210,44 +205,18 @@ impl Network {
         {
             self.messages.push((index, receiver, message));
         }
-        while let Some(output) = node.effects.poll_output() {
-            match output {
-                Output::Send {
-                    peer,
-                    message: Message::Diffusion(message),
-                    ..
-                } => {
-                    node.sent_bundle_count += usize::from(message.kind() == "bundle");
-                    let message =
-                        surge_crypto::codec::decode(&surge_crypto::codec::encode(&message))
-                            .unwrap();
-                    if let Some(interval) = node.data_interval.filter(|_| super::is_data(&message))
-                    {
-                        let last_time = node
-                            .delayed_data
-                            .back()
-                            .map_or(self.now, |(time, ..)| *time);
-                        node.delayed_data.push_back((
-                            last_time + interval,
-                            peer.0 as usize,
-                            message,
-                        ));
-                        continue;
-                    }
-                    self.messages.extend(
-                        (node.filter_message)(message)
-                            .map(|message| (index, peer.0 as usize, message)),
-                    );
-                }
-                Output::Job(job) => {
-                    if let JobResult::Diffusion(result) = node.store.run_job(job) {
-                        node.diffusion.handle_job_result(&mut node.effects, result);
-                    }
-                }
-                Output::Write { records, .. } => {
-                    node.store.write_records(records);
-                }
-                other => panic!("unexpected output {other:?}"),
+        while let Some((peer, message)) =
+            testing::poll_diffusion_message(&mut node.diffusion, &mut node.effects, &mut node.store)
+        {
+            node.sent_bundle_count += usize::from(message.kind() == "bundle");
+            let receiver = peer.0 as usize;
+            let message = codec::decode(&codec::encode(&message)).unwrap();
+            if let Some(interval) = node.data_interval.filter(|_| super::is_data(&message)) {
+                let last_time = node.delayed_data.back().map(|(time, ..)| *time);
+                let time = last_time.unwrap_or(self.now) + interval;
+                node.delayed_data.push_back((time, receiver, message));
+            } else if let Some(message) = (node.filter_message)(message) {
+                self.messages.push((index, receiver, message));
             }
         }
     }

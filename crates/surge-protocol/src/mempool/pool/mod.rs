@@ -1,19 +1,21 @@
 //! The bundles of all origins that still hold a transaction which a block might select.
 
 mod backlog;
+mod entry;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use foldhash::fast::RandomState;
 use indexmap::{IndexMap, IndexSet};
-use surge_consensus::{
-    AppliedBlock, BundleHash, ChainConfig, MAX_BUNDLE_TRANSACTIONS, Manifest, ManifestEntry,
-    Timestamp, VerifiedBundle,
-};
+use surge_consensus::{AppliedBlock, BundleHash, ChainConfig, Manifest, Timestamp, VerifiedBundle};
 use surge_crypto::ed25519;
-use surge_ledger::{Slot, TransactionId, VerifiedTransaction, restore_transaction};
+use surge_ledger::{TransactionId, VerifiedTransaction, restore_transaction};
 
-pub(super) use self::backlog::Backlog;
+use self::entry::{PoolEntry, has_spent_input};
+pub(super) use self::{
+    backlog::Backlog,
+    entry::{Candidate, Mask, get_selection_mask, iter_masked},
+};
 use super::{
     JobOutput, MempoolJobResult,
     fees::Summary,
@@ -22,13 +24,9 @@ use super::{
 };
 use crate::{Effects, Job, JobClass, cost, store::restore_bundle};
 
-/// Memory of a bundle besides its transactions.
-const ENTRY_OVERHEAD_BYTES: u64 = 512;
 const INDEX_LIFETIME: Duration = Duration::from_secs(20);
 /// Period at which each bundle is checked for transactions that can no longer be selected.
 const CHECK_INTERVAL: Duration = Duration::from_secs(8);
-/// Blocks against which a check compares. Far fewer arrive in one [`CHECK_INTERVAL`].
-const CHECK_BLOCK_COUNT: usize = 12;
 /// A bundle that producers have skipped for this long is dropped. Entry nodes bundle its valid
 /// transactions again before then.
 const SKIP_TIMEOUT: Duration = Duration::from_secs(40);
@@ -36,91 +34,6 @@ const SKIP_TIMEOUT: Duration = Duration::from_secs(40);
 /// Time for which an expired bundle outlives its selection by the live branch. If that EB is lost,
 /// bodies can carry its transactions until their entry nodes have bundled them again.
 const LOST_EB_RETENTION: Duration = Duration::from_secs(20);
-
-/// One bit per transaction of a bundle.
-pub(super) type Mask = u128;
-const _: () = assert!(MAX_BUNDLE_TRANSACTIONS <= Mask::BITS as usize);
-
-pub(super) fn get_selection_mask(entry: &ManifestEntry) -> Mask {
-    entry
-        .selection
-        .iter_ones()
-        .fold(0, |mask, index| mask | 1 << index)
-}
-
-/// A bundle, with the transactions that are worth trying.
-#[derive(Clone, Debug)]
-pub(super) struct Candidate {
-    pub bundle: Arc<VerifiedBundle>,
-    pub arrival_time: Timestamp,
-    pub mask: Mask,
-    pub summary: Summary,
-}
-
-/// Iterates over the transactions of `bundle` that are in `mask`, with their indexes.
-pub(super) fn iter_masked(
-    bundle: &VerifiedBundle,
-    mut mask: Mask,
-) -> impl Iterator<Item = (usize, &Arc<VerifiedTransaction>)> {
-    std::iter::from_fn(move || {
-        let index = mask.trailing_zeros() as usize;
-        mask &= mask.checked_sub(1)?;
-        Some((index, bundle.transactions.get(index)?))
-    })
-}
-
-#[derive(Debug)]
-struct PoolEntry {
-    bundle: Arc<VerifiedBundle>,
-    arrival_time: Timestamp,
-    sequence: u64,
-    summary: Summary,
-    /// Transactions that no EB of the chain selects.
-    uncommitted: Mask,
-    /// Transactions that no EB of the chain or of the live branch selects.
-    unselected: Mask,
-    /// Transactions that landed by another path, lost a conflict or expired.
-    obsolete: Mask,
-    /// Transactions whose Plutus scripts have not passed their check.
-    unchecked: Mask,
-    /// The last check at which the live branch selected from the bundle.
-    selection_time: Timestamp,
-}
-
-impl PoolEntry {
-    fn count_memory_bytes(&self) -> u64 {
-        let transaction_bytes: usize = self
-            .bundle
-            .bundle
-            .transactions()
-            .iter()
-            .map(|bytes| bytes.len())
-            .sum();
-        ENTRY_OVERHEAD_BYTES + u64::from(self.bundle.bundle.size()) + transaction_bytes as u64
-    }
-
-    fn get_open_mask(&self) -> Mask {
-        self.unselected & !self.obsolete
-    }
-
-    /// Marks leading transactions as obsolete. It stops at the first selectable one, which keeps
-    /// the bundle in the pool anyway, so the cost per check is constant when amortized.
-    fn mark_obsolete(&mut self, slot: Slot, views: &Views) {
-        for (index, transaction) in iter_masked(&self.bundle, self.get_open_mask()) {
-            let is_obsolete = transaction.ttl().is_some_and(|ttl| ttl <= slot)
-                || has_spent_input(transaction, views);
-            if !is_obsolete {
-                return;
-            }
-            self.obsolete |= 1 << index;
-        }
-    }
-}
-
-fn has_spent_input(transaction: &VerifiedTransaction, views: &Views) -> bool {
-    let mut segments = views.iter_recent(CHECK_BLOCK_COUNT).rev();
-    segments.any(|segment| segment.find_spent_input(transaction).is_some())
-}
 
 #[derive(Debug)]
 pub(super) struct BundlePool {

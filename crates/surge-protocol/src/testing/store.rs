@@ -1,25 +1,17 @@
-//! An in-memory store, and records, for the tests of this crate and of those above it.
+//! An in-memory store, and records to write to any store.
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use surge_consensus::{
     AnnouncementId, AppliedBlock, ChainConfig, Checkpoint, CheckpointCertificate, CheckpointLink,
-    Header, Height, Timestamp, ValidatedEb, VoteSubject, testing::TestNetwork,
-    verify_skipped_blocks,
+    Header, Height, ValidatedEb, VoteSubject, testing::TestNetwork, verify_skipped_blocks,
 };
 use surge_ledger::{Slot, TransactionId, VerifiedTransaction};
 
 use crate::{
-    Admission, AdmissionStatus, ConfirmedBlock, Effects, HistoryGap, Job, JobContext, JobResult,
-    NO_EXPIRY_SLOT, NodeSettings, Object, ObjectKey, ProtocolLimits, Record, Skip, Store,
-    TransactionLocation,
+    Admission, AdmissionStatus, ConfirmedBlock, HistoryGap, Job, JobContext, JobResult,
+    NO_EXPIRY_SLOT, Object, ObjectKey, Record, Skip, Store, TransactionLocation,
 };
-
-/// Returns the effects of a node with default settings on the chain of `config`.
-pub fn create_effects(config: &ChainConfig, now: Timestamp, random_seed: [u8; 32]) -> Effects {
-    let limits = ProtocolLimits::from_genesis(config, &NodeSettings::default());
-    Effects::new(now, random_seed, limits)
-}
 
 /// A [`Store`] whose contents a test can read and change. It keeps the headers of confirmed blocks,
 /// so that a node can restart from genesis.

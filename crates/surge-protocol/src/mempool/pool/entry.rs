@@ -1,0 +1,98 @@
+//! One bundle of the pool, with the state of each of its transactions as a bit mask.
+
+use std::sync::Arc;
+
+use surge_consensus::{MAX_BUNDLE_TRANSACTIONS, ManifestEntry, Timestamp, VerifiedBundle};
+use surge_ledger::{Slot, VerifiedTransaction};
+
+use crate::mempool::{fees::Summary, segments::Views};
+
+/// Memory of a bundle besides its transactions.
+const ENTRY_OVERHEAD_BYTES: u64 = 512;
+/// Blocks against which a check compares. Far fewer arrive between two checks.
+const CHECK_BLOCK_COUNT: usize = 12;
+
+/// One bit per transaction of a bundle.
+pub(in crate::mempool) type Mask = u128;
+const _: () = assert!(MAX_BUNDLE_TRANSACTIONS <= Mask::BITS as usize);
+
+pub(in crate::mempool) fn get_selection_mask(entry: &ManifestEntry) -> Mask {
+    entry
+        .selection
+        .iter_ones()
+        .fold(0, |mask, index| mask | 1 << index)
+}
+
+/// A bundle, with the transactions that are worth trying.
+#[derive(Clone, Debug)]
+pub(in crate::mempool) struct Candidate {
+    pub bundle: Arc<VerifiedBundle>,
+    pub arrival_time: Timestamp,
+    pub mask: Mask,
+    pub summary: Summary,
+}
+
+/// Iterates over the transactions of `bundle` that are in `mask`, with their indexes.
+pub(in crate::mempool) fn iter_masked(
+    bundle: &VerifiedBundle,
+    mut mask: Mask,
+) -> impl Iterator<Item = (usize, &Arc<VerifiedTransaction>)> {
+    std::iter::from_fn(move || {
+        let index = mask.trailing_zeros() as usize;
+        mask &= mask.checked_sub(1)?;
+        Some((index, bundle.transactions.get(index)?))
+    })
+}
+
+#[derive(Debug)]
+pub(super) struct PoolEntry {
+    pub bundle: Arc<VerifiedBundle>,
+    pub arrival_time: Timestamp,
+    pub sequence: u64,
+    pub summary: Summary,
+    /// Transactions that no EB of the chain selects.
+    pub uncommitted: Mask,
+    /// Transactions that no EB of the chain or of the live branch selects.
+    pub unselected: Mask,
+    /// Transactions that landed by another path, lost a conflict or expired.
+    pub obsolete: Mask,
+    /// Transactions whose Plutus scripts have not passed their check.
+    pub unchecked: Mask,
+    /// The last check at which the live branch selected from the bundle.
+    pub selection_time: Timestamp,
+}
+
+impl PoolEntry {
+    pub fn count_memory_bytes(&self) -> u64 {
+        let transaction_bytes: usize = self
+            .bundle
+            .bundle
+            .transactions()
+            .iter()
+            .map(|bytes| bytes.len())
+            .sum();
+        ENTRY_OVERHEAD_BYTES + u64::from(self.bundle.bundle.size()) + transaction_bytes as u64
+    }
+
+    pub fn get_open_mask(&self) -> Mask {
+        self.unselected & !self.obsolete
+    }
+
+    /// Marks leading transactions as obsolete. It stops at the first selectable one, which keeps
+    /// the bundle in the pool anyway, so the cost per check is constant when amortized.
+    pub fn mark_obsolete(&mut self, slot: Slot, views: &Views) {
+        for (index, transaction) in iter_masked(&self.bundle, self.get_open_mask()) {
+            let is_obsolete = transaction.ttl().is_some_and(|ttl| ttl <= slot)
+                || has_spent_input(transaction, views);
+            if !is_obsolete {
+                return;
+            }
+            self.obsolete |= 1 << index;
+        }
+    }
+}
+
+pub(super) fn has_spent_input(transaction: &VerifiedTransaction, views: &Views) -> bool {
+    let mut segments = views.iter_recent(CHECK_BLOCK_COUNT).rev();
+    segments.any(|segment| segment.find_spent_input(transaction).is_some())
+}
