@@ -59,4 +59,14 @@ Seven ten-minute outages on 30 processes converged in 42 to 53 s. On 600 simulat
 stake converged in 46.1 s after a pause and in 41.4 s after a partition. An independent review then found
 wrong answers around the gap, and ways to abuse a serving node: see [promise-audit.md](promise-audit.md).
 It also judged the p99 of healthy nodes weaker than the requirement, because it omits every row that got
-400 during a partition. The scenario therefore expects the overall p99 again, and misses it.
+400 during a partition. The scenario therefore expects the overall p99 again, which [readiness.md](readiness.md) achieved.
+
+## One saturated peer
+
+In `scenarios/traffic/relay-behind-gateway.toml`, an empty relay's only peer takes the whole surge. The
+relay abandoned five snapshots in a row. We guessed that the gateway starved it. In fact the gateway refused
+most requests, the relay repeated them at once with a full window, and the gateway dropped it after 8 s for
+the overhead. Now each failed request for a part or segment shrinks the peer's window by a quarter, and each
+reply grows it by one. On 20 simulated nodes, the first snapshot then arrives in 30 s, and the relay is
+ready 165 s after an outage of 290 s. The write sets after the snapshot take the rest, because they share
+the gateway's spare uplink with the growth of the chain.
