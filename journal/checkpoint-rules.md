@@ -44,7 +44,7 @@ finalizes conflicting blocks. Removing any one rule does:
 The first version had 2,003,189 states, and its search for violations did not finish in two minutes.
 Merging equivalent voter states and deferring deliveries that cannot affect a vote made it fast.
 
-The last row is a real limit. The model assumes that catching up recovers the newest certificate that
+The last row was a real limit until the [signing record](readiness.md). The model assumes that catching up recovers the newest certificate that
 the pool had used. A pool that loses its disk while its peers lack that certificate can cast a
 surrounding vote, so its stake counts toward the 50%. The model has one committee: a change of stake
 between epochs is not checked.
