@@ -36,7 +36,7 @@ cool-down is not modelled.
 | Nominations, with a cool-down of only 20 blocks and no renewal | 40% | 10 | 12 | 371 |
 | Nominations, renewal and a cool-down of three hours (e2d7ba3) | 40% | 5 | 1 | 330 |
 
-Nothing confirmed was undone. Such a rollback spans over 20 minutes, and about a third of the load expired or
+Nothing confirmed was undone. Such a rollback spans over 20 minutes, and 36% to 44% of the load expired or
 was refused in the runs with nominations. In the last run, 612 expiries never became final, which the checker
 reports and which is not fixed.
 
