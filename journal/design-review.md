@@ -92,7 +92,7 @@ Each fault has a test that failed before its fix.
 | A tiny false segment decoded to megabytes, and all segments of an EB were decoded together | 4,000 inputs and outputs per segment, and 64 segments at a time | `segment_has_no_more_items_than_its_transactions_can` |
 | Each new connection could send the same false compact segment, without a ban | A rejected segment is requested in full from any peer | `rejected_segment_is_requested_in_full_from_a_new_peer` |
 | A producer's uncertified EB could reference bundles of a distant slot. Every node stored them for good, and pruning assumed that no such bundle exists | Diffusion drops a bundle that is over 10 s ahead. Pruning allows for that lead | `bundle_of_a_future_slot_is_not_stored_for_an_eb` |
-| Only the last manifest entry of a bundle had its size checked before the download, but segment requests reserve the downlink by all of them | The sizes must agree | `false_sizes_invalidate_only_the_reference_that_declares_them` |
+| Only the last manifest entry of a bundle had its size checked before the download, but segment requests reserve the downlink by all of them | The sizes must agree | `wrong_sizes_invalidate_only_the_reference_that_declares_them` |
 | Junk that decompresses to 16 kB on the state machine's thread was charged its compressed size | At least a quarter of its content is charged | `peer_that_sends_highly_compressed_junk_is_reported` |
 | After a restart, another fork could commit a stored EB above the heights that lacked bundles, which were then never fetched | During a backfill, each block with a stored EB joins it | `stored_eb_is_backfilled_if_another_fork_commits_it_after_a_restart` |
 | A bundle that replayed a confirmed transaction let its confirmed child become pending again. A spend of that child's reference input gave a valid grandchild a final expiry | A transaction with an output in the ledger is not admitted as new | `replayed_confirmed_parent_does_not_expire_its_valid_child` |

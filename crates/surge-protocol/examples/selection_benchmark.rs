@@ -60,10 +60,7 @@ fn create_child(network: &TestNetwork, parent: &VerifiedTransaction) -> Arc<Veri
 }
 
 fn create_mempool(effects: &mut Effects, network: &TestNetwork) -> Mempool {
-    let chain = ChainView {
-        confirmed: network.genesis_block.clone(),
-        unconfirmed: Vec::new(),
-    };
+    let chain = ChainView::new(network.genesis_block.clone());
     Mempool::new(
         effects,
         network.config.clone(),

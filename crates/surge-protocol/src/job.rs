@@ -33,7 +33,6 @@ pub mod cost {
     pub const CREATE_SNAPSHOT: Duration = Duration::from_millis(600);
     /// Encoding or decoding one chunk of a snapshot, or adding it to the state hash.
     pub const PROCESS_CHUNK: Duration = Duration::from_millis(1);
-    pub const VERIFY_HEADER: Duration = Duration::from_micros(400);
     pub const VERIFY_CERTIFICATE: Duration = Duration::from_millis(4);
     /// One vote in a batch. A batch also costs [`VERIFY_CERTIFICATE`].
     pub const VERIFY_VOTE: Duration = Duration::from_micros(150);

@@ -36,7 +36,7 @@ pub enum Priority {
     Uncertified,
     /// Bundles that no EB references yet.
     #[n(6)]
-    Loose,
+    Unreferenced,
     /// Old blocks, for a node that catches up.
     #[n(7)]
     History,
@@ -50,7 +50,7 @@ impl Priority {
         Self::Committed,
         Self::Certified,
         Self::Uncertified,
-        Self::Loose,
+        Self::Unreferenced,
         Self::History,
     ];
 }

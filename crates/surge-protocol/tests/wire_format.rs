@@ -197,7 +197,7 @@ fn peer_and_mempool_messages_match_the_schema() {
 }
 
 #[test]
-fn chain_and_lane_messages_match_the_schema() {
+fn chain_and_endorsement_messages_match_the_schema() {
     let Objects {
         headers, follow_up, ..
     } = create_objects();

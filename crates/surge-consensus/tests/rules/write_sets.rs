@@ -91,7 +91,7 @@ fn write_set_yields_the_state_of_its_transactions() {
 }
 
 #[test]
-fn false_write_set_hashes_invalidate_an_endorser_block() {
+fn wrong_write_set_hashes_invalidate_an_endorser_block() {
     let network = create_network();
     let data = create_chained_eb(&network, 2);
     let hash = data.manifest.write_set_hashes()[0];

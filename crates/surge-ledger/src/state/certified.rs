@@ -44,7 +44,7 @@ fn push_segments(
     id_index.insert_sorted_ids(|start| view.iter_base_ids(start));
 
     for (segment, packed) in segments.iter().zip(packed_segments) {
-        // Only now, so that the ids of a false segment cannot make an earlier one mismatch.
+        // Only now, so that the ids of an invalid segment cannot make an earlier one mismatch.
         id_index.insert_ids(packed.iter_ids());
         let transactions = packed
             .expand(segment.hash, &id_index, |input| {

@@ -209,7 +209,7 @@ impl Mesh {
         if is_within_share && (priority == Priority::Block || queue_delay < MAX_QUEUE_DELAY) {
             return Some(priority);
         }
-        (queue_delay < BUSY_QUEUE_DELAY).then(|| priority.max(Priority::Loose))
+        (queue_delay < BUSY_QUEUE_DELAY).then(|| priority.max(Priority::Unreferenced))
     }
 
     pub fn record_timeout(&mut self, now: Timestamp, index: PeerIndex, priority: Priority) {

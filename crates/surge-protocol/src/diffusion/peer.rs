@@ -224,7 +224,7 @@ impl Peer {
         match priority {
             Priority::Control | Priority::Block | Priority::Vote => block,
             Priority::Committed | Priority::Certified | Priority::Uncertified => endorser_block,
-            Priority::Loose | Priority::History => other,
+            Priority::Unreferenced | Priority::History => other,
         }
     }
 }

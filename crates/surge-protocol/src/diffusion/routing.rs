@@ -59,7 +59,14 @@ impl Diffusion {
                 mesh[peer].queue_reported_at = now;
                 gossip.handle_offers(effects, mesh, &downloader.cache, peer, offers);
                 let request = PeerRequest::BundlesById(requests);
-                server.handle_request(effects, mesh, downloader, peer, Priority::Loose, request);
+                server.handle_request(
+                    effects,
+                    mesh,
+                    downloader,
+                    peer,
+                    Priority::Unreferenced,
+                    request,
+                );
             }
             DiffusionMessage::GetBundles { priority, hashes } => {
                 let request = PeerRequest::BundlesByHash(hashes);

@@ -31,7 +31,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 fn get_hedge_delay(priority: Priority) -> Duration {
     match priority {
         Priority::Block => Duration::from_millis(60),
-        Priority::Loose | Priority::History => REQUEST_TIMEOUT,
+        Priority::Unreferenced | Priority::History => REQUEST_TIMEOUT,
         _ => Duration::from_millis(1_000),
     }
 }

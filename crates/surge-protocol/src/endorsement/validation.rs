@@ -53,7 +53,7 @@ impl Endorsement {
             } else if entry.has_missed_quorum(&self.config, effects.now)
                 || !self.live_branch.contains(&entry.id)
             {
-                Priority::Loose
+                Priority::Unreferenced
             } else {
                 Priority::Uncertified
             };

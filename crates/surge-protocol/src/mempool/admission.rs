@@ -113,9 +113,9 @@ impl Mempool {
         let mut result = self.validate_transaction(effects, &transaction, &ancestors);
         if let Err(error) = &result {
             // It is recorded even if a block has it, because that block may be rolled back.
-            if let Some(segment) = self.views.find_segment(&id) {
+            if let Some(batch) = self.views.find_batch(&id) {
                 let rank = self.rank_transaction(&transaction);
-                self.track_transaction(effects, transaction, rank, Stage::Selected(segment));
+                self.track_transaction(effects, transaction, rank, Stage::Selected(batch));
                 self.local.set_bundle_time(&id, effects.now);
                 return Ok(());
             }

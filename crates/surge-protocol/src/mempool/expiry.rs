@@ -8,9 +8,9 @@ use surge_ledger::{OutputReference, ProtocolVersion, TransactionId, VerifiedTran
 
 use super::{
     JobOutput, Mempool, MempoolJobResult,
+    batches::AppliedBatch,
     lifecycle::RECHECK_INTERVAL,
     local::{Entry, Stage},
-    segments::Segment,
 };
 use crate::{Admission, AdmissionStatus, Effects, Expiry, Job, JobClass, Record, Store, cost};
 
@@ -186,13 +186,13 @@ impl Mempool {
         }
     }
 
-    /// Applies the outcomes that the newly confirmed `segment` makes final.
-    pub(super) fn finalize_segment(&mut self, segment: Segment) {
+    /// Applies the outcomes that the newly confirmed `batch` makes final.
+    pub(super) fn finalize_batch(&mut self, batch: AppliedBatch) {
         let outcomes = self.local.iter_entries().filter_map(|entry| {
             let outcome = match entry.stage {
-                Stage::Selected(id) if id == segment.id => FinalOutcome::Confirmed,
+                Stage::Selected(id) if id == batch.id => FinalOutcome::Confirmed,
                 Stage::Expired(_) => {
-                    FinalOutcome::Expired(segment.describe_conflict(&entry.transaction)?)
+                    FinalOutcome::Expired(batch.describe_conflict(&entry.transaction)?)
                 }
                 _ => return None,
             };

@@ -13,8 +13,8 @@ use surge_ledger::{
 };
 
 use super::{
-    JobOutput, Mempool, MempoolJobResult, MempoolMessage, local::Stage, scripts::Submitter,
-    segments::Views,
+    JobOutput, Mempool, MempoolJobResult, MempoolMessage, batches::Views, local::Stage,
+    scripts::Submitter,
 };
 use crate::{Effects, Job, JobClass, PeerId, Priority, cost};
 

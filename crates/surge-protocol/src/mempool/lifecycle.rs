@@ -18,8 +18,8 @@ use surge_ledger::{ProtocolVersion, TransactionError, TransactionId, VerifiedTra
 
 use super::{
     Mempool,
+    batches::{AppliedBatch, Change, iter_block_batches},
     local::{NO_DEADLINE, Rank, SELECTION_TIMEOUT, Stage},
-    segments::{Change, Segment, iter_block_segments},
 };
 use crate::{AdmissionStatus, Effects};
 
@@ -82,37 +82,37 @@ impl Mempool {
         ids.collect()
     }
 
-    /// Updates the transactions that the added and the removed segments of `change` affect.
+    /// Updates the transactions that the added and the removed batches of `change` affect.
     pub(super) fn follow_change(&mut self, effects: &mut Effects, change: &Change) {
         let now = effects.now;
-        for segment in change.iter_removed() {
-            let removed_stage = Stage::Selected(segment.id);
+        for batch in change.iter_removed() {
+            let removed_stage = Stage::Selected(batch.id);
             for id in self.local.collect_ids(|entry| entry.stage == removed_stage) {
                 self.local.set_stage(&id, Stage::Suspended(now), now);
             }
         }
-        for segment in change.iter_added() {
-            self.mark_selected(segment);
+        for batch in change.iter_added() {
+            self.mark_selected(batch);
         }
-        let segments: Vec<_> = change.iter_removed().chain(change.iter_added()).collect();
+        let batches: Vec<_> = change.iter_removed().chain(change.iter_added()).collect();
         let is_ttl_binding =
             self.views.get_context().parameters.protocol_version >= ProtocolVersion::V2;
         let has_passed = |ttl| is_ttl_binding && ttl <= self.views.chain.tip().slot;
         let affected_ids = self.local.collect_ids(|entry| match entry.stage {
             Stage::Selected(_) => false,
             stage if !stage.is_expired() && entry.transaction.ttl().is_some_and(has_passed) => true,
-            // A commit decides a conflict without adding a segment.
+            // A commit decides a conflict without adding a batch.
             Stage::Suspended(_) if !change.new.blocks.is_empty() => true,
-            _ => segments
+            _ => batches
                 .iter()
-                .any(|segment| segment.affects(&entry.transaction)),
+                .any(|batch| batch.affects(&entry.transaction)),
         });
         self.revalidate_transactions(effects, affected_ids);
     }
 
-    pub(super) fn mark_selected(&mut self, segment: Segment) {
+    pub(super) fn mark_selected(&mut self, batch: AppliedBatch) {
         let ids = self.local.collect_ids(|entry| {
-            !entry.stage.is_selected() && segment.contains(&entry.transaction.id())
+            !entry.stage.is_selected() && batch.contains(&entry.transaction.id())
         });
         for id in ids {
             let entry = self.local.get_entry(&id);
@@ -120,7 +120,7 @@ impl Mempool {
                 self.record_pending(&id);
             }
             self.local
-                .set_stage(&id, Stage::Selected(segment.id), NO_DEADLINE);
+                .set_stage(&id, Stage::Selected(batch.id), NO_DEADLINE);
         }
     }
 
@@ -191,8 +191,8 @@ impl Mempool {
             ) => error,
             Err(error) => return Validity::Invalid(error.to_string()),
         };
-        let mut blocks = iter_block_segments(&self.views.chain.unconfirmed).rev();
-        if let Some(reason) = blocks.find_map(|segment| segment.describe_conflict(transaction)) {
+        let mut blocks = iter_block_batches(&self.views.chain.unconfirmed).rev();
+        if let Some(reason) = blocks.find_map(|batch| batch.describe_conflict(transaction)) {
             return Validity::Invalid(reason);
         }
         let mut parents = self.local.iter_parents(transaction);
@@ -205,7 +205,7 @@ impl Mempool {
         // An uncommitted EB is cut more easily than a block is rolled back, so it expires nothing.
         let mut uncommitted = self.views.iter_uncommitted();
         let is_orphan = matches!(error, TransactionError::MissingInput(_))
-            && uncommitted.all(|segment| segment.find_spent_input(transaction).is_none());
+            && uncommitted.all(|batch| batch.find_spent_input(transaction).is_none());
         match stage {
             Stage::Suspended(time)
                 if is_orphan && time + effects.limits.mempool.orphan_timeout <= effects.now =>

@@ -12,7 +12,7 @@ use indexmap::{IndexMap, IndexSet};
 use surge_consensus::Timestamp;
 use surge_ledger::{Output, OutputReference, Slot, TransactionId, VerifiedTransaction};
 
-use super::{fees::FeeLevel, segments::SegmentId, status::ListingChange};
+use super::{batches::BatchId, fees::FeeLevel, status::ListingChange};
 use crate::PeerId;
 
 /// Time after which a bundled transaction is overdue. A working lane selects it within 8 s.
@@ -34,7 +34,7 @@ pub(super) enum Stage {
     /// In a bundle, of any origin, from which producers can select it since this time.
     Bundled(Timestamp),
     /// In an EB of the live branch, or in an unconfirmed block.
-    Selected(SegmentId),
+    Selected(BatchId),
     /// Pending but not valid since this time, for a reason that no block has decided.
     Suspended(Timestamp),
     /// Reported as expired at this time. Tracked until that is final.

@@ -11,10 +11,10 @@ impl Mempool {
         let uncommitted: HashSet<_> = self
             .views
             .iter_uncommitted()
-            .map(|segment| segment.id)
+            .map(|batch| batch.id)
             .collect();
         let pending = self.local.iter_entries().filter(|entry| match entry.stage {
-            Stage::Selected(segment) => uncommitted.contains(&segment),
+            Stage::Selected(batch) => uncommitted.contains(&batch),
             stage => !stage.is_expired(),
         });
         let pending_count = pending.count();

@@ -14,6 +14,7 @@
 //! bundle otherwise.
 
 mod admission;
+mod batches;
 mod claims;
 mod expiry;
 mod fees;
@@ -27,7 +28,6 @@ mod pool;
 mod recovery;
 mod release;
 mod scripts;
-mod segments;
 mod selection;
 mod speculation;
 mod status;
@@ -39,14 +39,8 @@ use surge_consensus::{ChainConfig, Parameters, Timestamp, VerifiedBundle};
 use surge_crypto::ed25519;
 use surge_ledger::{Epoch, LedgerState, Slot, TransactionError, VerifiedTransaction};
 
-pub use self::{
-    claims::ClaimKey,
-    forwarding::EncodedTransaction,
-    message::MempoolMessage,
-    selection::MempoolSnapshot,
-    status::{PendingChange, TransactionState, get_transaction_state},
-};
 use self::{
+    batches::{Views, iter_block_batches},
     claims::ClaimTree,
     expiry::Outcomes,
     flow::FlowControl,
@@ -55,7 +49,13 @@ use self::{
     pool::{Backlog, BundlePool},
     recovery::{LoadedAdmissions, StoredAdmissions},
     release::Staging,
-    segments::{Views, iter_block_segments},
+};
+pub use self::{
+    claims::ClaimKey,
+    forwarding::EncodedTransaction,
+    message::MempoolMessage,
+    selection::MempoolSnapshot,
+    status::{PendingChange, TransactionState, get_transaction_state},
 };
 use crate::{
     Admission, BranchView, ChainView, Effects, Output, PeerId, PeerInfo, Record, SubmissionId,
@@ -315,8 +315,8 @@ impl Mempool {
             self.open_history_gap();
         }
         self.follow_change(effects, &change);
-        for segment in iter_block_segments(&change.confirmed) {
-            self.finalize_segment(segment);
+        for batch in iter_block_batches(&change.confirmed) {
+            self.finalize_batch(batch);
         }
         let latencies = self.measure_latencies(effects.now, &change);
         self.update_stored(effects, &change);

@@ -18,10 +18,10 @@ use surge_ledger::{TransactionId, VerifiedTransaction, verify_transactions};
 
 use super::{
     JobOutput, Mempool, MempoolJobResult,
+    batches::{BatchId, Change, Views, iter_block_batches},
     expiry::{FinalOutcome, Outcomes},
     lifecycle::RECHECK_INTERVAL,
     local::Stage,
-    segments::{Change, SegmentId, Views, iter_block_segments},
 };
 use crate::{Admission, AdmissionStatus, Effects, HistoryGap, Job, JobClass, cost};
 
@@ -35,8 +35,8 @@ const INDEX_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) struct StoredAdmissions {
     /// Those from before the start or a snapshot sync, until the node has caught up.
     recovered_ids: IndexSet<TransactionId, RandomState>,
-    /// Those that an unconfirmed block includes, by their index in the segment.
-    included_indexes: BTreeMap<SegmentId, BTreeSet<u32>>,
+    /// Those that an unconfirmed block includes, by their index in the batch.
+    included_indexes: BTreeMap<BatchId, BTreeSet<u32>>,
     deferred_ids: Vec<TransactionId>,
     /// Set from a snapshot sync until the store has indexed the skipped blocks.
     pub has_gap: bool,
@@ -121,41 +121,41 @@ impl Mempool {
         self.load_admissions(effects);
     }
 
-    /// Evicts the transactions of deep blocks from memory, and reads back those of removed segments.
+    /// Evicts the transactions of deep blocks from memory, and reads back those of removed batches.
     pub(super) fn update_stored(&mut self, effects: &mut Effects, change: &Change) {
         let stored = &mut self.stored;
-        for segment in iter_block_segments(&change.confirmed) {
-            stored.included_indexes.remove(&segment.id);
+        for batch in iter_block_batches(&change.confirmed) {
+            stored.included_indexes.remove(&batch.id);
         }
-        for segment in change.iter_removed() {
+        for batch in change.iter_removed() {
             let indexes = stored
                 .included_indexes
-                .remove(&segment.id)
+                .remove(&batch.id)
                 .unwrap_or_default();
-            let ids = segment.diff.transaction_ids();
+            let ids = batch.diff.transaction_ids();
             stored
                 .recovered_ids
                 .extend(indexes.iter().map(|index| ids[*index as usize]));
         }
         let blocks = &self.views.chain.unconfirmed;
         let deep_blocks = &blocks[..blocks.len().saturating_sub(RETAINED_BLOCK_COUNT)];
-        let deep_ids: HashMap<_, _> = iter_block_segments(deep_blocks)
-            .map(|segment| (segment.id, segment.diff.transaction_ids()))
+        let deep_ids: HashMap<_, _> = iter_block_batches(deep_blocks)
+            .map(|batch| (batch.id, batch.diff.transaction_ids()))
             .collect();
         let evicted = self.local.iter_entries().filter_map(|entry| {
-            let Stage::Selected(segment) = entry.stage else {
+            let Stage::Selected(batch) = entry.stage else {
                 return None;
             };
             let index = deep_ids
-                .get(&segment)?
+                .get(&batch)?
                 .get_index_of(&entry.transaction.id())?;
-            Some((entry.transaction.id(), segment, index as u32))
+            Some((entry.transaction.id(), batch, index as u32))
         });
-        for (id, segment, index) in Vec::from_iter(evicted) {
+        for (id, batch, index) in Vec::from_iter(evicted) {
             self.local.remove_entry(&id);
             stored
                 .included_indexes
-                .entry(segment)
+                .entry(batch)
                 .or_default()
                 .insert(index);
         }
@@ -168,12 +168,12 @@ impl Mempool {
             return;
         }
         let mut ids = mem::take(&mut self.stored.recovered_ids);
-        for segment in iter_block_segments(&self.views.chain.unconfirmed) {
-            for (index, id) in (0..).zip(segment.diff.transaction_ids()) {
+        for batch in iter_block_batches(&self.views.chain.unconfirmed) {
+            for (index, id) in (0..).zip(batch.diff.transaction_ids()) {
                 if ids.swap_remove(id) {
                     self.stored
                         .included_indexes
-                        .entry(segment.id)
+                        .entry(batch.id)
                         .or_default()
                         .insert(index);
                 }
@@ -238,8 +238,8 @@ impl Mempool {
                 ids.push(admission.id);
             }
         }
-        for segment in self.views.clone().iter_unconfirmed() {
-            self.mark_selected(segment);
+        for batch in self.views.clone().iter_unconfirmed() {
+            self.mark_selected(batch);
         }
         // A confirmed transaction must not be revalidated. An expired one must, to find its descendants.
         let (confirmed, other): (Outcomes, Outcomes) = (loaded.outcomes.into_iter())

@@ -9,8 +9,8 @@ use surge_ledger::{TransactionId, VerifiedTransaction};
 
 use super::{
     Mempool,
+    batches::{Change, iter_block_batches},
     local::Stage,
-    segments::{Change, iter_block_segments},
 };
 use crate::{
     Admission, AdmissionStatus, ChainView, Effects, Expiry, HistoryGap, Notification,
@@ -134,8 +134,8 @@ impl Mempool {
 
     /// Returns the time since the admission of each tracked transaction in the new blocks of `change`.
     pub(super) fn measure_latencies(&self, now: Timestamp, change: &Change) -> Vec<Duration> {
-        let new_ids: HashSet<_> = iter_block_segments(&change.new.blocks)
-            .map(|segment| segment.id)
+        let new_ids: HashSet<_> = iter_block_batches(&change.new.blocks)
+            .map(|batch| batch.id)
             .collect();
         (self.local.iter_entries())
             .filter(|entry| matches!(entry.stage, Stage::Selected(id) if new_ids.contains(&id)))

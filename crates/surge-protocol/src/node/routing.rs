@@ -25,7 +25,7 @@ impl Node {
             } else if let Some(event) = self.peers.poll_event() {
                 self.route_peer_event(event);
             } else if let Some(event) = self.endorsement.poll_event() {
-                self.route_lane_event(event);
+                self.route_endorsement_event(event);
             } else if let Some(event) = self.chain.poll_event() {
                 self.route_chain_event(event);
             } else if let Some(event) = self.votes.poll_event() {
@@ -201,7 +201,7 @@ impl Node {
         effects.notify(Notification::SyncChanged { is_synced });
     }
 
-    fn route_lane_event(&mut self, event: EndorsementEvent) {
+    fn route_endorsement_event(&mut self, event: EndorsementEvent) {
         let effects = &mut self.effects;
         match event {
             EndorsementEvent::Announced {

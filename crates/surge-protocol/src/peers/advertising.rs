@@ -96,7 +96,11 @@ impl PeerManager {
             let advertisements = self
                 .directory
                 .sample_advertisements(&mut effects.rng, missing_pools);
-            effects.send(peer, Priority::Loose, PeerMessage::Pools(advertisements));
+            effects.send(
+                peer,
+                Priority::Unreferenced,
+                PeerMessage::Pools(advertisements),
+            );
         }
     }
 

@@ -24,7 +24,7 @@ pub use self::draft::Draft;
 use self::task::Task;
 use crate::{
     Effects, Metric, Record, SignedKind, WriteTicket, chain::Chain, endorsement::Endorsement,
-    mempool::Mempool,
+    mempool::Mempool, metric::list_metrics,
 };
 
 /// A draft for a slot, or `None` if a follow-up would be empty.
@@ -326,33 +326,18 @@ impl Producer {
 
     pub fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
         let duration_us = self.max_draft_duration.as_micros() as u64;
-        metrics.extend([
-            Metric::new(
-                "forged_blocks_total",
-                "Ranking blocks that this pool signed",
-                self.forged_count,
-            ),
-            Metric::new(
-                "leader_slots_total",
-                "Slots that this pool led, whether or not it forged",
-                self.forged_count + self.lost_slot_count,
-            ),
-            Metric::new(
-                "lag_empty_blocks_total",
-                "Own blocks that are empty because their parent was not executed",
-                self.lag_empty_count,
-            ),
-            Metric::new(
-                "late_drafts_total",
-                "Own blocks that were signed before selection had finished",
-                self.late_draft_count,
-            ),
-            Metric::new(
-                "max_forge_microseconds",
-                "Longest selection of a block or follow-up",
-                duration_us,
-            ),
-        ]);
+        metrics.extend(list_metrics! {
+            /// Ranking blocks that this pool signed
+            forged_blocks_total: self.forged_count,
+            /// Slots that this pool led, whether or not it forged
+            leader_slots_total: self.forged_count + self.lost_slot_count,
+            /// Own blocks that are empty because their parent was not executed
+            lag_empty_blocks_total: self.lag_empty_count,
+            /// Own blocks that were signed before selection had finished
+            late_drafts_total: self.late_draft_count,
+            /// Longest selection of a block or follow-up
+            max_forge_microseconds: duration_us,
+        });
     }
 }
 

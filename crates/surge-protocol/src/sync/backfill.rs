@@ -12,6 +12,7 @@ use crate::diffusion::{Demand, Diffusion, EbDemand, EbStatus};
 use crate::{
     BlockData, ChainView, ConfirmedBlock, Effects, HistoryGap, Job, JobClass, Metric,
     NO_EXPIRY_SLOT, Notification, Object, Priority, Problem, Record, RecoveredState, Skip, cost,
+    metric::list_metrics,
 };
 
 /// Blocks that are demanded at once, so that the link stays busy between two of them.
@@ -186,11 +187,10 @@ impl Backfill {
     }
 
     pub(super) fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
-        metrics.push(Metric::new(
-            "backfill_blocks",
-            "Applied blocks that may lack bundles",
-            self.count_blocks(),
-        ));
+        metrics.extend(list_metrics! {
+            /// Applied blocks that may lack bundles
+            backfill_blocks: self.count_blocks(),
+        });
     }
 
     fn count_blocks(&self) -> u64 {

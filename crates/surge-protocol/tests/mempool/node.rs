@@ -110,15 +110,9 @@ impl TestNode {
     }
 
     pub fn with_key(network: &TestNetwork, node_key: &ed25519::SecretKey) -> Self {
-        let mut effects = surge_protocol::testing::create_effects(
-            &network.config,
-            network.config.start_time,
-            [0; 32],
-        );
-        let chain = ChainView {
-            confirmed: network.genesis_block.clone(),
-            unconfirmed: Vec::new(),
-        };
+        let mut effects =
+            testing::create_effects(&network.config, network.config.start_time, [0; 32]);
+        let chain = ChainView::new(network.genesis_block.clone());
         let mut mempool = start_mempool(&mut effects, network, node_key, Vec::new(), &chain);
         mempool.set_synced(&mut effects, true);
         Self {
@@ -265,13 +259,7 @@ impl TestNode {
     }
 
     pub fn get_metric(&self, name: &str) -> u64 {
-        let mut metrics = Vec::new();
-        self.mempool.collect_metrics(&mut metrics);
-        metrics
-            .iter()
-            .find(|metric| metric.name == name)
-            .unwrap()
-            .value
+        testing::get_metric(name, |metrics| self.mempool.collect_metrics(metrics))
     }
 
     pub fn get_sealed_ids(&self) -> Vec<TransactionId> {

@@ -234,7 +234,7 @@ fn replayed_confirmed_parent_does_not_expire_its_valid_child() {
 }
 
 #[test]
-fn skipped_transaction_is_not_admitted_through_a_loose_copy_of_its_parent() {
+fn skipped_transaction_is_not_admitted_through_an_unreferenced_copy_of_its_parent() {
     let network = create_network();
     let mut node = TestNode::new(&network);
     let parent = network.create_payment(0);

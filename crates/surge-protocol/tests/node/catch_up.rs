@@ -137,7 +137,7 @@ fn unusable_compact_segment_is_requested_in_full() {
 }
 
 #[test]
-fn false_full_segment_bans_its_sender_and_leaves_the_block_valid() {
+fn invalid_full_segment_bans_its_sender_and_leaves_the_block_valid() {
     let mut harness = Harness::new(ChainRule::Pipelined);
     harness.edit_reply =
         |message| corrupt_segments(message, &[WriteSetForm::Compact, WriteSetForm::Full]);

@@ -37,7 +37,7 @@ fn create_replacement(harness: &Harness, signer_bytes: usize) -> Option<Replacem
 }
 
 #[test]
-fn block_with_a_false_body_size_is_invalid() {
+fn block_with_a_wrong_body_size_is_invalid() {
     for size_error in [-1, 1] {
         let mut harness = create_harness();
         let content = BlockContent {

@@ -60,7 +60,7 @@ impl Behavior for Spam {
                 for id in requests.extract_if(.., |id| self.junk_bundles.contains_key(id)) {
                     context.send_message(
                         *peer,
-                        Priority::Loose,
+                        Priority::Unreferenced,
                         DiffusionMessage::Bundle(self.junk_bundles[&id].clone()),
                     );
                 }
@@ -104,7 +104,7 @@ impl Spam {
         let peer = *context.peer_salts.keys().choose(&mut context.rng)?;
         context.send_message(
             peer,
-            Priority::Loose,
+            Priority::Unreferenced,
             DiffusionMessage::Bundle(bundle.clone()),
         );
         for (peer, salt) in context.peer_salts.clone() {

@@ -1,4 +1,4 @@
-//! Bounds on the memory and the work that a false segment can cause.
+//! Bounds on the memory and the work that an invalid segment can cause.
 
 use std::cell::Cell;
 

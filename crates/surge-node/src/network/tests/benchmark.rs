@@ -49,7 +49,7 @@ fn run_host(
             let peer = peers.choose(&mut rand::rng()).unwrap().0;
             host.network.submit_commands(vec![Command::Send {
                 peer,
-                priority: Priority::Loose,
+                priority: Priority::Unreferenced,
                 message: vec![0; BUNDLE_BYTES].into(),
             }]);
         }

@@ -151,7 +151,7 @@ fn check_transfer(sender_link: Option<&LinkEmulation>, receiver_link: Option<&Li
                 let message = vec![7; 50_000].into();
                 sender.network.submit_commands(vec![Command::Send {
                     peer,
-                    priority: Priority::Loose,
+                    priority: Priority::Unreferenced,
                     message,
                 }]);
                 iter::repeat_with(|| receiver.wait_for_event())

@@ -67,7 +67,7 @@ fn messages_of_every_size_arrive_in_order_despite_loss() {
         .map(|size| (0..size).map(|index| (index % 251) as u8).collect())
         .collect();
     for message in &messages {
-        mesh.send_message(0, 1, Priority::Loose, message.clone());
+        mesh.send_message(0, 1, Priority::Unreferenced, message.clone());
     }
     mesh.run_for_ms(10_000);
     assert!(
@@ -83,7 +83,7 @@ fn messages_of_every_size_arrive_in_order_despite_loss() {
 fn priority_is_strict_across_connections() {
     let mut mesh = create_star(4, 100.0, 0.0);
     send_bundles(&mut mesh, 1, Priority::History, 100);
-    send_bundles(&mut mesh, 2, Priority::Loose, 200);
+    send_bundles(&mut mesh, 2, Priority::Unreferenced, 200);
     for receiver in [1, 2, 3] {
         mesh.run_for_ms(500);
         let sent_at = mesh.now;
@@ -121,7 +121,7 @@ fn an_idle_connection_sends_a_block_at_the_link_rate() {
 #[test]
 fn random_loss_on_a_long_path_does_not_reduce_goodput() {
     let mut mesh = create_star(2, 300.0, 0.5);
-    send_bundles(&mut mesh, 1, Priority::Loose, 500);
+    send_bundles(&mut mesh, 1, Priority::Unreferenced, 500);
     // 8 MB take 6.8 s, and repairing the last losses up to two more round trips.
     mesh.run_for_ms(7800);
     assert_eq!(mesh.hosts[1].messages.len(), 500);
@@ -135,7 +135,7 @@ fn random_loss_on_a_long_path_does_not_reduce_goodput() {
 #[test]
 fn a_sender_backs_off_on_a_path_with_less_capacity() {
     let mut mesh = Mesh::new_star(&[create_link(10.0, 100.0, 0.0), create_link(2.0, 100.0, 0.0)]);
-    send_bundles(&mut mesh, 1, Priority::Loose, 500);
+    send_bundles(&mut mesh, 1, Priority::Unreferenced, 500);
     mesh.run_for_ms(20_000);
     let received_bytes = mesh.hosts[1].count_received_bytes();
     assert!(received_bytes > 4_300_000, "{received_bytes}");
@@ -150,7 +150,7 @@ fn a_sender_backs_off_on_a_path_with_less_capacity() {
 fn a_path_with_a_small_mtu_still_carries_messages() {
     let mut mesh = create_star(2, 100.0, 0.0);
     mesh.hosts[1].max_ip_bytes = 1280;
-    send_bundles(&mut mesh, 1, Priority::Loose, 100);
+    send_bundles(&mut mesh, 1, Priority::Unreferenced, 100);
     mesh.run_for_ms(10_000);
     assert_eq!(mesh.hosts[1].messages.len(), 100);
 }
@@ -186,7 +186,7 @@ fn a_restarted_peer_resets_its_old_connection() {
 fn unprocessed_messages_stop_their_sender_until_they_are_processed() {
     let mut mesh = create_star(2, 30.0, 0.0);
     mesh.hosts[1].held_permits = Some(Vec::new());
-    send_bundles(&mut mesh, 1, Priority::Loose, 300);
+    send_bundles(&mut mesh, 1, Priority::Unreferenced, 300);
     mesh.run_for_ms(8000);
     assert!(mesh.hosts[1].count_received_bytes() <= MAX_UNPROCESSED_BYTES);
     assert!(mesh.hosts[0].sent_ip_bytes < 2_000_000);
@@ -198,11 +198,11 @@ fn unprocessed_messages_stop_their_sender_until_they_are_processed() {
 #[test]
 fn an_oversized_message_or_send_queue_closes_the_connection() {
     let mut mesh = create_star(3, 30.0, 0.0);
-    mesh.send_message(0, 1, Priority::Loose, vec![0; MAX_MESSAGE_BYTES + 1]);
+    mesh.send_message(0, 1, Priority::Unreferenced, vec![0; MAX_MESSAGE_BYTES + 1]);
     send_bundles(
         &mut mesh,
         2,
-        Priority::Loose,
+        Priority::Unreferenced,
         MAX_SEND_QUEUE_BYTES / BUNDLE_BYTES + 1,
     );
     mesh.run_for_ms(200);

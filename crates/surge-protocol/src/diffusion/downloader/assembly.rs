@@ -52,7 +52,7 @@ impl Assembly {
     /// or references much unseen data. Otherwise any producer could fill every link for its tenure.
     pub fn is_speculative(&self, effects: &Effects) -> bool {
         match (&self.state, self.priority) {
-            (_, Priority::Loose) => true,
+            (_, Priority::Unreferenced) => true,
             (AssemblyState::Collecting(collection), Priority::Uncertified) => {
                 let missing_bytes: u64 = collection.missing.values().copied().map(u64::from).sum();
                 missing_bytes > effects.limits.endorsement.max_unseen_bytes

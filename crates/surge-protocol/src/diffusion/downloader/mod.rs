@@ -126,12 +126,12 @@ impl Downloader {
             }
             let is_speculative = assembly.is_speculative(effects);
             let priority = if is_speculative {
-                Priority::Loose
+                Priority::Unreferenced
             } else {
                 priority
             };
             let collection = match &mut assembly.state {
-                _ if (priority >= Priority::Loose) != is_background => continue,
+                _ if (priority >= Priority::Unreferenced) != is_background => continue,
                 AssemblyState::Finished(_) => continue,
                 AssemblyState::AwaitingManifest => {
                     self.chunks

@@ -105,7 +105,7 @@ impl BundleGossip {
         let mut peers =
             (candidates.iter()).fold(PeerSet::default(), |all, &(_, holders)| all | holders);
         let mut remaining: [_; MAX_PEERS] = std::array::from_fn(|_| candidates.iter());
-        let priority = Priority::Loose;
+        let priority = Priority::Unreferenced;
         while scheduler.downlink.has_tokens(now)
             && let Some(peer) = scheduler.find_fastest_peer(now, peers, false)
         {

@@ -1,7 +1,7 @@
 //! Keeps received segments for peers that catch up at the same time.
 //!
 //! After a partition, nearly all peers of a node lack the same bundles, so none of them can compute
-//! a segment. Only the compact form is relayed: it is unverified, and a false full one gets a ban.
+//! a segment. Only the compact form is relayed: it is unverified, and an invalid full one gets a ban.
 
 use std::{collections::VecDeque, time::Duration};
 

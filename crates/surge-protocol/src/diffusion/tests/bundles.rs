@@ -80,7 +80,7 @@ fn new_peer_is_offered_the_unreferenced_bundles() {
 }
 
 #[test]
-fn false_offer_from_a_silent_peer_does_not_block_the_bundle() {
+fn invalid_offer_from_a_silent_peer_does_not_block_the_bundle() {
     let mut network = Network::new(3);
     network.nodes[1].filter_message = |_| None;
     let bundle = network.create_bundle(0, 20);
@@ -299,7 +299,7 @@ fn requests_of_one_peer_queue_bounded_bytes() {
         {
             assert!(priority >= Priority::Committed);
             total_bytes += minicbor::len(&message);
-            urgent_bytes += if priority < Priority::Loose {
+            urgent_bytes += if priority < Priority::Unreferenced {
                 minicbor::len(&message)
             } else {
                 0

@@ -185,7 +185,7 @@ fn restarted_node_downloads_only_what_its_disk_lacks() {
 }
 
 #[test]
-fn false_sizes_invalidate_only_the_reference_that_declares_them() {
+fn wrong_sizes_invalidate_only_the_reference_that_declares_them() {
     let mut network = Network::create_ring(3, 1);
     let data = create_endorser_block(&mut network, 3, 1);
     let honest = data.get_reference();

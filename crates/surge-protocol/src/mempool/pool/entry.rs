@@ -5,7 +5,7 @@ use std::sync::Arc;
 use surge_consensus::{MAX_BUNDLE_TRANSACTIONS, ManifestEntry, Timestamp, VerifiedBundle};
 use surge_ledger::{Slot, VerifiedTransaction};
 
-use crate::mempool::{fees::Summary, segments::Views};
+use crate::mempool::{batches::Views, fees::Summary};
 
 /// Memory of a bundle besides its transactions.
 const ENTRY_OVERHEAD_BYTES: u64 = 512;
@@ -93,6 +93,6 @@ impl PoolEntry {
 }
 
 pub(super) fn has_spent_input(transaction: &VerifiedTransaction, views: &Views) -> bool {
-    let mut segments = views.iter_recent(CHECK_BLOCK_COUNT).rev();
-    segments.any(|segment| segment.find_spent_input(transaction).is_some())
+    let mut batches = views.iter_recent(CHECK_BLOCK_COUNT).rev();
+    batches.any(|batch| batch.find_spent_input(transaction).is_some())
 }

@@ -18,9 +18,9 @@ pub(super) use self::{
 };
 use super::{
     JobOutput, MempoolJobResult,
+    batches::{AppliedBatch, Change, Views, iter_block_batches},
     fees::Summary,
     flow::FlowControl,
-    segments::{Change, Segment, Views, iter_block_segments},
 };
 use crate::{Effects, Job, JobClass, cost, store::restore_bundle};
 
@@ -164,10 +164,10 @@ impl BundlePool {
             .retain(|(time, _)| effects.now < *time + LOST_EB_RETENTION);
         self.rolled_back
             .extend(transactions.map(|transaction| (effects.now, transaction)));
-        self.update_entries(iter_block_segments(&change.old.blocks), |entry, mask| {
+        self.update_entries(iter_block_batches(&change.old.blocks), |entry, mask| {
             entry.uncommitted |= mask
         });
-        self.update_entries(iter_block_segments(&change.new.blocks), |entry, mask| {
+        self.update_entries(iter_block_batches(&change.new.blocks), |entry, mask| {
             entry.uncommitted &= !mask
         });
         for block in &change.new.blocks {
@@ -177,9 +177,9 @@ impl BundlePool {
             self.reopen_removed(effects, change);
         }
         let config = self.config.clone();
-        for segment in change.iter_added() {
+        for batch in change.iter_added() {
             let mut arrival_times = Vec::new();
-            self.update_entries([segment].into_iter(), |entry, mask| {
+            self.update_entries([batch].into_iter(), |entry, mask| {
                 entry.unselected &= !mask;
                 flow.record_selection(
                     entry.summary.first_level,
@@ -322,7 +322,7 @@ impl BundlePool {
             horizon = horizon.min(entry.arrival_time);
         });
         self.selection_horizon = horizon;
-        for manifest in change.iter_removed().filter_map(|segment| segment.manifest) {
+        for manifest in change.iter_removed().filter_map(|batch| batch.manifest) {
             // A new block routinely bypasses the newest EB, while the older ones go on to commit.
             self.is_lane_stalled |= change.new.branch.endorser_blocks.is_empty();
             self.load_dropped_bundles(effects, manifest);
@@ -354,14 +354,14 @@ impl BundlePool {
         ));
     }
 
-    /// Calls `update` with each stored bundle that `segments` reference, and their selection from it.
+    /// Calls `update` with each stored bundle that `batches` reference, and their selection from it.
     fn update_entries<'a>(
         &mut self,
-        segments: impl Iterator<Item = Segment<'a>>,
+        batches: impl Iterator<Item = AppliedBatch<'a>>,
         mut update: impl FnMut(&mut PoolEntry, Mask),
     ) {
-        for manifest_entry in segments
-            .filter_map(|segment| segment.manifest)
+        for manifest_entry in batches
+            .filter_map(|batch| batch.manifest)
             .flat_map(Manifest::entries)
         {
             if let Some(entry) = self.entries.get_mut(&manifest_entry.bundle) {

@@ -206,7 +206,7 @@ impl Mempool {
             .payment_deadlines
             .pop_front_if(|(time, ..)| *time <= now)
         {
-            if self.views.find_segment(&id).is_none() {
+            if self.views.find_batch(&id).is_none() {
                 scripts.queues.add_usage(source, UNPAID_WORK_FACTOR * work);
             }
         }

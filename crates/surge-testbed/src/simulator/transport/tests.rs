@@ -102,7 +102,7 @@ impl Network<'_> {
 #[test]
 fn control_message_preempts_a_transfer_at_the_link_rate() {
     with_network(0.0, |network| {
-        network.send_chunk(1, Priority::Loose, 0, 1_000_000);
+        network.send_chunk(1, Priority::Unreferenced, 0, 1_000_000);
         network.run_for(100);
         network.send_chunk(1, Priority::Control, 1, 100);
         // 693 packets of 1,500 B take 840 ms at 9.9 Mb/s.
@@ -117,8 +117,8 @@ fn control_message_preempts_a_transfer_at_the_link_rate() {
 #[test]
 fn senders_share_the_downlink() {
     with_network(0.0, |network| {
-        network.send_chunk(1, Priority::Loose, 0, 200_000);
-        network.send_chunk(2, Priority::Loose, 0, 200_000);
+        network.send_chunk(1, Priority::Unreferenced, 0, 200_000);
+        network.send_chunk(2, Priority::Unreferenced, 0, 200_000);
         let chunks = network.receive_chunks();
         assert!(
             matches!(chunks[..], [(380..390, 0), (380..390, 0)]),
@@ -130,7 +130,7 @@ fn senders_share_the_downlink() {
 #[test]
 fn loss_delays_a_stream_but_keeps_its_order() {
     with_network(10.0, |network| {
-        (0..100).for_each(|index| network.send_chunk(1, Priority::Loose, index, 1_400));
+        (0..100).for_each(|index| network.send_chunk(1, Priority::Unreferenced, index, 1_400));
         let chunks = network.receive_chunks();
         assert!(chunks.iter().map(|&(_, index)| index).eq(0..100));
         assert!(chunks[99].0 > 250, "{chunks:?}");

@@ -12,26 +12,26 @@ use surge_ledger::{LedgerDiff, OutputReference, PoolStake, TransactionId, Verifi
 
 use crate::{BranchView, ChainView};
 
-/// Identifies a [`Segment`]. An EB keeps its id when it is committed.
+/// Identifies an [`AppliedBatch`]. An EB keeps its id when it is committed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(super) enum SegmentId {
+pub(super) enum BatchId {
     EndorserBlock(AnnouncementId),
     Body(BlockHash),
 }
 
 /// The transactions of one EB or of one ranking block's body.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Segment<'a> {
-    pub id: SegmentId,
+pub(super) struct AppliedBatch<'a> {
+    pub id: BatchId,
     pub diff: &'a LedgerDiff,
     /// `None` for a body.
     pub manifest: Option<&'a Manifest>,
 }
 
-impl<'a> Segment<'a> {
+impl<'a> AppliedBatch<'a> {
     fn from_endorser_block(id: AnnouncementId, eb: &'a ValidatedEb) -> Self {
         Self {
-            id: SegmentId::EndorserBlock(id),
+            id: BatchId::EndorserBlock(id),
             diff: &eb.diff,
             manifest: Some(&eb.manifest),
         }
@@ -41,7 +41,7 @@ impl<'a> Segment<'a> {
         self.diff.transaction_ids().contains(id)
     }
 
-    /// Returns an input of `transaction` that the segment spends, with its spender, which may be
+    /// Returns an input of `transaction` that the batch spends, with its spender, which may be
     /// `transaction` itself.
     pub fn find_spent_input(
         &self,
@@ -52,13 +52,13 @@ impl<'a> Segment<'a> {
             .find_map(|input| Some((*input, self.diff.get_spender(input)?)))
     }
 
-    /// Returns why the segment invalidates `transaction`, which it does not contain, if it does.
+    /// Returns why the batch invalidates `transaction`, which it does not contain, if it does.
     pub fn describe_conflict(&self, transaction: &VerifiedTransaction) -> Option<String> {
         let (input, spender) = self.find_spent_input(transaction)?;
         Some(format!("input {input} was spent by transaction {spender}"))
     }
 
-    /// Returns whether the segment creates or spends an input of `transaction`.
+    /// Returns whether the batch creates or spends an input of `transaction`.
     pub fn affects(&self, transaction: &VerifiedTransaction) -> bool {
         transaction.iter_dependencies().any(|input| {
             self.diff.get_spender(input).is_some() || self.contains(&input.transaction_id)
@@ -66,34 +66,34 @@ impl<'a> Segment<'a> {
     }
 }
 
-/// Iterates over the non-empty segments of `blocks` in ledger order.
-pub(super) fn iter_block_segments(
+/// Iterates over the non-empty batches of `blocks` in ledger order.
+pub(super) fn iter_block_batches(
     blocks: &[Arc<AppliedBlock>],
-) -> impl DoubleEndedIterator<Item = Segment<'_>> {
-    let segments = blocks.iter().flat_map(|block| {
-        let body = Segment {
-            id: SegmentId::Body(block.hash),
+) -> impl DoubleEndedIterator<Item = AppliedBatch<'_>> {
+    let batches = blocks.iter().flat_map(|block| {
+        let body = AppliedBatch {
+            id: BatchId::Body(block.hash),
             diff: &block.body_diff,
             manifest: None,
         };
         let committed = block.endorser_blocks.iter();
         committed
-            .map(|applied| Segment::from_endorser_block(applied.id, &applied.eb))
+            .map(|applied| AppliedBatch::from_endorser_block(applied.id, &applied.eb))
             .chain([body])
     });
-    segments.filter(|segment| !segment.diff.transaction_ids().is_empty())
+    batches.filter(|batch| !batch.diff.transaction_ids().is_empty())
 }
 
-/// Iterates over the segments of `blocks`, then over those of `branch`.
-fn iter_segments<'a>(
+/// Iterates over the batches of `blocks`, then over those of `branch`.
+fn iter_batches<'a>(
     blocks: &'a [Arc<AppliedBlock>],
     branch: &'a BranchView,
-) -> impl DoubleEndedIterator<Item = Segment<'a>> {
+) -> impl DoubleEndedIterator<Item = AppliedBatch<'a>> {
     let pending = branch
         .endorser_blocks
         .iter()
-        .map(|(id, eb)| Segment::from_endorser_block(*id, eb));
-    iter_block_segments(blocks).chain(pending)
+        .map(|(id, eb)| AppliedBatch::from_endorser_block(*id, eb));
+    iter_block_batches(blocks).chain(pending)
 }
 
 #[derive(Clone, Debug)]
@@ -115,38 +115,41 @@ impl Views {
             .filter(|pool| pool.stake > 0)
     }
 
-    /// Iterates over all unconfirmed segments in ledger order.
-    pub fn iter_unconfirmed(&self) -> impl DoubleEndedIterator<Item = Segment<'_>> {
-        iter_segments(&self.chain.unconfirmed, &self.branch)
+    /// Iterates over all unconfirmed batches in ledger order.
+    pub fn iter_unconfirmed(&self) -> impl DoubleEndedIterator<Item = AppliedBatch<'_>> {
+        iter_batches(&self.chain.unconfirmed, &self.branch)
     }
 
-    /// Returns the unconfirmed segment that contains transaction `id`.
-    pub fn find_segment(&self, id: &TransactionId) -> Option<SegmentId> {
+    /// Returns the unconfirmed batch that contains transaction `id`.
+    pub fn find_batch(&self, id: &TransactionId) -> Option<BatchId> {
         Some(
             self.iter_unconfirmed()
-                .rfind(|segment| segment.contains(id))?
+                .rfind(|batch| batch.contains(id))?
                 .id,
         )
     }
 
-    /// Returns whether an unconfirmed segment or a confirmed output shows that `transaction` has landed.
+    /// Returns whether an unconfirmed batch or a confirmed output shows that `transaction` has landed.
     pub fn has_applied(&self, transaction: &VerifiedTransaction) -> bool {
         let mut outputs = transaction.iter_outputs();
         outputs.any(|(reference, _)| self.chain.confirmed.ledger.get_output(&reference).is_some())
-            || self.find_segment(&transaction.id()).is_some()
+            || self.find_batch(&transaction.id()).is_some()
     }
 
-    /// Iterates over the segments of the newest `block_count` blocks and of the live branch.
-    pub fn iter_recent(&self, block_count: usize) -> impl DoubleEndedIterator<Item = Segment<'_>> {
+    /// Iterates over the batches of the newest `block_count` blocks and of the live branch.
+    pub fn iter_recent(
+        &self,
+        block_count: usize,
+    ) -> impl DoubleEndedIterator<Item = AppliedBatch<'_>> {
         let blocks = &self.chain.unconfirmed;
-        iter_segments(
+        iter_batches(
             &blocks[blocks.len().saturating_sub(block_count)..],
             &self.branch,
         )
     }
 
     /// Iterates over the EBs of the live branch.
-    pub fn iter_uncommitted(&self) -> impl Iterator<Item = Segment<'_>> {
+    pub fn iter_uncommitted(&self) -> impl Iterator<Item = AppliedBatch<'_>> {
         self.iter_recent(0)
     }
 
@@ -179,12 +182,14 @@ pub(super) struct Suffix {
 }
 
 impl Suffix {
-    fn iter_difference<'a>(&'a self, other: &Self) -> impl Iterator<Item = Segment<'a>> + use<'a> {
-        let other_ids: HashSet<_> = iter_segments(&other.blocks, &other.branch)
-            .map(|segment| segment.id)
+    fn iter_difference<'a>(
+        &'a self,
+        other: &Self,
+    ) -> impl Iterator<Item = AppliedBatch<'a>> + use<'a> {
+        let other_ids: HashSet<_> = iter_batches(&other.blocks, &other.branch)
+            .map(|batch| batch.id)
             .collect();
-        iter_segments(&self.blocks, &self.branch)
-            .filter(move |segment| !other_ids.contains(&segment.id))
+        iter_batches(&self.blocks, &self.branch).filter(move |batch| !other_ids.contains(&batch.id))
     }
 }
 
@@ -197,12 +202,12 @@ pub(super) struct Change {
 }
 
 impl Change {
-    /// Iterates over the segments that a rollback or a cut removed.
-    pub fn iter_removed(&self) -> impl Iterator<Item = Segment<'_>> {
+    /// Iterates over the batches that a rollback or a cut removed.
+    pub fn iter_removed(&self) -> impl Iterator<Item = AppliedBatch<'_>> {
         self.old.iter_difference(&self.new)
     }
 
-    pub fn iter_added(&self) -> impl Iterator<Item = Segment<'_>> {
+    pub fn iter_added(&self) -> impl Iterator<Item = AppliedBatch<'_>> {
         self.new.iter_difference(&self.old)
     }
 }
