@@ -245,6 +245,7 @@ impl Client {
         let should_retry = match attempt.answer {
             Answer::Admitted | Answer::Unrecorded => return,
             Answer::Unavailable | Answer::NoResponse => true,
+            Answer::Invalid if self.rows[key.row as usize].kind == RowKind::Failing => false,
             Answer::Invalid => !has_stayed_invalid(attempt) || self.is_prepared(),
             Answer::Overloaded => submission.is_admitted() || self.is_prepared(),
         };

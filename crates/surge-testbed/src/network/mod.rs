@@ -23,7 +23,7 @@ use crate::{
     faulty,
     record::{FaultRecord, RunTime, convert_to_run_time},
     scenario::{NetworkSettings, Scenario, StakeDistribution, check_range},
-    workload::{LoadConfig, RowKind, Upgrade, Workload},
+    workload::{LoadConfig, Upgrade, Workload},
 };
 
 /// The stake of all pools together, before rounding.
@@ -83,8 +83,8 @@ impl NetworkPlan {
         let load = complete_load(scenario, &genesis, &nodes, &faults)?;
         let workload = Workload::new(&load, scenario.seed, node_count)?;
         anyhow::ensure!(
-            genesis.parameters.ledger.execution.is_some() || !workload.has_kind(RowKind::Costly),
-            "the load has rows of the kind costly, which need chain.protocol_version 2"
+            genesis.parameters.ledger.execution.is_some() || !workload.needs_plutus(),
+            "the load runs Plutus scripts, which need chain.protocol_version 2"
         );
         genesis.ledger.outputs = workload.get_genesis_outputs();
         Ok(Self {

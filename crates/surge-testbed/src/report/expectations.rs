@@ -43,6 +43,7 @@ define_expectations! { |report|
     max_latency_p99_s: report.load.latency_s.p99,
     max_healthy_node_latency_p99_s: report.load.healthy_node_latency_s.p99,
     max_confirmation_latency_p99_s: report.load.confirmation_latency_s.p99,
+    max_price_to_liquidation_p99_s: report.load.price_to_liquidation_s.p99,
     max_answer_latency_p50_s: report.load.answer_latency_s.p50,
     max_answer_latency_p99_s: report.load.answer_latency_s.p99,
     max_refused_count: report.load.refused_count as f64,

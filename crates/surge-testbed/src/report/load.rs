@@ -12,6 +12,7 @@ use crate::{
     network::{LOAD_START_MS, NetworkPlan},
     record::{Answer, Attempt, RowRecord, RunRecord, RunTime, Submission},
     scenario::FaultKind,
+    workload::RowEffects,
 };
 
 /// Length of a [`LoadInterval`].
@@ -53,6 +54,8 @@ pub struct LoadFigures {
     pub latency_by_kind_s: ByKind<Percentiles>,
     /// From an order's scheduled time until its settlement has landed, for the orders that one spends.
     pub order_to_settlement_s: Percentiles,
+    /// From a price's scheduled time until a liquidation that reads it has landed.
+    pub price_to_liquidation_s: Percentiles,
     pub confirmation_latency_s: Percentiles,
     /// From the scheduled time to the first request. Large values mean a slow load generator.
     pub send_delay_s: Percentiles,
@@ -142,7 +145,12 @@ impl LoadFigures {
             resent_count: count_rows_with_attempt(rows, |submission, _| submission.is_resend),
             landed_bytes: landed.iter().map(|row| u64::from(row.size_bytes)).sum(),
             unspent_output_growth: landed.iter().map(|row| i64::from(row.output_growth)).sum(),
-            order_to_settlement_s: compute_settlement_times(rows, &latencies),
+            order_to_settlement_s: compute_response_times(rows, &latencies, |effects| {
+                &effects.settled_rows
+            }),
+            price_to_liquidation_s: compute_response_times(rows, &latencies, |effects| {
+                effects.price_row.as_slice()
+            }),
             offered_tx_per_s: compute_rate(rows.len()),
             landed_tx_per_s: compute_rate(
                 landed
@@ -217,16 +225,17 @@ fn count_rows_with_attempt(
         .count()
 }
 
-fn compute_settlement_times(rows: &[RowRecord], latencies: &[Option<RunTime>]) -> Percentiles {
-    let times = rows
-        .iter()
-        .zip(latencies)
-        .flat_map(|(settlement, &latency_ms)| {
-            let orders = settlement.effects.settled_rows.iter();
-            orders.map(move |&order| {
-                Some(settlement.scheduled_ms + latency_ms? - rows[order as usize].scheduled_ms)
-            })
-        });
+/// Returns the times from the scheduled time of each cause of a row until that row has landed.
+fn compute_response_times(
+    rows: &[RowRecord],
+    latencies: &[Option<RunTime>],
+    get_causes: fn(&RowEffects) -> &[u32],
+) -> Percentiles {
+    let times = rows.iter().zip(latencies).flat_map(|(row, &latency_ms)| {
+        get_causes(&row.effects).iter().map(move |&cause| {
+            Some(row.scheduled_ms + latency_ms? - rows[cause as usize].scheduled_ms)
+        })
+    });
     times.collect()
 }
 

@@ -119,6 +119,15 @@ impl Report {
         {
             lines.push(("Order settled", load.order_to_settlement_s.to_string()));
         }
+        if load
+            .latency_by_kind_s
+            .contains_key(&RowKind::Price.to_string())
+        {
+            lines.push((
+                "Liquidated",
+                format!("{}, from the price update", load.price_to_liquidation_s),
+            ));
+        }
         lines.push(("Confirmation", load.confirmation_latency_s.to_string()));
         let [p50, p99] = [load.answer_latency_s.p50, load.answer_latency_s.p99]
             .map(|seconds| format_number(seconds.map(|seconds| seconds * 1_000.0), 0, " ms"));

@@ -5,6 +5,7 @@ use std::{
     ops::Range,
 };
 
+use itertools::Itertools;
 use rayon::prelude::*;
 use surge_crypto::{Hash28, Hash32, ed25519};
 use surge_ledger::{
@@ -21,8 +22,11 @@ use super::{
 /// A trader has enough outputs never to spend its change sooner than this. An open-loop load
 /// cannot wait for a transaction to land, and the change may next be spent at another node.
 const CHANGE_MATURITY_MS: u32 = 60_000;
-/// Covers the minimum coin of any output that the load creates.
-const MIN_OUTPUT_COIN: Coin = 3_000_000;
+/// Covers the minimum coin of any output that the load creates without a reference script.
+pub(super) const MIN_OUTPUT_COIN: Coin = 3_000_000;
+pub(super) const REFERENCE_SCRIPT_COIN: Coin = 10_000_000;
+/// What the order validator demands for an order's token.
+pub(super) const ORDER_PRICE: Coin = 1_000_000;
 
 const MAX_SCRIPT_FEE: Coin = 2_000_000;
 const OUTPUTS_PER_IDLE_ACCOUNT: usize = 1_000;
@@ -46,6 +50,10 @@ pub(super) struct Funds {
     pub batchers: BTreeMap<u32, Account>,
     /// By market. Each owns one position per row that spends one.
     pub liquidators: BTreeMap<u32, Account>,
+    /// By market. Each is its oracle, borrower and lender, and owns one output per setup row.
+    pub operators: BTreeMap<u32, Account>,
+    /// By key hash: an output that no row spends, for those who run the order validator.
+    pub collateral: BTreeMap<Hash28, OutputReference>,
     /// The coin of a payment, order or position. It can pay the largest fee of the load.
     pub unit_coin: Coin,
     pub token: AssetId,
@@ -64,8 +72,7 @@ impl Funds {
             .map(|row| usize::from(row.size_bytes))
             .max()
             .unwrap_or(0);
-        let script_fee =
-            MAX_SCRIPT_FEE * u64::from(rows.iter().any(|row| row.kind == RowKind::Costly));
+        let script_fee = MAX_SCRIPT_FEE * u64::from(rows.iter().any(|row| row.kind.needs_plutus()));
         let unit_coin = MIN_OUTPUT_COIN
             + (parameters.compute_min_fee(max_size + 1_000, 0) + script_fee) * max_fee_percent / 50;
         let use_count = rows
@@ -86,11 +93,19 @@ impl Funds {
             *market_counts.entry(row.market.into()).or_default() +=
                 usize::from(row.kind.spends_position());
         }
-        let settlement_count = rows
+        let fill_coin = (unit_coin + ORDER_PRICE) * u64::from(config.use_validators);
+        let settlement_coin: Coin = rows
             .iter()
             .filter(|row| row.kind == RowKind::Settle)
-            .count() as u64;
-        let pool_value = Value::from_coin(unit_coin * (settlement_count + 1));
+            .map(|row| unit_coin + fill_coin * row.count_settled_orders() as u64)
+            .sum();
+        let pool_value = Value::from_coin(unit_coin + settlement_coin);
+        let setup_counts = rows
+            .iter()
+            .filter(|row| row.kind.is_setup())
+            .counts_by(|row| u32::from(row.market));
+        let operator_value =
+            Value::from_coin(2 * (unit_coin + REFERENCE_SCRIPT_COIN)).with_asset(token.clone(), 1);
         let pool_counts = market_counts.keys().map(|&market| (market, 1)).collect();
 
         let wallet_output_counts = count_wallet_outputs(rows, segments);
@@ -115,7 +130,7 @@ impl Funds {
             idle_counts.collect(),
             &Value::from_coin(MIN_OUTPUT_COIN),
         );
-        Self {
+        let mut funds = Self {
             traders: create_accounts(
                 &mut outputs,
                 seed,
@@ -131,18 +146,50 @@ impl Funds {
                 market_counts,
                 &Value::from_coin(unit_coin),
             ),
+            operators: create_accounts(
+                &mut outputs,
+                seed,
+                "operator",
+                setup_counts.into_iter().collect(),
+                &operator_value,
+            ),
+            collateral: BTreeMap::new(),
             genesis_outputs: outputs,
             wallet_output_counts,
             unit_coin,
             token,
+        };
+        if config.use_validators {
+            rows.iter()
+                .filter(|row| matches!(row.kind, RowKind::Cancel | RowKind::Settle))
+                .for_each(|row| funds.add_collateral(row));
+        }
+        funds
+    }
+
+    /// Gives the signer of `row` a collateral output, unless it has one.
+    fn add_collateral(&mut self, row: &Row) {
+        let signer = self.get_signer(row);
+        if !self.collateral.contains_key(&signer.key_hash) {
+            let (key_hash, value) = (signer.key_hash, Value::from_coin(self.unit_coin));
+            let entry = GenesisOutput::new(signer.address.clone(), value, 1);
+            let outputs = entry.iter_outputs(self.genesis_outputs.len());
+            self.collateral
+                .extend(outputs.map(|(reference, _)| (key_hash, reference)));
+            self.genesis_outputs.push(entry);
         }
     }
 
     pub fn get_signer(&self, row: &Row) -> &Account {
         match row.kind {
             RowKind::Settle => &self.batchers[&row.market.into()],
-            RowKind::Liquidation | RowKind::DoubleSpend | RowKind::Costly => {
-                &self.liquidators[&row.market.into()]
+            RowKind::Liquidation
+            | RowKind::DoubleSpend
+            | RowKind::Costly
+            | RowKind::Failing
+            | RowKind::Forfeiture => &self.liquidators[&row.market.into()],
+            RowKind::Deployment | RowKind::Position | RowKind::Price => {
+                &self.operators[&row.market.into()]
             }
             RowKind::Transfer | RowKind::Order | RowKind::Cancel | RowKind::Endorsement => {
                 &self.traders[&row.trader]

@@ -34,4 +34,6 @@ pub struct RowEffects {
     pub parent_rows: SmallVec<[u32; 4]>,
     /// For a settlement, the rows of the orders that it spends.
     pub settled_rows: Box<[u32]>,
+    /// For a liquidation, the row of the oracle price that it reads.
+    pub price_row: Option<u32>,
 }

@@ -13,10 +13,11 @@ mod segment;
 mod tests;
 mod trace;
 mod upgrade;
+mod validators;
 
 use std::{path::PathBuf, sync::LazyLock, time::Duration};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
 use rayon::prelude::*;
 use serde::Deserialize;
@@ -43,6 +44,10 @@ pub(crate) static COSTLY_SCRIPT: LazyLock<CostlyScript> = LazyLock::new(|| {
     CostlyScript::create_succeeding(ExecutionParameters::default().get_max_units())
 });
 
+/// The script of a [`RowKind::Failing`] or [`RowKind::Forfeiture`] row.
+static FAILING_SCRIPT: LazyLock<CostlyScript> =
+    LazyLock::new(|| CostlyScript::create_failing(ExecutionParameters::default().get_max_units()));
+
 /// The `[load]` table of a scenario.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields, default)]
@@ -56,6 +61,8 @@ pub struct LoadConfig {
     pub idle_output_count: u32,
     /// Age at which a client sends a copy of a row that is still pending to another node.
     pub resend_after_s: Option<u32>,
+    /// Whether cancellations, settlements and liquidations run the example exchange's validators.
+    pub use_validators: bool,
     pub trace: Option<PathBuf>,
     pub phases: Vec<Phase>,
     #[serde(skip)]
@@ -77,6 +84,7 @@ impl Default for LoadConfig {
             market_zipf_exponent: 1.0,
             idle_output_count: 0,
             resend_after_s: None,
+            use_validators: false,
             trace: None,
             phases: Vec::new(),
             upgrade: Upgrade::default(),
@@ -93,6 +101,7 @@ pub struct Workload {
     segments: Segments,
     funds: Funds,
     upgrade: Upgrade,
+    uses_validators: bool,
 }
 
 impl Workload {
@@ -108,6 +117,15 @@ impl Workload {
                 .with_context(|| format!("invalid trace {}", path.display()))?,
             None => phase::expand_phases(config, seed, node_count)?,
         };
+        if let Some(row) = table.rows.iter().find(|row| row.kind.is_setup()) {
+            bail!(
+                "the load names the kind {}, which only load.use_validators may add",
+                row.kind
+            );
+        }
+        if config.use_validators {
+            validators::insert_setup_rows(&mut table)?;
+        }
         config.upgrade.insert_rows(&mut table, node_count);
         let segments = Segments::new(node_count);
         Ok(Self {
@@ -115,6 +133,7 @@ impl Workload {
             segments,
             table,
             upgrade: config.upgrade.clone(),
+            uses_validators: config.use_validators,
         })
     }
 
@@ -135,8 +154,8 @@ impl Workload {
         Duration::from_millis(self.table.duration_ms.into())
     }
 
-    pub fn has_kind(&self, kind: RowKind) -> bool {
-        self.table.rows.iter().any(|row| row.kind == kind)
+    pub fn needs_plutus(&self) -> bool {
+        self.table.rows.iter().any(|row| row.kind.needs_plutus())
     }
 
     pub fn row_count(&self) -> usize {

@@ -33,14 +33,39 @@ pub enum RowKind {
     DoubleSpend,
     /// Spends a funded position and runs the costliest script.
     Costly,
+    /// Like `Costly`, but the script fails at the end of its budget, so the entry node refuses it.
+    Failing,
+    /// Like `Failing`, but declares the failure and pays with its collateral.
+    Forfeiture,
+    /// Publishes the validators as reference scripts.
+    Deployment,
+    /// Locks a token under the position validator, for a later liquidation.
+    Position,
+    /// A market's oracle publishes a price.
+    Price,
     /// A pool endorses the upgrade of `chain.upgrade_epoch`.
     #[serde(skip_deserializing)]
     Endorsement,
 }
 
 impl RowKind {
+    pub(super) fn needs_plutus(self) -> bool {
+        matches!(
+            self,
+            Self::Costly | Self::Failing | Self::Forfeiture | Self::Deployment
+        )
+    }
+
     pub(super) fn spends_position(self) -> bool {
-        matches!(self, Self::Liquidation | Self::DoubleSpend | Self::Costly)
+        matches!(
+            self,
+            Self::Liquidation | Self::DoubleSpend | Self::Costly | Self::Failing | Self::Forfeiture
+        )
+    }
+
+    /// Returns whether only `load.use_validators` adds such rows. The market's operator signs them.
+    pub(super) fn is_setup(self) -> bool {
+        matches!(self, Self::Deployment | Self::Position | Self::Price)
     }
 }
 

@@ -1,7 +1,10 @@
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 use surge_consensus::{ChainRule, Genesis, generate_pool};
-use surge_ledger::{BatchContext, Lane, LedgerGenesis, ProtocolVersion, verify_transaction};
+use surge_ledger::{
+    BatchContext, Lane, LedgerBatch, LedgerGenesis, ProtocolVersion, evaluate_transaction,
+    verify_transaction,
+};
 
 use super::*;
 
@@ -16,15 +19,7 @@ const MIXED_LOAD: &str = "trader_count = 50
     fee_multiplier = 3
     mix = { transfer = 4, order = 4, cancel = 1, settle = 1, liquidation = 1, double_spend = 1 }";
 
-/// Applies the load, except the rows for which `get_failure` returns a state. The generator learns
-/// of each failure and landing `feedback_delay` rows later, but never of a failed descendant.
-/// Returns the kinds that landed, and the rows that were invalid.
-fn apply_load(
-    node_count: usize,
-    feedback_delay: usize,
-    get_failure: impl Fn(usize) -> Option<RowState>,
-) -> (BTreeSet<RowKind>, Vec<usize>) {
-    let workload = Workload::new(&toml::from_str(MIXED_LOAD).unwrap(), 1, node_count).unwrap();
+fn begin_genesis_batch(workload: &Workload) -> (Arc<ChainConfig>, LedgerBatch) {
     let pools = vec![generate_pool(&[1; 32], 1_000).genesis_pool];
     let genesis = Genesis::new(
         ChainRule::Pipelined,
@@ -42,9 +37,22 @@ fn apply_load(
         lane: Lane::Endorser,
         slot_schedule: config.get_slot_schedule(),
     };
-    let mut batch = block
+    let batch = block
         .ledger
         .begin_batch(&genesis.parameters.ledger, context);
+    (config, batch)
+}
+
+/// Applies the load, except the rows for which `get_failure` returns a state. The generator learns
+/// of each failure and landing `feedback_delay` rows later, but never of a failed descendant.
+/// Returns the kinds that landed, and the rows that were invalid.
+fn apply_load(
+    node_count: usize,
+    feedback_delay: usize,
+    get_failure: impl Fn(usize) -> Option<RowState>,
+) -> (BTreeSet<RowKind>, Vec<usize>) {
+    let workload = Workload::new(&toml::from_str(MIXED_LOAD).unwrap(), 1, node_count).unwrap();
+    let (config, mut batch) = begin_genesis_batch(&workload);
     let mut generator = workload.generate(&config, Timestamp(0));
     let (mut kinds, mut invalid_rows, mut states) = (BTreeSet::new(), Vec::new(), Vec::new());
     while let Some(item) = generator.next() {
@@ -233,4 +241,54 @@ fn shards_and_segments_have_the_transactions_of_the_whole_load() {
     expected.retain(|(node, _)| *node == entry_node);
     let shard = workload.generate_shard(&config, Timestamp(0), |node| node == entry_node);
     assert_eq!(shard.iter().map(describe_item).collect_vec(), expected);
+}
+
+#[test]
+fn validators_accept_the_load_and_need_most_of_its_execution_units() {
+    let load = "use_validators = true
+        trader_count = 50
+        market_count = 3
+        [[phases]]
+        start_s = 20
+        duration_s = 30
+        tx_per_s = 30
+        max_size_bytes = 1400
+        mix = { order = 8, cancel = 1, settle = 1, liquidation = 1 }";
+    let workload = Workload::new(&toml::from_str(load).unwrap(), 1, 100).unwrap();
+    let (config, mut batch) = begin_genesis_batch(&workload);
+    let mut validated_kinds = BTreeSet::new();
+    for item in workload.generate_shard(&config, Timestamp(0), |_| true) {
+        let bytes = &item.submissions[0].bytes;
+        let transaction = verify_transaction(bytes).unwrap();
+        if transaction.has_plutus_scripts() {
+            validated_kinds.insert(item.kind);
+            let (parameters, schedule) = (
+                &config.initial_parameters.ledger,
+                config.get_slot_schedule(),
+            );
+            let units =
+                evaluate_transaction(bytes, |input| batch.get_output(input), parameters, schedule);
+            let steps: u64 = units.unwrap().iter().map(|(_, units)| units.steps).sum();
+            assert!(transaction.get_execution_units().steps < 2 * steps);
+        }
+        batch
+            .check_with_scripts(&transaction, |input| batch.get_output(input))
+            .unwrap();
+        batch.apply(&transaction).unwrap();
+        if item.kind == RowKind::Liquidation {
+            let price = workload.table.rows[item.effects.price_row.unwrap() as usize];
+            assert!((100..1_100).contains(&(item.offset_ms - u64::from(price.offset_ms))));
+        }
+    }
+    assert_eq!(
+        validated_kinds,
+        [RowKind::Cancel, RowKind::Settle, RowKind::Liquidation].into()
+    );
+    for invalid_load in [
+        load.replace("start_s = 20", ""),
+        load.replace("cancel", "price"),
+    ] {
+        let error = Workload::new(&toml::from_str(&invalid_load).unwrap(), 1, 4).unwrap_err();
+        assert!(error.to_string().contains("load.use_validators"), "{error}");
+    }
 }

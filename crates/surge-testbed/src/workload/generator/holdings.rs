@@ -7,7 +7,10 @@ use smallvec::{SmallVec, smallvec};
 use surge_consensus::ChainRule;
 use surge_ledger::{Output, OutputReference};
 
-use super::row_states::{RowFeedback, RowState, RowStates};
+use super::{
+    contracts::Loans,
+    row_states::{RowFeedback, RowState, RowStates},
+};
 use crate::workload::{Workload, funds::Account, row::Row};
 
 /// An output that exists unless the row that creates it fails.
@@ -82,6 +85,8 @@ pub(super) struct Market {
     pub open_orders: VecDeque<Order>,
     pub pool: OutputHistory,
     pub positions: Vec<ExpectedOutput>,
+    pub operator_funds: Vec<ExpectedOutput>,
+    pub loans: Loans,
 }
 
 /// The outputs that later rows can spend.
@@ -250,6 +255,13 @@ fn get_market<'a>(
             iter_genesis_outputs(workload, &funds.batchers[&market.into()]).collect(),
         ),
         positions: iter_genesis_outputs(workload, &funds.liquidators[&market.into()]).collect(),
+        operator_funds: funds
+            .operators
+            .get(&market.into())
+            .into_iter()
+            .flat_map(|operator| iter_genesis_outputs(workload, operator))
+            .collect(),
+        loans: Loans::default(),
     })
 }
 

@@ -1,5 +1,6 @@
 //! Turns rows into signed transactions, in order of time.
 
+mod contracts;
 mod holdings;
 mod row_states;
 mod transactions;
@@ -8,7 +9,11 @@ use rayon::prelude::*;
 use surge_consensus::{ChainConfig, Timestamp};
 
 pub use self::row_states::{RowFeedback, RowState};
-use self::{holdings::Holdings, row_states::RowStates, transactions::Draft};
+use self::{
+    holdings::{ExpectedOutput, Holdings},
+    row_states::RowStates,
+    transactions::Draft,
+};
 use super::{LoadItem, LoadSubmission, Workload, row::Row};
 
 /// A prime. The row this many times further on in its segment names a transfer's recipient, so
@@ -47,6 +52,8 @@ pub struct LoadGenerator<'a> {
     /// By segment. `None` for a segment without a selected row, which is not built.
     recipients: Vec<Option<Recipients>>,
     holdings: Holdings<'a>,
+    /// The outputs of the deployment.
+    reference_scripts: Vec<ExpectedOutput>,
 }
 
 impl<'a> LoadGenerator<'a> {
@@ -77,6 +84,7 @@ impl<'a> LoadGenerator<'a> {
             row_index: 0,
             recipients,
             holdings: Holdings::new(workload, config.chain_rule),
+            reference_scripts: Vec::new(),
         }
     }
 

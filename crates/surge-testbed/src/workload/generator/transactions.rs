@@ -3,18 +3,20 @@
 use std::time::Duration;
 
 use smallvec::SmallVec;
+use surge_consensus::Timestamp;
 use surge_crypto::codec;
 use surge_ledger::{
-    Address, Credential, Datum, NativeScript, Output, TEST_NETWORK_ID, TransactionBuilder,
-    UnsignedTransaction, Value,
+    Address, Credential, NativeScript, Output, TEST_NETWORK_ID, TransactionBuilder,
+    UnsignedTransaction, Value, costly::CostlyScript,
 };
 
 use super::{
     LoadGenerator,
+    contracts::{create_datum_output, create_order_output},
     holdings::{ExpectedOutput, Order},
 };
 use crate::workload::{
-    COSTLY_SCRIPT, RowEffects,
+    COSTLY_SCRIPT, FAILING_SCRIPT, RowEffects,
     row::{Row, RowKind},
 };
 
@@ -39,9 +41,21 @@ impl LoadGenerator<'_> {
                     .unwrap_or_else(|| self.build_transfer(row, recipient)),
             ],
             RowKind::Settle => vec![self.build_settlement(row)],
+            RowKind::Liquidation if self.workload.uses_validators => {
+                vec![self.build_validated_liquidation(row)]
+            }
             RowKind::Liquidation => vec![self.build_liquidation(row)],
             RowKind::DoubleSpend => self.build_double_spend(row),
-            RowKind::Costly => vec![self.build_costly_transaction(row)],
+            RowKind::Costly => {
+                vec![self.build_costly_transaction(row, &COSTLY_SCRIPT, TransactionBuilder::new())]
+            }
+            RowKind::Failing => {
+                vec![self.build_costly_transaction(row, &FAILING_SCRIPT, TransactionBuilder::new())]
+            }
+            RowKind::Forfeiture => vec![self.build_forfeiture(row)],
+            RowKind::Deployment => vec![self.build_deployment(row)],
+            RowKind::Position => vec![self.build_position(row)],
+            RowKind::Price => vec![self.build_price(row)],
             RowKind::Endorsement => vec![self.build_endorsement(row)],
         }
     }
@@ -65,12 +79,15 @@ impl LoadGenerator<'_> {
 
     fn build_order(&mut self, row: &Row) -> Draft {
         let funds = &self.workload.funds;
-        let script_hash = self.create_order_script(row.trader, row.market).hash();
-        let address = Address::new(TEST_NETWORK_ID, Credential::Script(script_hash), None);
         let value = Value::from_coin(funds.unit_coin).with_asset(funds.token.clone(), 1);
-        let datum = codec::encode(&(row.market, row.trader, row.offset_ms));
-        let order = Output::with_attachments(&address, &value, Some(Datum::Inline(&datum)), None)
-            .expect("a list of integers is valid Plutus data");
+        let order = if self.workload.uses_validators {
+            create_order_output(funds.get_signer(row).key_hash, &value)
+        } else {
+            let script_hash = self.create_order_script(row.trader, row.market).hash();
+            let address = Address::new(TEST_NETWORK_ID, Credential::Script(script_hash), None);
+            let datum = codec::encode(&(row.market, row.trader, row.offset_ms));
+            create_datum_output(&address, &value, &datum)
+        };
         let (draft, mut outputs) =
             self.fund_from_wallet(row, Vec::new(), TransactionBuilder::new().add_output(order));
         self.holdings
@@ -82,8 +99,11 @@ impl LoadGenerator<'_> {
 
     fn build_cancellation(&mut self, row: &Row) -> Option<Draft> {
         let (_, order) = self.holdings.take_own_order(self.row_index)?;
-        let builder =
-            TransactionBuilder::new().add_script(self.create_order_script(row.trader, row.market));
+        let builder = if self.workload.uses_validators {
+            self.begin_validated_cancellation(row, &order)
+        } else {
+            TransactionBuilder::new().add_script(self.create_order_script(row.trader, row.market))
+        };
         let (draft, outputs) = self.balance_transaction(row, &[order], builder);
         self.holdings
             .get_wallet(row.trader, row)
@@ -93,23 +113,25 @@ impl LoadGenerator<'_> {
     }
 
     fn build_settlement(&mut self, row: &Row) -> Draft {
-        let mut inputs = Vec::new();
-        let mut builder = TransactionBuilder::new();
-        for _ in 0..row.count_settled_orders() {
-            let Some((trader, order)) = self.holdings.take_visible_order(self.row_index) else {
-                break;
-            };
-            inputs.push(order);
-            builder = builder.add_script(self.create_order_script(trader, row.market));
-        }
+        let orders = std::iter::from_fn(|| self.holdings.take_visible_order(self.row_index));
+        let (traders, mut inputs): (Vec<_>, Vec<_>) =
+            orders.take(row.count_settled_orders()).unzip();
         let settled_rows = inputs.iter().filter_map(|order| order.row_index).collect();
         inputs.push(self.holdings.select_pool_output(row.market));
+        let builder = if self.workload.uses_validators && !traders.is_empty() {
+            self.begin_validated_settlement(row, &traders, &inputs)
+        } else {
+            traders
+                .iter()
+                .map(|&trader| self.create_order_script(trader, row.market))
+                .fold(TransactionBuilder::new(), TransactionBuilder::add_script)
+        };
         let (mut draft, mut outputs) = self.balance_transaction(row, &inputs, builder);
         draft.effects.settled_rows = settled_rows;
         self.holdings
             .get_market(row.market)
             .pool
-            .add_output(outputs.remove(0));
+            .add_output(outputs.remove(outputs.len() - 1));
         draft
     }
 
@@ -134,9 +156,21 @@ impl LoadGenerator<'_> {
             .collect()
     }
 
-    fn build_costly_transaction(&mut self, row: &Row) -> Draft {
+    fn build_forfeiture(&mut self, row: &Row) -> Draft {
+        let builder = TransactionBuilder::new().forfeit_collateral();
+        let mut draft = self.build_costly_transaction(row, &FAILING_SCRIPT, builder);
+        draft.effects.output_growth = -1;
+        draft
+    }
+
+    fn build_costly_transaction(
+        &mut self,
+        row: &Row,
+        script: &CostlyScript,
+        builder: TransactionBuilder,
+    ) -> Draft {
         let inputs = [self.take_position(row.market)];
-        let builder = COSTLY_SCRIPT.add_to(TransactionBuilder::new(), inputs[0].reference);
+        let builder = script.add_to(builder, inputs[0].reference);
         self.balance_transaction(row, &inputs, builder).0
     }
 
@@ -146,7 +180,7 @@ impl LoadGenerator<'_> {
         self.fund_from_wallet(row, Vec::new(), builder).0
     }
 
-    fn take_position(&mut self, market: u16) -> ExpectedOutput {
+    pub(super) fn take_position(&mut self, market: u16) -> ExpectedOutput {
         let position = self.holdings.get_market(market).positions.pop();
         position.expect("genesis funds one position per row")
     }
@@ -170,7 +204,7 @@ impl LoadGenerator<'_> {
     }
 
     /// Adds `inputs` and the signer's change to `builder`. Also returns the outputs.
-    fn balance_transaction(
+    pub(super) fn balance_transaction(
         &mut self,
         row: &Row,
         inputs: &[ExpectedOutput],
@@ -186,12 +220,9 @@ impl LoadGenerator<'_> {
         let builder = inputs.iter().fold(builder, |builder, input| {
             builder.add_input(input.reference, &input.output)
         });
-        let expiry_time = self.load_start
-            + Duration::from_millis(row.offset_ms.into())
-            + Duration::from_secs(row.ttl_s.into());
         let transaction = builder
             .set_padding_seed(self.row_index as u64)
-            .set_ttl(self.config.get_slot(expiry_time))
+            .set_ttl(self.config.get_slot(self.get_expiry_time(row)))
             .set_fee_percent(row.fee_percent.into())
             .pad_to(row.size_bytes.into())
             .balance(
@@ -205,7 +236,7 @@ impl LoadGenerator<'_> {
         let effects = RowEffects {
             output_growth: outputs.len() as i16 - inputs.len() as i16,
             parent_rows,
-            settled_rows: Box::default(),
+            ..RowEffects::default()
         };
         let outputs = outputs.map(|(reference, output)| ExpectedOutput {
             reference,
@@ -219,6 +250,12 @@ impl LoadGenerator<'_> {
             },
             outputs.collect(),
         )
+    }
+
+    pub(super) fn get_expiry_time(&self, row: &Row) -> Timestamp {
+        self.load_start
+            + Duration::from_millis(row.offset_ms.into())
+            + Duration::from_secs(row.ttl_s.into())
     }
 
     fn create_order_script(&self, trader: u32, market: u16) -> NativeScript {
