@@ -48,6 +48,10 @@ pub struct PeerInfo {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SubmissionId(pub u64);
 
+/// Identifies the sender of an [`Event::Submit`]. Clients share the script workers fairly.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ClientKey(pub u64);
+
 /// Why a submission was refused. A refused transaction leaves no trace on the node.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum SubmitError {
@@ -100,6 +104,7 @@ pub enum Event {
     /// A client's transaction. The driver has run the stateless checks on its own threads.
     Submit {
         id: SubmissionId,
+        client: ClientKey,
         transaction: Arc<VerifiedTransaction>,
     },
     JobFinished(JobResult),

@@ -44,7 +44,8 @@ mod view;
 pub use config::{DEFAULT_SNAPSHOT_THRESHOLD, NodeSettings};
 pub use effects::Effects;
 pub use event::{
-    Event, Output, PeerId, PeerInfo, StateMachine, SubmissionId, SubmitError, TICK_INTERVAL,
+    ClientKey, Event, Output, PeerId, PeerInfo, StateMachine, SubmissionId, SubmitError,
+    TICK_INTERVAL,
 };
 pub use health::Problem;
 pub use history_gap::{BlockData, HistoryGap, Skip};

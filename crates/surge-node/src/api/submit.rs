@@ -1,5 +1,6 @@
 //! Verifies submitted transactions in batches, off the reactor, and passes them on in order.
 
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -8,10 +9,11 @@ use bytes::Bytes;
 use surge_ledger::{
     MAX_TRANSACTION_BYTES, TransactionId, VerifiedTransaction, verify_transactions,
 };
-use surge_protocol::SubmitError;
+use surge_protocol::{ClientKey, SubmitError};
 use tokio::sync::{mpsc, oneshot};
 
 use super::ApiState;
+use super::access::ClientId;
 use super::error::{ApiError, ApiResult, check_count};
 
 /// Most transactions that wait for verification: about 0.2 s of work.
@@ -23,12 +25,14 @@ const QUEUE_TIMEOUT: Duration = Duration::from_millis(500);
 /// A transaction on its way to the state machine.
 #[derive(Debug)]
 pub struct Submission {
+    pub client: ClientKey,
     pub transaction: Arc<VerifiedTransaction>,
     /// Receives `Ok` once the transaction is on disk.
     pub reply: oneshot::Sender<Result<(), SubmitError>>,
 }
 
 struct Request {
+    client: ClientKey,
     bytes: Bytes,
     reply: oneshot::Sender<ApiResult<TransactionId>>,
 }
@@ -37,6 +41,7 @@ struct Request {
 pub struct Submitter {
     state: Arc<ApiState>,
     queue: mpsc::Sender<Request>,
+    client_hasher: RandomState,
 }
 
 impl Submitter {
@@ -47,20 +52,33 @@ impl Submitter {
             Self {
                 state: state.clone(),
                 queue,
+                client_hasher: RandomState::new(),
             },
             run_verifier(state, receiver),
         )
     }
 
-    pub async fn submit_transaction(&self, bytes: &[u8]) -> ApiResult<TransactionId> {
-        wait_for_result(self.enqueue_transaction(bytes, Instant::now()).await).await
+    pub async fn submit_transaction(
+        &self,
+        client: ClientId,
+        bytes: &[u8],
+    ) -> ApiResult<TransactionId> {
+        wait_for_result(
+            self.enqueue_transaction(client, bytes, Instant::now())
+                .await,
+        )
+        .await
     }
 
     /// The state machine receives `transactions` in their order.
-    pub async fn submit_batch(&self, transactions: &[&[u8]]) -> Vec<ApiResult<TransactionId>> {
+    pub async fn submit_batch(
+        &self,
+        client: ClientId,
+        transactions: &[&[u8]],
+    ) -> Vec<ApiResult<TransactionId>> {
         let (received_at, mut receivers, mut results) = (Instant::now(), Vec::new(), Vec::new());
         for bytes in transactions {
-            receivers.push(self.enqueue_transaction(bytes, received_at).await);
+            receivers.push(self.enqueue_transaction(client, bytes, received_at).await);
         }
         for receiver in receivers {
             results.push(wait_for_result(receiver).await);
@@ -70,6 +88,7 @@ impl Submitter {
 
     async fn enqueue_transaction(
         &self,
+        client: ClientId,
         bytes: &[u8],
         received_at: Instant,
     ) -> ApiResult<ResultReceiver> {
@@ -82,6 +101,7 @@ impl Submitter {
         let (reply, receiver) = oneshot::channel();
         // The copy keeps a pending transaction from pinning its connection's buffer.
         let request = Request {
+            client: ClientKey(self.client_hasher.hash_one(client)),
             bytes: Bytes::copy_from_slice(bytes),
             reply,
         };
@@ -116,15 +136,15 @@ async fn run_verifier(state: Arc<ApiState>, mut queue: mpsc::Receiver<Request>) 
         let requests = std::iter::once(first).chain(std::iter::from_fn(|| queue.try_recv().ok()));
         let (encoded, replies): (Vec<_>, Vec<_>) = requests
             .take(MAX_BATCH_COUNT)
-            .map(|request| (request.bytes, request.reply))
+            .map(|request| (request.bytes, (request.client, request.reply)))
             .unzip();
         let Ok(results) = tokio::task::spawn_blocking(move || verify_transactions(&encoded)).await
         else {
             return;
         };
-        for (result, reply) in results.into_iter().zip(replies) {
+        for (result, (client, reply)) in results.into_iter().zip(replies) {
             match result {
-                Ok(transaction) => forward_transaction(&state, transaction, reply).await,
+                Ok(transaction) => forward_transaction(&state, client, transaction, reply).await,
                 Err(error) => drop(reply.send(Err(ApiError::bad_request(error)))),
             }
         }
@@ -133,17 +153,22 @@ async fn run_verifier(state: Arc<ApiState>, mut queue: mpsc::Receiver<Request>) 
 
 async fn forward_transaction(
     state: &Arc<ApiState>,
+    client: ClientKey,
     transaction: Arc<VerifiedTransaction>,
-    client: oneshot::Sender<ApiResult<TransactionId>>,
+    response: oneshot::Sender<ApiResult<TransactionId>>,
 ) {
     let (id, (reply, receiver)) = (transaction.id(), oneshot::channel());
-    let submission = Submission { transaction, reply };
+    let submission = Submission {
+        client,
+        transaction,
+        reply,
+    };
     if state.submissions.send(submission).await.is_err() {
-        return drop(client.send(Err(ApiError::unavailable("the node is stopping"))));
+        return drop(response.send(Err(ApiError::unavailable("the node is stopping"))));
     }
     tokio::spawn(async move {
         if let Ok(result) = receiver.await {
-            drop(client.send(result.map(|()| id).map_err(ApiError::from)));
+            drop(response.send(result.map(|()| id).map_err(ApiError::from)));
         }
     });
 }

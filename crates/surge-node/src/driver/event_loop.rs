@@ -182,11 +182,20 @@ impl<'a> EventLoop<'a> {
     }
 
     fn handle_submissions(&mut self, batch: Vec<(Submission, OwnedSemaphorePermit)>) {
-        for (Submission { transaction, reply }, permit) in batch {
+        for (
+            Submission {
+                client,
+                transaction,
+                reply,
+            },
+            permit,
+        ) in batch
+        {
             self.last_submission.0 += 1;
             self.replies.insert(self.last_submission, (reply, permit));
             self.handle_event(Event::Submit {
                 id: self.last_submission,
+                client,
                 transaction,
             });
         }

@@ -14,7 +14,7 @@ use super::{
     scripts::Submitter,
     validation::Ancestors,
 };
-use crate::{Effects, Job, JobClass, Output, SubmissionId, SubmitError, cost};
+use crate::{ClientKey, Effects, Job, JobClass, Output, SubmissionId, SubmitError, cost};
 
 /// Time from the release of a transaction until an EB selects it, without a backlog.
 const SELECTION_DELAY: Duration = Duration::from_secs(6);
@@ -30,13 +30,14 @@ impl Mempool {
         &mut self,
         effects: &mut Effects,
         id: SubmissionId,
+        client: ClientKey,
         transaction: Arc<VerifiedTransaction>,
     ) {
         if self.unanswered.len() >= MAX_UNANSWERED_SUBMISSIONS {
             let result = Err(OVERLOADED);
             return effects.emit(Output::SubmitResult { id, result });
         }
-        if !self.defer_admission(effects, Submitter::Client(id), &transaction) {
+        if !self.defer_admission(effects, Submitter::Client(client, id), &transaction) {
             self.finish_submission(effects, id, transaction);
         }
     }

@@ -8,8 +8,8 @@ use surge_consensus::{ChainConfig, NodeKeys, PoolKeys, Timestamp};
 use surge_ledger::VerifiedTransaction;
 
 use crate::{
-    Effects, Event, JobResult, Message, Metric, NodeSettings, Notification, Output, PeerId,
-    Problem, ProtocolLimits, RecoveredState, StateMachine, SubmissionId, SubmitError,
+    ClientKey, Effects, Event, JobResult, Message, Metric, NodeSettings, Notification, Output,
+    PeerId, Problem, ProtocolLimits, RecoveredState, StateMachine, SubmissionId, SubmitError,
     chain::{Chain, ChainPoint},
     clock::Clock,
     diffusion::{Demand, Diffusion},
@@ -231,13 +231,20 @@ impl Node {
         }
     }
 
-    fn handle_submission(&mut self, id: SubmissionId, transaction: Arc<VerifiedTransaction>) {
+    fn handle_submission(
+        &mut self,
+        id: SubmissionId,
+        client: ClientKey,
+        transaction: Arc<VerifiedTransaction>,
+    ) {
         let error = if !self.sync.is_synced() {
             SubmitError::NotSynced
         } else if let Some(problem) = self.health.find_readiness_problem() {
             SubmitError::Unavailable(problem.clone())
         } else {
-            return self.mempool.submit(&mut self.effects, id, transaction);
+            return self
+                .mempool
+                .submit(&mut self.effects, id, client, transaction);
         };
         self.effects.emit(Output::SubmitResult {
             id,
@@ -313,7 +320,11 @@ impl StateMachine for Node {
             }
             Event::ConnectFailed { address } => self.peers.handle_connect_failed(effects, address),
             Event::Message { peer, message } => self.handle_message(peer, message),
-            Event::Submit { id, transaction } => self.handle_submission(id, transaction),
+            Event::Submit {
+                id,
+                client,
+                transaction,
+            } => self.handle_submission(id, client, transaction),
             Event::JobFinished(result) => self.handle_job_result(result),
             Event::Written(ticket) => {
                 effects.written_ticket = ticket;

@@ -5,7 +5,7 @@ use surge_ledger::{
     Credential, Output, RewardAddress, StakeAction, TransactionBuilder, TransactionError, Value,
     verify_transaction,
 };
-use surge_protocol::{SubmissionId, SubmitError};
+use surge_protocol::{ClientKey, SubmissionId, SubmitError};
 
 use crate::node::*;
 
@@ -16,8 +16,12 @@ fn a_submission_and_its_repetition_are_answered_only_when_durable() {
     let payment = network.create_payment(0);
     node.is_disk_paused = true;
     for id in 0..2 {
-        node.mempool
-            .submit(&mut node.effects, SubmissionId(id), payment.clone());
+        node.mempool.submit(
+            &mut node.effects,
+            SubmissionId(id),
+            ClientKey(0),
+            payment.clone(),
+        );
     }
     node.advance_seconds(1);
     assert!(node.answers.is_empty());

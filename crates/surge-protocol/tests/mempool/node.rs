@@ -214,8 +214,12 @@ impl TestNode {
     }
 
     pub fn submit_transaction(&mut self, transaction: &Transaction) -> Result<(), SubmitError> {
-        self.mempool
-            .submit(&mut self.effects, SubmissionId(0), transaction.clone());
+        self.mempool.submit(
+            &mut self.effects,
+            SubmissionId(0),
+            ClientKey(0),
+            transaction.clone(),
+        );
         self.process_outputs();
         self.answers.pop().unwrap()
     }

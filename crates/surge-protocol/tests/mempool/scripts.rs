@@ -7,7 +7,9 @@ use surge_ledger::{
     ExUnits, ExecutionParameters, PlutusError, ProtocolVersion, TransactionBuilder,
     TransactionError, costly::CostlyScript,
 };
-use surge_protocol::{JobResult, Output, SubmissionId, SubmitError, testing::MemoryStore};
+use surge_protocol::{
+    ClientKey, JobResult, Output, SubmissionId, SubmitError, testing::MemoryStore,
+};
 
 use crate::node::*;
 
@@ -65,8 +67,12 @@ fn a_child_that_is_submitted_at_once_shares_the_verdict_of_its_parents_script() 
     let chains =
         create_mints(&network).map(|parent| [parent.clone(), network.create_child(&parent)]);
     for (transaction, id) in chains.as_flattened().iter().zip(0..) {
-        node.mempool
-            .submit(&mut node.effects, SubmissionId(id), transaction.clone());
+        node.mempool.submit(
+            &mut node.effects,
+            SubmissionId(id),
+            ClientKey(0),
+            transaction.clone(),
+        );
     }
     node.advance_seconds(5);
     assert!(
@@ -195,4 +201,29 @@ fn scripts_beyond_the_room_of_ebs_refuse_only_new_scripts() {
     node.submit_transaction(&pending).unwrap();
     node.submit_transaction(&network.create_payment(21))
         .unwrap();
+}
+
+#[test]
+fn the_failing_scripts_of_one_client_neither_exclude_nor_delay_another() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let script = CostlyScript::create_failing(ExUnits {
+        memory: 1_000,
+        steps: 10_000_000_000,
+    });
+    let failing = network.sign_transaction(begin_mint(&network, 10, &script));
+    let [valid, _] = create_mints(&network);
+    let submissions =
+        std::iter::repeat_n((ClientKey(0), failing), 1_000).chain([(ClientKey(1), valid)]);
+    for ((client, transaction), id) in submissions.zip(0..) {
+        node.mempool
+            .submit(&mut node.effects, SubmissionId(id), client, transaction);
+    }
+    node.advance_seconds(1);
+    assert_eq!(node.answers.len(), 1_001);
+    node.answers
+        .retain(|answer| !matches!(answer, Err(SubmitError::Overloaded { .. })));
+    assert!((10..1_000).contains(&node.answers.len()));
+    // Only the job that was already running precedes the valid transaction.
+    assert_eq!(node.answers.iter().position(Result::is_ok), Some(1));
 }

@@ -7,8 +7,8 @@ use rand::Rng;
 use surge_consensus::Timestamp;
 use surge_ledger::verify_transactions;
 use surge_protocol::{
-    Event, JobClass, JobResult, Node, NodeSettings, Notification, Output, Problem, Record,
-    StateMachine, SubmissionId, SubmitError, TICK_INTERVAL, WriteTicket, get_sync_interval,
+    ClientKey, Event, JobClass, JobResult, Node, NodeSettings, Notification, Output, Problem,
+    Record, StateMachine, SubmissionId, SubmitError, TICK_INTERVAL, WriteTicket, get_sync_interval,
 };
 
 use super::{
@@ -309,13 +309,18 @@ impl Host<'_> {
         }
     }
 
+    /// The whole load comes from one client, as in a run of processes.
     fn submit_transactions(&mut self, first_id: SubmissionId, transactions: &[Bytes]) {
         for (result, id) in verify_transactions(transactions)
             .into_iter()
             .zip((first_id.0..).map(SubmissionId))
         {
             match result {
-                Ok(transaction) => self.dispatch_event(Event::Submit { id, transaction }),
+                Ok(transaction) => self.dispatch_event(Event::Submit {
+                    id,
+                    client: ClientKey(0),
+                    transaction,
+                }),
                 Err(error) => self.answer_submission(id, Err(error.into())),
             }
         }

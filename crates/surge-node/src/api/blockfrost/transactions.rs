@@ -10,6 +10,7 @@ use surge_ledger::{Coin, Output, RewardAddress, StakeAction, TransactionId, Veri
 
 use super::format::{describe_output, get_slot_time, sum_amounts};
 use super::json::convert_metadatum;
+use crate::api::access::Client;
 use crate::api::base_url::BaseUrlOptions;
 use crate::api::chain::Chain;
 use crate::api::error::{ApiError, ApiResult};
@@ -31,9 +32,13 @@ use crate::api::submit::Submitter;
 )]
 pub async fn submit_transaction(
     State(submitter): State<Submitter>,
+    Extension(client): Extension<Client>,
     bytes: Bytes,
 ) -> ApiResult<Json<TransactionId>> {
-    submitter.submit_transaction(&bytes).await.map(Json)
+    submitter
+        .submit_transaction(client.id, &bytes)
+        .await
+        .map(Json)
 }
 
 fn iter_withdrawals(

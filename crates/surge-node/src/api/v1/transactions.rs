@@ -35,7 +35,7 @@ pub async fn submit_batch(
         MAX_SUBMIT_BATCH_COUNT,
     )?;
     client.charge_requests(transactions.len().saturating_sub(1) as u32)?;
-    let results = submitter.submit_batch(&transactions).await;
+    let results = submitter.submit_batch(client.id, &transactions).await;
     let outcomes = results
         .into_iter()
         .zip(transactions)

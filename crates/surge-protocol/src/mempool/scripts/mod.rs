@@ -288,10 +288,10 @@ impl Mempool {
         result: Result<Arc<VerifiedTransaction>, (TransactionId, SubmitError)>,
     ) {
         match (submitter, result) {
-            (Submitter::Client(id), Ok(transaction)) => {
+            (Submitter::Client(_, id), Ok(transaction)) => {
                 self.finish_submission(effects, id, transaction)
             }
-            (Submitter::Client(id), Err((_, error))) => {
+            (Submitter::Client(_, id), Err((_, error))) => {
                 self.answer_submission(effects, id, Err(error))
             }
             (Submitter::Peer(peer), Ok(transaction)) => {

@@ -1,7 +1,7 @@
 //! Shares the script workers fairly among clients, forwarding peers and bundle origins.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
     time::Duration,
 };
@@ -11,34 +11,43 @@ use surge_consensus::{BundleHash, Timestamp};
 use surge_crypto::ed25519;
 use surge_ledger::{TransactionId, VerifiedTransaction, Work};
 
-use crate::{PeerId, SubmissionId};
+use crate::{ClientKey, PeerId, SubmissionId};
 
-/// Most jobs at once. Each source has at most one, which keeps its results in order.
+/// Most jobs at once. Each source has at most one, which keeps its results in order. All clients
+/// together have at most one too, so that they cannot starve peers and origins.
 const MAX_JOB_COUNT: usize = 2;
-/// Most work that the clients, or one peer, may have waiting for admission.
+/// Most work that one peer may have waiting for admission. Clients get equal shares of it.
 const MAX_QUEUED_WORK: Work = 2_000_000_000;
+/// Most clients that have transactions waiting for admission.
+const MAX_WAITING_CLIENT_COUNT: usize = 1_024;
 /// Most requests of one source.
 const MAX_QUEUED_COUNT: usize = 65_536;
 const USAGE_HALF_LIFE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Source {
-    Clients,
+    Client(ClientKey),
     Peer(PeerId),
     Origin(ed25519::PublicKey),
+}
+
+impl Source {
+    fn is_client(&self) -> bool {
+        matches!(self, Self::Client(_))
+    }
 }
 
 /// Who awaits the admission of a transaction.
 #[derive(Clone, Copy, Debug)]
 pub enum Submitter {
-    Client(SubmissionId),
+    Client(ClientKey, SubmissionId),
     Peer(PeerId),
 }
 
 impl From<Submitter> for Source {
     fn from(submitter: Submitter) -> Self {
         match submitter {
-            Submitter::Client(_) => Self::Clients,
+            Submitter::Client(client, _) => Self::Client(client),
             Submitter::Peer(peer) => Self::Peer(peer),
         }
     }
@@ -71,6 +80,8 @@ struct Queue {
 #[derive(Debug, Default)]
 pub struct FairQueues {
     queues: BTreeMap<Source, Queue>,
+    /// The sources with requests. Many more have only a usage.
+    waiting_sources: BTreeSet<Source>,
     running_sources: Vec<Source>,
     next_decay_time: Timestamp,
 }
@@ -78,10 +89,19 @@ pub struct FairQueues {
 impl FairQueues {
     /// Returns false if `source` has too much waiting.
     pub fn push_request(&mut self, source: Source, request: Request) -> bool {
-        let queue = self.queues.entry(source).or_default();
-        if queue.unadmitted_work >= MAX_QUEUED_WORK || queue.requests.len() >= MAX_QUEUED_COUNT {
+        let is_competitor =
+            |other: &&Source| source.is_client() && other.is_client() && **other != source;
+        let share_count = 1 + self.waiting_sources.iter().filter(is_competitor).count();
+        if share_count > MAX_WAITING_CLIENT_COUNT {
             return false;
         }
+        let queue = self.queues.entry(source).or_default();
+        if queue.unadmitted_work >= MAX_QUEUED_WORK / share_count as Work
+            || queue.requests.len() >= MAX_QUEUED_COUNT
+        {
+            return false;
+        }
+        self.waiting_sources.insert(source);
         if let Request::Admission(_, transaction) = &request {
             queue.unadmitted_work += super::estimate_work(transaction);
             queue
@@ -97,17 +117,23 @@ impl FairQueues {
         if self.running_sources.len() >= MAX_JOB_COUNT {
             return None;
         }
-        self.queues
+        let has_client_job = self.running_sources.iter().any(Source::is_client);
+        let is_blocked = |source: &Source| {
+            self.running_sources.contains(source) || has_client_job && source.is_client()
+        };
+        self.waiting_sources
             .iter()
-            .filter(|(source, queue)| {
-                !queue.requests.is_empty() && !self.running_sources.contains(source)
-            })
-            .min_by_key(|(_, queue)| queue.usage)
-            .map(|(source, _)| *source)
+            .copied()
+            .filter(|source| !is_blocked(source))
+            .min_by_key(|source| self.queues.get(source).map(|queue| queue.usage))
     }
 
     pub fn pop_request(&mut self, source: Source) -> Option<Request> {
-        self.queues.get_mut(&source)?.requests.pop_front()
+        let requests = &mut self.queues.get_mut(&source)?.requests;
+        if requests.len() <= 1 {
+            self.waiting_sources.remove(&source);
+        }
+        requests.pop_front()
     }
 
     pub fn set_running(&mut self, source: Source, is_running: bool) {
@@ -134,6 +160,7 @@ impl FairQueues {
 
     pub fn remove_source(&mut self, source: Source) {
         self.queues.remove(&source);
+        self.waiting_sources.remove(&source);
     }
 
     pub fn add_usage(&mut self, source: Source, work: Work) {
