@@ -26,9 +26,6 @@ const MAX_JITTER: Duration = Duration::from_secs(1);
 const MAX_REGULAR_RANK: u32 = 3;
 /// Most that the offers of one peer alone, which may be false, add to the download backlog.
 const MAX_BACKLOG_BYTES_PER_PEER: u64 = 600_000;
-/// An origin adds at most its share divided by this, about 10 s of its usual traffic. New junk has a low
-/// rank until it has been fetched, however much of it is offered.
-const BACKLOG_SHARE_DIVISOR: u64 = 3;
 
 #[derive(Debug)]
 struct Entry {
@@ -127,6 +124,8 @@ impl OfferTable {
     /// offers of `trusted_peers` count. A bundle that over two thirds of them hold is this node's
     /// backlog after an outage, not the network's.
     pub fn count_backlog_bytes(&self, origins: &Origins, trusted_peers: PeerSet) -> u64 {
+        // An origin adds at most its share, because new junk has a low rank until it is fetched. With
+        // less, all origins together could not signal an overload before they have credit.
         let mut allowances = BTreeMap::new();
         let mut shared_bytes = 0;
         let mut exclusive_bytes = [0; MAX_PEERS];
@@ -141,7 +140,7 @@ impl OfferTable {
                 }
                 let allowance = allowances
                     .entry((offer.origin(), offer.is_urgent()))
-                    .or_insert_with(|| origins.get_share(offer) / BACKLOG_SHARE_DIVISOR);
+                    .or_insert_with(|| origins.get_share(offer));
                 let size = offer.size().min(*allowance);
                 *allowance -= size;
                 match holders.iter().next() {
