@@ -151,6 +151,19 @@ impl Mempool {
         }
     }
 
+    /// Applies `outcomes`, and stops tracking the old expiries that `confirmed_time` left undecided.
+    pub(super) fn finish_finality_check(&mut self, outcomes: Outcomes, confirmed_time: Timestamp) {
+        let ids = Vec::from_iter(outcomes.iter().map(|(id, _)| *id));
+        self.apply_outcomes(outcomes);
+        for id in ids {
+            if let Some(Stage::Expired(time)) = self.local.get_stage(&id)
+                && time + EXPIRED_RETENTION <= confirmed_time
+            {
+                self.local.remove_entry(&id);
+            }
+        }
+    }
+
     pub(super) fn apply_outcomes(&mut self, outcomes: Outcomes) {
         for (id, outcome) in outcomes {
             let unrecorded = self.local.get_entry(&id).filter(|entry| !entry.is_recorded);
@@ -213,19 +226,8 @@ impl Mempool {
     /// Starts a search of the confirmed history for the outcomes of `ids`.
     pub(super) fn check_finality(&mut self, effects: &mut Effects, ids: &[TransactionId]) {
         let confirmed_time = self.config.get_slot_start(self.views.chain.confirmed.slot);
-        let mut transactions = Vec::new();
-        for id in ids {
-            match self.local.get_stage(id) {
-                Some(Stage::Expired(time)) if time + EXPIRED_RETENTION <= confirmed_time => {
-                    drop(self.local.remove_entry(id))
-                }
-                _ => transactions.extend(
-                    self.local
-                        .get_entry(id)
-                        .map(|entry| entry.transaction.clone()),
-                ),
-            }
-        }
+        let entries = ids.iter().filter_map(|id| self.local.get_entry(id));
+        let transactions = Vec::from_iter(entries.map(|entry| entry.transaction.clone()));
         if transactions.is_empty() {
             return;
         }
@@ -237,7 +239,7 @@ impl Mempool {
             cost,
             move |context| {
                 let outcomes = check.collect_outcomes(context.store, transactions.iter());
-                MempoolJobResult(JobOutput::Outcomes(outcomes))
+                MempoolJobResult(JobOutput::Outcomes(outcomes, confirmed_time))
             },
         ));
     }

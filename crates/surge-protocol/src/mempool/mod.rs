@@ -94,7 +94,8 @@ enum JobOutput {
     IndexChecked {
         is_complete: bool,
     },
-    Outcomes(Outcomes),
+    /// With the time of the confirmed block that they were checked against.
+    Outcomes(Outcomes, Timestamp),
     Scripts(scripts::CheckResults),
 }
 
@@ -237,7 +238,7 @@ impl Mempool {
             JobOutput::IndexChecked { is_complete: true } => self.close_history_gap(effects),
             JobOutput::IndexChecked { is_complete: false } => {}
             JobOutput::Scripts(results) => self.finish_script_job(effects, results),
-            JobOutput::Outcomes(outcomes) => self.apply_outcomes(outcomes),
+            JobOutput::Outcomes(outcomes, time) => self.finish_finality_check(outcomes, time),
         }
         self.publish_pending(effects, Vec::new());
     }

@@ -116,6 +116,19 @@ fn a_passed_ttl_is_final_once_no_endorser_block_can_be_committed() {
 }
 
 #[test]
+fn an_expiry_becomes_final_when_confirmation_resumes_after_hours() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let payment = network.sign_transaction(network.begin_payment(0).set_ttl(40));
+    node.submit_transaction(&payment).unwrap();
+    node.advance_seconds(7_200);
+    node.add_body(&[]);
+    node.confirm_tip();
+    node.advance_seconds(6);
+    assert!(node.get_expiry(&payment).unwrap().is_final);
+}
+
+#[test]
 fn a_restart_resolves_every_admission() {
     let network = create_network();
     let mut node = TestNode::new(&network);
