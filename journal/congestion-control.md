@@ -27,6 +27,7 @@ refused at about 40 s × R. No threshold on the backlog alone does both.
 | The same | 6,000 tx/s in three copies, 30 nodes | Worst 20 s: p99 117 | The same | 43 |
 | Every undownloaded offer counts | 20% offline, 10% paused for 30 s | 8,657 of 600,225 refused, by the resumed nodes | Ignore what over two thirds of the peers hold (2fbb68b) | None refused |
 | The whole bucket offsets the backlog | 8,000 tx/s on 40 Mb/s links, the same R | p99 166: the burst limit binds while the bucket stays full | Add the burst limit's virtual queue, capped by the backlog so that junk drains from it | Worst 20 s: p99 59 |
+| An origin's offers count up to a third of its share (a04d9ee) | 10,000 tx/s from idle, 24 nodes | Nothing refused for 36 s, after which almost nothing landed: without credit, the signal could not reach its threshold | Up to the whole share | Refusals begin within 16 s |
 | Scripts share the work budget with everything else | The surge plus 2 cores of scripts, 10 nodes | 9 of 56 EBs certified | At most 0.8 s of scripts per EB; their backlog refuses only scripts (c3f6140) | Other kinds: p99 at most 13.3 |
 
 The simulator charges an EB's validation for all its scripts, although a real voter has usually cached

@@ -20,7 +20,8 @@ and were not built either.
 
 Bandwidth was not the only cost. On 60 real one-core machines, 320 bundles a second of 6 transactions helped
 to overload the CPUs. The delay is now at least 70 ms times the square root of the pool count, which the rows
-above precede: 1.7 s instead of about 0.9 s with 600 pools. In that run nodes also bundled 70% of their
+above precede: 1.7 s instead of about 0.9 s with 600 pools. That gives a mean sealing of 0.96, a p50 of 7.6, a p99
+of 14.3 and 0.90 IP bytes per payload byte (3cec728). On those machines, nodes also bundled 70% of their
 transactions again, because late arrivals made their own bundles look skipped. The selection horizon now
 follows the time of sealing, and nothing is bundled again while it lags.
 
