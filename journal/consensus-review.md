@@ -15,6 +15,7 @@ with each claim of `docs/security.md`. Every fix below has a test that failed be
 | Verified headers never learned the next stake snapshot | A lag far below one epoch stopped adoption and forging at the boundary | Execution passes the snapshot to the descendants (7208a46) |
 | A node with a stalled replay left catch-up once it had adopted the justified block | It answered from a state older than its checkpoints | It must have executed that height (888ce7b) |
 | Peers of version 1 report no clock, and did not count | One false report stopped every smaller upgraded pool from signing | Their stake counts against a disagreement (42384d2) |
+| A validated EB was not checked against a block that snapshot sync skipped, or that was selected and confirmed during its validation | An honest producer could commit it, and forge a void body | It is validated again on the confirmed state |
 
 ### Collected nominations
 
@@ -50,9 +51,6 @@ These were found by reading. None was reproduced or measured.
   backfill and the store to know which void bodies need no data.
 - **Zstandard decides whether a packed bundle is valid.** Library versions that differ on a malformed
   frame would disagree, and a node that cannot decode a certified bundle would stall.
-- **A producer does not apply its commits before it signs.** It relies on the conflicts that it noted
-  while blocks were unconfirmed. It misses a block that snapshot sync skips, or that is both selected and
-  confirmed during one validation job. An honest body could then be void if the EB is still the next to commit.
 - **The limit on equivocating headers counts executed blocks.** While execution lags, each connection can
   add one more body per election.
 - **A joint endorsement counts current stake**, not a snapshot. Whoever can delegate three times all

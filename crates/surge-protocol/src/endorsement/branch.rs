@@ -4,7 +4,11 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use surge_consensus::{AnnouncementId, ChainRule, Timestamp};
 
-use super::{Endorsement, EndorsementEvent, graph::MissingAncestor, validation::update_conflict};
+use super::{
+    Endorsement, EndorsementEvent,
+    graph::{MissingAncestor, Validation},
+    validation::update_conflict,
+};
 use crate::{BranchView, ChainView, Effects};
 
 impl Endorsement {
@@ -18,7 +22,12 @@ impl Endorsement {
             .map_while(|entry| entry.certificate.as_ref().map(|_| entry.id))
             .collect();
         let mut conflicting_blocks = BTreeMap::new();
+        // A confirmed block that was in no view, as after snapshot sync, may conflict with any EB.
+        let has_skipped_blocks = !self.view.contains_block(&view.confirmed);
         for entry in self.graph.entries.values_mut() {
+            if has_skipped_blocks && entry.validated().is_some() {
+                entry.validation = Validation::Waiting;
+            }
             if update_conflict(entry, &view) && !may_skip && certified_ids.contains(&entry.id) {
                 conflicting_blocks.extend(
                     entry

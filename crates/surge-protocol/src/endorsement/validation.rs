@@ -131,6 +131,12 @@ impl Endorsement {
         self.is_dirty = true;
         let running = mem::replace(&mut entry.validation, Validation::Invalid);
         match (result, running) {
+            // A block that was both selected and confirmed while the job ran is in neither view.
+            (Ok(_), Validation::Running { view, .. })
+                if !view.contains_block(&self.view.confirmed) =>
+            {
+                entry.validation = Validation::Waiting;
+            }
             (Ok(eb), Validation::Running { data, view }) => {
                 let transaction_count = eb.diff.transaction_ids().len();
                 entry.validation = Validation::Valid(eb);

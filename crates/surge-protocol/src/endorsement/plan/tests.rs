@@ -3,10 +3,11 @@ use std::time::Duration;
 use surge_consensus::{
     ChainRule, VoteSubject,
     testing::{BlockContent, TestNetwork, create_proposal},
+    validate_endorser_block,
 };
 
 use super::*;
-use crate::{ChainView, Effects};
+use crate::{ChainView, Effects, endorsement::EndorsementJobResult};
 
 /// A lane that receives announcements, but never their data.
 struct Fixture {
@@ -70,6 +71,56 @@ impl Fixture {
         );
     }
 
+    /// Validates the EB of `announce_eb` on the tip's state, and returns the job's result.
+    fn start_validation(&mut self, id: AnnouncementId) -> EndorsementJobResult {
+        let (network, view) = (&self.network, self.endorsement.view.clone());
+        let entry = self.endorsement.graph.entries.get_mut(&id).unwrap();
+        let result = validate_endorser_block(
+            &network.config,
+            &entry.anchor.context,
+            &view.tip().ledger,
+            entry.slot,
+            &entry.announcement.proposal.eb,
+            &network.create_endorser_block(0, &[network.create_payment(0)]),
+        );
+        entry.validation = Validation::Running { data: None, view };
+        let result = result.map_err(Box::new);
+        EndorsementJobResult::Validated { id, result }
+    }
+
+    fn finish_validation(&mut self, result: EndorsementJobResult) {
+        self.endorsement
+            .handle_job_result(&mut self.effects, result);
+    }
+
+    /// Selects and confirms a block that spends `fund_index`, and its child, in one view change.
+    fn confirm_payment(&mut self, fund_index: usize) {
+        let content = BlockContent {
+            transactions: vec![self.network.create_payment(fund_index)],
+            ..BlockContent::default()
+        };
+        let block = self
+            .network
+            .extend_chain(self.endorsement.view.tip(), content);
+        let view = ChainView {
+            confirmed: self.network.extend_chain(&block, BlockContent::default()),
+            unconfirmed: Vec::new(),
+        };
+        self.effects.now = self.network.config.get_slot_start(view.tip().slot);
+        self.endorsement.set_chain(&mut self.effects, view.into());
+    }
+
+    fn count_planned_commits(&self) -> usize {
+        let (config, now) = (
+            &self.network.config,
+            self.effects.now + Duration::from_secs(5),
+        );
+        let plan =
+            self.endorsement
+                .plan_block(now, &config.initial_parameters, config.get_slot(now));
+        plan.commits.len()
+    }
+
     fn plan_eb_tip(&self, delay: Duration) -> Option<AnnouncementId> {
         let (config, now) = (&self.network.config, self.effects.now + delay);
         self.endorsement
@@ -127,4 +178,31 @@ fn quorum_is_lost_from_a_failed_vote_until_a_newer_certificate() {
     assert!(fixture.endorsement.is_quorum_lost(now));
     fixture.certify_eb(second);
     assert!(!fixture.endorsement.is_quorum_lost(now));
+}
+
+#[test]
+fn eb_is_revalidated_if_a_confirmed_block_was_in_no_view() {
+    for (is_job_running, has_conflict) in
+        [(false, true), (true, true), (false, false), (true, false)]
+    {
+        let mut fixture = Fixture::new();
+        let id = fixture.announce_eb(None);
+        fixture.certify_eb(id);
+        let result = fixture.start_validation(id);
+        let fund_index = usize::from(!has_conflict);
+        if is_job_running {
+            fixture.confirm_payment(fund_index);
+            fixture.finish_validation(result);
+        } else {
+            fixture.finish_validation(result);
+            fixture.confirm_payment(fund_index);
+        }
+        assert_eq!(fixture.count_planned_commits(), 0);
+        let validation = &fixture.endorsement.graph.entries[&id].validation;
+        assert!(matches!(validation, Validation::Waiting));
+
+        let result = fixture.start_validation(id);
+        fixture.finish_validation(result);
+        assert_eq!(fixture.count_planned_commits(), usize::from(!has_conflict));
+    }
 }
