@@ -23,6 +23,18 @@ fn unseen_bodies_are_full_and_valid() {
     run.assert_all_landed();
 }
 
+/// A draft starts before its slot, so the fault also edits that of the slot at which it ends.
+#[test]
+fn block_in_the_slot_after_unseen_bodies_is_valid() {
+    let has_block_at_fault_end = |end_s| {
+        let fault = describe_fault("unseen_bodies", 0..3, 0..end_s);
+        let run = Run::new(&(describe_surge(3, end_s) + &fault));
+        assert_eq!(run.report.chain.void_block_count, 0);
+        run.iter_blocks(end_s..end_s + 1).count() > 0
+    };
+    assert!((1..40).any(has_block_at_fault_end));
+}
+
 #[test]
 fn surge_lands_while_colluders_commit_late_data() {
     let chain = "budget_rate_bytes_s = 100000\n";
