@@ -207,7 +207,7 @@ impl Mempool {
             sizes.count_bytes_ahead(level).saturating_mul(share_divisor),
         );
         if wait >= MAX_WAIT
-            || sizes.total_bytes
+            || sizes.total_bytes + self.evicted.count_bytes()
                 >= get_memory_limit(effects.limits.mempool.max_tracked_bytes, rank.is_urgent)
             || self.exceeds_unpaid_limit(now, &transaction, rank, replaced_count > 0)
         {

@@ -14,8 +14,7 @@ use super::{
 };
 use crate::{Admission, AdmissionStatus, Effects, Expiry, Job, JobClass, Record, Store, cost};
 
-/// Span of confirmed history after which an expiry that is still not final leaves memory. It is
-/// examined again after a restart.
+/// Span of confirmed history after which an expiry that is still not final is evicted to disk.
 const EXPIRED_RETENTION: Duration = Duration::from_secs(3_600);
 
 impl Entry {
@@ -70,6 +69,10 @@ pub(super) struct FinalityCheck {
 }
 
 impl FinalityCheck {
+    pub fn get_confirmed_time(&self) -> Timestamp {
+        self.config.get_slot_start(self.confirmed.slot)
+    }
+
     pub fn collect_outcomes<'a>(
         &self,
         store: &dyn Store,
@@ -151,7 +154,7 @@ impl Mempool {
         }
     }
 
-    /// Applies `outcomes`, and stops tracking the old expiries that `confirmed_time` left undecided.
+    /// Applies `outcomes`, and evicts the old expiries that `confirmed_time` left undecided.
     pub(super) fn finish_finality_check(&mut self, outcomes: Outcomes, confirmed_time: Timestamp) {
         let ids = Vec::from_iter(outcomes.iter().map(|(id, _)| *id));
         self.apply_outcomes(outcomes);
@@ -160,6 +163,7 @@ impl Mempool {
                 && time + EXPIRED_RETENTION <= confirmed_time
             {
                 self.local.remove_entry(&id);
+                self.evicted.push_id(id);
             }
         }
     }
@@ -225,7 +229,6 @@ impl Mempool {
 
     /// Starts a search of the confirmed history for the outcomes of `ids`.
     pub(super) fn check_finality(&mut self, effects: &mut Effects, ids: &[TransactionId]) {
-        let confirmed_time = self.config.get_slot_start(self.views.chain.confirmed.slot);
         let entries = ids.iter().filter_map(|id| self.local.get_entry(id));
         let transactions = Vec::from_iter(entries.map(|entry| entry.transaction.clone()));
         if transactions.is_empty() {
@@ -239,7 +242,7 @@ impl Mempool {
             cost,
             move |context| {
                 let outcomes = check.collect_outcomes(context.store, transactions.iter());
-                MempoolJobResult(JobOutput::Outcomes(outcomes, confirmed_time))
+                MempoolJobResult(JobOutput::Outcomes(outcomes, check.get_confirmed_time()))
             },
         ));
     }

@@ -16,6 +16,7 @@
 mod admission;
 mod batches;
 mod claims;
+mod evicted;
 mod expiry;
 mod fees;
 mod flow;
@@ -42,6 +43,7 @@ use surge_ledger::{Epoch, LedgerState, Slot, TransactionError, VerifiedTransacti
 use self::{
     batches::{Views, iter_block_batches},
     claims::ClaimTree,
+    evicted::{EvictedExpiries, ReloadedExpiries},
     expiry::Outcomes,
     flow::FlowControl,
     forwarding::Forwarder,
@@ -91,6 +93,7 @@ enum JobOutput {
     /// The bundles of a lost EB were read back.
     Bundles(Vec<Arc<VerifiedBundle>>),
     Admissions(LoadedAdmissions),
+    Expiries(ReloadedExpiries),
     IndexChecked {
         is_complete: bool,
     },
@@ -123,6 +126,7 @@ pub struct Mempool {
     has_stake: bool,
     local: LocalTransactions,
     stored: StoredAdmissions,
+    evicted: EvictedExpiries,
     /// The changes of status that the current event has made.
     unwritten: Vec<Record>,
     /// The `is_complete` of the last [`PendingChange`].
@@ -165,6 +169,7 @@ impl Mempool {
             local: LocalTransactions::default(),
             has_chain_evidence: false,
             stored: StoredAdmissions::new(&admissions),
+            evicted: EvictedExpiries::default(),
             unwritten: Vec::new(),
             is_listing_complete: true,
             status_ticket: WriteTicket::default(),
@@ -235,6 +240,7 @@ impl Mempool {
                 self.revalidate_transactions(effects, suspended_ids);
             }
             JobOutput::Admissions(loaded) => self.resume_admissions(effects, loaded),
+            JobOutput::Expiries(reloaded) => self.recheck_expiries(effects, reloaded),
             JobOutput::IndexChecked { is_complete: true } => self.close_history_gap(effects),
             JobOutput::IndexChecked { is_complete: false } => {}
             JobOutput::Scripts(results) => self.finish_script_job(effects, results),
@@ -267,6 +273,7 @@ impl Mempool {
         if self.is_synced {
             self.check_index(effects);
             self.handle_deadlines(effects);
+            self.reload_expiries(effects);
             self.release_transactions(effects);
             self.seal_bundles(effects);
         }

@@ -23,7 +23,7 @@ use super::{
     lifecycle::RECHECK_INTERVAL,
     local::Stage,
 };
-use crate::{Admission, AdmissionStatus, Effects, HistoryGap, Job, JobClass, cost};
+use crate::{Admission, AdmissionStatus, Effects, HistoryGap, Job, JobClass, Store, cost};
 
 /// Depth below which included transactions stay in memory. A deeper rollback reads them from disk.
 const RETAINED_BLOCK_COUNT: usize = 2;
@@ -58,10 +58,27 @@ impl StoredAdmissions {
     }
 }
 
+pub(super) type DecodedAdmissions = Vec<(Admission, Arc<VerifiedTransaction>)>;
+
+/// Reads those of `ids` that are neither confirmed nor finally expired, in order of admission.
+pub(super) fn read_admissions<'a>(
+    store: &dyn Store,
+    ids: impl IntoIterator<Item = &'a TransactionId>,
+) -> DecodedAdmissions {
+    // The store deletes the admission of a confirmed transaction.
+    let mut records = Vec::from_iter(ids.into_iter().filter_map(|id| store.get_admission(id)));
+    records.sort_by_key(|admission| admission.admitted_slot);
+    let encodings = Vec::from_iter(records.iter().map(|record| record.bytes.clone()));
+    let results = records.into_iter().zip(verify_transactions(&encodings));
+    results
+        .filter_map(|(admission, result)| Some((admission, result.ok()?)))
+        .collect()
+}
+
 /// The result of reading admissions back.
 #[derive(Clone, Debug)]
 pub(super) struct LoadedAdmissions {
-    admissions: Vec<(Admission, Arc<VerifiedTransaction>)>,
+    admissions: DecodedAdmissions,
     outcomes: Outcomes,
     deferred_ids: Vec<TransactionId>,
 }
@@ -69,7 +86,7 @@ pub(super) struct LoadedAdmissions {
 /// Removes the `admissions` that a block of `gap` may include, and returns their ids. `gap` is
 /// `None` if it could not be read.
 fn extract_undecided(
-    admissions: &mut Vec<(Admission, Arc<VerifiedTransaction>)>,
+    admissions: &mut DecodedAdmissions,
     gap: Option<HistoryGap>,
     Views { chain, branch }: &Views,
 ) -> Vec<TransactionId> {
@@ -188,17 +205,7 @@ impl Mempool {
             cost,
             move |context| {
                 let gap = context.store.get_history_gap();
-                // The store deletes the admission of a confirmed transaction.
-                let mut records: Vec<_> = ids
-                    .iter()
-                    .filter_map(|id| context.store.get_admission(id))
-                    .collect();
-                records.sort_by_key(|admission| admission.admitted_slot);
-                let encodings = Vec::from_iter(records.iter().map(|record| record.bytes.clone()));
-                let results = records.into_iter().zip(verify_transactions(&encodings));
-                let mut admissions = results
-                    .filter_map(|(admission, result)| Some((admission, result.ok()?)))
-                    .collect();
+                let mut admissions = read_admissions(context.store, &ids);
                 let deferred_ids = extract_undecided(&mut admissions, gap, &views);
                 let transactions = admissions.iter().map(|(_, transaction)| transaction);
                 MempoolJobResult(JobOutput::Admissions(LoadedAdmissions {

@@ -128,6 +128,59 @@ fn an_expiry_becomes_final_when_confirmation_resumes_after_hours() {
     assert!(node.get_expiry(&payment).unwrap().is_final);
 }
 
+/// Advances the confirmed history past the time for which an expiry stays in memory.
+fn evict_expiries(node: &mut TestNode) {
+    node.advance_seconds(3_700);
+    node.add_body(&[]);
+    node.confirm_tip();
+    node.advance_seconds(20);
+}
+
+#[test]
+fn an_evicted_expiry_becomes_final_or_pending() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let parents = create_payments(&network, 0..4);
+    let begin_child = |index: usize| {
+        let (reference, output) = parents[index].iter_outputs().last().unwrap();
+        surge_ledger::TransactionBuilder::new().add_input(reference, &output.to_output())
+    };
+    let (contested_reference, contested_output) = &network.funds[4];
+    let with_ttl = network.sign_transaction(
+        begin_child(0).set_ttl(node.get_slot() + network.config.count_slots(3_800_000)),
+    );
+    let descendant = network.create_child(&with_ttl);
+    let contested =
+        network.sign_transaction(begin_child(1).add_input(*contested_reference, contested_output));
+    let [revived, undecided] = [2, 3].map(|index| network.create_child(&parents[index]));
+    let orphans = [&with_ttl, &descendant, &contested, &revived, &undecided];
+    let get_finality = |node: &TestNode| {
+        orphans.map(|orphan| node.get_expiry(orphan).map(|expiry| expiry.is_final))
+    };
+
+    node.add_body(&Vec::from_iter(&parents));
+    for orphan in orphans {
+        node.submit_transaction(orphan).unwrap();
+    }
+    // After the restart, the node has no copy of the parents.
+    node.restart_mempool();
+    node.roll_back_chain();
+    node.restart_mempool();
+    node.mempool.set_synced(&mut node.effects, true);
+    evict_expiries(&mut node);
+    assert_eq!(get_finality(&node), [Some(false); 5]);
+
+    node.advance_seconds(100);
+    node.add_body(&[&network.create_payment(4), &parents[2]]);
+    node.confirm_tip();
+    node.advance_seconds(10);
+    assert_eq!(
+        get_finality(&node),
+        [Some(true), Some(true), Some(true), None, Some(false)]
+    );
+    assert_eq!(node.select_all(), [revived.id()]);
+}
+
 #[test]
 fn a_restart_resolves_every_admission() {
     let network = create_network();
