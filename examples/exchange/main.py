@@ -5,28 +5,33 @@ import json
 from pathlib import Path
 
 import pycardano as cardano
+from batcher import Batcher
 from deposits import DepositLedger
 from gateway import Gateway, Wallet
 from lending import Lending
 from market import Market
+from pool import open_pool
 
 ADA = 1_000_000
 
 
-def run_exchange(gateway: Gateway, faucet: Wallet) -> None:
-    batcher, trader, oracle, deposit_address = Wallet(), Wallet(), Wallet(), Wallet().address
-    market = Market(gateway, batcher, b"SURGE")
+def run_exchange(gateway_urls: list[str], faucet: Wallet) -> None:
+    gateway = Gateway(gateway_urls[0])
+    owner, batcher, trader, oracle = (Wallet() for _ in range(4))
+    deposit_address = Wallet().address
+    market = Market(gateway, owner.key_hash, b"SURGE")
     ledger = DepositLedger(gateway, ":memory:")
     ledger.open_account(str(deposit_address))
 
     # No step waits for a block: each spends outputs that are still pending.
-    for wallet in (batcher, trader, oracle):
+    for wallet in (owner, batcher, trader, oracle):
         gateway.pay_value(faucet, wallet.address, cardano.Value(1_000 * ADA))
-    print("minted 1000 tokens:", market.mint_tokens(trader.address, 1_000))
+    print("minted 1000 tokens:", market.mint_tokens(owner, trader.address, 1_000))
     orders = [market.place_order(trader, 100, price_lovelace=25 * ADA) for _ in range(4)]
     print("placed 4 orders and cancelled 1:", market.cancel_order(trader, orders.pop()))
-    settlement_ids = [market.settle_order(order) for order in orders]
-    print("settled 3 orders in a chain:", *settlement_ids, sep="\n  ")
+    pool = open_pool(market, owner, batcher.key_hash, 500 * ADA, max_lovelace_per_token=250_000)
+    settlement_ids = Batcher(batcher, pool, gateway_urls).settle_open_orders()
+    print(f"settled {len(settlement_ids)} orders in a chain:", *settlement_ids, sep="\n  ")
     lending = Lending(market, oracle)
     position = lending.open_position(trader, Wallet(), 100, debt_lovelace=15 * ADA)
     price = lending.publish_price(lovelace_per_token=200_000)
@@ -42,9 +47,11 @@ def run_exchange(gateway: Gateway, faucet: Wallet) -> None:
     tokens = ledger.get_balance(str(deposit_address), unit)
     print(f"credited {ada} ada and {tokens} tokens at confirmed height {height}")
     gateway.wait_for_confirmation(liquidation_id)
-    (pool,) = gateway.context.utxos(batcher.address)
-    (token_count,) = pool.output.amount.multi_asset[market.policy.hash()].values()
-    print(f"the pool holds {token_count} tokens")
+    pool_tokens = market.count_tokens(pool.find_output())
+    liquidator_tokens = sum(
+        map(market.count_tokens, gateway.list_spendable_outputs(batcher.address))
+    )
+    print(f"the pool holds {pool_tokens} tokens and the liquidator {liquidator_tokens}")
 
 
 def main() -> None:
@@ -53,7 +60,7 @@ def main() -> None:
     directory = parser.parse_args().devnet_directory
     devnet = json.loads((directory / "devnet.json").read_bytes())
     key = cardano.PaymentSigningKey.load(str(directory / devnet["faucet"]["signing_key_file"]))
-    run_exchange(Gateway(devnet["nodes"][0]["api_url"]), Wallet(key))
+    run_exchange([node["api_url"] for node in devnet["nodes"]], Wallet(key))
 
 
 if __name__ == "__main__":

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 import pycardano as cardano
 from gateway import Gateway, Wallet
-from validators import DEPOSIT_LOVELACE, Validator, create_payment
+from validators import DEPOSIT_LOVELACE, Validator
 
 
 @dataclass
@@ -24,10 +24,12 @@ class Order:
 
 
 class Market:
-    def __init__(self, gateway: Gateway, batcher: Wallet, token_name: bytes) -> None:
+    def __init__(
+        self, gateway: Gateway, issuer: cardano.VerificationKeyHash, token_name: bytes
+    ) -> None:
         self.gateway = gateway
-        self.batcher = batcher
-        self.policy = cardano.ScriptPubkey(batcher.key_hash)
+        self.issuer = issuer
+        self.policy = cardano.ScriptPubkey(issuer)
         self.validator = Validator(gateway, "order")
         self.token_name = token_name
 
@@ -35,13 +37,13 @@ class Market:
         assets = cardano.Asset({cardano.AssetName(self.token_name): quantity})
         return cardano.MultiAsset({self.policy.hash(): assets})
 
-    def mint_tokens(self, receiver: cardano.Address, quantity: int) -> str:
-        builder = self.gateway.begin_transaction(self.batcher)
+    def mint_tokens(self, issuer: Wallet, receiver: cardano.Address, quantity: int) -> str:
+        builder = self.gateway.begin_transaction(issuer)
         builder.mint = self.create_tokens(quantity)
         builder.native_scripts = [self.policy]
         value = cardano.Value(DEPOSIT_LOVELACE, builder.mint)
         builder.add_output(cardano.TransactionOutput(receiver, value))
-        return self.gateway.submit_transaction(builder, self.batcher)
+        return self.gateway.submit_transaction(builder, issuer)
 
     def place_order(self, trader: Wallet, quantity: int, price_lovelace: int) -> Order:
         """Locks `quantity` tokens, which whoever pays `price_lovelace` to `trader` may take."""
@@ -52,9 +54,20 @@ class Market:
         builder = self.validator.begin_spend(trader, order.output)
         return self.gateway.submit_transaction(builder, trader)
 
-    def settle_order(self, order: Order) -> str:
-        """Pays for `order` from the batcher's pool output, which may still be pending."""
-        lovelace = order.datum.price_lovelace + DEPOSIT_LOVELACE
-        builder = self.validator.begin_spend(self.batcher, order.output)
-        builder.add_output(create_payment(order.output, order.datum.trader, lovelace))
-        return self.gateway.submit_transaction(builder, self.batcher)
+    def list_open_orders(self) -> list[Order]:
+        """Returns the orders that hold only this market's token."""
+        orders = (Order(*entry) for entry in self.validator.list_outputs(OrderDatum))
+        return [
+            order
+            for order in orders
+            if order.output.output.amount.multi_asset
+            == self.create_tokens(self.count_tokens(order.output))
+            and isinstance(order.datum.price_lovelace, int)
+            and order.datum.price_lovelace >= 0
+            and isinstance(order.datum.trader, bytes)
+            and len(order.datum.trader) == cardano.VERIFICATION_KEY_HASH_SIZE
+        ]
+
+    def count_tokens(self, output: cardano.UTxO) -> int:
+        assets = output.output.amount.multi_asset.get(self.policy.hash(), {})
+        return int(assets.get(cardano.AssetName(self.token_name), 0))

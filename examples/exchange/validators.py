@@ -1,8 +1,10 @@
 """Locks and spends outputs under the Aiken validators in contracts/."""
 
+import contextlib
 import json
 from dataclasses import dataclass
 from pathlib import Path
+from typing import TypeVar
 
 import pycardano as cardano
 from gateway import Gateway, Wallet
@@ -10,6 +12,8 @@ from gateway import Gateway, Wallet
 BLUEPRINT_PATH = Path(__file__).parent / "contracts/plutus.json"
 # Covers the minimum value of an output with tokens and a datum.
 DEPOSIT_LOVELACE = 2_000_000
+
+Datum = TypeVar("Datum", bound=cardano.PlutusData)
 
 
 @dataclass
@@ -38,13 +42,29 @@ class Validator:
         )
         self.gateway = gateway
         self.script = cardano.PlutusV3Script(bytes.fromhex(code))
+        self.address = cardano.Address(
+            cardano.script_hash(self.script), network=cardano.Network.TESTNET
+        )
+
+    def list_outputs(self, datum_type: type[Datum]) -> list[tuple[cardano.UTxO, Datum]]:
+        """Returns the locked outputs, also pending ones. Anyone can lock one with a malformed datum."""
+        outputs = []
+        for locked in self.gateway.list_spendable_outputs(self.address):
+            if isinstance(locked.output.datum, cardano.RawCBOR):
+                # pycardano raises many unrelated exception types for unexpected Plutus data.
+                with contextlib.suppress(Exception):
+                    outputs.append((locked, datum_type.from_cbor(locked.output.datum.cbor)))
+        return outputs
 
     def lock_tokens(
-        self, wallet: Wallet, tokens: cardano.MultiAsset, datum: cardano.PlutusData
+        self,
+        wallet: Wallet,
+        tokens: cardano.MultiAsset,
+        datum: cardano.PlutusData,
+        lovelace: int = DEPOSIT_LOVELACE,
     ) -> cardano.UTxO:
-        address = cardano.Address(cardano.script_hash(self.script), network=wallet.address.network)
         output = cardano.TransactionOutput(
-            address, cardano.Value(DEPOSIT_LOVELACE, tokens), datum=datum
+            self.address, cardano.Value(lovelace, tokens), datum=datum
         )
         return create_output(self.gateway, self.gateway.begin_transaction(wallet), wallet, output)
 
@@ -53,6 +73,11 @@ class Validator:
         # Spending all of them leaves the wallet one output, on which its next transaction chains.
         for output in self.gateway.list_spendable_outputs(wallet.address):
             builder.add_input(output)
+        return self.add_input(builder, locked)
+
+    def add_input(
+        self, builder: cardano.TransactionBuilder, locked: cardano.UTxO
+    ) -> cardano.TransactionBuilder:
         return builder.add_script_input(locked, self.script, redeemer=cardano.Redeemer(0))
 
 

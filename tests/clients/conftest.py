@@ -57,10 +57,8 @@ def run_devnet(directory):
         yield json.loads((directory / "devnet.json").read_bytes())
 
 
-@pytest.fixture(scope="session")
-def devnet(tmp_path_factory):
+def start_devnet(directory):
     """Node 1 requires TOKEN, which its element of `urls` contains."""
-    directory = tmp_path_factory.mktemp("clients") / "devnet"
     with run_devnet(directory) as manifest:
         config_path = directory / manifest["nodes"][1]["config_file"]
         config_path.write_text(f'{config_path.read_text()}\n[[api.tokens]]\nsecret = "{TOKEN}"\n')
@@ -77,6 +75,17 @@ def devnet(tmp_path_factory):
         )
         devnet.wait_until_synced()
         yield devnet
+
+
+@pytest.fixture(scope="session")
+def devnet(tmp_path_factory):
+    yield from start_devnet(tmp_path_factory.mktemp("clients") / "devnet")
+
+
+@pytest.fixture
+def private_devnet(tmp_path):
+    """A devnet whose nodes the test may kill."""
+    yield from start_devnet(tmp_path / "devnet")
 
 
 @pytest.fixture

@@ -4,8 +4,12 @@ import os
 import subprocess
 import time
 from pathlib import Path
+from types import SimpleNamespace
 
 import pycardano
+from gateway import Gateway, Wallet
+from market import Market
+from pool import open_pool
 
 ADA = 1_000_000
 TOKEN = "client-tests-0123456789"
@@ -27,3 +31,15 @@ def run_script(name, **variables):
     command = ["node", Path(__file__).with_name(name)]
     environment = os.environ | variables
     return subprocess.check_output(command, env=environment, text=True, timeout=TIMEOUT_S)
+
+
+def create_exchange(faucet, url):
+    """Returns a market whose trader has 100 tokens, and a pool of 200 ada that pays 1 ada each."""
+    gateway = Gateway(url)
+    owner, batcher, trader = (Wallet() for _ in range(3))
+    for wallet in (owner, batcher, trader):
+        gateway.pay_value(faucet, wallet.address, pycardano.Value(500 * ADA))
+    market = Market(gateway, owner.key_hash, b"TOKEN")
+    market.mint_tokens(owner, trader.address, 100)
+    pool = open_pool(market, owner, batcher.key_hash, 200 * ADA, ADA)
+    return SimpleNamespace(market=market, pool=pool, owner=owner, batcher=batcher, trader=trader)

@@ -97,4 +97,4 @@ def test_example_exchange(devnet):
     command = [sys.executable, script, devnet.directory]
     output = subprocess.check_output(command, text=True, timeout=600)
     assert "credited 50 ada and 200 tokens" in output
-    assert "the pool holds 400 tokens" in output
+    assert "the pool holds 300 tokens and the liquidator 100" in output

@@ -1,0 +1,70 @@
+"""The example's batcher settles each order once, despite lost races and a gateway crash."""
+
+import os
+import signal
+
+import pycardano as cardano
+from batcher import Batcher
+from gateway import Gateway
+from market import Market, OrderDatum
+from support import ADA, create_exchange, wait_until
+
+
+def place_confirmed_orders(exchange):
+    orders = [exchange.market.place_order(exchange.trader, 10, 5 * ADA) for _ in range(3)]
+    for order in orders:
+        exchange.market.gateway.wait_for_confirmation(str(order.output.input.transaction_id))
+
+
+def settle_until_landed(batcher, url, order_count):
+    """Runs `batcher` until the chain of the node at `url` has the pool that bought `order_count`."""
+    context = cardano.BlockFrostChainContext("unused", base_url=f"{url}/api")
+    tokens = batcher.pool.market.create_tokens(10 * order_count)
+    expected = cardano.Value((200 - 5 * order_count) * ADA, tokens)
+
+    def has_landed():
+        batcher.settle_open_orders()
+        return expected in [
+            pool.output.amount for pool in context.utxos(batcher.pool.validator.address)
+        ]
+
+    wait_until(has_landed)
+
+
+def test_settles_the_other_orders_after_a_lost_race(devnet, monkeypatch):
+    exchange = create_exchange(devnet.faucet, devnet.urls[0])
+    market, trader = exchange.market, exchange.trader
+    # The batcher must ignore these three.
+    market.place_order(trader, 1, 2 * ADA)
+    for datum in (cardano.Unit(), OrderDatum(b"short", 1)):
+        market.validator.lock_tokens(trader, market.create_tokens(1), datum)
+    place_confirmed_orders(exchange)
+    other_market = Market(Gateway(devnet.urls[2]), market.issuer, market.token_name)
+    first_order = next(filter(exchange.pool.is_affordable, market.list_open_orders()))
+
+    def submit_after_cancellation(transaction):
+        monkeypatch.undo()
+        market.gateway.wait_for_confirmation(other_market.cancel_order(trader, first_order))
+        return market.gateway.context.submit_tx(transaction)
+
+    monkeypatch.setattr(market.gateway.context, "submit_tx", submit_after_cancellation)
+    settle_until_landed(Batcher(exchange.batcher, exchange.pool, devnet.urls), devnet.urls[2], 2)
+    assert [order.datum.price_lovelace for order in market.list_open_orders()] == [2 * ADA]
+
+
+def test_continues_on_another_gateway_after_a_crash(private_devnet, monkeypatch):
+    urls = private_devnet.urls
+    exchange = create_exchange(private_devnet.faucet, urls[2])
+    place_confirmed_orders(exchange)
+    context = exchange.market.gateway.context
+
+    def submit_and_crash(transaction):
+        monkeypatch.undo()
+        transaction_id = context.submit_tx(transaction)
+        os.kill(private_devnet.nodes[2]["pid"], signal.SIGKILL)
+        return transaction_id
+
+    monkeypatch.setattr(context, "submit_tx", submit_and_crash)
+    batcher = Batcher(exchange.batcher, exchange.pool, [urls[2], urls[0]])
+    settle_until_landed(batcher, urls[0], 3)
+    assert batcher.pool.market.list_open_orders() == []
