@@ -1,5 +1,8 @@
 //! Starts the drafts of one slot: checks leadership, plans the content and spawns the selection.
 
+#[cfg(test)]
+mod tests;
+
 use std::sync::{
     Arc,
     atomic::{AtomicBool, Ordering},
