@@ -44,8 +44,9 @@ pub mod cost {
 pub enum JobClass {
     /// Forging and adopting ranking blocks. It has its own worker, so it never waits for another class.
     Block,
-    /// Selecting an EB. It has its own worker, because it is urgent but too long to precede adoption.
-    Draft,
+    /// Selecting an EB, and executing committed ones. It has its own worker, because it is urgent
+    /// but too long to precede adoption.
+    Ledger,
     /// Bundles, EBs, votes and admission.
     Lane,
     /// Serving history and housekeeping.

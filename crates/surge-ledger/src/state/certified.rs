@@ -41,7 +41,7 @@ fn push_segments(
     for layer in view.diffs.iter().map(AsRef::as_ref).chain([&*diff]) {
         id_index.insert_ids(layer.transaction_ids().iter().copied());
     }
-    id_index.insert_sorted_ids(|start| view.iter_base_ids(start));
+    id_index.insert_missing_ids(|bounds| view.iter_base_ids(bounds));
 
     for (segment, packed) in segments.iter().zip(packed_segments) {
         // Only now, so that the ids of an invalid segment cannot make an earlier one mismatch.

@@ -6,12 +6,13 @@ use std::sync::Arc;
 
 use imbl::OrdMap;
 use itertools::Itertools;
+use surge_crypto::Hash32;
 
 use super::diff::OutputTotals;
 use super::output_map::OutputMap;
 use super::prefetch::prefetch_output;
 use super::{CreatedOutput, OutputTable};
-use crate::{Coin, Credential, EncodedOutput, Output, OutputReference};
+use crate::{Coin, Credential, EncodedOutput, Output, OutputReference, TransactionId};
 
 /// Stands in the map for an output that the table may have, and that is spent.
 const TOMBSTONE: EncodedOutput = EncodedOutput(&[]);
@@ -68,13 +69,23 @@ impl FlatUtxo {
         &self,
         start: OutputReference,
     ) -> impl Iterator<Item = (OutputReference, Cow<'_, [u8]>)> {
+        self.iter_range(start, TransactionId(Hash32([u8::MAX; 32])))
+    }
+
+    /// Like [`Self::iter_from`], but ends after the outputs of `last_id`.
+    pub fn iter_range(
+        &self,
+        start: OutputReference,
+        last_id: TransactionId,
+    ) -> impl Iterator<Item = (OutputReference, Cow<'_, [u8]>)> {
         let stored = self
             .table
             .iter()
-            .flat_map(move |table| table.iter_outputs(start));
+            .flat_map(move |table| table.iter_outputs(start, last_id));
         let stored = stored.map(|(reference, bytes)| (reference, Cow::Owned(bytes)));
         self.map
             .iter_from(start)
+            .take_while(move |(reference, _)| reference.transaction_id <= last_id)
             .map(|(reference, output)| (reference, Cow::Borrowed(output.0)))
             .merge_join_by(stored, |left, right| left.0.cmp(&right.0))
             .map(|pair| pair.into_left())

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::flat::FlatUtxo;
 use super::{LedgerState, OutputKey};
-use crate::{Coin, Credential, EncodedOutput, Output, OutputReference};
+use crate::{Coin, Credential, EncodedOutput, Output, OutputReference, TransactionId};
 
 /// An immutable UTxO set. Outputs are their CBOR, exactly as it was stored.
 ///
@@ -13,10 +13,11 @@ use crate::{Coin, Credential, EncodedOutput, Output, OutputReference};
 pub trait OutputTable: Send + Sync {
     fn get_output(&self, reference: &OutputReference) -> Option<Output>;
 
-    /// Iterates in ascending order over the outputs that are not below `start`.
+    /// Iterates in ascending order over the outputs from `start` to the last one of `last_id`.
     fn iter_outputs(
         &self,
         start: OutputReference,
+        last_id: TransactionId,
     ) -> Box<dyn Iterator<Item = (OutputReference, Vec<u8>)> + Send>;
 
     /// Iterates over the outputs that have `key`, in chain order or its reverse.

@@ -6,6 +6,7 @@ mod tests;
 use std::iter;
 use std::sync::Arc;
 
+use itertools::Itertools;
 use parking_lot::{Mutex, RwLock};
 
 use super::filter::FilterKey;
@@ -210,16 +211,15 @@ impl UtxoView {
         }
     }
 
-    /// Iterates, from `start` upward, over the transactions that have an output below all layers.
-    pub fn iter_base_ids(&self, start: TransactionId) -> impl Iterator<Item = TransactionId> {
-        let find_next_id = |id: TransactionId| {
-            let start = id.get_output_reference(0);
-            let (reference, _) = self.base.iter_from(start).next()?;
-            Some(reference.transaction_id)
-        };
-        iter::successors(find_next_id(start), move |id| {
-            find_next_id(increment_id(*id)?)
-        })
+    /// Iterates, from `first` to `last`, over the transactions that have an output below all layers.
+    pub fn iter_base_ids(
+        &self,
+        [first, last]: [TransactionId; 2],
+    ) -> impl Iterator<Item = TransactionId> {
+        let outputs = self.base.iter_range(first.get_output_reference(0), last);
+        outputs
+            .map(|(reference, _)| reference.transaction_id)
+            .dedup()
     }
 
     /// Returns the lovelace in all outputs whose address has the stake `credential`.
@@ -265,13 +265,4 @@ fn take_oldest_updates<'a>(
     updates.extend(oldest.iter().flat_map(|diff| diff.iter_updates()));
     sort_updates(&mut updates);
     updates
-}
-
-/// Returns the least id above `id`.
-fn increment_id(mut id: TransactionId) -> Option<TransactionId> {
-    let bytes = &mut id.0.0;
-    let index = bytes.iter().rposition(|&byte| byte < u8::MAX)?;
-    bytes[index] += 1;
-    bytes[index + 1..].fill(0);
-    Some(id)
 }

@@ -43,17 +43,19 @@ impl IdIndex {
         }
     }
 
-    /// Adds the matching ids of a sorted set. `iter_from` iterates over it from a lower bound.
-    pub fn insert_sorted_ids<I: Iterator<Item = TransactionId>>(
+    /// Looks up each prefix that has no id yet, which may read the disk. `iter_range` iterates over
+    /// the ids between two inclusive bounds. An input whose id this skips needs the full form.
+    pub fn insert_missing_ids<I: Iterator<Item = TransactionId>>(
         &mut self,
-        iter_from: impl Fn(TransactionId) -> I,
+        iter_range: impl Fn([TransactionId; 2]) -> I,
     ) {
-        for (prefix, candidates) in &mut self.0 {
-            let mut lower_bound = Hash32::default();
-            lower_bound.0[..ID_PREFIX_BYTES].copy_from_slice(prefix);
-            let ids = iter_from(TransactionId(lower_bound));
-            let matches = ids.take_while(|id| id.as_ref().starts_with(prefix));
-            candidates.extend(matches.take(MAX_CANDIDATE_COUNT - candidates.len()));
+        for (prefix, candidates) in self.0.iter_mut().filter(|(_, ids)| ids.is_empty()) {
+            let bounds = [0, u8::MAX].map(|padding| {
+                let mut bytes = [padding; 32];
+                bytes[..ID_PREFIX_BYTES].copy_from_slice(prefix);
+                TransactionId(Hash32(bytes))
+            });
+            candidates.extend(iter_range(bounds).take(MAX_CANDIDATE_COUNT));
         }
     }
 

@@ -168,7 +168,7 @@ impl<'a> EventLoop<'a> {
             .shared
             .block_jobs
             .get_delay()
-            .max(self.shared.draft_jobs.get_delay())
+            .max(self.shared.ledger_jobs.get_delay())
             .max(self.shared.other_jobs.get_delay());
         for (problem, delay) in [
             (Problem::StoreStalled, self.pending_writes.get_delay()),
@@ -204,7 +204,7 @@ impl<'a> EventLoop<'a> {
     fn queue_job(&self, job: Job) {
         let queue = match job.class {
             JobClass::Block => &self.shared.block_jobs,
-            JobClass::Draft => &self.shared.draft_jobs,
+            JobClass::Ledger => &self.shared.ledger_jobs,
             JobClass::Lane | JobClass::Background => &self.shared.other_jobs,
         };
         queue.push_job(job);

@@ -130,7 +130,7 @@ struct Shared {
     metrics: Arc<Metrics>,
     vote_cache: VoteCache,
     block_jobs: JobQueue,
-    draft_jobs: JobQueue,
+    ledger_jobs: JobQueue,
     other_jobs: JobQueue,
     confirmed_slot: AtomicU64,
     is_stopping: AtomicBool,
@@ -154,7 +154,7 @@ impl Shared {
 
     fn spawn_workers<'scope>(&'scope self, scope: &'scope Scope<'scope, '_>) -> io::Result<()> {
         name_thread("block-worker").spawn_scoped(scope, || self.run_jobs(&self.block_jobs))?;
-        name_thread("draft-worker").spawn_scoped(scope, || self.run_jobs(&self.draft_jobs))?;
+        name_thread("ledger-worker").spawn_scoped(scope, || self.run_jobs(&self.ledger_jobs))?;
         for _ in 0..workers::SHARED_WORKER_COUNT {
             name_thread("worker").spawn_scoped(scope, || {
                 workers::lower_thread_priority();
@@ -245,7 +245,7 @@ impl Instance {
             metrics: Arc::default(),
             vote_cache: VoteCache::default(),
             block_jobs: JobQueue::default(),
-            draft_jobs: JobQueue::default(),
+            ledger_jobs: JobQueue::default(),
             other_jobs: JobQueue::default(),
             confirmed_slot: AtomicU64::default(),
             is_stopping: AtomicBool::default(),
@@ -339,7 +339,7 @@ impl Instance {
             let outcome = run_event_loop();
             shared.is_stopping.store(true, Ordering::Relaxed);
             shared.block_jobs.close();
-            shared.draft_jobs.close();
+            shared.ledger_jobs.close();
             shared.other_jobs.close();
             let (needs_restart, disk_thread) = outcome?;
             let exit = disk_thread

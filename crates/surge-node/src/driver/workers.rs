@@ -71,7 +71,7 @@ impl JobQueue {
         while let Some((job, queued_at)) = self.wait_for_job() {
             let class = match job.class {
                 JobClass::Block => "block",
-                JobClass::Draft => "draft",
+                JobClass::Ledger => "ledger",
                 JobClass::Lane => "lane",
                 JobClass::Background => "background",
             };

@@ -52,6 +52,11 @@ impl Execution {
 }
 
 impl Chain {
+    /// Returns whether the adopted tip is the tip of the view.
+    pub fn is_tip_executed(&self) -> bool {
+        self.view().tip().hash == self.get_adopted_point().hash
+    }
+
     /// Returns the age of the oldest adopted block that is not executed.
     pub fn get_execution_lag(&self, now: Timestamp) -> Duration {
         let oldest = self.tree.iter_unexecuted(&self.adopted_tip).last();
@@ -178,14 +183,15 @@ fn create_execution_job(
         _ => None,
     });
     let write_set_digests: Vec<u8> = write_sets.flatten().collect();
-    // Validating whole EBs on the block worker would delay the adoption of later blocks.
+    // Validating whole EBs on the block worker would delay the adoption of later blocks. On a
+    // shared worker, each block of a lagging node would wait behind the verification of new bundles.
     let is_validated = inputs
         .iter()
         .all(|input| matches!(input, EbInput::Validated(_)));
     let class = if is_validated || !config.is_execution_deferred(&block.context.parameters) {
         JobClass::Block
     } else {
-        JobClass::Lane
+        JobClass::Ledger
     };
     Job::new("apply_block", class, cost, move |_| {
         let result = execute_block(&config, &parent, &block, &inputs).map_err(Box::new);

@@ -245,12 +245,13 @@ impl Endorsement {
         &mut self,
         effects: &mut Effects,
         diffusion: &Diffusion,
+        is_tip_executed: bool,
     ) -> Option<Vec<EbDemand>> {
         if !mem::take(&mut self.is_dirty) {
             return None;
         }
         self.update_branches(effects.now);
-        Some(self.start_validations(effects, diffusion))
+        Some(self.start_validations(effects, diffusion, is_tip_executed))
     }
 
     /// Records that the data of an EB has arrived.

@@ -40,6 +40,7 @@ impl Endorsement {
         &mut self,
         effects: &mut Effects,
         diffusion: &Diffusion,
+        is_tip_executed: bool,
     ) -> Vec<EbDemand> {
         let mut demand = Vec::new();
         let mut started = Vec::new();
@@ -62,7 +63,11 @@ impl Endorsement {
                 slot: entry.slot,
                 priority,
             });
-            if !matches!(entry.validation, Validation::Waiting) || entry.is_verifying_replacement {
+            // The unexecuted blocks may commit this EB, and their execution then applies it.
+            if !is_tip_executed
+                || !matches!(entry.validation, Validation::Waiting)
+                || entry.is_verifying_replacement
+            {
                 continue;
             }
             let build_ledger = || self.build_base_ledger(entry, &ancestors);

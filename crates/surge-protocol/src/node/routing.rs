@@ -81,7 +81,7 @@ impl Node {
             self.chain.advance(effects, diffusion, &self.endorsement),
             self.sync.snapshot.poll_demand(),
             self.endorsement
-                .advance(effects, diffusion)
+                .advance(effects, diffusion, self.chain.is_tip_executed())
                 .map(|endorser_blocks| Demand {
                     endorser_blocks,
                     ..Demand::default()

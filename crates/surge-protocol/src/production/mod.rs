@@ -202,7 +202,7 @@ impl Producer {
             .chain
             .get_adopted_header()
             .is_none_or(|header| header.slot < slot);
-        let is_executed = sources.chain.view().tip().hash == tip.hash;
+        let is_executed = sources.chain.is_tip_executed();
         // A node that was catching up may have confirmed blocks beyond the parent of its draft.
         let is_obsolete = !is_tip_earlier && !sources.chain.contains_block(&task.parent_hash);
         if is_obsolete || now > slot_start + 2 * effects.limits.base.delta {

@@ -20,7 +20,7 @@ use crate::{Effects, Job, JobClass, cost};
 /// Size of the smallest common transaction, for estimating the time to fill a body.
 const SMALL_TRANSACTION_BYTES: u64 = 200;
 /// The class of a job that selects an EB, and its most transactions, which the mempool limits.
-const EB_SELECTION: (JobClass, usize) = (JobClass::Draft, usize::MAX);
+const EB_SELECTION: (JobClass, usize) = (JobClass::Ledger, usize::MAX);
 
 /// The block or follow-up of one slot, until it is signed.
 #[derive(Debug)]
@@ -51,7 +51,7 @@ impl Task {
             start_time: effects.now,
             draft: None,
             running_job_count: 0,
-            is_lagging: sources.chain.view().tip().hash != parent_hash,
+            is_lagging: !sources.chain.is_tip_executed(),
             is_stopped: Arc::default(),
         }
     }

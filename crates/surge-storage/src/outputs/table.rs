@@ -4,10 +4,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use surge_ledger::{Coin, Credential, Output, OutputKey, OutputReference, OutputTable};
+use surge_ledger::{
+    Coin, Credential, Output, OutputKey, OutputReference, OutputTable, TransactionId,
+};
 
 use super::entry::{
-    Entry, OUTPUT_TAG, Position, combine_entries, get_index_prefix, get_output_key, get_stake_key,
+    Entry, Position, combine_entries, get_index_prefix, get_output_key, get_stake_key,
 };
 use super::run::Run;
 use crate::error::{Result, StorageError};
@@ -114,8 +116,11 @@ impl OutputTable for Table {
     fn iter_outputs(
         &self,
         start: OutputReference,
+        last_id: TransactionId,
     ) -> Box<dyn Iterator<Item = (OutputReference, Vec<u8>)> + Send> {
-        let entries = self.scan_range(get_output_key(&start)..vec![OUTPUT_TAG + 1], false);
+        let mut end = get_output_key(&last_id.get_output_reference(u16::MAX));
+        end.push(0);
+        let entries = self.scan_range(get_output_key(&start)..end, false);
         Box::new(self.expect_entries(entries, |entry| {
             Ok((entry.decode_reference()?, entry.split_value()?.1.into()))
         }))

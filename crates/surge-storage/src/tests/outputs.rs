@@ -5,7 +5,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use surge_crypto::{Hash28, Hash32};
 use surge_ledger::{
     Address, AssetId, Credential, GenesisOutput, LedgerState, NativeScript, Output, OutputKey,
-    OutputReference, ScriptExpression, TransactionBuilder, Value, verify_transaction,
+    OutputReference, ScriptExpression, TransactionBuilder, Value, WriteSetForm, WriteSetSegment,
+    encode_write_set, hash_write_set, verify_transaction,
 };
 
 use super::*;
@@ -137,6 +138,31 @@ impl Model {
                 assert_eq!(ledger.get_utxo_stake(&credential), stake);
             }
         }
+    }
+}
+
+#[test]
+fn compact_write_sets_find_their_inputs_in_the_table() {
+    let mut model = Model::new();
+    for _ in 0..8 {
+        let parent = model.fixture.tip.clone();
+        let block = model.extend_chain(&parent);
+        let transactions = Vec::from_iter(
+            block
+                .body
+                .transactions()
+                .iter()
+                .map(|bytes| verify_transaction(bytes).unwrap()),
+        );
+        let iter_transactions = || transactions.iter().map(AsRef::as_ref);
+        let segment = WriteSetSegment {
+            hash: hash_write_set(iter_transactions()),
+            bytes: encode_write_set(iter_transactions(), WriteSetForm::Compact).into(),
+        };
+        let (ledger, _) = parent.ledger.apply_write_set(&[segment]).unwrap();
+        model.check_state(&ledger, &model.unspent);
+        model.fixture.confirm_block(block);
+        model.fixture.wait_for_outputs();
     }
 }
 

@@ -23,7 +23,7 @@ const SHARD_COUNT: usize = 64;
 pub struct Workers {
     /// One queue per [`JobClass`].
     queues: [VecDeque<Job>; 4],
-    /// For [`JobClass::Block`] and [`JobClass::Draft`].
+    /// For [`JobClass::Block`] and [`JobClass::Ledger`].
     is_dedicated_worker_busy: [bool; 2],
     busy_shared_worker_count: usize,
 }
@@ -57,7 +57,7 @@ impl Workers {
 
     pub fn finish_job(&mut self, class: JobClass) {
         match class {
-            JobClass::Block | JobClass::Draft => {
+            JobClass::Block | JobClass::Ledger => {
                 self.is_dedicated_worker_busy[class as usize] = false
             }
             JobClass::Lane | JobClass::Background => self.busy_shared_worker_count -= 1,
