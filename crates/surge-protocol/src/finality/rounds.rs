@@ -1,6 +1,6 @@
 //! Opens each round's link for voting, casts the pool's vote on it, and watches for a majority.
 
-use std::{iter, sync::Arc};
+use std::{iter, sync::Arc, time::Duration};
 
 use surge_consensus::{
     ChainConfig, Checkpoint, CheckpointCertificate, CheckpointLink, CheckpointVoter, FinalityState,
@@ -24,6 +24,9 @@ pub(super) struct Rounds {
     open_link: Option<(CheckpointLink, Option<PoolId>)>,
     /// The newest round in which a majority of stake voted for a checkpoint on this node's chain.
     pub evidence_round: Option<Round>,
+    /// The newest round that the node has not seen begin. After a start with a clock that is behind,
+    /// its certificate may be of any age.
+    unobserved_round: Option<Round>,
     pub cool_down_end_round: Round,
 }
 
@@ -38,6 +41,7 @@ impl Rounds {
             config,
             open_link: None,
             evidence_round: None,
+            unobserved_round: None,
             cool_down_end_round,
         }
     }
@@ -56,7 +60,9 @@ impl Rounds {
         let open_link = self.open_link.map(|(link, _)| link);
         let majority = open_link.filter(|&link| votes.has_majority(&VoteSubject::Checkpoint(link)));
         for checkpoint in iter::once(state.justified).chain(majority.map(|link| link.target)) {
-            self.record_evidence(checkpoint, view, unexecuted_slots.len() as Height);
+            if self.check_freshness(effects.now, checkpoint.round) {
+                self.record_evidence(checkpoint, view, unexecuted_slots.len() as Height);
+            }
         }
 
         let (round, pool_id) = (
@@ -121,6 +127,18 @@ impl Rounds {
                 "a checkpoint certificate was withheld during a deep fork; this pool nominates no block before cool_down_end_round"
             );
         }
+    }
+
+    /// Returns whether `round` began after the node's start, and before the node had its votes.
+    /// The genesis stands in for the votes of round 0.
+    fn check_freshness(&mut self, now: Timestamp, round: Round) -> bool {
+        let config = &self.config;
+        let unobserved_round = self.unobserved_round.get_or_insert(config.get_round(now));
+        let max_clock_offset = Duration::from_millis(config.lane.header_diffusion_ms);
+        if config.get_round_start(round) > now + max_clock_offset {
+            *unobserved_round = round.max(*unobserved_round);
+        }
+        round == 0 || round > *unobserved_round
     }
 
     /// Counts the round of `checkpoint`, for which a majority voted, if its block is as deep here

@@ -127,6 +127,23 @@ fn readiness_needs_recent_votes_of_a_majority() {
 }
 
 #[test]
+fn old_certificate_is_no_evidence_after_a_start_with_a_clock_that_is_behind() {
+    for offset_s in [0, 5, 10] {
+        let (mut harness, blocks) = create_confirmed_chain();
+        harness.run_rounds(6);
+        harness.finalize_block(&blocks[2]);
+        harness.now = harness.now - Duration::from_secs(offset_s);
+        harness.restart_node(true, ChainPoint::from(&*blocks[4]));
+        for _ in 0..30 {
+            harness.run_for_ms(1_000);
+            assert!(!harness.is_ready, "offset_s = {offset_s}");
+        }
+        harness.finalize_block(&blocks[2]);
+        assert!(harness.is_ready, "offset_s = {offset_s}");
+    }
+}
+
+#[test]
 fn checkpoint_with_another_state_hash_is_reported_and_is_no_evidence() {
     let (mut harness, blocks) = create_confirmed_chain();
     harness.run_rounds(3);
