@@ -4,14 +4,14 @@ use axum::Extension;
 use axum::extract::{Path, Query, State};
 use axum::response::Response;
 use itertools::Itertools;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use surge_consensus::Height;
 use surge_ledger::{Credential, OutputKey, RewardAddress};
 use utoipa::IntoParams;
 
 use super::Paging;
-use super::format::{describe_output, get_slot_time, sum_amounts};
+use super::format::{OutputDescription, describe_output, get_slot_time, sum_amounts};
 use crate::api::base_url::BaseUrlOptions;
 use crate::api::chain::Chain;
 use crate::api::error::{ApiError, ApiResult};
@@ -68,6 +68,14 @@ pub async fn list_address_outputs(
     .await
 }
 
+#[derive(Serialize)]
+struct UnspentDescription {
+    #[serde(flatten)]
+    output: OutputDescription,
+    /// Empty for a pending output, and for one of a skipped block.
+    block: String,
+}
+
 /// Lists the unspent outputs of an address that hold an asset.
 #[utoipa::path(
     get,
@@ -94,15 +102,13 @@ pub async fn list_asset_outputs(
     let describe = move |chain: &Chain| {
         let outputs = list_outputs(chain, source, &key, asset.as_ref(), paging)?;
         let descriptions = outputs.iter().map(|listed| {
-            let mut description = describe_output(&listed.reference, &listed.output);
             let block = chain.find_block_hash(&listed.reference.transaction_id)?;
-            description["block"] = block
-                .map(|hash| hash.to_string())
-                .unwrap_or_default()
-                .into();
-            Ok(description)
+            Ok(UnspentDescription {
+                output: describe_output(&listed.reference, &listed.output),
+                block: block.map(|hash| hash.to_string()).unwrap_or_default(),
+            })
         });
-        descriptions.collect::<ApiResult<Value>>()
+        descriptions.collect::<ApiResult<Vec<_>>>()
     };
     state.query_json(QueryClass::Address, describe).await
 }

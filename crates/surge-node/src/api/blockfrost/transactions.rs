@@ -217,7 +217,7 @@ pub async fn list_transaction_outputs(
             if options.includes_pending && spender.is_none() {
                 spender = chain.find_pending_spender(reference);
             }
-            let mut description = describe_output(reference, output);
+            let mut description = json!(describe_output(reference, output));
             description["collateral"] = (!is_valid).into();
             description["consumed_by_tx"] = json!(spender);
             description
@@ -248,7 +248,7 @@ fn describe_inputs(chain: &Chain, transaction: &VerifiedTransaction) -> ApiResul
                 .map(|reference| (reference, Some("collateral"))),
         );
     let descriptions = references.map(|(reference, role)| {
-        let mut description = describe_output(reference, &chain.resolve_input(reference)?);
+        let mut description = json!(describe_output(reference, &chain.resolve_input(reference)?));
         for name in ["collateral", "reference"] {
             description[name] = (role == Some(name)).into();
         }
