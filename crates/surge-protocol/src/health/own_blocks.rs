@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use surge_consensus::{BlockHash, Header, Height, Timestamp};
+use surge_consensus::{BlockHash, ChainConfig, Header, Height, Timestamp};
 use surge_ledger::Slot;
 
 use super::Problem;
@@ -10,6 +10,8 @@ use crate::{ChainView, Metric, metric::list_metrics};
 
 /// Time for which a foreign block with this pool's signature is reported.
 const DUPLICATE_REPORT_DURATION: Duration = Duration::from_secs(3_600);
+/// Exceeds the time by which a pool with a correct clock signs ahead of a slot.
+const MAX_SIGNING_LEAD: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Default)]
 pub(crate) struct OwnBlocks {
@@ -64,6 +66,12 @@ impl OwnBlocks {
     pub fn find_problem(&self, now: Timestamp) -> Option<Problem> {
         let is_recent = now < self.duplicate_seen_at? + DUPLICATE_REPORT_DURATION;
         is_recent.then_some(Problem::DuplicateProducer)
+    }
+
+    /// Reports a pool that cannot sign, because an earlier process signed with a later time.
+    pub fn find_future_signature(&self, config: &ChainConfig, now: Timestamp) -> Option<Problem> {
+        (self.start_slot > config.get_slot(now + MAX_SIGNING_LEAD))
+            .then_some(Problem::FutureSlotSigned(self.start_slot))
     }
 
     pub fn collect_metrics(&self, metrics: &mut Vec<Metric>) {

@@ -1,7 +1,7 @@
 //! The causes for which a node does not do its job.
 
 use surge_consensus::Height;
-use surge_ledger::ProtocolVersion;
+use surge_ledger::{ProtocolVersion, Slot};
 
 /// Why a node does not do its job. Logs, the status and the metric `problem` name each one.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, strum::IntoStaticStr)]
@@ -11,6 +11,10 @@ pub enum Problem {
     ClockStep,
     #[error("the wall clock differs from that of the peers by more than 1 s; check NTP")]
     ClockDisagreement,
+    #[error(
+        "the pool has signed for a slot that has not begun, so it forges and votes only after slot {0}; its clock is behind, or was ahead"
+    )]
+    FutureSlotSigned(Slot),
     #[error("the chain has activated protocol version {0}, but this software implements only {latest}; upgrade it", latest = ProtocolVersion::LATEST)]
     UnsupportedVersion(ProtocolVersion),
     #[error("the next epoch activates protocol version {0}, but this software implements only {latest}; upgrade it", latest = ProtocolVersion::LATEST)]

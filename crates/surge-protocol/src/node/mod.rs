@@ -155,6 +155,8 @@ impl Node {
             (is_lagging && self.sync.is_synced()).then_some(Problem::Lagging),
             self.clock.find_problem(),
             self.own_blocks.find_problem(effects.now),
+            self.own_blocks
+                .find_future_signature(&self.config, effects.now),
             self.sync.find_problem(),
             self.sync.backfill.find_problem(effects),
             self.chain.find_missing_history(),

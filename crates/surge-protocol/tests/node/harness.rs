@@ -32,6 +32,7 @@ pub struct Harness {
     pub is_ready: bool,
     pub problems: Arc<[Problem]>,
     pub signing_record: SigningRecord,
+    last_signed_slot: Option<Slot>,
     /// The links for which the node has voted.
     pub voted_links: Vec<CheckpointLink>,
     pub now: Timestamp,
@@ -67,6 +68,7 @@ fn create_node(
     settings: NodeSettings,
     disk: &MemoryStore,
     signing_record: SigningRecord,
+    last_signed_slot: Option<Slot>,
     now: Timestamp,
 ) -> Node {
     let recovered = RecoveredState {
@@ -74,6 +76,7 @@ fn create_node(
         committed_ebs: disk.committed_ebs.clone(),
         backfill_heights: disk.backfill_heights.clone(),
         admissions: disk.admissions.values().cloned().collect(),
+        last_signed_slot,
         ..RecoveredState::from_genesis(network.genesis_block.clone())
     };
     Node::new(
@@ -101,6 +104,7 @@ impl Harness {
                 create_settings(),
                 &MemoryStore::default(),
                 SigningRecord::default(),
+                None,
                 now,
             ),
             server: Diffusion::new(network.config.clone(), &create_settings(), view.clone()),
@@ -118,6 +122,7 @@ impl Harness {
             job_names: Vec::new(),
             is_synced: false,
             is_ready: false,
+            last_signed_slot: None,
             problems: Arc::default(),
             signing_record: SigningRecord::default(),
             voted_links: Vec::new(),
@@ -140,12 +145,14 @@ impl Harness {
     pub fn restart_node(&mut self, keeps_disk: bool, tip: ChainPoint) {
         if !keeps_disk {
             self.disk = MemoryStore::default();
+            self.last_signed_slot = None;
         }
         self.node = create_node(
             &self.network,
             self.settings.clone(),
             &self.disk,
             self.signing_record.clone(),
+            self.last_signed_slot,
             self.now,
         );
         (self.is_synced, self.is_ready) = (false, false);
@@ -374,6 +381,11 @@ impl Harness {
             Output::Write {
                 ticket, records, ..
             } => {
+                for record in &records {
+                    if let Record::Signed { slot, .. } = record {
+                        self.last_signed_slot = self.last_signed_slot.max(Some(*slot));
+                    }
+                }
                 self.disk.write_records(records);
                 return Some(Event::Written(ticket));
             }

@@ -44,6 +44,20 @@ fn pool_forges_nothing_during_a_clock_step_and_resumes_after_it() {
 }
 
 #[test]
+fn pool_that_signed_for_a_future_slot_reports_it_until_that_slot() {
+    let mut harness = Harness::with_genesis(ChainRule::Pipelined, give_stake_to_own_pool);
+    harness.run_for_ms(100_000);
+    for (offset_s, expected_causes) in [(0, vec![]), (60, vec!["future_slot_signed"])] {
+        harness.now = harness.now - Duration::from_secs(offset_s);
+        harness.restart_node(true, (&*harness.network.genesis_block).into());
+        harness.run_for_ms(100);
+        assert_eq!(list_causes(&harness), expected_causes);
+    }
+    harness.run_for_ms(60_000);
+    assert!(list_causes(&harness).is_empty());
+}
+
+#[test]
 fn each_wrong_credential_is_named_until_the_keys_are_replaced() {
     let mut harness = Harness::new(ChainRule::Pipelined);
     let (own, other) = (
