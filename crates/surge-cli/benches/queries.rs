@@ -148,10 +148,15 @@ impl Benchmark {
             Output::from_bytes(&funds.cbor.0)?,
         ));
         for _ in 0..OUTPUT_COUNT / OUTPUTS_PER_SPLIT {
-            self.begin_submission(OUTPUTS_PER_SPLIT)?
-                .send()
-                .await?
-                .error_for_status()?;
+            let request = self.begin_submission(OUTPUTS_PER_SPLIT)?;
+            let send_request = || request.try_clone().expect("the body is no stream").send();
+            let mut response = send_request().await?;
+            // The splits can exceed the node's budget for validation.
+            while response.status() == reqwest::StatusCode::TOO_EARLY {
+                sleep(Duration::from_secs(1)).await;
+                response = send_request().await?;
+            }
+            response.error_for_status()?;
             // The change funds the next split.
             self.wallet.unspent.rotate_right(1);
         }
