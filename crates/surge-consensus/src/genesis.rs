@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use surge_crypto::Hash32;
 use surge_ledger::{LedgerGenesis, LedgerState, ProtocolVersion};
 
-use crate::parameters::get_default_body_bytes;
+use crate::parameters::{get_default_body_bytes, get_default_budget_rate};
 use crate::stake::ValidatorSet;
 use crate::{
     AppliedBlock, ChainConfig, ChainRule, ConsensusParameters, LaneTiming, MAX_BODY_BYTES,
@@ -91,6 +91,7 @@ impl Genesis {
         self.lane = LaneTiming::new(self.chain_rule);
         self.parameters = Parameters::new(self.chain_rule).with_version(version);
         self.parameters.max_body_bytes = get_default_body_bytes(self.chain_rule, version);
+        self.parameters.budget_rate_bytes_s = get_default_budget_rate(self.chain_rule, version);
     }
 
     /// Validates the genesis, and returns the chain's constants and its block of height 0.

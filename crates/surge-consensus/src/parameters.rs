@@ -273,12 +273,21 @@ impl Parameters {
             max_eb_bytes,
             max_commit_bytes: max_eb_bytes,
             budget_depth_bytes: 36_000_000,
-            budget_rate_bytes_s: 1_100_000,
+            budget_rate_bytes_s: get_default_budget_rate(chain_rule, ProtocolVersion::LATEST),
             budget_allowance_bytes: 256_000,
             budget_burst_bytes: 12_000_000,
             protocol_version: ProtocolVersion::LATEST,
             work: Some(WorkLimits::default()),
         }
+    }
+}
+
+/// Returns the `budget_rate_bytes_s` of a chain that starts at `version`. Paced requests obtain
+/// 1.02 MB/s of EB data from a 10 Mb/s link: see `journal/block-relay.md`.
+pub(crate) fn get_default_budget_rate(chain_rule: ChainRule, version: ProtocolVersion) -> u64 {
+    match (chain_rule, version) {
+        (ChainRule::Cip164, _) | (_, ProtocolVersion::V1) => 1_100_000,
+        (ChainRule::Pipelined, _) => 1_000_000,
     }
 }
 

@@ -217,7 +217,7 @@ fn the_bucket_refills_at_its_rate_up_to_its_depth() {
         budget::get_available_bytes(&network.config, &network.genesis.parameters, parent, slot)
     };
     assert_eq!(get_available(None, 0), 36_000_000);
-    assert_eq!(get_available(Some((100, 7)), 132), 4_400_007);
+    assert_eq!(get_available(Some((100, 7)), 132), 4_000_007);
     assert_eq!(get_available(Some((100, 7)), 99), 7);
     assert_eq!(get_available(Some((0, u64::MAX)), u64::MAX), 36_000_000);
 }
