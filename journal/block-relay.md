@@ -93,3 +93,19 @@ nodes). With such origins also ranked last, it took 4% (40 nodes, 140 s, against
 spam), and p99 rose from 14.4 to 14.5 s.
 On 600 nodes it took about 27% during its first 70 s, because the origins may spend the allowance of a whole
 bundle lifetime at once. The spammers' own clients then wait until they resend elsewhere.
+
+Requests go to the fastest peer first, so a near peer with only junk left took the downlink from the regular
+bundles of far peers. Junk now has a second pass. Its gain is not established: with 95cf5ef also applied, p99
+at healthy nodes went from 39 to 32 s under late data, and from 41 to 51 s under all behaviours (24 simulated
+nodes, 150 s, one seed).
+
+An origin's part of the download backlog was bounded by a share of memory, which at R = 100 kB/s let 20% of
+stake signal 16 s of backlog. Under late data, 4 of 14 seeds then refused a load of a quarter of R (10
+simulated nodes on 1 Mb/s). With a bound that follows R, none did.
+
+## R
+
+Paced requests obtain 1.02 MB/s of bundles from a saturated 10 Mb/s link (24 simulated nodes), which is less
+than version 1's R of 1.1 MB/s. On 600 simulated nodes, 2,500 tx/s of mixed traffic need 0.91 MB/s of bundles
+and manifests (10 s of a 20 s run). A genesis of version 2 therefore has R = 1.0 MB/s. An upgraded chain keeps
+its R until a proposal changes it.

@@ -108,10 +108,12 @@ impl Origins {
         (rank == 0 || !self.is_work_exhausted).then_some(rank)
     }
 
-    /// Returns the reservation and the credit of the origin of `offer`.
-    pub fn get_share(&self, offer: BundleOffer) -> u64 {
+    /// Returns the most bytes that the origin of `offer` adds to the download backlog.
+    pub fn get_backlog_allowance(&self, offer: BundleOffer) -> u64 {
         let account = self.accounts.get(&offer.origin());
-        account.map_or(0, |account| account.get_share(offer.is_urgent().into()))
+        let share_bytes = account.map_or(0, |account| account.get_share(offer.is_urgent().into()));
+        (u128::from(share_bytes) * u128::from(self.limits.reserved_backlog_bytes)
+            / u128::from(self.limits.reserved_bytes)) as u64
     }
 
     /// Returns whether the normal bundles of `origin` use over three quarters of a limit.

@@ -10,6 +10,9 @@ use super::BaseQuantities;
 pub struct DiffusionLimits {
     /// Unreferenced bytes that are divided among the pools by stake, for each urgency.
     pub reserved_bytes: u64,
+    /// Most download backlog that origins can signal per `reserved_bytes` of their share. It follows R
+    /// rather than memory, because admission converts the backlog to time.
+    pub reserved_backlog_bytes: u64,
     /// Unreferenced bytes that any origin may use beyond its share: of normal and of urgent bundles.
     pub shared_bytes: [u64; 2],
     /// Overdue bytes that are divided among the pools by stake. They stay charged for the lifetime of
@@ -32,6 +35,7 @@ impl DiffusionLimits {
         let memory_bytes = base.memory_budget_bytes;
         Self {
             reserved_bytes: memory_bytes / 250,
+            reserved_backlog_bytes: base.count_budget_bytes(Duration::from_secs(8)),
             shared_bytes: [memory_bytes / 36, memory_bytes / 160],
             overdue_bytes: base
                 .count_budget_bytes(Duration::from_millis(config.lane.bundle_lifetime_ms)),

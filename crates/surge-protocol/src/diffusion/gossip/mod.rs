@@ -86,7 +86,8 @@ impl BundleGossip {
             .retain(|unsent| known_ids.binary_search(&unsent.id()).is_err());
     }
 
-    /// Repeatedly asks the peer with the shortest expected delay for the first candidate it holds.
+    /// Requests regular bundles from all peers first. Otherwise a near peer that has only junk left
+    /// to offer would take the downlink from the regular bundles of far peers.
     pub fn request_bundles(
         &self,
         now: Timestamp,
@@ -99,28 +100,11 @@ impl BundleGossip {
         let mesh = &scheduler.mesh;
         let idle_peers =
             (mesh.members().iter()).filter(|&peer| mesh[peer].queue_delay <= TICK_INTERVAL);
-        let candidates = self
+        let lists = self
             .offers
             .list_candidates(&cache.origins, idle_peers.collect());
-        let mut peers =
-            (candidates.iter()).fold(PeerSet::default(), |all, &(_, holders)| all | holders);
-        let mut remaining: [_; MAX_PEERS] = std::array::from_fn(|_| candidates.iter());
-        let priority = Priority::Unreferenced;
-        while scheduler.downlink.has_tokens(now)
-            && let Some(peer) = scheduler.find_fastest_peer(now, peers, false)
-        {
-            let Some(&(offer, _)) = remaining[peer].find(|&&(offer, holders)| {
-                let holder = holders & PeerSet::from_index(peer);
-                scheduler
-                    .select_peer(now, RequestKey::Bundle(offer.id()), priority, holder)
-                    .is_some()
-            }) else {
-                peers.remove(peer);
-                continue;
-            };
-            let (key, bytes) = (RequestKey::Bundle(offer.id()), offer.size());
-            scheduler.insert_request(now, Request::new(key, peer, bytes, priority, None));
-            scheduler.mesh[peer].unsent_requests.push(offer.id());
+        for candidates in &lists {
+            request_candidates(now, scheduler, candidates);
         }
     }
 
@@ -147,6 +131,34 @@ impl BundleGossip {
             requests: mem::take(&mut peer.unsent_requests),
         };
         mesh.send_control(effects, index, message);
+    }
+}
+
+/// Repeatedly asks the peer with the shortest expected delay for the first candidate it holds.
+fn request_candidates(
+    now: Timestamp,
+    scheduler: &mut RequestScheduler,
+    candidates: &[(BundleOffer, PeerSet)],
+) {
+    let mut peers =
+        (candidates.iter()).fold(PeerSet::default(), |all, &(_, holders)| all | holders);
+    let mut remaining: [_; MAX_PEERS] = std::array::from_fn(|_| candidates.iter());
+    let priority = Priority::Unreferenced;
+    while scheduler.downlink.has_tokens(now)
+        && let Some(peer) = scheduler.find_fastest_peer(now, peers, false)
+    {
+        let Some(&(offer, _)) = remaining[peer].find(|&&(offer, holders)| {
+            let holder = holders & PeerSet::from_index(peer);
+            scheduler
+                .select_peer(now, RequestKey::Bundle(offer.id()), priority, holder)
+                .is_some()
+        }) else {
+            peers.remove(peer);
+            continue;
+        };
+        let (key, bytes) = (RequestKey::Bundle(offer.id()), offer.size());
+        scheduler.insert_request(now, Request::new(key, peer, bytes, priority, None));
+        scheduler.mesh[peer].unsent_requests.push(offer.id());
     }
 }
 

@@ -93,11 +93,12 @@ impl OfferTable {
     }
 
     /// Lists the offers with their holders, in fetch order: by the origin's rank, then by age and rarity.
+    /// The second list has those of the origins that get only spare capacity.
     pub fn list_candidates(
         &self,
         origins: &Origins,
         idle_peers: PeerSet,
-    ) -> Vec<(BundleOffer, PeerSet)> {
+    ) -> [Vec<(BundleOffer, PeerSet)>; 2] {
         let mut candidates: Vec<_> = self
             .entries
             .iter()
@@ -114,10 +115,11 @@ impl OfferTable {
             })
             .collect();
         candidates.sort_by_key(|&(order, ..)| order);
-        candidates
-            .into_iter()
-            .map(|(_, offer, holders)| (offer, holders))
-            .collect()
+        let mut lists = [Vec::new(), Vec::new()];
+        for ((rank, _), offer, holders) in candidates {
+            lists[usize::from(rank > MAX_REGULAR_RANK)].push((offer, holders));
+        }
+        lists
     }
 
     /// Returns the size of the offered bundles that indicate load rather than misbehaviour. Only the
@@ -140,7 +142,7 @@ impl OfferTable {
                 }
                 let allowance = allowances
                     .entry((offer.origin(), offer.is_urgent()))
-                    .or_insert_with(|| origins.get_share(offer));
+                    .or_insert_with(|| origins.get_backlog_allowance(offer));
                 let size = offer.size().min(*allowance);
                 *allowance -= size;
                 match holders.iter().next() {

@@ -167,3 +167,38 @@ fn download_backlog_counts_only_offers_of_some_peers_with_stake() {
         assert_eq!(diffusion.download_backlog_bytes() > 0, has_backlog);
     }
 }
+
+#[test]
+fn junk_of_a_near_peer_does_not_precede_the_regular_bundle_of_a_far_peer() {
+    let mut network = Network::new(3);
+    (1..3).for_each(|peer| network.connect_nodes(0, peer));
+    network.run_for_ms(1_000);
+    let junk = Vec::from_iter((0..40).map(|_| network.create_bundle(0, 30)));
+    let regular = network.create_bundle(1, 1);
+    let node = &mut network.nodes[0];
+    let origins = &mut node.diffusion.downloader.cache.origins;
+    origins.add_overdue_charge(&junk[0].bundle, 5_000_000);
+    let salt = origins.salt();
+    for (peer, bundles) in [(1, junk), (2, vec![regular.clone()])] {
+        let offers = bundles
+            .iter()
+            .map(|verified| BundleOffer::new(&verified.bundle, salt));
+        let message = DiffusionMessage::Inventory {
+            queue_delay_ms: 0,
+            offers: offers.collect(),
+            requests: Vec::new(),
+        };
+        node.receive_message(peer, message);
+    }
+    let (now, diffusion) = (node.effects.now, &mut node.diffusion);
+    let scheduler = &mut diffusion.scheduler;
+    scheduler.mesh[1].round_trip_time = std::time::Duration::from_millis(300);
+    diffusion
+        .gossip
+        .request_bundles(now, scheduler, &diffusion.downloader.cache);
+    assert_eq!(
+        scheduler.mesh[1].unsent_requests,
+        [regular.bundle.hash().into()]
+    );
+    assert!(!scheduler.downlink.has_tokens(now));
+}
