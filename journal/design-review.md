@@ -128,3 +128,53 @@ a bound, and a restart loads them all.
 
 The stored form of a `LedgerDiff` and a write set stay separate. The first is trusted, carries its
 hashes and loads without the ledger. The second is untrusted, and needs the ledger to expand.
+
+## Fourth pass: protocol version 2
+
+This pass compared the clients, the checker, the scenarios and every test's assertions with those of
+`378f0d6`. Of `surge-protocol` it read the node's routing, the request scheduler and its callers, the sync
+state, the backfill, the congestion controller, the bundle pool and the harnesses. The other crates were only
+searched for dead code, duplicates and names.
+
+### The clients
+
+Wallets now build on what exists, resend a row after 60 s, and leave a node that is not ready. Latency
+still runs from the scheduled time until a node that the client used has executed the winning block. A
+refused or expired row is still a miss. No `[expect]` is looser: 0.25 for block rate times Δ is the former
+1.25 s. But three changes could hide a faulty node.
+
+| Change | What it could hide | Now |
+|---|---|---|
+| Clients leave a node that fails `/ready` | A node that never becomes ready again got no load, and broke no rule | `converges` requires readiness unless the node's own clock is skewed |
+| The resend | A transaction that its node stopped forwarding still satisfied "all landed". It cannot improve a latency of 60 s or less | Fault tests never resend. Scenarios report `resent_count` |
+| A batcher settles only visible orders | Settlements that spend no order still land | The overload scenario counts settled orders |
+
+Δ covers only winning blocks, as before. A slow block is more often orphaned, so read Δ with the orphan rate.
+
+### Changed tests
+
+| Change | Verdict |
+|---|---|
+| Seeds exempted rows at a former spammer | Weaker, and restored. Seeds 0 to 449 passed with it and the readiness rule, just before `387f045` |
+| Without a voting majority, the checker no longer requires a node to be synced | Right for readiness, but it left admission unchecked. `nodes_admit_and_forge_while_no_majority_votes` covers that |
+| Six tests went with the old congestion controller | Two stated behaviour that any controller needs. They are restored, and pass unchanged |
+| A body may arrive 3 times instead of 1.25 | Looser. It is the cost of pushing erasure-coded chunks ([block-relay.md](block-relay.md)) |
+| A pool counts as voting up to 0.8 s of clock skew instead of 2 s | Looser. The node now signs nothing beyond 1 s |
+| The checkpoint model recovers in five rounds instead of four | Looser. It follows the rule that a new nominee needs a previous nomination |
+| No convergence is due during private forks, with a clock that is 30 s off, or without any copy of a lost history | These cover new faults, or the new rule that a pool waits for its history |
+| Constants rescaled to 125 ms slots, tests pinned to version 1 beside a version 2 form, and tests of replaced mechanisms | As strict |
+
+### Structure
+
+- Dead code is gone: an empty `PeerLimits`, a job cost, two functions and six parameters.
+- The components list their metrics in one tabular form.
+- The harnesses share one event queue, peer description, metric lookup and diffusion driver. They remain
+  separate types: their models of time differ (per tick, per region, immediate), and the tests' bounds are
+  stated in those models.
+- The bundle pool's entries and the peers' test network have files of their own.
+- `Segment` now means only a part of a write set. The others are `AppliedBatch` and `RowGroups`.
+  `Loose` is `Unreferenced`, and `Skip` is `SnapshotImport`. "Lane" still names the two paths of a transaction.
+
+**The goal of a smaller `surge-protocol` is missed.** Its `src/` has about LINES lines, against 21,108. This
+pass removed about 200. The growth is in new mechanisms, such as peer selection by stake, clocks, problems,
+script checks and erasure coding, and in keeping version 1. Little duplication was found.
