@@ -175,6 +175,6 @@ refused or expired row is still a miss. No `[expect]` is looser: 0.25 for block 
 - `Segment` now means only a part of a write set. The others are `AppliedBatch` and `RowGroups`.
   `Loose` is `Unreferenced`, and `Skip` is `SnapshotImport`. "Lane" still names the two paths of a transaction.
 
-**The goal of a smaller `surge-protocol` is missed.** Its `src/` has about LINES lines, against 21,108. This
-pass removed about 200. The growth is in new mechanisms, such as peer selection by stake, clocks, problems,
+**The goal of a smaller `surge-protocol` is missed.** Its `src/` has about 27,500 lines, against 21,108. This
+pass removed only about 100. The growth is in new mechanisms, such as peer selection by stake, clocks, problems,
 script checks and erasure coding, and in keeping version 1. Little duplication was found.

@@ -3,7 +3,7 @@
 **Problem.** A thousand nodes start at once from three bootstrap addresses, and the sides of a long
 partition must rejoin although each has filled its slots by then.
 
-Figures come from the unit tests in `peers/tests.rs`, which model delay but no bandwidth.
+Figures come from the unit tests in `peers/tests/`, which model delay but no bandwidth.
 
 - **Bootstrap.** A full node still answers a join request with 16 addresses, including those of
   earlier newcomers. The 1,000 nodes are connected within 5 s. After 20 s each has 9-19 peers.

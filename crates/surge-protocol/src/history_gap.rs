@@ -16,10 +16,10 @@ use crate::{Admission, AdmissionStatus, ConfirmedBlock, ConfirmedEb};
 /// While it is not empty, the absence of a transaction from the index proves nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct HistoryGap {
-    /// Ascending and not empty. There is one range per skip.
+    /// Ascending and not empty. There is one range per import.
     #[n(0)]
     ranges: Vec<Range<Height>>,
-    /// The slot in which the latest skip happened.
+    /// The slot in which the latest import happened.
     #[n(1)]
     skip_slot: Slot,
 }
@@ -38,7 +38,7 @@ impl HistoryGap {
     }
 
     /// Returns whether a skipped block may include a transaction that is not in the index and has
-    /// this `admission`. One that was valid after the skip, and is still pending, is in none.
+    /// this `admission`. One that was valid after the import, and is still pending, is in none.
     pub fn may_include(&self, admission: Option<&Admission>) -> bool {
         let is_excluded = |admission: &Admission| match &admission.status {
             AdmissionStatus::Pending => admission.admitted_slot > self.skip_slot,
@@ -48,7 +48,7 @@ impl HistoryGap {
     }
 
     /// Returns those `transactions` that are in no skipped block, because they or an ancestor among
-    /// them have an input that is unspent in one of `ledgers`, which are states after the skip.
+    /// them have an input that is unspent in one of `ledgers`, which are states after the import.
     pub fn collect_excluded<'a>(
         transactions: impl Iterator<Item = &'a Arc<VerifiedTransaction>>,
         ledgers: &[&LedgerState],
@@ -76,9 +76,9 @@ impl HistoryGap {
         excluded
     }
 
-    pub fn add_skip(&mut self, skip: &Skip) {
-        self.ranges.push(skip.heights());
-        self.skip_slot = self.skip_slot.max(skip.slot);
+    pub fn add_snapshot_import(&mut self, import: &SnapshotImport) {
+        self.ranges.push(import.heights());
+        self.skip_slot = self.skip_slot.max(import.slot);
     }
 
     /// Removes `height` if it is the first, and returns whether it was.
@@ -94,7 +94,7 @@ impl HistoryGap {
 
 /// Consecutive finalized blocks after the confirmed one, and the state after the last.
 #[derive(Debug)]
-pub struct Skip {
+pub struct SnapshotImport {
     /// The last committed EB before the first of `blocks`.
     pub base_committed_eb: Option<CommittedEb>,
     /// Ends with `target`.
@@ -105,7 +105,7 @@ pub struct Skip {
     pub slot: Slot,
 }
 
-impl Skip {
+impl SnapshotImport {
     pub fn heights(&self) -> Range<Height> {
         let end = self.target.height + 1;
         end - self.blocks.len() as Height..end

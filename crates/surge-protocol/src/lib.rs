@@ -48,7 +48,7 @@ pub use event::{
     TICK_INTERVAL,
 };
 pub use health::Problem;
-pub use history_gap::{BlockData, HistoryGap, Skip};
+pub use history_gap::{BlockData, HistoryGap, SnapshotImport};
 pub use job::{Job, JobClass, JobContext, JobResult, cost};
 pub use limits::ProtocolLimits;
 pub use message::{MAX_MESSAGE_BYTES, Message, Priority, VersionedMessage, get_wire_version};

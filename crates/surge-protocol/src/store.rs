@@ -11,7 +11,7 @@ use surge_consensus::{
 use surge_crypto::Hash32;
 use surge_ledger::{Coin, Slot, TransactionId, restore_transaction};
 
-use crate::{BlockData, HistoryGap, Skip};
+use crate::{BlockData, HistoryGap, SnapshotImport};
 
 /// Most transactions that one write indexes, which takes about 20 ms.
 const CONFIRM_STEP_TRANSACTION_COUNT: usize = 4_096;
@@ -141,7 +141,7 @@ pub enum Record {
     Confirm(Arc<AppliedBlock>),
     /// The next confirmed blocks. The store indexes them without their transactions, adds them to
     /// its [`HistoryGap`] and replaces its ledger state. Their bodies were written earlier.
-    Skip(Arc<Skip>),
+    SnapshotImport(Arc<SnapshotImport>),
     /// Indexes the transactions of the first block of the [`HistoryGap`], deletes their admissions
     /// and removes the block from the gap. Ignored for any other block.
     IndexSkipped(BlockData),

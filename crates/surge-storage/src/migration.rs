@@ -39,7 +39,7 @@ pub fn migrate_outputs(
         return Ok(());
     }
     tracing::info!("migrating the UTxO set from disk format 2");
-    finish_skip(&path, height)?;
+    finish_snapshot_import(&path, height)?;
     let outputs = read_outputs(&path, reader, height)?;
     let block = restore_block(config, summary.clone(), outputs.into_iter().into())?;
 
@@ -73,8 +73,8 @@ pub fn migrate_outputs(
     Ok(File::open(store_path)?.sync_all()?)
 }
 
-/// Installs the snapshot of an interrupted skip if its batch is durable, and deletes it otherwise.
-fn finish_skip(path: &Path, confirmed_height: Height) -> Result<()> {
+/// Installs the snapshot of an interrupted import if its batch is durable, and deletes it otherwise.
+fn finish_snapshot_import(path: &Path, confirmed_height: Height) -> Result<()> {
     let next_path = path.with_file_name("next-utxo");
     if next_path.try_exists()? {
         match read_frame::<Height>(&mut File::open(&next_path)?)? == confirmed_height {

@@ -1,6 +1,6 @@
 //! Turns records into atomic batches.
 
-mod skipping;
+mod snapshot_import;
 
 use std::collections::{HashMap, HashSet};
 use std::mem;
@@ -161,7 +161,7 @@ impl<'a> BatchBuilder<'a> {
                 }
             }
             Record::Confirm(block) => self.confirm_block(block)?,
-            Record::Skip(skip) => self.skip_blocks(skip)?,
+            Record::SnapshotImport(import) => self.import_snapshot(import)?,
             Record::IndexSkipped(data) => self.index_skipped_block(data)?,
             Record::Admission(admission) => self.add_admission(admission)?,
             Record::Header(header) if header.height <= self.writer.confirmed_height => {}

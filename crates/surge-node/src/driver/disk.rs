@@ -105,7 +105,7 @@ impl<'a> DiskWriter<'a> {
                 record,
                 Record::PrepareConfirm { .. }
                     | Record::Confirm(_)
-                    | Record::Skip(_)
+                    | Record::SnapshotImport(_)
                     | Record::IndexSkipped(_)
             )
         });

@@ -7,7 +7,7 @@ mod feed;
 mod history;
 mod outputs;
 mod queries;
-mod skipping;
+mod snapshot_import;
 mod submission;
 
 use std::sync::Arc;

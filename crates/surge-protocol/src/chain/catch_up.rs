@@ -7,7 +7,7 @@ use surge_ledger::Slot;
 use tracing::info;
 
 use super::{Chain, ChainPoint, confirmation::Confirmation};
-use crate::{Effects, PeerId, Problem, Skip};
+use crate::{Effects, PeerId, Problem, SnapshotImport};
 
 /// Which blocks the chain fetches and executes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,10 +33,10 @@ impl Chain {
         matches!(self.replay_mode, ReplayMode::AwaitingSnapshot { height, .. } if height > self.tree.root().height)
     }
 
-    /// Confirms the blocks of `skip`.
-    pub fn write_skip(&mut self, effects: &mut Effects, skip: Arc<Skip>) {
-        info!(heights = ?skip.heights(), "adopting a snapshot");
-        self.confirmation = Some(Confirmation::start_skip(effects, skip));
+    /// Confirms the blocks of `import`.
+    pub fn write_snapshot_import(&mut self, effects: &mut Effects, import: Arc<SnapshotImport>) {
+        info!(heights = ?import.heights(), "adopting a snapshot");
+        self.confirmation = Some(Confirmation::start_snapshot_import(effects, import));
     }
 
     pub fn is_execution_lagging(&self, effects: &Effects) -> bool {

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use surge_consensus::{AppliedBlock, Checkpoint, Height};
 
-use crate::{ChainView, Effects, Job, JobClass, Record, Skip, WriteTicket, cost};
+use crate::{ChainView, Effects, Job, JobClass, Record, SnapshotImport, WriteTicket, cost};
 
 /// The confirmation of consecutive blocks, while its writes are in progress.
 #[derive(Debug)]
@@ -26,12 +26,12 @@ impl Confirmation {
             .then_some(finalized.height.min(deep_height))
     }
 
-    /// Issues the only write of `skip`.
-    pub fn start_skip(effects: &mut Effects, skip: Arc<Skip>) -> Self {
+    /// Issues the only write of `import`.
+    pub fn start_snapshot_import(effects: &mut Effects, import: Arc<SnapshotImport>) -> Self {
         Self {
-            newest_block: skip.target.clone(),
+            newest_block: import.target.clone(),
             transaction_count: 0,
-            ticket: effects.write_urgently(vec![Record::Skip(skip)]),
+            ticket: effects.write_urgently(vec![Record::SnapshotImport(import)]),
             remaining_steps: VecDeque::new(),
         }
     }

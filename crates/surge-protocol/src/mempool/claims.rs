@@ -28,8 +28,8 @@ const DENIAL_MEMORY: Duration = Duration::from_secs(10);
 /// Queueing delay that one hop adds to a claim and its denial on a loaded link.
 const HOP_QUEUE_DELAY: Duration = Duration::from_millis(50);
 
-/// Hash of a transaction's first input and fee. Copies and equal-fee rivals share a key, whereas
-/// a rival with a higher fee is not delayed.
+/// Hash of a transaction's first input and fee. Copies and conflicts of equal fee share a key, whereas
+/// a conflict with a higher fee is not delayed.
 pub type ClaimKey = u32;
 
 fn compute_claim_key(transaction: &VerifiedTransaction) -> ClaimKey {

@@ -179,9 +179,9 @@ impl Node {
             .handle_tick(effects, chain, finality, diffusion);
         finality.demand_proof(step.unproved_height);
         chain.set_replay_mode(effects, step.replay_mode);
-        if let Some(skip) = step.skip {
-            sync.backfill.add_skip(effects, &skip);
-            chain.write_skip(effects, skip);
+        if let Some(import) = step.import {
+            sync.backfill.add_snapshot_import(effects, &import);
+            chain.write_snapshot_import(effects, import);
         }
         if sync.update_state(effects, chain, finality) {
             self.route_sync_state();

@@ -11,8 +11,8 @@ use super::SyncJobResult;
 use crate::diffusion::{Demand, Diffusion, EbDemand, EbStatus};
 use crate::{
     BlockData, ChainView, ConfirmedBlock, Effects, HistoryGap, Job, JobClass, Metric,
-    NO_EXPIRY_SLOT, Notification, Object, Priority, Problem, Record, RecoveredState, Skip, cost,
-    metric::list_metrics,
+    NO_EXPIRY_SLOT, Notification, Object, Priority, Problem, Record, RecoveredState,
+    SnapshotImport, cost, metric::list_metrics,
 };
 
 /// Blocks that are demanded at once, so that the link stays busy between two of them.
@@ -89,11 +89,11 @@ impl Backfill {
         self.store_heights(effects, start.min(height)..end.max(height + 1));
     }
 
-    /// Records that the blocks of `skip` lack their transactions. This write precedes that of `skip`.
-    pub fn add_skip(&mut self, effects: &mut Effects, skip: &Skip) {
-        self.add_height(effects, skip.heights().start);
-        self.add_height(effects, skip.target.height);
-        self.gap.add_skip(skip);
+    /// Records that the blocks of `import` lack their transactions. This write precedes that of `import`.
+    pub fn add_snapshot_import(&mut self, effects: &mut Effects, import: &SnapshotImport) {
+        self.add_height(effects, import.heights().start);
+        self.add_height(effects, import.target.height);
+        self.gap.add_snapshot_import(import);
     }
 
     pub fn set_chain(&mut self, effects: &mut Effects, view: Arc<ChainView>) {

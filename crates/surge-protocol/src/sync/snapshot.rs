@@ -14,7 +14,7 @@ use tracing::warn;
 use self::attempt::Attempt;
 use super::outcomes::MAX_OUTCOME_COUNT;
 use crate::{
-    Effects, Metric, PeerId, Priority, Skip,
+    Effects, Metric, PeerId, Priority, SnapshotImport,
     chain::{Chain, ChainPoint, ReplayMode},
     diffusion::{Demand, Diffusion, SnapshotDemand, SnapshotStatus},
     finality::Finality,
@@ -35,7 +35,7 @@ pub(crate) struct SnapshotStep {
     /// The height whose finality proof it lacks.
     pub unproved_height: Option<Height>,
     /// The blocks to confirm, once an attempt has succeeded.
-    pub skip: Option<Arc<Skip>>,
+    pub import: Option<Arc<SnapshotImport>>,
 }
 
 #[derive(Debug)]
@@ -91,7 +91,7 @@ impl SnapshotSync {
         self.attempt
             .take_if(|attempt| attempt.target.height <= chain.view().tip().height);
         let result = self.continue_attempt(effects, chain, finality, diffusion);
-        let skip = result.unwrap_or_else(|reason| {
+        let import = result.unwrap_or_else(|reason| {
             self.abandon_attempt(effects.now, &reason);
             None
         });
@@ -102,14 +102,14 @@ impl SnapshotSync {
         if mem::replace(&mut self.has_demand, demand.is_some()) || self.has_demand {
             self.new_demand = Some(demand.unwrap_or_default());
         }
-        if let Some(skip) = &skip {
-            self.skipped_block_count += skip.blocks.len() as u64;
+        if let Some(import) = &import {
+            self.skipped_block_count += import.blocks.len() as u64;
             self.timeout_factor = 1;
         }
         SnapshotStep {
             replay_mode: self.select_replay_mode(effects.now, finality),
             unproved_height: self.attempt.as_ref().and_then(Attempt::get_unproved_height),
-            skip,
+            import,
         }
     }
 
@@ -168,7 +168,7 @@ impl SnapshotSync {
         chain: &Chain,
         finality: &Finality,
         diffusion: &Diffusion,
-    ) -> Result<Option<Arc<Skip>>, String> {
+    ) -> Result<Option<Arc<SnapshotImport>>, String> {
         let max_height = self.get_max_target_height(effects.now, finality);
         // The confirmation may be that of the snapshot, which cannot be abandoned.
         let Some(attempt) = self.attempt.as_mut().filter(|_| !chain.is_confirming()) else {

@@ -8,7 +8,9 @@ use surge_consensus::{ChainConfig, Timestamp};
 use surge_crypto::ed25519;
 use surge_ledger::ProtocolVersion;
 
-pub use self::store::{MemoryStore, create_admission, create_finality_proof, create_skip};
+pub use self::store::{
+    MemoryStore, create_admission, create_finality_proof, create_snapshot_import,
+};
 use crate::{
     Effects, Event, JobResult, Message, Metric, NodeSettings, Output, PeerId, PeerInfo,
     ProtocolLimits,

@@ -10,7 +10,7 @@ use surge_ledger::{Slot, TransactionId, VerifiedTransaction};
 
 use crate::{
     Admission, AdmissionStatus, ConfirmedBlock, HistoryGap, Job, JobContext, JobResult,
-    NO_EXPIRY_SLOT, Object, ObjectKey, Record, Skip, Store, TransactionLocation,
+    NO_EXPIRY_SLOT, Object, ObjectKey, Record, SnapshotImport, Store, TransactionLocation,
 };
 
 /// A [`Store`] whose contents a test can read and change. It keeps the headers of confirmed blocks,
@@ -47,9 +47,9 @@ impl MemoryStore {
                 Record::CommittedEb { id, eb, .. } => _ = self.committed_ebs.insert(id, eb),
                 Record::Admission(admission) => _ = self.admissions.insert(admission.id, admission),
                 Record::BackfillHeights(heights) => self.backfill_heights = heights,
-                Record::Skip(skip) => {
-                    self.history_gap.add_skip(&skip);
-                    let entries = skip.iter_entries();
+                Record::SnapshotImport(import) => {
+                    self.history_gap.add_snapshot_import(&import);
+                    let entries = import.iter_entries();
                     self.confirmed_blocks
                         .extend(entries.map(|(block, entry)| (block.header.height, entry)));
                 }
@@ -130,13 +130,13 @@ impl Store for MemoryStore {
     }
 }
 
-/// Creates the skip in slot 5 over `blocks`, which extend `base`.
-pub fn create_skip(
+/// Creates the import in slot 5 over `blocks`, which extend `base`.
+pub fn create_snapshot_import(
     config: &ChainConfig,
     base: &AppliedBlock,
     blocks: &[Arc<AppliedBlock>],
-) -> Arc<Skip> {
-    let last = blocks.last().expect("a skip has a block");
+) -> Arc<SnapshotImport> {
+    let last = blocks.last().expect("an import has a block");
     let target = AppliedBlock::restore(config, last.get_summary(), last.ledger.iter_outputs());
     let pairs = blocks
         .iter()
@@ -144,7 +144,7 @@ pub fn create_skip(
     let skipped =
         verify_skipped_blocks(config, base, pairs.collect()).expect("the blocks are valid");
     let outcomes = blocks.iter().map(|block| block.get_outcome());
-    Arc::new(Skip {
+    Arc::new(SnapshotImport {
         base_committed_eb: base.last_committed_eb,
         blocks: skipped.into_iter().zip(outcomes).collect(),
         target: target.expect("the summary is that of the outputs"),

@@ -71,20 +71,20 @@ fn a_transaction_on_the_chain_is_accepted_and_not_bundled() {
 }
 
 #[test]
-fn a_higher_fee_replaces_a_rival_and_its_child_until_it_is_bundled() {
+fn a_higher_fee_replaces_a_conflict_and_its_child_until_it_is_bundled() {
     let network = create_network();
     let mut node = TestNode::new(&network);
-    let create_rival =
+    let create_conflict =
         |percent| network.sign_transaction(network.begin_payment(0).set_fee_percent(percent));
-    let first = create_rival(100);
+    let first = create_conflict(100);
     let child = network.create_child(&first);
     node.submit_transaction(&first).unwrap();
     node.submit_transaction(&child).unwrap();
     assert!(matches!(
-        node.submit_transaction(&create_rival(210)),
+        node.submit_transaction(&create_conflict(210)),
         Err(SubmitError::Conflict(_))
     ));
-    let winner = create_rival(230);
+    let winner = create_conflict(230);
     node.submit_transaction(&winner).unwrap();
     node.advance_seconds(1);
     assert_eq!(node.get_sealed_ids(), [winner.id()]);
@@ -95,7 +95,7 @@ fn a_higher_fee_replaces_a_rival_and_its_child_until_it_is_bundled() {
             .contains(&winner.id().to_string())
     );
     assert!(matches!(
-        node.submit_transaction(&create_rival(900)),
+        node.submit_transaction(&create_conflict(900)),
         Err(SubmitError::Conflict(_))
     ));
 

@@ -365,10 +365,11 @@ impl TestNode {
             ..BlockContent::default()
         };
         let block = self.network.extend_chain(self.chain.tip(), content);
-        let skip = testing::create_skip(&self.network.config, self.chain.tip(), &[block]);
+        let import =
+            testing::create_snapshot_import(&self.network.config, self.chain.tip(), &[block]);
         self.mempool.set_synced(&mut self.effects, false);
-        self.store.history_gap.add_skip(&skip);
-        self.chain.confirmed = skip.target.clone();
+        self.store.history_gap.add_snapshot_import(&import);
+        self.chain.confirmed = import.target.clone();
         self.publish_views();
         self.advance_seconds(10);
         self.mempool.set_synced(&mut self.effects, true);

@@ -43,11 +43,17 @@ fn a_body_takes_the_highest_fees_that_leave_the_branch_committable() {
     );
     let child = network.create_child(&announced);
     node.announce_endorser_block(&network.create_endorser_block(0, &[announced]));
-    let [rival, reference_spender, low, high] =
+    let [conflict, reference_spender, low, high] =
         [(0, 900), (1, 900), (2, 100), (3, 200)].map(|(index, percent)| {
             network.sign_transaction(network.begin_payment(index).set_fee_percent(percent))
         });
-    node.receive_transactions(&[rival, reference_spender, child, low.clone(), high.clone()]);
+    node.receive_transactions(&[
+        conflict,
+        reference_spender,
+        child,
+        low.clone(),
+        high.clone(),
+    ]);
     assert_eq!(node.select_body(90_000), [high.id(), low.id()]);
     assert_eq!(node.select_body(high.size() as u64 + 3), [high.id()]);
 }
@@ -59,10 +65,10 @@ fn a_producer_reselects_the_blocks_that_it_cuts_but_not_those_that_it_commits() 
     let payments: Vec<_> = (0..200)
         .map(|index| network.create_payment(index))
         .collect();
-    let rivals: Vec<_> = (0..100)
+    let conflicts: Vec<_> = (0..100)
         .map(|index| network.sign_transaction(network.begin_payment(index)))
         .collect();
-    node.receive_transactions(&rivals);
+    node.receive_transactions(&conflicts);
     node.announce_endorser_block(&node.select_endorser_block(1_000_000).unwrap());
     node.receive_transactions(&payments);
     assert_eq!(node.select_all(), collect_ids(&payments[100..]));
@@ -71,7 +77,7 @@ fn a_producer_reselects_the_blocks_that_it_cuts_but_not_those_that_it_commits() 
     node.branch = BranchView::new(&node.chain.tip().ledger, Vec::new());
     assert_eq!(
         node.select_all(),
-        collect_ids(rivals.iter().chain(&payments[100..]))
+        collect_ids(conflicts.iter().chain(&payments[100..]))
     );
 }
 

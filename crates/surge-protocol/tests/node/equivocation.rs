@@ -10,7 +10,7 @@ use surge_protocol::{
 use crate::harness::{Harness, get_announcement_id};
 
 /// Returns ten blocks of one election with rising certificate counters, once their slot has begun.
-fn forge_rivals(harness: &mut Harness) -> Vec<ForgedBlock> {
+fn forge_conflicting_blocks(harness: &mut Harness) -> Vec<ForgedBlock> {
     let block = harness.forge_announcement(&harness.create_endorser_block(0..5), None);
     harness.run_until(harness.network.config.get_slot_start(block.header.slot));
     let network = &harness.network;
@@ -35,15 +35,15 @@ fn forge_payment_rivals<const COUNT: usize>(
     harness: &mut Harness,
     parent: &AppliedBlock,
 ) -> [ForgedBlock; COUNT] {
-    let rivals: [_; COUNT] = std::array::from_fn(|fund_index| {
+    let blocks: [_; COUNT] = std::array::from_fn(|fund_index| {
         let content = BlockContent {
             transactions: vec![harness.network.create_payment(fund_index)],
             ..BlockContent::default()
         };
         harness.forge_block(parent, content)
     });
-    harness.run_until(harness.network.config.get_slot_start(rivals[0].header.slot));
-    rivals
+    harness.run_until(harness.network.config.get_slot_start(blocks[0].header.slot));
+    blocks
 }
 
 /// Claims `block` as the peer's tip, and answers the node's request with its header.
@@ -74,13 +74,13 @@ fn has_header(harness: &mut Harness, block: &ForgedBlock) -> bool {
 #[test]
 fn rising_certificate_counter_replaces_a_block_only_once() {
     let mut harness = Harness::new(ChainRule::Pipelined);
-    let rivals = forge_rivals(&mut harness);
-    for block in &rivals {
+    let blocks = forge_conflicting_blocks(&mut harness);
+    for block in &blocks {
         offer_header(&mut harness, block);
         harness.serve_block(block);
         harness.run_for_ms(300);
     }
-    assert_eq!(harness.get_tip().hash, rivals[1].header.hash());
+    assert_eq!(harness.get_tip().hash, blocks[1].header.hash());
     assert_eq!(harness.get_metric("rolled_back_blocks_total", None), 1);
 }
 
@@ -89,8 +89,8 @@ fn peer_adds_one_childless_header_beyond_the_first_two() {
     let mut harness = Harness::new(ChainRule::Pipelined);
     // The peer serves no body, so no block is applied.
     let parent = harness.get_tip();
-    let rivals = forge_payment_rivals::<5>(&mut harness, &parent);
-    let results = rivals.map(|block| {
+    let blocks = forge_payment_rivals::<5>(&mut harness, &parent);
+    let results = blocks.map(|block| {
         offer_header(&mut harness, &block);
         has_header(&mut harness, &block)
     });
@@ -100,10 +100,10 @@ fn peer_adds_one_childless_header_beyond_the_first_two() {
 #[test]
 fn first_two_recent_headers_from_responses_are_flooded() {
     let mut harness = Harness::new(ChainRule::Pipelined);
-    let rivals = forge_rivals(&mut harness);
+    let blocks = forge_conflicting_blocks(&mut harness);
     let observer = PeerId(100);
     harness.join_mesh(observer, 1);
-    rivals[..3]
+    blocks[..3]
         .iter()
         .for_each(|block| offer_header(&mut harness, block));
     let flooded = harness
@@ -113,29 +113,29 @@ fn first_two_recent_headers_from_responses_are_flooded() {
             ChainMessage::Header(header) if *peer == observer => Some(header.hash()),
             _ => None,
         });
-    assert!(flooded.eq(rivals[..2].iter().map(|block| block.header.hash())));
+    assert!(flooded.eq(blocks[..2].iter().map(|block| block.header.hash())));
 }
 
 #[test]
 fn node_votes_on_a_chain_through_the_third_header_of_an_election() {
     let mut harness = Harness::new(ChainRule::Pipelined);
-    let rivals = [0..1, 1..2, 2..3]
+    let blocks = [0..1, 1..2, 2..3]
         .map(|funds| harness.forge_announcement(&harness.create_endorser_block(funds), None));
-    rivals.iter().for_each(|block| harness.send_block(block));
+    blocks.iter().for_each(|block| harness.send_block(block));
     let network = harness.network.clone();
     let parent = network
-        .apply_block(&network.genesis_block, &rivals[2])
+        .apply_block(&network.genesis_block, &blocks[2])
         .unwrap();
     let data = harness.create_endorser_block(5..10);
     harness.serve_endorser_block(&data);
     let content = BlockContent {
-        eb_tip: Some(get_announcement_id(&rivals[2])),
+        eb_tip: Some(get_announcement_id(&blocks[2])),
         proposal: Some(create_proposal(&data)),
         ..BlockContent::default()
     };
     let child = harness.forge_block(&parent, content);
     harness.send_block(&child);
-    let subject = VoteSubject::EndorserBlock(get_announcement_id(&rivals[2]));
+    let subject = VoteSubject::EndorserBlock(get_announcement_id(&blocks[2]));
     let certificate = network.create_certificate(&parent.praos.context().committee, subject, 0..3);
     harness.send_message(VoteMessage::Certificate {
         subject,
@@ -158,8 +158,8 @@ fn two_adopted_blocks_exclude_a_third_while_execution_lags() {
     harness.serve_blocks(&ancestors);
     harness.send_message(ChainMessage::Tip(ChainPoint::from(&*ancestors[1])));
     harness.run_for_ms(1_000);
-    let rivals = forge_payment_rivals::<3>(&mut harness, &ancestors[1]);
-    let results = rivals.map(|block| {
+    let blocks = forge_payment_rivals::<3>(&mut harness, &ancestors[1]);
+    let results = blocks.map(|block| {
         offer_header(&mut harness, &block);
         harness.serve_block(&block);
         harness.run_for_ms(300);

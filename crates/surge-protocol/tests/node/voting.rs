@@ -187,13 +187,13 @@ fn eb_on_a_branch_that_a_ranking_block_invalidated_earns_no_vote() {
     let eb_tip = Some(get_announcement_id(&parent));
     harness.send_block(&parent);
     harness.run_for_ms(4_000);
-    let rival = harness
+    let conflict = harness
         .network
         .sign_transaction(harness.network.begin_payment(2));
     harness.send_block(&harness.forge_block(
         &harness.get_tip(),
         BlockContent {
-            transactions: vec![rival],
+            transactions: vec![conflict],
             eb_tip,
             ..BlockContent::default()
         },

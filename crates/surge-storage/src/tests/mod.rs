@@ -5,7 +5,7 @@ mod indexes;
 mod maintenance;
 mod outputs;
 mod records;
-mod skipping;
+mod snapshot_import;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;

@@ -14,7 +14,7 @@ use surge_crypto::{Hash32, codec};
 use surge_ledger::{Slot, TransactionId};
 use surge_protocol::{
     Admission, AdmissionStatus, BlockData, ConfirmedBlock, HistoryGap, NO_EXPIRY_SLOT, Object,
-    ObjectKey, Record, RecoveredState, Skip, Store, TransactionLocation,
+    ObjectKey, Record, RecoveredState, SnapshotImport, Store, TransactionLocation,
 };
 
 use super::archive::{Archive, ObjectIndex};
@@ -78,7 +78,7 @@ impl Disk {
             }
             Record::PrepareConfirm { .. } => {}
             Record::Confirm(block) => self.confirm_block(block),
-            Record::Skip(skip) => self.skip_blocks(&skip),
+            Record::SnapshotImport(import) => self.import_snapshot(&import),
             Record::IndexSkipped(data) => self.index_skipped_block(&data),
             Record::Admission(admission) => self.insert_admission(admission),
             Record::PeerAddresses(addresses) => self.peer_addresses = addresses,
@@ -160,20 +160,20 @@ impl Disk {
         self.replace_confirmed(block);
     }
 
-    fn skip_blocks(&mut self, skip: &Skip) {
+    fn import_snapshot(&mut self, import: &SnapshotImport) {
         assert_eq!(
-            skip.blocks[0].0.header.parent_hash, self.confirmed.hash,
-            "a skip must extend the confirmed block"
+            import.blocks[0].0.header.parent_hash, self.confirmed.hash,
+            "an import must extend the confirmed block"
         );
-        self.history_gap.add_skip(skip);
-        for (block, _) in &skip.blocks {
+        self.history_gap.add_snapshot_import(import);
+        for (block, _) in &import.blocks {
             self.archive.confirm_skipped_block(&block.header.hash());
             let key = ObjectKey::Body(block.header.hash());
             self.archive
                 .find_object(&key)
                 .map(|index| self.leases.remove(&index));
         }
-        self.replace_confirmed(skip.target.clone());
+        self.replace_confirmed(import.target.clone());
     }
 
     fn index_skipped_block(&mut self, data: &BlockData) {

@@ -16,7 +16,7 @@ use surge_ledger::{
 use super::{
     LoadConfig,
     row::{Row, RowKind},
-    segment::Segments,
+    row_groups::RowGroups,
 };
 
 /// A trader has enough outputs never to spend its change sooner than this. An open-loop load
@@ -60,7 +60,7 @@ pub(super) struct Funds {
 }
 
 impl Funds {
-    pub fn new(rows: &[Row], segments: Segments, seed: u64, config: &LoadConfig) -> Self {
+    pub fn new(rows: &[Row], groups: RowGroups, seed: u64, config: &LoadConfig) -> Self {
         let parameters = LedgerParameters::default();
         let max_fee_percent = rows
             .iter()
@@ -108,7 +108,7 @@ impl Funds {
             Value::from_coin(2 * (unit_coin + REFERENCE_SCRIPT_COIN)).with_asset(token.clone(), 1);
         let pool_counts = market_counts.keys().map(|&market| (market, 1)).collect();
 
-        let wallet_output_counts = count_wallet_outputs(rows, segments);
+        let wallet_output_counts = count_wallet_outputs(rows, groups);
         let trader_counts = wallet_output_counts
             .iter()
             .map(|(&trader, counts)| (trader, counts.iter().sum()));
@@ -209,7 +209,7 @@ impl Funds {
 }
 
 /// Returns how many genesis outputs each wallet needs in order to spend only mature change.
-fn count_wallet_outputs(rows: &[Row], segments: Segments) -> BTreeMap<u32, [usize; 2]> {
+fn count_wallet_outputs(rows: &[Row], groups: RowGroups) -> BTreeMap<u32, [usize; 2]> {
     let trader_count = rows
         .iter()
         .map(|row| row.trader as usize + 1)
@@ -217,8 +217,8 @@ fn count_wallet_outputs(rows: &[Row], segments: Segments) -> BTreeMap<u32, [usiz
         .unwrap_or(0);
     let mut wallets: Vec<Option<[VecDeque<u32>; 2]>> = vec![None; trader_count];
     for row in rows {
-        let change_times = &mut wallets[row.trader as usize].get_or_insert_default()
-            [segments.get_wallet_index(row)];
+        let change_times =
+            &mut wallets[row.trader as usize].get_or_insert_default()[groups.get_wallet_index(row)];
         if row.kind == RowKind::Settle || row.kind.spends_position() {
             continue;
         }

@@ -8,7 +8,7 @@ mod generator;
 mod item;
 mod phase;
 mod row;
-mod segment;
+mod row_groups;
 #[cfg(test)]
 mod tests;
 mod trace;
@@ -28,7 +28,7 @@ use surge_ledger::{ExecutionParameters, GenesisOutput, costly::CostlyScript};
 use self::{
     funds::Funds,
     row::{Row, RowTable},
-    segment::Segments,
+    row_groups::RowGroups,
 };
 pub use self::{
     generator::{LoadGenerator, RowFeedback, RowState},
@@ -98,7 +98,7 @@ impl Default for LoadConfig {
 #[derive(Debug)]
 pub struct Workload {
     table: RowTable,
-    segments: Segments,
+    groups: RowGroups,
     funds: Funds,
     upgrade: Upgrade,
     uses_validators: bool,
@@ -127,10 +127,10 @@ impl Workload {
             validators::insert_setup_rows(&mut table)?;
         }
         config.upgrade.insert_rows(&mut table, node_count);
-        let segments = Segments::new(node_count);
+        let groups = RowGroups::new(node_count);
         Ok(Self {
-            funds: Funds::new(&table.rows, segments, seed, config),
-            segments,
+            funds: Funds::new(&table.rows, groups, seed, config),
+            groups,
             table,
             upgrade: config.upgrade.clone(),
             uses_validators: config.use_validators,
@@ -203,7 +203,7 @@ impl Workload {
         .collect()
     }
 
-    /// Builds the segments in parallel, and returns the result of `convert` for each row in order.
+    /// Builds the groups in parallel, and returns the result of `convert` for each row in order.
     pub fn map_rows<T: Send>(
         &self,
         config: &ChainConfig,
@@ -211,9 +211,9 @@ impl Workload {
         convert: fn(&LoadItem) -> T,
     ) -> impl Iterator<Item = T> {
         const WINDOW_MS: u64 = 1_000;
-        let map_segment = |segment| {
+        let map_group = |group| {
             let mut generator = LoadGenerator::new(self, config, load_start, |row| {
-                self.segments.get_segment(row) == segment
+                self.groups.get_group(row) == group
             });
             let windows = 0..=u64::from(self.table.duration_ms) / WINDOW_MS;
             let items =
@@ -222,11 +222,11 @@ impl Workload {
                 .map(|item| (item.row_index, convert(&item)))
                 .collect_vec()
         };
-        let segments: Vec<_> = (0..self.segments.segment_count())
+        let groups: Vec<_> = (0..self.groups.group_count())
             .into_par_iter()
-            .map(map_segment)
+            .map(map_group)
             .collect();
-        segments
+        groups
             .into_iter()
             .kmerge_by(|left, right| left.0 < right.0)
             .map(|(_, value)| value)

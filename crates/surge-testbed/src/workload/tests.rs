@@ -216,7 +216,7 @@ fn a_row_that_reuses_a_refused_input_is_another_transaction() {
 }
 
 #[test]
-fn shards_and_segments_have_the_transactions_of_the_whole_load() {
+fn shards_and_groups_have_the_transactions_of_the_whole_load() {
     let workload = Workload::new(&toml::from_str(MIXED_LOAD).unwrap(), 1, 100).unwrap();
     let config = surge_consensus::testing::TestNetwork::new(ChainRule::Pipelined, &[1]).config;
     let describe_item = |item: &LoadItem| {
@@ -230,7 +230,7 @@ fn shards_and_segments_have_the_transactions_of_the_whole_load() {
         .iter()
         .map(describe_item)
         .collect_vec();
-    // Each segment is built alone, so equal ids also show that no row spends from another segment.
+    // Each group is built alone, so equal ids also show that no row spends from another group.
     assert_eq!(
         workload
             .map_rows(&config, Timestamp(0), describe_item)

@@ -10,7 +10,7 @@ use surge_consensus::{
 use surge_crypto::Hash32;
 
 use crate::{
-    Effects, Job, JobClass, PeerId, Priority, Skip,
+    Effects, Job, JobClass, PeerId, Priority, SnapshotImport,
     chain::{Chain, ChainPoint},
     cost,
     diffusion::Diffusion,
@@ -89,7 +89,7 @@ impl Attempt {
         }
     }
 
-    /// Returns the skip to `snapshot` once checkpoints vouch for it and all executed blocks are
+    /// Returns the import of `snapshot` once checkpoints vouch for it and all executed blocks are
     /// confirmed. Fails if they vouch for another state.
     pub fn verify_snapshot(
         &mut self,
@@ -98,7 +98,7 @@ impl Attempt {
         chain: &Chain,
         finality: &Finality,
         snapshot: Arc<AppliedBlock>,
-    ) -> Result<Option<Arc<Skip>>, String> {
+    ) -> Result<Option<Arc<SnapshotImport>>, String> {
         self.state_hash = self
             .state_hash
             .or_else(|| self.find_state_hash(chain, finality));
@@ -121,7 +121,7 @@ impl Attempt {
                 // A block that was being executed when the attempt began is confirmed by now.
                 let confirmed_height = chain.view().confirmed.height;
                 let blocks = self.blocks.drain(..).zip(outcomes);
-                Arc::new(Skip {
+                Arc::new(SnapshotImport {
                     base_committed_eb: chain.view().confirmed.last_committed_eb,
                     blocks: Vec::from_iter(
                         blocks.filter(|(block, _)| block.header.height > confirmed_height),

@@ -10,7 +10,7 @@ use surge_consensus::{
 use surge_ledger::VerifiedTransaction;
 use surge_protocol::{
     Expiry,
-    testing::{MemoryStore, create_admission, create_finality_proof, create_skip},
+    testing::{MemoryStore, create_admission, create_finality_proof, create_snapshot_import},
 };
 use surge_storage::Database;
 use tempfile::TempDir;
@@ -198,13 +198,13 @@ fn admission_ends_confirmed_or_finally_expired() {
 #[test]
 fn skipped_blocks_are_indexed_in_order() {
     let mut stores = Stores::new();
-    let skip = create_skip(
+    let import = create_snapshot_import(
         &stores.network.config,
         &stores.network.genesis_block,
         &stores.blocks,
     );
     let admission = create_admission(&stores.payments[0], AdmissionStatus::Pending);
-    stores.write_records([admission, Record::Skip(skip)]);
+    stores.write_records([admission, Record::SnapshotImport(import)]);
     for block in stores.blocks.clone() {
         stores.assert_indexed(false);
         stores.assert_statuses([Some(AdmissionStatus::Pending), None, None, None, None, None]);

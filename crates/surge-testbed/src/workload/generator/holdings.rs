@@ -159,7 +159,7 @@ impl<'a> Holdings<'a> {
             receipt.row_index.map_or(0, get_maturity_ms) <= row.offset_ms
         };
         let get_state = |receipt: &ExpectedOutput| self.states.get_state(receipt.row_index);
-        let key = (row.trader, self.workload.segments.get_wallet_index(row));
+        let key = (row.trader, self.workload.groups.get_wallet_index(row));
         let receipts = &mut self.wallets.get_mut(&key)?.receipts;
         loop {
             let index = receipts
@@ -218,12 +218,10 @@ impl<'a> Holdings<'a> {
         Some(taken)
     }
 
-    /// Returns the wallet of `trader` in the segment of `row`.
+    /// Returns the wallet of `trader` in the group of `row`.
     pub fn get_wallet(&mut self, trader: u32, row: &Row) -> &mut Wallet {
-        let Workload {
-            funds, segments, ..
-        } = self.workload;
-        let index = segments.get_wallet_index(row);
+        let Workload { funds, groups, .. } = self.workload;
+        let index = groups.get_wallet_index(row);
         self.wallets.entry((trader, index)).or_insert_with(|| {
             let counts = funds.wallet_output_counts[&trader];
             let outputs = iter_genesis_outputs(self.workload, &funds.traders[&trader])

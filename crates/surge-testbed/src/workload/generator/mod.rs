@@ -16,12 +16,12 @@ use self::{
 };
 use super::{LoadItem, LoadSubmission, Workload, row::Row};
 
-/// A prime. The row this many times further on in its segment names a transfer's recipient, so
+/// A prime. The row this many times further on in its group names a transfer's recipient, so
 /// that traders receive as often as they send.
 const RECIPIENT_STRIDE: usize = 2_654_435_761;
 const MIN_SIGNATURES_PER_THREAD: usize = 8;
 
-/// The recipients of one segment's rows.
+/// The recipients of one group's rows.
 #[derive(Clone, Default)]
 struct Recipients {
     /// The trader of each row.
@@ -49,7 +49,7 @@ pub struct LoadGenerator<'a> {
     is_selected: Box<dyn Fn(&Row) -> bool + Send + Sync + 'a>,
     /// The index of the row that is built next.
     row_index: usize,
-    /// By segment. `None` for a segment without a selected row, which is not built.
+    /// By group. `None` for a group without a selected row, which is not built.
     recipients: Vec<Option<Recipients>>,
     holdings: Holdings<'a>,
     /// The outputs of the deployment.
@@ -64,15 +64,13 @@ impl<'a> LoadGenerator<'a> {
         load_start: Timestamp,
         is_selected: impl Fn(&Row) -> bool + Send + Sync + 'a,
     ) -> Self {
-        let Workload {
-            table, segments, ..
-        } = workload;
-        let mut recipients: Vec<Option<Recipients>> = vec![None; segments.segment_count()];
+        let Workload { table, groups, .. } = workload;
+        let mut recipients: Vec<Option<Recipients>> = vec![None; groups.group_count()];
         for row in table.rows.iter().filter(|row| is_selected(row)) {
-            recipients[segments.get_segment(row)].get_or_insert_default();
+            recipients[groups.get_group(row)].get_or_insert_default();
         }
         for row in &table.rows {
-            if let Some(recipients) = &mut recipients[segments.get_segment(row)] {
+            if let Some(recipients) = &mut recipients[groups.get_group(row)] {
                 recipients.traders.push(row.trader);
             }
         }
@@ -110,16 +108,14 @@ impl<'a> LoadGenerator<'a> {
     }
 
     fn build_next_row(&mut self, end_ms: u64) -> Option<UnsignedRow> {
-        let Workload {
-            table, segments, ..
-        } = self.workload;
+        let Workload { table, groups, .. } = self.workload;
         loop {
             let row_index = self.row_index;
             let row = table
                 .rows
                 .get(row_index)
                 .filter(|row| u64::from(row.offset_ms) < end_ms)?;
-            let recipient = self.recipients[segments.get_segment(row)]
+            let recipient = self.recipients[groups.get_group(row)]
                 .as_mut()
                 .map(Recipients::take_next);
             let drafts = recipient.map(|recipient| self.build_transactions(row, recipient));

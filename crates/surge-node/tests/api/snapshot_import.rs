@@ -1,6 +1,6 @@
 //! Answers while the node lacks the transactions of the blocks that it skipped.
 
-use surge_protocol::{BlockData, testing::create_skip};
+use surge_protocol::{BlockData, testing::create_snapshot_import};
 
 use super::*;
 
@@ -15,17 +15,17 @@ async fn node_answers_503_for_what_a_skipped_block_may_hold() {
     fixture.admit_transaction(&skipped).await;
     fixture.include_transactions(&[&skipped]);
     let blocks = std::mem::take(&mut fixture.view.unconfirmed);
-    let skip = create_skip(&fixture.network.config, &fixture.view.confirmed, &blocks);
-    fixture.view.confirmed = skip.target.clone();
+    let import = create_snapshot_import(&fixture.network.config, &fixture.view.confirmed, &blocks);
+    fixture.view.confirmed = import.target.clone();
     let admission = Admission {
         id: pending.id(),
-        admitted_slot: skip.slot + 1,
+        admitted_slot: import.slot + 1,
         status: AdmissionStatus::Pending,
         bytes: pending.bytes().clone(),
     };
     fixture
         .database
-        .write(&[Record::Skip(skip), Record::Admission(admission)])
+        .write(&[Record::SnapshotImport(import), Record::Admission(admission)])
         .unwrap();
     fixture.include_transactions(&[&later]);
 
@@ -92,9 +92,12 @@ async fn older_admissions_that_no_skipped_block_can_hold_keep_their_answers() {
     );
     fixture.include_transactions(&[&landed]);
     let blocks = std::mem::take(&mut fixture.view.unconfirmed);
-    let skip = create_skip(&fixture.network.config, &fixture.view.confirmed, &blocks);
-    fixture.view.confirmed = skip.target.clone();
-    fixture.database.write(&[Record::Skip(skip)]).unwrap();
+    let import = create_snapshot_import(&fixture.network.config, &fixture.view.confirmed, &blocks);
+    fixture.view.confirmed = import.target.clone();
+    fixture
+        .database
+        .write(&[Record::SnapshotImport(import)])
+        .unwrap();
     fixture.database.sync().unwrap();
     fixture.include_transactions(&[]);
 

@@ -1,7 +1,7 @@
 //! Confirms the blocks up to a snapshot, and indexes their transactions once they have arrived.
 
 use surge_crypto::codec;
-use surge_protocol::{BlockData, ObjectKey, Skip};
+use surge_protocol::{BlockData, ObjectKey, SnapshotImport};
 
 use super::{BatchBuilder, store_summary};
 use crate::error::Result;
@@ -10,14 +10,14 @@ use crate::schema::{BlockRecord, CommitRecord, Prefix};
 use crate::spenders::index_spends;
 
 impl BatchBuilder<'_> {
-    pub(super) fn skip_blocks(&mut self, skip: &Skip) -> Result<()> {
-        if !self.is_next_height(skip.heights().start)? {
+    pub(super) fn import_snapshot(&mut self, import: &SnapshotImport) -> Result<()> {
+        if !self.is_next_height(import.heights().start)? {
             return Ok(());
         }
-        let (tables, target) = (&self.reader.tables.clone(), &skip.target);
+        let (tables, target) = (&self.reader.tables.clone(), &import.target);
         self.writer.outputs.stage_replacement(target)?;
         self.skip_target = Some(target.clone());
-        for (skipped, block) in skip.iter_entries() {
+        for (skipped, block) in import.iter_entries() {
             self.keep_object(ObjectKey::Body(block.hash));
             let commits = skipped.commits.iter().zip(skipped.body.commits());
             let commits = commits.map(|(verified, commit)| CommitRecord {
@@ -38,7 +38,7 @@ impl BatchBuilder<'_> {
         );
         self.end_leases(target);
         self.remove_headers(target.height);
-        self.writer.history_gap.add_skip(skip);
+        self.writer.history_gap.add_snapshot_import(import);
         self.store_history_gap();
         Ok(())
     }

@@ -1,12 +1,12 @@
-//! A skip to a snapshot, a crash during it, and the indexing of the skipped blocks.
+//! An import of a snapshot, a crash during it, and the indexing of the skipped blocks.
 
 use surge_crypto::codec;
-use surge_protocol::{BlockData, Store, testing::create_skip};
+use surge_protocol::{BlockData, Store, testing::create_snapshot_import};
 
 use super::*;
 
 /// Returns a store that has replayed three blocks, one that has the first, and the records that
-/// skip and index the others.
+/// import and index the others.
 fn create_stores() -> (Fixture, Fixture, Vec<Arc<VerifiedTransaction>>, Vec<Record>) {
     let (mut replayed, mut fixture) = (Fixture::new(), Fixture::new());
     let mut transactions = fixture.create_payments(0..20);
@@ -19,7 +19,7 @@ fn create_stores() -> (Fixture, Fixture, Vec<Arc<VerifiedTransaction>>, Vec<Reco
     let blocks = fixture
         .network
         .commit_endorser_block(&fixture.tip, &data, &transactions[21..]);
-    let mut records = vec![Record::Skip(create_skip(
+    let mut records = vec![Record::SnapshotImport(create_snapshot_import(
         &fixture.network.config,
         &fixture.tip,
         &blocks,
