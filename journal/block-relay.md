@@ -103,6 +103,23 @@ An origin's part of the download backlog was bounded by a share of memory, which
 stake signal 16 s of backlog. Under late data, 4 of 14 seeds then refused a load of a quarter of R (10
 simulated nodes on 1 Mb/s). With a bound that follows R, none did.
 
+## Congestion
+
+Under five times overload, two defences acted against honest pools. Every EB referenced over 1 s of unseen
+data, so it was fetched last and bypassed. Bundles arrived out of order and became overdue, which removed
+their origins from the download backlog and reopened admission. `hostile-overload` on 16 simulated nodes,
+one seed, after 56 s of overload:
+
+| Variant | Landed | Refused |
+|---|---:|---:|
+| Both defences | 25,864 | 166,410 |
+| Overdue after 60 s, not 3 | 42,065 | 399,397 |
+| 20 s of unseen data, not 1 | 67,635 | 229,611 |
+| Both changes | 89,791 | 362,195 |
+| **Both suspended for 30 s after a download backlog of 4 s** | 81,347 | 397,389 |
+
+The last keeps the defences on uncongested links. It lands about 1,600 tx/s, which still misses the target.
+
 ## R
 
 Paced requests obtain 1.02 MB/s of bundles from a saturated 10 Mb/s link (24 simulated nodes), which is less

@@ -24,6 +24,10 @@ const KNOWN_ID_MARGIN: Duration = Duration::from_secs(10);
 
 /// An unreferenced bundle is overdue once one that arrived this much later has been certified.
 const OVERDUE_MARGIN: Duration = Duration::from_secs(3);
+/// Download backlog, as time at rate R, from which the links are congested. Admission allows a little more.
+const CONGESTED_BACKLOG: Duration = Duration::from_secs(4);
+/// Time for which the bundles of such a backlog may still wait for an EB.
+const CONGESTION_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Debug)]
 struct Entry {
@@ -49,6 +53,7 @@ pub(super) struct BundleCache {
     arrivals: VecDeque<(Timestamp, ShortId)>,
     /// The latest arrival of a bundle that has been certified.
     certified_arrival: Timestamp,
+    congested_until: Timestamp,
     known_ids: HashSet<ShortId>,
     known_id_expiries: VecDeque<(Timestamp, ShortId)>,
     known_id_retention: Duration,
@@ -67,10 +72,23 @@ impl BundleCache {
             frame_expiries: VecDeque::new(),
             arrivals: VecDeque::new(),
             certified_arrival: Timestamp::default(),
+            congested_until: Timestamp::default(),
             known_ids: HashSet::default(),
             known_id_expiries: VecDeque::new(),
             known_id_retention: bundle_lifetime + KNOWN_ID_MARGIN,
         }
+    }
+
+    pub fn set_download_backlog(&mut self, effects: &Effects, bytes: u64) {
+        if bytes > effects.limits.base.count_budget_bytes(CONGESTED_BACKLOG) {
+            self.congested_until = effects.now + CONGESTION_TIMEOUT;
+        }
+    }
+
+    /// Returns whether nodes receive bundles at such different times that neither a bundle that EBs
+    /// omit, nor an EB with unseen bundles, indicates misbehaviour.
+    pub fn is_congested(&self, now: Timestamp) -> bool {
+        now < self.congested_until
     }
 
     pub fn is_known(&self, id: ShortId) -> bool {
@@ -179,6 +197,9 @@ impl BundleCache {
     /// Charges the bundles that have become overdue, and evicts what has expired.
     pub fn remove_expired(&mut self, effects: &Effects) {
         let now = effects.now;
+        if self.is_congested(now) {
+            self.certified_arrival = Timestamp::default();
+        }
         let overdue_arrival =
             (self.certified_arrival - OVERDUE_MARGIN).max(now - self.known_id_retention);
         while let Some((_, id)) = self

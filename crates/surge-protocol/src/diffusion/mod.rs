@@ -358,6 +358,9 @@ impl Diffusion {
         self.download_backlog_bytes = gossip
             .offers
             .count_backlog_bytes(&downloader.cache.origins, trusted_peers.collect());
+        downloader
+            .cache
+            .set_download_backlog(effects, self.download_backlog_bytes);
     }
 
     /// Spends the downlink in order of demand, then on unreferenced bundles, then on the rest.

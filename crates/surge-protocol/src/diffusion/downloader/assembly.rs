@@ -50,10 +50,11 @@ pub(super) struct Collection {
 impl Assembly {
     /// Returns whether the EB is unlikely to be committed: it has no certificate, and is abandoned
     /// or references much unseen data. Otherwise any producer could fill every link for its tenure.
-    pub fn is_speculative(&self, effects: &Effects) -> bool {
+    /// While `is_congested`, honest EBs reference unseen data too.
+    pub fn is_speculative(&self, effects: &Effects, is_congested: bool) -> bool {
         match (&self.state, self.priority) {
             (_, Priority::Unreferenced) => true,
-            (AssemblyState::Collecting(collection), Priority::Uncertified) => {
+            (AssemblyState::Collecting(collection), Priority::Uncertified) if !is_congested => {
                 let missing_bytes: u64 = collection.missing.values().copied().map(u64::from).sum();
                 missing_bytes > effects.limits.endorsement.max_unseen_bytes
             }
@@ -95,9 +96,9 @@ impl Downloader {
     }
 
     pub fn is_speculative(&self, effects: &Effects, eb: &EbReference) -> bool {
-        self.assemblies
-            .get(eb)
-            .is_some_and(|assembly| assembly.is_speculative(effects))
+        self.assemblies.get(eb).is_some_and(|assembly| {
+            assembly.is_speculative(effects, self.cache.is_congested(effects.now))
+        })
     }
 
     pub fn is_bundle_missing(&self, hash: BundleHash) -> bool {

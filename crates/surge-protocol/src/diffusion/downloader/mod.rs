@@ -124,7 +124,7 @@ impl Downloader {
             if !scheduler.downlink.has_tokens(now) {
                 return;
             }
-            let is_speculative = assembly.is_speculative(effects);
+            let is_speculative = assembly.is_speculative(effects, self.cache.is_congested(now));
             let priority = if is_speculative {
                 Priority::Unreferenced
             } else {

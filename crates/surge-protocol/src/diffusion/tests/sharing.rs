@@ -202,3 +202,41 @@ fn junk_of_a_near_peer_does_not_precede_the_regular_bundle_of_a_far_peer() {
     );
     assert!(!scheduler.downlink.has_tokens(now));
 }
+
+#[test]
+fn congestion_makes_no_bundle_overdue_and_no_live_eb_speculative() {
+    for (backlog_bytes, is_congested) in [(3_000_000, false), (5_000_000, true)] {
+        let mut network = Network::new(1);
+        let omitted = network.create_bundle(0, 30);
+        network.nodes[0].publish_bundle(omitted.clone());
+        for _ in 0..20 {
+            let bundle = network.create_bundle(0, 30);
+            network.nodes[0].publish_bundle(bundle);
+        }
+        network.run_for_ms(4_000);
+        let (certified, unseen) = (network.create_bundle(1, 1), network.create_bundle(1, 1));
+        let node = &mut network.nodes[0];
+        node.publish_bundle(certified.clone());
+        node.effects.limits.endorsement.max_unseen_bytes = 0;
+        let downloader = &mut node.diffusion.downloader;
+        downloader
+            .cache
+            .set_download_backlog(&node.effects, backlog_bytes);
+        downloader.cache.credit_bundle(certified.bundle.hash());
+        downloader.cache.remove_expired(&node.effects);
+        let origins = &downloader.cache.origins;
+        let rank = origins.get_rank(BundleOffer::new(&omitted.bundle, origins.salt()));
+        assert_eq!(rank == Some(0), is_congested);
+
+        let data = select_bundles(vec![unseen.clone()]);
+        let manifest = crate::Object::Manifest(data.manifest.clone());
+        downloader
+            .chunks
+            .insert_own_object(node.effects.now, manifest, None);
+        node.set_demand(create_demand(&unseen, Priority::Uncertified));
+        let is_speculative = node
+            .diffusion
+            .is_speculative(&node.effects, &data.get_reference());
+        assert_eq!(is_speculative, !is_congested);
+    }
+}
