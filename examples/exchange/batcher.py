@@ -31,6 +31,7 @@ class Batcher:
         transaction_ids = []
         try:
             self._connect_gateway()
+            self.pool.market.gateway.check_readiness()
             for order in filter(self.pool.is_affordable, self.pool.market.list_open_orders()):
                 try:
                     transaction_ids.append(self.pool.settle_order(self.wallet, order))

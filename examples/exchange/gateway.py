@@ -38,6 +38,9 @@ class Gateway:
         response.raise_for_status()
         return response.json()
 
+    def check_readiness(self) -> None:
+        requests.get(f"{self.url}/ready", timeout=REQUEST_TIMEOUT_S).raise_for_status()
+
     def list_spendable_outputs(self, address: cardano.Address) -> list[cardano.UTxO]:
         """Returns the outputs that `address` has once this node's pending transactions land."""
         return self.context.utxos(address)
