@@ -38,6 +38,16 @@ fn create_mints(network: &TestNetwork) -> [Transaction; 2] {
     .map(|(index, script)| network.sign_transaction(begin_mint(network, index, &script)))
 }
 
+/// Returns a payment, and a transaction with a script that spends its change.
+fn create_script_child(network: &TestNetwork) -> [Transaction; 2] {
+    let parent = network.create_payment(0);
+    let (reference, output) = parent.iter_outputs().last().unwrap();
+    let builder = TransactionBuilder::new().add_input(reference, &output.to_output());
+    let child =
+        network.sign_transaction(CostlyScript::create_succeeding(UNITS).add_to(builder, reference));
+    [parent, child]
+}
+
 fn create_bundle(
     network: &TestNetwork,
     pool_index: usize,
@@ -126,11 +136,7 @@ fn selection_takes_a_bundled_transaction_only_after_a_job_has_confirmed_its_flag
 fn a_bundled_script_runs_once_its_parent_has_arrived() {
     let network = create_network();
     let mut node = TestNode::new(&network);
-    let parent = network.create_payment(0);
-    let (reference, output) = parent.iter_outputs().last().unwrap();
-    let builder = TransactionBuilder::new().add_input(reference, &output.to_output());
-    let child =
-        network.sign_transaction(CostlyScript::create_succeeding(UNITS).add_to(builder, reference));
+    let [parent, child] = create_script_child(&network);
     for transaction in [&child, &parent] {
         node.add_bundle(create_bundle(
             &network,
@@ -226,4 +232,24 @@ fn the_failing_scripts_of_one_client_neither_exclude_nor_delay_another() {
     assert!((10..1_000).contains(&node.answers.len()));
     // Only the job that was already running precedes the valid transaction.
     assert_eq!(node.answers.iter().position(Result::is_ok), Some(1));
+}
+
+#[test]
+fn a_script_runs_again_if_its_parent_is_admitted_during_the_job() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    for (transaction, id) in create_script_child(&network).into_iter().rev().zip(0..) {
+        node.mempool.submit(
+            &mut node.effects,
+            SubmissionId(id),
+            ClientKey(0),
+            transaction,
+        );
+    }
+    node.advance_seconds(1);
+    assert!(
+        matches!(node.answers[..], [Ok(()), Ok(())]),
+        "{:?}",
+        node.answers
+    );
 }

@@ -261,6 +261,11 @@ impl Mempool {
             match (request, result) {
                 (Request::Admission(submitter, _), result) => {
                     self.scripts.queues.remove_unadmitted(source, &transaction);
+                    if self.has_input_arrived(&result)
+                        && self.defer_admission(effects, submitter, &transaction)
+                    {
+                        continue;
+                    }
                     // Admission finds any other error again, and knows what it means for the client.
                     let refusal = result
                         .err()
@@ -279,6 +284,15 @@ impl Mempool {
         }
         self.scripts.queues.set_running(source, false);
         self.start_script_jobs(effects);
+    }
+
+    /// Returns whether a check lacked an input whose transaction has been admitted since.
+    fn has_input_arrived(&self, result: &Result<(), TransactionError>) -> bool {
+        let Err(TransactionError::MissingInput(input)) = result else {
+            return false;
+        };
+        let parent = self.local.get_entry(&input.transaction_id);
+        parent.is_some_and(|parent| parent.transaction.get_output(input.index).is_some())
     }
 
     fn resume_admission(
