@@ -78,8 +78,12 @@ def test_mints_locks_and_spends_a_pending_output_with_plutus(devnet):
     builder.add_script_input(locked, ACCEPTING_SCRIPT, redeemer=cardano.Redeemer(0))
     builder.add_output(cardano.TransactionOutput(receiver.address, value))
     spend = builder.build_and_sign([faucet.key], faucet.address)
+    inputs = sorted(
+        spend.transaction_body.inputs, key=lambda row: (bytes(row.transaction_id), row.index)
+    )
     # The start of the machine and its four steps, at mainnet's costs.
-    assert gateway.context.evaluate_tx(spend) == {"spend:0": cardano.ExecutionUnits(500, 64_100)}
+    expected = {f"spend:{inputs.index(locked.input)}": cardano.ExecutionUnits(500, 64_100)}
+    assert gateway.context.evaluate_tx(spend) == expected
     observer = Gateway(devnet.urls[2])
     observer.wait_for_confirmation(gateway.context.submit_tx(spend))
     assert get_balance(observer.context, receiver) == value
