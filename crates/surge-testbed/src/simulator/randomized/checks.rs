@@ -27,6 +27,9 @@ const MAX_EMPTY_BLOCK_COUNT: usize = 5;
 /// Most blocks under cip164 that could have committed a transaction that expired.
 const MAX_UNUSED_COMMIT_COUNT: usize = 1;
 
+/// Mean block intervals by which a TTL in an EB must exceed the vote deadline.
+const TTL_MARGIN_BLOCK_COUNT: u64 = 12;
+
 pub fn check_case(plan: &NetworkPlan, simulation: &Simulation) -> Vec<Violation> {
     let record = &simulation.record;
     let probe_start_ms = plan.load_end_ms() - PROBE_DURATION_S * 1_000;
@@ -109,7 +112,17 @@ fn count_unused_commits(plan: &NetworkPlan, simulation: &Simulation, row: &RowRe
         let committed_bytes: u64 = ebs
             .map(|eb| eb.announcement.proposal.eb.referenced_bytes())
             .sum();
+        // Only version 2 states `valid_until`, and its voters require a margin before it.
+        let earlier_blocks = &simulation.chain.blocks[..anchor.header.height as usize];
+        let mut proposals = earlier_blocks
+            .iter()
+            .flat_map(|block| &block.header.proposal);
+        let margin_ms = TTL_MARGIN_BLOCK_COUNT * plan.block_interval_ms() + lane.vote_deadline_ms;
+        let lacks_margin = plan.get_slot_start_ms(anchor_slot) + margin_ms as RunTime
+            > row.scheduled_ms + PROBE_TTL_S * 1_000
+            && proposals.any(|proposal| proposal.valid_until.is_some());
         can_select_row(plan, anchor, row)
+            && !lacks_margin
             && (lane.min_commit_age_ms..lane.max_commit_age_ms).contains(&age_ms)
             && anchor_slot / consensus.epoch_length_slots == slot / consensus.epoch_length_slots
             && committed_bytes < parameters.max_eb_bytes / 2
