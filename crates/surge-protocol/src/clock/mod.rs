@@ -73,6 +73,9 @@ pub(crate) struct Clock {
     wall_offset_us: i128,
     /// When the wall clock left `accepted_offset_us`.
     stepped_at: Option<Timestamp>,
+    /// The offset before the last step. A return to it is accepted at once, so it is kept only if
+    /// that cannot cause signatures for a distant future.
+    original_offset_us: Option<i128>,
     peers: BTreeMap<PeerId, PeerClock>,
     query_at: Timestamp,
     is_outvoted: bool,
@@ -87,6 +90,7 @@ impl Clock {
             accepted_offset_us: 0,
             wall_offset_us: 0,
             stepped_at: None,
+            original_offset_us: None,
             peers: BTreeMap::new(),
             query_at: now,
             is_outvoted: false,
@@ -170,12 +174,17 @@ impl Clock {
         let step_us = (self.wall_offset_us - self.accepted_offset_us).abs();
         let has_lasted = stepped_at + UNCONFIRMED_STEP_DELAY <= now
             && (comparison.disagreeing_stake == 0 || subtract_times(now, stepped_at) >= step_us);
-        if comparison
+        let is_confirmed = comparison
             .agreeing_stake
             .saturating_sub(comparison.unknown_stake)
-            > comparison.disagreeing_stake
-            || has_lasted
-        {
+            > comparison.disagreeing_stake;
+        let is_return = self
+            .original_offset_us
+            .is_some_and(|offset_us| (self.wall_offset_us - offset_us).abs() <= MAX_OFFSET_US);
+        if is_confirmed || is_return || has_lasted {
+            self.original_offset_us = Some(self.accepted_offset_us).filter(|&offset_us| {
+                offset_us - self.wall_offset_us < UNCONFIRMED_STEP_DELAY.as_micros() as i128
+            });
             self.accept_wall_clock();
             if self.offset_us - self.accepted_offset_us > MAX_SLOWDOWN_US {
                 effects.emit(Output::Restart);

@@ -187,3 +187,11 @@ fn wrong_report_does_not_stop_a_node_whose_other_peers_have_version_1() {
         assert_eq!(fixture.run_for(10, HOUR_MS) != 0, is_step_accepted);
     }
 }
+
+#[test]
+fn end_of_an_accepted_forward_step_is_accepted_at_once() {
+    let mut fixture = Fixture::new(0, &[]);
+    assert_eq!(fixture.run_for(61, 10_000), 10_000);
+    assert_eq!(fixture.run_for(15, 0), 0);
+    assert_eq!(fixture.clock.find_problem(), None);
+}
