@@ -118,7 +118,9 @@ one seed, after 56 s of overload:
 | Both changes | 89,791 | 362,195 |
 | **Both suspended for 30 s after a download backlog of 4 s** | 81,347 | 397,389 |
 
-The last keeps the defences on uncongested links. It lands about 1,600 tx/s, which still misses the target.
+The last keeps the defences on uncongested links. It lands about 1,600 tx/s with waits of up to 88 s, which
+still misses the target. It changed nothing under late data. Under all behaviours, p99 at healthy nodes went
+from 51 to 54 s, together with the bound on the backlog above (24 nodes, one seed).
 
 ## R
 
