@@ -162,7 +162,8 @@ refused or expired row is still a miss. No `[expect]` is looser: 0.25 for block 
 | A pool counts as voting up to 0.8 s of clock skew instead of 2 s | Looser. The node now signs nothing beyond 1 s |
 | The checkpoint model recovers in five rounds instead of four | Looser. It follows the rule that a new nominee needs a previous nomination |
 | No convergence is due during private forks, with a clock that is 30 s off, or without any copy of a lost history | These cover new faults, or the new rule that a pool waits for its history |
-| Constants rescaled to 125 ms slots, tests pinned to version 1 beside a version 2 form, and tests of replaced mechanisms | As strict |
+| A `cip164` seed excuses an expiry if the TTL margin forbade announcing the row | Follows that rule of version 2, and applies only there |
+| Constants rescaled to 125 ms slots and the new R, tests pinned to version 1 beside a version 2 form, and tests of replaced mechanisms | As strict |
 
 ### Structure
 
@@ -175,6 +176,6 @@ refused or expired row is still a miss. No `[expect]` is looser: 0.25 for block 
 - `Segment` now means only a part of a write set. The others are `AppliedBatch` and `RowGroups`.
   `Loose` is `Unreferenced`, and `Skip` is `SnapshotImport`. "Lane" still names the two paths of a transaction.
 
-**The goal of a smaller `surge-protocol` is missed.** Its `src/` has about 27,500 lines, against 21,108. This
+**The goal of a smaller `surge-protocol` is missed.** Its `src/` has about 28,000 lines, against 21,108. This
 pass removed only about 100. The growth is in new mechanisms, such as peer selection by stake, clocks, problems,
 script checks and erasure coding, and in keeping version 1. Little duplication was found.
