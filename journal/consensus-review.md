@@ -3,7 +3,7 @@
 ## Problem
 
 Version 2 changes adoption, checkpoints, the relay and the ledger at once. This review compared the code
-with each claim of `docs/security.md`. Every fix below has a test that failed before it.
+with each claim of `docs/security.md`. Every fix in the first table has a test that failed before it.
 
 ## Fixed
 
@@ -42,23 +42,30 @@ The stake bound assumes one reversal per race. An adversary near that bound halv
 4,320 blocks take six hours, and the cool-down took three. The same calculation gives 42.6% for one
 reversal, 41.8% for two and 41.0% for three, against 42.1% for Praos at 2,160 blocks.
 
+### Found by reading
+
+Each of these fixes has a test, which was not run against the earlier code.
+
+| Fault | Effect | Fix |
+|---|---|---|
+| A node loaded a body's EBs before it checked their order | A void body could list 24 MB of old certified EBs | The order is checked first (1caf0f3) |
+| The limit on equivocating headers counted executed blocks | While execution lagged, each connection could add one more body per election | It counts adopted blocks (15eefac) |
+| The checker modelled the cool-down as a duration | It could report a legitimate cool-down | It also counts blocks (deae971) |
+
+No node keeps the EBs of an out-of-order body, so backfill must not wait for them. A snapshot import
+derives the order from the last committed EB and the authenticated voidness of each block, and stores an
+empty list of EBs for such a body.
+
 ## Not fixed
 
 These were found by reading. None was reproduced or measured.
 
-- **A void body can list old certified EBs**, up to 24 MB within the commit window. A node loads or
-  fetches them all before it checks their order, so its execution lags. Checking the order first needs
-  backfill and the store to know which void bodies need no data.
 - **Zstandard decides whether a packed bundle is valid.** Library versions that differ on a malformed
   frame would disagree, and a node that cannot decode a certified bundle would stall.
-- **The limit on equivocating headers counts executed blocks.** While execution lags, each connection can
-  add one more body per election.
 - **A joint endorsement counts current stake**, not a snapshot. Whoever can delegate three times all
   delegated stake can split released nodes from new ones at once, two epochs before it controls the chain.
 - **The peers' stake confirms a clock step**, even if none of them was drawn by stake. It needs a wrong
   local clock first.
-- **The checker models the cool-down as a duration**, so it can report a cool-down that starts just before
-  a fault ends.
 
 ## Read without a finding
 

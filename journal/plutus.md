@@ -43,3 +43,36 @@ joined the second meter. Decoding took up to 56 ns per byte, against a first gue
 A result stored in the shared transaction object would make selection depend on what other simulated
 nodes have run. So each node's pool keeps its own record of what it has checked, and the process-wide
 cache only saves time.
+
+All clients first shared one queue, which one client's failing scripts could fill. Now each has its own
+(4f9352b). Together they still get one job at a time, because new addresses have no usage and would
+otherwise starve the origins. Identifying a client by its collateral's key was rejected: keys are free.
+
+## Exchange traffic
+
+A price update that spends the previous price invalidates every pending liquidation that reads it, and
+inclusion takes about six updates. So the testbed's oracle publishes each price as a new output with an
+expiry, and liquidators read it while it is pending on the oracle's node. The alternatives were not built.
+
+| Transaction | Million steps |
+|---|---|
+| Cancellation | 8.3 |
+| Settlement of one order | 40 |
+| Settlement of ten orders, per order | Up to 91 |
+| Liquidation | 76 |
+
+`scenarios/surge/validators.toml`, seed 1, development profile, one run each:
+
+| Commit | Nodes | Surge | Latency p99 | Price to liquidation p99 | Refused | Lost leader slots | Busiest node |
+|---|---|---|---|---|---|---|---|
+| 4f9352b | 30 simulated | 300 s | 12.3 s | 12.6 s | 0 | 0 | |
+| 4f9352b | 8 processes, host CPU at 95% | 40 s | 15.0 s | 19.3 s | 143 | 2 | 0.36 cores |
+| dbe43a5 | 8 processes, host CPU at 72% | 40 s | 19.8 s | 20.4 s | 0 | 0 | 0.53 cores |
+
+The short runs depend on their leader schedules: the mean wait for a commit was 3.2 s and 5.1 s. Of the
+143 refusals, 119 were cancellations with 425. The likely cause: a cancellation overtook its order, its
+script job lacked the input, and the order was admitted before the job ended. The job now runs again (54813c9).
+
+`scenarios/attacks/failing-scripts.toml` on 20 simulated nodes at 4f9352b lost no leader slot. Transfers
+had a p99 of 11.8 s, and 3,296 of 3,600 full-budget scripts landed. The testbed is one client, so on four
+nodes those share a queue with the failing scripts.
