@@ -48,7 +48,7 @@ enum Input {
     GeneratorCaughtUp,
     GeneratorFinished,
     Answers(RunTime, SubmitRequest, Vec<Answer>),
-    Statuses(StatusQuery, Vec<ReportedStatus>),
+    Statuses(RunTime, StatusQuery, Vec<ReportedStatus>),
     NodeEvent(usize, NodeEvent),
     Adoption(usize, BlockHash, RunTime),
     Sample(usize, CounterSample),
@@ -200,7 +200,9 @@ impl HttpDriver {
             Input::Answers(at_ms, request, answers) => {
                 self.client.handle_answers(at_ms, request, &answers)
             }
-            Input::Statuses(query, statuses) => self.client.handle_statuses(now, query, &statuses),
+            Input::Statuses(at_ms, query, statuses) => {
+                self.client.handle_statuses(at_ms, query, &statuses)
+            }
             Input::NodeEvent(node, event) => self.client.handle_node_event(node, event),
             Input::Adoption(node, hash, at_ms) => self.client.add_adoption(node, hash, at_ms),
             Input::Sample(node, sample) => self.client.add_sample(node, sample),
@@ -229,7 +231,11 @@ impl HttpDriver {
             let (api, sender) = (self.apis[query.node].clone(), self.sender.clone());
             tokio::spawn(async move {
                 let statuses = api.get_statuses(&query.ids).await?;
-                anyhow::Ok(sender.send(Input::Statuses(query, statuses)).await?)
+                anyhow::Ok(
+                    sender
+                        .send(Input::Statuses(clock.now(), query, statuses))
+                        .await?,
+                )
             });
         }
         let feedback: Vec<_> = std::iter::from_fn(|| self.client.poll_feedback()).collect();
