@@ -20,6 +20,10 @@ epochs behind.
   height, which would stop a catch-up. This was found by reasoning, not by a test.
 - **Committees come only from the confirmed block.** A node that is epochs behind requests stored
   proofs and advances about one epoch with each.
+- **A block is nominated before it is justified.** With Casper alone, 40% of stake reverted 2,181 blocks by
+  withholding one certificate. With nominations and a cool-down, the deepest rollback of six simulated attacks
+  by 30% and 40% was 330, and the cost was a pause of confirmation of up to 4.5 hours:
+  see [withheld-checkpoints.md](withheld-checkpoints.md).
 
 ## Model checks
 

@@ -70,3 +70,20 @@ the overhead. Now each failed request for a part or segment shrinks the peer's w
 reply grows it by one. On 20 simulated nodes, the first snapshot then arrives in 30 s, and the relay is
 ready 165 s after an outage of 290 s. The write sets after the snapshot take the rest, because they share
 the gateway's spare uplink with the growth of the chain.
+
+At 9021205 the relay is ready after 95 s on 12 nodes, and after 190 s on 30. The uplink is not the only cause:
+on 30 nodes it takes 61 s even at 1 tx/s, and is down for most of that time. The relay has no stake, so it must
+wait for a free inbound slot at its only peer, and a pool may displace it. That probably also explains the 30 s
+for which it later stopped confirming, without any ban or replacement of a peer. The scenario still fails.
+
+## Pruned peers
+
+The API answers 410 as soon as a block is pruned, but the store deletes its data about five minutes later, so
+a shorter outage tests nothing. At 9021205, one of four processes was paused for 440 s, which began with 35 s
+at 150 tx/s. `retained_block_count` was 8 and `confirmation_depth` 2. One run each:
+
+| Epoch boundaries crossed | Peers that prune | Result |
+|---:|---|---|
+| 0 or 1 | All | Ready within 10 s, through a snapshot. The history gap stays open, and a payment in it gets 503 |
+| 4 | Two of three | Ready within 5 s, with the whole history |
+| 4 | All | No progress in 80 s, and 503. No peer has the bodies, and a snapshot crosses only one boundary |

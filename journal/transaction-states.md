@@ -23,6 +23,19 @@ transactions. It found four faults in the first version, which the other tests h
 What remains: if a node restarts within seconds of the rollback that removes a foreign parent, it no
 longer has that parent's bytes, and the child's expiry becomes final only through a TTL.
 
+## Old expiries
+
+An expiry that was not final left memory after an hour of confirmed history, until the next restart. When
+confirmation resumed after a [cool-down](withheld-checkpoints.md), it advanced by hours at once, and 612
+expiries left memory unexamined.
+
+| Option | Assessment |
+|---|---|
+| Examine each once more before it leaves (b2c056a) | Covers that case, but not a TTL, a conflict or a parent's return after the hour |
+| Keep them all in memory | Without a TTL, some are never decided, and would fill the mempool. Not built |
+| Scan the store's admissions with a cursor | Needs no memory, but reads every pending transaction of a surge too. Not built |
+| **Queue their ids, and read 1,000 back every 5 s (9021205)** | 32 B each, which count toward the limit on tracked transactions. No work while the queue is empty |
+
 ## Answer time
 
 The 250 ms were a 50 ms batch interval and a periodic group commit. Without either, a client that awaits

@@ -36,9 +36,27 @@ cool-down is not modelled.
 | Nominations, with a cool-down of only 20 blocks and no renewal | 40% | 10 | 12 | 371 |
 | Nominations, renewal and a cool-down of three hours (e2d7ba3) | 40% | 5 | 1 | 330 |
 
-Nothing confirmed was undone. Such a rollback spans over 20 minutes, and 36% to 44% of the load expired or
-was refused in the runs with nominations. In the last run, 612 expiries never became final, which the checker
-reports and which is not fixed.
+Nothing confirmed was undone. In the last run, 612 expiries never became final, which
+[transaction-states.md](transaction-states.md#old-expiries) fixes.
+
+### Three seeds of the final rule
+
+`scenarios/attacks/withhold-checkpoints-{30,40}-percent.toml` at 9021205: 25,500 simulated seconds at 0.2 tx/s,
+with the attack from 120 s to 14,520 s. The runs at 40% used `--node-count 5`. Times are sampled every 10 s.
+
+| Stake | Nodes | Seed | Deepest rollback | Longest pause of confirmation | Expired or refused |
+|---:|---:|---:|---:|---|---:|
+| 30% | 10 | 1 | 217 | 9,156 s to 21,856 s (3.5 h) | 7.9% |
+| 30% | 10 | 2 | 1 | 40 s | 0 |
+| 30% | 10 | 3 | 21 | 50 s | 0 |
+| 40% | 5 | 1 | 330 | 4,426 s to 18,676 s (4.0 h) | 36.4% |
+| 40% | 5 | 2 | 221 | 926 s to 16,976 s (4.5 h) | 44.8% |
+| 40% | 5 | 3 | 185 | 2,406 s to 17,756 s (4.3 h) | 32.5% |
+
+The checker found no violation. Each long pause is one cool-down, which outlasted the attack by 41 to 122
+minutes. Confirmation had caught up within 50 s of the chain's growing by 4,320 blocks. At 40%, all expired
+transactions of a run were due within 23 minutes of each other. In seed 1, every refusal was of an invalid
+transaction, probably because the load keeps spending the outputs of expired ones.
 
 ## Wrong guesses
 

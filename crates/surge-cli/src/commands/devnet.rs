@@ -20,7 +20,7 @@ pub struct DevnetCommand {
     /// Blocks that must follow a block before it is confirmed [default: 20].
     #[arg(long, value_name = "K")]
     confirmation_depth: Option<u64>,
-    /// Slots per epoch [default: 432000].
+    /// Slots per epoch [default: 864000, or 432000 under cip164].
     #[arg(long, value_name = "N")]
     epoch_length_slots: Option<u64>,
     /// Emulates a link of this capacity on each node [default: no limit].
