@@ -72,8 +72,16 @@ impl Finality {
         }
         let mut recorded = record.certificates;
         recorded.retain(|certificate| durable.is_advanced_by(&certificate.link));
+        let stored_round = (recorded.iter())
+            .map(|certificate| certificate.link.target.round)
+            .fold(durable.state.justified.round, Ord::max);
         Self {
-            rounds: Rounds::new(config.clone(), signing_floor, record.cool_down_end_round),
+            rounds: Rounds::new(
+                config.clone(),
+                signing_floor,
+                stored_round,
+                record.cool_down_end_round,
+            ),
             recorded,
             demanded_height: None,
             demanded_checkpoint: None,

@@ -27,6 +27,8 @@ pub(super) struct Rounds {
     /// The newest round that the node has not seen begin. After a start with a clock that is behind,
     /// its certificate may be of any age.
     unobserved_round: Option<Round>,
+    /// The round of the newest certificate that the store or the signing record had at the start.
+    stored_round: Round,
     pub cool_down_end_round: Round,
 }
 
@@ -34,6 +36,7 @@ impl Rounds {
     pub fn new(
         config: Arc<ChainConfig>,
         signing_floor: Timestamp,
+        stored_round: Round,
         cool_down_end_round: Round,
     ) -> Self {
         Self {
@@ -42,6 +45,7 @@ impl Rounds {
             open_link: None,
             evidence_round: None,
             unobserved_round: None,
+            stored_round,
             cool_down_end_round,
         }
     }
@@ -133,7 +137,9 @@ impl Rounds {
     /// The genesis stands in for the votes of round 0.
     fn check_freshness(&mut self, now: Timestamp, round: Round) -> bool {
         let config = &self.config;
-        let unobserved_round = self.unobserved_round.get_or_insert(config.get_round(now));
+        let unobserved_round = self
+            .unobserved_round
+            .get_or_insert(config.get_round(now).max(self.stored_round));
         let max_clock_offset = Duration::from_millis(config.lane.header_diffusion_ms);
         if config.get_round_start(round) > now + max_clock_offset {
             *unobserved_round = round.max(*unobserved_round);

@@ -128,7 +128,7 @@ fn readiness_needs_recent_votes_of_a_majority() {
 
 #[test]
 fn old_certificate_is_no_evidence_after_a_start_with_a_clock_that_is_behind() {
-    for offset_s in [0, 5, 10] {
+    for offset_s in 0..=10 {
         let (mut harness, blocks) = create_confirmed_chain();
         harness.run_rounds(6);
         harness.finalize_block(&blocks[2]);
