@@ -175,6 +175,71 @@ read, not run.
 | Test proposals declare the level that they pay for instead of 0 (ccfebf4) | As strict: the new rule forbids 0, no assertion changed, and a new test has both sides of the limit |
 | The testbed takes `unavailable` for no answer | As strict as for 503. The drain waits for every backfill |
 
+## Fifth pass: protocol version 2
+
+The clients and the checker of this pass were new, written from the promises and the manuals. They share
+no code with `audit/` or the testbed, and are not in the repository.
+
+### Method
+
+Seventeen phases ran side by side on one shared host, each on 4 to 9 processes with emulated 10 Mb/s
+links. Most had 120 tx/s and k = 3; one had 1,500 tx/s, and one k = 20. The traffic had payments, chains
+across nodes, conflicting spends, reference inputs, TTLs from 1 s, passing and failing Plutus V3 scripts,
+invalid transactions and resubmissions. Clients recorded their exchanges with every node, ready or not.
+
+| Promise | Check of the record |
+|---|---|
+| 1 | One confirmed block per height; each `confirmed` answer has the final position and depth k; no node retracts one; a replay on a model ledger finds no double spend |
+| 1, liveness | After each fault, every node confirms a block that was forged after it |
+| 2 | Each committed EB lists signers with 75% of stake, and no announcement commits twice |
+| 3 | One state hash and one transaction list per block; a list of outputs at a block that was later confirmed equals the model's |
+| 4 | Every node is ready at the winning tip within 60 s |
+| 5 | Nothing refused lands; an admission stays known while its disk does, and ends confirmed or finally expired; a final expiry never lands |
+| `integrating.md` | No 404, expiry, 400 or older list of outputs for what any node has confirmed; 200 for a pending transaction; events and the feed resume on any node, without a gap |
+| `protocol.md`, `votes.md` | Nothing lands at or after its TTL under version 2; a minority is unready after 2.5 rounds |
+
+Ten kinds of mutation of a record were each detected. The checker also found, on nodes that still ran
+378f0d6, that release's known 400 for a pending transaction.
+
+Not checked: the signatures of certificates, dishonest pools, power loss, a full disk, `cip164` and latency.
+
+### Findings, on 8802bc2 to ccbe39a
+
+| # | Finding | Outcome |
+|---|---|---|
+| 18 | Once a burst had ended, EBs left the first three bodies of a long chain to RBs, and so could select none of it | Fixed in ccbe39a |
+| 19 | A partitioned minority restarted with its clocks 62 s behind, and took its last certificate for recent. For 5 s it gave 328 stale answers, mostly `unknown` for confirmed transactions | Fixed in 2875e5a. That left a stored certificate whose round began just after the start, fixed in a6d8592. Readiness after a start can now take one round more |
+| 20 | Two pools restarted in a partition with their clocks an hour ahead, and forged. Once corrected, they were ready, but cast no vote and reported nothing | 4499e59 reports `future_slot_signed`. They still wait, because their vote for the future round could surround a new one |
+| 21 | The [query benchmark](queries.md#collapse-on-a-busy-host) collapsed | e83dda9 |
+| 22 | A child without a TTL stays `expired` without `final` if its node never had its parent's bytes on disk, and the parent is lost in a crash | Open, and documented in `mempool.md`. 5 of 1.6 million transactions in both passes |
+| 23 | Admission validates 50 ms of work at once, so it answers 425 to about 3 of each batch of 10 transactions with 440 large references | Open. A client that retries landed all 600, within 20 s |
+| 24 | Two nodes with one key displace each other's connections and rarely forge, so in 4 of 9 runs on cc94468 neither reported `duplicate_producer` within 90 s. The pool is in effect offline | Open. Only their peers see the displacement |
+
+By argument, a node with neither a store nor a signing record can still take a peer's old certificate
+for recent, if its clock is behind and it first receives that certificate in what it takes for its lifetime.
+
+### Verdict on cc94468
+
+No promise was broken: 827,132 transactions, of which 637,902 were confirmed, 610,868 of them in EBs,
+15,457 with scripts and 7,200 with short TTLs; 5.2 million statuses. Two phases had finding 22.
+
+| Faults | Slowest convergence |
+|---|---:|
+| Old or empty disks on 2 or 3 of 4 pools, also while the fourth is paused or down | 8 s |
+| The same with the signing records, while the fourth runs | 9 s |
+| Partitions of 2, 3 and 4 of 8 pools, changing ones, and an even one of 130 s | 4 s |
+| Clock steps of -62 s to +1 h on one to all pools, also at a start and in a partition | 7 s |
+| Pruning on every node, with a pause of 250 s, an old and an empty disk | 15 s |
+| Snapshot sync, also killed, and from an empty disk across epochs | 19 s |
+| `kill -9` of every node at once, repeatedly, also at 1,500 tx/s | 8 s |
+| Rolling upgrade from 378f0d6, activation, then a disk of that release; lost disks under version 1 | 10 s |
+| Random pauses, partitions, kills and lost disks | 5 s |
+
+The checker changed three times. It first took `pending` and `included` in a minority for stale, but
+neither is final. Its drain was shorter than the 180 s after which version 1 makes an expiry final. And
+it now expects `future_slot_signed` in the phase of finding 20. In the first pass, a stray signal ended
+the pause of 250 s after 187 s.
+
 ## Decisions in the checker
 
 **Objects, not a list of transactions.** `/v1/blocks/{height}/raw` lists transactions without

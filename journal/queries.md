@@ -43,6 +43,24 @@ query phase had not ended when it was stopped, 330 s after the start, although t
 on time. The cause was not traced. The client had neither a timeout nor a bound on its connections;
 it now has both, but has not run since.
 
+## Collapse on a busy host
+
+Status queries in the same benchmark, with phases of 20 to 30 s, at load averages of 24 to 46 on 32 cores:
+
+| Code | Runs | p50 | p99 |
+|---|---:|---:|---:|
+| 378f0d6 | 1 | 4.0 ms | 1.8 s |
+| ccbe39a | 3 | 2.1-11 s | 3.6-14.5 s |
+| Pages of outputs serialized without a JSON tree (e83dda9) | 5 | 1.6-3.5 ms | 0.45-1.6 s |
+| That, and a queue per query class in place of its semaphore | 1 | 2.6 ms | 0.83 s |
+
+Allocation was the largest cost in the API's own code. A client's queries share its 32 permits, so slow
+pages delay its statuses too. The queue was a wrong guess: the semaphore had 0.80 s beside it, and at a
+load average of 65 the queue also collapsed, to 8.5 s. It was not kept.
+
+The remaining p99 was not traced. A second client with open connections waited at most 167 ms, which
+points to the burst of new connections at the start of the phase.
+
 ## A stale answer after a pause
 
 The audit found a 404 for a confirmed transaction, right after a 70 s pause. Because queries do not
