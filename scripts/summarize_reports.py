@@ -46,7 +46,7 @@ COLUMNS = [
     Column("Seeds", "seed", "d"),
     Column("p50, s", "latency_s.p50", ".1f"),
     Column("p99, s", "latency_s.p99", ".1f"),
-    Column("Confirmed p99, s", "confirmation_latency_s.p99", ".0f", max),
+    Column("Confirmed p99, s", "confirmation_latency_s.p99", ".0f", max, ""),
     Column("Refused", "refused_count", ",d", max),
     Column("Expired", "expired_count", ",d", max),
     Column("Landed, tx/s", "landed_tx_per_s", ",.0f", min),
@@ -55,9 +55,11 @@ COLUMNS = [
     Column("Lag p99, s", "execution_lag_s.p99", ".2f", max, ""),
     Column("Empty from lag", "lag_empty_block_fraction", ".1%", max, ""),
     Column("Orphans", "orphaned_block_fraction", ".1%", max, ""),
+    Column("Converged, s", "max_convergence_s", ".1f", max, ""),
     Column("Wire", "wire_bytes_per_payload_byte", ".2f", max, ""),
     Column("Cores", "cpu_cores_per_node", ".2f", max, ""),
     Column("MiB", "peak_rss_mib", ".0f", max, ""),
+    Column("Host CPU", "host_cpu_fraction", ".0%", max, ""),
 ]
 
 
