@@ -43,6 +43,7 @@ class Column:
 
 
 COLUMNS = [
+    Column("Nodes", "node_count", ",d", min),
     Column("Seeds", "seed", "d"),
     Column("p50, s", "latency_s.p50", ".1f"),
     Column("p99, s", "latency_s.p99", ".1f"),
@@ -64,14 +65,13 @@ COLUMNS = [
 
 
 def read_reports(directory: Path) -> dict[str, dict[str, list[Report]]]:
-    """Returns the reports by network, and then by the name of their directory without its seed."""
+    """Returns the reports by mode, and then by the name of their directory without its seed."""
     reports: dict[str, dict[str, list[Report]]] = defaultdict(lambda: defaultdict(list))
     for path in sorted(directory.rglob("report.json")):
         report = json.loads(path.read_text(encoding="utf-8"))
-        nodes = "processes" if report["mode"] == "processes" else "simulated nodes"
-        network = f"{report['node_count']:,} {nodes}, `{report['chain_rule']}`"
+        mode = "Processes" if report["mode"] == "processes" else "Simulated"
         name = SEED_SUFFIX.sub("", path.parent.relative_to(directory).as_posix())
-        reports[network][name].append(report)
+        reports[mode][name].append(report)
     return reports
 
 
@@ -121,8 +121,8 @@ def main() -> None:
     if not reports:
         parser.error(f"directory {arguments.directory} contains no report.json")
     format_reports = format_stages if arguments.stages else format_figures
-    for network, reports_by_name in reports.items():
-        print(f"### {network}\n\n{format_reports(reports_by_name)}\n")
+    for mode, reports_by_name in reports.items():
+        print(f"### {mode}\n\n{format_reports(reports_by_name)}\n")
 
 
 if __name__ == "__main__":
