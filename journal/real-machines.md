@@ -207,3 +207,23 @@ A single cut-off node answers 503, and its clients fail over: about 0.1% of the 
 minutes. A cut-off tenth of the stake keeps serving on its own fork, and 9-12% of the rows were refused or
 expired. In one run, 130 s after healing, 5% of new rows still failed, most likely because the
 generator keeps spending the outputs of expired ones.
+
+## Protocol version 2 on one-core machines
+
+The set-up is that of runs 8 to 10. The simulator had predicted a p99 of about 15 s for every row.
+
+| Commit | Machines, surge | EBs certified | p50 | p99 | Δ | Convergence after power loss; after the pause |
+|---|---|---:|---:|---:|---:|---|
+| b5e7c31 | 12, 130 s | 34 of 69 | 25.6 s | 51.1 s | 3.21 s | 6.7 s; 16.2 s |
+| a04d9ee | 60, 170 s | 41 of 106 | 123 s | Miss | 1.74 s | 7.7 s; 7.9 s |
+| 7bdda90 | 60, 205 s | 196 of 244 | 7.4 s | 23.5 s | 0.45 s | **65.2 s**; 53.2 s |
+| cd904f7 | 60, 1,500 s | 1,186 of 1,549 | 8.2 s | 18.8 s | 0.50 s | 43.6 s; 27.9 s |
+
+The first three were read before they had drained. The second collapsed after a minute, before any fault:
+39 of 58 drafts were late, producers bypassed EBs that they were still validating, and one node bundled 70%
+of its transactions again. [scarce-cpu.md](scarce-cpu.md) has the fixes. The third broke promise 4, because
+catching up was bound by the CPU. Its p99 comes from one gap of about 20 s between blocks.
+
+The wrong guess was that a design tuned in the simulator would carry over. The simulator gives each node
+several cores, as run 1 had already shown. Run on 12 machines before tuning anything. The failed rehearsals
+are why 600 machines were not tried.
