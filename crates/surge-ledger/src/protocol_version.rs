@@ -32,6 +32,7 @@ pub struct ProtocolVersion(#[n(0)] pub u16);
 impl ProtocolVersion {
     pub const V1: Self = Self(1);
     pub const V2: Self = Self(2);
+    pub const V3: Self = Self(3);
     /// The newest version that this software implements. A new genesis starts at it.
     pub const LATEST: Self = Self::V2;
 
