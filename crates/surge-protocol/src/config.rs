@@ -2,7 +2,7 @@
 
 use std::{net::SocketAddr, time::Duration};
 
-use crate::chain::ChainPoint;
+use crate::ChainPoint;
 
 /// Reached by an outage of about four minutes in a surge, which replay repays in 50 s.
 pub const DEFAULT_SNAPSHOT_THRESHOLD: Duration = Duration::from_secs(15);

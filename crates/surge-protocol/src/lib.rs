@@ -60,4 +60,4 @@ pub use store::{
     ObjectKey, Record, RecoveredState, SignedKind, Store, TransactionLocation, WriteTicket,
     get_sync_interval,
 };
-pub use view::{BranchView, ChainView};
+pub use view::{BranchView, ChainPoint, ChainView};

@@ -2,8 +2,36 @@
 
 use std::sync::Arc;
 
-use surge_consensus::{AnnouncementId, AppliedBlock, Height, ValidatedEb};
+use minicbor::{CborLen, Decode, Encode};
+use surge_consensus::{AnnouncementId, AppliedBlock, BlockHash, Header, Height, ValidatedEb};
 use surge_ledger::{LedgerState, TransactionId};
+
+/// A position in the block tree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct ChainPoint {
+    #[n(0)]
+    pub height: Height,
+    #[n(1)]
+    pub hash: BlockHash,
+}
+
+impl From<&Header> for ChainPoint {
+    fn from(header: &Header) -> Self {
+        Self {
+            height: header.height,
+            hash: header.hash(),
+        }
+    }
+}
+
+impl From<&AppliedBlock> for ChainPoint {
+    fn from(block: &AppliedBlock) -> Self {
+        Self {
+            height: block.height,
+            hash: block.hash,
+        }
+    }
+}
 
 /// The selected chain from the newest confirmed block to the tip.
 #[derive(Clone, Debug)]

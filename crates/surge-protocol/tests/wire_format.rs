@@ -6,7 +6,8 @@ use minicbor::{Decode, Encode};
 use surge_consensus::testing::{BlockContent, TestNetwork, create_proposal, select_bundles};
 use surge_consensus::*;
 use surge_crypto::{Hash32, codec};
-use surge_protocol::chain::{ChainMessage, ChainPoint};
+use surge_protocol::ChainPoint;
+use surge_protocol::chain::ChainMessage;
 use surge_protocol::clock::ClockMessage;
 use surge_protocol::diffusion::{
     BundleOffer, ChunkMessage, DiffusionMessage, PartKey, SegmentKey, SnapshotDescriptor,

@@ -5,7 +5,7 @@ use std::{
     net::{SocketAddr, ToSocketAddrs},
 };
 
-use surge_protocol::{NodeSettings, chain::ChainPoint, peers::ConfiguredAddresses};
+use surge_protocol::{ChainPoint, NodeSettings, peers::ConfiguredAddresses};
 
 use crate::{NodeConfig, PeerConfig, config::convert_to_bytes_per_s};
 

@@ -1,38 +1,13 @@
 //! Peer messages about ranking block headers.
 
 use minicbor::{CborLen, Decode, Encode};
-use surge_consensus::{AppliedBlock, BlockHash, Header, Height};
+use surge_consensus::{BlockHash, Header, Height};
+
+use crate::ChainPoint;
 
 /// Upper bound on the headers in one [`ChainMessage::Headers`]. The state machine verifies them
 /// on its own thread, so a batch must take well under a tick.
 pub const MAX_HEADER_BATCH_COUNT: usize = 32;
-
-/// A position in the block tree.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
-pub struct ChainPoint {
-    #[n(0)]
-    pub height: Height,
-    #[n(1)]
-    pub hash: BlockHash,
-}
-
-impl From<&Header> for ChainPoint {
-    fn from(header: &Header) -> Self {
-        Self {
-            height: header.height,
-            hash: header.hash(),
-        }
-    }
-}
-
-impl From<&AppliedBlock> for ChainPoint {
-    fn from(block: &AppliedBlock) -> Self {
-        Self {
-            height: block.height,
-            hash: block.hash,
-        }
-    }
-}
 
 /// A peer message about ranking block headers.
 #[derive(Clone, Debug, Encode, Decode, CborLen)]

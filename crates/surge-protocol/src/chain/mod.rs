@@ -31,13 +31,13 @@ use surge_ledger::WriteSetSegment;
 use tracing::{error, warn};
 
 pub(crate) use self::catch_up::ReplayMode;
-pub use self::message::{ChainMessage, ChainPoint, MAX_HEADER_BATCH_COUNT};
+pub use self::message::{ChainMessage, MAX_HEADER_BATCH_COUNT};
 use self::{
     confirmation::Confirmation, execution::Execution, header_server::HeaderServer,
     header_sync::HeaderSync, tree::BlockTree,
 };
 use crate::{
-    ChainView, Effects, PeerId, Priority, RecoveredState,
+    ChainPoint, ChainView, Effects, PeerId, Priority, RecoveredState,
     diffusion::{Demand, Diffusion},
     endorsement::Endorsement,
 };

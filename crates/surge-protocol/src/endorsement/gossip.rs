@@ -7,7 +7,7 @@ use rand::seq::IteratorRandom;
 use surge_consensus::{Anchor, AnnouncementId, FollowUp};
 
 use super::{Endorsement, graph::PendingEb};
-use crate::{Effects, PeerId, Priority, chain::Chain};
+use crate::{Effects, PeerId, Priority};
 
 /// Upper bound on the follow-ups that answer one [`EndorsementMessage::GetAncestry`].
 const MAX_ANCESTRY_COUNT: usize = 8;
@@ -35,26 +35,11 @@ impl Endorsement {
         self.peers.remove(&peer);
     }
 
-    pub fn handle_message(
-        &mut self,
-        effects: &mut Effects,
-        chain: &Chain,
-        peer: PeerId,
-        message: EndorsementMessage,
-    ) {
-        match message {
-            EndorsementMessage::FollowUp(follow_up) => {
-                self.handle_follow_up(effects, chain, Some(peer), follow_up)
-            }
-            EndorsementMessage::GetAncestry(id) => self.serve_ancestry(effects, peer, id),
-        }
-    }
-
-    /// Accepts a follow-up from a peer, or from this node if `source` is `None`.
+    /// Accepts a follow-up of `anchor` from a peer, or from this node if `source` is `None`.
     pub fn handle_follow_up(
         &mut self,
         effects: &mut Effects,
-        chain: &Chain,
+        anchor: Anchor,
         source: Option<PeerId>,
         follow_up: FollowUp,
     ) {
@@ -62,9 +47,6 @@ impl Endorsement {
         if self.graph.entries.contains_key(&announcement.id()) {
             return;
         }
-        let Some(anchor) = chain.get_anchor(&announcement.anchor) else {
-            return;
-        };
         let entry = PendingEb::new(
             &self.config,
             announcement.clone(),
@@ -113,7 +95,7 @@ impl Endorsement {
         }
     }
 
-    fn serve_ancestry(&mut self, effects: &mut Effects, peer: PeerId, id: AnnouncementId) {
+    pub fn serve_ancestry(&mut self, effects: &mut Effects, peer: PeerId, id: AnnouncementId) {
         let Some(next_serve_time) = self
             .peers
             .get_mut(&peer)

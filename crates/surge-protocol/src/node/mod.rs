@@ -8,12 +8,13 @@ use surge_consensus::{ChainConfig, NodeKeys, PoolKeys, Timestamp};
 use surge_ledger::VerifiedTransaction;
 
 use crate::{
-    ClientKey, Effects, Event, JobResult, Message, Metric, NodeSettings, Notification, Output,
-    PeerId, Problem, ProtocolLimits, RecoveredState, StateMachine, SubmissionId, SubmitError,
-    chain::{Chain, ChainPoint},
+    ChainPoint, ClientKey, Effects, Event, JobResult, Message, Metric, NodeSettings, Notification,
+    Output, PeerId, Problem, ProtocolLimits, RecoveredState, StateMachine, SubmissionId,
+    SubmitError,
+    chain::Chain,
     clock::Clock,
     diffusion::{Demand, Diffusion},
-    endorsement::Endorsement,
+    endorsement::{Endorsement, EndorsementMessage},
     finality::{Finality, SigningRecord},
     health::{Health, OwnBlocks},
     mempool::Mempool,
@@ -215,9 +216,11 @@ impl Node {
             _ if !self.peers.is_active(peer) => {}
             Message::Clock(message) => self.clock.handle_message(effects, peer, message),
             Message::Chain(message) => self.chain.handle_message(effects, peer, message),
-            Message::Endorsement(message) => {
-                self.endorsement
-                    .handle_message(effects, &self.chain, peer, message)
+            Message::Endorsement(EndorsementMessage::FollowUp(follow_up)) => {
+                self.route_follow_up(Some(peer), follow_up)
+            }
+            Message::Endorsement(EndorsementMessage::GetAncestry(id)) => {
+                self.endorsement.serve_ancestry(effects, peer, id)
             }
             Message::Diffusion(message) => self.diffusion.handle_message(effects, peer, message),
             Message::Votes(message) => self.votes.handle_message(effects, peer, message),

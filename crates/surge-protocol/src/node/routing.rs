@@ -1,10 +1,10 @@
 //! Delivers the events of each component to the others.
 
-use surge_consensus::{CheckpointCertificate, VoteSubject};
+use surge_consensus::{CheckpointCertificate, FollowUp, VoteSubject};
 
 use super::Node;
 use crate::{
-    Notification, ProtocolLimits,
+    Notification, PeerId, ProtocolLimits,
     chain::ChainEvent,
     diffusion::{Demand, DiffusionEvent},
     endorsement::EndorsementEvent,
@@ -67,10 +67,18 @@ impl Node {
                 slot,
                 data,
             } => {
-                self.endorsement
-                    .handle_follow_up(effects, &self.chain, None, follow_up);
-                self.diffusion.publish_endorser_block(effects, slot, data);
+                self.route_follow_up(None, follow_up);
+                self.diffusion
+                    .publish_endorser_block(&mut self.effects, slot, data);
             }
+        }
+    }
+
+    /// Ignores a follow-up whose anchor the chain does not know.
+    pub(super) fn route_follow_up(&mut self, source: Option<PeerId>, follow_up: FollowUp) {
+        if let Some(anchor) = self.chain.get_anchor(&follow_up.announcement().anchor) {
+            self.endorsement
+                .handle_follow_up(&mut self.effects, anchor, source, follow_up);
         }
     }
 

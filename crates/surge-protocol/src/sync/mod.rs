@@ -16,9 +16,9 @@ use surge_ledger::PoolId;
 
 use self::{backfill::Backfill, snapshot::SnapshotSync, status::SyncStatus};
 use crate::{
-    ChainView, ConfirmedBlock, Effects, Metric, NodeSettings, PeerId, PeerInfo, Priority, Problem,
-    RecoveredState, VersionedMessage,
-    chain::{Chain, ChainMessage, ChainPoint},
+    ChainPoint, ChainView, ConfirmedBlock, Effects, Metric, NodeSettings, PeerId, PeerInfo,
+    Priority, Problem, RecoveredState, VersionedMessage,
+    chain::{Chain, ChainMessage},
     finality::Finality,
     metric::list_metrics,
     token_bucket::TokenBucket,

@@ -6,8 +6,7 @@ use surge_consensus::Height;
 
 use super::{SyncJobResult, SyncMessage};
 use crate::{
-    ChainView, Effects, Job, JobClass, PeerId, Store, chain::ChainPoint, cost,
-    token_bucket::TokenBucket,
+    ChainPoint, ChainView, Effects, Job, JobClass, PeerId, Store, cost, token_bucket::TokenBucket,
 };
 
 /// The most outcomes that fit in a message, and so the most blocks that one snapshot replaces.

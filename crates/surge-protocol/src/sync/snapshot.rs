@@ -14,8 +14,8 @@ use tracing::warn;
 use self::attempt::Attempt;
 use super::outcomes::MAX_OUTCOME_COUNT;
 use crate::{
-    Effects, Metric, PeerId, Priority, SnapshotImport,
-    chain::{Chain, ChainPoint, ReplayMode},
+    ChainPoint, Effects, Metric, PeerId, Priority, SnapshotImport,
+    chain::{Chain, ReplayMode},
     diffusion::{Demand, Diffusion, SnapshotDemand, SnapshotStatus},
     finality::Finality,
     metric::list_metrics,

@@ -2,7 +2,8 @@
 
 use surge_consensus::{testing::*, *};
 use surge_ledger::ProtocolVersion;
-use surge_protocol::chain::{ChainMessage, ChainPoint};
+use surge_protocol::ChainPoint;
+use surge_protocol::chain::ChainMessage;
 
 use crate::harness::Harness;
 

@@ -5,9 +5,7 @@ use std::sync::Arc;
 use surge_consensus::{testing::*, *};
 use surge_ledger::WriteSetForm;
 use surge_protocol::{
-    Message, ObjectKey,
-    chain::{ChainMessage, ChainPoint},
-    diffusion::DiffusionMessage,
+    ChainPoint, Message, ObjectKey, chain::ChainMessage, diffusion::DiffusionMessage,
 };
 
 use crate::harness::Harness;

@@ -1,11 +1,7 @@
 //! A producer signs many headers for one election, and delivers them in responses.
 
 use surge_consensus::{testing::*, *};
-use surge_protocol::{
-    PeerId,
-    chain::{ChainMessage, ChainPoint},
-    votes::VoteMessage,
-};
+use surge_protocol::{ChainPoint, PeerId, chain::ChainMessage, votes::VoteMessage};
 
 use crate::harness::{Harness, get_announcement_id};
 

@@ -6,7 +6,8 @@ use surge_consensus::{testing::*, *};
 use surge_ledger::ProtocolVersion;
 use surge_ledger::Slot;
 use surge_protocol::{
-    chain::{ChainMessage, ChainPoint},
+    ChainPoint,
+    chain::ChainMessage,
     diffusion::Diffusion,
     endorsement::EndorsementMessage,
     finality::{FinalityMessage, SigningRecord},

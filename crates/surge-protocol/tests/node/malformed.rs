@@ -1,10 +1,7 @@
 //! Correctly signed messages whose content breaks a limit or contradicts itself.
 
 use surge_consensus::{testing::*, *};
-use surge_protocol::{
-    chain::{ChainMessage, ChainPoint},
-    endorsement::EndorsementMessage,
-};
+use surge_protocol::{ChainPoint, chain::ChainMessage, endorsement::EndorsementMessage};
 
 use crate::harness::Harness;
 

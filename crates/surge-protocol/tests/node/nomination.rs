@@ -1,7 +1,7 @@
 //! Fork choice and the cool-down after a withheld checkpoint certificate.
 
 use surge_consensus::*;
-use surge_protocol::chain::ChainPoint;
+use surge_protocol::ChainPoint;
 
 use crate::{
     confirmation::{certify_link, create_status},

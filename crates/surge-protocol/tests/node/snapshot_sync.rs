@@ -5,8 +5,8 @@ use std::{sync::Arc, time::Duration};
 use surge_consensus::{testing::*, *};
 use surge_ledger::{ProtocolVersion, VerifiedTransaction};
 use surge_protocol::{
-    Admission, AdmissionStatus, Message, Problem, Store,
-    chain::{ChainMessage, ChainPoint},
+    Admission, AdmissionStatus, ChainPoint, Message, Problem, Store,
+    chain::ChainMessage,
     diffusion::{DiffusionMessage, SnapshotMessage},
 };
 

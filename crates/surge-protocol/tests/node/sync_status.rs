@@ -6,9 +6,7 @@ use surge_consensus::{testing::*, *};
 use surge_crypto::{Hash32, ed25519};
 use surge_ledger::ProtocolVersion;
 use surge_protocol::{
-    Event, Message, PeerId, PeerInfo, Problem,
-    chain::{ChainMessage, ChainPoint},
-    peers::PeerMessage,
+    ChainPoint, Event, Message, PeerId, PeerInfo, Problem, chain::ChainMessage, peers::PeerMessage,
     votes::VoteMessage,
 };
 

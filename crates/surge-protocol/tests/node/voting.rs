@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use surge_consensus::{testing::*, *};
 use surge_ledger::{Output, Value, verify_transaction};
-use surge_protocol::{Object, chain::ChainPoint, diffusion::DiffusionMessage};
+use surge_protocol::{ChainPoint, Object, diffusion::DiffusionMessage};
 
 use crate::harness::{Harness, get_announcement_id};
 

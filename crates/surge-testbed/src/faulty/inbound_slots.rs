@@ -10,8 +10,8 @@ use rand::Rng;
 use surge_consensus::{BlockHash, Timestamp};
 use surge_crypto::Hash32;
 use surge_protocol::{
-    Event, Message, Output, PeerId, Priority,
-    chain::{ChainMessage, ChainPoint},
+    ChainPoint, Event, Message, Output, PeerId, Priority,
+    chain::ChainMessage,
     clock::ClockMessage,
     diffusion::{BundleOffer, DiffusionMessage},
     peers::PeerMessage,

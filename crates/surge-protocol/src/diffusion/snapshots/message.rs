@@ -5,7 +5,7 @@ use minicbor::{CborLen, Decode, Encode};
 use surge_consensus::Bitmap;
 use surge_crypto::{Hash32, codec};
 
-use crate::chain::ChainPoint;
+use crate::ChainPoint;
 use crate::diffusion::{ShortId, message::read_prefix};
 
 /// Determines all parts of a snapshot. Nothing but the restored state's hash proves it true.

@@ -22,7 +22,7 @@ use self::{
     download::Download,
 };
 use super::{Diffusion, DiffusionEvent, DiffusionMessage, peer::PeerIndex};
-use crate::{Effects, PeerId, chain::ChainPoint};
+use crate::{ChainPoint, Effects, PeerId};
 
 /// Period at which a node that needs a snapshot asks every peer for an offer.
 const QUERY_INTERVAL: Duration = Duration::from_millis(400);

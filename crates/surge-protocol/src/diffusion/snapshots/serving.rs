@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::{PartKey, Snapshot, SnapshotJobResult, SnapshotMessage, contents::Part};
-use crate::chain::ChainPoint;
+use crate::ChainPoint;
 use crate::diffusion::{Diffusion, DiffusionMessage, peer::PeerIndex, server::send_replies};
 use crate::{Effects, Job, JobClass, PeerId, Priority, cost};
 

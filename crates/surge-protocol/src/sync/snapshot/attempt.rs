@@ -10,8 +10,8 @@ use surge_consensus::{
 use surge_crypto::Hash32;
 
 use crate::{
-    Effects, Job, JobClass, PeerId, Priority, SnapshotImport,
-    chain::{Chain, ChainPoint},
+    ChainPoint, Effects, Job, JobClass, PeerId, Priority, SnapshotImport,
+    chain::Chain,
     cost,
     diffusion::Diffusion,
     finality::Finality,

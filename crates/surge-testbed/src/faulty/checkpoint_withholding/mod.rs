@@ -19,10 +19,8 @@ use surge_consensus::{
     Timestamp, Vote, VoteSubject,
 };
 use surge_protocol::{
-    ChainView, Event, Message, Priority, Problem,
-    chain::{ChainMessage, ChainPoint},
-    finality::FinalityMessage,
-    votes::VoteMessage,
+    ChainPoint, ChainView, Event, Message, Priority, Problem, chain::ChainMessage,
+    finality::FinalityMessage, votes::VoteMessage,
 };
 
 use self::private_chain::{PrivateChain, contains_block, list_headers};
