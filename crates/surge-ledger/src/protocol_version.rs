@@ -34,17 +34,17 @@ impl ProtocolVersion {
     pub const V2: Self = Self(2);
     pub const V3: Self = Self(3);
     /// The newest version that this software implements. A new genesis starts at it.
-    pub const LATEST: Self = Self::V2;
+    pub const LATEST: Self = Self::V3;
 
     /// Iterates over the versions that this software implements, oldest first.
     pub fn iter_supported() -> impl DoubleEndedIterator<Item = Self> {
         (Self::V1.0..=Self::LATEST.0).map(Self)
     }
 
-    /// Returns the result of the newest version under which `attempt` succeeds, or else the error
-    /// under the newest version.
+    /// Returns the result of the newest version under which the decoder `attempt` succeeds, or else
+    /// the error under the newest version. Versions 2 and 3 have the same decoding rules.
     pub(crate) fn try_each<T, E>(attempt: impl Fn(Self) -> Result<T, E>) -> Result<T, E> {
-        attempt(Self::V2).or_else(|error| attempt(Self::V1).or(Err(error)))
+        attempt(Self::LATEST).or_else(|error| attempt(Self::V1).or(Err(error)))
     }
 
     pub fn is_supported(self) -> bool {

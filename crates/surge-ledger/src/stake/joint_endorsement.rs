@@ -1,7 +1,8 @@
-//! Lets pools whose cold keys are lost, as in a devnet of protocol version 1, endorse version 2.
+//! Lets pools whose cold keys are lost, as in a devnet, endorse protocol version 2 or 3.
 //!
-//! The metadatum `[2, epoch]` never makes a transaction invalid. It has an effect only under
-//! version 1, in a transaction that has a stake action and that the node keys of 75% of stake sign.
+//! The metadatum `[version, epoch]` never makes a transaction invalid. It has an effect only under
+//! an older version, in a transaction that has a stake action and that the node keys of 75% of stake
+//! sign.
 
 use surge_crypto::{Hash28, codec};
 
@@ -11,16 +12,24 @@ use crate::{Epoch, ParameterProposal, PoolStake, ProtocolVersion};
 /// The metadata label of a joint endorsement.
 pub const JOINT_ENDORSEMENT_LABEL: u64 = 78_744;
 
-/// Returns the epoch at which `metadatum` asks for version 2.
-pub(crate) fn decode_joint_endorsement(metadatum: &[u8]) -> Option<Epoch> {
+/// A request to activate `version` at `epoch`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct JointEndorsement {
+    pub version: ProtocolVersion,
+    pub epoch: Epoch,
+}
+
+pub(crate) fn decode_joint_endorsement(metadatum: &[u8]) -> Option<JointEndorsement> {
     let (version, epoch): (ProtocolVersion, _) = codec::decode(metadatum).ok()?;
-    (version == ProtocolVersion::V2).then_some(epoch)
+    matches!(version, ProtocolVersion::V2 | ProtocolVersion::V3)
+        .then_some(JointEndorsement { version, epoch })
 }
 
 impl StakeState {
     /// Sets the endorsement of each pool whose node key is in the sorted `signers`, if those pools
     /// have a quorum.
-    pub fn endorse_jointly(&mut self, signers: &[Hash28], epoch: Epoch) {
+    pub(crate) fn endorse_jointly(&mut self, signers: &[Hash28], endorsement: JointEndorsement) {
+        let JointEndorsement { version, epoch } = endorsement;
         let sum_stake = |pools: &[PoolStake]| {
             pools
                 .iter()
@@ -37,7 +46,7 @@ impl StakeState {
             return;
         }
         for pool in pools {
-            let changes = [("protocol_version".to_owned(), ProtocolVersion::V2.0.into())].into();
+            let changes = [("protocol_version".to_owned(), version.0.into())].into();
             self.pools.update(&pool.id, |pool| {
                 pool.endorsement = Some(ParameterProposal { epoch, changes })
             });

@@ -19,7 +19,7 @@ pub use accounts::AccountStatus;
 pub use action::{Margin, PoolParameters, StakeAction};
 use hashed_map::HashedMap;
 pub use joint_endorsement::JOINT_ENDORSEMENT_LABEL;
-pub(crate) use joint_endorsement::decode_joint_endorsement;
+pub(crate) use joint_endorsement::{JointEndorsement, decode_joint_endorsement};
 use minicbor::{CborLen, Decode, Encode};
 pub(crate) use pool_update::{MIN_KEY_REGISTRATION_BYTES, decode_pool_update, encode_pool_update};
 pub use pool_update::{POOL_METADATA_LABEL, ParameterProposal, PoolKeyRegistration, PoolUpdate};

@@ -240,10 +240,10 @@ impl LedgerBatch {
         };
         let mut stake = StakeState::clone(&self.state.stake);
         let flows = stake.apply_actions(transaction.stake_actions(), &environment)?;
-        if let (Some(epoch), ProtocolVersion::V1) =
-            (extras.joint_endorsement, self.context.protocol_version)
+        if let Some(endorsement) = extras.joint_endorsement
+            && endorsement.version > self.context.protocol_version
         {
-            stake.endorse_jointly(transaction.signers(), epoch);
+            stake.endorse_jointly(transaction.signers(), endorsement);
         }
         Ok((Some(Arc::new(stake)), flows))
     }

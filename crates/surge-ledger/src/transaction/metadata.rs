@@ -8,8 +8,8 @@ use surge_crypto::codec;
 
 use crate::cbor::{self, Fields, MAX_CHUNK_BYTES};
 use crate::{
-    Epoch, JOINT_ENDORSEMENT_LABEL, Language, NativeScript, POOL_METADATA_LABEL, ProtocolVersion,
-    Script, StakeAction, TransactionError, stake,
+    JOINT_ENDORSEMENT_LABEL, Language, NativeScript, POOL_METADATA_LABEL, ProtocolVersion, Script,
+    StakeAction, TransactionError, stake,
 };
 
 /// The tag of auxiliary data in the format introduced by Alonzo.
@@ -21,8 +21,7 @@ const PLUTUS_SCRIPT_FIELDS: [(usize, Language); 3] =
 #[derive(Default)]
 pub struct MetadataActions {
     pub pool_update: Option<StakeAction>,
-    /// The epoch of a joint endorsement.
-    pub joint_endorsement: Option<Epoch>,
+    pub joint_endorsement: Option<stake::JointEndorsement>,
 }
 
 /// Checks the auxiliary data `item`, which may be null.

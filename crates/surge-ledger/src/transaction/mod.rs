@@ -69,8 +69,7 @@ pub(crate) struct Extras {
     pub failed_script: Option<Hash28>,
     /// In order of application: withdrawals, certificates, pool updates.
     pub stake_actions: Vec<StakeAction>,
-    /// The epoch of a joint endorsement.
-    pub joint_endorsement: Option<crate::Epoch>,
+    pub joint_endorsement: Option<crate::stake::JointEndorsement>,
     pub plutus: Option<Box<PlutusFields>>,
     /// Why it is valid only under protocol version 1.
     pub v2_error: Option<Box<TransactionError>>,

@@ -182,11 +182,15 @@ fn omitted_parameters_of_version_1_keep_their_defaults() {
 }
 
 #[test]
-fn a_joint_endorsement_needs_version_1_and_the_node_keys_of_a_quorum() {
+fn a_joint_endorsement_needs_an_older_version_and_the_node_keys_of_a_quorum() {
     for (version, endorsed_version, signers, expected_count) in [
         (1, 2, &GENESIS_POOLS[..], 2),
         (1, 2, &GENESIS_POOLS[..1], 0),
-        (1, 3, &GENESIS_POOLS[..], 0),
+        (1, 3, &GENESIS_POOLS[..], 2),
+        (2, 3, &GENESIS_POOLS[..], 2),
+        (2, 3, &GENESIS_POOLS[..1], 0),
+        (2, 4, &GENESIS_POOLS[..], 0),
+        (3, 3, &GENESIS_POOLS[..], 0),
         (2, 2, &GENESIS_POOLS[..], 0),
     ] {
         let mut chain = Chain::new().with_version(ProtocolVersion(version));
@@ -200,7 +204,7 @@ fn a_joint_endorsement_needs_version_1_and_the_node_keys_of_a_quorum() {
             .unwrap();
         let expected = ParameterProposal {
             epoch: 7,
-            changes: [("protocol_version".to_owned(), 2)].into(),
+            changes: [("protocol_version".to_owned(), endorsed_version)].into(),
         };
         let proposals = chain
             .state

@@ -76,9 +76,9 @@ pub enum PoolCommand {
         #[command(flatten)]
         signers: Signers,
     },
-    /// Endorses protocol version 2 without cold keys, for pools that together have 75% of stake.
+    /// Endorses a protocol version without cold keys, for pools that together have 75% of stake.
     EndorseVersion {
-        #[arg(long, value_parser = clap::value_parser!(u16).range(2..=2))]
+        #[arg(long, value_parser = clap::value_parser!(u16).range(2..=3))]
         version: u16,
         /// The first epoch with the new version: at least two after the current one.
         #[arg(long)]
@@ -288,7 +288,7 @@ async fn endorse_jointly(
 ) -> Result<()> {
     let active_version = wallet.parameters.protocol_version;
     ensure!(
-        active_version == ProtocolVersion::V1,
+        active_version < ProtocolVersion(version),
         "the chain is already at protocol version {active_version}"
     );
     check_proposal_epoch(epoch, wallet)?;
