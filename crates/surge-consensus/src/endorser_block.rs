@@ -320,6 +320,8 @@ pub(crate) fn apply_endorser_block(
         config.create_batch_context(&context.parameters, slot, context.epoch, Lane::Endorser);
     let mut batch = ledger.begin_batch(&context.parameters.ledger, batch_context);
     batch.set_work_limit(context.parameters.get_work_limits().max_eb_ns);
+    // Voters check the accounts, in the anchor's state. `ledger` may be a later one.
+    batch.assume_zero_withdrawals_checked();
     for transaction in data.iter_transactions() {
         batch
             .apply(transaction)

@@ -141,12 +141,13 @@ impl StakeState {
         Ok(())
     }
 
-    pub(super) fn withdraw_rewards(
-        &mut self,
+    /// Returns the account of `credential`, if it is registered and its reward balance is `amount`.
+    pub(super) fn require_balance(
+        &self,
         credential: &Credential,
         amount: Coin,
-    ) -> Result<(), StakeError> {
-        let mut account = self.require_account(credential)?;
+    ) -> Result<Account, StakeError> {
+        let account = self.require_account(credential)?;
         let expected = self.get_reward_balance(&account);
         if amount != expected {
             return Err(StakeError::WrongWithdrawal {
@@ -154,6 +155,15 @@ impl StakeState {
                 expected,
             });
         }
+        Ok(account)
+    }
+
+    pub(super) fn withdraw_rewards(
+        &mut self,
+        credential: &Credential,
+        amount: Coin,
+    ) -> Result<(), StakeError> {
+        let mut account = self.require_balance(credential, amount)?;
         account.reward_offset = account
             .reward_offset
             .wrapping_sub(FixedPoint::from_integer(amount));

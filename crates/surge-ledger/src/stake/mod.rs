@@ -120,6 +120,16 @@ impl StakeState {
         Ok(flows)
     }
 
+    /// Checks each withdrawal among `actions` against its account, without applying it.
+    pub fn check_withdrawals(&self, actions: &[StakeAction]) -> Result<(), StakeError> {
+        for action in actions {
+            if let StakeAction::Withdraw { address, amount } = action {
+                self.require_balance(&address.credential, *amount)?;
+            }
+        }
+        Ok(())
+    }
+
     fn get_locked_coin(&self) -> u128 {
         u128::from(self.deposits) + u128::from(self.rewards)
     }

@@ -48,6 +48,7 @@ pub struct LedgerBatch {
     work_limit: Work,
     consumed_work: Cell<Work>,
     runs_scripts: bool,
+    checks_zero_withdrawals: bool,
 }
 
 /// What a valid transaction does to a batch.
@@ -72,7 +73,17 @@ impl LedgerState {
             work_limit: Work::MAX,
             consumed_work: Cell::new(0),
             runs_scripts: true,
+            checks_zero_withdrawals: true,
         }
+    }
+
+    /// Checks that each account from which `transaction` withdraws is registered, and that the
+    /// amount equals its reward balance.
+    pub fn check_withdrawals(
+        &self,
+        transaction: &VerifiedTransaction,
+    ) -> Result<(), TransactionError> {
+        Ok(self.stake.check_withdrawals(transaction.stake_actions())?)
     }
 }
 
@@ -96,6 +107,12 @@ impl LedgerBatch {
     /// have passed [`Self::check_with_scripts`]; that result holds on every state.
     pub fn assume_scripts_checked(&mut self) {
         self.runs_scripts = false;
+    }
+
+    /// Makes a zero withdrawal in [`Lane::Endorser`] read no account. This is the validity rule of
+    /// an endorser block, whose verdict must hold on every state that has its inputs.
+    pub fn assume_zero_withdrawals_checked(&mut self) {
+        self.checks_zero_withdrawals = false;
     }
 
     /// Makes a transaction fail with [`TransactionError::BatchWorkExceeded`] if it would raise
@@ -188,7 +205,7 @@ impl LedgerBatch {
             self.check_work(work).map(|()| output)
         })?;
         self.consume_work(transaction.get_application_work() - transaction.get_lookup_work());
-        let (stake, flows) = if transaction.is_ranking_block_only() {
+        let (stake, flows) = if transaction.has_stake_actions() {
             self.run_stake_actions(transaction)?
         } else {
             (None, StakeFlows::default())
@@ -222,7 +239,13 @@ impl LedgerBatch {
         transaction: &VerifiedTransaction,
     ) -> Result<(Option<Arc<StakeState>>, StakeFlows), TransactionError> {
         if self.context.lane == Lane::Endorser {
-            return Err(TransactionError::RankingBlockOnly);
+            if !transaction.is_endorsable(self.context.protocol_version) {
+                return Err(TransactionError::RankingBlockOnly);
+            }
+            if self.checks_zero_withdrawals {
+                self.state.check_withdrawals(transaction)?;
+            }
+            return Ok((None, StakeFlows::default()));
         }
         let extras = transaction.extras();
         if !transaction.is_valid() {

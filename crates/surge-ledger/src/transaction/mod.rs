@@ -171,9 +171,24 @@ impl VerifiedTransaction {
         self.ttl
     }
 
-    /// Whether the transaction changes accounts or pools, which an endorser block may not do.
-    pub fn is_ranking_block_only(&self) -> bool {
+    /// Whether the body has a withdrawal, a certificate or a pool update, even one that a failed
+    /// script keeps from being applied.
+    pub fn has_stake_actions(&self) -> bool {
         !self.extras().stake_actions.is_empty()
+    }
+
+    /// Whether no endorser block of protocol version 1 or 2 may have the transaction.
+    pub fn is_ranking_block_only(&self) -> bool {
+        !self.is_endorsable(crate::ProtocolVersion::V2)
+    }
+
+    /// Whether an endorser block whose anchor has `version` may have the transaction. The only
+    /// stake action that it may contain is a withdrawal of zero, from version 3.
+    pub fn is_endorsable(&self, version: crate::ProtocolVersion) -> bool {
+        self.extras().stake_actions.iter().all(|action| {
+            version >= crate::ProtocolVersion::V3
+                && matches!(action, StakeAction::Withdraw { amount: 0, .. })
+        })
     }
 
     /// Withdrawals, certificates and pool updates, in order of application.

@@ -11,7 +11,7 @@ use surge_ledger::{Coin, LedgerState};
 use super::{
     Endorsement, EndorsementEvent,
     graph::{PendingEb, Validation},
-    voting::{Abstention, VoteState},
+    voting::{Abstention, VoteState, check_withdrawals},
 };
 use crate::{
     ChainView, Effects, Job, JobClass, Notification, Priority, cost,
@@ -148,11 +148,16 @@ impl Endorsement {
                 // Blocks that were confirmed while the job ran appear only in the older view.
                 entry.conflicting_block = find_conflicting_block(entry, &view);
                 update_conflict(entry, &self.view);
+                let withdrawal_result = (data.as_deref())
+                    .map(|data| check_withdrawals(&view, &entry.anchor.header, data));
                 if let Some(reason) = self.charge_budgets(id, data.as_deref()) {
                     self.graph
                         .entries
                         .entry(id)
                         .and_modify(|entry| entry.exceeds_budget = true);
+                    self.record_decision(id, Some(reason));
+                }
+                if let Some(Err(reason)) = withdrawal_result {
                     self.record_decision(id, Some(reason));
                 }
                 effects.notify(Notification::EbValidated {

@@ -5,13 +5,13 @@ mod tests;
 
 use std::time::Duration;
 
-use surge_consensus::{AnnouncementId, LaneTiming, Timestamp};
+use surge_consensus::{AnnouncementId, EbData, Header, LaneTiming, Timestamp};
 
 use super::{
     Endorsement, EndorsementEvent,
     graph::{PendingEb, Validation},
 };
-use crate::Effects;
+use crate::{ChainView, Effects};
 
 /// Whether the node has voted for an announcement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -24,10 +24,12 @@ pub(super) enum VoteState {
 impl VoteState {
     /// Returns whether the node abstained for a reason that most other nodes are likely to share.
     pub fn predicts_failure(self) -> bool {
-        use Abstention::{LateAnnouncement, OverBranchBudget, OverBurstLimit};
+        use Abstention::*;
         matches!(
             self,
-            Self::Abstained(LateAnnouncement | OverBranchBudget | OverBurstLimit)
+            Self::Abstained(
+                LateAnnouncement | OverBranchBudget | OverBurstLimit | InvalidWithdrawal
+            )
         )
     }
 }
@@ -51,6 +53,10 @@ pub(super) enum Abstention {
     OverBurstLimit,
     /// The same, for all branches together.
     OverTrafficBudget,
+    /// In the anchor's state, the account of a zero withdrawal is unregistered or has rewards.
+    InvalidWithdrawal,
+    /// The EB has a zero withdrawal, and the node does not hold the anchor's state.
+    MissingAnchorState,
     NotSynced,
     DeadlinePassed,
 }
@@ -61,7 +67,7 @@ impl Abstention {
         use Abstention::*;
         matches!(
             self,
-            Equivocation | InvalidEb | NotOnLiveBranch | OverBranchBudget
+            Equivocation | InvalidEb | NotOnLiveBranch | OverBranchBudget | InvalidWithdrawal
         )
     }
 }
@@ -106,6 +112,25 @@ pub(super) fn is_late(
 ) -> bool {
     slot_start <= signing_floor
         || now > slot_start + Duration::from_millis(timing.header_diffusion_ms)
+}
+
+/// Checks the accounts of the zero withdrawals of `data` in the state after `anchor`.
+pub(super) fn check_withdrawals(
+    view: &ChainView,
+    anchor: &Header,
+    data: &EbData,
+) -> Result<(), Abstention> {
+    let block = view
+        .get_block(anchor.height)
+        .filter(|block| block.hash == anchor.hash());
+    data.iter_transactions()
+        .filter(|transaction| transaction.has_stake_actions())
+        .try_for_each(|transaction| {
+            let ledger = &block.ok_or(Abstention::MissingAnchorState)?.ledger;
+            ledger
+                .check_withdrawals(transaction)
+                .or(Err(Abstention::InvalidWithdrawal))
+        })
 }
 
 /// Decides the vote on an announcement that was not late.
