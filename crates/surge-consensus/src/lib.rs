@@ -74,8 +74,8 @@ pub use bundle::{
 pub use chain::{
     AdoptedBlock, Anchor, AppliedBlock, AppliedEb, BlockError, BlockOutcome, BlockSummary,
     ChainSummary, CommitError, CommittedEb, EbInput, RestoreError, SkippedBlock, VerifiedCommit,
-    VoidBody, adopt_block, apply_block, count_committable, execute_block, verify_commits,
-    verify_skipped_blocks,
+    VoidBody, adopt_block, apply_block, check_eb_order, count_committable, execute_block,
+    verify_commits, verify_skipped_blocks,
 };
 pub use checkpoint::{
     Checkpoint, CheckpointCertificate, CheckpointLink, CheckpointVoter, FinalityState,

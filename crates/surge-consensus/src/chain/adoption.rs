@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::commit::{CommitSequence, check_order};
+use super::commit::{CommitSequence, check_eb_order};
 use crate::{
     Anchor, BlockBody, BlockError, ChainConfig, CommittedEb, EpochContext, Header, VerifiedCommit,
 };
@@ -28,7 +28,7 @@ impl AdoptedBlock {
     pub fn check_commit_order(&self, previous: Option<CommittedEb>) -> Result<(), BlockError> {
         let first = self.body.commits().first().zip(self.commits.first());
         first.map_or(Ok(()), |(commit, verified)| {
-            check_order(previous, &commit.announcement, &verified.committed)
+            check_eb_order(previous, &commit.announcement, &verified.committed)
                 .map_err(|error| BlockError::Commit { index: 0, error })
         })
     }

@@ -6,7 +6,7 @@ use surge_ledger::{Coin, ProtocolVersion, Slot};
 
 use crate::{
     Anchor, Announcement, AnnouncementId, AppliedBlock, BlockError, ChainConfig, ChainRule,
-    CommitError, CommittedEb, EbCommit, EbProposal, EpochContext, Parameters, VoteSubject,
+    CommitError, CommittedEb, EbCommit, EbProposal, EpochContext, Header, Parameters, VoteSubject,
 };
 
 /// A commit that satisfies the chain rule and has a valid certificate.
@@ -50,8 +50,22 @@ pub fn count_committable<'a>(
         .count()
 }
 
+impl CommittedEb {
+    /// Creates the record of `announcement`, whose anchor has the header `anchor`.
+    pub fn new(config: &ChainConfig, anchor: &Header, announcement: &Announcement) -> Self {
+        Self {
+            id: announcement.id(),
+            slot: config.get_announcement_slot(anchor.slot, announcement.index),
+            budget_level: announcement.proposal.budget_level,
+            position: Some((anchor.height, announcement.index)),
+            work_level: announcement.proposal.work_level,
+        }
+    }
+}
+
 /// Checks that `announcement`, which has the record `next`, may be committed after `previous`.
-pub(super) fn check_order(
+/// Voters apply it too, so that they certify no endorser block that cannot be committed.
+pub fn check_eb_order(
     previous: Option<CommittedEb>,
     announcement: &Announcement,
     next: &CommittedEb,
@@ -163,22 +177,15 @@ impl<'a> CommitSequence<'a> {
         if self.config.chain_rule == ChainRule::Cip164 {
             self.check_direct_successor(announcement, anchor)?;
         }
-        let slot = self
-            .config
-            .get_announcement_slot(anchor.header.slot, announcement.index);
         let proposal = &announcement.proposal;
-        let has_position = self.parameters.protocol_version >= ProtocolVersion::V2;
-        let committed = CommittedEb {
-            id: announcement.id(),
-            slot,
-            budget_level: proposal.budget_level,
-            position: has_position.then_some((anchor.header.height, announcement.index)),
-            work_level: proposal.work_level,
-        };
-        if let Predecessor::Known(previous) = self.predecessor {
-            check_order(previous, announcement, &committed)?;
+        let mut committed = CommittedEb::new(self.config, &anchor.header, announcement);
+        if self.parameters.protocol_version == ProtocolVersion::V1 {
+            committed.position = None;
         }
-        self.check_window(proposal, slot)?;
+        if let Predecessor::Known(previous) = self.predecessor {
+            check_eb_order(previous, announcement, &committed)?;
+        }
+        self.check_window(proposal, committed.slot)?;
 
         let actual = self
             .referenced_bytes

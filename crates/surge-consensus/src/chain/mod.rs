@@ -20,7 +20,7 @@ use surge_ledger::{Coin, LedgerDiff, LedgerState, Slot};
 
 pub use self::adoption::{AdoptedBlock, adopt_block};
 pub use self::apply::{EbInput, apply_block, execute_block};
-pub use self::commit::{VerifiedCommit, count_committable, verify_commits};
+pub use self::commit::{VerifiedCommit, check_eb_order, count_committable, verify_commits};
 pub use self::error::{BlockError, CommitError};
 pub use self::outcome::{BlockOutcome, VoidBody};
 pub use self::skipped::{SkippedBlock, verify_skipped_blocks};

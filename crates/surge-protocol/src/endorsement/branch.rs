@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use surge_consensus::{AnnouncementId, ChainRule, Timestamp};
+use surge_consensus::{ChainRule, Timestamp};
 
 use super::{
     Endorsement, EndorsementEvent,
@@ -99,24 +99,6 @@ impl Endorsement {
             let branch = Arc::new(BranchView::new(&tip.ledger, validated));
             self.events
                 .push_back(EndorsementEvent::BranchChanged(self.view.clone(), branch));
-        }
-    }
-
-    /// Marks the ancestors of the certified EB `id` that have probably missed their quorum. A voter
-    /// validates a parent before its child, so their votes were cast long before.
-    pub(super) fn mark_overtaken_ancestors(&mut self, id: AnnouncementId) {
-        let time = self.graph.entries[&id].time - self.limits.validation_timeout;
-        let ancestry = self.graph.iter_ancestry(Some(id));
-        let ids = Vec::from_iter(
-            ancestry
-                .filter(|entry| entry.time <= time)
-                .map(|entry| entry.id),
-        );
-        for id in ids {
-            self.graph
-                .entries
-                .entry(id)
-                .and_modify(|entry| entry.is_overtaken = true);
         }
     }
 

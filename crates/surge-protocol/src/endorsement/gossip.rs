@@ -137,7 +137,7 @@ impl Endorsement {
         let eb_tip = self.view.tip().header.as_ref().and_then(|tip| tip.eb_tip);
         let is_named_by = |child: &PendingEb| {
             child.announcement.parent == id
-                && entry.precedes(child)
+                && child.may_follow(Some(entry.record))
                 && (child.certificate.is_some() || self.is_within_election_limit(entry))
         };
         self.missing_ancestor == id

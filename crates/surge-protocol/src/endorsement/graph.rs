@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, iter, sync::Arc, time::Duration};
 
 use surge_consensus::{
     Anchor, Announcement, AnnouncementId, AppliedBlock, Certificate, ChainConfig, ChainRule,
-    EbData, FollowUp, Header, Timestamp, ValidatedEb,
+    CommittedEb, EbData, FollowUp, Header, Timestamp, ValidatedEb, check_eb_order,
 };
 use surge_ledger::Slot;
 
@@ -37,6 +37,8 @@ pub(super) struct PendingEb {
     pub id: AnnouncementId,
     pub announcement: Announcement,
     pub anchor: Anchor,
+    /// What the chain records if it commits the EB.
+    pub record: CommittedEb,
     pub slot: Slot,
     /// The start of `slot`.
     pub time: Timestamp,
@@ -57,8 +59,6 @@ pub(super) struct PendingEb {
     pub was_votable: bool,
     /// Whether its data gets only spare capacity, so that it is not worth waiting for.
     pub is_speculative: bool,
-    /// Whether a much later descendant is certified.
-    pub is_overtaken: bool,
     /// Whether a job is verifying the certificate in `replaces`, which the budget check needs.
     pub is_verifying_replacement: bool,
 }
@@ -70,9 +70,11 @@ impl PendingEb {
         anchor: Anchor,
         follow_up: Option<FollowUp>,
     ) -> Self {
-        let slot = config.get_announcement_slot(anchor.header.slot, announcement.index);
+        let record = CommittedEb::new(config, &anchor.header, &announcement);
+        let CommittedEb { id, slot, .. } = record;
         Self {
-            id: announcement.id(),
+            id,
+            record,
             announcement,
             anchor,
             slot,
@@ -87,7 +89,6 @@ impl PendingEb {
             exceeds_budget: false,
             was_votable: false,
             is_speculative: false,
-            is_overtaken: false,
             is_verifying_replacement: false,
         }
     }
@@ -99,10 +100,15 @@ impl PendingEb {
         }
     }
 
-    /// Returns whether this comes before `child` on the chain, and not after it in time.
-    pub fn precedes(&self, child: &Self) -> bool {
-        let get_position = |entry: &Self| (entry.anchor.header.height, entry.announcement.index);
-        self.slot <= child.slot && get_position(self) < get_position(child)
+    /// Returns whether a block may commit this EB after `parent`, and it is not earlier in time.
+    pub fn may_follow(&self, parent: Option<CommittedEb>) -> bool {
+        // Without a position, only a later slot proves that the two are different announcements.
+        let is_in_time_order = |parent: CommittedEb| match parent.position {
+            Some(_) => parent.slot <= self.slot,
+            None => parent.slot < self.slot,
+        };
+        check_eb_order(parent, &self.announcement, &self.record).is_ok()
+            && parent.is_none_or(is_in_time_order)
     }
 
     pub fn get_vote_deadline(&self, config: &ChainConfig) -> Timestamp {
@@ -175,26 +181,28 @@ impl AnnouncementGraph {
         tip: &AppliedBlock,
         end: Option<AnnouncementId>,
     ) -> Result<Vec<&PendingEb>, MissingAncestor> {
-        let committed_id = tip.last_committed_eb.map(|eb| eb.id);
-        let committed_slot = tip.last_committed_eb.map_or(0, |eb| eb.slot);
+        // A block of version 1 records no position, but the announcement has it.
+        let committed = (tip.last_committed_eb)
+            .map(|eb| self.entries.get(&eb.id).map_or(eb, |entry| entry.record));
         let mut branch: Vec<&PendingEb> = Vec::new();
         let mut next = end;
-        while next != committed_id {
+        while next != committed.map(|eb| eb.id) {
             let Some(id) = next else {
                 return Ok(Vec::new());
             };
             let entry = self.entries.get(&id).ok_or(MissingAncestor(id))?;
-            if entry.slot < committed_slot {
+            if committed.is_some_and(|eb| entry.slot < eb.slot) {
                 return Ok(Vec::new());
-            }
-            if branch.last().is_some_and(|child| !entry.precedes(child)) {
-                branch.clear();
             }
             branch.push(entry);
             next = entry.announcement.parent;
         }
-        branch.reverse();
-        Ok(branch)
+        let mut parent = committed;
+        let ordered = branch
+            .into_iter()
+            .rev()
+            .take_while(|entry| entry.may_follow(parent.replace(entry.record)));
+        Ok(ordered.collect())
     }
 
     /// Follows the tip's own announcements from its `eb_tip`, as far as their ancestry is known.

@@ -225,7 +225,6 @@ impl Endorsement {
         });
         self.certification_time += effects.now.duration_since(entry.time);
         self.certified_count += 1;
-        self.mark_overtaken_ancestors(id);
         self.is_dirty = true;
     }
 
