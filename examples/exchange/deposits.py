@@ -53,6 +53,9 @@ class DepositLedger:
         with self.database:
             self.database.execute("INSERT INTO credited_blocks VALUES (?)", [height])
             for transaction in transactions:
+                # The only output of a `failed` transaction returns collateral, which is no deposit.
+                if transaction["status"] != "confirmed":
+                    continue
                 for output in transaction["outputs"]:
                     self._credit_output(output)
 

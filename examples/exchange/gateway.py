@@ -62,7 +62,7 @@ class Gateway:
         return self.submit_transaction(builder, sender)
 
     def wait_for_confirmation(self, transaction_id: str) -> dict[str, Any]:
-        """Returns the status once it is `confirmed`. Raises if the expiry is final."""
+        """Returns the status once it is `confirmed`. Raises on a final `failed` or `expired`."""
         deadline = time.monotonic() + STATUS_TIMEOUT_S
         while time.monotonic() < deadline:
             url = f"{self.url}/v1/transactions/{transaction_id}"
@@ -71,7 +71,8 @@ class Gateway:
             if report.get("status") == "confirmed":
                 return report
             if report.get("final"):
-                raise RuntimeError(f"transaction {transaction_id} expired: {report['reason']}")
+                reason = report.get("reason", "a script failed and its collateral was taken")
+                raise RuntimeError(f"transaction {transaction_id} {report['status']}: {reason}")
             time.sleep(POLL_INTERVAL_S)
         raise TimeoutError(f"{transaction_id} is not confirmed after {STATUS_TIMEOUT_S} s")
 

@@ -25,6 +25,10 @@ pub struct BlockRecord {
     /// One per element of `block.endorser_blocks`.
     #[n(1)]
     pub commits: Vec<CommitRecord>,
+    /// The ascending indexes of the transactions whose script failed. `None` in a history gap, and
+    /// for a block that a release without this field confirmed.
+    #[n(2)]
+    pub failed_indexes: Option<Vec<u32>>,
 }
 
 /// The evidence for one committed EB.
@@ -61,8 +65,22 @@ impl From<&AppliedBlock> for BlockRecord {
         Self {
             block: block.into(),
             commits: commits.collect(),
+            failed_indexes: Some(list_failed_indexes(block)),
         }
     }
+}
+
+fn list_failed_indexes(block: &AppliedBlock) -> Vec<u32> {
+    let (mut indexes, mut offset) = (Vec::new(), 0);
+    for diff in block.diffs() {
+        indexes.extend(
+            diff.iter_failed_indexes()
+                .map(|index| (offset + index) as u32),
+        );
+        offset += diff.transaction_ids().len();
+    }
+    indexes.sort_unstable();
+    indexes
 }
 
 /// The first byte of a key in a keyspace that holds several kinds of record. No value equals the

@@ -6,6 +6,7 @@
 //! Keys start with a range of heights, so that compaction does not rewrite the older ranges.
 
 use fjall::OwnedWriteBatch;
+use itertools::Itertools;
 use minicbor::bytes::ByteArray;
 use minicbor::{Decode, Encode};
 use surge_consensus::Height;
@@ -87,30 +88,41 @@ impl Reader {
         min_height: Height,
         spent_count: usize,
     ) -> Result<Vec<(u16, TransactionLocation)>> {
-        let ((shard, id_suffix), mut spenders) = (split_id(id), Vec::new());
+        self.iter_spenders(id, min_height)?
+            .take(spent_count)
+            .collect()
+    }
+
+    /// Returns whether a confirmed block from `min_height` on spends `reference`.
+    pub fn is_spent(&self, reference: &OutputReference, min_height: Height) -> Result<bool> {
+        self.iter_spenders(&reference.transaction_id, min_height)?
+            .process_results(|mut spends| spends.any(|(index, _)| index == reference.index))
+    }
+
+    fn iter_spenders(
+        &self,
+        id: &TransactionId,
+        min_height: Height,
+    ) -> Result<impl Iterator<Item = Result<(u16, TransactionLocation)>>> {
+        let (shard, id_suffix) = split_id(id);
         let range_indexes =
             min_height / HEIGHTS_PER_RANGE..=self.get_confirmed_height()? / HEIGHTS_PER_RANGE;
-        let mut records = range_indexes.flat_map(|range_index| {
+        let records = range_indexes.flat_map(move |range_index| {
             let start = range_index * HEIGHTS_PER_RANGE;
             let keys = get_key(shard, start.max(min_height))
                 ..=get_key(shard, start + HEIGHTS_PER_RANGE - 1);
             self.iter_heights::<Vec<Spend>>(&self.tables.spenders, keys)
         });
-        while spenders.len() < spent_count
-            && let Some((height, spends)) = records.next().transpose()?
-        {
-            let matching = spends.iter().filter(|spend| spend.id_suffix == id_suffix);
-            spenders.extend(matching.map(|spend| {
-                (
-                    spend.output_index,
-                    TransactionLocation {
-                        height,
-                        index: spend.transaction_index,
-                    },
-                )
-            }));
-        }
-        Ok(spenders)
+        let select_spends = move |(height, spends): (Height, Vec<Spend>)| {
+            let matching = spends
+                .into_iter()
+                .filter(move |spend| spend.id_suffix == id_suffix);
+            matching.map(move |spend| {
+                let index = spend.transaction_index;
+                (spend.output_index, TransactionLocation { height, index })
+            })
+        };
+        Ok(records.map_ok(select_spends).flatten_ok())
     }
 
     fn get_confirmed_height(&self) -> Result<Height> {

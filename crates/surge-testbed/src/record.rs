@@ -189,8 +189,16 @@ impl From<&TransactionStatus> for ReportedStatus {
         };
         match status {
             TransactionStatus::Pending => Self::Pending,
-            TransactionStatus::Included(inclusion) => Self::Included(get_position(inclusion)),
-            TransactionStatus::Confirmed(inclusion) => Self::Confirmed(get_position(inclusion)),
+            TransactionStatus::Included(inclusion)
+            | TransactionStatus::Failed {
+                inclusion,
+                is_final: false,
+            } => Self::Included(get_position(inclusion)),
+            TransactionStatus::Confirmed(inclusion)
+            | TransactionStatus::Failed {
+                inclusion,
+                is_final: true,
+            } => Self::Confirmed(get_position(inclusion)),
             &TransactionStatus::Expired { is_final, .. } => Self::Expired { is_final },
             TransactionStatus::Unknown => Self::Unknown,
             TransactionStatus::Unavailable => Self::Unavailable,

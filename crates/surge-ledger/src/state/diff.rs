@@ -74,6 +74,13 @@ impl LedgerDiff {
         &self.transaction_ids
     }
 
+    /// The indexes in [`Self::transaction_ids`] of the transactions that forfeit their collateral,
+    /// in order of id.
+    pub fn iter_failed_indexes(&self) -> impl Iterator<Item = usize> {
+        let entries = self.collateral_return_indexes.iter().flatten();
+        entries.filter_map(|(id, _)| self.transaction_ids.get_index_of(id))
+    }
+
     /// The sum of the transactions' fees.
     pub fn fees(&self) -> Coin {
         self.fees

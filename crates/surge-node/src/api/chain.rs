@@ -1,19 +1,19 @@
 //! Queries on the whole selected chain: the unconfirmed blocks in memory, and the store below them.
 
-use std::{cell::RefCell, collections::BTreeMap, fmt, sync::Arc};
+use std::{cell::RefCell, collections::BTreeMap, fmt, num::NonZero, sync::Arc};
 
+use lru::LruCache;
 use serde::Deserialize;
 use surge_consensus::{AppliedBlock, BlockHash, Height};
 use surge_ledger::{LedgerState, Output, OutputReference, TransactionId, VerifiedTransaction};
-use surge_protocol::mempool::{TransactionState, get_transaction_state};
-use surge_protocol::{
-    BranchView, ChainView, ConfirmedBlock, Expiry, HistoryGap, TransactionLocation,
-};
+use surge_protocol::{BranchView, ChainView, ConfirmedBlock, HistoryGap, TransactionLocation};
 use surge_storage::{BlockRecord, Reader};
 
 use super::error::{ApiError, ApiResult};
 use super::state::{ApiState, NodeView};
-use super::types::{BlockPoint, Inclusion, TransactionStatus};
+use super::types::BlockPoint;
+
+const CACHED_BLOCK_COUNT: NonZero<usize> = NonZero::new(128).unwrap();
 
 /// Names a block in a path.
 #[derive(Clone, Copy, Deserialize)]
@@ -96,8 +96,7 @@ pub struct Chain<'a> {
     /// has counts as absent, because its confirmation may not be durable.
     pub store: Reader,
     pub gap: HistoryGap,
-    /// The hashes of the confirmed blocks read so far. A batch of statuses names few blocks.
-    block_hashes: RefCell<BTreeMap<Height, BlockHash>>,
+    cached_blocks: RefCell<LruCache<Height, Arc<BlockRecord>>>,
 }
 
 impl<'a> Chain<'a> {
@@ -110,7 +109,7 @@ impl<'a> Chain<'a> {
             has_majority_evidence: view.has_majority_evidence,
             gap: store.get_history_gap()?,
             store,
-            block_hashes: RefCell::default(),
+            cached_blocks: RefCell::new(LruCache::new(CACHED_BLOCK_COUNT)),
         })
     }
 
@@ -173,13 +172,16 @@ impl<'a> Chain<'a> {
         })
     }
 
+    /// Like [`Self::get_block`], for a query that reads the same few blocks many times.
+    pub fn get_cached_block(&self, height: Height) -> ApiResult<Arc<BlockRecord>> {
+        let mut blocks = self.cached_blocks.borrow_mut();
+        blocks
+            .try_get_or_insert(height, || self.get_block(height).map(Arc::new))
+            .cloned()
+    }
+
     pub fn get_block_hash(&self, height: Height) -> ApiResult<BlockHash> {
-        if let Some(hash) = self.block_hashes.borrow().get(&height) {
-            return Ok(*hash);
-        }
-        let hash = self.get_block(height)?.block.hash;
-        self.block_hashes.borrow_mut().insert(height, hash);
-        Ok(hash)
+        Ok(self.get_cached_block(height)?.block.hash)
     }
 
     pub fn select_block(&self, selector: BlockSelector) -> ApiResult<BlockRecord> {
@@ -235,7 +237,7 @@ impl<'a> Chain<'a> {
         self.locate_confirmed(id)
     }
 
-    fn locate_confirmed(&self, id: &TransactionId) -> ApiResult<Option<TransactionLocation>> {
+    pub fn locate_confirmed(&self, id: &TransactionId) -> ApiResult<Option<TransactionLocation>> {
         match self.store.get_transaction_location(id)? {
             // The confirmation has deleted the admission, so `None` would report the transaction unknown.
             Some(location) if location.height > self.view.confirmed.height => {
@@ -243,43 +245,6 @@ impl<'a> Chain<'a> {
             }
             location => Ok(location),
         }
-    }
-
-    pub fn get_transaction_status(&self, id: &TransactionId) -> ApiResult<TransactionStatus> {
-        let state = get_transaction_state(
-            &self.view,
-            &self.gap,
-            id,
-            || self.locate_confirmed(id),
-            || Ok(self.store.get_admission(id)?),
-        )?;
-        let create_inclusion = |TransactionLocation { height, index }| {
-            ApiResult::Ok(Inclusion {
-                block_height: height,
-                block_hash: self.get_block_hash(height)?,
-                index,
-                depth: self.view.tip().height - height,
-            })
-        };
-        Ok(match state {
-            TransactionState::Unknown
-            | TransactionState::Expired(Expiry {
-                is_final: false, ..
-            }) if !self.has_majority_evidence => TransactionStatus::Unavailable,
-            TransactionState::Unknown => TransactionStatus::Unknown,
-            TransactionState::Unavailable => TransactionStatus::Unavailable,
-            TransactionState::Pending => TransactionStatus::Pending,
-            TransactionState::Included(location) => {
-                TransactionStatus::Included(create_inclusion(location)?)
-            }
-            TransactionState::Confirmed(location) => {
-                TransactionStatus::Confirmed(create_inclusion(location)?)
-            }
-            TransactionState::Expired(Expiry { reason, is_final }) => {
-                let is_final = is_final && self.state.database.is_expiry_durable(id);
-                TransactionStatus::Expired { reason, is_final }
-            }
-        })
     }
 
     pub fn get_transaction_id(&self, location: TransactionLocation) -> ApiResult<TransactionId> {

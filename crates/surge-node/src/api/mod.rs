@@ -34,6 +34,7 @@ mod scripts;
 mod server;
 mod state;
 mod submit;
+mod transaction_status;
 mod v1;
 
 pub use config::{ApiConfig, ApiToken, RateLimit, Secret};

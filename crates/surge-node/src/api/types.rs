@@ -146,10 +146,18 @@ pub struct Inclusion {
 pub enum TransactionStatus {
     /// The node has stored the transaction, and no block of its chain includes it.
     Pending,
-    /// A block includes the transaction. A rollback can still undo that.
+    /// A block applies the transaction in full. A rollback can still undo that.
     Included(Inclusion),
-    /// The transaction and its position are final.
+    /// A block applies the transaction in full, and is final.
     Confirmed(Inclusion),
+    /// A script failed, so the block took only the collateral. No output of the body exists.
+    Failed {
+        #[serde(flatten)]
+        inclusion: Inclusion,
+        /// Whether the block is confirmed.
+        #[serde(rename = "final")]
+        is_final: bool,
+    },
     /// The transaction is invalid on the node's chain.
     Expired {
         reason: String,
@@ -224,7 +232,7 @@ pub enum ChainEvent {
 }
 
 /// A block that the node adopted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct BlockEvent {
     #[serde(flatten)]
     pub point: BlockPoint,
@@ -232,6 +240,10 @@ pub struct BlockEvent {
     pub parent_hash: BlockHash,
     /// Null for a block that the node skipped and has not fetched yet.
     pub transaction_count: Option<u64>,
+    /// Those of its transactions that have the status `failed`. Null if the node has not indexed
+    /// them, and only the status of each transaction tells.
+    #[schema(value_type = Option<Vec<String>>)]
+    pub failed_transactions: Option<Vec<TransactionId>>,
     /// Unix time of adoption. Null for a block that the node skipped or had confirmed before it
     /// started, or that is more than 4,096 blocks old.
     pub adopted_at_ms: Option<u64>,

@@ -1,7 +1,7 @@
 use super::events::EventReader;
 use super::*;
 
-async fn connect_feed(fixture: &Fixture, query: &str, last_id: &str) -> EventReader {
+pub async fn connect_feed(fixture: &Fixture, query: &str, last_id: &str) -> EventReader {
     EventReader::send(
         fixture.begin_request(Method::GET, &format!("/v1/feed?{query}")),
         last_id,
@@ -72,7 +72,7 @@ async fn a_confirmed_feed_replays_payments_and_spends_from_endorser_blocks() {
         expect_transaction(&mut reader, "confirmation", &mint).await;
         assert_eq!(
             expect_transaction(&mut reader, "confirmation", &burn).await,
-            json!({"id": burn.id(), "inputs": [format!("{}#0", mint.id())], "outputs": [], "cbor": hex::encode(burn.bytes())})
+            json!({"id": burn.id(), "status": "confirmed", "inputs": [format!("{}#0", mint.id())], "outputs": [], "cbor": hex::encode(burn.bytes())})
         );
     }
     assert_eq!(fixture.get_status_code("/v1/feed").await, 400);

@@ -3,6 +3,7 @@
 mod access;
 mod events;
 mod evidence;
+mod failed_scripts;
 mod feed;
 mod history;
 mod outputs;

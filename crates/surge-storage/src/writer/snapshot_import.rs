@@ -1,5 +1,6 @@
 //! Confirms the blocks up to a snapshot, and indexes their transactions once they have arrived.
 
+use itertools::Itertools;
 use surge_crypto::codec;
 use surge_protocol::{BlockData, ObjectKey, SnapshotImport};
 
@@ -25,8 +26,12 @@ impl BatchBuilder<'_> {
                 snapshot_index: verified.context.snapshot_index,
                 certificate: commit.certificate.clone(),
             });
-            let commits = commits.collect();
-            store_block_record(&mut self.batch, tables, &BlockRecord { block, commits });
+            let record = BlockRecord {
+                block,
+                commits: commits.collect(),
+                failed_indexes: None,
+            };
+            store_block_record(&mut self.batch, tables, &record);
         }
         let old_height = std::mem::replace(&mut self.writer.confirmed_height, target.height);
         advance_markers(&mut self.batch, tables, Some(old_height), target.height);
@@ -55,6 +60,10 @@ impl BatchBuilder<'_> {
             .collect();
         let mut record = self.reader.require_block(height)?;
         record.block.transaction_count = ids.len() as u64;
+        let failed_indexes = transactions
+            .iter()
+            .positions(|transaction| !transaction.is_valid());
+        record.failed_indexes = Some(failed_indexes.map(|index| index as u32).collect());
         for (entry, eb) in record
             .block
             .endorser_blocks

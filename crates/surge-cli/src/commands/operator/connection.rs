@@ -89,7 +89,11 @@ fn get_progress(report: &TransactionReport) -> Result<Option<TargetStatus>> {
             reason,
             is_final: true,
         } => bail!("transaction {} expired: {reason}", report.id),
+        TransactionStatus::Failed { is_final: true, .. } => {
+            bail!("transaction {} failed", report.id)
+        }
         TransactionStatus::Expired { .. }
+        | TransactionStatus::Failed { .. }
         | TransactionStatus::Unknown
         | TransactionStatus::Unavailable => None,
     })

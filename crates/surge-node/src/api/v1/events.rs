@@ -57,14 +57,16 @@ impl EventFormat for AllBlocks {
             CursorStep::Rollback(point) => ChainEvent::Rollback(point.into()),
             CursorStep::Confirmation(point) => ChainEvent::Confirmation(point.into()),
             CursorStep::Block { point, parent_hash } => {
-                let transaction_count = chain.get_block(point.height)?.block.transaction_count;
+                let record = chain.get_block(point.height)?;
+                let failed_transactions = chain.list_failed_transactions(&record)?;
                 let activity = chain.state.activity.lock();
                 let adoption = activity.get_adoption(&point.hash);
                 ChainEvent::Block(BlockEvent {
                     point,
                     parent_hash,
                     transaction_count: (!chain.gap.contains(point.height))
-                        .then_some(transaction_count),
+                        .then_some(record.block.transaction_count),
+                    failed_transactions,
                     adopted_at_ms: adoption.map(|adoption| adoption.adopted_at_ms),
                     selected_at_ms: activity.get_selection_time_ms(&point.hash),
                 })

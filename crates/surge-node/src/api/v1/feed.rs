@@ -68,6 +68,9 @@ struct FeedEvent {
 struct FeedTransaction {
     #[schema(value_type = String)]
     id: TransactionId,
+    /// `included` in a `block` event and `confirmed` in a `confirmation`, or `failed` in either.
+    /// A failed transaction spends only its collateral, and creates only its collateral return.
+    status: &'static str,
     /// All outputs that it spends, as `id#index`.
     inputs: Vec<String>,
     /// The outputs that match the filter.
@@ -196,6 +199,11 @@ impl Feed {
             });
         FeedTransaction {
             id: transaction.id(),
+            status: match (transaction.is_valid(), self.is_confirmed_only) {
+                (false, _) => "failed",
+                (true, false) => "included",
+                (true, true) => "confirmed",
+            },
             inputs: transaction
                 .inputs()
                 .iter()

@@ -1,0 +1,97 @@
+//! The status of a transaction on the selected chain, including whether its scripts failed.
+
+use surge_ledger::TransactionId;
+use surge_protocol::mempool::{TransactionState, get_transaction_state};
+use surge_protocol::{Expiry, TransactionLocation};
+use surge_storage::BlockRecord;
+
+use super::chain::Chain;
+use super::error::ApiResult;
+use super::types::{Inclusion, TransactionStatus};
+
+impl Chain<'_> {
+    pub fn get_transaction_status(&self, id: &TransactionId) -> ApiResult<TransactionStatus> {
+        let state = get_transaction_state(
+            &self.view,
+            &self.gap,
+            id,
+            || self.locate_confirmed(id),
+            || Ok(self.store.get_admission(id)?),
+        )?;
+        Ok(match state {
+            TransactionState::Unknown
+            | TransactionState::Expired(Expiry {
+                is_final: false, ..
+            }) if self.require_evidence().is_err() => TransactionStatus::Unavailable,
+            TransactionState::Unknown => TransactionStatus::Unknown,
+            TransactionState::Unavailable => TransactionStatus::Unavailable,
+            TransactionState::Pending => TransactionStatus::Pending,
+            TransactionState::Included(location) | TransactionState::Confirmed(location) => {
+                self.get_applied_status(id, location)?
+            }
+            TransactionState::Expired(Expiry { reason, is_final }) => {
+                let is_final = is_final && self.state.database.is_expiry_durable(id);
+                TransactionStatus::Expired { reason, is_final }
+            }
+        })
+    }
+
+    /// Returns the ids of the failed transactions of a block, if `record` lists them.
+    pub fn list_failed_transactions(
+        &self,
+        record: &BlockRecord,
+    ) -> ApiResult<Option<Vec<TransactionId>>> {
+        Ok(match record.failed_indexes.as_deref() {
+            None => None,
+            Some([]) => Some(Vec::new()),
+            Some(indexes) => {
+                let ids = self.get_transaction_ids(record.height())?;
+                Some(indexes.iter().map(|&index| ids[index as usize]).collect())
+            }
+        })
+    }
+
+    fn get_applied_status(
+        &self,
+        id: &TransactionId,
+        location: TransactionLocation,
+    ) -> ApiResult<TransactionStatus> {
+        let TransactionLocation { height, index } = location;
+        let record = self.get_cached_block(height)?;
+        let has_failed = match &record.failed_indexes {
+            Some(indexes) => Some(indexes.binary_search(&index).is_ok()),
+            None => self.derive_failure(id, location)?,
+        };
+        let inclusion = Inclusion {
+            block_height: height,
+            block_hash: record.block.hash,
+            index,
+            depth: self.view.tip().height - height,
+        };
+        Ok(match (has_failed, height <= self.view.confirmed.height) {
+            (None, _) => TransactionStatus::Unavailable,
+            (Some(true), is_final) => TransactionStatus::Failed {
+                inclusion,
+                is_final,
+            },
+            (Some(false), true) => TransactionStatus::Confirmed(inclusion),
+            (Some(false), false) => TransactionStatus::Included(inclusion),
+        })
+    }
+
+    /// Returns whether a transaction failed, in a block whose record has no `failed_indexes`.
+    /// Without its bytes, only its output 0 proves that the outputs of its body exist.
+    fn derive_failure(
+        &self,
+        id: &TransactionId,
+        location: TransactionLocation,
+    ) -> ApiResult<Option<bool>> {
+        if let Ok(transaction) = self.get_transaction_at(location) {
+            return Ok(Some(!transaction.is_valid()));
+        }
+        let reference = id.get_output_reference(0);
+        let has_output = self.view.confirmed.ledger.get_output(&reference).is_some()
+            || self.store.is_spent(&reference, location.height)?;
+        Ok(has_output.then_some(false))
+    }
+}
