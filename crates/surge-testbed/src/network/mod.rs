@@ -251,6 +251,14 @@ pub(crate) fn plan_nodes(
 ) -> (Vec<PlannedNode>, Vec<GenesisPool>) {
     let stakes = distribute_stake(settings);
     let (regions, stakes) = match settings.node_regions.as_slice() {
+        [] if settings.colocate_relays => {
+            let pool_count = settings.node_count - settings.relay_count;
+            let regions = assign_regions(&settings.region_weights, &stakes[..pool_count]);
+            (
+                regions.into_iter().cycle().take(stakes.len()).collect(),
+                stakes,
+            )
+        }
         [] => (assign_regions(&settings.region_weights, &stakes), stakes),
         regions => (regions.to_vec(), assign_stakes(regions, &stakes)),
     };

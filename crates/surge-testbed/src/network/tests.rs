@@ -49,3 +49,18 @@ fn every_scenario_file_is_valid() {
     let scenarios = files.map(|file| Scenario::load(file.path(), |_| {}));
     assert!(!scenarios.collect::<Result<Vec<_>>>().unwrap().is_empty());
 }
+
+#[test]
+fn colocated_relays_have_the_region_of_their_pool_and_their_own_link() {
+    let network =
+        "node_count = 33\nrelays_per_pool = 2\ncolocate_relays = true\nrelay_link_mbit_s = 15";
+    let plan = create_plan(network, "region = 2", Vec::new());
+    let settings = &plan.scenario.network;
+    assert_eq!(plan.faults[0].nodes.len(), 6);
+    for pool in 0..11 {
+        let relays = (settings.iter_fixed_peers(pool))
+            .map(|relay| (plan.nodes[relay].region, settings.get_link_mbit_s(relay)));
+        assert_eq!(Vec::from_iter(relays), [(plan.nodes[pool].region, 15.0); 2]);
+        assert_eq!(settings.get_link_mbit_s(pool), 10.0);
+    }
+}

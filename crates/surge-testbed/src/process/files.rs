@@ -176,18 +176,18 @@ impl NetworkLayout<'_> {
                     .iter_bootstrap_nodes(index)
                     .map(get_address)
                     .collect(),
-                link_mbit_s: self.settings.link_mbit_s,
+                link_mbit_s: self.settings.get_link_mbit_s(index),
                 target_peer_count: self.settings.target_peer_count,
                 snapshot_threshold_s: self.settings.snapshot_threshold_s,
             },
             api: ApiConfig::new(get_listen_address(endpoint.address)),
             link_emulation: self
                 .is_emulated
-                .then(|| self.create_link_emulation(endpoint.region)),
+                .then(|| self.create_link_emulation(index, endpoint.region)),
         }
     }
 
-    fn create_link_emulation(&self, own_region: usize) -> LinkEmulation {
+    fn create_link_emulation(&self, index: usize, own_region: usize) -> LinkEmulation {
         let mut addresses_by_region = self
             .endpoints
             .iter()
@@ -201,7 +201,7 @@ impl NetworkLayout<'_> {
                 addresses: addresses_by_region.remove(&region).unwrap_or_default(),
             });
         LinkEmulation {
-            mbit_s: self.settings.link_mbit_s,
+            mbit_s: self.settings.get_link_mbit_s(index),
             loss_percent: self.settings.loss_percent,
             default_delay_ms: 0.0,
             delays: delays.collect(),

@@ -51,9 +51,12 @@ pub struct NetworkSettings {
     pub relay_peers: Vec<usize>,
     /// If it is positive, it sets `relay_count`, and each pool connects only to its own relays.
     pub relays_per_pool: usize,
-
+    /// Whether those relays are in the region of their pool.
+    pub colocate_relays: bool,
     /// Capacity of each node in each direction, in IP bytes of peer traffic.
     pub link_mbit_s: f64,
+    /// Replaces `link_mbit_s` for the nodes without stake.
+    pub relay_link_mbit_s: Option<f64>,
     pub loss_percent: f64,
     /// Each region's share of the nodes and of the stake.
     pub region_weights: Vec<f64>,
@@ -74,9 +77,10 @@ impl Default for NetworkSettings {
             node_count: 5,
             relay_count: 0,
             relays_per_pool: 0,
-
+            colocate_relays: false,
             relay_peers: Vec::new(),
             link_mbit_s: 10.0,
+            relay_link_mbit_s: None,
             loss_percent: 0.0,
             region_weights: vec![0.4, 0.4, 0.2],
             region_rtt_ms: vec![
@@ -154,6 +158,12 @@ impl NetworkSettings {
         Ok(())
     }
 
+    /// Returns the capacity of the link of `node`.
+    pub fn get_link_mbit_s(&self, node: usize) -> f64 {
+        let is_relay = node >= self.node_count - self.relay_count;
+        (self.relay_link_mbit_s.filter(|_| is_relay)).unwrap_or(self.link_mbit_s)
+    }
+
     /// Returns the nodes from which `node` starts peer discovery.
     pub fn iter_bootstrap_nodes(&self, node: usize) -> impl Iterator<Item = usize> {
         let is_public = |&index: &usize| self.iter_fixed_peers(index).next().is_none();
@@ -196,6 +206,13 @@ impl NetworkSettings {
         }
 
         check_range("network.link_mbit_s", self.link_mbit_s, 0.1..=100_000.0)?;
+        if let Some(mbit_s) = self.relay_link_mbit_s {
+            check_range("network.relay_link_mbit_s", mbit_s, 0.1..=100_000.0)?;
+        }
+        ensure!(
+            !self.colocate_relays || self.relays_per_pool > 0,
+            "network.colocate_relays is true, but network.relays_per_pool is 0"
+        );
         check_range("network.loss_percent", self.loss_percent, 0.0..=100.0)?;
         check_range(
             "network.stake_zipf_exponent",

@@ -62,7 +62,8 @@ impl Host<'_> {
     pub(super) fn start_process(&mut self) {
         let (plan, config) = (self.world.plan, &self.world.config);
         let settings = NodeSettings {
-            link_bytes_per_s: (plan.scenario.network.link_mbit_s * 125_000.0) as u64,
+            link_bytes_per_s: (plan.scenario.network.get_link_mbit_s(self.index) * 125_000.0)
+                as u64,
             target_peer_count: plan.scenario.network.target_peer_count,
             public_address: Some(get_address(self.index)),
             relay_addresses: plan

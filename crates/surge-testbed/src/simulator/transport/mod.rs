@@ -247,7 +247,7 @@ impl<'a> Transport<'a> {
 
     /// Returns the time for which a packet occupies `link_share` of one direction of the link.
     fn get_transmission_time(&self, size_bytes: usize, link_share: f64) -> Duration {
-        let mbit_s = self.world.plan.scenario.network.link_mbit_s * link_share;
+        let mbit_s = self.world.plan.scenario.network.get_link_mbit_s(self.node) * link_share;
         Duration::from_micros((size_bytes as f64 * 8.0 / mbit_s).ceil() as u64)
     }
 }
