@@ -589,7 +589,7 @@ fn row_expectations_apply_to_each_selection_and_window() {
     fixture.answer_requests(Answer::Overloaded);
     fixture.add_block(&[0], 1, &[0]);
     let expected = [
-        "rows[1] from 2 s: max_missed_count is 0, but the run measured 1.0",
+        "rows[1] from 2 s: the number of misses was 1; max_missed_count requires at most 0",
         "rows[2] selects no row",
     ];
     assert_eq!(fixture.create_report().missed_expectations, expected);

@@ -13,11 +13,29 @@ use crate::{
 /// The thresholds that only real processes can be measured against.
 const PROCESS_KEYS: [&str; 2] = ["max_cpu_cores_per_node", "max_peak_rss_mib"];
 
-/// A key that starts with `min_` or `max_`, its value in the scenario, and the measured figure.
-type Threshold = (&'static str, Option<f64>, Option<f64>);
+/// A bound on one figure.
+struct Threshold {
+    /// Starts with `min_` or `max_`, and ends with the unit.
+    key: &'static str,
+    /// Names the figure in a sentence.
+    subject: &'static str,
+    limit: Option<f64>,
+    actual: Option<f64>,
+}
+
+macro_rules! list_thresholds {
+    ($limits:expr; $($key:ident, $subject:literal: $figure:expr,)*) => {
+        vec![$(Threshold {
+            key: stringify!($key),
+            subject: $subject,
+            limit: $limits.$key,
+            actual: $figure.into(),
+        },)*]
+    };
+}
 
 macro_rules! define_expectations {
-    (|$report:ident| $($key:ident: $figure:expr,)*) => {
+    (|$report:ident| $($key:ident, $subject:literal: $figure:expr,)*) => {
         /// Thresholds on the report. A run that misses one exits with 1.
         #[derive(Clone, Debug, Default, Deserialize)]
         #[serde(deny_unknown_fields)]
@@ -32,42 +50,42 @@ macro_rules! define_expectations {
 
         impl Expectations {
             fn list_thresholds(&self, $report: &Report) -> Vec<Threshold> {
-                vec![$((stringify!($key), self.$key, $figure.into()),)*]
+                list_thresholds!(self; $($key, $subject: $figure,)*)
             }
         }
     };
 }
 
 define_expectations! { |report|
-    max_latency_p50_s: report.load.latency_s.p50,
-    max_latency_p99_s: report.load.latency_s.p99,
-    max_healthy_node_latency_p99_s: report.load.healthy_node_latency_s.p99,
-    max_confirmation_latency_p99_s: report.load.confirmation_latency_s.p99,
-    max_price_to_liquidation_p99_s: report.load.price_to_liquidation_s.p99,
-    max_answer_latency_p50_s: report.load.answer_latency_s.p50,
-    max_answer_latency_p99_s: report.load.answer_latency_s.p99,
-    max_refused_count: report.load.refused_count as f64,
-    max_expired_count: report.load.expired_count as f64,
-    max_resent_count: report.load.resent_count as f64,
-    min_landed_tx_per_s: report.load.landed_tx_per_s,
-    min_within_60_s_fraction: report.load.within_60_s_fraction,
-    min_ranking_block_fraction: report.load.ranking_block_fraction,
-    min_unspent_output_growth: report.load.unspent_output_growth as f64,
-    max_block_adoption_p95_s: report.chain.block_adoption_s.p95,
-    max_block_rate_times_delta: report.chain.block_rate_times_delta,
-    max_delta_max_s: report.chain.delta_s.max,
-    max_execution_lag_p99_s: report.chain.execution_lag_s.p99,
-    max_lag_empty_block_fraction: report.chain.lag_empty_block_fraction,
-    max_lost_leader_slot_count: report.chain.lost_leader_slot_count as f64,
-    max_orphaned_block_fraction: report.chain.orphaned_block_fraction,
-    max_rollback_block_count: report.chain.max_rollback_block_count as f64,
-    min_void_block_count: report.chain.void_block_count as f64,
-    min_honest_turnout_fraction: report.chain.honest_turnout_fraction,
-    max_convergence_s: report.chain.max_convergence_s,
-    min_backfill_spare_link_fraction: report.chain.backfill_spare_link_fraction,
-    max_wire_bytes_per_payload_byte: report.resources.wire_bytes_per_payload_byte,
-    max_cpu_cores_per_node: report.resources.cpu_cores_per_node,
-    max_peak_rss_mib: report.resources.peak_rss_mib,
+    max_latency_p50_s, "the median latency": report.load.latency_s.p50,
+    max_latency_p99_s, "the p99 latency": report.load.latency_s.p99,
+    max_healthy_node_latency_p99_s, "the p99 latency on healthy nodes": report.load.healthy_node_latency_s.p99,
+    max_confirmation_latency_p99_s, "the p99 time to confirmation": report.load.confirmation_latency_s.p99,
+    max_price_to_liquidation_p99_s, "the p99 time from a price to its liquidation": report.load.price_to_liquidation_s.p99,
+    max_answer_latency_p50_s, "the median response time of a submission": report.load.answer_latency_s.p50,
+    max_answer_latency_p99_s, "the p99 response time of a submission": report.load.answer_latency_s.p99,
+    max_refused_count, "the number of refused transactions": report.load.refused_count as f64,
+    max_expired_count, "the number of expired transactions": report.load.expired_count as f64,
+    max_resent_count, "the number of resent transactions": report.load.resent_count as f64,
+    min_landed_tx_per_s, "the landing rate": report.load.landed_tx_per_s,
+    min_within_60_s_fraction, "the share that landed within 60 s": report.load.within_60_s_fraction,
+    min_ranking_block_fraction, "the share that landed in ranking blocks": report.load.ranking_block_fraction,
+    min_unspent_output_growth, "the growth of the UTxO set": report.load.unspent_output_growth as f64,
+    max_block_adoption_p95_s, "the p95 time to adopt a block": report.chain.block_adoption_s.p95,
+    max_block_rate_times_delta, "the block rate times Δ": report.chain.block_rate_times_delta,
+    max_delta_max_s, "the longest Δ": report.chain.delta_s.max,
+    max_execution_lag_p99_s, "the p99 execution lag": report.chain.execution_lag_s.p99,
+    max_lag_empty_block_fraction, "the share of blocks that execution lag left empty": report.chain.lag_empty_block_fraction,
+    max_lost_leader_slot_count, "the number of lost leader slots": report.chain.lost_leader_slot_count as f64,
+    max_orphaned_block_fraction, "the share of orphaned blocks": report.chain.orphaned_block_fraction,
+    max_rollback_block_count, "the number of blocks in the deepest rollback": report.chain.max_rollback_block_count as f64,
+    min_void_block_count, "the number of void blocks": report.chain.void_block_count as f64,
+    min_honest_turnout_fraction, "the turnout of honest stake": report.chain.honest_turnout_fraction,
+    max_convergence_s, "the longest time to converge after a fault": report.chain.max_convergence_s,
+    min_backfill_spare_link_fraction, "the share of the spare link that backfill used": report.chain.backfill_spare_link_fraction,
+    max_wire_bytes_per_payload_byte, "the number of bytes received per landed byte": report.resources.wire_bytes_per_payload_byte,
+    max_cpu_cores_per_node, "the number of cores that the busiest node used": report.resources.cpu_cores_per_node,
+    max_peak_rss_mib, "the peak memory of the busiest node": report.resources.peak_rss_mib,
 }
 
 /// Thresholds on the rows that pass every given filter.
@@ -100,16 +118,22 @@ impl Expectations {
         timeline: &Timeline,
     ) -> Vec<String> {
         let thresholds = self.list_thresholds(report).into_iter();
-        let thresholds = thresholds
-            .filter(|(key, ..)| record.mode == Mode::Processes || !PROCESS_KEYS.contains(key));
-        let mut misses = thresholds.filter_map(describe_miss).collect_vec();
+        let thresholds = thresholds.filter(|threshold| {
+            record.mode == Mode::Processes || !PROCESS_KEYS.contains(&threshold.key)
+        });
+        let (landed_count, row_count) = (report.load.landed_count, report.load.submitted_count);
+        let mut misses = thresholds
+            .filter_map(|threshold| threshold.describe_miss(landed_count, row_count))
+            .collect_vec();
         for (name, &limit) in &self.max_stage_mean_s {
             let stage = report.stages.iter().find(|stage| stage.name == name);
-            let miss = describe_miss((
-                "max_stage_mean_s",
-                Some(limit),
-                stage.map(|stage| stage.mean_s),
-            ));
+            let threshold = Threshold {
+                key: "max_stage_mean_s",
+                subject: "the mean duration",
+                limit: Some(limit),
+                actual: stage.map(|stage| stage.mean_s),
+            };
+            let miss = threshold.describe_miss(landed_count, row_count);
             misses.extend(miss.map(|miss| format!("stage {name}: {miss}")));
         }
         for (index, rows) in self.rows.iter().enumerate() {
@@ -161,43 +185,100 @@ impl RowExpectations {
                 .filter(|row| Outcome::of_row(row) == Outcome::Landed)
                 .map(|row| row.effects.settled_rows.len())
                 .sum();
-            let thresholds = [
-                ("max_latency_p50_s", self.max_latency_p50_s, latency_s.p50),
-                ("max_latency_p99_s", self.max_latency_p99_s, latency_s.p99),
-                (
-                    "max_refused_count",
-                    self.max_refused_count,
-                    Some(refused_count as f64),
-                ),
-                (
-                    "max_missed_count",
-                    self.max_missed_count,
-                    Some((rows.len() - landed_count) as f64),
-                ),
-                (
-                    "min_landed_count",
-                    self.min_landed_count,
-                    Some(landed_count as f64),
-                ),
-                (
-                    "min_settled_order_count",
-                    self.min_settled_order_count,
-                    Some(settled_order_count as f64),
-                ),
-            ];
-            let window_misses = thresholds.into_iter().filter_map(describe_miss);
+            let thresholds = list_thresholds! { self;
+                max_latency_p50_s, "the median latency": latency_s.p50,
+                max_latency_p99_s, "the p99 latency": latency_s.p99,
+                max_refused_count, "the number of refused transactions": refused_count as f64,
+                max_missed_count, "the number of misses": (rows.len() - landed_count) as f64,
+                min_landed_count, "the number of landed transactions": landed_count as f64,
+                min_settled_order_count, "the number of settled orders": settled_order_count as f64,
+            };
+            let window_misses = thresholds
+                .iter()
+                .filter_map(|threshold| threshold.describe_miss(landed_count, rows.len()));
             misses.extend(window_misses.map(|miss| format!("from {start_s} s: {miss}")));
         }
         misses
     }
 }
 
-fn describe_miss((key, limit, actual): Threshold) -> Option<String> {
-    let limit = limit?;
-    let is_met = actual.is_some_and(|actual| match key.starts_with("min_") {
-        true => actual >= limit,
-        false => actual <= limit,
-    });
-    let actual = serde_json::Value::from(actual);
-    (!is_met).then(|| format!("{key} is {limit}, but the run measured {actual}"))
+impl Threshold {
+    /// Returns a sentence if the bound is missed. Of the `row_count` rows behind the figure,
+    /// `landed_count` landed.
+    fn describe_miss(&self, landed_count: usize, row_count: usize) -> Option<String> {
+        let (Self { key, subject, .. }, limit) = (self, self.limit?);
+        let (bound, is_met) = match key.starts_with("min_") {
+            true => (
+                "at least",
+                self.actual.is_some_and(|actual| actual >= limit),
+            ),
+            false => ("at most", self.actual.is_some_and(|actual| actual <= limit)),
+        };
+        let finding = match (self.actual, row_count - landed_count) {
+            (Some(actual), _) => {
+                // Rounding away from the limit keeps a narrow miss from reading as the limit.
+                let round = if actual > limit {
+                    f64::ceil
+                } else {
+                    f64::floor
+                };
+                format!(
+                    "was {}",
+                    self.format_value(round((actual * 1e9).round() / 1e5) / 1e4)
+                )
+            }
+            (None, miss_count @ 1..) if key.contains("_p50_") || key.contains("_p99_") => {
+                format!("has no value, and {miss_count} of {row_count} transactions did not land")
+            }
+            (None, _) => "has no value: the event never occurred or never completed".to_owned(),
+        };
+        let limit = self.format_value(limit);
+        (!is_met).then(|| format!("{subject} {finding}; {key} requires {bound} {limit}"))
+    }
+
+    fn format_value(&self, value: f64) -> String {
+        match self.key {
+            key if key.ends_with("_fraction") => format!("{}%", (value * 1e8).round() / 1e6),
+            key if key.ends_with("_tx_per_s") => format!("{value} tx/s"),
+            key if key.ends_with("_mbit_s") => format!("{value} Mb/s"),
+            key if key.ends_with("_mib") => format!("{value} MiB"),
+            key if key.ends_with("_s") => format!("{value} s"),
+            _ => value.to_string(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Threshold;
+
+    #[test]
+    fn miss_names_the_figure_its_unit_and_why_it_has_no_value() {
+        let describe_miss = |key, limit, actual| {
+            let threshold = Threshold {
+                key,
+                subject: "it",
+                limit: Some(limit),
+                actual,
+            };
+            threshold.describe_miss(90, 100).unwrap_or_default()
+        };
+        assert_eq!(describe_miss("max_latency_p99_s", 20.0, Some(20.0)), "");
+        assert_eq!(
+            describe_miss("max_latency_p99_s", 20.0, Some(20.00001)),
+            "it was 20.0001 s; max_latency_p99_s requires at most 20 s"
+        );
+        assert_eq!(
+            describe_miss("max_latency_p99_s", 20.0, None),
+            "it has no value, and 10 of 100 transactions did not land; max_latency_p99_s requires at most 20 s"
+        );
+        assert_eq!(
+            describe_miss("min_within_60_s_fraction", 0.99, Some(0.57)),
+            "it was 57%; min_within_60_s_fraction requires at least 99%"
+        );
+        assert_eq!(
+            describe_miss("max_convergence_s", 60.0, None),
+            "it has no value: the event never occurred or never completed; max_convergence_s requires at most 60 s"
+        );
+    }
 }
