@@ -1,6 +1,8 @@
 //! A local network for development: equal stake, fresh keys and a funded faucet.
 
 use std::{
+    net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket},
+    num::NonZeroU16,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -16,7 +18,7 @@ use crate::{
     driver::{NodeApi, get_unix_time_s},
     key_file::{KeyRole, write_signing_key},
     network::plan_nodes,
-    process::{self, NetworkLayout, NodeFiles, NodeProcess},
+    process::{self, Endpoint, NetworkLayout, NodeFiles, NodeProcess},
     scenario::NetworkSettings,
 };
 
@@ -43,6 +45,7 @@ pub struct DevnetOptions {
     pub epoch_length_slots: Option<u64>,
     pub link_mbit_s: Option<f64>,
     pub rtt_ms: Option<f64>,
+    pub first_port: Option<NonZeroU16>,
 }
 
 /// The contents of `devnet.json`. Paths are relative to that file.
@@ -65,7 +68,7 @@ pub struct Faucet {
 pub struct DevnetNode {
     pub index: usize,
     pub api_url: String,
-    pub peer_address: std::net::SocketAddr,
+    pub peer_address: SocketAddr,
     pub pid: Option<u32>,
     pub config_file: PathBuf,
     pub data_directory: PathBuf,
@@ -161,7 +164,10 @@ fn create_network(options: &DevnetOptions) -> Result<DevnetManifest> {
         FAUCET_OUTPUT_COUNT,
     ));
 
-    let endpoints = process::allocate_loopback_endpoints(nodes.iter().map(|node| node.region))?;
+    let endpoints = match options.first_port {
+        Some(first_port) => allocate_consecutive_endpoints(first_port.get(), nodes.len())?,
+        None => process::allocate_loopback_endpoints(nodes.iter().map(|node| node.region))?,
+    };
     let layout = NetworkLayout {
         directory: &options.directory,
         settings: &settings,
@@ -202,6 +208,23 @@ fn create_network(options: &DevnetOptions) -> Result<DevnetManifest> {
     Ok(manifest)
 }
 
+/// Fails on a port that is in use, because the directory would fix it for good.
+fn allocate_consecutive_endpoints(first_port: u16, node_count: usize) -> Result<Vec<Endpoint>> {
+    let ports = (first_port..=u16::MAX).take(node_count);
+    ensure!(
+        ports.len() == node_count,
+        "--first-port is {first_port}, which leaves too few ports for {node_count} nodes"
+    );
+    let allocate_endpoint = |port| {
+        let address = SocketAddr::from((Ipv4Addr::LOCALHOST, port));
+        TcpListener::bind(address)
+            .and_then(|_| UdpSocket::bind(address))
+            .with_context(|| format!("cannot bind port {port}; choose another --first-port"))?;
+        Ok(Endpoint { address, region: 0 })
+    };
+    ports.map(allocate_endpoint).collect()
+}
+
 fn create_genesis(options: &DevnetOptions, ledger: LedgerGenesis) -> Result<Genesis> {
     let mut genesis = Genesis::new(
         options.chain_rule.unwrap_or_default(),
@@ -230,6 +253,11 @@ fn open_network(options: &DevnetOptions) -> Result<DevnetManifest> {
         .as_ref()
         .and_then(|link| link.delays.first());
     check_unchanged("--nodes", options.node_count, manifest.nodes.len())?;
+    check_unchanged(
+        "--first-port",
+        options.first_port.map(NonZeroU16::get),
+        config.peers.listen_address.port(),
+    )?;
     check_unchanged("--chain-rule", options.chain_rule, genesis.chain_rule)?;
     check_unchanged(
         "--confirmation-depth",

@@ -29,6 +29,9 @@ pub struct DevnetCommand {
     /// Emulates this round-trip time between any two nodes [default: 0].
     #[arg(long, value_name = "X")]
     rtt_ms: Option<f64>,
+    /// Node INDEX uses port PORT + INDEX: TCP for its API and UDP for its peers [default: free ports].
+    #[arg(long, value_name = "PORT")]
+    first_port: Option<std::num::NonZeroU16>,
 }
 
 impl DevnetCommand {
@@ -41,6 +44,7 @@ impl DevnetCommand {
             epoch_length_slots: self.epoch_length_slots,
             link_mbit_s: self.link_mbit_s,
             rtt_ms: self.rtt_ms,
+            first_port: self.first_port,
         };
         super::block_on(run_devnet(&options, |manifest| {
             for node in &manifest.nodes {
