@@ -33,6 +33,17 @@ define_hash!(
     Hash28
 );
 
+impl PoolId {
+    /// Parses the hexadecimal form or the bech32 form, `pool1…`.
+    pub fn parse_text(text: &str) -> Result<Self, String> {
+        let id = match bech32::decode(text) {
+            Ok((prefix, bytes)) if prefix.to_lowercase() == "pool" => bytes[..].try_into().ok(),
+            _ => text.parse().ok(),
+        };
+        id.ok_or_else(|| format!("invalid pool id `{text}`: expected 56 hexadecimal digits, or bech32 with the prefix `pool`"))
+    }
+}
+
 /// Identifies one output of one transaction.
 #[derive(
     Clone,

@@ -72,7 +72,7 @@ pub struct Margin {
 
 impl StakeAction {
     /// Returns the credentials that must authorize the action.
-    pub(crate) fn get_authorizers(&self) -> Vec<Credential> {
+    pub fn get_authorizers(&self) -> Vec<Credential> {
         match self {
             Self::Register { deposit: None, .. } => Vec::new(),
             Self::Withdraw { address, .. } => vec![address.credential],

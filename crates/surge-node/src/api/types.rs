@@ -332,6 +332,15 @@ pub struct Pool {
     /// The registered key, which the next snapshot records.
     #[schema(value_type = Option<String>)]
     pub voting_key: Option<bls::PublicKey>,
+    /// The registered node key.
+    #[schema(value_type = Option<String>)]
+    pub node_key: Option<surge_crypto::ed25519::PublicKey>,
+    /// The VRF key of the latest registration.
+    #[schema(value_type = Option<String>)]
+    pub vrf_key_hash: Option<Hash32>,
+    /// The VRF key that elects leaders in this epoch. Null before the pool is active.
+    #[schema(value_type = Option<String>)]
+    pub active_vrf_key_hash: Option<Hash32>,
     pub reward_address: String,
     #[serde(with = "quantity")]
     #[schema(value_type = Quantity)]

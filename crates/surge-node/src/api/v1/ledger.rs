@@ -188,22 +188,28 @@ fn find_committee(chain: &Chain, snapshot_index: u64) -> ApiResult<Arc<Committee
 }
 
 /// Returns a registered pool.
-#[utoipa::path(get, path = "/v1/pools/{id}", params(("id" = String, Path, description = "The pool's id")), responses((status = 200, body = Pool)))]
-pub async fn get_pool(State(state): SharedState, Path(id): Path<PoolId>) -> ApiResult<Json<Pool>> {
+#[utoipa::path(get, path = "/v1/pools/{id}", params(("id" = String, Path, description = "The pool's id, in hexadecimal or bech32")), responses((status = 200, body = Pool)))]
+pub async fn get_pool(State(state): SharedState, Path(id): Path<String>) -> ApiResult<Json<Pool>> {
+    let id = PoolId::parse_text(&id).map_err(ApiError::bad_request)?;
     let describe_pool = move |chain: &Chain| {
         let pool = chain.get_current_ledger()?.get_pool(&id);
         let pool =
             pool.ok_or_else(|| ApiError::not_found(format!("pool {id} is not registered")))?;
         let margin = pool.parameters.margin;
+        let context = chain.state.get_epoch_context()?;
+        let active = context.stake.get_pool(&id);
         Ok(Json(Pool {
             id,
             live_stake: pool.live.stake,
-            active_stake: chain
-                .state
-                .get_epoch_context()?
-                .stake
-                .get_pool(&id)
-                .map_or(0, |active| active.stake),
+            active_stake: active.map_or(0, |active| active.stake),
+            active_vrf_key_hash: active.map(|active| active.vrf_key_hash),
+            vrf_key_hash: Some(
+                pool.pending_parameters
+                    .as_ref()
+                    .unwrap_or(&pool.parameters)
+                    .vrf_key_hash,
+            ),
+            node_key: pool.live.node_key,
             voting_key: pool.live.voting_key,
             reward_address: pool.parameters.reward_address.to_string(),
             pledge: pool.parameters.pledge,
