@@ -12,6 +12,7 @@ use surge_consensus::{ChainConfig, NodeKeys};
 use surge_ledger::Slot;
 
 use crate::NodeError;
+use crate::voting_key_archive::{archive_voting_keys, restore_voting_keys};
 
 /// Reads a JSON file, which may start with the byte order mark that Windows editors write.
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, NodeError> {
@@ -20,7 +21,7 @@ pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, NodeError> {
         .map_err(|error| NodeError::in_file(path, error))
 }
 
-/// Reads a key file, and refuses one to which other users have access.
+/// Reads a key file with its archived voting keys, and refuses one to which other users have access.
 pub fn read_keys(path: &Path) -> Result<NodeKeys, NodeError> {
     let metadata = fs::metadata(path).map_err(|error| NodeError::in_file(path, error))?;
     let mode = metadata.permissions().mode() & 0o777;
@@ -30,7 +31,25 @@ pub fn read_keys(path: &Path) -> Result<NodeKeys, NodeError> {
             mode,
         });
     }
-    read_json(path)
+    let mut keys: NodeKeys = read_json(path)?;
+    if let Some(pool) = &mut keys.pool {
+        restore_voting_keys(path, pool)?;
+    }
+    Ok(keys)
+}
+
+/// Reads the keys with which the node is about to run, and archives their voting keys.
+pub(crate) fn load_keys(path: &Path) -> Result<NodeKeys, NodeError> {
+    let keys = read_keys(path)?;
+    // A full disk or a read-only secret mount must not stop a pool from voting.
+    if let Some(Err(error)) = keys
+        .pool
+        .as_ref()
+        .map(|pool| archive_voting_keys(path, pool))
+    {
+        tracing::warn!(%error, "cannot archive the voting keys; keep a copy of keys_file before you replace it");
+    }
+    Ok(keys)
 }
 
 /// Creates or replaces a key file, atomically and with mode 0600.
@@ -40,7 +59,7 @@ pub fn write_keys(path: &Path, keys: &NodeKeys) -> Result<(), NodeError> {
 }
 
 /// Creates or replaces a file, atomically, durably and with mode 0600.
-pub(crate) fn replace_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
+pub fn replace_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let path = path::absolute(path)?;
     let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
     let mut file = tempfile::NamedTempFile::new_in(directory)?;

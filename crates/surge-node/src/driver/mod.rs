@@ -211,7 +211,7 @@ impl Instance {
     ) -> Result<Self, NodeError> {
         let _context = runtime.enter();
         let hangups = signal(SignalKind::hangup())?;
-        let keys = files::read_keys(&config.keys_file)?;
+        let keys = files::load_keys(&config.keys_file)?;
         let (socket, listener) = bind_sockets(config, runtime)?;
         let local_address = socket.local_address;
         let mut resolver = settings::Resolver::default();

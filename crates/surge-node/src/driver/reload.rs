@@ -47,7 +47,7 @@ impl Reloader {
 
     fn reload_files(&mut self, shared: &Shared) -> Result<(), NodeError> {
         let config = NodeConfig::load(&self.config_file)?;
-        let keys = files::read_keys(&self.config.keys_file)?;
+        let keys = files::load_keys(&self.config.keys_file)?;
         if keys.node_key.public_key() != self.node_key {
             return Err(NodeError::in_file(
                 &self.config.keys_file,
