@@ -81,11 +81,27 @@ pub struct RowRecord {
     pub scheduled_ms: RunTime,
     pub kind: RowKind,
     pub effects: RowEffects,
-    /// One per entry node: copies of one transaction, or conflicting transactions. A resend is last.
+    /// Whether the client waited for the admission of a parent before it built the row.
+    pub was_deferred: bool,
+    /// For each revision, one per entry node: copies of one transaction, or conflicting
+    /// transactions. A resend is last. Empty if a deferred row was never built.
     pub submissions: SmallVec<[Submission; 1]>,
 }
 
 impl RowRecord {
+    /// Returns the newest [`Submission::revision`].
+    pub fn get_revision(&self) -> u8 {
+        self.submissions
+            .last()
+            .map_or(0, |submission| submission.revision)
+    }
+
+    pub fn iter_attempts(&self) -> impl Iterator<Item = &Attempt> + Clone {
+        self.submissions
+            .iter()
+            .flat_map(|submission| &submission.attempts)
+    }
+
     /// Returns where the winning chain applies one of the row's transactions.
     pub fn find_landing(&self) -> Option<Landing> {
         self.submissions
@@ -100,6 +116,8 @@ pub struct Submission {
     pub transaction_id: TransactionId,
     pub size_bytes: u32,
     pub entry_node: u16,
+    /// The number of times that the row was refused and its fee raised before this transaction.
+    pub revision: u8,
     /// Whether this is the copy of a transaction that stayed pending for too long.
     pub is_resend: bool,
     /// In order of time. A retry that got the same answer from the same node extends the

@@ -3,6 +3,7 @@
 //! The HTTP driver and the simulator both feed a [`Client`], so they share its rules:
 //!
 //! - `submission`: where a transaction goes, and when it is retried or refused.
+//! - `backoff`: how long a retry waits, and when a refused row is replaced with a higher fee.
 //! - `pending`: how a row is followed until it settles, and when it is resent.
 //! - `prepared`: what differs when several hosts hold a load that was signed in advance.
 //! - `chain`: which chain wins, and where each transaction lands on it.
@@ -10,6 +11,7 @@
 //! - `probes`: what is asked for the checker alone.
 //! - `outcome`: what counts as landed, refused or expired, and with what latency.
 
+mod backoff;
 mod chain;
 mod health;
 mod node;
@@ -49,7 +51,7 @@ use chain::ObservedBlock;
 pub use health::Health;
 pub use node::NodeView;
 use node::ObservedNode;
-pub use outcome::{Outcome, Timeline};
+pub use outcome::{Outcome, Timeline, was_revision_refused};
 pub use progress::Progress;
 pub use status::StatusQuery;
 pub use storage::{StoredHistory, StoredRow};
@@ -65,7 +67,7 @@ pub const SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
 pub const METRICS_INTERVAL: Duration = Duration::from_secs(30);
 
 /// Indexes of a row in `Client::rows` and of a submission in that row. Sorts in order of sending.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct SubmissionKey {
     row: u32,
     submission: u16,
@@ -86,6 +88,10 @@ pub struct Client {
     /// The transactions that may have to be sent again.
     open_transactions: BTreeMap<SubmissionKey, Bytes>,
     retry_queue: BTreeSet<SubmissionKey>,
+    is_impatient: bool,
+    backoffs: HashMap<SubmissionKey, backoff::Backoff>,
+    /// The deferred and refused rows that the generator has yet to yield again.
+    awaited_rows: BTreeSet<u32>,
     requests: VecDeque<SubmitRequest>,
     unanswered_request_count: usize,
     refused_count: usize,
@@ -120,6 +126,9 @@ impl Client {
             slot_length_ms: plan.slot_length_ms(),
             open_transactions: BTreeMap::new(),
             retry_queue: BTreeSet::new(),
+            is_impatient: plan.scenario.load.impatient_clients,
+            backoffs: HashMap::default(),
+            awaited_rows: BTreeSet::new(),
             requests: VecDeque::new(),
             unanswered_request_count: 0,
             resend_after_ms: plan.resend_after_ms(),

@@ -15,7 +15,7 @@ use crate::record::{
 pub enum Outcome {
     /// The winning chain applies one of the row's transactions.
     Landed,
-    /// No node admitted any of them.
+    /// No node admitted any of its first revision, even if a replacement landed.
     Refused,
     /// A node reports one of them as expired.
     Expired,
@@ -50,14 +50,22 @@ impl Outcome {
     }
 }
 
-/// Returns whether every transaction of `row` was refused before any node admitted it.
+/// Returns whether every first transaction of `row` was refused before any node admitted it.
 pub(super) fn was_refused(row: &RowRecord) -> bool {
-    row.submissions.iter().all(|submission| {
-        let attempts = submission.attempts.iter();
-        attempts
-            .take_while(|attempt| attempt.answer != Answer::Admitted)
-            .any(|attempt| attempt.answer == Answer::Overloaded || has_stayed_invalid(attempt))
-    })
+    was_revision_refused(row, 0)
+}
+
+/// Returns whether every transaction of `revision` was refused before any node admitted it.
+pub fn was_revision_refused(row: &RowRecord, revision: u8) -> bool {
+    let submissions = row.submissions.iter();
+    submissions
+        .filter(|submission| submission.revision == revision)
+        .all(|submission| {
+            let attempts = submission.attempts.iter();
+            attempts
+                .take_while(|attempt| attempt.answer != Answer::Admitted)
+                .any(|attempt| attempt.answer == Answer::Overloaded || has_stayed_invalid(attempt))
+        })
 }
 
 /// Times by node and then by height minus one.
@@ -140,17 +148,22 @@ impl Timeline {
     /// Returns the time from the scheduled submission until a node that one of the row's clients
     /// used reported the transaction included in the block that won. `None` is a miss.
     pub fn get_latency_ms(&self, row: &RowRecord) -> Option<RunTime> {
-        compute_latency_ms(&self.executions, row)
+        self.get_revision_latency_ms(row, 0)
     }
 
-    /// Like [`Self::get_latency_ms`], until such a node reported the block confirmed.
-    pub fn get_confirmation_latency_ms(&self, row: &RowRecord) -> Option<RunTime> {
-        compute_latency_ms(&self.confirmations, row)
+    /// Like [`Self::get_latency_ms`], but a refusal before `revision` is no miss.
+    pub fn get_revision_latency_ms(&self, row: &RowRecord, revision: u8) -> Option<RunTime> {
+        compute_latency_ms(&self.executions, row, revision)
+    }
+
+    /// Like [`Self::get_revision_latency_ms`], until such a node reported the block confirmed.
+    pub fn get_confirmation_latency_ms(&self, row: &RowRecord, revision: u8) -> Option<RunTime> {
+        compute_latency_ms(&self.confirmations, row, revision)
     }
 }
 
-fn compute_latency_ms(times: &BlockTimes, row: &RowRecord) -> Option<RunTime> {
-    if was_refused(row) {
+fn compute_latency_ms(times: &BlockTimes, row: &RowRecord, revision: u8) -> Option<RunTime> {
+    if was_revision_refused(row, revision) {
         return None;
     }
     let get_report_time = |submission: &Submission| {

@@ -63,7 +63,8 @@ impl Client {
             let record = &self.rows[row as usize];
             let keys = self.open_transactions.range(get_key_range(row));
             let keys: Vec<_> = keys.map(|(&key, _)| key).collect();
-            if keys.is_empty() || now >= record.scheduled_ms + MAX_ROW_AGE_MS {
+            let is_closed = keys.is_empty() && !self.awaited_rows.contains(&row);
+            if is_closed || now >= record.scheduled_ms + MAX_ROW_AGE_MS {
                 keys.into_iter()
                     .for_each(|key| self.abandon_submission(key));
                 continue;
@@ -130,6 +131,7 @@ impl Client {
 
     /// Stops sending the transaction of `key`. The row fails with its last open transaction.
     pub(super) fn abandon_submission(&mut self, key: SubmissionKey) {
+        self.backoffs.remove(&key);
         let record = &self.rows[key.row as usize];
         if self.open_transactions.remove(&key).is_none()
             || self.is_row_open(key.row)
@@ -140,10 +142,13 @@ impl Client {
         let state = if record.submissions.iter().any(Submission::is_admitted) {
             RowState::Expired
         } else {
-            self.refused_count += 1;
+            self.refused_count += usize::from(record.get_revision() == 0);
             RowState::Refused
         };
         self.add_feedback(key.row, RowFeedback::StateChanged(state));
+        if state == RowState::Refused {
+            self.request_replacement(key.row);
+        }
     }
 
     pub(super) fn close_settled_rows(&mut self) {

@@ -47,10 +47,9 @@ impl Client {
     }
 
     fn is_standby(&self, row: &RowRecord) -> bool {
-        let entry_node = usize::from(row.submissions[0].entry_node);
         self.active_entry_nodes
             .as_ref()
-            .is_some_and(|nodes| !nodes.contains(&entry_node))
+            .is_some_and(|nodes| !nodes.contains(&row.submissions[0].entry_node.into()))
     }
 
     /// Whether the queued retry of `key` is not due at `now`.

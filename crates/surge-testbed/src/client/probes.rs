@@ -89,7 +89,8 @@ impl Client {
             .iter()
             .copied();
         if let Some(row) = parents.find(has_failed) {
-            let keys = [SubmissionKey { row, submission: 0 }, key];
+            let submission = self.rows[row as usize].submissions.len() as u16 - 1;
+            let keys = [SubmissionKey { row, submission }, key];
             self.queue_queries(QueryPurpose::Record, keys.map(|key| (node, key)));
         }
     }

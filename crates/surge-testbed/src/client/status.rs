@@ -110,6 +110,7 @@ impl Client {
     /// honest node has confirmed and stored all that landed, or the drain's deadline has passed.
     pub fn is_drained(&self, now: RunTime) -> bool {
         let is_idle = self.requests.is_empty()
+            && !self.is_awaiting_rows(now)
             && self
                 .retry_queue
                 .iter()
@@ -162,8 +163,10 @@ impl Client {
                     Some(ReportedStatus::Expired { .. } | ReportedStatus::Unknown)
                 )
         });
-        self.drain.has_unresolved_transactions =
-            query_count > 0 || !self.requests.is_empty() || self.unanswered_request_count > 0;
+        self.drain.has_unresolved_transactions = query_count > 0
+            || self.is_awaiting_rows(now)
+            || !self.requests.is_empty()
+            || self.unanswered_request_count > 0;
     }
 
     /// Queues queries for the admissions that `is_selected` accepts, and returns their number.

@@ -5,7 +5,7 @@
 //! | The entry node is down, unsynced or not ready | Use the next available node of [`iter_failover_order`] |
 //! | 503, or no response | Avoid the node for a while and retry on the next one |
 //! | 400 | Retry for [`INVALID_RETRY_MS`]: the parent transaction may not have arrived yet |
-//! | 425 | Give up: the row is refused |
+//! | 425 | The row is refused, and may be replaced with a higher fee |
 //! | The node fails before it reports an admitted transaction included | Resubmit on the next one |
 
 use std::collections::BTreeMap;
@@ -89,6 +89,7 @@ pub fn create_row(item: &LoadItem) -> RowRecord {
         transaction_id: submission.transaction_id,
         size_bytes: submission.bytes.len() as u32,
         entry_node: submission.entry_node as u16,
+        revision: 0,
         is_resend: false,
         attempts: SmallVec::new(),
         landing: None,
@@ -98,6 +99,7 @@ pub fn create_row(item: &LoadItem) -> RowRecord {
         scheduled_ms: LOAD_START_MS + item.offset_ms as RunTime,
         kind: item.kind,
         effects: item.effects.clone(),
+        was_deferred: item.submissions.is_empty(),
         submissions: submissions.collect(),
     }
 }
@@ -117,17 +119,40 @@ impl Client {
         record: RowRecord,
         item: LoadItem,
     ) -> Vec<(SubmissionKey, usize)> {
-        let row = self.rows.len() as u32;
-        let scheduled_ms = record.scheduled_ms;
-        self.rows.push(record);
-        self.schedule_poll(row, scheduled_ms);
+        let (row, first_submission) = self.add_row(record);
         let open_submission = |(submission, load): (u16, LoadSubmission)| {
             let key = SubmissionKey { row, submission };
             self.rows_by_transaction.insert(load.transaction_id, row);
             self.open_transactions.insert(key, load.bytes);
             (key, load.entry_node)
         };
-        (0..).zip(item.submissions).map(open_submission).collect()
+        (first_submission..)
+            .zip(item.submissions)
+            .map(open_submission)
+            .collect()
+    }
+
+    /// Appends `record`, or joins it to its awaited row. Returns the index of the row and of the first new submission.
+    fn add_row(&mut self, record: RowRecord) -> (u32, u16) {
+        if !self.awaited_rows.remove(&record.row_index) {
+            let (row, scheduled_ms) = (self.rows.len() as u32, record.scheduled_ms);
+            self.rows.push(record);
+            self.schedule_poll(row, scheduled_ms);
+            return (row, 0);
+        }
+        let awaited = &mut self.rows[record.row_index as usize];
+        let first_submission = awaited.submissions.len() as u16;
+        let revision = awaited.get_revision() + u8::from(first_submission > 0);
+        let submissions = record.submissions.into_iter();
+        awaited.submissions.reserve_exact(submissions.len());
+        awaited
+            .submissions
+            .extend(submissions.map(|submission| Submission {
+                revision,
+                ..submission
+            }));
+        awaited.effects = record.effects;
+        (record.row_index, first_submission)
     }
 
     pub(super) fn queue_probe_submission(&mut self, node: u16, key: SubmissionKey, bytes: Bytes) {
@@ -217,6 +242,7 @@ impl Client {
     }
 
     fn handle_attempt(&mut self, key: SubmissionKey, mut attempt: Attempt) {
+        self.update_backoff(key, &attempt);
         let submission = key.get_mut(&mut self.rows);
         if let Some(previous) = submission.attempts.last()
             && (previous.node, previous.answer) == (attempt.node, attempt.answer)
@@ -229,9 +255,8 @@ impl Client {
         }
         submission.attempts.push(attempt);
         let entry_node = submission.entry_node;
-        if attempt.answer == Answer::Admitted && self.rows[key.row as usize].kind == RowKind::Order
-        {
-            self.add_feedback(key.row, RowFeedback::OrderAdmitted { entry_node });
+        if attempt.answer == Answer::Admitted {
+            self.add_feedback(key.row, RowFeedback::Admitted { entry_node });
         }
         self.schedule_next_attempt(key);
     }
@@ -313,7 +338,7 @@ impl Client {
             let Some(bytes) = self.open_transactions.get(key) else {
                 return false;
             };
-            if self.is_retry_deferred(*key, now) {
+            if self.is_backing_off(*key, now) || self.is_retry_deferred(*key, now) {
                 return true;
             }
             let entry_node = usize::from(key.get(&self.rows).entry_node);

@@ -123,7 +123,7 @@ impl Fixture {
         let feedback = std::iter::from_fn(|| self.client.poll_feedback());
         let states = feedback.filter_map(|(row, feedback)| match feedback {
             RowFeedback::StateChanged(state) => Some((row, state)),
-            RowFeedback::OrderAdmitted { .. } => None,
+            _ => None,
         });
         states.collect()
     }
@@ -593,4 +593,98 @@ fn row_expectations_apply_to_each_selection_and_window() {
         "rows[2] selects no row",
     ];
     assert_eq!(fixture.create_report().missed_expectations, expected);
+}
+
+#[test]
+fn retries_back_off_unless_clients_are_impatient() {
+    for (is_impatient, expected) in [(false, vec![1, 2, 4, 8, 12]), (true, (1..=12).collect())] {
+        let mut fixture = Fixture::new();
+        fixture.client.is_impatient = is_impatient;
+        fixture.submit_row(0, Answer::Invalid);
+        let retry_times_s = (1..=12).filter(|_| {
+            fixture.advance_time(1_000);
+            !fixture.answer_requests(Answer::Invalid).is_empty()
+        });
+        assert_eq!(retry_times_s.collect_vec(), expected);
+    }
+}
+
+#[test]
+fn refused_row_is_replaced_twice_unless_a_node_may_have_admitted_it() {
+    let is_replaced = |fixture: &mut Fixture| {
+        std::iter::from_fn(|| fixture.client.poll_feedback())
+            .contains(&(0, RowFeedback::ReplacementRequested))
+    };
+    let mut fixture = Fixture::new();
+    for expected in [true, true, false] {
+        fixture.submit_row(0, Answer::Overloaded);
+        assert_eq!(is_replaced(&mut fixture), expected);
+    }
+    let mut fixture = Fixture::new();
+    fixture.submit_row(0, Answer::NoResponse);
+    fixture.advance_time(1_000);
+    fixture.answer_requests(Answer::Overloaded);
+    assert!(!is_replaced(&mut fixture));
+    assert_eq!(fixture.create_report().load.unanswered_count, 1);
+}
+
+#[test]
+fn landed_replacement_keeps_its_clock_and_its_refusal() {
+    let mut fixture = Fixture::new();
+    let text = "rows = [{ highest_fee_fraction = 0.5, max_refused_count = 0, max_latency_p99_s = 4 }, { max_late_count = 0, min_landed_fraction = 1 }]";
+    fixture.plan.scenario.expect = toml::from_str(text).unwrap();
+    fixture.submit_row(0, Answer::Overloaded);
+    fixture.submit_row(1, Answer::Admitted);
+    fixture.advance_time(2_000);
+    fixture.client.start_row(LoadItem {
+        row_index: 0,
+        offset_ms: 2_000,
+        ..create_item(9)
+    });
+    fixture.answer_requests(Answer::Admitted);
+    fixture.advance_time(3_000);
+    fixture.add_block(&[0], 1, &[9, 1]);
+    let Report {
+        load,
+        missed_expectations,
+        ..
+    } = fixture.create_report();
+    assert_eq!(
+        (
+            load.submitted_count,
+            load.refused_count,
+            load.landed_replacement_count
+        ),
+        (2, 1, 1)
+    );
+    assert_eq!(
+        (load.latency_s.max, load.admitted_latency_s.max),
+        (None, Some(5.0))
+    );
+    assert_eq!(
+        missed_expectations,
+        [
+            "rows[0] from 0 s: the p99 latency was 5 s; max_latency_p99_s requires at most 4 s",
+            "rows[1] from 0 s: the number of missed or late transactions was 1; max_late_count requires at most 0"
+        ]
+    );
+}
+
+#[test]
+fn rate_expectation_spreads_a_block_over_the_time_since_its_parent() {
+    let mut fixture = Fixture::new();
+    fixture.plan.scenario.expect =
+        toml::from_str("rates = [{ window_s = 5, min_landed_tx_per_s = 1 }]").unwrap();
+    let rows = (0..8).collect_vec();
+    rows.iter()
+        .for_each(|&row| drop(fixture.submit_row(row, Answer::Admitted)));
+    fixture.add_block(&[0], 1, &[]);
+    fixture.advance_time(8_000);
+    fixture.add_block(&[0], 2, &rows);
+    assert_eq!(
+        fixture.create_report().missed_expectations,
+        [
+            "rates[0] from 5 s: the landing rate was 0.6 tx/s; min_landed_tx_per_s requires at least 1 tx/s"
+        ]
+    );
 }

@@ -1,6 +1,6 @@
 //! Builds and signs the load on a thread of its own, and releases each row when it is due.
 
-use std::{sync::Arc, thread};
+use std::{ops::Range, sync::Arc, thread};
 
 use anyhow::Result;
 use surge_consensus::ChainConfig;
@@ -10,7 +10,7 @@ use super::{Input, RunClock};
 use crate::{
     network::{LOAD_START_MS, get_load_start},
     record::{RunTime, convert_to_run_time},
-    workload::{LoadItem, RowFeedback, Workload},
+    workload::{LoadItem, MAX_DEFERRAL_MS, RowFeedback, Workload},
 };
 
 /// Rows are built at most this long before they are due, so that feedback reaches the generator
@@ -72,16 +72,30 @@ impl LoadSource {
             }
             Self::Generated { workload, config } => {
                 let mut generator = workload.generate(&config, get_load_start(&config));
-                let window_starts =
-                    (0..=convert_to_run_time(workload.duration())).step_by(LOOKAHEAD_MS as usize);
-                let items = window_starts.flat_map(|start_ms| {
+                let mut generate_window = |start_ms: RunTime| {
                     thread::sleep(clock.get_remaining(LOAD_START_MS + start_ms));
                     for (row_index, feedback) in feedback.try_iter().flatten() {
                         generator.apply_feedback(row_index, feedback);
                     }
                     generator.generate_until((start_ms + LOOKAHEAD_MS).into())
-                });
-                release_rows(clock, inputs, items)
+                };
+                let end_ms =
+                    (convert_to_run_time(workload.duration()) + 1).next_multiple_of(LOOKAHEAD_MS);
+                let iter_windows = |period: Range<RunTime>| {
+                    period
+                        .step_by(LOOKAHEAD_MS as usize)
+                        .take_while(|_| !inputs.is_closed())
+                };
+                release_rows(
+                    clock,
+                    inputs,
+                    iter_windows(0..end_ms).flat_map(&mut generate_window),
+                )?;
+                for item in iter_windows(end_ms..end_ms + MAX_DEFERRAL_MS).flat_map(generate_window)
+                {
+                    inputs.blocking_send(Input::Row(item))?;
+                }
+                Ok(())
             }
         }
     }

@@ -8,7 +8,7 @@ use super::{
     statistics::{compute_ratio, convert_to_load_time_s, convert_to_seconds},
 };
 use crate::{
-    client::{Outcome, TARGET_LATENCY_MS, Timeline},
+    client::{Outcome, TARGET_LATENCY_MS, Timeline, was_revision_refused},
     network::{LOAD_START_MS, NetworkPlan},
     record::{Answer, Attempt, RowRecord, RunRecord, RunTime, Submission},
     scenario::FaultKind,
@@ -38,6 +38,15 @@ pub struct LoadFigures {
     pub failover_count: usize,
     /// Rows of which a client sent a copy to another node, because they stayed pending.
     pub resent_count: usize,
+    /// Refused rows that a client sent again with a higher fee, and those of them that then landed.
+    pub replaced_count: usize,
+    pub landed_replacement_count: usize,
+    /// Rows that waited for the admission of a parent.
+    pub deferred_count: usize,
+    /// Rows that a node answered with 503.
+    pub unavailable_count: usize,
+    /// Rows with a request that a running node did not answer in time.
+    pub unanswered_count: usize,
     pub landed_bytes: u64,
     /// How many more outputs are unspent than in the genesis.
     pub unspent_output_growth: i64,
@@ -48,6 +57,8 @@ pub struct LoadFigures {
     pub latency_s: Percentiles,
     /// Like `latency_s`, but without the misses.
     pub landed_latency_s: Percentiles,
+    /// Like `latency_s`, for the rows of which a node admitted any revision.
+    pub admitted_latency_s: Percentiles,
     /// Rows that no fault affects directly, and their `latency_s`.
     pub healthy_node_row_count: usize,
     pub healthy_node_latency_s: Percentiles,
@@ -123,12 +134,17 @@ impl LoadFigures {
             .flat_map(|submission| &submission.attempts);
         let answered = attempts
             .filter(|attempt| matches!(attempt.answer, Answer::Admitted | Answer::Overloaded));
-        let send_delay_s: Percentiles = rows.iter().map(get_send_delay_ms).collect();
+        let send_delay_s: Percentiles = rows
+            .iter()
+            .filter(|row| !row.was_deferred)
+            .map(get_send_delay_ms)
+            .collect();
         let healthy_latencies = rows
             .iter()
             .zip(&latencies)
             .filter_map(|(row, &latency)| is_healthy_row(record, row).then_some(latency))
             .collect_vec();
+        let replaced_rows = rows.iter().filter(|row| row.get_revision() > 0);
         Self {
             submitted_count: rows.len(),
             landed_count: count_rows(Outcome::Landed),
@@ -143,6 +159,20 @@ impl LoadFigures {
                 attempt.answer == Answer::Admitted && attempt.node != submission.entry_node
             }),
             resent_count: count_rows_with_attempt(rows, |submission, _| submission.is_resend),
+            replaced_count: replaced_rows.clone().count(),
+            landed_replacement_count: replaced_rows.filter_map(RowRecord::find_landing).count(),
+            deferred_count: rows.iter().filter(|row| row.was_deferred).count(),
+            unavailable_count: count_rows_with_attempt(rows, |_, attempt| {
+                attempt.answer == Answer::Unavailable
+            }),
+            unanswered_count: count_rows_with_attempt(rows, |_, attempt| {
+                is_unanswered(record, attempt)
+            }),
+            admitted_latency_s: rows
+                .iter()
+                .filter(|row| !was_revision_refused(row, row.get_revision()))
+                .map(|row| timeline.get_revision_latency_ms(row, row.get_revision()))
+                .collect(),
             landed_bytes: landed.iter().map(|row| u64::from(row.size_bytes)).sum(),
             unspent_output_growth: landed.iter().map(|row| i64::from(row.output_growth)).sum(),
             order_to_settlement_s: compute_response_times(rows, &latencies, |effects| {
@@ -168,7 +198,7 @@ impl LoadFigures {
                 .collect(),
             confirmation_latency_s: rows
                 .iter()
-                .map(|row| timeline.get_confirmation_latency_ms(row))
+                .map(|row| timeline.get_confirmation_latency_ms(row, 0))
                 .collect(),
             // A reduced record rounds the times, and its backup hosts send late by design.
             is_generator_limited: !record.is_reduced && send_delay_s.p99 > Some(MAX_SEND_DELAY_S),
@@ -210,9 +240,20 @@ pub(super) fn is_healthy_row(record: &RunRecord, row: &RowRecord) -> bool {
     row.submissions.iter().all(is_healthy)
 }
 
+/// Whether `attempt` got no response, although no fault had stopped its node.
+fn is_unanswered(record: &RunRecord, attempt: &Attempt) -> bool {
+    attempt.answer == Answer::NoResponse
+        && !record.faults.iter().any(|fault| {
+            (fault.kind.is_crash() || fault.kind == FaultKind::Pause)
+                && fault.nodes.contains(&attempt.node.into())
+                && fault.start_ms <= attempt.answered_ms
+                && attempt.sent_ms <= fault.end_ms
+        })
+}
+
 fn count_rows_with_attempt(
     rows: &[RowRecord],
-    is_selected: fn(&Submission, &Attempt) -> bool,
+    is_selected: impl Fn(&Submission, &Attempt) -> bool,
 ) -> usize {
     let has_attempt = |submission: &Submission| {
         submission

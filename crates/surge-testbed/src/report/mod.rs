@@ -85,7 +85,10 @@ impl Report {
             resources: ResourceFigures::new(plan, record, load.landed_bytes),
             load,
         };
-        report.missed_expectations = plan.scenario.expect.list_misses(&report, record, &timeline);
+        report.missed_expectations = plan
+            .scenario
+            .expect
+            .list_misses(&report, plan, record, &timeline);
         report
     }
 

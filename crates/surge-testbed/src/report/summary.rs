@@ -86,6 +86,27 @@ impl Report {
         if load.landed_latency_s != load.latency_s {
             lines.push(("Without misses", load.landed_latency_s.to_string()));
         }
+        if load.replaced_count > 0 {
+            lines.push((
+                "Replaced",
+                format!(
+                    "{} refused rows were sent again with a higher fee, and {} of them landed",
+                    load.replaced_count, load.landed_replacement_count
+                ),
+            ));
+        }
+        if load.refused_count > 0 {
+            lines.push(("Admitted", load.admitted_latency_s.to_string()));
+        }
+        if load.unavailable_count + load.unanswered_count > 0 {
+            lines.push((
+                "Retried",
+                format!(
+                    "{} rows got 503, and {} got no response from a running node",
+                    load.unavailable_count, load.unanswered_count
+                ),
+            ));
+        }
         if load.resent_count > 0 {
             lines.push((
                 "Resent",

@@ -31,6 +31,7 @@ struct Line {
     row_outcome: Outcome,
     row_latency_ms: Option<RunTime>,
     row_confirmation_latency_ms: Option<RunTime>,
+    revision: u8,
 }
 
 pub(super) fn write_transactions(record: &RunRecord, path: &Path) -> Result<()> {
@@ -54,7 +55,8 @@ pub(super) fn write_transactions(record: &RunRecord, path: &Path) -> Result<()> 
                     in_ranking_block: submission.landing.map(|landing| landing.is_in_body),
                     row_outcome: Outcome::of_row(row),
                     row_latency_ms: timeline.get_latency_ms(row),
-                    row_confirmation_latency_ms: timeline.get_confirmation_latency_ms(row),
+                    row_confirmation_latency_ms: timeline.get_confirmation_latency_ms(row, 0),
+                    revision: submission.revision,
                 })?;
             }
         }

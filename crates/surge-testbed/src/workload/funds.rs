@@ -14,7 +14,7 @@ use surge_ledger::{
 };
 
 use super::{
-    LoadConfig,
+    LoadConfig, MAX_REVISION,
     row::{Row, RowKind},
     row_groups::RowGroups,
 };
@@ -64,7 +64,7 @@ impl Funds {
         let parameters = LedgerParameters::default();
         let max_fee_percent = rows
             .iter()
-            .map(|row| u64::from(row.fee_percent))
+            .map(|row| u64::from(row.compute_fee_percent(MAX_REVISION)))
             .max()
             .unwrap_or(0);
         let max_size = rows

@@ -7,13 +7,14 @@ use surge_ledger::TransactionId;
 
 use super::RowKind;
 
-/// One row, ready to send.
+/// One row, ready to send. A deferred or replaced row is yielded again, with a later `offset_ms`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LoadItem {
     pub row_index: usize,
     pub offset_ms: u64,
     pub kind: RowKind,
     pub effects: RowEffects,
+    /// Empty if the row is deferred until a node has admitted its parent.
     pub submissions: Vec<LoadSubmission>,
 }
 

@@ -31,7 +31,7 @@ use self::{
     row_groups::RowGroups,
 };
 pub use self::{
-    generator::{LoadGenerator, RowFeedback, RowState},
+    generator::{LoadGenerator, MAX_DEFERRAL_MS, MAX_REVISION, RowFeedback, RowState},
     item::{LoadItem, LoadSubmission, RowEffects},
     phase::Phase,
     row::RowKind,
@@ -61,6 +61,10 @@ pub struct LoadConfig {
     pub idle_output_count: u32,
     /// Age at which a client sends a copy of a row that is still pending to another node.
     pub resend_after_s: Option<u32>,
+    /// Whether clients build on rows that no node has admitted, retry without backoff, and never
+    /// raise a fee. Off, because their retries dominate an overload; turn it on to test a node
+    /// against such clients (`journal/testbed-clients.md`).
+    pub impatient_clients: bool,
     /// Whether cancellations, settlements and liquidations run the example exchange's validators.
     pub use_validators: bool,
     pub trace: Option<PathBuf>,
@@ -84,6 +88,7 @@ impl Default for LoadConfig {
             market_zipf_exponent: 1.0,
             idle_output_count: 0,
             resend_after_s: None,
+            impatient_clients: false,
             use_validators: false,
             trace: None,
             phases: Vec::new(),
@@ -102,6 +107,7 @@ pub struct Workload {
     funds: Funds,
     upgrade: Upgrade,
     uses_validators: bool,
+    has_impatient_clients: bool,
 }
 
 impl Workload {
@@ -134,6 +140,7 @@ impl Workload {
             table,
             upgrade: config.upgrade.clone(),
             uses_validators: config.use_validators,
+            has_impatient_clients: config.impatient_clients,
         })
     }
 
@@ -165,6 +172,11 @@ impl Workload {
     /// Returns the time to live of the row at `row_index`.
     pub fn get_ttl(&self, row_index: u32) -> Duration {
         Duration::from_secs(self.table.rows[row_index as usize].ttl_s.into())
+    }
+
+    /// Returns the fee of a revision of the row at `row_index`, in percent of the minimum fee.
+    pub fn get_fee_percent(&self, row_index: u32, revision: u8) -> u32 {
+        self.table.rows[row_index as usize].compute_fee_percent(revision)
     }
 
     /// Returns the number of rows in the busiest second.

@@ -10,7 +10,7 @@ use serde::Deserialize;
 
 use super::{
     LoadConfig,
-    row::{self, MAX_OFFSET_MS, MAX_ROW_COUNT, Row, RowKind, RowTable},
+    row::{self, MAX_FEE_MULTIPLIER, MAX_OFFSET_MS, MAX_ROW_COUNT, Row, RowKind, RowTable},
 };
 use crate::scenario::check_range;
 
@@ -30,6 +30,10 @@ pub struct Phase {
     pub max_size_bytes: Option<u32>,
     /// Default: 1.
     pub fee_multiplier: Option<f64>,
+    /// Makes fees log-uniform from `fee_multiplier` to this.
+    pub max_fee_multiplier: Option<f64>,
+    /// The factor by which all fees rise, exponentially, until the end of the phase. Default: 1.
+    pub fee_growth_factor: Option<f64>,
     /// Default: 600.
     pub ttl_s: Option<u32>,
     /// The nodes among which traders and markets have their home. Default: all.
@@ -53,6 +57,7 @@ pub(super) fn expand_phases(config: &LoadConfig, seed: u64, node_count: usize) -
     let mut expander = Expander {
         table: RowTable::default(),
         rng: ChaCha8Rng::seed_from_u64(seed),
+        fee_rng: ChaCha8Rng::seed_from_u64(!seed),
         traders: Zipf::new(config.trader_count.into(), config.trader_zipf_exponent)?,
         markets: Zipf::new(config.market_count.into(), config.market_zipf_exponent)?,
         node_count,
@@ -77,6 +82,8 @@ pub(super) fn expand_phases(config: &LoadConfig, seed: u64, node_count: usize) -
 struct Expander {
     table: RowTable,
     rng: ChaCha8Rng,
+    /// Separate from `rng`, so that fees do not change the other fields of the rows.
+    fee_rng: ChaCha8Rng,
     traders: Zipf<f64>,
     markets: Zipf<f64>,
     node_count: usize,
@@ -93,7 +100,16 @@ impl Expander {
         )?;
         check_range("size_bytes", min_size, 1..=max_size)?;
         let size_ratio = f64::from(max_size) / f64::from(min_size);
-        let fee_percent = row::convert_fee_multiplier(phase.fee_multiplier.unwrap_or(1.0))?;
+        let min_fee = phase.fee_multiplier.unwrap_or(1.0);
+        let min_fee_percent = f64::from(row::convert_fee_multiplier(min_fee)?);
+        let max_fee = phase.max_fee_multiplier.unwrap_or(min_fee);
+        check_range("max_fee_multiplier", max_fee, min_fee..=MAX_FEE_MULTIPLIER)?;
+        let fee_growth = phase.fee_growth_factor.unwrap_or(1.0);
+        check_range(
+            "fee_growth_factor",
+            fee_growth,
+            1.0..=MAX_FEE_MULTIPLIER / max_fee,
+        )?;
         let ttl_s = row::check_ttl(phase.ttl_s.unwrap_or(600))?;
         let nodes = phase.entry_nodes.as_ref().unwrap_or(&self.default_nodes);
         row::check_entry_nodes(nodes, self.node_count)?;
@@ -110,13 +126,17 @@ impl Expander {
 
         let mut order_books: BTreeMap<u16, VecDeque<u32>> = BTreeMap::new();
         for offset_ms in offsets {
+            let elapsed_fraction =
+                ((f64::from(offset_ms) / 1_000.0 - start_s) / phase.duration_s).max(0.0);
+            let fee_factor =
+                (max_fee / min_fee).powf(self.fee_rng.random()) * fee_growth.powf(elapsed_fraction);
             let mut row = Row {
                 offset_ms,
                 trader: self.rng.sample(self.traders) as u32 - 1,
                 market: self.rng.sample(self.markets) as u16 - 1,
                 kind: kinds[self.rng.sample(&kind_indexes)],
                 size_bytes: (f64::from(min_size) * size_ratio.powf(self.rng.random())) as u16,
-                fee_percent,
+                fee_percent: (min_fee_percent * fee_factor) as u32,
                 ttl_s,
                 entry_set: 0,
             };

@@ -11,6 +11,7 @@ use crate::scenario::check_range;
 pub(super) const MAX_ROW_COUNT: usize = 100_000_000;
 /// Upper bound on a row's offset: one week.
 pub(super) const MAX_OFFSET_MS: u32 = 604_800_000;
+pub(super) const MAX_FEE_MULTIPLIER: f64 = 1_000.0;
 
 /// What a row does.
 #[derive(
@@ -64,7 +65,7 @@ impl RowKind {
     }
 
     /// Returns whether only `load.use_validators` adds such rows. The market's operator signs them.
-    pub(super) fn is_setup(self) -> bool {
+    pub(crate) fn is_setup(self) -> bool {
         matches!(self, Self::Deployment | Self::Position | Self::Price)
     }
 }
@@ -86,6 +87,11 @@ pub(super) struct Row {
 }
 
 impl Row {
+    /// Returns the fee of `revision`, which counts the refusals before it.
+    pub fn compute_fee_percent(&self, revision: u8) -> u32 {
+        self.fee_percent + self.fee_percent * u32::from(revision) / 2
+    }
+
     /// Returns how many orders a settlement of this size spends.
     pub fn count_settled_orders(&self) -> usize {
         usize::from(self.size_bytes.saturating_sub(400) / 90)
@@ -125,7 +131,7 @@ pub(super) fn check_size(key: &str, size_bytes: u32) -> Result<u16> {
 
 /// Checks a fee multiplier and converts it to a percentage.
 pub(super) fn convert_fee_multiplier(fee_multiplier: f64) -> Result<u32> {
-    check_range("fee_multiplier", fee_multiplier, 1.0..=1_000.0)
+    check_range("fee_multiplier", fee_multiplier, 1.0..=MAX_FEE_MULTIPLIER)
         .map(|()| (fee_multiplier * 100.0).round() as u32)
 }
 

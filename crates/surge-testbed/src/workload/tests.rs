@@ -59,10 +59,7 @@ fn apply_load(
         let mut state = get_failure(item.row_index);
         if state != Some(RowState::Refused) {
             let entry_node = item.submissions[0].entry_node as u16;
-            generator.apply_feedback(
-                item.row_index as u32,
-                RowFeedback::OrderAdmitted { entry_node },
-            );
+            generator.apply_feedback(item.row_index as u32, RowFeedback::Admitted { entry_node });
         }
         let is_delivered = state.is_none();
         for submission in item.submissions.iter().filter(|_| is_delivered) {
@@ -132,6 +129,7 @@ fn batcher_settles_only_visible_orders_and_retries_those_of_a_lost_settlement() 
     std::fs::write(&file, format!("{HEADER}\n{}", rows.join("\n"))).unwrap();
     let load = LoadConfig {
         trace: Some(file.path().into()),
+        impatient_clients: true,
         ..LoadConfig::default()
     };
     let workload = Workload::new(&load, 1, 2).unwrap();
@@ -139,7 +137,7 @@ fn batcher_settles_only_visible_orders_and_retries_those_of_a_lost_settlement() 
     let mut generator = workload.generate(&config, Timestamp(0));
     assert!(generator.nth(2).unwrap().effects.settled_rows.is_empty());
     for entry_node in [0, 1] {
-        generator.apply_feedback(entry_node.into(), RowFeedback::OrderAdmitted { entry_node });
+        generator.apply_feedback(entry_node.into(), RowFeedback::Admitted { entry_node });
     }
     assert_eq!(*generator.next().unwrap().effects.settled_rows, [0]);
     generator.apply_feedback(1, RowFeedback::StateChanged(RowState::Included));
@@ -291,4 +289,47 @@ fn validators_accept_the_load_and_need_most_of_its_execution_units() {
         let error = Workload::new(&toml::from_str(&invalid_load).unwrap(), 1, 4).unwrap_err();
         assert!(error.to_string().contains("load.use_validators"), "{error}");
     }
+}
+
+#[test]
+fn rows_wait_for_admitted_parents_and_replacements_pay_more() {
+    let workload = Workload::new(&toml::from_str(MIXED_LOAD).unwrap(), 1, 4).unwrap();
+    let (config, mut batch) = begin_genesis_batch(&workload);
+    let mut generator = workload.generate(&config, Timestamp(0));
+    let mut fees = vec![Vec::new(); workload.row_count()];
+    let (mut deferred_count, mut landed_count) = (0, 0);
+    for end_ms in (0..230_000).step_by(300) {
+        for item in generator.generate_until(end_ms) {
+            let Some(submission) = item.submissions.first() else {
+                deferred_count += 1;
+                continue;
+            };
+            let transaction = verify_transaction(&submission.bytes).unwrap();
+            fees[item.row_index].push(transaction.fee());
+            let feedback = if fees[item.row_index].len() <= item.row_index % 3 {
+                [
+                    RowFeedback::StateChanged(RowState::Refused),
+                    RowFeedback::ReplacementRequested,
+                ]
+            } else {
+                batch.apply(&transaction).unwrap();
+                landed_count += 1;
+                [
+                    RowFeedback::Admitted {
+                        entry_node: submission.entry_node as u16,
+                    },
+                    RowFeedback::StateChanged(RowState::Included),
+                ]
+            };
+            for feedback in feedback {
+                generator.apply_feedback(item.row_index as u32, feedback);
+            }
+        }
+    }
+    assert!(deferred_count > 0);
+    assert_eq!(landed_count, workload.row_count());
+    assert!(
+        fees.iter()
+            .all(|fees| fees.is_sorted_by(|fee, next_fee| fee * 5 / 4 < *next_fee))
+    );
 }

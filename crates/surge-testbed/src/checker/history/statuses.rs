@@ -81,6 +81,7 @@ fn check_row(row: &RowRecord, findings: &mut Findings) {
                 );
             }
         }
+        Ok(None) if row.submissions.is_empty() => {}
         Ok(None) => {
             let mut attempts = row
                 .submissions
@@ -238,9 +239,14 @@ fn check_parents(
         .parent_rows
         .iter()
         .filter(|_| sample.status == ReportedStatus::Pending);
-    for parent_id in
-        parents.map(|&parent| history.record.rows[parent as usize].submissions[0].transaction_id)
-    {
+    for parent_id in parents.filter_map(|&parent| {
+        Some(
+            history.record.rows[parent as usize]
+                .submissions
+                .last()?
+                .transaction_id,
+        )
+    }) {
         if let Some((parent, _)) = latest.get(&(node, parent_id))
             && parent.at_ms == at_ms
             && matches!(parent.status, ReportedStatus::Expired { .. })

@@ -68,6 +68,7 @@ fn create_record() -> RunRecord {
         transaction_id: TransactionId::default(),
         size_bytes: 500,
         entry_node: 0,
+        revision: 0,
         is_resend: false,
         attempts: smallvec![Attempt {
             node: 0,
@@ -88,6 +89,7 @@ fn create_record() -> RunRecord {
         is_reduced: false,
         rows: vec![RowRecord {
             row_index: 0,
+            was_deferred: false,
             scheduled_ms: 20_000,
             kind: RowKind::Transfer,
             effects: Default::default(),

@@ -1,7 +1,5 @@
 //! Builds the parts of transactions that the validators of the example exchange check.
 
-use std::collections::VecDeque;
-
 use minicbor::{bytes::ByteSlice, data::Tagged};
 use surge_crypto::{Hash28, codec};
 use surge_ledger::{
@@ -9,7 +7,11 @@ use surge_ledger::{
     RedeemerTag, TransactionBuilder, Value,
 };
 
-use super::{LoadGenerator, holdings::ExpectedOutput, transactions::Draft};
+use super::{
+    LoadGenerator,
+    holdings::{ExpectedOutput, OutputQueue},
+    transactions::Draft,
+};
 use crate::workload::{
     funds::{MIN_OUTPUT_COIN, ORDER_PRICE, REFERENCE_SCRIPT_COIN},
     row::Row,
@@ -42,8 +44,7 @@ fn compute_fill_units(order_count: u64) -> ExUnits {
 /// The loans of one market.
 #[derive(Default)]
 pub(super) struct Loans {
-    /// Oldest first.
-    positions: VecDeque<ExpectedOutput>,
+    positions: OutputQueue,
     prices: Vec<ExpectedOutput>,
 }
 
@@ -122,6 +123,7 @@ impl LoadGenerator<'_> {
             .get_market(row.market)
             .loans
             .positions
+            .unassigned
             .push_back(outputs.remove(0));
         draft
     }
@@ -152,8 +154,9 @@ impl LoadGenerator<'_> {
         draft
     }
 
-    pub(super) fn build_validated_liquidation(&mut self, row: &Row) -> Draft {
-        let (funds, rows) = (&self.workload.funds, &self.workload.table.rows);
+    /// Returns the position that the liquidation `row` spends, and the price that it reads.
+    pub(super) fn select_loan(&mut self, row: &Row) -> [ExpectedOutput; 2] {
+        let rows = &self.workload.table.rows;
         let loans = &mut self.holdings.get_market(row.market).loans;
         let is_visible = |price: &&ExpectedOutput| {
             price
@@ -161,12 +164,15 @@ impl LoadGenerator<'_> {
                 .is_some_and(|index| is_price_visible(&rows[index as usize], row))
         };
         let price = loans.prices.iter().rfind(is_visible).cloned();
-        let (position, price) = loans
-            .positions
-            .pop_front()
-            .zip(price)
-            .expect("a position and a price precede each liquidation");
-        let lender = &funds.operators[&row.market.into()].address;
+        [
+            loans.positions.assign_output(self.row_index),
+            price.expect("a price precedes each liquidation"),
+        ]
+    }
+
+    pub(super) fn build_validated_liquidation(&mut self, row: &Row) -> Draft {
+        let [position, price] = self.select_loan(row);
+        let lender = &self.workload.funds.operators[&row.market.into()].address;
         let inputs = [position, self.take_position(row.market)];
         let builder = self
             .begin_validated_spend(&POSITION_VALIDATOR, inputs[1].reference)

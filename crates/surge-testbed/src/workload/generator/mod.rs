@@ -1,18 +1,24 @@
 //! Turns rows into signed transactions, in order of time.
 
 mod contracts;
+mod deferral;
 mod holdings;
+mod order_book;
 mod row_states;
 mod transactions;
 
 use rayon::prelude::*;
 use surge_consensus::{ChainConfig, Timestamp};
 
-pub use self::row_states::{RowFeedback, RowState};
 use self::{
+    deferral::DeferredRows,
     holdings::{ExpectedOutput, Holdings},
     row_states::RowStates,
     transactions::Draft,
+};
+pub use self::{
+    deferral::{MAX_DEFERRAL_MS, MAX_REVISION},
+    row_states::{RowFeedback, RowState},
 };
 use super::{LoadItem, LoadSubmission, Workload, row::Row};
 
@@ -21,23 +27,29 @@ use super::{LoadItem, LoadSubmission, Workload, row::Row};
 const RECIPIENT_STRIDE: usize = 2_654_435_761;
 const MIN_SIGNATURES_PER_THREAD: usize = 8;
 
-/// The recipients of one group's rows.
-#[derive(Clone, Default)]
-struct Recipients {
-    /// The trader of each row.
-    traders: Vec<u32>,
-    taken_count: usize,
-}
-
-impl Recipients {
-    fn take_next(&mut self) -> u32 {
-        self.taken_count += 1;
-        self.traders[self.taken_count * RECIPIENT_STRIDE % self.traders.len()]
+/// Returns the recipient of each row, or `None` if `is_selected` accepts no row of its group.
+fn list_recipients(workload: &Workload, is_selected: impl Fn(&Row) -> bool) -> Vec<Option<u32>> {
+    let Workload { table, groups, .. } = workload;
+    let mut traders = vec![Vec::new(); groups.group_count()];
+    let mut is_built = vec![false; groups.group_count()];
+    for row in &table.rows {
+        traders[groups.get_group(row)].push(row.trader);
+        is_built[groups.get_group(row)] |= is_selected(row);
     }
+    let mut row_counts = vec![0; groups.group_count()];
+    let select_recipient = |row| {
+        let group = groups.get_group(row);
+        row_counts[group] += 1;
+        is_built[group]
+            .then(|| traders[group][row_counts[group] * RECIPIENT_STRIDE % traders[group].len()])
+    };
+    table.rows.iter().map(select_recipient).collect()
 }
 
 struct UnsignedRow {
     row_index: usize,
+    offset_ms: u64,
+    /// Empty if the row is deferred.
     drafts: Vec<Draft>,
 }
 
@@ -47,10 +59,16 @@ pub struct LoadGenerator<'a> {
     config: ChainConfig,
     load_start: Timestamp,
     is_selected: Box<dyn Fn(&Row) -> bool + Send + Sync + 'a>,
-    /// The index of the row that is built next.
+    /// The index of the row that is being built.
     row_index: usize,
-    /// By group. `None` for a group without a selected row, which is not built.
-    recipients: Vec<Option<Recipients>>,
+    /// The number of rows whose scheduled time has passed.
+    started_count: usize,
+    /// The offset until which rows were generated.
+    now_ms: u64,
+    /// By row. `None` in a group without a selected row, which is not built.
+    recipients: Vec<Option<u32>>,
+    waits_for_admission: bool,
+    deferred: DeferredRows,
     holdings: Holdings<'a>,
     /// The outputs of the deployment.
     reference_scripts: Vec<ExpectedOutput>,
@@ -64,22 +82,17 @@ impl<'a> LoadGenerator<'a> {
         load_start: Timestamp,
         is_selected: impl Fn(&Row) -> bool + Send + Sync + 'a,
     ) -> Self {
-        let Workload { table, groups, .. } = workload;
-        let mut recipients: Vec<Option<Recipients>> = vec![None; groups.group_count()];
-        for row in table.rows.iter().filter(|row| is_selected(row)) {
-            recipients[groups.get_group(row)].get_or_insert_default();
-        }
-        for row in &table.rows {
-            if let Some(recipients) = &mut recipients[groups.get_group(row)] {
-                recipients.traders.push(row.trader);
-            }
-        }
+        let recipients = list_recipients(workload, &is_selected);
         Self {
             workload,
             config: config.clone(),
             load_start,
             is_selected: Box::new(is_selected),
             row_index: 0,
+            started_count: 0,
+            now_ms: 0,
+            waits_for_admission: false,
+            deferred: DeferredRows::default(),
             recipients,
             holdings: Holdings::new(workload, config.chain_rule),
             reference_scripts: Vec::new(),
@@ -89,13 +102,17 @@ impl<'a> LoadGenerator<'a> {
     /// Makes the generator wait for [`Self::apply_feedback`] instead of assuming that each row lands.
     pub(super) fn with_feedback(mut self) -> Self {
         self.holdings.states = RowStates::new(self.workload.row_count());
+        self.waits_for_admission = !self.workload.has_impatient_clients;
         self
     }
 
-    /// Returns the remaining rows with an offset below `end_ms`, signed in parallel.
+    /// Returns the deferred rows that are due, and then the remaining rows with an offset below
+    /// `end_ms`. Signs them in parallel.
     pub fn generate_until(&mut self, end_ms: u64) -> Vec<LoadItem> {
         let workload = self.workload;
-        let rows: Vec<_> = std::iter::from_fn(|| self.build_next_row(end_ms)).collect();
+        let mut rows: Vec<_> = std::iter::from_fn(|| self.build_next_deferred_row()).collect();
+        rows.extend(std::iter::from_fn(|| self.build_next_row(end_ms)));
+        self.now_ms = end_ms;
         rows.into_par_iter()
             .with_min_len(MIN_SIGNATURES_PER_THREAD)
             .map(|row| row.sign(workload))
@@ -104,25 +121,42 @@ impl<'a> LoadGenerator<'a> {
 
     /// Makes later rows spend only outputs that exist or are pending, as a wallet would.
     pub fn apply_feedback(&mut self, row_index: u32, feedback: RowFeedback) {
+        self.schedule_deferred_rows(row_index, feedback);
         self.holdings.apply_feedback(row_index, feedback);
     }
 
     fn build_next_row(&mut self, end_ms: u64) -> Option<UnsignedRow> {
-        let Workload { table, groups, .. } = self.workload;
         loop {
-            let row_index = self.row_index;
-            let row = table
+            let row_index = self.started_count;
+            let row = self
+                .workload
+                .table
                 .rows
                 .get(row_index)
                 .filter(|row| u64::from(row.offset_ms) < end_ms)?;
-            let recipient = self.recipients[groups.get_group(row)]
-                .as_mut()
-                .map(Recipients::take_next);
-            let drafts = recipient.map(|recipient| self.build_transactions(row, recipient));
-            self.row_index += 1;
-            if let Some(drafts) = drafts.filter(|_| (self.is_selected)(row)) {
-                return Some(UnsignedRow { row_index, drafts });
+            self.started_count += 1;
+            self.now_ms = row.offset_ms.into();
+            let built = self.build_row(row_index, self.now_ms);
+            if (self.is_selected)(row) {
+                return Some(built);
             }
+        }
+    }
+
+    fn build_row(&mut self, row_index: usize, offset_ms: u64) -> UnsignedRow {
+        self.row_index = row_index;
+        let row = &self.workload.table.rows[row_index];
+        let recipient = self.recipients[row_index];
+        let drafts = match recipient {
+            Some(recipient) if !self.defer_if_blocked(row) => {
+                self.build_transactions(row, recipient)
+            }
+            _ => Vec::new(),
+        };
+        UnsignedRow {
+            row_index,
+            offset_ms,
+            drafts,
         }
     }
 }
@@ -131,7 +165,10 @@ impl Iterator for LoadGenerator<'_> {
     type Item = LoadItem;
 
     fn next(&mut self) -> Option<LoadItem> {
-        Some(self.build_next_row(u64::MAX)?.sign(self.workload))
+        let row = self
+            .build_next_deferred_row()
+            .or_else(|| self.build_next_row(u64::MAX))?;
+        Some(row.sign(self.workload))
     }
 }
 
@@ -139,7 +176,11 @@ impl UnsignedRow {
     fn sign(self, workload: &Workload) -> LoadItem {
         let row = &workload.table.rows[self.row_index];
         let keys = workload.list_signing_keys(row);
-        let effects = self.drafts[0].effects.clone();
+        let effects = self
+            .drafts
+            .first()
+            .map(|draft| draft.effects.clone())
+            .unwrap_or_default();
         let signed: Vec<_> = self
             .drafts
             .into_iter()
@@ -155,7 +196,7 @@ impl UnsignedRow {
             });
         LoadItem {
             row_index: self.row_index,
-            offset_ms: row.offset_ms.into(),
+            offset_ms: self.offset_ms,
             kind: row.kind,
             effects,
             submissions: submissions.collect(),

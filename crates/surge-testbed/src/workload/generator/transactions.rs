@@ -13,10 +13,12 @@ use surge_ledger::{
 use super::{
     LoadGenerator,
     contracts::{create_datum_output, create_order_output},
-    holdings::{ExpectedOutput, Order},
+    holdings::ExpectedOutput,
+    order_book::Order,
 };
 use crate::workload::{
     COSTLY_SCRIPT, FAILING_SCRIPT, RowEffects,
+    funds::MIN_OUTPUT_COIN,
     row::{Row, RowKind},
 };
 
@@ -90,10 +92,11 @@ impl LoadGenerator<'_> {
         };
         let (draft, mut outputs) =
             self.fund_from_wallet(row, Vec::new(), TransactionBuilder::new().add_output(order));
-        self.holdings
-            .get_market(row.market)
-            .open_orders
-            .push_back(Order::new(row.trader, outputs.remove(0)));
+        self.holdings.open_order(Order::new(
+            self.row_index as u32,
+            row.trader,
+            outputs.remove(0),
+        ));
         draft
     }
 
@@ -150,7 +153,7 @@ impl LoadGenerator<'_> {
             self.balance_transaction(row, &inputs, TransactionBuilder::new().add_output(output))
                 .0
         };
-        (funds.unit_coin / 3..)
+        (MIN_OUTPUT_COIN / 2..)
             .take(conflicting_count)
             .map(build_conflicting)
             .collect()
@@ -181,8 +184,10 @@ impl LoadGenerator<'_> {
     }
 
     pub(super) fn take_position(&mut self, market: u16) -> ExpectedOutput {
-        let position = self.holdings.get_market(market).positions.pop();
-        position.expect("genesis funds one position per row")
+        self.holdings
+            .get_market(market)
+            .positions
+            .assign_output(self.row_index)
     }
 
     /// Pays from `inputs` and the trader's wallet. Also returns the outputs before the change.
@@ -192,14 +197,11 @@ impl LoadGenerator<'_> {
         mut inputs: Vec<ExpectedOutput>,
         builder: TransactionBuilder,
     ) -> (Draft, Vec<ExpectedOutput>) {
-        let (input, mut history) = self.holdings.take_wallet_output(row);
+        let (input, slot) = self.holdings.select_wallet_output(self.row_index);
         inputs.push(input);
         let (draft, mut outputs) = self.balance_transaction(row, &inputs, builder);
-        history.add_output(outputs.remove(outputs.len() - 1));
         self.holdings
-            .get_wallet(row.trader, row)
-            .outputs
-            .push_back(history);
+            .add_change(row, slot, outputs.remove(outputs.len() - 1));
         (draft, outputs)
     }
 
@@ -220,10 +222,11 @@ impl LoadGenerator<'_> {
         let builder = inputs.iter().fold(builder, |builder, input| {
             builder.add_input(input.reference, &input.output)
         });
+        let revision = self.holdings.states.get_revision(self.row_index as u32);
         let transaction = builder
             .set_padding_seed(self.row_index as u64)
             .set_ttl(self.config.get_slot(self.get_expiry_time(row)))
-            .set_fee_percent(row.fee_percent.into())
+            .set_fee_percent(row.compute_fee_percent(revision).into())
             .pad_to(row.size_bytes.into())
             .balance(
                 &self.config.initial_parameters.ledger,
@@ -242,6 +245,7 @@ impl LoadGenerator<'_> {
             reference,
             output,
             row_index,
+            revision,
         });
         (
             Draft {

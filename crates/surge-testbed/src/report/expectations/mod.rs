@@ -1,13 +1,17 @@
 //! The `[expect]` table of a scenario: thresholds on the report, and on selections of the rows.
 
+mod rates;
+mod rows;
+
 use itertools::Itertools;
 use serde::Deserialize;
 
-use super::{Percentiles, Report, load::is_healthy_row, statistics::convert_to_load_time_s};
+use self::{rates::RateExpectation, rows::RowExpectations};
+use super::Report;
 use crate::{
-    client::{Outcome, Timeline},
-    record::{Mode, RowRecord, RunRecord},
-    workload::RowKind,
+    client::Timeline,
+    network::NetworkPlan,
+    record::{Mode, RunRecord},
 };
 
 /// The thresholds that only real processes can be measured against.
@@ -34,6 +38,8 @@ macro_rules! list_thresholds {
     };
 }
 
+use list_thresholds;
+
 macro_rules! define_expectations {
     (|$report:ident| $($key:ident, $subject:literal: $figure:expr,)*) => {
         /// Thresholds on the report. A run that misses one exits with 1.
@@ -46,6 +52,8 @@ macro_rules! define_expectations {
             pub max_stage_mean_s: std::collections::BTreeMap<String, f64>,
             #[serde(default)]
             pub rows: Vec<RowExpectations>,
+            #[serde(default)]
+            pub rates: Vec<RateExpectation>,
         }
 
         impl Expectations {
@@ -59,6 +67,7 @@ macro_rules! define_expectations {
 define_expectations! { |report|
     max_latency_p50_s, "the median latency": report.load.latency_s.p50,
     max_latency_p99_s, "the p99 latency": report.load.latency_s.p99,
+    max_admitted_latency_p99_s, "the p99 latency of admitted transactions": report.load.admitted_latency_s.p99,
     max_healthy_node_latency_p99_s, "the p99 latency on healthy nodes": report.load.healthy_node_latency_s.p99,
     max_confirmation_latency_p99_s, "the p99 time to confirmation": report.load.confirmation_latency_s.p99,
     max_price_to_liquidation_p99_s, "the p99 time from a price to its liquidation": report.load.price_to_liquidation_s.p99,
@@ -66,6 +75,8 @@ define_expectations! { |report|
     max_answer_latency_p99_s, "the p99 response time of a submission": report.load.answer_latency_s.p99,
     max_refused_count, "the number of refused transactions": report.load.refused_count as f64,
     max_expired_count, "the number of expired transactions": report.load.expired_count as f64,
+    max_unavailable_count, "the number of transactions that got 503": report.load.unavailable_count as f64,
+    max_unanswered_count, "the number of transactions that a running node did not answer": report.load.unanswered_count as f64,
     max_resent_count, "the number of resent transactions": report.load.resent_count as f64,
     min_landed_tx_per_s, "the landing rate": report.load.landed_tx_per_s,
     min_within_60_s_fraction, "the share that landed within 60 s": report.load.within_60_s_fraction,
@@ -88,32 +99,12 @@ define_expectations! { |report|
     max_peak_rss_mib, "the peak memory of the busiest node": report.resources.peak_rss_mib,
 }
 
-/// Thresholds on the rows that pass every given filter.
-#[derive(Clone, Debug, Default, Deserialize)]
-#[serde(deny_unknown_fields, default)]
-pub struct RowExpectations {
-    pub kinds: Option<Vec<RowKind>>,
-    /// Bounds on the scheduled time, from the start of the load.
-    pub start_s: f64,
-    pub end_s: Option<f64>,
-    pub admitted_only: bool,
-    pub healthy_nodes_only: bool,
-    /// Applies the thresholds to each period of this length by itself.
-    pub window_s: Option<std::num::NonZeroU32>,
-    pub max_latency_p50_s: Option<f64>,
-    pub max_latency_p99_s: Option<f64>,
-    pub max_refused_count: Option<f64>,
-    pub max_missed_count: Option<f64>,
-    pub min_landed_count: Option<f64>,
-    /// Counts the orders that landed settlements spend, because a settlement may spend none.
-    pub min_settled_order_count: Option<f64>,
-}
-
 impl Expectations {
     /// Returns one sentence per missed threshold.
     pub(super) fn list_misses(
         &self,
         report: &Report,
+        plan: &NetworkPlan,
         record: &RunRecord,
         timeline: &Timeline,
     ) -> Vec<String> {
@@ -137,66 +128,12 @@ impl Expectations {
             misses.extend(miss.map(|miss| format!("stage {name}: {miss}")));
         }
         for (index, rows) in self.rows.iter().enumerate() {
-            let row_misses = rows.list_misses(record, timeline).into_iter();
+            let row_misses = rows.list_misses(plan, record, timeline).into_iter();
             misses.extend(row_misses.map(|miss| format!("rows[{index}] {miss}")));
         }
-        misses
-    }
-}
-
-impl RowExpectations {
-    fn is_selected(&self, record: &RunRecord, row: &RowRecord) -> bool {
-        let period_s = self.start_s..self.end_s.unwrap_or(f64::INFINITY);
-        period_s.contains(&convert_to_load_time_s(row.scheduled_ms))
-            && self
-                .kinds
-                .as_ref()
-                .is_none_or(|kinds| kinds.contains(&row.kind))
-            && (!self.admitted_only || Outcome::of_row(row) != Outcome::Refused)
-            && (!self.healthy_nodes_only || is_healthy_row(record, row))
-    }
-
-    fn list_misses(&self, record: &RunRecord, timeline: &Timeline) -> Vec<String> {
-        let mut rows = record
-            .rows
-            .iter()
-            .filter(|row| self.is_selected(record, row))
-            .peekable();
-        if rows.peek().is_none() {
-            return vec!["selects no row".into()];
-        }
-        let window_s = f64::from(self.window_s.map_or(u32::MAX, u32::from));
-        let get_window_start_s = |row: &&RowRecord| {
-            let elapsed_s = convert_to_load_time_s(row.scheduled_ms) - self.start_s;
-            self.start_s + (elapsed_s / window_s).floor() * window_s
-        };
-        let mut misses = Vec::new();
-        for (start_s, rows) in &rows.chunk_by(get_window_start_s) {
-            let rows = rows.collect_vec();
-            let latencies = rows.iter().map(|row| timeline.get_latency_ms(row));
-            let landed_count = latencies.clone().flatten().count();
-            let latency_s: Percentiles = latencies.collect();
-            let refused_count = rows
-                .iter()
-                .filter(|row| Outcome::of_row(row) == Outcome::Refused)
-                .count();
-            let settled_order_count: usize = rows
-                .iter()
-                .filter(|row| Outcome::of_row(row) == Outcome::Landed)
-                .map(|row| row.effects.settled_rows.len())
-                .sum();
-            let thresholds = list_thresholds! { self;
-                max_latency_p50_s, "the median latency": latency_s.p50,
-                max_latency_p99_s, "the p99 latency": latency_s.p99,
-                max_refused_count, "the number of refused transactions": refused_count as f64,
-                max_missed_count, "the number of misses": (rows.len() - landed_count) as f64,
-                min_landed_count, "the number of landed transactions": landed_count as f64,
-                min_settled_order_count, "the number of settled orders": settled_order_count as f64,
-            };
-            let window_misses = thresholds
-                .iter()
-                .filter_map(|threshold| threshold.describe_miss(landed_count, rows.len()));
-            misses.extend(window_misses.map(|miss| format!("from {start_s} s: {miss}")));
+        for (index, rate) in self.rates.iter().enumerate() {
+            let rate_misses = rate.list_misses(plan, record).into_iter();
+            misses.extend(rate_misses.map(|miss| format!("rates[{index}] {miss}")));
         }
         misses
     }
