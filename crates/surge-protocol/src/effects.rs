@@ -8,8 +8,8 @@ use surge_consensus::Timestamp;
 use surge_ledger::ProtocolVersion;
 
 use crate::{
-    Job, Message, Notification, Output, PeerId, Priority, ProtocolLimits, Record, VersionedMessage,
-    WriteTicket,
+    Job, Message, Notification, Output, PeerId, Priority, ProtocolLimits, Readiness, Record,
+    VersionedMessage, WriteTicket,
 };
 
 /// The time, the limits, the random number generator and the output queue of one node.
@@ -19,6 +19,7 @@ pub struct Effects {
     pub now: Timestamp,
     pub limits: ProtocolLimits,
     pub rng: ChaCha8Rng,
+    pub readiness: Readiness,
     /// The newest durable write.
     pub written_ticket: WriteTicket,
     /// Bytes that waited for the uplink at the last tick.
@@ -35,6 +36,7 @@ impl Effects {
             now,
             limits,
             rng: ChaCha8Rng::from_seed(random_seed),
+            readiness: Readiness::default(),
             written_ticket: WriteTicket::default(),
             uplink_queue_bytes: 0,
             peer_versions: BTreeMap::new(),

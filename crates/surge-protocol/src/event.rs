@@ -67,6 +67,8 @@ pub enum SubmitError {
     HistoryIncomplete(TransactionError),
     #[error("{0}, but this node has no recent evidence that a majority of stake shares its chain")]
     ChainUnverified(TransactionError),
+    #[error("{0}, but this node has not executed its newest blocks yet")]
+    ExecutionPending(TransactionError),
     #[error("the TTL is slot {ttl}; at the current load it must be slot {min_ttl} or later, {} s from now", min_lifetime.as_secs())]
     TtlTooShort {
         ttl: Slot,

@@ -37,6 +37,7 @@ mod message;
 mod metric;
 mod node;
 mod notification;
+mod problem;
 mod store;
 mod token_bucket;
 mod view;
@@ -47,7 +48,6 @@ pub use event::{
     ClientKey, Event, Output, PeerId, PeerInfo, StateMachine, SubmissionId, SubmitError,
     TICK_INTERVAL,
 };
-pub use health::Problem;
 pub use history_gap::{BlockData, HistoryGap, SnapshotImport};
 pub use job::{Job, JobClass, JobContext, JobResult, cost};
 pub use limits::ProtocolLimits;
@@ -55,9 +55,11 @@ pub use message::{MAX_MESSAGE_BYTES, Message, Priority, VersionedMessage, get_wi
 pub use metric::Metric;
 pub use node::{Node, SUSPENSION_THRESHOLD};
 pub use notification::Notification;
+pub use problem::{HistorySource, IsolationCause, Problem, StallCause};
 pub use store::{
     Admission, AdmissionStatus, ConfirmedBlock, ConfirmedEb, Expiry, NO_EXPIRY_SLOT, Object,
     ObjectKey, Record, RecoveredState, SignedKind, Store, TransactionLocation, WriteTicket,
     get_sync_interval,
 };
+pub use sync::readiness::Readiness;
 pub use view::{BranchView, ChainPoint, ChainView};

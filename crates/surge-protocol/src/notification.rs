@@ -5,7 +5,7 @@ use std::sync::Arc;
 use surge_consensus::{AnnouncementId, EbReference, Header};
 use surge_ledger::{Coin, PoolId, Slot};
 
-use crate::{BranchView, ChainView, Problem, mempool::PendingChange};
+use crate::{BranchView, ChainView, Readiness, mempool::PendingChange};
 
 /// A change that clients or operators can observe.
 #[derive(Clone, Debug)]
@@ -16,15 +16,10 @@ pub enum Notification {
     BranchChanged(Arc<BranchView>),
     /// The node's own pending transactions changed.
     PendingChanged(PendingChange),
-    /// The node caught up or fell behind. It starts unsynced.
-    SyncChanged { is_synced: bool },
-    /// Whether the node is synced, and a majority of stake has recently voted for its chain. Only
-    /// then may it report anything as absent. It starts without that evidence.
-    MajorityEvidenceChanged { has_evidence: bool },
+    /// The node's problems changed. It starts with [`Readiness::default`].
+    ReadinessChanged(Readiness),
     /// The number of applied blocks that may lack bundles changed. It starts at 0.
     BackfillChanged { block_count: u64 },
-    /// The causes for which the node does not do its job changed. It starts with none.
-    ProblemsChanged(Arc<[Problem]>),
     /// The wall clock minus the median of the peers' clocks, sent every few seconds.
     ClockCompared { offset_us: i64 },
     /// This node sent a block of its own.

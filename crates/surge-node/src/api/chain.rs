@@ -91,7 +91,7 @@ pub struct Chain<'a> {
     pub state: &'a ApiState,
     pub view: Arc<ChainView>,
     pub branch: Arc<BranchView>,
-    has_majority_evidence: bool,
+    readiness: surge_protocol::Readiness,
     /// Taken after `view`, so it has every block up to `view.confirmed`. Any later block that it
     /// has counts as absent, because its confirmation may not be durable.
     pub store: Reader,
@@ -106,7 +106,7 @@ impl<'a> Chain<'a> {
             state,
             view: view.chain,
             branch: view.branch,
-            has_majority_evidence: view.has_majority_evidence,
+            readiness: view.readiness,
             gap: store.get_history_gap()?,
             store,
             cached_blocks: RefCell::new(LruCache::new(CACHED_BLOCK_COUNT)),
@@ -115,12 +115,7 @@ impl<'a> Chain<'a> {
 
     /// Fails with 503 unless the node may assert that something is absent from the chain.
     pub fn require_evidence(&self) -> ApiResult<()> {
-        match self.has_majority_evidence {
-            true => Ok(()),
-            false => Err(ApiError::unavailable(
-                "this node has no recent evidence that a majority of stake shares its chain",
-            )),
-        }
+        Ok(self.readiness.check_absence()?)
     }
 
     /// Returns the tip, for an answer that claims to be complete and current.

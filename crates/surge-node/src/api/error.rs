@@ -73,6 +73,12 @@ impl From<tokio::task::JoinError> for ApiError {
     }
 }
 
+impl From<surge_protocol::Problem> for ApiError {
+    fn from(problem: surge_protocol::Problem) -> Self {
+        Self::unavailable(problem)
+    }
+}
+
 impl From<SubmitError> for ApiError {
     fn from(error: SubmitError) -> Self {
         match error {
@@ -80,7 +86,7 @@ impl From<SubmitError> for ApiError {
             SubmitError::Overloaded { retry_after } => {
                 Self::new(StatusCode::TOO_EARLY, error).with_retry_after(retry_after)
             }
-            SubmitError::TtlTooShort { .. } => {
+            SubmitError::TtlTooShort { .. } | SubmitError::ExecutionPending(_) => {
                 Self::new(StatusCode::TOO_EARLY, error).with_retry_after(Duration::from_secs(1))
             }
             SubmitError::NotSynced

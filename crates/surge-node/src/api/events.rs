@@ -106,8 +106,11 @@ impl<F: EventFormat> Subscription<F> {
         loop {
             self.receiver.mark_unchanged();
             let view = Some(self.state.get_view()).filter(|view| !view.is_stopping)?;
-            let is_synced = view.is_current();
-            let position = (Arc::downgrade(&view.chain), view.is_synced);
+            let is_synced = view.readiness.is_synced();
+            let position = (
+                Arc::downgrade(&view.chain),
+                view.readiness.may_report_chain(),
+            );
             let is_complete = self.completed.as_ref().is_some_and(|(chain, is_synced)| {
                 chain.ptr_eq(&position.0) && *is_synced == position.1
             });
@@ -142,8 +145,11 @@ impl<F: EventFormat> Subscription<F> {
                 cursor,
                 has_more: Ok(false),
             };
-            batch.has_more =
-                batch.fill(&Chain::new(state, view.clone())?, view.is_synced, &*format);
+            batch.has_more = batch.fill(
+                &Chain::new(state, view.clone())?,
+                view.readiness.may_report_chain(),
+                &*format,
+            );
             Ok(batch)
         };
         self.state

@@ -10,7 +10,6 @@ use axum::response::IntoResponse;
 use axum::{Json, Router, routing::get};
 use parking_lot::RwLock;
 use serde_json::{Value, json};
-use surge_protocol::{Problem, SubmitError};
 use tower_http::cors::{AllowHeaders, AllowOrigin, Any, CorsLayer};
 use utoipa::OpenApi;
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -116,14 +115,7 @@ async fn get_health() -> Json<Value> {
 /// Answers 200 while the node is synced and its store is readable, and 503 otherwise.
 #[utoipa::path(get, path = "/ready", tag = "operations", responses((status = 200, body = Object)))]
 async fn get_readiness(State(state): SharedState) -> ApiResult<Json<Value>> {
-    let problems = state.get_view().problems;
-    if let Some(problem) = problems.iter().find(|problem| problem.prevents_readiness()) {
-        return Err(SubmitError::Unavailable(problem.clone()).into());
-    }
-    if !state.get_synced_view()?.is_current() {
-        return Err(SubmitError::Unavailable(Problem::NoMajorityEvidence).into());
-    }
-    state.database.read()?;
+    super::v1::node::read_readiness(&state).check_ready()?;
     Ok(Json(json!({"is_ready": true})))
 }
 

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use surge_consensus::{AppliedBlock, ChainConfig, EpochContext, Genesis, Height, Timestamp};
 use surge_ledger::Slot;
 use surge_protocol::{
-    BranchView, ChainView, Notification, Problem, SUSPENSION_THRESHOLD, SubmitError,
+    BranchView, ChainView, Notification, Problem, Readiness, SUSPENSION_THRESHOLD,
 };
 use surge_storage::Database;
 use tokio::sync::{Semaphore, mpsc, watch};
@@ -33,19 +33,9 @@ const QUERY_THREAD_COUNT: usize = 4;
 pub struct NodeView {
     pub chain: Arc<ChainView>,
     pub branch: Arc<BranchView>,
-    pub is_synced: bool,
-    /// Whether recent signatures show that a majority of stake shares `chain`.
-    pub has_majority_evidence: bool,
-    pub problems: Arc<[Problem]>,
+    pub readiness: Readiness,
     pub is_stopping: bool,
     pub backfill_block_count: u64,
-}
-
-impl NodeView {
-    /// Whether the node answers every query. Clients see this as `synced`, and fail over without it.
-    pub fn is_current(&self) -> bool {
-        self.is_synced && self.has_majority_evidence
-    }
 }
 
 /// Each class has its own threads, so that a status lookup never waits behind a slow query.
@@ -91,9 +81,7 @@ impl ApiState {
         let view = NodeView {
             branch: Arc::new(BranchView::new(&confirmed.ledger, Vec::new())),
             chain: Arc::new(ChainView::new(confirmed)),
-            is_synced: false,
-            has_majority_evidence: false,
-            problems: Arc::default(),
+            readiness: Readiness::default(),
             is_stopping: false,
             backfill_block_count: 0,
         };
@@ -137,14 +125,8 @@ impl ApiState {
             Notification::BackfillChanged { block_count } => self
                 .view
                 .send_modify(|view| view.backfill_block_count = block_count),
-            Notification::SyncChanged { is_synced } => {
-                self.view.send_modify(|view| view.is_synced = is_synced)
-            }
-            Notification::MajorityEvidenceChanged { has_evidence } => self
-                .view
-                .send_modify(|view| view.has_majority_evidence = has_evidence),
-            Notification::ProblemsChanged(problems) => {
-                self.view.send_modify(|view| view.problems = problems)
+            Notification::ReadinessChanged(readiness) => {
+                self.view.send_modify(|view| view.readiness = readiness)
             }
             _ => {}
         }
@@ -166,16 +148,21 @@ impl ApiState {
         // Read first, so that the view is at least as new as the tick.
         let last_tick_time = *self.last_tick_time.lock();
         let mut view = self.view.borrow().clone();
-        view.is_synced &= last_tick_time
-            .is_none_or(|time| get_time().duration_since(time) < SUSPENSION_THRESHOLD);
+        if last_tick_time
+            .is_some_and(|time| get_time().duration_since(time) >= SUSPENSION_THRESHOLD)
+        {
+            let problems = view.readiness.problems().iter().cloned();
+            view.readiness =
+                Readiness::new([Problem::EventLoopStalled].into_iter().chain(problems));
+        }
         view
     }
 
     /// Fails with 503 while the node catches up, because any answer could be stale.
     pub(super) fn get_synced_view(&self) -> ApiResult<NodeView> {
-        Some(self.get_view())
-            .filter(|view| view.is_synced)
-            .ok_or_else(|| SubmitError::NotSynced.into())
+        let view = self.get_view();
+        view.readiness.check_chain()?;
+        Ok(view)
     }
 
     pub(super) fn get_network_id(&self) -> u8 {

@@ -49,9 +49,7 @@ async fn no_route_asserts_an_absence_without_evidence() {
             "{path}"
         );
     }
-    fixture.notify(Notification::MajorityEvidenceChanged {
-        has_evidence: false,
-    });
+    fixture.set_problems([surge_protocol::Problem::NoMajorityEvidence]);
     for path in &absences {
         let (status, body) = send_request(fixture.begin_request(Method::GET, path)).await;
         let is_read_by_lucid = *path == format!("/api/v0/txs/{id}/utxos");
@@ -81,9 +79,7 @@ async fn outputs_as_of_a_named_block_need_no_evidence() {
     fixture.include_transactions(&[&parent]);
     fixture.include_transactions(&[&child]);
     fixture.confirm_blocks(1);
-    fixture.notify(Notification::MajorityEvidenceChanged {
-        has_evidence: false,
-    });
+    fixture.set_problems([surge_protocol::Problem::NoMajorityEvidence]);
     let path = format!(
         "/v1/addresses/{}/utxos?order=desc",
         fixture.network.wallet_address

@@ -97,9 +97,14 @@ impl Fixture {
             url,
             _directory: directory,
         };
-        fixture.notify(Notification::SyncChanged { is_synced: true });
-        fixture.notify(Notification::MajorityEvidenceChanged { has_evidence: true });
+        fixture.set_problems([]);
         fixture
+    }
+
+    fn set_problems(&self, problems: impl IntoIterator<Item = surge_protocol::Problem>) {
+        self.notify(Notification::ReadinessChanged(
+            surge_protocol::Readiness::new(problems),
+        ));
     }
 
     fn notify(&self, notification: Notification) {

@@ -138,7 +138,7 @@ impl Chain {
         }
     }
 
-    pub(super) fn is_recent(&self, effects: &Effects, slot: surge_ledger::Slot) -> bool {
+    pub fn is_recent(&self, effects: &Effects, slot: surge_ledger::Slot) -> bool {
         effects.now <= self.config.get_slot_start(slot) + effects.limits.chain.recent_block_age
     }
 

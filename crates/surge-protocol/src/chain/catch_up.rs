@@ -7,7 +7,7 @@ use surge_ledger::Slot;
 use tracing::info;
 
 use super::{Chain, ChainPoint, confirmation::Confirmation};
-use crate::{Effects, PeerId, Problem, SnapshotImport};
+use crate::{Effects, HistorySource, PeerId, Problem, SnapshotImport};
 
 /// Which blocks the chain fetches and executes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,6 +20,25 @@ pub(crate) enum ReplayMode {
         height: Height,
         replays_earlier_blocks: bool,
     },
+}
+
+/// A block without which the node follows no chain.
+#[derive(Debug)]
+pub(crate) struct RequiredBlock {
+    source: HistorySource,
+    point: ChainPoint,
+    /// Whether a peer has named another block at that height.
+    is_contradicted: bool,
+}
+
+impl RequiredBlock {
+    pub fn new(source: HistorySource, point: ChainPoint) -> Self {
+        Self {
+            source,
+            point,
+            is_contradicted: false,
+        }
+    }
 }
 
 impl Chain {
@@ -52,14 +71,28 @@ impl Chain {
         self.header_sync.is_restoring(self.view.tip().height)
     }
 
-    /// Names the highest required block that the node has not executed.
-    pub fn find_missing_history(&self) -> Option<Problem> {
-        let height = self
-            .required_blocks
-            .iter()
-            .map(|point| point.height)
-            .max()?;
-        (height > self.view.tip().height).then_some(Problem::HistoryMissing(height))
+    /// Returns whether a job checks or executes a block, or its confirmation is being written.
+    pub fn is_validating(&self) -> bool {
+        !self.busy_blocks.is_empty() || self.is_confirming()
+    }
+
+    pub fn has_required_blocks(&self) -> bool {
+        (self.required_blocks.iter()).all(|block| block.point.height <= self.view.tip().height)
+    }
+
+    /// Names a required block that no peer's chain contains.
+    pub fn find_history_problem(&self) -> Option<Problem> {
+        self.required_blocks.iter().find_map(|block| {
+            let ChainPoint { height, hash } = block.point;
+            if height <= self.view.tip().height || self.tree.contains(&hash) {
+                None
+            } else if block.is_contradicted {
+                Some(Problem::HistoryConflict(block.source, height))
+            } else {
+                let is_missing = self.iter_peer_tips().all(|(_, tip)| tip.height < height);
+                is_missing.then_some(Problem::HistoryMissing(block.source, height))
+            }
+        })
     }
 
     /// Lists the slots of the adopted blocks after the view.
@@ -100,8 +133,11 @@ impl Chain {
 
     /// Returns whether `block` conflicts with a required one. No quorum can make the node follow it,
     /// but it may be an honest orphan, so it is not counted as invalid and costs no peer a ban.
-    pub(super) fn is_excluded(&self, block: ChainPoint) -> bool {
-        let mut required = self.required_blocks.iter();
-        required.any(|point| point.height == block.height && point.hash != block.hash)
+    pub(super) fn detect_conflict(&mut self, block: ChainPoint) -> bool {
+        let conflicting = (self.required_blocks.iter_mut())
+            .find(|required| required.point.height == block.height && required.point != block);
+        conflicting
+            .map(|required| required.is_contradicted = true)
+            .is_some()
     }
 }

@@ -30,7 +30,7 @@ use surge_consensus::{
 use surge_ledger::WriteSetSegment;
 use tracing::{error, warn};
 
-pub(crate) use self::catch_up::ReplayMode;
+pub(crate) use self::catch_up::{ReplayMode, RequiredBlock};
 pub use self::message::{ChainMessage, MAX_HEADER_BATCH_COUNT};
 use self::{
     confirmation::Confirmation, execution::Execution, header_server::HeaderServer,
@@ -101,7 +101,7 @@ pub(crate) struct Chain {
     execution: Execution,
     replay_mode: ReplayMode,
     /// The blocks of the signing record and of the trusted checkpoint.
-    required_blocks: Vec<ChainPoint>,
+    required_blocks: Vec<RequiredBlock>,
     /// The nominee, while the selected chain omits it.
     missing_nominee: Option<BlockHash>,
     confirmation: Option<Confirmation>,
@@ -115,7 +115,7 @@ pub(crate) struct Chain {
 impl Chain {
     pub fn new(
         config: Arc<ChainConfig>,
-        required_blocks: Vec<ChainPoint>,
+        required_blocks: Vec<RequiredBlock>,
         recovered: &RecoveredState,
         checkpoints: Checkpoints,
         now: Timestamp,
@@ -168,7 +168,7 @@ impl Chain {
 
     pub fn poll_event(&mut self) -> Option<ChainEvent> {
         for (header, source) in self.header_sync.take_new_headers() {
-            if self.is_excluded((&header).into()) {
+            if self.detect_conflict((&header).into()) {
                 self.tree.invalidate(header.hash());
             }
             self.events.extend(
@@ -191,7 +191,7 @@ impl Chain {
     }
 
     pub fn handle_message(&mut self, effects: &mut Effects, peer: PeerId, message: ChainMessage) {
-        if matches!(message, ChainMessage::Tip(tip) if self.is_excluded(tip)) {
+        if matches!(message, ChainMessage::Tip(tip) if self.detect_conflict(tip)) {
             return;
         }
         let tree = &mut self.tree;

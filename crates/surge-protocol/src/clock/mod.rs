@@ -79,6 +79,9 @@ pub(crate) struct Clock {
     peers: BTreeMap<PeerId, PeerClock>,
     query_at: Timestamp,
     is_outvoted: bool,
+    /// The offset that the clocks of over a tenth of the peers' stake reach.
+    leading_offset_us: Option<i128>,
+    have_reports_changed: bool,
 }
 
 impl Clock {
@@ -94,6 +97,8 @@ impl Clock {
             peers: BTreeMap::new(),
             query_at: now,
             is_outvoted: false,
+            leading_offset_us: None,
+            have_reports_changed: false,
         }
     }
 
@@ -122,6 +127,7 @@ impl Clock {
 
     pub fn remove_peer(&mut self, peer: PeerId) {
         self.peers.remove(&peer);
+        self.have_reports_changed = true;
     }
 
     pub fn handle_message(&mut self, effects: &mut Effects, peer: PeerId, message: ClockMessage) {
@@ -136,6 +142,7 @@ impl Clock {
                 {
                     let min_offset_us = subtract_times(time, self.monotonic_time);
                     clock.offset_range_us = Some(min_offset_us..=subtract_times(time, queried_at));
+                    self.have_reports_changed = true;
                 }
             }
         }
@@ -159,6 +166,9 @@ impl Clock {
                     effects.send(peer, Priority::Control, ClockMessage::Query);
                 }
             }
+        }
+        if std::mem::take(&mut self.have_reports_changed) {
+            self.leading_offset_us = self.find_leading_offset_us(&get_weight);
         }
         let comparison = self.compare_clocks(effects, get_weight);
         // Stake alone does not suffice, because a large pool can connect to every node.
@@ -203,12 +213,17 @@ impl Clock {
     }
 
     /// Returns how far the clocks of over a tenth of the peers' stake are ahead of the protocol's time.
-    pub fn estimate_peer_lead(&self, get_weight: impl Fn(PeerId) -> PeerWeight) -> Duration {
+    pub fn get_peer_lead(&self) -> Duration {
+        let lead_us = (self.leading_offset_us)
+            .and_then(|offset_us| u64::try_from(offset_us - self.offset_us).ok());
+        Duration::from_micros(lead_us.unwrap_or(0))
+    }
+
+    fn find_leading_offset_us(&self, get_weight: impl Fn(PeerId) -> PeerWeight) -> Option<i128> {
         let mut leads = Vec::from_iter(self.peers.iter().filter_map(|(&peer, clock)| {
             let range = clock.offset_range_us.as_ref()?;
-            let lead_us = range.start().midpoint(*range.end()) - self.offset_us;
             Some((
-                u64::try_from(lead_us).unwrap_or(0),
+                range.start().midpoint(*range.end()),
                 u128::from(get_weight(peer).stake),
             ))
         }));
@@ -219,7 +234,7 @@ impl Clock {
             leading_stake += stake;
             10 * leading_stake > total_stake
         });
-        Duration::from_micros(lead.map_or(0, |&(lead_us, _)| lead_us))
+        lead.map(|&(offset_us, _)| offset_us)
     }
 
     fn compute_median_offset_us(&self) -> i64 {

@@ -154,7 +154,7 @@ fn peer_lead_needs_over_a_tenth_of_the_stake() {
             &[(leading_stake, true, 900), (60, true, 0), (30, true, -900)],
         );
         fixture.run_for(5, 0);
-        let lead = (fixture.clock).estimate_peer_lead(|peer| fixture.peers[peer.0 as usize].0);
+        let lead = fixture.clock.get_peer_lead();
         assert!(lead.abs_diff(Duration::from_millis(expected_ms)) <= TICK_INTERVAL);
     }
 }

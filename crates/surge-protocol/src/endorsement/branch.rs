@@ -90,7 +90,7 @@ impl Endorsement {
             .iter()
             .map_while(|entry| Some((entry.id, entry.validated()?.clone())))
             .collect();
-        self.is_lagging = selected
+        self.has_overdue_eb = selected
             .get(validated.len())
             .is_some_and(|entry| entry.time + self.limits.lagging_age <= now);
         let ids = Some(validated.iter().map(|(id, _)| *id).collect());

@@ -73,8 +73,7 @@ pub(crate) struct Endorsement {
     config: Arc<ChainConfig>,
     limits: EndorsementLimits,
     view: Arc<ChainView>,
-    is_synced: bool,
-    is_lagging: bool,
+    has_overdue_eb: bool,
     /// The node votes for no announcement whose slot began at or before this time.
     signing_floor: Timestamp,
     graph: AnnouncementGraph,
@@ -113,8 +112,7 @@ impl Endorsement {
             signing_floor,
             config,
             view,
-            is_synced: false,
-            is_lagging: false,
+            has_overdue_eb: false,
             graph: AnnouncementGraph::default(),
             equivocations: EquivocationDetector::default(),
             traffic: TrafficModel::default(),
@@ -158,12 +156,8 @@ impl Endorsement {
     }
 
     /// Returns whether the node lacks data that a quorum validated several seconds ago.
-    pub fn is_lagging(&self) -> bool {
-        self.is_lagging
-    }
-
-    pub fn set_synced(&mut self, is_synced: bool) {
-        self.is_synced = is_synced;
+    pub fn has_overdue_eb(&self) -> bool {
+        self.has_overdue_eb
     }
 
     pub fn handle_header(&mut self, effects: &mut Effects, anchor: Anchor, source: Option<PeerId>) {

@@ -75,7 +75,7 @@ impl Abstention {
 /// What the node knows about one EB when it decides its vote.
 #[derive(Clone, Copy, Debug)]
 struct Conditions {
-    is_synced: bool,
+    may_sign: bool,
     has_equivocated: bool,
     is_invalid: bool,
     is_on_live_branch: bool,
@@ -86,7 +86,7 @@ struct Conditions {
 impl Conditions {
     fn find_unmet(self) -> Option<Abstention> {
         let conditions = [
-            (self.is_synced, Abstention::NotSynced),
+            (self.may_sign, Abstention::NotSynced),
             (!self.has_equivocated, Abstention::Equivocation),
             (!self.is_invalid, Abstention::InvalidEb),
             (self.is_on_live_branch, Abstention::NotOnLiveBranch),
@@ -199,7 +199,7 @@ impl Endorsement {
 
     fn collect_conditions(&self, effects: &Effects, entry: &PendingEb) -> Conditions {
         Conditions {
-            is_synced: self.is_synced,
+            may_sign: effects.readiness.may_sign(),
             has_equivocated: self.equivocations.has_equivocated(&entry.anchor.header),
             is_invalid: matches!(entry.validation, Validation::Invalid),
             is_on_live_branch: self.live_branch.contains(&entry.id),

@@ -60,10 +60,8 @@ impl Mempool {
             )) => {
                 let error = if self.stored.has_gap {
                     SubmitError::HistoryIncomplete(error)
-                } else if self.has_chain_evidence {
-                    SubmitError::Invalid(error)
                 } else {
-                    SubmitError::ChainUnverified(error)
+                    effects.readiness.create_refusal(error)
                 };
                 effects.spawn(Job::new(
                     "find_submission",
@@ -76,10 +74,8 @@ impl Mempool {
                 ));
             }
             // Stake actions depend on the chain in other ways than through their inputs.
-            Err(SubmitError::Invalid(error))
-                if transaction.is_ranking_block_only() && !self.has_chain_evidence =>
-            {
-                self.answer_submission(effects, id, Err(SubmitError::ChainUnverified(error)))
+            Err(SubmitError::Invalid(error)) if transaction.is_ranking_block_only() => {
+                self.answer_submission(effects, id, Err(effects.readiness.create_refusal(error)))
             }
             result => self.answer_submission(effects, id, result),
         }

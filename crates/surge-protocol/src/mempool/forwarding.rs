@@ -243,7 +243,7 @@ impl Mempool {
                     .report_violation(peer, format!("forwarded an invalid transaction: {error}"));
             }
         };
-        let can_bundle = self.is_synced && self.can_bundle();
+        let can_bundle = effects.readiness.may_report_chain() && self.can_bundle();
         let mut refused_ids = Vec::new();
         for transaction in transactions {
             let id = transaction.id();

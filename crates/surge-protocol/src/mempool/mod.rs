@@ -120,8 +120,6 @@ pub struct Mempool {
     views: Views,
     /// Those of a block forged now, which differ from the tip's until an epoch's first block.
     parameters: Arc<Parameters>,
-    is_synced: bool,
-    has_chain_evidence: bool,
     /// Whether peers accept bundles that `node_key` signs.
     has_stake: bool,
     local: LocalTransactions,
@@ -164,10 +162,8 @@ impl Mempool {
         let branch = Arc::new(BranchView::new(&chain.tip().ledger, Vec::new()));
         let mut mempool = Self {
             node_key,
-            is_synced: false,
             has_stake: false,
             local: LocalTransactions::default(),
-            has_chain_evidence: false,
             stored: StoredAdmissions::new(&admissions),
             evicted: EvictedExpiries::default(),
             unwritten: Vec::new(),
@@ -270,7 +266,7 @@ impl Mempool {
                 .set_backlog(&self.backlog, self.parameters.budget_burst_bytes / 3 * 2);
             tracing::debug!(pool = ?self.backlog, total = ?self.flow.get_backlog(), queued_bytes = self.local.sizes().count_queued_bytes(), "measured the backlog");
         }
-        if self.is_synced {
+        if effects.readiness.may_report_chain() {
             self.check_index(effects);
             self.handle_deadlines(effects);
             self.reload_expiries(effects);
@@ -294,15 +290,20 @@ impl Mempool {
         }
     }
 
-    /// Sets whether a majority of stake has recently signed for the node's chain. Without that
-    /// evidence, the node does not assert that an input is missing or spent.
-    pub fn set_chain_evidence(&mut self, has_evidence: bool) {
-        self.has_chain_evidence = has_evidence;
+    /// Returns whether a valid transaction that was admitted before `slot` is in no block yet.
+    pub fn has_pending_before(&self, slot: surge_ledger::Slot) -> bool {
+        let uncommitted =
+            foldhash::HashSet::from_iter(self.views.iter_uncommitted().map(|batch| batch.id));
+        let mut entries = (self.local.iter_entries())
+            .filter(|entry| entry.is_pending() && entry.admitted_slot < slot);
+        entries.any(|entry| match entry.stage {
+            local::Stage::Selected(batch) => uncommitted.contains(&batch),
+            stage => stage.is_active(),
+        })
     }
 
-    /// Pauses or resumes bundling and expiry, which need a current ledger state.
-    pub fn set_synced(&mut self, effects: &mut Effects, is_synced: bool) {
-        self.is_synced = is_synced;
+    /// Reads back the stored admissions once the node has caught up.
+    pub fn handle_readiness_change(&mut self, effects: &mut Effects) {
         self.load_admissions(effects);
     }
 

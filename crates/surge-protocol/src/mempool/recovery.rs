@@ -181,7 +181,7 @@ impl Mempool {
 
     /// Starts to read back the recovered admissions that no block includes, once the node is synced.
     pub(super) fn load_admissions(&mut self, effects: &mut Effects) {
-        if !self.is_synced || self.stored.recovered_ids.is_empty() {
+        if !effects.readiness.may_report_chain() || self.stored.recovered_ids.is_empty() {
             return;
         }
         let mut ids = mem::take(&mut self.stored.recovered_ids);

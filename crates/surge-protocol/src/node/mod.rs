@@ -8,10 +8,10 @@ use surge_consensus::{ChainConfig, NodeKeys, PoolKeys, Timestamp};
 use surge_ledger::VerifiedTransaction;
 
 use crate::{
-    ChainPoint, ClientKey, Effects, Event, JobResult, Message, Metric, NodeSettings, Notification,
-    Output, PeerId, Problem, ProtocolLimits, RecoveredState, StateMachine, SubmissionId,
-    SubmitError,
-    chain::Chain,
+    ChainPoint, ClientKey, Effects, Event, HistorySource, JobResult, Message, Metric, NodeSettings,
+    Notification, Output, PeerId, Problem, ProtocolLimits, RecoveredState, StateMachine,
+    SubmissionId, SubmitError,
+    chain::{Chain, RequiredBlock},
     clock::Clock,
     diffusion::{Demand, Diffusion},
     endorsement::{Endorsement, EndorsementMessage},
@@ -71,9 +71,15 @@ impl Node {
             height: checkpoint.height,
             hash: checkpoint.block,
         });
-        let required_blocks = recorded_block
-            .into_iter()
-            .chain(settings.trusted_checkpoint)
+        let required_blocks = [
+            (
+                HistorySource::TrustedCheckpoint,
+                settings.trusted_checkpoint,
+            ),
+            (HistorySource::SigningRecord, recorded_block),
+        ];
+        let required_blocks = (required_blocks.into_iter())
+            .filter_map(|(source, point)| Some(RequiredBlock::new(source, point?)))
             .collect();
         let finality = Finality::new(config.clone(), &recovered, signing_record, signing_floor);
         let chain = Chain::new(
@@ -107,7 +113,12 @@ impl Node {
         Self {
             clock: Clock::new(now),
             own_blocks: OwnBlocks::new(config.get_slot(signing_floor)),
-            health: Health::new(config.clone(), keys.node_key.public_key()),
+            health: Health::new(
+                config.clone(),
+                keys.node_key.public_key(),
+                !settings.relay_addresses.is_empty(),
+                now,
+            ),
             peers: PeerManager::new(
                 &mut effects,
                 &settings,
@@ -132,51 +143,44 @@ impl Node {
         }
     }
 
-    /// Returns whether the node may sign headers, announcements and votes.
-    fn may_sign(&self) -> bool {
-        self.sync.is_synced() && self.health.permits_signing()
+    fn update_readiness(&mut self) {
+        let (effects, tip) = (&mut self.effects, self.chain.view().tip());
+        let has_pending_before = |slot| self.mempool.has_pending_before(slot);
+        self.health
+            .run_periodic_checks(effects, tip, self.pool_keys.as_ref(), has_pending_before);
+        let problems = [
+            self.clock.find_problem(),
+            self.finality.find_problem(self.chain.view()),
+            self.sync.get_problem(),
+            self.own_blocks.find_problem(effects.now),
+            self.own_blocks
+                .find_future_signature(&self.config, effects.now),
+            self.sync.backfill.find_problem(effects),
+            (self.health.progress).check_quorum(effects, self.finality.justified().round),
+        ];
+        if (self.health).update_readiness(effects, &tip.praos, problems.into_iter().flatten()) {
+            self.sync.handle_readiness_change(effects);
+            self.mempool.handle_readiness_change(effects);
+        }
     }
 
-    fn update_health(&mut self) {
-        let (effects, praos) = (&mut self.effects, &self.chain.view().tip().praos);
-        let own_pool = (self.pool_keys.as_ref())
-            .and_then(|keys| praos.context().stake.get_pool(&keys.pool_id));
+    fn handle_tick(&mut self) {
+        let (effects, stake) = (
+            &mut self.effects,
+            &self.chain.view().tip().praos.context().stake,
+        );
+        let own_pool = (self.pool_keys.as_ref()).and_then(|keys| stake.get_pool(&keys.pool_id));
         self.clock
             .handle_tick(effects, own_pool.map_or(0, |pool| pool.stake), |peer| {
                 self.peers.get_weight(peer)
             });
-        if let Some(keys) = &self.pool_keys
-            && self.sync.is_synced()
-        {
-            self.health.check_credentials(effects.now, praos, keys);
-        }
-        // A lagging node would mistake its own backlog for overload of the network.
-        let is_lagging = self.chain.is_execution_lagging(effects) || self.endorsement.is_lagging();
-        let problems = [
-            (is_lagging && self.sync.is_synced()).then_some(Problem::Lagging),
-            self.clock.find_problem(),
-            self.own_blocks.find_problem(effects.now),
-            self.own_blocks
-                .find_future_signature(&self.config, effects.now),
-            self.sync.find_problem(),
-            self.sync.backfill.find_problem(effects),
-            self.chain.find_missing_history(),
-            self.finality.find_problem(self.chain.view()),
-        ];
-        self.health
-            .update_problems(effects, praos, problems.into_iter().flatten());
-        self.endorsement.set_synced(self.may_sign());
-    }
-
-    fn handle_tick(&mut self) {
-        self.update_health();
-        let effects = &mut self.effects;
         self.peers.handle_tick(effects);
         self.chain.handle_tick(effects);
-        self.advance_sync();
+        self.update_sync();
+        self.update_readiness();
         // Signing decisions below must see the chain's newest view and sync status.
         self.route_internal_events();
-        let (may_sign, effects) = (self.may_sign(), &mut self.effects);
+        let (may_sign, effects) = (self.effects.readiness.may_sign(), &mut self.effects);
         if let Some(keys) = &mut self.pool_keys {
             let sources = Sources {
                 chain: &self.chain,
@@ -184,10 +188,8 @@ impl Node {
                 endorsement: &self.endorsement,
                 mempool: &self.mempool,
             };
-            let lead = self
-                .clock
-                .estimate_peer_lead(|peer| self.peers.get_weight(peer));
-            self.producer.set_peer_clock_lead(lead);
+            self.producer
+                .set_peer_clock_lead(self.clock.get_peer_lead());
             self.producer.handle_tick(effects, sources, keys);
         }
         self.finality.handle_tick(
@@ -242,23 +244,19 @@ impl Node {
         client: ClientKey,
         transaction: Arc<VerifiedTransaction>,
     ) {
-        let error = if !self.sync.is_synced() {
-            SubmitError::NotSynced
-        } else if let Some(problem) = self.health.find_readiness_problem() {
-            SubmitError::Unavailable(problem.clone())
-        } else {
-            return self
+        match self.effects.readiness.check_admission() {
+            Ok(()) => self
                 .mempool
-                .submit(&mut self.effects, id, client, transaction);
-        };
-        self.effects.emit(Output::SubmitResult {
-            id,
-            result: Err(error),
-        });
+                .submit(&mut self.effects, id, client, transaction),
+            Err(problem) => self.effects.emit(Output::SubmitResult {
+                id,
+                result: Err(SubmitError::Unavailable(problem)),
+            }),
+        }
     }
 
     fn handle_job_result(&mut self, result: JobResult) {
-        let (may_sign, effects) = (self.may_sign(), &mut self.effects);
+        let (may_sign, effects) = (self.effects.readiness.may_sign(), &mut self.effects);
         match result {
             JobResult::Chain(result) => self.chain.handle_job_result(effects, result),
             JobResult::Endorsement(result) => self.endorsement.handle_job_result(effects, result),
@@ -304,9 +302,11 @@ impl StateMachine for Node {
         let was_suspended = now.duration_since(self.effects.now) >= SUSPENSION_THRESHOLD;
         self.effects.now = now;
         if was_suspended {
+            let problem = Problem::EventLoopStalled;
+            tracing::warn!(cause = problem.get_cause(), "{problem}");
             self.chain.handle_resume(&mut self.effects);
             self.sync.handle_resume(&self.effects);
-            self.route_sync_state();
+            self.update_readiness();
             self.route_internal_events();
         }
         let effects = &mut self.effects;
@@ -317,10 +317,13 @@ impl StateMachine for Node {
             }
             Event::PeerConnected { peer, info } => {
                 effects.peer_versions.insert(peer, info.protocol_version);
+                self.health.duplicate_key.handle_connected(now, peer, &info);
                 self.peers.handle_connected(effects, peer, info);
             }
             Event::PeerDisconnected { peer } => {
                 effects.peer_versions.remove(&peer);
+                let was_active = self.peers.is_active(peer);
+                (self.health.duplicate_key).handle_disconnected(effects, peer, was_active);
                 self.peers.handle_disconnected(peer);
             }
             Event::ConnectFailed { address } => self.peers.handle_connect_failed(effects, address),
@@ -341,7 +344,7 @@ impl StateMachine for Node {
                 is_present,
             } => {
                 self.health.set_host_problem(problem, is_present);
-                self.update_health();
+                self.update_readiness();
             }
             Event::AddressesResolved(addresses) => self.peers.set_addresses(effects, addresses),
             Event::PoolKeysReplaced(keys) => self.pool_keys = Some(*keys),
@@ -356,7 +359,8 @@ impl StateMachine for Node {
 
     fn collect_metrics(&self) -> Vec<Metric> {
         let mut metrics = Vec::new();
-        self.health.collect_metrics(&mut metrics);
+        self.health
+            .collect_metrics(&self.effects.readiness, &mut metrics);
         self.own_blocks.collect_metrics(&mut metrics);
         self.peers.collect_metrics(&mut metrics);
         self.diffusion.collect_metrics(&mut metrics);

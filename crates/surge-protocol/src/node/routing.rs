@@ -10,7 +10,6 @@ use crate::{
     endorsement::EndorsementEvent,
     peers::PeerEvent,
     production::Product,
-    sync::SyncState,
     votes::VoteEvent,
 };
 
@@ -172,7 +171,7 @@ impl Node {
         }
     }
 
-    pub(super) fn advance_sync(&mut self) {
+    pub(super) fn update_sync(&mut self) {
         let Self {
             effects,
             sync,
@@ -191,22 +190,7 @@ impl Node {
             sync.backfill.add_snapshot_import(effects, &import);
             chain.write_snapshot_import(effects, import);
         }
-        if sync.update_state(effects, chain, finality) {
-            self.route_sync_state();
-        }
-    }
-
-    pub(super) fn route_sync_state(&mut self) {
-        let (effects, state) = (&mut self.effects, self.sync.state());
-        let (is_synced, has_evidence) = (self.sync.is_synced(), state == SyncState::Ready);
-        let height = self.chain.view().tip().height;
-        tracing::info!(?state, height, "the sync status changed");
-        self.endorsement
-            .set_synced(is_synced && self.health.permits_signing());
-        self.mempool.set_synced(effects, is_synced);
-        self.mempool.set_chain_evidence(has_evidence);
-        effects.notify(Notification::MajorityEvidenceChanged { has_evidence });
-        effects.notify(Notification::SyncChanged { is_synced });
+        sync.update_status(effects, chain, finality, self.endorsement.has_overdue_eb());
     }
 
     fn route_endorsement_event(&mut self, event: EndorsementEvent) {
@@ -219,6 +203,7 @@ impl Node {
                 expires,
                 route,
             } => {
+                self.health.progress.record_announcement(effects.now);
                 let subject = VoteSubject::EndorserBlock(id);
                 self.votes
                     .open_subject(effects, subject, committee, voting_ends, expires);
@@ -257,7 +242,8 @@ impl Node {
             VoteSubject::EndorserBlock(id) => {
                 self.mempool.record_certificate();
                 self.endorsement
-                    .handle_certificate(effects, id, certificate, signer_stake)
+                    .handle_certificate(effects, id, certificate, signer_stake);
+                self.health.progress.record_certificate();
             }
             VoteSubject::Checkpoint(link) => {
                 self.finality.handle_certificate(

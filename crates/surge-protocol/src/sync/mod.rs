@@ -1,10 +1,12 @@
 //! Brings a node that is behind to its peers' tip, and decides what it may sign and answer.
 //!
-//! [`status`] computes the [`SyncState`]. A node that would replay for too long uses [`snapshot`]
-//! sync instead, and [`backfill`] then fetches the transaction data that it went without.
+//! [`status`] decides whether its chain is current, and [`readiness`] what its problems permit. A
+//! node that would replay for too long uses [`snapshot`] sync instead, and [`backfill`] then fetches
+//! the transaction data that it went without.
 
 mod backfill;
 mod outcomes;
+pub(crate) mod readiness;
 mod snapshot;
 mod status;
 
@@ -20,20 +22,8 @@ use crate::{
     Priority, Problem, RecoveredState, VersionedMessage,
     chain::{Chain, ChainMessage},
     finality::Finality,
-    metric::list_metrics,
     token_bucket::TokenBucket,
 };
-
-/// What a node may sign and answer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum SyncState {
-    /// It signs nothing and answers no query.
-    CatchingUp,
-    /// It signs, admits transactions and reports what its chain contains.
-    Synced,
-    /// It also reports what its chain lacks, because a majority of stake shares that chain.
-    Ready,
-}
 
 /// A peer message about the blocks that snapshot sync does not execute.
 #[derive(Clone, Debug, Encode, Decode, CborLen)]
@@ -106,16 +96,9 @@ impl Synchronizer {
         }
     }
 
-    pub fn state(&self) -> SyncState {
-        self.status.state()
-    }
-
-    pub fn is_synced(&self) -> bool {
-        self.state() >= SyncState::Synced
-    }
-
-    pub fn find_problem(&self) -> Option<Problem> {
-        (self.state() == SyncState::Synced).then_some(Problem::NoMajorityEvidence)
+    /// Returns why the node's chain is not current, if so.
+    pub fn get_problem(&self) -> Option<Problem> {
+        self.status.problem.clone()
     }
 
     pub fn add_peer(&mut self, effects: &mut Effects, peer: PeerId, info: &PeerInfo) {
@@ -124,7 +107,7 @@ impl Synchronizer {
             outcome_allowance: outcomes::create_allowance(),
         };
         self.peers.insert(peer, state);
-        self.announce_readiness(effects, peer);
+        announce_readiness(effects, peer);
     }
 
     pub fn remove_peer(&mut self, peer: PeerId) {
@@ -169,40 +152,37 @@ impl Synchronizer {
         }
     }
 
-    /// Returns whether the state has changed.
-    pub fn update_state(
+    /// `has_overdue_eb` tells whether an old certified EB awaits validation.
+    pub fn update_status(
         &mut self,
-        effects: &mut Effects,
+        effects: &Effects,
         chain: &Chain,
         finality: &Finality,
-    ) -> bool {
-        let previous = self.state();
+        has_overdue_eb: bool,
+    ) {
         self.status
-            .update_state(effects, &self.peers, chain, finality);
-        let has_changed = self.state() != previous;
-        for &peer in self.peers.keys().filter(|_| has_changed) {
-            self.announce_readiness(effects, peer);
+            .update_problem(effects, &self.peers, chain, finality, has_overdue_eb);
+    }
+
+    pub fn handle_readiness_change(&self, effects: &mut Effects) {
+        for &peer in self.peers.keys() {
+            announce_readiness(effects, peer);
         }
-        has_changed
     }
 
     /// Distrusts everything that the node learned before it was suspended.
     pub fn handle_resume(&mut self, effects: &Effects) {
-        self.status.reset_state(effects.now);
+        self.status.handle_resume(effects.now);
     }
 
     pub fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
-        metrics.extend(list_metrics! {
-            /// Whether the node has caught up and a majority of stake shares its chain
-            synced: (self.state() == SyncState::Ready).into(),
-        });
         self.snapshot.collect_metrics(metrics);
         self.backfill.collect_metrics(metrics);
     }
+}
 
-    fn announce_readiness(&self, effects: &mut Effects, peer: PeerId) {
-        if self.state() == SyncState::Ready {
-            effects.send(peer, Priority::Control, ChainMessage::Live);
-        }
+fn announce_readiness(effects: &mut Effects, peer: PeerId) {
+    if effects.readiness.may_report_absence() {
+        effects.send(peer, Priority::Control, ChainMessage::Live);
     }
 }

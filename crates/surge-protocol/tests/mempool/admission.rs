@@ -316,7 +316,7 @@ fn a_spent_input_is_asserted_only_with_evidence_of_the_majority() {
         node.submit_transaction(&conflicting),
         Err(SubmitError::Invalid(_))
     ));
-    node.mempool.set_chain_evidence(false);
+    node.set_problems([surge_protocol::Problem::NoMajorityEvidence]);
     assert!(matches!(
         node.submit_transaction(&conflicting),
         Err(SubmitError::ChainUnverified(_))

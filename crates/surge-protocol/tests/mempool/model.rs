@@ -249,7 +249,7 @@ fn submission_status_and_pending_outputs_agree_with_the_model() {
                 let node = &mut model.node;
                 node.restart_mempool();
                 node.publish_views();
-                node.mempool.set_synced(&mut node.effects, true);
+                node.set_problems([]);
                 node.process_outputs();
             }
         }

@@ -92,15 +92,13 @@ fn start_mempool(
     admissions: Vec<Admission>,
     chain: &ChainView,
 ) -> Mempool {
-    let mut mempool = Mempool::new(
+    Mempool::new(
         effects,
         network.config.clone(),
         node_key.clone(),
         admissions,
         Arc::new(chain.clone()),
-    );
-    mempool.set_chain_evidence(true);
-    mempool
+    )
 }
 
 impl TestNode {
@@ -113,8 +111,8 @@ impl TestNode {
         let mut effects =
             testing::create_effects(&network.config, network.config.start_time, [0; 32]);
         let chain = ChainView::new(network.genesis_block.clone());
-        let mut mempool = start_mempool(&mut effects, network, node_key, Vec::new(), &chain);
-        mempool.set_synced(&mut effects, true);
+        let mempool = start_mempool(&mut effects, network, node_key, Vec::new(), &chain);
+        effects.readiness = surge_protocol::Readiness::new([]);
         Self {
             network: network.clone(),
             node_key: node_key.clone(),
@@ -143,6 +141,7 @@ impl TestNode {
         let admissions = admissions
             .filter(|admission| !admission.bytes.is_empty())
             .collect();
+        self.effects.readiness = Default::default();
         self.mempool = start_mempool(
             &mut self.effects,
             &self.network,
@@ -358,6 +357,11 @@ impl TestNode {
         self.publish_views();
     }
 
+    pub fn set_problems(&mut self, problems: impl IntoIterator<Item = surge_protocol::Problem>) {
+        self.effects.readiness = surge_protocol::Readiness::new(problems);
+        self.mempool.handle_readiness_change(&mut self.effects);
+    }
+
     /// Skips to a block with `transactions`, and catches up ten seconds later.
     pub fn skip_body(&mut self, transactions: &[&Transaction]) {
         let content = BlockContent {
@@ -367,12 +371,12 @@ impl TestNode {
         let block = self.network.extend_chain(self.chain.tip(), content);
         let import =
             testing::create_snapshot_import(&self.network.config, self.chain.tip(), &[block]);
-        self.mempool.set_synced(&mut self.effects, false);
+        self.set_problems([surge_protocol::Problem::CatchingUp]);
         self.store.history_gap.add_snapshot_import(&import);
         self.chain.confirmed = import.target.clone();
         self.publish_views();
         self.advance_seconds(10);
-        self.mempool.set_synced(&mut self.effects, true);
+        self.set_problems([]);
         self.process_outputs();
     }
 

@@ -119,7 +119,7 @@ fn a_relay_moves_a_chain_from_a_refusing_pool_to_another() {
         let network = create_network();
         let mut nodes = create_nodes(&network);
         let node = &mut nodes[refusing];
-        node.mempool.set_synced(&mut node.effects, false);
+        node.set_problems([surge_protocol::Problem::CatchingUp]);
         let chain = std::iter::successors(Some(network.create_payment(0)), |parent| {
             Some(network.create_child(parent))
         });

@@ -166,7 +166,7 @@ fn an_evicted_expiry_becomes_final_or_pending() {
     node.restart_mempool();
     node.roll_back_chain();
     node.restart_mempool();
-    node.mempool.set_synced(&mut node.effects, true);
+    node.set_problems([]);
     evict_expiries(&mut node);
     assert_eq!(get_finality(&node), [Some(false); 5]);
 
@@ -197,7 +197,7 @@ fn a_restart_resolves_every_admission() {
     ]);
     node.confirm_tip();
     node.add_body(&[included]);
-    node.mempool.set_synced(&mut node.effects, true);
+    node.set_problems([]);
     node.advance_seconds(15);
     assert_eq!(node.get_sealed_ids(), [pending.id()]);
     assert!(node.get_expiry(outbid).unwrap().is_final);
@@ -215,7 +215,7 @@ fn child_of_an_admission_that_is_still_loading_is_not_invalid() {
     let child = network.create_child(&parent);
     node.submit_transaction(&parent).unwrap();
     node.restart_mempool();
-    node.mempool.set_synced(&mut node.effects, true);
+    node.set_problems([]);
     let early_result = node.submit_transaction(&child);
     assert!(
         matches!(early_result, Err(SubmitError::NotSynced)),
@@ -271,7 +271,7 @@ fn a_lost_genesis_input_is_final_although_the_crash_preceded_that_record() {
     node.add_body(&[&network.sign_transaction(network.begin_payment(0))]);
     node.confirm_tip();
     node.restart_mempool();
-    node.mempool.set_synced(&mut node.effects, true);
+    node.set_problems([]);
     node.process_outputs();
     assert!(node.get_expiry(&loser).unwrap().is_final);
 }
@@ -328,7 +328,7 @@ fn child_of_an_uncommitted_parent_does_not_wait_for_the_backfill() {
     node.announce_endorser_block(&network.create_endorser_block(node.get_slot(), &[parent]));
     node.restart_mempool();
     node.publish_views();
-    node.mempool.set_synced(&mut node.effects, true);
+    node.set_problems([]);
     node.advance_seconds(10);
     assert_eq!(node.get_sealed_ids(), [child.id()]);
 }

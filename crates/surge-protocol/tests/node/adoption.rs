@@ -122,7 +122,7 @@ fn node_extends_the_other_chain_and_restarts_after_an_invalid_certificate() {
     assert_eq!(harness.get_tip().hash, sibling.header.hash());
     harness.restart_node(true, ChainPoint::from(&sibling.header));
     harness.run_for_ms(4_000);
-    assert!(harness.is_synced);
+    assert!(harness.readiness.may_sign());
     assert_eq!(harness.get_tip().hash, sibling.header.hash());
 }
 
@@ -180,7 +180,7 @@ fn claim_of_a_longer_chain_without_headers_does_not_unsync_a_node() {
         target: BlockHash::default(),
     });
     harness.run_for_ms(20_000);
-    assert!(harness.is_synced);
+    assert!(harness.readiness.may_sign());
 }
 
 #[test]

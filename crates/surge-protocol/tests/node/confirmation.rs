@@ -61,6 +61,6 @@ fn node_confirms_with_an_older_proof_before_it_reaches_the_newest_finalized_bloc
         assert_eq!(harness.get_tip().height, 64);
         assert_eq!(harness.view.confirmed.height, expected_height);
         assert_eq!(harness.get_metric("finalized_height", None), 100);
-        assert!(!harness.is_synced);
+        assert!(!harness.readiness.may_sign());
     }
 }

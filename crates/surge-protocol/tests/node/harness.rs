@@ -29,9 +29,7 @@ pub struct Harness {
     /// The chain messages that the node sent and the scripted peer did not answer.
     pub chain_messages: Vec<(PeerId, ChainMessage)>,
     pub job_names: Vec<&'static str>,
-    pub is_synced: bool,
-    pub is_ready: bool,
-    pub problems: Arc<[Problem]>,
+    pub readiness: Readiness,
     pub signing_record: SigningRecord,
     last_signed_slot: Option<Slot>,
     /// The links for which the node has voted.
@@ -121,10 +119,8 @@ impl Harness {
             votes: Vec::new(),
             chain_messages: Vec::new(),
             job_names: Vec::new(),
-            is_synced: false,
-            is_ready: false,
             last_signed_slot: None,
-            problems: Arc::default(),
+            readiness: Readiness::default(),
             signing_record: SigningRecord::default(),
             voted_links: Vec::new(),
             served_outcomes: Vec::new(),
@@ -134,7 +130,7 @@ impl Harness {
         };
         harness.connect_peer(ChainPoint::from(&*harness.get_tip()));
         harness.run_for_ms(4_000);
-        assert!(harness.is_synced);
+        assert!(harness.readiness.may_sign());
         harness
     }
 
@@ -156,7 +152,7 @@ impl Harness {
             self.last_signed_slot,
             self.now,
         );
-        (self.is_synced, self.is_ready) = (false, false);
+        self.readiness = Readiness::default();
         self.connect_peer(tip);
     }
 
@@ -462,12 +458,8 @@ impl Harness {
                 ..
             } => self.voted_links.push(link),
             Output::WriteSigningRecord(record) => self.signing_record = record,
-            Output::Notify(Notification::MajorityEvidenceChanged { has_evidence }) => {
-                self.is_ready = has_evidence
-            }
-            Output::Notify(Notification::ProblemsChanged(problems)) => self.problems = problems,
+            Output::Notify(Notification::ReadinessChanged(readiness)) => self.readiness = readiness,
             Output::Notify(Notification::ChainChanged(view)) => self.view = view,
-            Output::Notify(Notification::SyncChanged { is_synced }) => self.is_synced = is_synced,
             Output::Notify(Notification::EbVoted { id }) => self.votes.push((id, self.now)),
             _ => {}
         }

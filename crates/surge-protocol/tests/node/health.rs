@@ -13,10 +13,10 @@ use crate::harness::Harness;
 const OWN_POOL_INDEX: usize = 3;
 
 fn list_causes(harness: &Harness) -> Vec<&'static str> {
-    let causes = harness.problems.iter().map(Problem::get_cause);
+    let causes = harness.readiness.problems().iter().map(Problem::get_cause);
     // The scripted peer casts no checkpoint votes.
     causes
-        .filter(|cause| *cause != "no_majority_evidence")
+        .filter(|cause| !["no_majority_evidence", "no_quorum"].contains(cause))
         .collect()
 }
 
@@ -47,7 +47,10 @@ fn pool_forges_nothing_during_a_clock_step_and_resumes_after_it() {
 fn pool_that_signed_for_a_future_slot_reports_it_until_that_slot() {
     let mut harness = Harness::with_genesis(ChainRule::Pipelined, give_stake_to_own_pool);
     harness.run_for_ms(100_000);
-    for (offset_s, expected_causes) in [(0, vec![]), (60, vec!["future_slot_signed"])] {
+    for (offset_s, expected_causes) in [
+        (0, vec!["catching_up"]),
+        (60, vec!["catching_up", "future_slot_signed"]),
+    ] {
         harness.now = harness.now - Duration::from_secs(offset_s);
         harness.restart_node(true, (&*harness.network.genesis_block).into());
         harness.run_for_ms(100);

@@ -132,7 +132,7 @@ fn check_snapshot_adoption(version: ProtocolVersion) {
     );
     let child = harness.create_fork(&blocks[SNAPSHOT_HEIGHT], 1);
     harness.announce_tip(&child[0]);
-    assert!(harness.is_synced);
+    assert!(harness.readiness.may_sign());
     assert_eq!(harness.disk.history_gap.first_height(), Some(2));
     assert_eq!(
         harness.disk.confirmed_blocks[&2].state_hash,
@@ -185,11 +185,11 @@ fn node_answers_no_client_until_the_block_that_it_skipped_to_is_deep() {
         (harness.view.confirmed.height, harness.get_tip().height),
         (3, 4)
     );
-    assert!(!harness.is_synced);
+    assert!(!harness.readiness.may_sign());
 
     harness.send_message(ChainMessage::Tip(ChainPoint::from(&*last)));
     harness.run_for_ms(5_000);
-    assert!(harness.is_synced);
+    assert!(harness.readiness.may_sign());
 }
 
 #[test]
@@ -200,7 +200,7 @@ fn node_skips_to_an_older_block_while_no_quorum_votes() {
     fixture.send_certificate(SNAPSHOT_HEIGHT - 1, SNAPSHOT_HEIGHT);
     let gap = &fixture.harness.disk.history_gap;
     assert!(gap.contains(2) && !gap.contains(3));
-    assert!(fixture.harness.is_synced);
+    assert!(fixture.harness.readiness.may_sign());
 }
 
 #[test]
@@ -301,7 +301,8 @@ fn stalled_replay_falls_back_to_a_snapshot_below_the_threshold() {
     assert!(
         fixture
             .harness
-            .problems
+            .readiness
+            .problems()
             .contains(&Problem::BackfillStalled(2))
     );
 }

@@ -70,7 +70,7 @@ impl Harness {
     }
 
     /// Connects an inbound peer without stake.
-    fn connect_stranger(&mut self, index: u8) -> PeerId {
+    fn connect_stakeless_peer(&mut self, index: u8) -> PeerId {
         let peer = PeerId(index.into());
         let info = PeerInfo {
             identity: ed25519::SecretKey::from_seed(&[index; 32]).public_key(),
@@ -94,7 +94,7 @@ fn create_confirmed_chain() -> (Harness, Vec<Arc<AppliedBlock>>) {
     let blocks = harness.create_fork(&harness.get_tip(), 5);
     harness.announce_tip(&blocks[4]);
     harness.finalize_block(&blocks[2]);
-    assert!(harness.is_ready && harness.view.confirmed.height == 3);
+    assert!(harness.readiness.is_ready() && harness.view.confirmed.height == 3);
     (harness, blocks)
 }
 
@@ -117,11 +117,19 @@ fn readiness_needs_recent_votes_of_a_majority() {
         };
         harness.send_message(VoteMessage::OwnVote { subject, vote });
         harness.run_for_ms(1_000);
-        assert_eq!((harness.is_synced, harness.is_ready), (true, expected));
+        assert_eq!(
+            (harness.readiness.may_sign(), harness.readiness.is_ready()),
+            (true, expected)
+        );
     }
     harness.run_rounds(3);
-    assert!(harness.is_synced && !harness.is_ready);
-    assert!(harness.problems.contains(&Problem::NoMajorityEvidence));
+    assert!(harness.readiness.may_sign() && !harness.readiness.is_ready());
+    assert!(
+        harness
+            .readiness
+            .problems()
+            .contains(&Problem::NoMajorityEvidence)
+    );
 }
 
 #[test]
@@ -134,10 +142,10 @@ fn old_certificate_is_no_evidence_after_a_start_with_a_clock_that_is_behind() {
         harness.restart_node(true, ChainPoint::from(&*blocks[4]));
         for _ in 0..30 {
             harness.run_for_ms(1_000);
-            assert!(!harness.is_ready, "offset_s = {offset_s}");
+            assert!(!harness.readiness.is_ready(), "offset_s = {offset_s}");
         }
         harness.finalize_block(&blocks[2]);
-        assert!(harness.is_ready, "offset_s = {offset_s}");
+        assert!(harness.readiness.is_ready(), "offset_s = {offset_s}");
     }
 }
 
@@ -154,7 +162,13 @@ fn checkpoint_with_another_state_hash_is_reported_and_is_no_evidence() {
         0..2,
     ))));
     harness.run_for_ms(100);
-    assert!(!harness.is_ready && harness.problems.contains(&Problem::StateHashMismatch));
+    assert!(
+        !harness.readiness.is_ready()
+            && harness
+                .readiness
+                .problems()
+                .contains(&Problem::StateHashMismatch)
+    );
 }
 
 #[test]
@@ -167,20 +181,28 @@ fn pool_with_an_empty_disk_waits_for_its_recorded_history() {
         harness.restart_node(keeps_disk, genesis);
         harness.send_message(ChainMessage::Live);
         harness.run_for_ms(120_000);
-        assert!(!harness.is_synced && harness.voted_links.is_empty());
-        assert!(harness.problems.contains(&Problem::HistoryMissing(3)));
+        assert!(!harness.readiness.may_sign() && harness.voted_links.is_empty());
+        assert!(
+            harness
+                .readiness
+                .problems()
+                .contains(&Problem::HistoryMissing(
+                    surge_protocol::HistorySource::SigningRecord,
+                    3
+                ))
+        );
     }
 
     // The peer has the blocks, but no certificate.
     harness.announce_tip(&blocks[4]);
-    assert!(harness.is_synced);
+    assert!(harness.readiness.may_sign());
     assert_eq!(harness.view.confirmed.hash, blocks[2].hash);
     assert_eq!(harness.voted_links[0].source, justified);
 
     harness.signing_record = Default::default();
     harness.restart_node(false, genesis);
     harness.run_for_ms(120_000);
-    assert!(harness.is_synced && !harness.is_ready);
+    assert!(harness.readiness.may_sign() && !harness.readiness.is_ready());
 }
 
 #[test]
@@ -195,7 +217,7 @@ fn quorum_cannot_replace_a_recorded_or_trusted_block() {
         harness.restart_node(false, ChainPoint::from(&*fork[8]));
         harness.finalize_block(&fork[6]);
         harness.run_for_ms(120_000);
-        assert!(!harness.is_synced && harness.get_tip().height < 3);
+        assert!(!harness.readiness.may_sign() && harness.get_tip().height < 3);
         assert_eq!(harness.view.confirmed.height, 0);
         harness.announce_tip(&fork[2]);
         for name in ["invalid_blocks_total", "peer_bans_total"] {
@@ -207,19 +229,19 @@ fn quorum_cannot_replace_a_recorded_or_trusted_block() {
 #[test]
 fn silent_inbound_peers_do_not_keep_a_paused_pool_from_signing() {
     let mut harness = Harness::new(ChainRule::Pipelined);
-    (100..102).for_each(|index| _ = harness.connect_stranger(index));
+    (100..102).for_each(|index| _ = harness.connect_stakeless_peer(index));
     assert_eq!(harness.get_metric("mesh_peers", Some("inbound")), 3);
     harness.now += Duration::from_secs(5);
     harness.run_for_ms(100);
-    assert!(!harness.is_synced);
+    assert!(!harness.readiness.may_sign());
     harness.announce_tip(&harness.get_tip());
-    assert!(harness.is_synced);
+    assert!(harness.readiness.may_sign());
 }
 
 #[test]
 fn headers_without_bodies_do_not_stop_a_synced_pool() {
     let mut harness = Harness::new(ChainRule::Pipelined);
-    let strangers = [100, 101].map(|index| harness.connect_stranger(index));
+    let stakeless_peers = [100, 101].map(|index| harness.connect_stakeless_peer(index));
     let mut tip = harness.get_tip();
     for fund_index in 0..10 {
         let transactions = vec![harness.network.create_payment(fund_index)];
@@ -232,13 +254,13 @@ fn headers_without_bodies_do_not_stop_a_synced_pool() {
         );
         tip = harness.network.apply_block(&tip, &block).unwrap();
         harness.run_until(harness.network.config.get_slot_start(tip.slot));
-        for peer in strangers {
+        for peer in stakeless_peers {
             harness.send_from_peer(peer, create_status(None));
             harness.send_from_peer(peer, ChainMessage::Header(block.header.clone()));
             harness.send_from_peer(peer, ChainMessage::Tip(ChainPoint::from(&*tip)));
         }
         harness.run_for_ms(100);
-        assert!(harness.is_synced && harness.get_tip().height == 0);
+        assert!(harness.readiness.may_sign() && harness.get_tip().height == 0);
     }
 }
 
@@ -253,8 +275,8 @@ fn node_on_an_empty_disk_is_not_synced_before_it_has_executed_the_justified_bloc
     harness.finalize_block(&blocks[0]);
     harness.run_for_ms(60_000);
     assert_eq!(harness.get_tip().height, 1);
-    assert!(!harness.is_synced);
+    assert!(!harness.readiness.may_sign());
     harness.serve_endorser_block(&withheld);
     harness.run_for_ms(20_000);
-    assert!(harness.is_synced);
+    assert!(harness.readiness.may_sign());
 }

@@ -142,7 +142,7 @@ fn voter_with_a_wiped_disk_does_not_vote_for_the_other_header() {
     harness.restart_node(false, ChainPoint::from(&second.header));
     harness.send_block(&second);
     harness.run_for_ms(PAST_DEADLINE_MS);
-    assert!(harness.is_synced);
+    assert!(harness.readiness.may_sign());
     assert_eq!(harness.get_tip().hash, second.header.hash());
     assert_eq!(harness.list_voted_ids(), [get_announcement_id(&first)]);
 }

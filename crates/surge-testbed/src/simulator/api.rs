@@ -184,12 +184,11 @@ impl<'a> Api<'a> {
                 self.streams[node].view = Some(view);
                 self.emit_chain_events(node, time);
             }
-            Observation::SyncChanged(is_synced) => {
+            Observation::ReadinessChanged(readiness) => {
+                let (is_synced, is_ready) = (readiness.is_synced(), readiness.is_ready());
                 self.streams[node].is_synced = is_synced;
                 self.emit_chain_events(node, time);
                 self.emit_event(node, time, NodeEventKind::Sync { is_synced });
-            }
-            Observation::ReadinessChanged(is_ready) => {
                 self.emit_event(node, time, NodeEventKind::Readiness { is_ready })
             }
             Observation::BlockAdopted(hash) => {

@@ -7,8 +7,8 @@ use rand::Rng;
 use surge_consensus::Timestamp;
 use surge_ledger::verify_transactions;
 use surge_protocol::{
-    ClientKey, Event, JobClass, JobResult, Node, NodeSettings, Notification, Output, Problem,
-    Record, StateMachine, SubmissionId, SubmitError, TICK_INTERVAL, WriteTicket, get_sync_interval,
+    ClientKey, Event, JobClass, JobResult, Node, NodeSettings, Notification, Output, Record,
+    StateMachine, SubmissionId, SubmitError, TICK_INTERVAL, WriteTicket, get_sync_interval,
 };
 
 use super::{
@@ -256,15 +256,9 @@ impl Host<'_> {
             Notification::BackfillChanged { block_count } => self
                 .observations
                 .push((self.now, Observation::BackfillChanged(block_count))),
-            Notification::MajorityEvidenceChanged { has_evidence } => self
+            Notification::ReadinessChanged(readiness) => self
                 .observations
-                .push((self.now, Observation::SyncChanged(has_evidence))),
-            Notification::ProblemsChanged(problems) => {
-                tracing::debug!(?problems, "the problems changed");
-                let is_ready = !problems.iter().any(Problem::prevents_readiness);
-                self.observations
-                    .push((self.now, Observation::ReadinessChanged(is_ready)));
-            }
+                .push((self.now, Observation::ReadinessChanged(readiness))),
             Notification::BlockAdopted(header) => self
                 .observations
                 .push((self.now, Observation::BlockAdopted(header.hash()))),
@@ -332,9 +326,11 @@ impl Host<'_> {
             match result.inspect_err(|error| tracing::trace!(%error, "refused a transaction")) {
                 Ok(()) => Answer::Admitted,
                 Err(SubmitError::Invalid(_) | SubmitError::Conflict(_)) => Answer::Invalid,
-                Err(SubmitError::Overloaded { .. } | SubmitError::TtlTooShort { .. }) => {
-                    Answer::Overloaded
-                }
+                Err(
+                    SubmitError::Overloaded { .. }
+                    | SubmitError::TtlTooShort { .. }
+                    | SubmitError::ExecutionPending(_),
+                ) => Answer::Overloaded,
                 Err(
                     SubmitError::NotSynced
                     | SubmitError::HistoryIncomplete(_)

@@ -42,7 +42,7 @@ const GOVERNANCE_PARAMETERS: [&str; 20] = [
 /// Returns whether the node is synced.
 #[utoipa::path(get, path = "/api/v0/health", tag = "blockfrost", responses((status = 200, body = Object)))]
 pub async fn describe_health(State(state): SharedState) -> Json<Value> {
-    Json(json!({"is_healthy": state.get_view().is_current()}))
+    Json(json!({"is_healthy": state.get_view().readiness.is_synced()}))
 }
 
 /// Returns the node's Unix time in milliseconds.

@@ -5,7 +5,7 @@ mod blocks;
 mod events;
 mod feed;
 mod ledger;
-mod node;
+pub(super) mod node;
 mod transactions;
 
 use utoipa_axum::{router::OpenApiRouter, routes};

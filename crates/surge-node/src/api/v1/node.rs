@@ -2,17 +2,30 @@
 
 use axum::Json;
 use axum::extract::State;
+use surge_protocol::{Problem, Readiness};
 
 use crate::api::error::ApiResult;
 use crate::api::routes::SharedState;
 use crate::api::state::{ApiState, QueryClass, to_unix_ms};
 use crate::api::types::{ActivityReport, NodeStatus, Peer, ProblemReport};
 
+/// Returns the state machine's readiness, with the problems that only the API can observe.
+pub fn read_readiness(state: &ApiState) -> Readiness {
+    let store_problem = state
+        .database
+        .read()
+        .err()
+        .map(|_| Problem::StoreUnreadable);
+    let readiness = state.get_view().readiness;
+    Readiness::new(readiness.problems().iter().cloned().chain(store_problem))
+}
+
 /// Returns the tip, the confirmed block and whether the node is synced.
 #[utoipa::path(get, path = "/v1/status", responses((status = 200, body = NodeStatus)))]
 pub async fn get_status(State(state): SharedState) -> Json<NodeStatus> {
     let (view, config, current_slot) = (state.get_view(), &state.config, state.get_current_slot());
-    let problems = view.problems.iter().map(|problem| ProblemReport {
+    let readiness = read_readiness(&state);
+    let problems = readiness.problems().iter().map(|problem| ProblemReport {
         cause: problem.get_cause().into(),
         message: problem.to_string(),
     });
@@ -20,7 +33,7 @@ pub async fn get_status(State(state): SharedState) -> Json<NodeStatus> {
         problems: problems.collect(),
         software_version: env!("CARGO_PKG_VERSION").into(),
         protocol_version: Some(view.chain.tip().praos.context().parameters.protocol_version),
-        synced: view.is_current(),
+        synced: readiness.is_synced(),
         lane_active: !view.branch.endorser_blocks.is_empty(),
         pending_count: state
             .metrics

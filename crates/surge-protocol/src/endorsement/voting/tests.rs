@@ -101,7 +101,7 @@ impl VotingModel {
             return;
         }
         let conditions = Conditions {
-            is_synced: true,
+            may_sign: true,
             has_equivocated: pool.decisions[1 - eb].is_some()
                 && !self.is_removed(Rule::NoEquivocation),
             is_invalid: false,
