@@ -136,6 +136,7 @@ impl Client {
     fn add_row(&mut self, record: RowRecord) -> (u32, u16) {
         if !self.awaited_rows.remove(&record.row_index) {
             let (row, scheduled_ms) = (self.rows.len() as u32, record.scheduled_ms);
+            self.awaited_rows.extend(record.was_deferred.then_some(row));
             self.rows.push(record);
             self.schedule_poll(row, scheduled_ms);
             return (row, 0);

@@ -688,3 +688,23 @@ fn rate_expectation_spreads_a_block_over_the_time_since_its_parent() {
         ]
     );
 }
+
+#[test]
+fn deferred_row_is_one_row_and_keeps_its_clock() {
+    let mut fixture = Fixture::new();
+    fixture.client.start_row(LoadItem {
+        submissions: Vec::new(),
+        ..create_item(0)
+    });
+    fixture.advance_time(2_000);
+    fixture.client.start_row(LoadItem {
+        offset_ms: 2_000,
+        ..create_item(0)
+    });
+    fixture.answer_requests(Answer::Admitted);
+    fixture.add_block(&[0], 1, &[0]);
+    let load = fixture.create_report().load;
+    assert_eq!((load.submitted_count, load.deferred_count), (1, 1));
+    assert_eq!(load.latency_s.max, Some(2.0));
+    assert!(!load.is_generator_limited);
+}
