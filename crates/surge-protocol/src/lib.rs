@@ -38,6 +38,7 @@ mod metric;
 mod node;
 mod notification;
 mod problem;
+mod requests;
 mod store;
 mod token_bucket;
 mod view;

@@ -24,6 +24,10 @@ impl TokenBucket {
         }
     }
 
+    pub fn capacity(&self) -> u64 {
+        self.capacity
+    }
+
     pub fn has_tokens(&mut self, now: Timestamp) -> bool {
         self.refill(now);
         self.scaled_level > 0

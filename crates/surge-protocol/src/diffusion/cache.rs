@@ -1,4 +1,6 @@
 //! The verified bundles in memory, and the short ids of all that need no second download.
+//!
+//! The cache also reports to [`Origins`] whether each bundle was certified or skipped.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -7,10 +9,11 @@ use std::{
 };
 
 use foldhash::{HashMap, HashSet};
-use surge_consensus::{Bundle, BundleHash, Timestamp, VerifiedBundle};
+use surge_consensus::{Bundle, BundleHash, ChainConfig, Manifest, Timestamp, VerifiedBundle};
+use surge_ledger::TransactionId;
 
 use super::{
-    ShortId,
+    MAX_CLOCK_SKEW, ShortId,
     origins::{Origins, compute_charge},
 };
 use crate::Effects;
@@ -19,21 +22,18 @@ use crate::Effects;
 const REFERENCED_RETENTION: Duration = Duration::from_secs(30);
 /// Time for which a bundle keeps its compressed form. Later requests for it are rare.
 const FRAME_RETENTION: Duration = Duration::from_secs(10);
-/// Time for which a short id outlives its bundle, to cover clock skew.
-const KNOWN_ID_MARGIN: Duration = Duration::from_secs(10);
-
-/// An unreferenced bundle is overdue once one that arrived this much later has been certified.
-const OVERDUE_MARGIN: Duration = Duration::from_secs(3);
-/// Download backlog, as time at rate R, from which the links are congested. Admission allows a little more.
-const CONGESTED_BACKLOG: Duration = Duration::from_secs(4);
-/// Time for which the bundles of such a backlog may still wait for an EB.
-const CONGESTION_TIMEOUT: Duration = Duration::from_secs(30);
+/// An unreferenced bundle was skipped once an EB is certified whose median bundle was sealed this
+/// long after the arrival of the former. Congestion delays both, so it does not shorten the margin.
+const SKIP_MARGIN: Duration = Duration::from_secs(3);
 
 #[derive(Debug)]
 struct Entry {
     arrived_at: Timestamp,
     charge: i64,
-    is_overdue: bool,
+    /// Whether the origin has paid `charge` in advance.
+    is_prepaid: bool,
+    /// The part of `charge` that was waste. `None` until the bundle is certified or skipped.
+    wasted_charge: Option<i64>,
     bundle: Arc<VerifiedBundle>,
     evict_at: Timestamp,
     /// Whether no EB references the bundle, so that it is charged to its origin.
@@ -43,17 +43,20 @@ struct Entry {
 
 #[derive(Debug)]
 pub(super) struct BundleCache {
+    config: Arc<ChainConfig>,
     pub origins: Origins,
     /// Of two bundles with one short id, only the first is cached. The other is read from disk.
     entries: HashMap<ShortId, Entry>,
     /// Short ids by the second after their eviction time. An id may also appear under former times.
     evictions: BTreeMap<u64, Vec<ShortId>>,
     frame_expiries: VecDeque<(Timestamp, ShortId)>,
-    /// The bundles that are not overdue yet, in order of arrival.
+    /// The bundles that arrived after `skip_horizon`, in order of arrival.
     arrivals: VecDeque<(Timestamp, ShortId)>,
-    /// The latest arrival of a bundle that has been certified.
-    certified_arrival: Timestamp,
-    congested_until: Timestamp,
+    /// Producers have skipped the unreferenced bundles that arrived up to this time.
+    skip_horizon: Timestamp,
+    /// The transactions of recent ranking blocks. Each justifies its part of one skipped bundle.
+    body_transactions: HashSet<TransactionId>,
+    body_transaction_expiries: VecDeque<(Timestamp, TransactionId)>,
     known_ids: HashSet<ShortId>,
     known_id_expiries: VecDeque<(Timestamp, ShortId)>,
     known_id_retention: Duration,
@@ -64,31 +67,22 @@ fn round_up_to_second(time: Timestamp) -> u64 {
 }
 
 impl BundleCache {
-    pub fn new(origins: Origins, bundle_lifetime: Duration) -> Self {
+    pub fn new(config: Arc<ChainConfig>, origins: Origins) -> Self {
+        let bundle_lifetime = Duration::from_millis(config.lane.bundle_lifetime_ms);
         Self {
+            config,
             origins,
             entries: HashMap::default(),
             evictions: BTreeMap::new(),
             frame_expiries: VecDeque::new(),
             arrivals: VecDeque::new(),
-            certified_arrival: Timestamp::default(),
-            congested_until: Timestamp::default(),
+            skip_horizon: Timestamp::default(),
+            body_transactions: HashSet::default(),
+            body_transaction_expiries: VecDeque::new(),
             known_ids: HashSet::default(),
             known_id_expiries: VecDeque::new(),
-            known_id_retention: bundle_lifetime + KNOWN_ID_MARGIN,
+            known_id_retention: bundle_lifetime + MAX_CLOCK_SKEW,
         }
-    }
-
-    pub fn set_download_backlog(&mut self, effects: &Effects, bytes: u64) {
-        if bytes > effects.limits.base.count_budget_bytes(CONGESTED_BACKLOG) {
-            self.congested_until = effects.now + CONGESTION_TIMEOUT;
-        }
-    }
-
-    /// Returns whether nodes receive bundles at such different times that neither a bundle that EBs
-    /// omit, nor an EB with unseen bundles, indicates misbehaviour.
-    pub fn is_congested(&self, now: Timestamp) -> bool {
-        now < self.congested_until
     }
 
     pub fn is_known(&self, id: ShortId) -> bool {
@@ -129,7 +123,7 @@ impl BundleCache {
             self.frame_expiries.push_back((now + FRAME_RETENTION, id));
             self.arrivals.push_back((now, id));
             let charge = compute_charge(&bundle);
-            self.origins.add_unreferenced_charge(&bundle.bundle, charge);
+            let is_prepaid = self.origins.record_arrival(&bundle.bundle, charge);
             self.evictions
                 .entry(round_up_to_second(evict_at))
                 .or_default()
@@ -139,7 +133,8 @@ impl BundleCache {
                 evict_at,
                 arrived_at: now,
                 charge,
-                is_overdue: false,
+                is_prepaid,
+                wasted_charge: None,
                 is_unreferenced: true,
                 is_credited: false,
             }
@@ -169,50 +164,86 @@ impl BundleCache {
         Some(entry.bundle.clone())
     }
 
-    /// Credits a bundle of a certified EB to its origin, at most once.
-    pub fn credit_bundle(&mut self, hash: BundleHash) {
+    /// Records that the bundle `hash` belongs to a certified EB, so that it is no waste.
+    pub fn mark_certified(&mut self, hash: BundleHash) {
         if let Some(entry) = self.entries.get_mut(&hash.into())
             && entry.bundle.bundle.hash() == hash
-            && !std::mem::replace(&mut entry.is_credited, true)
         {
-            self.origins.credit_bundle(&entry.bundle.bundle);
-            self.certified_arrival = self.certified_arrival.max(entry.arrived_at);
-            if std::mem::take(&mut entry.is_overdue) {
-                self.origins
-                    .add_overdue_charge(&entry.bundle.bundle, -entry.charge);
+            let wasted_charge = entry.wasted_charge.replace(0).unwrap_or(0);
+            let prepaid_charge = entry.charge * i64::from(std::mem::take(&mut entry.is_prepaid));
+            self.origins
+                .refund_charges(&entry.bundle.bundle, wasted_charge, prepaid_charge);
+        }
+    }
+
+    /// Credits each bundle of a certified EB to its origin, at most once.
+    pub fn credit_bundles(&mut self, manifest: &Manifest) {
+        let mut seal_times = Vec::new();
+        for hash in manifest.entries().iter().map(|entry| entry.bundle) {
+            self.mark_certified(hash);
+            if let Some(entry) = self.entries.get_mut(&hash.into())
+                && entry.bundle.bundle.hash() == hash
+                && !std::mem::replace(&mut entry.is_credited, true)
+            {
+                let bundle = &entry.bundle.bundle;
+                self.origins.credit_bundle(bundle);
+                // Urgent bundles overtake a valid backlog.
+                if !bundle.is_urgent() {
+                    seal_times.push(
+                        self.config
+                            .get_slot_start(bundle.slot())
+                            .min(entry.arrived_at),
+                    );
+                }
             }
+        }
+        seal_times.sort_unstable();
+        if let Some(&median_time) = seal_times.get(seal_times.len() / 2) {
+            self.skip_horizon = self.skip_horizon.max(median_time - SKIP_MARGIN);
+        }
+    }
+
+    pub fn record_body_transactions(
+        &mut self,
+        now: Timestamp,
+        ids: impl Iterator<Item = TransactionId>,
+    ) {
+        for id in ids {
+            self.body_transactions.insert(id);
+            self.body_transaction_expiries
+                .push_back((now + self.known_id_retention, id));
         }
     }
 
     pub fn remove_bundle(&mut self, id: ShortId) {
-        if let Some(entry) = self.entries.remove(&id) {
-            let bundle = &entry.bundle.bundle;
+        // A reference by an EB that was never certified only postpones this.
+        self.charge_if_skipped(id);
+        if let Some(entry) = self.entries.remove(&id)
+            && entry.is_unreferenced
+        {
             self.origins
-                .add_unreferenced_charge(bundle, -entry.charge * i64::from(entry.is_unreferenced));
-            self.origins
-                .add_overdue_charge(bundle, -entry.charge * i64::from(entry.is_overdue));
+                .add_unreferenced_charge(&entry.bundle.bundle, -entry.charge);
         }
     }
 
-    /// Charges the bundles that have become overdue, and evicts what has expired.
+    /// Charges the bundles that producers have skipped, and evicts what has expired.
     pub fn remove_expired(&mut self, effects: &Effects) {
         let now = effects.now;
-        if self.is_congested(now) {
-            self.certified_arrival = Timestamp::default();
-        }
-        let overdue_arrival =
-            (self.certified_arrival - OVERDUE_MARGIN).max(now - self.known_id_retention);
-        while let Some((_, id)) = self
-            .arrivals
-            .pop_front_if(|(time, _)| *time <= overdue_arrival)
-        {
-            if let Some(entry) = self.entries.get_mut(&id)
-                && entry.is_unreferenced
-                && !std::mem::replace(&mut entry.is_overdue, true)
+        let horizon = self.skip_horizon.max(now - self.known_id_retention);
+        while let Some((_, id)) = self.arrivals.pop_front_if(|(time, _)| *time <= horizon) {
+            if self
+                .entries
+                .get(&id)
+                .is_some_and(|entry| entry.is_unreferenced)
             {
-                self.origins
-                    .add_overdue_charge(&entry.bundle.bundle, entry.charge);
+                self.charge_if_skipped(id);
             }
+        }
+        while let Some((_, id)) = self
+            .body_transaction_expiries
+            .pop_front_if(|(time, _)| *time <= now)
+        {
+            self.body_transactions.remove(&id);
         }
         while let Some(due) = self
             .evictions
@@ -256,5 +287,26 @@ impl BundleCache {
 
     pub fn count_bundles(&self) -> usize {
         self.entries.len()
+    }
+
+    fn charge_if_skipped(&mut self, id: ShortId) {
+        if let Some(entry) = self.entries.get_mut(&id)
+            && entry.wasted_charge.is_none()
+            && entry.arrived_at <= self.skip_horizon
+        {
+            let transactions = &entry.bundle.transactions;
+            let landed = transactions
+                .iter()
+                .filter(|transaction| self.body_transactions.remove(&transaction.id()));
+            let landed_bytes: usize = landed.map(|transaction| transaction.size()).sum();
+            let total_bytes: usize = transactions
+                .iter()
+                .map(|transaction| transaction.size())
+                .sum();
+            let wasted_charge =
+                entry.charge - entry.charge * landed_bytes as i64 / total_bytes.max(1) as i64;
+            entry.wasted_charge = Some(wasted_charge);
+            self.origins.add_debt(&entry.bundle.bundle, wasted_charge);
+        }
     }
 }

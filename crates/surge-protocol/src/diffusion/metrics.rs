@@ -27,6 +27,8 @@ impl Diffusion {
             cached_bundles: self.downloader.cache.count_bundles() as u64,
             /// Charge for bundles that no EB references
             loose_bundle_bytes: self.downloader.cache.origins.count_unreferenced_bytes(),
+            /// Pools whose bundles are rate-limited, because too many were skipped
+            paced_origins: self.downloader.cache.origins.count_paced_origins() as u64,
             /// Offered bundles that have not arrived
             offered_bundles: self.gossip.offers.count_offers() as u64,
             /// Requests that a peer did not answer in time

@@ -1,25 +1,23 @@
 //! Carries bundles, bodies and manifests to every node, each byte about once per node.
 //!
-//! [`Diffusion`] routes messages and job results among four parts:
+//! [`Diffusion`] routes messages and job results among three parts:
 //!
 //! - `gossip` spreads new bundles: the origin pushes a few copies, and every other node offers them.
 //! - `downloader` obtains what [`Diffusion::set_demand`] names, with no offer needed: bodies and
 //!   manifests in `chunks`, and the bundles of an EB or, if the node is far behind, its write set.
 //!   It holds the only cache of these objects, and writes all that it accepts to disk.
-//! - `scheduler` decides whom to ask for each item and when, also for `snapshots`.
-//! - `server` answers the requests of peers, within the shares of the uplink that `mesh` grants.
+//! - `server` answers the requests of peers, within their shares of the uplink.
+//!
+//! The crate's request scheduler decides whom to ask for each item and when, also for `snapshots`.
 
 mod cache;
 mod chunks;
 mod downloader;
 mod gossip;
-mod mesh;
 mod message;
 mod metrics;
 mod origins;
-mod peer;
 mod routing;
-mod scheduler;
 mod server;
 mod snapshots;
 #[cfg(test)]
@@ -37,9 +35,7 @@ use surge_crypto::Hash32;
 use surge_ledger::{Slot, WriteSetSegment};
 
 pub use self::downloader::{Demand, EbDemand};
-pub use self::message::{
-    BundleOffer, ChunkMessage, DiffusionMessage, OriginHint, SegmentKey, ShortId,
-};
+pub use self::message::{ChunkMessage, DiffusionMessage};
 pub use self::snapshots::{
     PartKey, SnapshotDemand, SnapshotDescriptor, SnapshotMessage, SnapshotStatus,
 };
@@ -49,10 +45,11 @@ use self::{
     downloader::{Downloader, WRITE_SET_SIZE_RATIO},
     gossip::BundleGossip,
     origins::Origins,
-    scheduler::RequestScheduler,
     server::RequestServer,
     verification::Verification,
 };
+pub use crate::requests::{BundleOffer, OriginHint, SegmentKey, ShortId};
+use crate::requests::{RequestScheduler, read_prefix};
 use crate::{
     ChainView, Effects, NodeSettings, Object, ObjectKey, PeerId, PeerInfo, Priority,
     ProtocolLimits, WriteTicket,
@@ -60,9 +57,6 @@ use crate::{
 
 /// Period of timeouts, evictions and batched writes.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
-
-/// IP, UDP and QUIC bytes around a small message, which usually has a packet to itself.
-const PACKET_OVERHEAD_BYTES: u64 = 60;
 
 /// The state of a demanded EB.
 #[derive(Clone, Debug)]
@@ -119,23 +113,18 @@ pub struct Diffusion {
     server: RequestServer,
     snapshots: snapshots::SnapshotExchange,
     verifications: BTreeMap<BundleHash, Verification>,
-    download_backlog_bytes: u64,
     maintain_at: Timestamp,
     counters: metrics::Counters,
 }
 
 impl Diffusion {
     pub fn new(config: Arc<ChainConfig>, settings: &NodeSettings, view: Arc<ChainView>) -> Self {
-        let salt = message::read_prefix(
-            &Hash32::digest_parts("surge/origin-salt", &[&settings.random_seed]).0,
-        );
+        let salt =
+            read_prefix(&Hash32::digest_parts("surge/origin-salt", &[&settings.random_seed]).0);
         let context = view.tip().praos.context();
         let limits = ProtocolLimits::new(&config, &context.parameters, settings);
         let origins = Origins::new(salt, &context.stake, limits.diffusion);
-        let cache = BundleCache::new(
-            origins,
-            Duration::from_millis(config.lane.bundle_lifetime_ms),
-        );
+        let cache = BundleCache::new(config.clone(), origins);
         Self {
             scheduler: RequestScheduler::new(settings.link_bytes_per_s),
             gossip: BundleGossip::new(settings.link_bytes_per_s),
@@ -143,7 +132,6 @@ impl Diffusion {
             server: RequestServer::default(),
             snapshots: Default::default(),
             verifications: BTreeMap::new(),
-            download_backlog_bytes: 0,
             maintain_at: Timestamp::default(),
             counters: Default::default(),
             config,
@@ -189,10 +177,7 @@ impl Diffusion {
 
     pub fn handle_tick(&mut self, effects: &mut Effects) {
         self.scheduler.mesh.drain_uplink_queue(effects);
-        self.downloader
-            .cache
-            .origins
-            .refill_work_allowance(effects.now);
+        self.scheduler.handle_tick(effects.now);
         if self.maintain_at <= effects.now {
             self.maintain_at = effects.now + MAINTENANCE_INTERVAL;
             self.run_maintenance(effects);
@@ -253,10 +238,11 @@ impl Diffusion {
 
     /// Returns the size of the bundles that wait for this node's downlink.
     pub fn download_backlog_bytes(&self) -> u64 {
-        self.download_backlog_bytes
+        self.downloader.backlog_bytes
     }
 
-    /// Returns whether peers will soon drop this node's bundles, because too many are unreferenced.
+    /// Returns whether peers will soon drop this node's bundles, because too many are unreferenced
+    /// or were skipped.
     pub fn is_near_origin_limit(&self) -> bool {
         let origin = self.gossip.publisher.origin.as_ref();
         origin.is_some_and(|origin| self.downloader.cache.origins.is_near_limit(origin))
@@ -275,11 +261,17 @@ impl Diffusion {
             .iter()
             .rev()
             .take_while(|block| !previous.contains_block(block));
-        for applied in new_blocks.flat_map(|block| &block.endorser_blocks) {
-            for entry in applied.eb.manifest.entries() {
-                self.mark_known(effects.now, entry.bundle.into());
-                self.downloader.cache.credit_bundle(entry.bundle);
-                self.downloader.cache.remove_bundle(entry.bundle.into());
+        for block in new_blocks {
+            let ids = block.body_diff.transaction_ids().iter().copied();
+            self.downloader
+                .cache
+                .record_body_transactions(effects.now, ids);
+            for applied in &block.endorser_blocks {
+                self.downloader.cache.credit_bundles(&applied.eb.manifest);
+                for entry in applied.eb.manifest.entries() {
+                    self.mark_known(effects.now, entry.bundle.into());
+                    self.downloader.cache.remove_bundle(entry.bundle.into());
+                }
             }
         }
     }
@@ -345,6 +337,11 @@ impl Diffusion {
         scheduler.mesh.expire_queue_reports(now);
         downloader.credit_certified_bundles();
         downloader.cache.remove_expired(effects);
+        let capacity_bytes = scheduler.mesh.count_goodput_bytes(MAINTENANCE_INTERVAL);
+        downloader
+            .cache
+            .origins
+            .distribute_spare_link(capacity_bytes);
         downloader.chunks.remove_expired(now);
         downloader.writer.flush(effects);
         gossip.offers.remove_expired(now);
@@ -354,13 +351,10 @@ impl Diffusion {
         self.server.segment_cache.remove_expired(effects);
         let mesh = &scheduler.mesh;
         let trusted_peers = (mesh.members().iter())
-            .filter(|&peer| mesh[peer].has_stake && mesh[peer].has_delivered);
-        self.download_backlog_bytes = gossip
+            .filter(|&peer| mesh[peer].has_stake && mesh[peer].score.has_delivered);
+        downloader.backlog_bytes = gossip
             .offers
             .count_backlog_bytes(&downloader.cache.origins, trusted_peers.collect());
-        downloader
-            .cache
-            .set_download_backlog(effects, self.download_backlog_bytes);
     }
 
     /// Spends the downlink in order of demand, then on unreferenced bundles, then on the rest.

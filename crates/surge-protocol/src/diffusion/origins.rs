@@ -1,64 +1,89 @@
-//! Shares bandwidth, CPU time, memory and disk among the origins of unreferenced bundles.
+//! The account of each pool's use of this node's link, CPU time, memory and disk.
 //!
 //! An origin is charged for its bundles that no EB references. One that is far above its share is
 //! fetched last, and one at its limit is not fetched at all. The share is a reservation by stake,
 //! plus a credit for recently certified bundles. By stake alone, a busy gateway would rank with the
-//! junk and wait behind all other origins at every hop.
+//! spam and wait behind all other origins at every hop.
 //!
-//! That limit is generous, because all bundles stay unreferenced while no EB is certified. A tighter
-//! one applies to overdue bundles, which certified EBs have passed over for newer ones.
+//! That limit is generous, because a valid backlog is no waste. Bundles that producers have skipped
+//! are, and their origin owes their charge. It repays that debt with its stake's share of the spare
+//! link. An origin that owes too much is *paced*: its new bundles must be paid in advance, at that
+//! same rate. Certification refunds the payment, so pacing limits spam but not useful bundles.
 
 use std::sync::Arc;
 
-use foldhash::HashMap;
-use surge_consensus::{Bundle, StakeDistribution, Timestamp, VerifiedBundle};
+use foldhash::fast::RandomState;
+use indexmap::IndexMap;
+use surge_consensus::{Bundle, StakeDistribution, VerifiedBundle};
 use surge_crypto::ed25519;
-use surge_ledger::Work;
+use surge_ledger::{Coin, Work};
 
-use super::{BundleOffer, OriginHint};
-use crate::{limits::DiffusionLimits, token_bucket::TokenBucket};
+use crate::{
+    limits::DiffusionLimits,
+    requests::{BundleOffer, OriginHint},
+};
 
 /// Reservation of a pool with negligible stake.
 const MIN_RESERVED_BYTES: u64 = 1_024;
 /// Charged per bundle on top of its size, for its index entries and offers.
 const BUNDLE_CHARGE_BYTES: u64 = 512;
-/// In the rank, an overdue byte counts as this many further unreferenced bytes.
-const OVERDUE_WEIGHT: u64 = 64;
 /// A bundle is charged one byte per this much verification work, if that exceeds its size.
 const WORK_PER_CHARGED_BYTE: Work = 500;
-/// Verification work per second for all origins that are above their share: half a core.
-const EXCESS_WORK_PER_S: Work = 500_000_000;
+/// Honest origins lose races between copies and conflicts. So this fraction of an origin's certified
+/// bytes repays its debt, and the same fraction of a full link counts as spare.
+const TOLERATED_WASTE_DIVISOR: u64 = 8;
+/// Origins above this rank, which new spam soon reaches, do not count toward the download backlog,
+/// and get only the spare capacity of other nodes' uplinks.
+pub(super) const MAX_REGULAR_RANK: u32 = 3;
 
-fn sum_verification_work(verified: &VerifiedBundle) -> Work {
-    verified
-        .transactions
-        .iter()
+/// Returns what a bundle costs its origin.
+pub(super) fn compute_charge(verified: &VerifiedBundle) -> i64 {
+    let transactions = verified.transactions.iter();
+    let work: Work = transactions
         .map(|transaction| transaction.get_verification_work())
-        .sum()
+        .sum();
+    ((work / WORK_PER_CHARGED_BYTE).max(verified.bundle.size().into()) + BUNDLE_CHARGE_BYTES) as i64
 }
 
-/// Returns what an unreferenced bundle costs its origin.
-pub(super) fn compute_charge(verified: &VerifiedBundle) -> i64 {
-    let work_bytes = sum_verification_work(verified) / WORK_PER_CHARGED_BYTE;
-    (work_bytes.max(verified.bundle.size().into()) + BUNDLE_CHARGE_BYTES) as i64
+/// Returns the share of `bytes` that belongs to `stake`.
+fn compute_share(bytes: u64, stake: Coin, distribution: &StakeDistribution) -> u64 {
+    (u128::from(bytes) * u128::from(stake)).div_ceil(distribution.total_stake().max(1).into())
+        as u64
 }
 
 #[derive(Debug, Default)]
 struct Account {
+    stake: Coin,
     /// Zero if no pool has this hint.
     reserved_bytes: u64,
     /// Indexed by urgency.
     unreferenced_bytes: [u64; 2],
-    max_overdue_bytes: u64,
-    /// Indexed by urgency.
-    overdue_bytes: [u64; 2],
     /// Indexed by urgency.
     credit_bytes: [u64; 2],
+    waste_burst_bytes: u64,
+    /// Waste that has not been repaid.
+    debt_bytes: u64,
+    /// What the origin may still send while it is paced.
+    allowance_bytes: i64,
 }
 
 impl Account {
     fn get_share(&self, class: usize) -> u64 {
         self.reserved_bytes + self.credit_bytes[class]
+    }
+
+    fn get_max_debt(&self) -> u64 {
+        self.waste_burst_bytes + self.credit_bytes.iter().sum::<u64>()
+    }
+
+    fn is_paced(&self) -> bool {
+        self.debt_bytes > self.get_max_debt()
+    }
+
+    fn add_income(&mut self, bytes: u64) {
+        self.debt_bytes = self.debt_bytes.saturating_sub(bytes);
+        self.allowance_bytes =
+            (self.allowance_bytes + bytes as i64).min(self.get_max_debt() as i64);
     }
 }
 
@@ -66,12 +91,12 @@ impl Account {
 pub(super) struct Origins {
     salt: u64,
     stake: Arc<StakeDistribution>,
-    accounts: HashMap<OriginHint, Account>,
+    accounts: IndexMap<OriginHint, Account, RandomState>,
     unreferenced_bytes: [u64; 2],
     credit_bytes: u64,
+    /// Size of the recent bundles that have not been subtracted from the spare link.
+    used_link_bytes: u64,
     limits: DiffusionLimits,
-    excess_work_allowance: TokenBucket,
-    is_work_exhausted: bool,
 }
 
 impl Origins {
@@ -79,12 +104,11 @@ impl Origins {
         let mut origins = Self {
             salt,
             stake: stake.clone(),
-            accounts: HashMap::default(),
+            accounts: Default::default(),
             unreferenced_bytes: [0; 2],
             credit_bytes: 0,
+            used_link_bytes: 0,
             limits,
-            excess_work_allowance: TokenBucket::new(EXCESS_WORK_PER_S, EXCESS_WORK_PER_S),
-            is_work_exhausted: false,
         };
         origins.update_reservations();
         origins
@@ -102,49 +126,69 @@ impl Origins {
     }
 
     /// Returns the fetch rank of an offered bundle, lowest first: the base-2 logarithm of its
-    /// origin's use of its share. Returns `None` if the origin is unknown or at its limit.
+    /// origin's use of its share. Returns `None` if the origin is unknown or at a limit.
     pub fn get_rank(&self, offer: BundleOffer) -> Option<u32> {
-        let rank = self.get_rank_within_limit(offer)?;
-        (rank == 0 || !self.is_work_exhausted).then_some(rank)
+        let class = usize::from(offer.is_urgent());
+        let account = self.accounts.get(&offer.origin())?;
+        if account.reserved_bytes == 0 || self.exceeds_limit(account, class, 100) {
+            None
+        } else if account.is_paced() {
+            (account.allowance_bytes > 0).then_some(MAX_REGULAR_RANK)
+        } else {
+            Some((account.unreferenced_bytes[class] / account.get_share(class) + 1).ilog2())
+        }
+    }
+
+    pub fn is_paced(&self, origin: OriginHint) -> bool {
+        self.accounts.get(&origin).is_some_and(Account::is_paced)
     }
 
     /// Returns the most bytes that the origin of `offer` adds to the download backlog.
     pub fn get_backlog_allowance(&self, offer: BundleOffer) -> u64 {
-        let account = self.accounts.get(&offer.origin());
+        let account = (self.accounts.get(&offer.origin())).filter(|account| !account.is_paced());
         let share_bytes = account.map_or(0, |account| account.get_share(offer.is_urgent().into()));
         (u128::from(share_bytes) * u128::from(self.limits.reserved_backlog_bytes)
             / u128::from(self.limits.reserved_bytes)) as u64
     }
 
-    /// Returns whether the normal bundles of `origin` use over three quarters of a limit.
+    /// Returns whether `origin` is paced, or its normal bundles use over three quarters of its limit.
     pub fn is_near_limit(&self, origin: &ed25519::PublicKey) -> bool {
         let account = self.accounts.get(&OriginHint::new(origin, self.salt));
-        account.is_some_and(|account| self.exceeds_limit(account, 0, 75))
+        account.is_some_and(|account| account.is_paced() || self.exceeds_limit(account, 0, 75))
     }
 
-    /// Returns whether the origin of `bundle` is a pool that is below its limit. The work limit stops
-    /// requests, and drops only a bundle that was not requested.
-    pub fn is_admissible(&self, bundle: &Bundle, is_requested: bool) -> bool {
-        let offer = BundleOffer::new(bundle, self.salt);
-        let rank = if is_requested {
-            self.get_rank_within_limit(offer)
+    /// Returns whether the origin of `bundle` is a pool that is below its limits.
+    pub fn is_admissible(&self, bundle: &Bundle) -> bool {
+        self.get_rank(BundleOffer::new(bundle, self.salt)).is_some()
+            && self.stake.find_by_node_key(bundle.origin()).is_some()
+    }
+
+    /// Charges a new bundle to its origin. Returns whether the origin has paid for it in advance.
+    pub fn record_arrival(&mut self, bundle: &Bundle, charge: i64) -> bool {
+        self.add_unreferenced_charge(bundle, charge);
+        let account = self.get_account(bundle);
+        let is_paced = account.is_paced();
+        if is_paced {
+            account.allowance_bytes -= charge;
         } else {
-            self.get_rank(offer)
-        };
-        rank.is_some() && self.stake.find_by_node_key(bundle.origin()).is_some()
-    }
-
-    /// Counts the verification of a received bundle if its origin is above its share.
-    pub fn record_verification(&mut self, now: Timestamp, verified: &VerifiedBundle) {
-        if self.get_rank_within_limit(BundleOffer::new(&verified.bundle, self.salt)) > Some(0) {
-            self.excess_work_allowance
-                .take(now, sum_verification_work(verified));
-            self.refill_work_allowance(now);
+            self.used_link_bytes += u64::from(bundle.size());
         }
+        is_paced
     }
 
-    pub fn refill_work_allowance(&mut self, now: Timestamp) {
-        self.is_work_exhausted = !self.excess_work_allowance.has_tokens(now);
+    /// Divides by stake what bundles have left of the `capacity_bytes` since the previous call.
+    pub fn distribute_spare_link(&mut self, capacity_bytes: u64) {
+        let used_bytes =
+            (self.used_link_bytes).min(capacity_bytes - capacity_bytes / TOLERATED_WASTE_DIVISOR);
+        self.used_link_bytes =
+            (self.used_link_bytes - used_bytes).min(self.limits.waste_burst_bytes);
+        for account in self.accounts.values_mut() {
+            account.add_income(compute_share(
+                capacity_bytes - used_bytes,
+                account.stake,
+                &self.stake,
+            ));
+        }
     }
 
     /// Adds `charge`, which is negative for a refund, to the unreferenced bytes of the bundle's origin.
@@ -156,17 +200,25 @@ impl Origins {
             self.unreferenced_bytes[class].saturating_add_signed(charge);
     }
 
-    /// Likewise for its overdue bytes.
-    pub fn add_overdue_charge(&mut self, bundle: &Bundle, charge: i64) {
-        let bytes = &mut self.get_account(bundle).overdue_bytes[usize::from(bundle.is_urgent())];
+    /// Likewise for its debt.
+    pub fn add_debt(&mut self, bundle: &Bundle, charge: i64) {
+        let bytes = &mut self.get_account(bundle).debt_bytes;
         *bytes = bytes.saturating_add_signed(charge);
+    }
+
+    /// Reverts what a bundle has cost its origin before it was certified.
+    pub fn refund_charges(&mut self, bundle: &Bundle, wasted_charge: i64, prepaid_charge: i64) {
+        self.add_debt(bundle, -wasted_charge);
+        self.get_account(bundle).allowance_bytes += prepaid_charge;
     }
 
     /// Adds a certified bundle to its origin's share. Credit ages by bytes rather than by time, so that
     /// it outlasts a period without certificates.
     pub fn credit_bundle(&mut self, bundle: &Bundle) {
         let size = u64::from(bundle.size());
-        self.get_account(bundle).credit_bytes[usize::from(bundle.is_urgent())] += size;
+        let account = self.get_account(bundle);
+        account.credit_bytes[usize::from(bundle.is_urgent())] += size;
+        account.add_income(size / TOLERATED_WASTE_DIVISOR);
         self.credit_bytes += size;
         if self.credit_bytes > self.limits.max_credit_bytes {
             self.credit_bytes /= 2;
@@ -181,24 +233,20 @@ impl Origins {
         self.unreferenced_bytes.iter().sum()
     }
 
-    fn get_rank_within_limit(&self, offer: BundleOffer) -> Option<u32> {
-        let class = usize::from(offer.is_urgent());
-        let account = self.accounts.get(&offer.origin())?;
-        let used_bytes =
-            account.unreferenced_bytes[class] + OVERDUE_WEIGHT * account.overdue_bytes[class];
-        (account.reserved_bytes > 0 && !self.exceeds_limit(account, class, 100))
-            .then(|| (used_bytes / account.get_share(class) + 1).ilog2())
+    pub fn count_paced_origins(&self) -> usize {
+        self.accounts
+            .values()
+            .filter(|account| account.is_paced())
+            .count()
     }
 
-    /// Returns whether `account` has reached `percent` of a limit. It may hold at most half of the
+    /// Returns whether `account` has reached `percent` of its limit. It may hold at most half of the
     /// free shared bytes, so that some are always left for the next origin.
     fn exceeds_limit(&self, account: &Account, class: usize, percent: u64) -> bool {
         let free_bytes =
             self.limits.shared_bytes[class].saturating_sub(self.unreferenced_bytes[class]);
-        let max_overdue_bytes = account.max_overdue_bytes + account.credit_bytes[class];
         100 * account.unreferenced_bytes[class]
             >= percent * (account.get_share(class) + free_bytes / 2)
-            || 100 * account.overdue_bytes[class] >= percent * max_overdue_bytes
     }
 
     fn get_account(&mut self, bundle: &Bundle) -> &mut Account {
@@ -207,22 +255,18 @@ impl Origins {
     }
 
     fn update_reservations(&mut self) {
-        self.accounts
-            .values_mut()
-            .for_each(|account| (account.reserved_bytes, account.max_overdue_bytes) = (0, 0));
-        let total_stake = u128::from(self.stake.total_stake().max(1));
+        for account in self.accounts.values_mut() {
+            (account.stake, account.reserved_bytes) = (0, 0);
+        }
         for pool in self.stake.pools() {
             if let Some(node_key) = &pool.node_key {
-                let compute_share = |bytes: u64| {
-                    ((u128::from(bytes) * u128::from(pool.stake) / total_stake) as u64)
-                        .max(MIN_RESERVED_BYTES)
-                };
-                let account = self
-                    .accounts
-                    .entry(OriginHint::new(node_key, self.salt))
-                    .or_default();
-                account.reserved_bytes += compute_share(self.limits.reserved_bytes);
-                account.max_overdue_bytes += compute_share(self.limits.overdue_bytes);
+                let hint = OriginHint::new(node_key, self.salt);
+                let account = self.accounts.entry(hint).or_default();
+                account.stake += pool.stake;
+                [account.reserved_bytes, account.waste_burst_bytes] =
+                    [self.limits.reserved_bytes, self.limits.waste_burst_bytes].map(|bytes| {
+                        compute_share(bytes, account.stake, &self.stake).max(MIN_RESERVED_BYTES)
+                    });
             }
         }
     }

@@ -5,10 +5,8 @@ use std::time::Duration;
 use surge_consensus::Timestamp;
 use surge_ledger::WriteSetForm;
 
-use super::{
-    Diffusion, DiffusionJobResult, DiffusionMessage, PACKET_OVERHEAD_BYTES, peer::PeerSet,
-    scheduler::RequestKey, server::PeerRequest,
-};
+use super::{Diffusion, DiffusionJobResult, DiffusionMessage, server::PeerRequest};
+use crate::requests::{PACKET_OVERHEAD_BYTES, PeerSet, RequestKey};
 use crate::{Effects, Message, PeerId, Priority};
 
 /// Most that a message without data costs the request budget, so that a large one cannot stall requests.
@@ -146,7 +144,7 @@ impl Diffusion {
             let (peer, offers) = (request.peer, &mut self.gossip.offers);
             match request.key {
                 RequestKey::Bundle(id) if offers.get_holders(id).contains(peer) => {
-                    self.scheduler.mesh[peer].mark_suspected(now);
+                    self.scheduler.mesh[peer].score.mark_suspected(now);
                     offers.remove_holders(id, PeerSet::from_index(peer));
                 }
                 RequestKey::Chunk(key, _) => self.downloader.chunks.remove_holder(key, peer),

@@ -4,12 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use surge_consensus::{Bundle, BundleError, BundleHash, Timestamp, VerifiedBundle};
 
-use super::{
-    Diffusion, DiffusionEvent, ShortId,
-    gossip::queue_offers,
-    peer::{PeerIndex, PeerSet},
-    scheduler::RequestKey,
-};
+use super::{Diffusion, DiffusionEvent, ShortId, gossip::queue_offers};
+use crate::requests::{PeerIndex, PeerSet, RequestKey};
 use crate::{Effects, Job, PeerId};
 
 /// Tolerated clock skew of an origin. A bundle from further in the future is dropped even if an EB
@@ -53,8 +49,13 @@ impl Diffusion {
         }
         let is_useful = !self.verifications.contains_key(&hash)
             && (self.downloader.is_bundle_missing(hash)
-                || self.is_new_and_admissible(now, &bundle, request.is_some()));
+                || self.is_new_and_admissible(now, &bundle));
         let holders = self.gossip.offers.get_holders(id) | PeerSet::from_index(peer);
+        // This node has asked two peers, which is not the fault of the slower one.
+        if !is_useful && request.is_some() && self.downloader.cache.is_known(id) {
+            self.scheduler.mesh.wasted_bytes += waste_bytes;
+            return;
+        }
         // A dropped push may be requested later, when its origin is below its limit again.
         if is_useful || request.is_some() {
             self.mark_known(now, id);
@@ -95,10 +96,6 @@ impl Diffusion {
             let age = now.duration_since(self.config.get_slot_start(bundle.slot()));
             self.counters.fresh_bundle_count += 1;
             self.counters.fresh_bundle_age_ms += age.as_millis() as u64;
-            self.downloader
-                .cache
-                .origins
-                .record_verification(now, &verified);
             if !self.gossip.is_gateway {
                 queue_offers(&mut self.scheduler.mesh, bundle, holders);
             }
@@ -135,7 +132,7 @@ impl Diffusion {
         self.downloader.add_to_assemblies(effects, &verified);
     }
 
-    fn is_new_and_admissible(&self, now: Timestamp, bundle: &Bundle, is_requested: bool) -> bool {
+    fn is_new_and_admissible(&self, now: Timestamp, bundle: &Bundle) -> bool {
         let cache = &self.downloader.cache;
         // The next epoch's parameters apply before this node has a block of that epoch.
         let parameters = self
@@ -146,7 +143,7 @@ impl Diffusion {
         !cache.is_known(bundle.hash().into())
             && bundle.get_min_version() <= parameters.protocol_version
             && self.is_fresh(now, bundle)
-            && cache.origins.is_admissible(bundle, is_requested)
+            && cache.origins.is_admissible(bundle)
     }
 
     /// Returns whether `bundle` is neither expired, nor from the future, nor needed only as history.

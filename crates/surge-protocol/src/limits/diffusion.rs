@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use surge_consensus::ChainConfig;
-
 use super::BaseQuantities;
 
 #[derive(Clone, Copy, Debug)]
@@ -15,9 +13,8 @@ pub struct DiffusionLimits {
     pub reserved_backlog_bytes: u64,
     /// Unreferenced bytes that any origin may use beyond its share: of normal and of urgent bundles.
     pub shared_bytes: [u64; 2],
-    /// Overdue bytes that are divided among the pools by stake. They stay charged for the lifetime of
-    /// a bundle, so a pool can sustain junk at only its stake's share of R.
-    pub overdue_bytes: u64,
+    /// Waste that is divided among the pools by stake, and beyond which each is paced.
+    pub waste_burst_bytes: u64,
     /// Total credit for certified bundles above which every origin's is halved.
     pub max_credit_bytes: u64,
     /// Most offers that are remembered per peer, and most that a new peer is sent.
@@ -31,14 +28,13 @@ pub struct DiffusionLimits {
 }
 
 impl DiffusionLimits {
-    pub(super) fn new(base: &BaseQuantities, config: &ChainConfig) -> Self {
+    pub(super) fn new(base: &BaseQuantities) -> Self {
         let memory_bytes = base.memory_budget_bytes;
         Self {
             reserved_bytes: memory_bytes / 250,
             reserved_backlog_bytes: base.count_budget_bytes(Duration::from_secs(8)),
             shared_bytes: [memory_bytes / 36, memory_bytes / 160],
-            overdue_bytes: base
-                .count_budget_bytes(Duration::from_millis(config.lane.bundle_lifetime_ms)),
+            waste_burst_bytes: base.count_link_bytes(Duration::from_secs(3)),
             max_credit_bytes: memory_bytes / 62,
             // An offer takes 9 bytes, and all must fit one message.
             max_offer_count: (memory_bytes as usize / 480_000).min(crate::MAX_MESSAGE_BYTES / 32),

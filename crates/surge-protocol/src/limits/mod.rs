@@ -102,7 +102,7 @@ impl ProtocolLimits {
         Self {
             base,
             chain: ChainLimits::new(&base, config),
-            diffusion: DiffusionLimits::new(&base, config),
+            diffusion: DiffusionLimits::new(&base),
             endorsement: EndorsementLimits::new(&base, config, parameters),
             mempool: MempoolLimits::new(&base, config, parameters),
             sync: SyncLimits::new(&base, parameters),

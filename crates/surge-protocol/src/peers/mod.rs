@@ -322,9 +322,10 @@ impl PeerManager {
         }
     }
 
-    /// Removes a slow peer from the mesh, so that another takes its slot.
+    /// Removes a slow peer from the mesh, so that another takes its slot. A node behind relays has no
+    /// other candidates, so it keeps them.
     pub fn replace_peer(&mut self, effects: &mut Effects, peer: PeerId, reason: String) {
-        if self.is_active(peer) {
+        if self.is_active(peer) && self.relay_addresses.is_empty() {
             tracing::debug!(peer = peer.0, reason, "replaced a peer");
             self.replacement_count += 1;
             self.refuse_peer(peer, effects.now + REPLACEMENT_DELAY);

@@ -108,7 +108,7 @@ impl Context {
     }
 
     /// Proposes a large endorser block that does not exist.
-    pub fn create_junk_proposal(&mut self) -> EbProposal {
+    pub fn create_spam_proposal(&mut self) -> EbProposal {
         let hash = EbHash(Hash32(self.rng.random()));
         // Nodes reject an oversized announcement without asking for its data.
         let max_eb_bytes = self

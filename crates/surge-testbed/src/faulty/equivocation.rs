@@ -141,7 +141,7 @@ impl Equivocation {
         key
     }
 
-    /// Proposes the valid EB that lacks the last entry of `original`, or junk if there is none.
+    /// Proposes the valid EB that lacks the last entry of `original`, or spam if there is none.
     fn vary_proposal(
         &mut self,
         context: &mut Context,
@@ -149,7 +149,7 @@ impl Equivocation {
         objects: &mut Vec<ObjectKey>,
     ) -> EbProposal {
         let Some((proposal, data)) = original.filter(|(_, data)| data.bundles.len() > 1) else {
-            return context.create_junk_proposal();
+            return context.create_spam_proposal();
         };
         let entry_count = data.bundles.len() - 1;
         let entries = data.manifest.entries()[..entry_count].to_vec();

@@ -1,4 +1,4 @@
-//! Floods peers with messages that are useless but do not prove misbehaviour: junk bundles, stale
+//! Floods peers with messages that are useless but do not prove misbehaviour: spam bundles, stale
 //! announcements, replayed votes and votes on unknown subjects.
 
 use std::{collections::VecDeque, time::Duration};
@@ -19,22 +19,22 @@ use surge_protocol::{
 
 use super::{Behavior, Context};
 
-/// Time between two bursts. Each has one junk bundle, one stale announcement and some votes.
+/// Time between two bursts. Each has one spam bundle, one stale announcement and some votes.
 const BURST_INTERVAL: Duration = Duration::from_millis(100);
 /// A burst is skipped above this backlog, because the transport would close the connections.
 const MAX_UPLINK_QUEUE_BYTES: u64 = 500_000;
-const JUNK_TRANSACTION_BYTES: usize = 4_000;
-const JUNK_TRANSACTIONS_PER_BUNDLE: usize = 4;
+const SPAM_TRANSACTION_BYTES: usize = 4_000;
+const SPAM_TRANSACTIONS_PER_BUNDLE: usize = 4;
 const VOTES_PER_BURST: usize = 2;
-/// Upper bound on the junk bundles that are served, and on the votes that are replayed.
+/// Upper bound on the spam bundles that are served, and on the votes that are replayed.
 const MAX_RETAINED_COUNT: usize = 256;
 
 #[derive(Default)]
 pub struct Spam {
     next_burst_time: Timestamp,
-    /// Their signatures replace the padding of junk transactions.
+    /// Their signatures replace the padding of spam transactions.
     needless_keys: Vec<ed25519::SecretKey>,
-    junk_bundles: IndexMap<ShortId, Bundle>,
+    spam_bundles: IndexMap<ShortId, Bundle>,
     /// The first votes that the node sent.
     old_votes: Vec<(VoteSubject, Vote)>,
     /// The node's blocks, oldest first.
@@ -49,7 +49,7 @@ impl Behavior for Spam {
                 ..
             } if context.now >= self.next_burst_time => {
                 self.next_burst_time = context.now + BURST_INTERVAL;
-                self.send_junk_bundle(context);
+                self.send_spam_bundle(context);
                 self.send_stale_announcement(context);
                 self.send_votes(context);
             }
@@ -57,11 +57,11 @@ impl Behavior for Spam {
                 peer,
                 message: Message::Diffusion(DiffusionMessage::Inventory { requests, .. }),
             } => {
-                for id in requests.extract_if(.., |id| self.junk_bundles.contains_key(id)) {
+                for id in requests.extract_if(.., |id| self.spam_bundles.contains_key(id)) {
                     context.send_message(
                         *peer,
                         Priority::Unreferenced,
-                        DiffusionMessage::Bundle(self.junk_bundles[&id].clone()),
+                        DiffusionMessage::Bundle(self.spam_bundles[&id].clone()),
                     );
                 }
             }
@@ -92,15 +92,15 @@ impl Spam {
         const WITNESS_BYTES: usize = 101;
         Self {
             needless_keys: surge_ledger::costly::create_signing_keys(
-                (JUNK_TRANSACTION_BYTES / WITNESS_BYTES - 3) as u64,
+                (SPAM_TRANSACTION_BYTES / WITNESS_BYTES - 3) as u64,
             ),
             ..Self::default()
         }
     }
 
     /// Pushes a bundle of correctly signed transactions without inputs to one peer, and offers it to all.
-    fn send_junk_bundle(&mut self, context: &mut Context) -> Option<()> {
-        let bundle = create_junk_bundle(context, &self.needless_keys)?;
+    fn send_spam_bundle(&mut self, context: &mut Context) -> Option<()> {
+        let bundle = create_spam_bundle(context, &self.needless_keys)?;
         let peer = *context.peer_salts.keys().choose(&mut context.rng)?;
         context.send_message(
             peer,
@@ -111,10 +111,10 @@ impl Spam {
             let offers = vec![BundleOffer::new(&bundle, salt)];
             context.send_inventory(peer, offers, Vec::new());
         }
-        context.count_action("junk_bundle");
-        self.junk_bundles.insert(bundle.hash().into(), bundle);
-        if self.junk_bundles.len() > MAX_RETAINED_COUNT {
-            self.junk_bundles.shift_remove_index(0);
+        context.count_action("spam_bundle");
+        self.spam_bundles.insert(bundle.hash().into(), bundle);
+        if self.spam_bundles.len() > MAX_RETAINED_COUNT {
+            self.spam_bundles.shift_remove_index(0);
         }
         Some(())
     }
@@ -141,7 +141,7 @@ impl Spam {
             anchor: anchor.hash(),
             index,
             parent: anchor.eb_tip,
-            proposal: context.create_junk_proposal(),
+            proposal: context.create_spam_proposal(),
         };
         let follow_up =
             FollowUp::sign(&config, announcement, anchor, context.keys.pool.as_mut()?).ok()?;
@@ -165,7 +165,7 @@ impl Spam {
     }
 }
 
-fn create_junk_bundle(
+fn create_spam_bundle(
     context: &mut Context,
     needless_keys: &[ed25519::SecretKey],
 ) -> Option<Bundle> {
@@ -175,14 +175,14 @@ fn create_junk_bundle(
     let address = Address::from_key(parameters.network_id, &key.public_key());
     let input = surge_ledger::Output::new(&address, &Value::from_coin(100_000_000));
     let keys: Vec<_> = needless_keys.iter().chain([key]).collect();
-    let transactions = (0..JUNK_TRANSACTIONS_PER_BUNDLE).map(|_| {
+    let transactions = (0..SPAM_TRANSACTIONS_PER_BUNDLE).map(|_| {
         let reference = OutputReference {
             transaction_id: TransactionId(Hash32(context.rng.random())),
             index: 0,
         };
         let transaction = TransactionBuilder::new()
             .add_input(reference, &input)
-            .pad_to(JUNK_TRANSACTION_BYTES)
+            .pad_to(SPAM_TRANSACTION_BYTES)
             .build(parameters, &address, &keys);
         Some(transaction.ok()?.bytes)
     });

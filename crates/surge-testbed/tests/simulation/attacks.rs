@@ -86,7 +86,7 @@ fn costly_transactions_and_blocks_cost_no_leader_slot() {
         describe_fault("costly_blocks", 0..4, 8..10) + &describe_fault("costly_spam", 3..4, 0..3);
     let run = Run::new(&(load + &faults));
     run.assert_counted("faulty_actions_total", Some("costly_eb"));
-    run.assert_counted("faulty_actions_total", Some("junk_bundle"));
+    run.assert_counted("faulty_actions_total", Some("spam_bundle"));
     assert_eq!(run.report.chain.lost_leader_slot_count, 0);
     run.assert_all_landed();
 }

@@ -135,7 +135,7 @@ fn node_with_a_damaged_disk_catches_up_before_it_answers() {
 fn surge_lands_under_spam() {
     let run = Run::new(&(describe_surge(6, 60) + &describe_fault("spam", 4..6, 0..60)));
     for action in [
-        "junk_bundle",
+        "spam_bundle",
         "stale_announcement",
         "replayed_vote",
         "unknown_vote",

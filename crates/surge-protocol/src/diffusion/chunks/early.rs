@@ -8,10 +8,8 @@ use std::{
 
 use surge_consensus::Timestamp;
 
-use crate::{
-    ObjectKey,
-    diffusion::{ChunkMessage, peer::PeerIndex},
-};
+use crate::requests::PeerIndex;
+use crate::{ObjectKey, diffusion::ChunkMessage};
 
 /// Most bytes held per peer. A further message replaces the oldest.
 const MAX_BYTES_PER_PEER: usize = 192_000;

@@ -10,9 +10,10 @@ use super::{
     jobs::create_decode_job,
     transfer::{CHUNK_BYTES, Transfer},
 };
+use crate::requests::{Mesh, RequestScheduler};
 use crate::{
     Effects, Object, ObjectKey, Priority,
-    diffusion::{ChunkMessage, mesh::Mesh, scheduler::RequestScheduler, writer::ObjectWriter},
+    diffusion::{ChunkMessage, writer::ObjectWriter},
     token_bucket::TokenBucket,
 };
 

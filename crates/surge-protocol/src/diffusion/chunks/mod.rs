@@ -22,13 +22,9 @@ use self::{
 };
 pub(super) use self::{entry::ObjectDemand, push::subscribe_to_stripes};
 use super::{
-    ChunkMessage, DiffusionMessage,
-    mesh::Mesh,
-    peer::{PeerIndex, create_allowance},
-    scheduler::{RequestKey, RequestScheduler},
-    server::FAILED_READ_CHARGE_BYTES,
-    writer::ObjectWriter,
+    ChunkMessage, DiffusionMessage, server::FAILED_READ_CHARGE_BYTES, writer::ObjectWriter,
 };
+use crate::requests::{Mesh, PeerIndex, RequestKey, RequestScheduler, create_allowance};
 use crate::{Effects, Object, ObjectKey, PeerId, Priority, token_bucket::TokenBucket};
 
 /// Time for which an object stays in memory after it was last demanded or served.

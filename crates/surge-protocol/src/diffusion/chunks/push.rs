@@ -9,14 +9,8 @@ use std::cmp::Reverse;
 use surge_ledger::ProtocolVersion;
 
 use super::transfer::Transfer;
-use crate::{
-    Effects, ObjectKey, Priority,
-    diffusion::{
-        DiffusionMessage,
-        mesh::Mesh,
-        peer::{Peer, PeerIndex},
-    },
-};
+use crate::requests::{Mesh, Peer, PeerIndex};
+use crate::{Effects, ObjectKey, Priority, diffusion::DiffusionMessage};
 
 /// Most hops beyond the producer's peers over which a chunk is pushed to random peers.
 const MAX_PUSH_HOP_COUNT: u8 = 3;

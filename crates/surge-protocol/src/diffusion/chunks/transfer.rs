@@ -7,14 +7,10 @@ use rand::seq::SliceRandom;
 use surge_consensus::{BODY_CHUNK_BYTES, BlockBody, Header, Timestamp};
 use surge_crypto::Hash32;
 
+use crate::requests::{Mesh, PeerIndex, PeerSet, Request, RequestKey, RequestScheduler};
 use crate::{
     Effects, ObjectKey, Priority,
-    diffusion::{
-        ChunkMessage, DiffusionMessage,
-        mesh::Mesh,
-        peer::{PeerIndex, PeerSet},
-        scheduler::{Request, RequestKey, RequestScheduler},
-    },
+    diffusion::{ChunkMessage, DiffusionMessage},
 };
 
 pub(super) const CHUNK_BYTES: u64 = BODY_CHUNK_BYTES as u64;

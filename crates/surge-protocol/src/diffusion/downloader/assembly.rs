@@ -1,22 +1,18 @@
 //! Assembles each demanded EB from its manifest and bundles.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use foldhash::{HashMap, fast::RandomState};
 use indexmap::IndexMap;
 use rand::Rng;
 use surge_consensus::{
-    BundleHash, EbData, EbReference, MAX_BUNDLE_BYTES, Manifest, Timestamp, VerifiedBundle,
+    BundleHash, EbData, EbReference, MAX_BUNDLE_BYTES, Manifest, VerifiedBundle,
 };
 use surge_ledger::Slot;
 
 use super::{Downloader, sources::Sources, write_sets::WriteSetDownload};
 use crate::diffusion::{DiffusionEvent, DiffusionJobResult, EbStatus};
 use crate::{Effects, Job, JobClass, Object, ObjectKey, Priority, cost, store::restore_bundle};
-
-/// The newest bundles of a new EB are still spreading, and peers will offer them. Until the EB is
-/// this old, asking a peer that made no offer would mostly fail.
-const OFFER_WAIT: Duration = Duration::from_millis(2_500);
 
 #[derive(Debug)]
 pub(super) struct Assembly {
@@ -50,13 +46,13 @@ pub(super) struct Collection {
 impl Assembly {
     /// Returns whether the EB is unlikely to be committed: it has no certificate, and is abandoned
     /// or references much unseen data. Otherwise any producer could fill every link for its tenure.
-    /// While `is_congested`, honest EBs reference unseen data too.
-    pub fn is_speculative(&self, effects: &Effects, is_congested: bool) -> bool {
+    /// An honest producer may hold the `backlog_bytes` that wait for this node's downlink.
+    pub fn is_speculative(&self, effects: &Effects, backlog_bytes: u64) -> bool {
         match (&self.state, self.priority) {
             (_, Priority::Unreferenced) => true,
-            (AssemblyState::Collecting(collection), Priority::Uncertified) if !is_congested => {
+            (AssemblyState::Collecting(collection), Priority::Uncertified) => {
                 let missing_bytes: u64 = collection.missing.values().copied().map(u64::from).sum();
-                missing_bytes > effects.limits.endorsement.max_unseen_bytes
+                missing_bytes > effects.limits.endorsement.max_unseen_bytes + backlog_bytes
             }
             _ => false,
         }
@@ -64,17 +60,6 @@ impl Assembly {
 }
 
 impl Collection {
-    /// Returns whether bundles may be requested from peers that have not offered them.
-    pub fn is_offer_wait_over(
-        &self,
-        now: Timestamp,
-        announced_at: Timestamp,
-        priority: Priority,
-    ) -> bool {
-        self.is_disk_checked
-            && (priority != Priority::Uncertified || announced_at + OFFER_WAIT <= now)
-    }
-
     fn build_data(&self) -> EbData {
         let entries = self.manifest.entries().iter();
         let bundles = entries
@@ -96,9 +81,9 @@ impl Downloader {
     }
 
     pub fn is_speculative(&self, effects: &Effects, eb: &EbReference) -> bool {
-        self.assemblies.get(eb).is_some_and(|assembly| {
-            assembly.is_speculative(effects, self.cache.is_congested(effects.now))
-        })
+        self.assemblies
+            .get(eb)
+            .is_some_and(|assembly| assembly.is_speculative(effects, self.backlog_bytes))
     }
 
     pub fn is_bundle_missing(&self, hash: BundleHash) -> bool {
@@ -177,6 +162,12 @@ impl Downloader {
             if !self.is_speculative(effects, &eb) {
                 self.cache.reference_bundle(effects.now, hash);
             }
+            if !matches!(
+                self.assemblies[&eb].priority,
+                Priority::Uncertified | Priority::Unreferenced
+            ) {
+                self.cache.mark_certified(hash);
+            }
             let Some(collection) = self.get_collection(&eb) else {
                 continue;
             };
@@ -206,9 +197,7 @@ impl Downloader {
                 && assembly.priority <= Priority::Certified
                 && !std::mem::replace(&mut assembly.is_credited, true)
             {
-                for entry in data.manifest.entries() {
-                    self.cache.credit_bundle(entry.bundle);
-                }
+                self.cache.credit_bundles(&data.manifest);
             }
         }
     }

@@ -9,9 +9,8 @@ use super::{
     Downloader,
     assembly::{Assembly, AssemblyState},
 };
-use crate::diffusion::{
-    DiffusionEvent, SnapshotDemand, chunks::ObjectDemand, mesh::Mesh, scheduler::RequestScheduler,
-};
+use crate::diffusion::{DiffusionEvent, SnapshotDemand, chunks::ObjectDemand};
+use crate::requests::{Mesh, RequestScheduler};
 use crate::{Effects, Object, ObjectKey, Priority};
 
 /// The objects that the node needs, most urgent first. The order ranks this node's downlink; each

@@ -21,17 +21,11 @@ pub use self::demand::{Demand, EbDemand};
 use self::speculation::SpeculationAllowance;
 pub(super) use self::write_sets::WRITE_SET_SIZE_RATIO;
 use super::{
-    DiffusionEvent, DiffusionMessage, EbStatus,
-    cache::BundleCache,
-    chunks::ChunkExchange,
-    peer::{PeerIndex, PeerSet},
-    scheduler::{Request, RequestKey, RequestScheduler},
+    DiffusionEvent, DiffusionMessage, EbStatus, cache::BundleCache, chunks::ChunkExchange,
     writer::ObjectWriter,
 };
-use crate::{Effects, Object, ObjectKey, Priority, token_bucket::TokenBucket};
-
-/// Share of the downlink that probes for the data of uncertified EBs may reserve.
-const PROBE_LINK_DIVISOR: u64 = 20;
+use crate::requests::{PeerIndex, PeerSet, Request, RequestKey, RequestScheduler};
+use crate::{Effects, Object, ObjectKey, Priority};
 
 #[derive(Debug)]
 pub(super) struct Downloader {
@@ -43,7 +37,8 @@ pub(super) struct Downloader {
     /// The demanded bodies and EBs, most urgent first.
     bodies: Vec<BlockHash>,
     assemblies: IndexMap<EbReference, Assembly>,
-    probe_allowance: TokenBucket,
+    /// Size of the offered bundles that wait for the downlink.
+    pub backlog_bytes: u64,
     speculation_allowance: SpeculationAllowance,
     /// Until this time, certified EBs are fetched as write sets.
     pub catch_up_deadline: Timestamp,
@@ -52,7 +47,6 @@ pub(super) struct Downloader {
 
 impl Downloader {
     pub fn new(config: Arc<ChainConfig>, cache: BundleCache, link_bytes_per_s: u64) -> Self {
-        let probe_bytes_per_s = link_bytes_per_s / PROBE_LINK_DIVISOR;
         Self {
             config,
             cache,
@@ -61,7 +55,7 @@ impl Downloader {
             events: VecDeque::new(),
             bodies: Vec::new(),
             assemblies: IndexMap::new(),
-            probe_allowance: TokenBucket::new(probe_bytes_per_s, 2 * probe_bytes_per_s),
+            backlog_bytes: 0,
             speculation_allowance: SpeculationAllowance::new(link_bytes_per_s),
             catch_up_deadline: Timestamp::default(),
             write_set_count: 0,
@@ -124,7 +118,7 @@ impl Downloader {
             if !scheduler.downlink.has_tokens(now) {
                 return;
             }
-            let is_speculative = assembly.is_speculative(effects, self.cache.is_congested(now));
+            let is_speculative = assembly.is_speculative(effects, self.backlog_bytes);
             let priority = if is_speculative {
                 Priority::Unreferenced
             } else {
@@ -140,7 +134,9 @@ impl Downloader {
                 }
                 AssemblyState::Collecting(collection) => &mut **collection,
             };
-            collection.sources.retry_failed_peers(now, priority);
+            collection
+                .sources
+                .retry_failed_peers(now, priority, scheduler.timeout());
             if let Some(download) = &collection.write_set {
                 if !download.is_complete() && download_count < write_sets::MAX_ACTIVE_DOWNLOAD_COUNT
                 {
@@ -156,8 +152,10 @@ impl Downloader {
                 continue;
             }
             let announced_at = self.config.get_slot_start(assembly.slot);
-            let needs_no_offer = collection.is_offer_wait_over(now, announced_at, priority);
             let is_probing_limited = priority == Priority::Uncertified;
+            // The newest bundles of a new EB are still spreading, and peers will offer them.
+            let needs_no_offer = collection.is_disk_checked
+                && (!is_probing_limited || announced_at + scheduler.timeout() <= now);
             let mut batches: BTreeMap<PeerIndex, Vec<BundleHash>> = BTreeMap::new();
             for (&hash, &bytes) in &collection.missing {
                 if !scheduler.has_capacity(now)
@@ -171,20 +169,15 @@ impl Downloader {
                 let mut sources = holders;
                 if needs_no_offer {
                     sources |= collection.sources.get_candidates(
-                        !is_probing_limited || self.probe_allowance.has_tokens(now),
+                        !is_probing_limited || self.speculation_allowance.has_tokens(now),
                     );
                 }
                 let (key, bytes) = (RequestKey::Bundle(hash.into()), bytes.into());
                 let Some(peer) = scheduler.select_peer(now, key, priority, sources) else {
                     continue;
                 };
-                if !holders.contains(peer)
-                    && collection.sources.record_request(peer)
-                    && is_probing_limited
-                {
-                    self.probe_allowance.take(now, bytes);
-                }
-                if is_speculative {
+                let is_probe = !holders.contains(peer) && collection.sources.record_request(peer);
+                if is_speculative || is_probe && is_probing_limited {
                     self.speculation_allowance.record_request(now, bytes);
                 }
                 scheduler.insert_request(now, Request::new(key, peer, bytes, priority, Some(eb)));

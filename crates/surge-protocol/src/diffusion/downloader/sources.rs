@@ -8,12 +8,7 @@ use std::time::Duration;
 use surge_consensus::Timestamp;
 
 use crate::Priority;
-use crate::diffusion::peer::{PeerIndex, PeerSet};
-
-/// Time after which peers that lacked a bundle of a certified EB are asked again.
-const RETRY_INTERVAL: Duration = Duration::from_millis(500);
-/// The same for an uncertified EB, whose data may not exist.
-const UNCERTIFIED_RETRY_INTERVAL: Duration = Duration::from_secs(2);
+use crate::requests::{PeerIndex, PeerSet};
 
 #[derive(Debug, Default)]
 pub(super) struct Sources {
@@ -34,14 +29,15 @@ impl Sources {
         }
     }
 
-    pub fn retry_failed_peers(&mut self, now: Timestamp, priority: Priority) {
+    /// Lets peers that lacked a bundle be asked again: once per request `timeout` for an uncertified
+    /// EB, whose data may not exist, and more often for others.
+    pub fn retry_failed_peers(&mut self, now: Timestamp, priority: Priority, timeout: Duration) {
         if self.retry_at <= now {
             self.excluded = PeerSet::default();
             self.retry_at = now
-                + if priority == Priority::Uncertified {
-                    UNCERTIFIED_RETRY_INTERVAL
-                } else {
-                    RETRY_INTERVAL
+                + match priority {
+                    Priority::Uncertified => timeout,
+                    _ => timeout / 4,
                 };
         }
     }

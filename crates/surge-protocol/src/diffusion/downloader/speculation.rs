@@ -1,4 +1,5 @@
-//! Paces requests by hash for speculative EBs. Gossip also fetches what peers offer of them.
+//! Paces requests for data that may be useless or may not exist: the bundles of speculative EBs, and
+//! probes for those of uncertified ones. Gossip also fetches what peers offer of them.
 
 use surge_consensus::Timestamp;
 

@@ -14,12 +14,8 @@ use super::{
     Downloader,
     assembly::{Assembly, AssemblyState},
 };
-use crate::diffusion::{
-    DiffusionEvent, DiffusionMessage, SegmentKey,
-    mesh::Mesh,
-    peer::{PeerIndex, PeerSet},
-    scheduler::{Request, RequestKey, RequestScheduler},
-};
+use crate::diffusion::{DiffusionEvent, DiffusionMessage, SegmentKey};
+use crate::requests::{Mesh, PeerIndex, PeerSet, Request, RequestKey, RequestScheduler};
 use crate::{Effects, PeerId, Priority};
 
 /// A node is far behind once it lacks certified bundles for this much link time.

@@ -8,13 +8,8 @@ use std::{mem, time::Duration};
 use surge_consensus::{Bundle, Timestamp};
 
 use self::{offers::OfferTable, publishing::Publisher};
-use super::{
-    BundleOffer, DiffusionMessage,
-    cache::BundleCache,
-    mesh::Mesh,
-    peer::{Peer, PeerIndex, PeerSet},
-    scheduler::{Request, RequestKey, RequestScheduler},
-};
+use super::{BundleOffer, DiffusionMessage, cache::BundleCache};
+use crate::requests::{Mesh, Peer, PeerIndex, PeerSet, Request, RequestKey, RequestScheduler};
 use crate::{Effects, Priority, TICK_INTERVAL, peers::MAX_PEERS};
 
 /// Offers to one peer are coalesced for this long, unless a request to it carries them earlier.
@@ -86,7 +81,7 @@ impl BundleGossip {
             .retain(|unsent| known_ids.binary_search(&unsent.id()).is_err());
     }
 
-    /// Requests regular bundles from all peers first. Otherwise a near peer that has only junk left
+    /// Requests regular bundles from all peers first. Otherwise a near peer that has only spam left
     /// to offer would take the downlink from the regular bundles of far peers.
     pub fn request_bundles(
         &self,
@@ -102,7 +97,9 @@ impl BundleGossip {
             (mesh.members().iter()).filter(|&peer| mesh[peer].queue_delay <= TICK_INTERVAL);
         let lists = self
             .offers
-            .list_candidates(&cache.origins, idle_peers.collect());
+            .list_candidates(&cache.origins, idle_peers.collect(), |id| {
+                scheduler.is_requested(RequestKey::Bundle(id))
+            });
         for candidates in &lists {
             request_candidates(now, scheduler, candidates);
         }

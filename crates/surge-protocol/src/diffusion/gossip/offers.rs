@@ -7,23 +7,17 @@ use surge_consensus::Timestamp;
 
 use crate::diffusion::{
     BundleOffer, ShortId,
-    origins::Origins,
-    peer::{PeerIndex, PeerSet},
+    origins::{MAX_REGULAR_RANK, Origins},
 };
+use crate::requests::{PeerIndex, PeerSet};
 use crate::{Effects, peers::MAX_PEERS};
 
 /// An older offer is forgotten. Its bundle is fetched by hash if an EB references it.
 const OFFER_RETENTION: Duration = Duration::from_secs(25);
 /// Bundles are fetched oldest first, but each holder moves a bundle back by this much, so that
-/// nodes get what their peers lack and their uplinks stay busy.
+/// nodes get what their peers lack and their uplinks stay busy. A random fraction of a holder is added.
+/// Otherwise, the nodes of a region with a backlog all fetch the same bundles from afar.
 const HOLDER_PENALTY: Duration = Duration::from_secs(1);
-/// Each node also moves each bundle back by a random time up to this. Otherwise, the nodes of a
-/// region with a backlog all fetch the same bundles from afar and have nothing to give each other.
-const MAX_JITTER: Duration = Duration::from_secs(1);
-
-/// Origins above this rank, which junk soon reaches, do not count toward the download backlog,
-/// and get only the spare capacity of other nodes' uplinks.
-const MAX_REGULAR_RANK: u32 = 3;
 /// Most that the offers of one peer alone, which may be false, add to the download backlog.
 const MAX_BACKLOG_BYTES_PER_PEER: u64 = 600_000;
 
@@ -53,7 +47,7 @@ impl OfferTable {
             let create_entry = || Entry {
                 holders: PeerSet::default(),
                 first_offered_at: effects.now,
-                jitter: MAX_JITTER * effects.rng.random::<u8>().into() / 256,
+                jitter: HOLDER_PENALTY * effects.rng.random::<u8>().into() / 256,
             };
             let holders = &mut self
                 .entries
@@ -94,24 +88,50 @@ impl OfferTable {
 
     /// Lists the offers with their holders, in fetch order: by the origin's rank, then by age and rarity.
     /// The second list has those of the origins that get only spare capacity.
+    ///
+    /// A paced origin pays on arrival, so only one of its offers is listed: one that `is_requested`, or
+    /// else the newest, which is the first to show that the origin has stopped spamming.
     pub fn list_candidates(
         &self,
         origins: &Origins,
         idle_peers: PeerSet,
+        is_requested: impl Fn(ShortId) -> bool,
     ) -> [Vec<(BundleOffer, PeerSet)>; 2] {
-        let mut candidates: Vec<_> = self
-            .entries
-            .iter()
-            .filter_map(|(&offer, entry)| {
+        let mut paced_offers = BTreeMap::new();
+        let mut offers = Vec::new();
+        for (&offer, entry) in &self.entries {
+            let Some(rank) = origins.get_rank(offer) else {
+                continue;
+            };
+            if origins.is_paced(offer.origin()) {
+                let choice = (
+                    is_requested(offer.id()),
+                    entry.first_offered_at,
+                    offer,
+                    rank,
+                );
+                let best = paced_offers.entry(offer.origin()).or_insert(choice);
+                *best = choice.max(*best);
+            } else {
+                offers.push((offer, entry, rank));
+            }
+        }
+        offers.extend(
+            paced_offers
+                .into_values()
+                .map(|(.., offer, rank)| (offer, &self.entries[&offer], rank)),
+        );
+        let mut candidates: Vec<_> = offers
+            .into_iter()
+            .map(|(offer, entry, rank)| {
                 let due_at =
                     entry.first_offered_at + entry.jitter + HOLDER_PENALTY * entry.holders.len();
-                let rank = origins.get_rank(offer)?;
                 let holders = if rank <= MAX_REGULAR_RANK {
                     entry.holders
                 } else {
                     entry.holders & idle_peers
                 };
-                Some(((rank, due_at), offer, holders))
+                ((rank, due_at), offer, holders)
             })
             .collect();
         candidates.sort_by_key(|&(order, ..)| order);
@@ -126,7 +146,7 @@ impl OfferTable {
     /// offers of `trusted_peers` count. A bundle that over two thirds of them hold is this node's
     /// backlog after an outage, not the network's.
     pub fn count_backlog_bytes(&self, origins: &Origins, trusted_peers: PeerSet) -> u64 {
-        // An origin adds at most its share, because new junk has a low rank until it is fetched. With
+        // An origin adds at most its share, because new spam has a low rank until it is fetched. With
         // less, all origins together could not signal an overload before they have credit.
         let mut allowances = BTreeMap::new();
         let mut shared_bytes = 0;

@@ -9,11 +9,8 @@ use surge_consensus::{Bundle, Timestamp};
 use surge_crypto::ed25519;
 
 use super::queue_offers;
-use crate::diffusion::{
-    DiffusionMessage, ShortId,
-    mesh::Mesh,
-    peer::{Peer, PeerIndex, PeerSet, create_allowance},
-};
+use crate::diffusion::{DiffusionMessage, ShortId};
+use crate::requests::{Mesh, Peer, PeerIndex, PeerSet, create_allowance};
 use crate::{Effects, Priority, token_bucket::TokenBucket};
 
 /// Most peers to which a new bundle is pushed.
@@ -142,7 +139,7 @@ impl Publisher {
                 pushed
                     .targets
                     .iter()
-                    .for_each(|peer| mesh[peer].mark_suspected(now));
+                    .for_each(|peer| mesh[peer].score.mark_suspected(now));
                 pushed.push_copy(effects, mesh);
             }
             pushed.due_at = now + SPREAD_TIMEOUT;

@@ -7,10 +7,8 @@ use surge_consensus::{Bundle, BundleHash};
 use surge_ledger::{WriteSetForm, encode_write_set, restore_transaction};
 
 use self::segment_cache::SegmentCache;
-use super::{
-    DiffusionJobResult, DiffusionMessage, SegmentKey, ShortId, downloader::Downloader, mesh::Mesh,
-    peer::PeerIndex, scheduler::MAX_PENDING_REQUESTS,
-};
+use super::{DiffusionJobResult, DiffusionMessage, SegmentKey, ShortId, downloader::Downloader};
+use crate::requests::{MAX_PENDING_REQUESTS, Mesh, PeerIndex};
 use crate::{Effects, Job, JobClass, Object, ObjectKey, PeerId, Priority, Store, cost};
 
 /// Charged to a peer's overhead allowance for each disk read that finds nothing.

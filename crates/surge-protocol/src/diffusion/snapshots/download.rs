@@ -11,11 +11,8 @@ use surge_ledger::OutputChunk;
 
 use super::contents::{PAGE_BYTES, Part, Snapshot, SnapshotIndex};
 use super::{PartKey, SnapshotExchange, SnapshotJobResult, SnapshotMessage, SnapshotStatus};
-use crate::diffusion::{
-    Diffusion, DiffusionEvent, DiffusionMessage,
-    peer::{PeerIndex, PeerSet},
-    scheduler::{Request, RequestKey},
-};
+use crate::diffusion::{Diffusion, DiffusionEvent, DiffusionMessage};
+use crate::requests::{PeerIndex, PeerSet, Request, RequestKey};
 use crate::{Effects, Job, JobClass, PeerId, Priority, cost};
 
 /// A download fails after this time without a new part.

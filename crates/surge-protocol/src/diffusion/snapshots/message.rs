@@ -6,7 +6,7 @@ use surge_consensus::Bitmap;
 use surge_crypto::{Hash32, codec};
 
 use crate::ChainPoint;
-use crate::diffusion::{ShortId, message::read_prefix};
+pub use crate::requests::PartKey;
 
 /// Determines all parts of a snapshot. Nothing but the restored state's hash proves it true.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, CborLen)]
@@ -21,22 +21,6 @@ pub struct SnapshotDescriptor {
 impl SnapshotDescriptor {
     pub fn compute_id(&self) -> Hash32 {
         Hash32::digest_parts("surge/snapshot", &[&codec::encode(self)])
-    }
-}
-
-/// Names one part of a snapshot. The pages of the index come first, then the chunks of outputs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode, CborLen)]
-pub struct PartKey {
-    #[n(0)]
-    pub snapshot_id: Hash32,
-    #[n(1)]
-    pub index: u32,
-}
-
-/// Parts share the request table, and the refusal message, with bundles.
-impl From<PartKey> for ShortId {
-    fn from(key: PartKey) -> Self {
-        Self(read_prefix(&key.snapshot_id.0) >> 24 ^ u64::from(key.index))
     }
 }
 

@@ -21,7 +21,8 @@ use self::{
     contents::{MAX_PAGE_COUNT, Part, Snapshot, SnapshotIndex},
     download::Download,
 };
-use super::{Diffusion, DiffusionEvent, DiffusionMessage, peer::PeerIndex};
+use super::{Diffusion, DiffusionEvent, DiffusionMessage};
+use crate::requests::PeerIndex;
 use crate::{ChainPoint, Effects, PeerId};
 
 /// Period at which a node that needs a snapshot asks every peer for an offer.

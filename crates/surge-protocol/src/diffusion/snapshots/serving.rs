@@ -6,7 +6,8 @@ use bytes::Bytes;
 
 use super::{PartKey, Snapshot, SnapshotJobResult, SnapshotMessage, contents::Part};
 use crate::ChainPoint;
-use crate::diffusion::{Diffusion, DiffusionMessage, peer::PeerIndex, server::send_replies};
+use crate::diffusion::{Diffusion, DiffusionMessage, server::send_replies};
+use crate::requests::PeerIndex;
 use crate::{Effects, Job, JobClass, PeerId, Priority, cost};
 
 /// A query for another block replaces a snapshot of this age, so that no peer can pin an old one.

@@ -165,7 +165,7 @@ fn invalid_bundle_is_a_violation_and_is_not_relayed() {
         &network.fixture.config,
         &network.fixture.pools[0].keys.node_key,
     );
-    let bundle = Bundle::sign(config, key, 0, false, vec![Bytes::from_static(b"junk")]);
+    let bundle = Bundle::sign(config, key, 0, false, vec![Bytes::from_static(b"spam")]);
     network.nodes[0].receive_message(1, DiffusionMessage::Bundle(bundle));
     network.run_for_ms(1_000);
     assert!(matches!(
@@ -209,28 +209,28 @@ fn expired_future_and_stakeless_bundles_are_dropped_without_a_ban() {
 fn origin_that_floods_ranks_last_and_is_limited() {
     let mut network = Network::new(1);
     let honest = network.create_bundle(0, 1).bundle.clone();
-    let junk = network.create_bundle(1, 30).bundle.clone();
-    let junk_key = &network.fixture.pools[1].keys.node_key;
+    let spam = network.create_bundle(1, 30).bundle.clone();
+    let spam_key = &network.fixture.pools[1].keys.node_key;
     let urgent = Bundle::sign(
         &network.fixture.config,
-        junk_key,
+        spam_key,
         0,
         true,
-        junk.transactions().to_vec(),
+        spam.transactions().to_vec(),
     );
     let mut origins = Origins::new(
         7,
         &network.fixture.genesis_block.praos.context().stake,
         network.nodes[0].effects.limits.diffusion,
     );
-    while origins.is_admissible(&junk, false) {
+    while origins.is_admissible(&spam) {
         assert!(origins.count_unreferenced_bytes() < 25_000_000);
-        origins.add_unreferenced_charge(&junk, junk.size().into());
+        origins.add_unreferenced_charge(&spam, spam.size().into());
     }
-    assert!(origins.is_admissible(&honest, false) && origins.is_admissible(&urgent, false));
-    origins.add_unreferenced_charge(&junk, -i64::from(junk.size()));
+    assert!(origins.is_admissible(&honest) && origins.is_admissible(&urgent));
+    origins.add_unreferenced_charge(&spam, -i64::from(spam.size()));
     assert!(
-        origins.get_rank(BundleOffer::new(&junk, 7))
+        origins.get_rank(BundleOffer::new(&spam, 7))
             > origins.get_rank(BundleOffer::new(&honest, 7))
     );
 }
@@ -314,7 +314,7 @@ fn requests_of_one_peer_queue_bounded_bytes() {
 }
 
 #[test]
-fn peer_that_sends_highly_compressed_junk_is_reported() {
+fn peer_that_sends_highly_compressed_spam_is_reported() {
     let mut network = Network::create_ring(3, 1);
     let (config, key) = (&network.fixture.config, &network.fixture.wallet_key);
     let bundle = Bundle::sign(config, key, 0, false, vec![vec![0; 16_000].into()]);

@@ -3,6 +3,8 @@ mod bundles;
 mod endorser_blocks;
 mod network;
 mod sharing;
+mod timeouts;
+mod waste;
 
 use super::{ChunkMessage, DiffusionMessage};
 

@@ -58,57 +58,6 @@ fn peers_without_stake_get_spare_capacity_and_what_they_have_earned() {
 }
 
 #[test]
-fn origin_is_limited_by_stake_once_certified_ebs_pass_over_its_bundles() {
-    let mut network = Network::new(2);
-    let limits = DiffusionLimits {
-        overdue_bytes: 100_000,
-        ..network.nodes[1].effects.limits.diffusion
-    };
-    let stake = &network.fixture.genesis_block.praos.context().stake;
-    network.nodes[1].diffusion.downloader.cache.origins = Origins::new(7, stake, limits);
-    network.connect_nodes(0, 1);
-    let publish_bundle = |network: &mut Network, pool_index| {
-        let bundle = network.create_bundle(pool_index, 30);
-        network.nodes[0].publish_bundle(bundle.clone());
-        network.run_for_ms(4_000);
-        network.nodes[1]
-            .list_bundles()
-            .contains(&bundle.bundle.hash())
-            .then_some(bundle)
-    };
-    // Without any certificate, nothing distinguishes junk.
-    assert!((0..8).all(|_| publish_bundle(&mut network, 0).is_some()));
-
-    let certified = publish_bundle(&mut network, 1).unwrap();
-    network.nodes[1].publish_endorser_block(&select_bundles(vec![certified.clone()]));
-    network.nodes[1].set_demand(create_demand(&certified, Priority::Certified));
-    network.run_for_ms(200);
-    assert!(publish_bundle(&mut network, 0).is_none());
-    assert!(publish_bundle(&mut network, 1).is_some());
-
-    network.run_for_ms(120_000);
-    assert!(publish_bundle(&mut network, 0).is_some());
-}
-
-#[test]
-fn origins_above_their_share_get_limited_verification_work() {
-    let mut network = Network::new(1);
-    let (costly, honest) = (network.create_bundle(0, 30), network.create_bundle(1, 1));
-    let now = network.nodes[0].effects.now;
-    let origins = &mut network.nodes[0].diffusion.downloader.cache.origins;
-    origins.add_unreferenced_charge(&costly.bundle, 5_000_000);
-    let bundle_work = 30 * costly.transactions[0].get_verification_work();
-    for _ in 0..500_000_000_u64.div_ceil(bundle_work) {
-        assert!(origins.is_admissible(&costly.bundle, false));
-        origins.record_verification(now, &costly);
-    }
-    assert!(!origins.is_admissible(&costly.bundle, false));
-    assert!(origins.is_admissible(&honest.bundle, false));
-    origins.refill_work_allowance(now + crate::TICK_INTERVAL);
-    assert!(origins.is_admissible(&costly.bundle, false));
-}
-
-#[test]
 fn offer_of_an_unregistered_origin_serves_an_eb_that_needs_the_bundle() {
     let mut network = Network::new(2);
     network.connect_nodes(0, 1);
@@ -169,17 +118,23 @@ fn download_backlog_counts_only_offers_of_some_peers_with_stake() {
 }
 
 #[test]
-fn junk_of_a_near_peer_does_not_precede_the_regular_bundle_of_a_far_peer() {
+fn spam_of_a_near_peer_does_not_precede_the_regular_bundle_of_a_far_peer() {
     let mut network = Network::new(3);
+    let limits = DiffusionLimits {
+        reserved_bytes: 100_000,
+        ..network.nodes[0].effects.limits.diffusion
+    };
+    let stake = &network.fixture.genesis_block.praos.context().stake;
+    network.nodes[0].diffusion.downloader.cache.origins = Origins::new(7, stake, limits);
     (1..3).for_each(|peer| network.connect_nodes(0, peer));
     network.run_for_ms(1_000);
-    let junk = Vec::from_iter((0..40).map(|_| network.create_bundle(0, 30)));
+    let spam = Vec::from_iter((0..40).map(|_| network.create_bundle(0, 30)));
     let regular = network.create_bundle(1, 1);
     let node = &mut network.nodes[0];
     let origins = &mut node.diffusion.downloader.cache.origins;
-    origins.add_overdue_charge(&junk[0].bundle, 5_000_000);
+    origins.add_unreferenced_charge(&spam[0].bundle, 5_000_000);
     let salt = origins.salt();
-    for (peer, bundles) in [(1, junk), (2, vec![regular.clone()])] {
+    for (peer, bundles) in [(1, spam), (2, vec![regular.clone()])] {
         let offers = bundles
             .iter()
             .map(|verified| BundleOffer::new(&verified.bundle, salt));
@@ -204,39 +159,22 @@ fn junk_of_a_near_peer_does_not_precede_the_regular_bundle_of_a_far_peer() {
 }
 
 #[test]
-fn congestion_makes_no_bundle_overdue_and_no_live_eb_speculative() {
-    for (backlog_bytes, is_congested) in [(3_000_000, false), (5_000_000, true)] {
-        let mut network = Network::new(1);
-        let omitted = network.create_bundle(0, 30);
-        network.nodes[0].publish_bundle(omitted.clone());
-        for _ in 0..20 {
-            let bundle = network.create_bundle(0, 30);
-            network.nodes[0].publish_bundle(bundle);
-        }
-        network.run_for_ms(4_000);
-        let (certified, unseen) = (network.create_bundle(1, 1), network.create_bundle(1, 1));
-        let node = &mut network.nodes[0];
-        node.publish_bundle(certified.clone());
-        node.effects.limits.endorsement.max_unseen_bytes = 0;
-        let downloader = &mut node.diffusion.downloader;
-        downloader
-            .cache
-            .set_download_backlog(&node.effects, backlog_bytes);
-        downloader.cache.credit_bundle(certified.bundle.hash());
-        downloader.cache.remove_expired(&node.effects);
-        let origins = &downloader.cache.origins;
-        let rank = origins.get_rank(BundleOffer::new(&omitted.bundle, origins.salt()));
-        assert_eq!(rank == Some(0), is_congested);
-
-        let data = select_bundles(vec![unseen.clone()]);
-        let manifest = crate::Object::Manifest(data.manifest.clone());
-        downloader
-            .chunks
-            .insert_own_object(node.effects.now, manifest, None);
-        node.set_demand(create_demand(&unseen, Priority::Uncertified));
-        let is_speculative = node
-            .diffusion
-            .is_speculative(&node.effects, &data.get_reference());
-        assert_eq!(is_speculative, !is_congested);
+fn eb_may_lack_the_download_backlog_without_losing_its_priority() {
+    let mut network = Network::new(1);
+    let unseen = network.create_bundle(1, 1);
+    let data = select_bundles(vec![unseen.clone()]);
+    let node = &mut network.nodes[0];
+    node.effects.limits.endorsement.max_unseen_bytes = 0;
+    let manifest = crate::Object::Manifest(data.manifest.clone());
+    (node.diffusion.downloader.chunks).insert_own_object(node.effects.now, manifest, None);
+    node.set_demand(create_demand(&unseen, Priority::Uncertified));
+    let size = u64::from(unseen.bundle.size());
+    for (backlog_bytes, is_speculative) in [(size - 1, true), (size, false)] {
+        node.diffusion.downloader.backlog_bytes = backlog_bytes;
+        assert_eq!(
+            node.diffusion
+                .is_speculative(&node.effects, &data.get_reference()),
+            is_speculative
+        );
     }
 }

@@ -8,11 +8,10 @@ use std::{
 use rand::seq::SliceRandom;
 use surge_consensus::Timestamp;
 
-use super::{
-    DiffusionMessage,
-    peer::{Peer, PeerIndex, PeerSet, create_allowance},
+use super::{MIN_TIMEOUT, Peer, PeerIndex, PeerSet, create_allowance};
+use crate::{
+    Effects, Message, PeerId, PeerInfo, Priority, TICK_INTERVAL, token_bucket::TokenBucket,
 };
-use crate::{Effects, PeerId, PeerInfo, Priority, TICK_INTERVAL, token_bucket::TokenBucket};
 
 /// Share of the link for messages. Packet headers and ACKs take another 5%. Without the remaining
 /// slack, links queue under overload and Δ exceeds its budget: see `journal/block-relay.md`.
@@ -21,7 +20,6 @@ const GOODPUT_PERCENT: u64 = 86;
 const UPLINK_PERCENT: u64 = 92;
 /// Share of the uplink, and its burst in seconds, for all peers that have neither stake nor credit.
 const UNEARNED_LINK_SHARE: (u64, u64) = (20, 4);
-const QUEUE_REPORT_LIFETIME: Duration = Duration::from_secs(2);
 /// Beyond this uplink queue, a peer that has used up its share is refused.
 const BUSY_QUEUE_DELAY: Duration = Duration::from_millis(700);
 /// Beyond this uplink queue, everything but bodies is refused.
@@ -30,8 +28,14 @@ const MAX_QUEUE_DELAY: Duration = Duration::from_millis(1_200);
 /// Beyond this uplink queue, requests that get only spare capacity are refused.
 const MAX_HISTORY_QUEUE_DELAY: Duration = Duration::from_millis(300);
 
+/// A message that answers a request.
+pub(crate) trait Reply: Into<Message> {
+    /// Returns about the encoded size, which must be cheap even for a request that is then refused.
+    fn estimate_size(&self) -> u64;
+}
+
 #[derive(Debug)]
-pub(super) struct Mesh {
+pub(crate) struct Mesh {
     /// An entry outside `members` belongs to a peer that has left.
     peers: Vec<Peer>,
     members: PeerSet,
@@ -130,13 +134,18 @@ impl Mesh {
     /// Forgets the queue delay of peers that have stopped reporting it, because they are idle.
     pub fn expire_queue_reports(&mut self, now: Timestamp) {
         for peer in &mut self.peers {
-            if peer.queue_reported_at + QUEUE_REPORT_LIFETIME <= now {
+            if peer.queue_reported_at + MIN_TIMEOUT <= now {
                 peer.queue_delay = Duration::ZERO;
             }
         }
     }
 
-    pub fn send_control(&self, effects: &mut Effects, index: PeerIndex, message: DiffusionMessage) {
+    pub fn send_control(
+        &self,
+        effects: &mut Effects,
+        index: PeerIndex,
+        message: impl Into<Message>,
+    ) {
         effects.send(self[index].id, Priority::Control, message);
     }
 
@@ -145,12 +154,13 @@ impl Mesh {
         effects: &mut Effects,
         index: PeerIndex,
         priority: Priority,
-        message: DiffusionMessage,
+        message: impl Into<Message>,
     ) {
         let queue_bytes = match priority {
             Priority::History => &mut self.history_queue_bytes,
             _ => &mut self.uplink_queue_bytes,
         };
+        let message = message.into();
         *queue_bytes += minicbor::len(&message) as u64;
         effects.send(self[index].id, priority, message);
     }
@@ -161,13 +171,9 @@ impl Mesh {
         effects: &mut Effects,
         index: PeerIndex,
         priority: Priority,
-        message: DiffusionMessage,
+        message: impl Reply,
     ) -> bool {
-        // The encoded length of a bundle would compress it, even for a request that is refused.
-        let bytes = match &message {
-            DiffusionMessage::Bundle(bundle) => bundle.size().into(),
-            other => minicbor::len(other) as u64,
-        };
+        let bytes = message.estimate_size();
         let priority = self.admit_request(effects.now, index, priority, bytes);
         self.refusal_count += u64::from(priority.is_none());
         priority
@@ -212,9 +218,8 @@ impl Mesh {
         (queue_delay < BUSY_QUEUE_DELAY).then(|| priority.max(Priority::Unreferenced))
     }
 
-    pub fn record_timeout(&mut self, now: Timestamp, index: PeerIndex, priority: Priority) {
-        self.timeout_count += 1;
-        if self[index].record_timeout(now, priority) {
+    pub(super) fn record_timeout(&mut self, now: Timestamp, index: PeerIndex, timeout: Duration) {
+        if self[index].score.record_timeout(now, timeout) {
             self.report_slow_peer(index);
         }
     }
@@ -227,7 +232,7 @@ impl Mesh {
 
     /// Accounts for received bytes that are not useful data. A peer that sends too many is replaced.
     pub fn record_overhead(&mut self, now: Timestamp, index: PeerIndex, bytes: u64) {
-        if !self[index].overhead_allowance.try_take(now, bytes) {
+        if self[index].score.record_overhead(now, bytes) {
             self.report_slow_peer(index);
         }
     }

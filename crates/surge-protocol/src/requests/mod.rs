@@ -2,17 +2,28 @@
 //!
 //! A caller lists what it lacks, most urgent first. For each item, it asks
 //! [`RequestScheduler::select_peer`], records the request and sends the message.
+//!
+//! Timeouts, hedging and retries all follow one adaptive timeout. It grows when most peers are late,
+//! because this node or the whole network is then slow, and further requests would only add load.
+
+mod keys;
+mod mesh;
+mod peer;
+mod peer_set;
+mod score;
 
 use std::{collections::BTreeMap, time::Duration};
 
 use surge_consensus::{EbReference, Timestamp};
 
-use super::{
-    PartKey, SegmentKey, ShortId,
-    mesh::Mesh,
-    peer::{PeerIndex, PeerSet},
+pub use self::keys::{BundleOffer, OriginHint, PartKey, SegmentKey, ShortId};
+pub(crate) use self::{
+    keys::{RequestKey, read_prefix},
+    mesh::{Mesh, Reply},
+    peer::{Peer, create_allowance},
+    peer_set::{PeerIndex, PeerSet},
 };
-use crate::{ObjectKey, Priority, token_bucket::TokenBucket};
+use crate::{Priority, TICK_INTERVAL, token_bucket::TokenBucket};
 
 /// Requests for this much link time may be sent at once. It bounds the queue in front of the
 /// downlink, which has no priorities and therefore delays blocks.
@@ -21,49 +32,17 @@ const REQUEST_BURST: Duration = Duration::from_millis(50);
 const PEER_WINDOW: Duration = Duration::from_millis(55);
 const TOTAL_WINDOW: Duration = Duration::from_millis(600);
 /// Most requests outstanding at one peer, and most of its requests that wait for the disk.
-pub(super) const MAX_PENDING_REQUESTS: usize = 128;
+pub(crate) const MAX_PENDING_REQUESTS: usize = 128;
 /// A peer that reports a longer uplink queue has its window divided by the number of peers.
 const CONGESTED_QUEUE_DELAY: Duration = Duration::from_millis(120);
-/// Time past its expected arrival after which a request counts as failed.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// Returns the time past its expected arrival after which a second peer is asked for an item.
-fn get_hedge_delay(priority: Priority) -> Duration {
-    match priority {
-        Priority::Block => Duration::from_millis(60),
-        Priority::Unreferenced | Priority::History => REQUEST_TIMEOUT,
-        _ => Duration::from_millis(1_000),
-    }
-}
-
-/// Names a requested item. A bundle has one key, whether it is requested by short id or by hash.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum RequestKey {
-    Bundle(ShortId),
-    Chunk(ObjectKey, u16),
-    Segment(SegmentKey),
-    Part(PartKey),
-}
-
-impl RequestKey {
-    /// Returns the id by which a refusal names the item.
-    pub fn get_short_id(self) -> Option<ShortId> {
-        match self {
-            Self::Bundle(id) => Some(id),
-            Self::Chunk(..) => None,
-            Self::Segment(key) => Some(key.into()),
-            Self::Part(key) => Some(key.into()),
-        }
-    }
-
-    /// Chunks overtake other data on the peer's uplink, so they have a window of their own.
-    fn is_chunk(self) -> bool {
-        matches!(self, Self::Chunk(..))
-    }
-}
+/// Time past its expected arrival after which a request fails, without and with the longest backoff.
+const MIN_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_TIMEOUT: Duration = Duration::from_secs(8);
+/// IP, UDP and QUIC bytes around a small message, which usually has a packet to itself.
+pub(crate) const PACKET_OVERHEAD_BYTES: u64 = 60;
 
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Request {
+pub(crate) struct Request {
     pub key: RequestKey,
     pub peer: PeerIndex,
     /// The expected size of the reply.
@@ -92,13 +71,15 @@ impl Request {
 }
 
 #[derive(Debug)]
-pub(super) struct RequestScheduler {
+pub(crate) struct RequestScheduler {
     pub mesh: Mesh,
     /// Paces requests to the rate of the downlink.
     pub downlink: TokenBucket,
     /// Each outstanding request with the expected arrival of its reply.
     requests: BTreeMap<(RequestKey, PeerIndex), (Request, Timestamp)>,
     failed_requests: Vec<Request>,
+    timeout: Duration,
+    ticked_at: Option<Timestamp>,
     pub history_bytes: u64,
 }
 
@@ -113,7 +94,25 @@ impl RequestScheduler {
             mesh,
             requests: BTreeMap::new(),
             failed_requests: Vec::new(),
+            timeout: MIN_TIMEOUT,
+            ticked_at: None,
             history_bytes: 0,
+        }
+    }
+
+    /// The time past its expected arrival after which a request fails.
+    pub fn timeout(&self) -> Duration {
+        self.timeout
+    }
+
+    /// Postpones the expected replies by the time for which this node has not run.
+    pub fn handle_tick(&mut self, now: Timestamp) {
+        let previous_time = self.ticked_at.replace(now).unwrap_or(now);
+        let delay = now.duration_since(previous_time + 2 * TICK_INTERVAL);
+        if !delay.is_zero() {
+            for (_, expected_at) in self.requests.values_mut() {
+                *expected_at = (*expected_at + delay).min(now.max(*expected_at));
+            }
         }
     }
 
@@ -161,7 +160,7 @@ impl RequestScheduler {
         let mut outstanding = self.requests.range((key, 0)..(key, PeerIndex::MAX));
         let asked: PeerSet = outstanding.clone().map(|(&(_, peer), _)| peer).collect();
         let best = self.find_fastest_peer(now, holders & !asked, key.is_chunk())?;
-        let hedge_delay = get_hedge_delay(priority);
+        let hedge_delay = self.get_hedge_delay(priority);
         let best_time = now + self.estimate_delay(best, key.is_chunk());
         let is_superseded =
             |(&(_, peer), &(_, expected_at)): (&(_, PeerIndex), &(_, Timestamp))| {
@@ -175,7 +174,7 @@ impl RequestScheduler {
 
     /// Returns whether a reply for `key` is expected within the hedging delay of `priority`.
     pub fn is_imminent(&self, now: Timestamp, key: RequestKey, priority: Priority) -> bool {
-        let delay = get_hedge_delay(priority);
+        let delay = self.get_hedge_delay(priority);
         (self.requests.range((key, 0)..(key, PeerIndex::MAX)))
             .any(|(_, (_, expected_at))| (now - delay..now + 2 * delay).contains(expected_at))
     }
@@ -192,6 +191,13 @@ impl RequestScheduler {
         self.requests.insert((key, peer), (request, expected_at));
     }
 
+    pub fn is_requested(&self, key: RequestKey) -> bool {
+        self.requests
+            .range((key, 0)..(key, PeerIndex::MAX))
+            .next()
+            .is_some()
+    }
+
     pub fn get_request(&self, key: RequestKey, peer: PeerIndex) -> Option<Request> {
         self.requests.get(&(key, peer)).map(|&(request, _)| request)
     }
@@ -205,8 +211,10 @@ impl RequestScheduler {
         size: u64,
     ) -> Option<Request> {
         self.downlink.take(now, size);
-        let request = self.remove_request(key, peer)?;
-        self.mesh[peer].has_delivered = true;
+        let (request, expected_at) = self.remove_request(key, peer)?;
+        let score = &mut self.mesh[peer].score;
+        score.has_delivered = true;
+        score.record_lateness(now.duration_since(expected_at));
         self.mesh[peer].windows[usize::from(key.is_chunk())].increase_limit();
         if request.priority == Priority::History {
             self.history_bytes += size;
@@ -219,7 +227,7 @@ impl RequestScheduler {
         self.fail_requests(peer, |other| other == key);
         self.downlink.take(now, size);
         self.mesh
-            .record_waste(now, peer, size + super::PACKET_OVERHEAD_BYTES);
+            .record_waste(now, peer, size + PACKET_OVERHEAD_BYTES);
     }
 
     /// Ends the requests to `peer` whose keys satisfy `predicate`, so that another peer is asked.
@@ -227,16 +235,57 @@ impl RequestScheduler {
         self.fail_matching(|request, _| request.peer == peer && predicate(request.key));
     }
 
+    /// Fails the requests that have timed out, and adapts the timeout.
     pub fn expire_requests(&mut self, now: Timestamp) {
-        for request in self.fail_matching(|_, expected_at| expected_at + REQUEST_TIMEOUT <= now) {
-            self.mesh
-                .record_timeout(now, request.peer, request.priority);
+        let timeout = self.timeout;
+        let expired = self.fail_matching(|_, expected_at| expected_at + timeout <= now);
+        self.mesh.timeout_count += expired.len() as u64;
+        // A busy honest peer may starve history.
+        let stalled = expired
+            .iter()
+            .filter(|request| request.priority != Priority::History);
+        let stalled_peers: PeerSet = stalled.map(|request| request.peer).collect();
+        for index in self.mesh.members().iter() {
+            let peer = &mut self.mesh[index];
+            if stalled_peers.contains(index) {
+                peer.score.lateness = timeout;
+            } else if peer.windows.iter().all(|window| window.request_count == 0) {
+                peer.score.record_lateness(Duration::ZERO);
+            }
+        }
+        self.timeout = (2 * self.estimate_common_lateness()).clamp(MIN_TIMEOUT, MAX_TIMEOUT);
+        for index in stalled_peers.iter() {
+            self.mesh.record_timeout(now, index, self.timeout);
         }
     }
 
     /// Returns a request that has failed. Its owner must stop counting the peer as a holder.
     pub fn poll_failed_request(&mut self) -> Option<Request> {
         self.failed_requests.pop()
+    }
+
+    /// Returns the lateness that a majority of the peers with stake, and at least two, have reached.
+    fn estimate_common_lateness(&self) -> Duration {
+        let peers = self.mesh.members().iter().map(|index| &self.mesh[index]);
+        let mut samples = Vec::from_iter(
+            peers
+                .filter(|peer| peer.has_stake)
+                .map(|peer| peer.score.lateness),
+        );
+        samples.sort_unstable_by(|first, second| second.cmp(first));
+        samples
+            .get((samples.len() / 2).max(1))
+            .copied()
+            .unwrap_or_default()
+    }
+
+    /// Returns the time past its expected arrival after which a second peer is asked for an item.
+    fn get_hedge_delay(&self, priority: Priority) -> Duration {
+        match priority {
+            Priority::Block => Duration::from_millis(60),
+            Priority::Unreferenced | Priority::History => self.timeout,
+            _ => self.timeout / 2,
+        }
     }
 
     fn fail_matching(&mut self, predicate: impl Fn(&Request, Timestamp) -> bool) -> Vec<Request> {
@@ -254,13 +303,13 @@ impl RequestScheduler {
         requests
     }
 
-    fn remove_request(&mut self, key: RequestKey, peer: PeerIndex) -> Option<Request> {
-        let (request, _) = self.requests.remove(&(key, peer))?;
+    fn remove_request(&mut self, key: RequestKey, peer: PeerIndex) -> Option<(Request, Timestamp)> {
+        let (request, expected_at) = self.requests.remove(&(key, peer))?;
         self.downlink.refund(request.bytes);
         let window = &mut self.mesh[peer].windows[usize::from(key.is_chunk())];
         window.bytes -= request.bytes;
         window.request_count -= 1;
-        Some(request)
+        Some((request, expected_at))
     }
 
     fn has_window(&self, now: Timestamp, index: PeerIndex, is_chunk: bool) -> bool {

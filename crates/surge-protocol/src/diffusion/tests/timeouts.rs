@@ -1,0 +1,85 @@
+//! Who is blamed for late replies, and how retries back off.
+
+use std::time::Duration;
+
+use surge_consensus::Timestamp;
+
+use crate::{
+    PeerId, Priority, TICK_INTERVAL,
+    requests::{Request, RequestKey, RequestScheduler, ShortId},
+    testing,
+};
+
+fn create_scheduler(peer_count: usize) -> RequestScheduler {
+    let mut scheduler = RequestScheduler::new(super::network::LINK_BYTES_PER_S);
+    for peer in 0..peer_count {
+        let identity = surge_crypto::ed25519::PublicKey([peer as u8; 32]);
+        let info = testing::create_peer_info(identity, true, TICK_INTERVAL);
+        scheduler.mesh.add_peer(PeerId(peer as u64), &info);
+        scheduler.mesh[peer].has_stake = true;
+    }
+    scheduler
+}
+
+/// Sends each peer one request per second for a minute. Each answers after its delay.
+fn run_requests(delays_s: &[u64]) -> RequestScheduler {
+    let mut scheduler = create_scheduler(delays_s.len());
+    for second in 100..160 {
+        let now = Timestamp::from_secs(second);
+        for (peer, delay_s) in delays_s.iter().enumerate() {
+            scheduler.finish_request(now, RequestKey::Bundle(ShortId(second - delay_s)), peer, 1);
+            let key = RequestKey::Bundle(ShortId(second));
+            scheduler.insert_request(
+                now,
+                Request::new(key, peer, 1, Priority::Unreferenced, None),
+            );
+        }
+        scheduler.expire_requests(now);
+    }
+    scheduler
+}
+
+fn list_slow_peers(scheduler: &mut RequestScheduler) -> Vec<u64> {
+    let mut peers = Vec::from_iter(std::iter::from_fn(|| {
+        Some(scheduler.mesh.poll_slow_peer()?.0)
+    }));
+    peers.sort_unstable();
+    peers
+}
+
+#[test]
+fn delay_of_most_peers_lengthens_the_timeout_and_blames_none() {
+    let mut scheduler = run_requests(&[4, 4, 4, 4, 1]);
+    assert!(list_slow_peers(&mut scheduler).is_empty());
+    assert_eq!(scheduler.mesh.timeout_count, 4);
+}
+
+#[test]
+fn late_minority_is_replaced_and_does_not_lengthen_the_timeout() {
+    let mut scheduler = run_requests(&[4, 4, 1, 1, 1]);
+    assert_eq!(list_slow_peers(&mut scheduler), [0, 1]);
+    assert_eq!(scheduler.timeout(), Duration::from_secs(2));
+}
+
+#[test]
+fn majority_that_delivers_nothing_is_replaced() {
+    assert_eq!(
+        list_slow_peers(&mut run_requests(&[99, 99, 99, 1])),
+        [0, 1, 2]
+    );
+}
+
+#[test]
+fn stall_of_the_node_itself_causes_no_timeout() {
+    let mut scheduler = create_scheduler(1);
+    let (start_time, key) = (Timestamp::from_secs(100), RequestKey::Bundle(ShortId(0)));
+    scheduler.handle_tick(start_time);
+    scheduler.insert_request(
+        start_time,
+        Request::new(key, 0, 1, Priority::Committed, None),
+    );
+    let now = start_time + Duration::from_secs(4);
+    scheduler.handle_tick(now);
+    scheduler.expire_requests(now);
+    assert!(scheduler.finish_request(now, key, 0, 1).is_some());
+}

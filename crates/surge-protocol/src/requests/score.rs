@@ -1,0 +1,73 @@
+//! One score per peer, which decides how much it is asked for and when it is replaced.
+
+use std::time::Duration;
+
+use surge_consensus::Timestamp;
+
+use super::{MIN_TIMEOUT, create_allowance};
+use crate::token_bucket::TokenBucket;
+
+/// Time after a failed request for which a peer ranks last and gets one request at a time.
+const SUSPICION_DURATION: Duration = Duration::from_secs(3);
+/// Share of the link, and its burst in seconds, for a peer's messages that are not useful data.
+const OVERHEAD_LINK_SHARE: (u64, u64) = (25, 40);
+/// This many stalls cost that whole burst.
+const MAX_STALL_COUNT: u64 = 3;
+
+#[derive(Debug)]
+pub(crate) struct PeerScore {
+    /// Pays for overhead, unusable data and stalls. A peer that overdraws it is replaced.
+    allowance: TokenBucket,
+    /// Whether the peer has answered a request since its last stall.
+    pub has_delivered: bool,
+    /// The smoothed time by which its replies miss their expected arrival.
+    pub lateness: Duration,
+    suspected_until: Timestamp,
+    stalled_at: Timestamp,
+}
+
+impl PeerScore {
+    pub fn new(link_bytes_per_s: u64) -> Self {
+        Self {
+            allowance: create_allowance(link_bytes_per_s, OVERHEAD_LINK_SHARE),
+            has_delivered: false,
+            lateness: Duration::ZERO,
+            suspected_until: Timestamp::default(),
+            stalled_at: Timestamp::default(),
+        }
+    }
+
+    pub fn is_suspected(&self, now: Timestamp) -> bool {
+        now < self.suspected_until
+    }
+
+    pub fn mark_suspected(&mut self, now: Timestamp) {
+        self.suspected_until = now + SUSPICION_DURATION;
+    }
+
+    pub fn record_lateness(&mut self, lateness: Duration) {
+        self.lateness = (7 * self.lateness + lateness) / 8;
+    }
+
+    /// Charges `bytes` of overhead. Returns whether the peer should be replaced.
+    pub fn record_overhead(&mut self, now: Timestamp, bytes: u64) -> bool {
+        !self.allowance.try_take(now, bytes)
+    }
+
+    /// Records a request that exceeded `timeout`. Returns whether the peer should be replaced.
+    ///
+    /// A timeout above [`MIN_TIMEOUT`] means that most peers are late, so that the cause is not this
+    /// one. It is then charged only if it has delivered nothing since its previous stall.
+    pub fn record_timeout(&mut self, now: Timestamp, timeout: Duration) -> bool {
+        // One stall fails all outstanding requests.
+        if now < self.stalled_at + timeout / 2 {
+            return false;
+        }
+        self.stalled_at = now;
+        if std::mem::take(&mut self.has_delivered) && timeout > MIN_TIMEOUT {
+            return false;
+        }
+        self.mark_suspected(now);
+        self.record_overhead(now, self.allowance.capacity() / MAX_STALL_COUNT)
+    }
+}
