@@ -14,8 +14,8 @@ use surge_protocol::{
 };
 
 use crate::committed_ebs::FileChange;
-use crate::directory::{Directory, Format};
 use crate::error::{Result, StorageError};
+use crate::prune::IndexProgress;
 use crate::reader::{CorruptionFlag, Reader};
 use crate::recovery::Opener;
 use crate::replica::Replica;
@@ -31,7 +31,8 @@ const MIN_REOPEN_FREE_BYTES: u64 = 16 << 20;
 /// earlier writes, unless the error is [`StorageError::Corrupt`].
 pub struct Database {
     pub(crate) opener: Opener,
-    corruption: Arc<CorruptionFlag>,
+    pub(crate) corruption: Arc<CorruptionFlag>,
+    pub(crate) index_progress: Mutex<IndexProgress>,
     /// The transactions whose final expiry was written since the last sync.
     unsynced_expiries: Mutex<HashSet<TransactionId>>,
     /// `None` while the store is closed or being reopened.
@@ -58,20 +59,18 @@ impl Database {
         config: &ChainConfig,
         genesis: &Genesis,
     ) -> Result<(Self, RecoveredState)> {
-        let opener = Opener {
-            directory: Directory::new(path),
-            config: config.clone(),
-        };
+        let opener = Opener::new(path, config);
         let build_block = || Ok(genesis.build_block(config)?);
         // An invalid genesis must fail before the directory is bound to its hash.
         let is_new = !opener.directory.store.try_exists()?;
         let built_block = is_new.then(build_block).transpose()?;
-        let lock = opener.directory.lock(&Format::new(config.genesis_hash))?;
+        let lock = opener.directory.lock()?;
         let (writer, replica, recovered) =
             opener.recover(|| built_block.clone().map_or_else(build_block, Ok))?;
         let database = Self {
             opener,
             corruption: writer.corruption.clone(),
+            index_progress: Mutex::default(),
             unsynced_expiries: Mutex::default(),
             tables: RwLock::new(Some(writer.tables.clone())),
             write_state: Mutex::new(Some(WriteState {
@@ -138,14 +137,6 @@ impl Database {
     /// Returns whether the final expiry that a reader has seen for `id` survives a crash.
     pub fn is_expiry_durable(&self, id: &TransactionId) -> bool {
         !self.unsynced_expiries.lock().contains(id)
-    }
-
-    /// Deletes some of the transaction data below the newest `retained_block_count` confirmed
-    /// blocks. The work of one call is bounded, so call it periodically.
-    pub fn prune_history(&self, retained_block_count: u64) -> Result<()> {
-        self.run_writer(|writer, _, _| {
-            writer.prune_history(&self.opener.config, retained_block_count)
-        })
     }
 
     /// Returns the space that the file system of the data directory has available.

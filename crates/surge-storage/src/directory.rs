@@ -9,6 +9,7 @@ use surge_crypto::{Hash32, codec};
 
 use crate::error::{Result, StorageError};
 
+const FORMAT_FILE_NAME: &str = "format";
 const FORMAT_VERSION: u32 = 3;
 /// The oldest version that a start migrates.
 const MIN_FORMAT_VERSION: u32 = 2;
@@ -60,16 +61,19 @@ fn compute_checksum(version: u32, genesis_hash: Hash32) -> Hash32 {
     Hash32::digest(&codec::encode(&(version, genesis_hash)))
 }
 
-/// The paths of a data directory.
+/// The paths and the format of a data directory.
 pub struct Directory {
     pub root: PathBuf,
     pub store: PathBuf,
     pub replica: PathBuf,
+    /// The format that this program writes.
+    pub format: Format,
 }
 
 impl Directory {
-    pub fn new(root: &Path) -> Self {
+    pub fn new(root: &Path, genesis_hash: Hash32) -> Self {
         Self {
+            format: Format::new(genesis_hash),
             root: root.into(),
             store: root.join("store"),
             replica: root.join("replica"),
@@ -77,28 +81,34 @@ impl Directory {
     }
 
     /// Creates the directory or checks its format. It stays locked until the result is dropped.
-    pub fn lock(&self, format: &Format) -> Result<File> {
+    pub fn lock(&self) -> Result<File> {
         fs::create_dir_all(&self.root)?;
         let lock = File::open(&self.root)?;
         lock.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => StorageError::Locked(self.root.clone()),
             TryLockError::Error(error) => error.into(),
         })?;
-        let path = self.root.join("format");
+        let path = self.root.join(FORMAT_FILE_NAME);
         if path.try_exists()? {
             let actual = codec::decode(&fs::read(&path)?).map_err(StorageError::from);
-            match actual.and_then(|actual| format.check(&actual).map(|()| actual.version)) {
+            match actual.and_then(|actual| self.format.check(&actual)) {
                 Err(StorageError::Corrupt(cause)) => {
                     tracing::warn!(cause, "replacing a damaged format file")
                 }
-                // From here on, an older program refuses the directory.
-                Ok(version) if version < format.version => {}
-                result => return result.map(|_| lock),
+                result => return result.map(|()| lock),
             }
         }
-        replace_file(&path, |file| Ok(file.write_all(&codec::encode(format))?))?;
+        self.write_format()?;
         sync_parent(&self.root)?;
         Ok(lock)
+    }
+
+    /// Declares the current format. From then on, an older program refuses the directory.
+    pub fn write_format(&self) -> Result<()> {
+        let bytes = codec::encode(&self.format);
+        replace_file(&self.root.join(FORMAT_FILE_NAME), |file| {
+            Ok(file.write_all(&bytes)?)
+        })
     }
 
     /// Returns the file whose presence makes the next start set the store aside.
@@ -113,6 +123,7 @@ impl Directory {
         fs::create_dir(&temporary_path)?;
         let result = populate(&temporary_path)?;
         File::open(&temporary_path)?.sync_all()?;
+        self.write_format()?;
         fs::rename(temporary_path, &self.store)?;
         sync_parent(&self.store)?;
         Ok(result)
@@ -126,6 +137,10 @@ impl Directory {
         sync_parent(&destination)?;
         Ok(destination)
     }
+}
+
+pub fn get_history_path(parent: &Path) -> PathBuf {
+    parent.join("history")
 }
 
 /// Removes the directory `path` if it exists.

@@ -5,6 +5,7 @@
 //! compaction, for good. That flow control is therefore off. A thread of this module adds the missing
 //! steps, and a writer that outpaces the background threads does their next step itself.
 
+mod detached_scan;
 #[cfg(test)]
 mod tests;
 
@@ -13,6 +14,8 @@ use std::path::Path;
 
 use fjall::{AbstractTree, Keyspace};
 
+pub use self::detached_scan::DetachedScan;
+use self::detached_scan::ScanRegistry;
 use crate::error::Result;
 use crate::worker::Worker;
 
@@ -34,6 +37,7 @@ const MAX_QUEUED_COMPACTION_COUNT: usize = 4;
 
 /// An open engine. Dropping it waits for the requested compaction steps.
 pub struct Engine {
+    scans: ScanRegistry,
     compactor: Worker<Keyspace>,
     database: fjall::Database,
 }
@@ -48,6 +52,7 @@ impl Engine {
             .max_journaling_size(JOURNAL_BYTES)
             .manual_journal_persist(true);
         Ok(Self {
+            scans: ScanRegistry::default(),
             database: builder.open()?,
             compactor: Worker::spawn("compaction", MAX_QUEUED_COMPACTION_COUNT, compact_keyspace)?,
         })

@@ -30,6 +30,10 @@ pub enum StorageError {
     HeightGap { actual: Height, expected: Height },
     #[error("data directory {0} already has a store; restore into an empty directory")]
     NotEmpty(PathBuf),
+    #[error(
+        "migrating the data directory needs about {required_mib} MiB of free space, but {free_mib} MiB are free"
+    )]
+    InsufficientSpace { required_mib: u64, free_mib: u64 },
     #[error("the backup is damaged or incomplete: {0}")]
     InvalidBackup(String),
 }

@@ -1,20 +1,21 @@
 //! An inverted index of the confirmed transactions, for queries by address, asset, script or datum.
 //!
 //! It is derived from the blocks and has its own engine, so it never delays or damages the store.
-//! Nothing is synced: after a crash it resumes from an earlier block.
+//! After a crash it resumes from an earlier block, which pruning has kept.
 
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
-use fjall::{Keyspace, OwnedWriteBatch};
+use fjall::{Keyspace, OwnedWriteBatch, PersistMode};
 use itertools::Itertools;
 use minicbor::{Decode, Encode};
+use parking_lot::Mutex;
 use surge_consensus::Height;
 use surge_crypto::{Hash28, codec};
 use surge_ledger::{Address, OutputReference};
 
-use crate::directory::remove_directory;
-use crate::engine::Engine;
+use crate::directory::{get_history_path, remove_directory};
+use crate::engine::{DetachedScan, Engine};
 use crate::error::Result;
 use crate::reader::require;
 use crate::schema::create_blob_options;
@@ -121,12 +122,14 @@ pub struct IndexedRange {
 pub struct HistoryIndex {
     keyspace: Keyspace,
     engine: Engine,
+    /// Keeps a scan from starting in the middle of a batch, which the engine can expose item by item.
+    commit_lock: Mutex<()>,
 }
 
 impl crate::Database {
     /// The directory of the node's [`HistoryIndex`].
     pub fn get_history_path(&self) -> PathBuf {
-        self.opener.directory.root.join("history")
+        get_history_path(&self.opener.directory.root)
     }
 }
 
@@ -135,12 +138,17 @@ impl HistoryIndex {
     pub fn open(path: &Path) -> Result<Self> {
         let engine = Engine::open(path, CACHE_BYTES)?;
         let keyspace = engine.keyspace("history", create_blob_options)?;
-        Ok(Self { keyspace, engine })
+        Ok(Self {
+            keyspace,
+            engine,
+            commit_lock: Mutex::default(),
+        })
     }
 
-    /// Deletes the closed index at `path`.
-    pub fn delete(path: &Path) -> Result<()> {
-        Ok(remove_directory(path)?)
+    /// Deletes the content of the closed index at `path`.
+    pub fn reset(path: &Path) -> Result<()> {
+        remove_directory(path)?;
+        Ok(std::fs::create_dir_all(path)?)
     }
 
     /// Returns `None` before [`Self::set_base`] has completed.
@@ -240,6 +248,20 @@ impl HistoryIndex {
         blocks.flatten_ok()
     }
 
+    pub(crate) fn sync(&self) -> Result<()> {
+        Ok(self.engine.persist(PersistMode::SyncData)?)
+    }
+
+    pub(crate) fn start_scan(&self) -> DetachedScan {
+        let _guard = self.commit_lock.lock();
+        self.engine.start_detached_scan([&self.keyspace])
+    }
+
+    /// Inserts an entry that [`Self::start_scan`] returned.
+    pub(crate) fn insert_entry(&self, key: &[u8], value: &[u8]) -> Result<()> {
+        self.engine.insert_entry(&self.keyspace, key, value)
+    }
+
     fn commit_block(
         &self,
         mut batch: OwnedWriteBatch,
@@ -260,6 +282,7 @@ impl HistoryIndex {
     }
 
     fn commit_batch(&self, batch: OwnedWriteBatch) -> Result<()> {
+        let _guard = self.commit_lock.lock();
         batch.commit()?;
         self.engine.maintain_keyspace(&self.keyspace)
     }

@@ -1,27 +1,89 @@
 //! Deletes the bodies, manifests and bundles of old blocks. Headers and indexes stay, so every
 //! transaction keeps its status and its position.
 
+use std::collections::VecDeque;
+
 use fjall::OwnedWriteBatch;
-use surge_consensus::ChainConfig;
+use surge_consensus::{ChainConfig, Height};
 use surge_crypto::codec;
 use surge_ledger::Slot;
 use surge_protocol::{ConfirmedBlock, Object, ObjectKey, diffusion::MAX_CLOCK_SKEW};
 
-use crate::error::Result;
+use crate::error::{Result, StorageError};
 use crate::reader::Reader;
 use crate::schema::Prefix;
 use crate::writer::Writer;
+use crate::{Database, HistoryIndex};
 
 /// Bounds the time for which one call delays other writes.
 const MAX_DELETION_COUNT: usize = 5_000;
+/// Most confirmations for which a block is kept after the history index has made it searchable.
+const MAX_FEED_DELAY_BLOCK_COUNT: u64 = 64;
+
+/// How far the history index lets pruning advance.
+///
+/// A feed waits until the index has reached the confirmed block, and then reads the transactions
+/// that match. After a catch-up, these can be far below the retained blocks.
+#[derive(Default)]
+pub struct IndexProgress {
+    /// The height up to which the index is durable and searchable.
+    height: Height,
+    /// The values of `height` that pruning has seen and may not reach yet, oldest first.
+    recent_heights: VecDeque<Height>,
+    prunable_height: Height,
+}
+
+impl IndexProgress {
+    /// Returns the newest observed height of the index that is at most `max_height`.
+    fn advance_to(&mut self, max_height: Height) -> Height {
+        if self.recent_heights.back() != Some(&self.height) {
+            self.recent_heights.push_back(self.height);
+        }
+        while let Some(height) = self
+            .recent_heights
+            .pop_front_if(|height| *height <= max_height)
+        {
+            self.prunable_height = height;
+        }
+        self.prunable_height
+    }
+}
+
+impl Database {
+    /// Makes `index` durable, so that pruning may delete the blocks that it covers. Call it
+    /// whenever `index` has reached the confirmed block.
+    pub fn commit_history_index(&self, index: &HistoryIndex) -> Result<()> {
+        let height = index.get_range()?.map_or(0, |range| range.height);
+        if height != self.index_progress.lock().height {
+            index.sync()?;
+            self.index_progress.lock().height = height;
+        }
+        Ok(())
+    }
+
+    /// Deletes some of the transaction data below the newest `retained_block_count` confirmed
+    /// blocks, but none that an existing history index still needs. The work of one call is
+    /// bounded, so call it periodically.
+    pub fn prune_history(&self, retained_block_count: u64) -> Result<()> {
+        let has_index = self.get_history_path().try_exists()?;
+        self.run_writer(|writer, _, _| {
+            let get_height_below = |count| writer.confirmed_height.saturating_sub(count);
+            let mut max_height = get_height_below(retained_block_count);
+            if has_index {
+                let delay_count = retained_block_count.min(MAX_FEED_DELAY_BLOCK_COUNT);
+                let mut progress = self.index_progress.lock();
+                max_height = max_height.min(progress.advance_to(get_height_below(delay_count)));
+            }
+            writer.prune_history(&self.opener.config, max_height)
+        })
+    }
+}
 
 impl Writer {
-    /// Deletes objects that none of the newest `retained_block_count` confirmed blocks references.
-    pub fn prune_history(&self, config: &ChainConfig, retained_block_count: u64) -> Result<()> {
+    /// Deletes objects that no block above `max_height` references.
+    fn prune_history(&self, config: &ChainConfig, max_height: Height) -> Result<()> {
         let (reader, tables) = (self.create_reader(), &self.tables);
-        let pruned_height = self
-            .confirmed_height
-            .saturating_sub(retained_block_count)
+        let pruned_height = max_height
             .min(
                 self.history_gap
                     .first_height()
@@ -55,7 +117,7 @@ impl Writer {
             &reader,
             Prefix::BodyPruneCursor,
             end_slot.min(body_end_slot),
-            |_, block| vec![ObjectKey::Body(block.hash)],
+            |_, block| Ok(vec![ObjectKey::Body(block.hash)]),
         )?;
         batch.insert(
             &tables.chain,
@@ -72,7 +134,7 @@ fn remove_objects(
     reader: &Reader,
     cursor: Prefix,
     end_slot: Slot,
-    list_keys: fn(&Reader, &ConfirmedBlock) -> Vec<ObjectKey>,
+    list_keys: fn(&Reader, &ConfirmedBlock) -> Result<Vec<ObjectKey>>,
 ) -> Result<()> {
     let (tables, max_length) = (&reader.tables, batch.len() + MAX_DELETION_COUNT);
     let mut height = reader
@@ -82,7 +144,7 @@ fn remove_objects(
         && let record = reader.require_block(height)?
         && record.slot() < end_slot
     {
-        for key in list_keys(reader, &record.block) {
+        for key in list_keys(reader, &record.block)? {
             batch.remove(&tables.objects, codec::encode(&key));
         }
         height += 1;
@@ -91,12 +153,17 @@ fn remove_objects(
     Ok(())
 }
 
-fn list_eb_keys(reader: &Reader, block: &ConfirmedBlock) -> Vec<ObjectKey> {
+fn list_eb_keys(reader: &Reader, block: &ConfirmedBlock) -> Result<Vec<ObjectKey>> {
     let mut keys = Vec::new();
     for hash in block.iter_eb_hashes() {
-        if let Some(Object::Manifest(manifest)) = reader.get_object(&ObjectKey::Manifest(hash)) {
-            keys.extend(ObjectKey::iter_endorser_block(&manifest));
+        match reader.read_object(&ObjectKey::Manifest(hash)) {
+            Ok(Some(Object::Manifest(manifest))) => {
+                keys.extend(ObjectKey::iter_endorser_block(&manifest))
+            }
+            // Skipping the manifest would keep its bundles for good.
+            Err(error @ StorageError::Io(_)) => return Err(error),
+            _ => {}
         }
     }
-    keys
+    Ok(keys)
 }

@@ -226,7 +226,7 @@ impl Reader {
     }
 
     /// Fails for an object that is present but damaged.
-    fn read_object(&self, key: &ObjectKey) -> Result<Option<Object>> {
+    pub(crate) fn read_object(&self, key: &ObjectKey) -> Result<Option<Object>> {
         let Some(bytes) = self.get_bytes(&self.tables.objects, codec::encode(key))? else {
             return Ok(None);
         };

@@ -15,7 +15,7 @@ use crate::directory::Directory;
 use crate::error::{Result, StorageError};
 use crate::indexing::index_block;
 use crate::locations::LocationIndex;
-use crate::migration::migrate_outputs;
+use crate::migration::prepare_migration;
 use crate::outputs::{OutputFiles, OutputStore, get_position};
 use crate::reader::{CorruptionFlag, Reader, require};
 use crate::replica::Replica;
@@ -29,6 +29,13 @@ pub struct Opener {
 }
 
 impl Opener {
+    pub fn new(path: &Path, config: &ChainConfig) -> Self {
+        Self {
+            directory: Directory::new(path, config.genesis_hash),
+            config: config.clone(),
+        }
+    }
+
     /// Opens the store. A corrupt one is set aside, and its successor starts from genesis and
     /// the replica.
     pub fn recover(
@@ -63,9 +70,13 @@ impl Opener {
         for keyspace in writer.tables.iter_with_merged() {
             keyspace.len()?;
         }
-        if let Err(error) = replica.tables.live.len().and(replica.tables.expired.len()) {
-            drop(replica);
-            replica = Replica::recreate(&self.directory.replica, &error.to_string())?;
+        let scan_result = replica.tables.live.len().and(replica.tables.expired.len());
+        match scan_result.map(drop).map_err(StorageError::from) {
+            Err(StorageError::Corrupt(cause)) => {
+                drop(replica);
+                replica = Replica::recreate(&self.directory.replica, &cause)?;
+            }
+            result => result?,
         }
         let replica = self.update_replica(replica, &writer)?;
         Ok((writer, replica))
@@ -132,6 +143,8 @@ impl Opener {
 
     /// Reads and checks the store at `store_path`.
     pub fn load_store(&self, store_path: &Path) -> Result<(Writer, RecoveredState)> {
+        // Before the engine opens, because that writes too.
+        prepare_migration(store_path, 0)?;
         let tables = Arc::new(Tables::open(store_path)?);
         // After a process crash, the journal's tail is readable but not yet durable.
         tables.engine.persist(PersistMode::SyncData)?;
@@ -145,7 +158,7 @@ impl Opener {
             .next_back()
             .map_or(0, |index| index + 1);
         check_markers(&reader, confirmed_height)?;
-        migrate_outputs(&self.config, store_path, &reader, &summary)?;
+        self.migrate_outputs(store_path, &reader, &summary)?;
         // The first reader does not see what the migration wrote.
         let reader = Reader::new(tables.clone(), corruption.clone());
         let outputs = OutputStore::open(store_path, &reader, confirmed_height)?;

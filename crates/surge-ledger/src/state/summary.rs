@@ -42,6 +42,15 @@ impl OutputSet {
             hash,
         }
     }
+
+    /// Reads every output of `table` to compute its hash, and keeps none in memory.
+    pub fn hash_table(table: Arc<dyn OutputTable>) -> Self {
+        let unhashed = Self::from_table(table.clone(), LatticeHash::default());
+        Self::from_table(
+            table,
+            LedgerState::from_output_set(unhashed).compute_utxo_hash(),
+        )
+    }
 }
 
 impl<I: Iterator<Item = (OutputReference, Output)>> From<I> for OutputSet {
@@ -85,11 +94,15 @@ impl LedgerState {
 
     /// Reads every output, and returns whether they have [`Self::utxo_hash`].
     pub fn verify_outputs(&self) -> bool {
+        self.compute_utxo_hash() == *self.utxo_hash
+    }
+
+    fn compute_utxo_hash(&self) -> LatticeHash {
         let mut hash = LatticeHash::default();
         for (reference, output) in self.iter_outputs() {
             hash.insert(&encode_entry(&reference, &output));
         }
-        hash == *self.utxo_hash
+        hash
     }
 
     /// Returns the summary, in constant time.

@@ -1,4 +1,4 @@
-//! API tokens and per-client rate limits.
+//! API tokens, the rights of a request without one, and per-client rate limits.
 
 use std::collections::HashMap;
 use std::net::{IpAddr, Ipv6Addr};
@@ -19,6 +19,7 @@ use super::base_url::BaseUrlOptions;
 use super::config::{ApiConfig, RateLimit, Secret};
 use super::connections::Connection;
 use super::error::{ApiError, ApiResult};
+use super::origin::{has_trusted_host, is_cross_origin, is_public_route};
 
 type Limiter = Arc<DefaultKeyedRateLimiter<ClientId>>;
 
@@ -49,6 +50,7 @@ pub struct AccessControl {
     tokens: HashMap<Hash32, Option<Limiter>>,
     admin_token: Option<Hash32>,
     anonymous_limiter: Option<Limiter>,
+    allowed_hosts: Vec<String>,
 }
 
 /// The sender of a request.
@@ -56,6 +58,10 @@ pub struct AccessControl {
 pub struct Client {
     pub id: ClientId,
     pub is_admin: bool,
+    /// False if a page of another site may have sent the request, and it has no token.
+    pub is_trusted: bool,
+    /// Whether the client is trusted, or `anonymous_rate_limit` declares the node a public gateway.
+    pub may_create_index: bool,
     limiter: Option<Limiter>,
 }
 
@@ -79,6 +85,7 @@ impl AccessControl {
                 .collect(),
             admin_token: config.admin_token.as_ref().map(hash_secret),
             anonymous_limiter: config.anonymous_rate_limit.map(create_limiter),
+            allowed_hosts: config.allowed_hosts.clone(),
         }
     }
 
@@ -91,7 +98,12 @@ impl AccessControl {
     }
 
     /// An unknown token counts as none, because some SDKs always send a `project_id`.
-    fn identify_client(&self, token: Option<Hash32>, address: IpAddr) -> ApiResult<Client> {
+    fn identify_client(
+        &self,
+        token: Option<Hash32>,
+        address: IpAddr,
+        request: &Request,
+    ) -> ApiResult<Client> {
         let is_admin = token.is_some() && token == self.admin_token;
         let (id, limiter) = match token {
             Some(token) if is_admin => (ClientId::Token(token), None),
@@ -107,7 +119,15 @@ impl AccessControl {
                 return Err(ApiError::new(StatusCode::UNAUTHORIZED, message));
             }
         };
+        let is_host_trusted = has_trusted_host(request.headers(), &self.allowed_hosts);
+        if !(id.has_token() || is_host_trusted || is_public_route(request.uri().path())) {
+            let message = "this route needs a token, or a `Host` that is an IP address or is in `api.allowed_hosts`";
+            return Err(ApiError::new(StatusCode::FORBIDDEN, message));
+        }
+        let is_trusted = id.has_token() || (is_host_trusted && !is_cross_origin(request.headers()));
         Ok(Client {
+            is_trusted,
+            may_create_index: is_trusted || self.anonymous_limiter.is_some(),
             id,
             is_admin,
             limiter,
@@ -156,9 +176,10 @@ pub async fn check_access(
         .token
         .as_deref()
         .or(get_header_token(request.headers()));
-    let client = access
-        .read()
-        .identify_client(token.map(Hash32::digest), connection.address)?;
+    let client =
+        access
+            .read()
+            .identify_client(token.map(Hash32::digest), connection.address, &request)?;
     let is_token_unknown = token.is_some() && !client.id.has_token();
     connection.record_request(client.id);
     client.charge_requests(1)?;

@@ -16,6 +16,9 @@ pub struct ApiConfig {
     /// The limit of each IP address for requests without a token. If it is absent, such requests
     /// are unlimited while `tokens` is empty, and refused otherwise.
     pub anonymous_rate_limit: Option<RateLimit>,
+    /// Public DNS names, without a port, under which a request needs no token to read the node's own state.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub allowed_hosts: Vec<String>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub tokens: Vec<ApiToken>,
 }
@@ -27,6 +30,7 @@ impl ApiConfig {
             listen_address,
             admin_token: None,
             anonymous_rate_limit: None,
+            allowed_hosts: Vec::new(),
             tokens: Vec::new(),
         }
     }

@@ -46,7 +46,7 @@ pub enum CursorStep {
 }
 
 /// The tip and the confirmed height that a client knows. Its text form is the id of an event.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Cursor {
     confirmed_height: Height,
     height: Height,

@@ -68,6 +68,8 @@ struct Subscription<F> {
 struct Batch {
     events: Vec<Event>,
     cursor: Cursor,
+    /// The id that the client has after `events`.
+    sent_cursor: Cursor,
     /// Whether a further step is possible without a change of the chain.
     has_more: ApiResult<bool>,
 }
@@ -87,9 +89,10 @@ impl Batch {
     ) -> ApiResult<bool> {
         let (start, mut cursor) = (Instant::now(), self.cursor);
         while let Some(step) = cursor.advance(chain, is_synced)? {
-            let data = format.describe_step(chain, step)?;
-            self.events
-                .extend(data.map(|data| create_event(cursor, &data)));
+            if let Some(data) = format.describe_step(chain, step)? {
+                self.events.push(create_event(cursor, &data));
+                self.sent_cursor = cursor;
+            }
             self.cursor = cursor;
             if self.events.len() == MAX_BATCH_COUNT || start.elapsed() > BATCH_DURATION {
                 return Ok(true);
@@ -143,13 +146,17 @@ impl<F: EventFormat> Subscription<F> {
             let mut batch = Batch {
                 events: Vec::new(),
                 cursor,
+                sent_cursor: cursor,
                 has_more: Ok(false),
             };
-            batch.has_more = batch.fill(
-                &Chain::new(state, view.clone())?,
-                view.readiness.may_report_chain(),
-                &*format,
-            );
+            let is_synced = view.readiness.may_report_chain();
+            batch.has_more =
+                Chain::new(state, view).and_then(|chain| batch.fill(&chain, is_synced, &*format));
+            if batch.cursor != batch.sent_cursor {
+                // A message without data advances a client's `Last-Event-ID`, and is no event.
+                let message = Event::default().comment("position");
+                batch.events.push(message.id(batch.cursor.to_string()));
+            }
             Ok(batch)
         };
         self.state

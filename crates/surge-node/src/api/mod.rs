@@ -22,6 +22,7 @@ mod genesis_outputs;
 mod history;
 mod limits;
 mod openapi;
+mod origin;
 mod outputs;
 mod owner;
 mod paging;

@@ -18,15 +18,18 @@ pub fn parse_owner(state: &ApiState, text: &str) -> ApiResult<OutputKey> {
         )),
     };
     let parse_text = || -> Result<OutputKey, Box<dyn std::error::Error>> {
+        let address_error = match text.parse::<Address>() {
+            Ok(address) => {
+                check_network(address.network_id())?;
+                return Ok(OutputKey::Address(address));
+            }
+            Err(error) => error,
+        };
         let (prefix, bytes) = bech32::decode(text)?;
         Ok(match prefix.to_lowercase().as_str() {
             "addr_vkh" => OutputKey::Payment(Credential::Key(Hash28::try_from(&bytes[..])?)),
             "script" => OutputKey::Payment(Credential::Script(Hash28::try_from(&bytes[..])?)),
-            "addr" | "addr_test" => {
-                let address: Address = text.parse()?;
-                check_network(address.network_id())?;
-                OutputKey::Address(address)
-            }
+            "addr" | "addr_test" => Err(address_error)?,
             "stake" | "stake_test" => {
                 let address: RewardAddress = text.parse()?;
                 check_network(address.network_id)?;

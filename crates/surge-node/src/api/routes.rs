@@ -18,25 +18,9 @@ use super::access::{AccessControl, check_access};
 use super::error::{ApiError, ApiResult, convert_rejection, distinguish_failure_from_absence};
 use super::limits::{ClientQuotas, enforce_limits};
 use super::openapi::{Document, QueryParameters, add_error_responses, check_query_parameters};
+use super::origin::is_public_route;
 use super::submit::Submitter;
 use super::{ApiState, blockfrost, dashboard, v1};
-
-/// The routes that a page on another origin may read. The others describe the node itself.
-const CROSS_ORIGIN_PREFIXES: [&str; 13] = [
-    "/api/",
-    "/openapi.json",
-    "/v1/accounts",
-    "/v1/addresses",
-    "/v1/blocks",
-    "/v1/committee",
-    "/v1/events",
-    "/v1/feed",
-    "/v1/fees",
-    "/v1/parameters",
-    "/v1/pools/",
-    "/v1/status",
-    "/v1/transactions",
-];
 
 /// What a handler can extract with `State`.
 #[derive(Clone, FromRef)]
@@ -94,10 +78,7 @@ pub fn create_router(
 
 /// Any origin is allowed, because no route trusts a credential that a browser adds by itself.
 fn create_cors_layer() -> CorsLayer {
-    let allow_origin = AllowOrigin::predicate(|_, request| {
-        let mut prefixes = CROSS_ORIGIN_PREFIXES.iter();
-        prefixes.any(|prefix| request.uri.path().starts_with(prefix))
-    });
+    let allow_origin = AllowOrigin::predicate(|_, request| is_public_route(request.uri.path()));
     CorsLayer::new()
         .allow_origin(allow_origin)
         .allow_methods([Method::GET, Method::POST])

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use surge_crypto::{Hash28, Hash32};
 use surge_ledger::{Datum, Language, Output, OutputKey, Script, VerifiedTransaction};
 
+use super::access::Client;
 use super::chain::Chain;
 use super::error::{ApiError, ApiResult};
 use super::history::Term;
@@ -31,13 +32,13 @@ pub fn get_inline_datum(output: &Output) -> Option<&[u8]> {
     }
 }
 
-pub fn find_script(chain: &Chain, hash: Hash28) -> ApiResult<OwnedScript> {
+pub fn find_script(chain: &Chain, client: &Client, hash: Hash28) -> ApiResult<OwnedScript> {
     // SDKs fetch the script of each output that they list, which must not depend on the history.
     let output = iter_unspent(chain.view.tip(), &OutputKey::ReferenceScript(hash)).next();
     if let Some(script) = output.as_ref().and_then(Output::reference_script) {
         return Ok(script.into());
     }
-    let script = search_transactions(chain, Term::Script(hash), |transaction| {
+    let script = search_transactions(chain, client, Term::Script(hash), |transaction| {
         let (outputs, contents) = (transaction.decode_outputs(), transaction.decode_contents());
         let mut scripts = outputs
             .iter()
@@ -50,8 +51,8 @@ pub fn find_script(chain: &Chain, hash: Hash28) -> ApiResult<OwnedScript> {
     script?.ok_or_else(|| ApiError::not_found(format!("no transaction contains script {hash}")))
 }
 
-pub fn find_datum(chain: &Chain, hash: Hash32) -> ApiResult<Bytes> {
-    let datum = search_transactions(chain, Term::Datum(hash), |transaction| {
+pub fn find_datum(chain: &Chain, client: &Client, hash: Hash32) -> ApiResult<Bytes> {
+    let datum = search_transactions(chain, client, Term::Datum(hash), |transaction| {
         let outputs = transaction.decode_outputs();
         let inline_datums = outputs.iter().filter_map(get_inline_datum);
         let mut datums = inline_datums.chain(transaction.decode_contents().datums);
@@ -65,10 +66,11 @@ pub fn find_datum(chain: &Chain, hash: Hash32) -> ApiResult<Bytes> {
 /// Searches the chain and then the pending transactions. A hash has one preimage, wherever it is found.
 fn search_transactions<T>(
     chain: &Chain,
+    client: &Client,
     term: Term,
     extract: impl Fn(&VerifiedTransaction) -> Option<T>,
 ) -> ApiResult<Option<T>> {
-    let search_chain = || match chain.read_history()?.find_newest(&term)? {
+    let search_chain = || match chain.request_history(client)?.find_newest(&term)? {
         Some(location) => Ok(extract(&*chain.get_transaction_at(location)?)),
         None => Ok(None),
     };

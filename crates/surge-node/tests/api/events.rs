@@ -26,7 +26,8 @@ impl EventReader {
         reader
     }
 
-    pub async fn read_event(&mut self) -> Value {
+    /// Returns `None` for a message without data.
+    pub async fn read_message(&mut self) -> Option<Value> {
         while !self.buffer.contains("\n\n") {
             self.buffer += str::from_utf8(&self.response.chunk().await.unwrap().unwrap()).unwrap();
         }
@@ -34,15 +35,19 @@ impl EventReader {
             .buffer
             .drain(..self.buffer.find("\n\n").unwrap() + 2)
             .collect();
-        let get_field = |prefix| {
-            text.lines()
-                .find_map(|line| line.strip_prefix(prefix))
-                .unwrap()
-        };
-        self.last_id = get_field("id: ").into();
-        let event: Value = serde_json::from_str(get_field("data: ")).unwrap();
-        assert_eq!(event["type"], get_field("event: "));
-        event
+        let get_field = |prefix| text.lines().find_map(|line| line.strip_prefix(prefix));
+        self.last_id = get_field("id: ").unwrap().into();
+        let event: Value = serde_json::from_str(get_field("data: ")?).unwrap();
+        assert_eq!(event["type"], get_field("event: ").unwrap());
+        Some(event)
+    }
+
+    pub async fn read_event(&mut self) -> Value {
+        loop {
+            if let Some(event) = self.read_message().await {
+                return event;
+            }
+        }
     }
 
     pub async fn expect_events(&mut self, expected: &[(&str, u64)]) {

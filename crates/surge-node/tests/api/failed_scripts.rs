@@ -90,13 +90,7 @@ async fn status_events_and_feed_report_a_failed_script_in_either_lane() {
             json!([{"index": 1, "address": address, "lovelace": COLLATERAL_RETURN, "assets": {}}])
         );
 
-        let content = BlockContent {
-            min_slot: 10_000,
-            ..Default::default()
-        };
-        fixture.adopt_block(fixture.network.extend_chain(fixture.view.tip(), content));
-        fixture.confirm_blocks(1);
-        fixture.database.prune_history(0).unwrap();
+        fixture.prune_all_blocks().await;
         let path = format!("/api/v0/txs/{}/cbor", failed.id());
         assert_eq!(fixture.get_status_code(&path).await, 410);
         expected["depth"] = 1.into();

@@ -42,7 +42,7 @@ impl Fixture {
         NativeScript::require_any_key(&[self.network.wallet_address.payment_credential().hash()])
     }
 
-    async fn assert_history(&self, path: &str, expected: &[&Transaction]) {
+    pub async fn assert_history(&self, path: &str, expected: &[&Transaction]) {
         let rows = self.get_json(path).await;
         let ids = rows
             .as_array()
@@ -77,9 +77,12 @@ async fn history_spans_confirmed_and_unconfirmed_blocks_and_follows_a_rollback()
         fixture
             .assert_history(&format!("{path}?from=1:1&to=1"), &[&second])
             .await;
-        fixture
-            .assert_history(&format!("{path}?from=3&to=1"), &[])
-            .await;
+        assert_eq!(
+            fixture
+                .get_status_code(&format!("{path}?from=3&to=1"))
+                .await,
+            400
+        );
     }
     assert_eq!(fixture.get_json(&asset_path).await["quantity"], "5");
 

@@ -1,12 +1,15 @@
 //! The HTTP API on a loopback socket and a real store. The tests play the state machine.
 
 mod access;
+mod blockfrost;
 mod events;
 mod evidence;
 mod failed_scripts;
 mod feed;
 mod history;
+mod origin;
 mod outputs;
+mod pruning;
 mod queries;
 mod snapshot_import;
 mod submission;
@@ -52,19 +55,23 @@ impl Fixture {
     }
 
     async fn start_with_network(network: TestNetwork, config: ApiConfig) -> Self {
-        let (directory, genesis_block) =
-            (tempfile::tempdir().unwrap(), network.genesis_block.clone());
-        let database = Arc::new(
-            Database::open(directory.path(), &network.config, &network.genesis)
-                .unwrap()
-                .0,
-        );
+        Self::start_in_directory(network, config, tempfile::tempdir().unwrap()).await
+    }
+
+    async fn start_in_directory(
+        network: TestNetwork,
+        config: ApiConfig,
+        directory: tempfile::TempDir,
+    ) -> Self {
+        let (database, recovered) =
+            Database::open(directory.path(), &network.config, &network.genesis).unwrap();
+        let database = Arc::new(database);
         let (sender, submissions) = mpsc::channel(16);
         let state = ApiState::new(
             network.config.clone(),
             &network.genesis,
             database.clone(),
-            genesis_block.clone(),
+            recovered.confirmed.clone(),
             sender,
             Arc::default(),
         );
@@ -84,7 +91,7 @@ impl Fixture {
             .timeout(std::time::Duration::from_secs(60))
             .build()
             .unwrap();
-        let view = ChainView::new(genesis_block);
+        let view = ChainView::new(recovered.confirmed);
         let fixture = Self {
             network,
             database,

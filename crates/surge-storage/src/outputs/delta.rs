@@ -80,20 +80,37 @@ impl<'a> TableChange<'a> {
                 ids.peek(),
                 format_args!("the transaction of output {reference}"),
             )?;
-            let position = get_position(height, *index);
-            self.buffer.insert_output(&reference, &position, &output);
-            self.created.insert(reference, (position, output));
+            self.insert_output(reference, get_position(height, *index), output);
         }
-        for reference in spent {
-            let (position, output) = match self.created.remove(&reference) {
-                Some(entry) => entry,
-                None => require(
-                    self.table.find_output(&reference)?,
-                    format_args!("spent output {reference}"),
-                )?,
-            };
-            self.buffer.remove_output(&reference, &position, &output);
-        }
+        spent
+            .into_iter()
+            .try_for_each(|reference| self.remove_output(reference))
+    }
+
+    /// This change must not have removed `reference`.
+    pub fn contains_output(&self, reference: &OutputReference) -> Result<bool> {
+        Ok(self.created.contains_key(reference) || self.table.find_output(reference)?.is_some())
+    }
+
+    pub fn insert_output(
+        &mut self,
+        reference: OutputReference,
+        position: Position,
+        output: Output,
+    ) {
+        self.buffer.insert_output(&reference, &position, &output);
+        self.created.insert(reference, (position, output));
+    }
+
+    pub fn remove_output(&mut self, reference: OutputReference) -> Result<()> {
+        let (position, output) = match self.created.remove(&reference) {
+            Some(entry) => entry,
+            None => require(
+                self.table.find_output(&reference)?,
+                format_args!("spent output {reference}"),
+            )?,
+        };
+        self.buffer.remove_output(&reference, &position, &output);
         Ok(())
     }
 

@@ -8,16 +8,18 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use minicbor::{Decode, Encode};
 use surge_consensus::{AppliedBlock, Height};
-use surge_ledger::OutputReference;
+use surge_ledger::{Output, OutputReference};
 
+use super::delta::TableChange;
 use super::entry::{Entry, EntryBuffer, Position};
 use super::run::{Run, get_run_path};
 use super::table::Table;
-use crate::directory::{replace_file, sync_parent};
+use crate::directory::{remove_directory, replace_file, sync_parent};
 use crate::error::Result;
 use crate::frame::{read_frame, write_frame};
 use crate::reader::{CorruptionFlag, require};
 
+const DIRECTORY_NAME: &str = "outputs";
 const MANIFEST_NAME: &str = "manifest";
 /// Where a manifest waits until the batch that confirms its block is durable.
 const NEXT_MANIFEST_NAME: &str = "next-manifest";
@@ -48,7 +50,7 @@ pub struct OutputFiles {
 
 impl OutputFiles {
     pub fn new(store_path: &Path, corruption: Arc<CorruptionFlag>) -> Result<Self> {
-        let directory = store_path.join("outputs");
+        let directory = store_path.join(DIRECTORY_NAME);
         fs::create_dir_all(&directory)?;
         sync_parent(&directory)?;
         Ok(Self {
@@ -56,6 +58,11 @@ impl OutputFiles {
             corruption,
             next_run_number: AtomicU64::default(),
         })
+    }
+
+    /// Deletes every run and manifest of the store at `store_path`.
+    pub fn remove_all(store_path: &Path) -> Result<()> {
+        Ok(remove_directory(&store_path.join(DIRECTORY_NAME))?)
     }
 
     /// Opens the current runs, and deletes what a crash has left behind.
@@ -124,6 +131,39 @@ impl OutputFiles {
         entries: impl Iterator<Item = Result<Entry>>,
     ) -> Result<Version> {
         Ok(self.create_version(progress, Vec::from_iter(self.create_run(entries)?)))
+    }
+
+    /// Like [`Self::import_block`], for the set that results from inserting or removing each of
+    /// `updates`. It ignores the insertion of a present output and the removal of an absent one.
+    pub fn import_updates(
+        &self,
+        progress: Progress,
+        updates: impl Iterator<Item = Result<(OutputReference, Option<Output>)>>,
+        mut find_position: impl FnMut(&OutputReference) -> Result<Position>,
+    ) -> Result<Version> {
+        let mut version = self.create_version(progress, Vec::new());
+        let (mut updates, mut max_reference) = (updates.peekable(), None);
+        while updates.peek().is_some() {
+            let mut change = TableChange::new(&version.table);
+            while !change.buffer.is_full()
+                && let Some((reference, output)) = updates.next().transpose()?
+            {
+                // While the references ascend, none needs a lookup.
+                let is_present =
+                    Some(reference) <= max_reference && change.contains_output(&reference)?;
+                max_reference = max_reference.max(Some(reference));
+                match output {
+                    Some(output) if !is_present => {
+                        change.insert_output(reference, find_position(&reference)?, output)
+                    }
+                    None if is_present => change.remove_output(reference)?,
+                    _ => {}
+                }
+            }
+            let run = self.create_run(change.buffer.into_sorted_entries())?;
+            version.table.runs.extend(run);
+        }
+        Ok(version)
     }
 
     /// Returns `None` if there are no `entries`.

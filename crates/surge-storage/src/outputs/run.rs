@@ -5,11 +5,13 @@
 //! one read, which the kernel's page cache usually serves.
 
 use std::fs::File;
-use std::io::{BufWriter, Write};
+use std::io::{self, BufWriter, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
 
 use bytes::Bytes;
 use itertools::{Either, Itertools};
@@ -26,6 +28,8 @@ use crate::reader::require;
 const BLOCK_BYTES: usize = if cfg!(test) { 256 } else { 3_072 };
 /// Small syncs keep an urgent sync of the journal from queueing behind the whole file.
 const BLOCKS_PER_SYNC: usize = 1_024;
+/// The delay before each repetition of a failed read. A lookup that fails for good ends the process.
+const READ_RETRY_DELAYS_MS: [u64; 4] = [1, 10, 100, 1_000];
 
 /// Where the parts of one block end. Each starts at the end of its predecessor.
 #[derive(Clone, Copy, Default, Encode, Decode)]
@@ -229,9 +233,23 @@ fn write_checked(file: &mut impl Write, bytes: &[u8]) -> Result<u64> {
     Ok(bytes.len() as u64 + 8)
 }
 
+/// Repeats `read` while the operating system reports an error, up to a limit.
+pub(super) fn retry_read(mut read: impl FnMut() -> io::Result<()>) -> io::Result<()> {
+    for delay_ms in READ_RETRY_DELAYS_MS {
+        match read() {
+            Err(error) if error.raw_os_error().is_some() => {
+                tracing::warn!(%error, delay_ms, "cannot read the UTxO set; retrying");
+                thread::sleep(Duration::from_millis(delay_ms));
+            }
+            result => return result,
+        }
+    }
+    read()
+}
+
 fn read_checked(file: &File, range: Range<u64>) -> Result<Vec<u8>> {
     let mut bytes = vec![0; range.end.saturating_sub(range.start) as usize];
-    file.read_exact_at(&mut bytes, range.start)?;
+    retry_read(|| file.read_exact_at(&mut bytes, range.start))?;
     let intact = bytes
         .split_last_chunk()
         .filter(|(content, checksum)| xxh3_64(content).to_be_bytes() == **checksum);

@@ -12,7 +12,7 @@ use super::entry::{
     Entry, Position, combine_entries, get_index_prefix, get_output_key, get_stake_key,
 };
 use super::run::Run;
-use crate::error::{Result, StorageError};
+use crate::error::Result;
 use crate::reader::CorruptionFlag;
 
 /// Appended to a prefix, it exceeds every key that starts with that prefix.
@@ -99,13 +99,12 @@ impl Table {
     }
 }
 
-/// Panics after a failed read, as [`OutputTable`] requires. The next start replaces the store.
-fn expect_read<T>(corruption: &CorruptionFlag, result: Result<T>) -> T {
-    let result =
-        result.map_err(|error| StorageError::Corrupt(format!("cannot read the UTxO set: {error}")));
+/// Panics after a failed read, as [`OutputTable`] requires. The next start replaces the store only
+/// if its content is wrong: an I/O error proves nothing about that.
+pub(super) fn expect_read<T>(corruption: &CorruptionFlag, result: Result<T>) -> T {
     corruption
         .observe(result)
-        .unwrap_or_else(|error| panic!("{error}"))
+        .unwrap_or_else(|error| panic!("cannot read the UTxO set: {error}"))
 }
 
 impl OutputTable for Table {

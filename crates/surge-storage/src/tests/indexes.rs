@@ -65,7 +65,10 @@ fn locations_survive_merges_restarts_and_a_backup() {
     assert!(merged.len().unwrap() < history.len() * 5 / 4);
 
     let (mut backup, directory) = (Vec::new(), TempDir::new().unwrap());
-    fixture.database.write_backup(&mut backup).unwrap();
+    fixture
+        .database
+        .write_backup(&mut backup, || Ok(None))
+        .unwrap();
     restore_backup(&backup[..], directory.path(), &fixture.network.config).unwrap();
     let _original_directory = std::mem::replace(&mut fixture.directory, directory);
     fixture.restart();

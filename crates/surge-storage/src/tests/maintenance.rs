@@ -3,7 +3,7 @@
 use surge_protocol::{ObjectKey, Store};
 
 use super::*;
-use crate::{StorageError, restore_backup};
+use crate::{HistoryIndex, IndexedBlock, StorageError, restore_backup};
 
 #[test]
 fn pruning_deletes_old_data_and_keeps_every_status() {
@@ -59,7 +59,10 @@ fn backup_restores_only_if_it_is_intact() {
     fixture.confirm_transactions(0, &payments[1..2]);
     fixture.write_durably(&[create_admission(&payments[2], AdmissionStatus::Pending)]);
     let mut backup = Vec::new();
-    fixture.database.write_backup(&mut backup).unwrap();
+    fixture
+        .database
+        .write_backup(&mut backup, || Ok(None))
+        .unwrap();
 
     let directory = TempDir::new().unwrap();
     let restore_bytes =
@@ -111,4 +114,129 @@ fn writer_flushes_a_full_buffer_without_waiting_for_the_worker() {
             .unwrap();
         assert!(live.tree.active_memtable().size() <= 4 << 20);
     }
+}
+
+#[test]
+fn pruning_waits_for_the_history_index_and_then_for_the_feeds() {
+    let mut fixture = Fixture::new();
+    let index = HistoryIndex::open(&fixture.database.get_history_path()).unwrap();
+    index.set_base(0, std::iter::empty()).unwrap();
+    for (confirmed_height, indexed_height, expected) in [
+        (2, 2, 0),
+        (10, 2, 2),
+        (10, 10, 2),
+        (11, 11, 2),
+        (12, 12, 10),
+        (13, 13, 11),
+    ] {
+        while fixture.tip.height < confirmed_height {
+            fixture.confirm_transactions(0, &[]);
+        }
+        while index.get_range().unwrap().unwrap().height < indexed_height {
+            index.append_block(&IndexedBlock::default()).unwrap();
+        }
+        fixture.database.commit_history_index(&index).unwrap();
+        fixture.database.prune_history(2).unwrap();
+        assert_eq!(fixture.get_pruned_height(), expected);
+    }
+}
+
+/// Runs `interruption` in the first write, like a download that stalls at its start.
+struct InterruptedSink<F> {
+    bytes: Vec<u8>,
+    interruption: Option<F>,
+}
+
+impl<F: FnOnce()> std::io::Write for InterruptedSink<F> {
+    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+        if let Some(interruption) = self.interruption.take() {
+            interruption();
+        }
+        self.bytes.write(bytes)
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        Ok(())
+    }
+}
+
+fn run_during_backup(
+    database: &Database,
+    interruption: impl FnOnce(),
+) -> Result<Vec<u8>, StorageError> {
+    let mut sink = InterruptedSink {
+        bytes: Vec::new(),
+        interruption: Some(interruption),
+    };
+    database.write_backup(&mut sink, || Ok(None))?;
+    Ok(sink.bytes)
+}
+
+#[test]
+fn backup_holds_no_snapshot_and_survives_pruning_and_compaction() {
+    let mut fixture = Fixture::new();
+    let payments = fixture.create_payments(0..9);
+    let data = fixture.confirm_endorser_block(&payments[..8], &[]);
+    let key = ObjectKey::Bundle(data.bundles[0].bundle.hash());
+    fixture.write_durably(&[create_admission(&payments[8], AdmissionStatus::Pending)]);
+    fixture.flush_tables();
+    let backup = run_during_backup(&fixture.database, || {
+        let content = BlockContent {
+            min_slot: 10_000,
+            transactions: payments[8..].to_vec(),
+            ..Default::default()
+        };
+        fixture.write_durably(&[Record::Confirm(
+            fixture.network.extend_chain(&fixture.tip, content),
+        )]);
+        fixture.database.prune_history(0).unwrap();
+        assert!(fixture.database.get_object(&key).is_none());
+        fixture.wait_for_outputs();
+        let tables = fixture.database.run_writer(|writer, _, _| {
+            writer.locations.join_merge_task();
+            Ok(writer.tables.clone())
+        });
+        let tables = tables.unwrap();
+        assert_eq!(
+            tables.engine.supervisor.snapshot_tracker.open_snapshots(),
+            0
+        );
+        // The engine releases the files of a compaction during a later one.
+        for slot in 0..3 {
+            fixture.write_durably(&[create_signed_record(SignedKind::Vote, slot)]);
+            fixture.flush_tables();
+            for keyspace in tables.all() {
+                keyspace.major_compact().unwrap();
+            }
+        }
+    });
+
+    let directory = TempDir::new().unwrap();
+    restore_backup(
+        &backup.unwrap()[..],
+        directory.path(),
+        &fixture.network.config,
+    )
+    .unwrap();
+    let (database, state) = open_database(&fixture.network, directory.path());
+    assert_eq!(state.confirmed.state_hash, fixture.tip.state_hash);
+    assert_eq!(state.admissions[0].id, payments[8].id());
+    assert!(database.get_object(&key).is_some());
+}
+
+#[test]
+fn store_reopens_during_a_backup_and_the_backup_fails() {
+    let mut fixture = Fixture::new();
+    let backup = run_during_backup(&fixture.database, || {
+        let error = StorageError::Io(rustix::io::Errno::IO.into());
+        assert!(
+            fixture
+                .database
+                .run_writer(|_, _, _| Err::<(), _>(error))
+                .is_err()
+        );
+        fixture.write_durably(&[create_signed_record(SignedKind::Vote, 7)]);
+    });
+    assert!(matches!(backup, Err(StorageError::Io(_))));
+    assert_eq!(fixture.restart().last_signed_slot, Some(7));
 }

@@ -241,3 +241,37 @@ fn damaged_output_is_never_reported_as_absent() {
     );
     assert!(fixture.directory.path().join("store.corrupt").exists());
 }
+
+#[test]
+fn import_of_repeated_updates_spans_runs_and_yields_the_final_set() {
+    use crate::outputs::{OutputFiles, Progress};
+
+    let fixture = Fixture::new();
+    let funds = &fixture.network.funds;
+    let import_updates = |ranges: &[(std::ops::Range<usize>, bool)]| {
+        let directory = TempDir::new().unwrap();
+        let files = OutputFiles::new(directory.path(), fixture.database.corruption.clone());
+        let updates = ranges.iter().flat_map(|(indexes, is_insertion)| {
+            let outputs = funds[indexes.clone()].iter();
+            outputs
+                .map(|(reference, output)| Ok((*reference, is_insertion.then(|| output.clone()))))
+        });
+        let version = files
+            .unwrap()
+            .import_updates(Progress::default(), updates, |_| Ok([0; 8]));
+        Vec::from_iter(
+            version
+                .unwrap()
+                .table
+                .scan_prefix(&[], false)
+                .map(Result::unwrap),
+        )
+    };
+    let actual = import_updates(&[
+        (500..3_000, true),
+        (2_000..4_000, true),
+        (0..1_000, false),
+        (3_900..4_050, false),
+    ]);
+    assert!(actual.len() >= 3_000 && actual == import_updates(&[(1_000..3_900, true)]));
+}

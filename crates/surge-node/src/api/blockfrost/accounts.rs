@@ -10,6 +10,7 @@ use surge_ledger::OutputKey;
 use super::Paging;
 use super::addresses::list_address_outputs;
 use super::format::{encode_bech32, sum_amounts};
+use crate::api::access::Client;
 use crate::api::base_url::BaseUrlOptions;
 use crate::api::chain::Chain;
 use crate::api::error::ApiResult;
@@ -24,13 +25,14 @@ use crate::api::state::QueryClass;
 #[utoipa::path(get, path = "/api/v0/accounts/{address}", tag = "blockfrost", params(AddressPath), responses((status = 200, body = Object)))]
 pub async fn describe_account(
     State(state): SharedState,
+    Extension(client): Extension<Client>,
     Path(path): Path<AddressPath>,
 ) -> ApiResult<Response> {
     let credential = parse_account(&state, &path.address)?;
     let describe = move |chain: &Chain| {
         let (account, history) = (
             chain.get_current_ledger()?.get_account(&credential),
-            chain.read_history()?,
+            chain.request_history(&client)?,
         );
         let withdrawals = history.iter_matches(&Term::Withdrawal(credential))?;
         let withdrawn = withdrawals

@@ -12,6 +12,7 @@ use utoipa::IntoParams;
 
 use super::Paging;
 use super::format::{OutputDescription, describe_output, get_slot_time, sum_amounts};
+use crate::api::access::Client;
 use crate::api::base_url::BaseUrlOptions;
 use crate::api::chain::Chain;
 use crate::api::error::{ApiError, ApiResult};
@@ -38,13 +39,14 @@ pub async fn describe_address(
             ));
         }
     };
+    let is_byron = bech32::decode(&path.address).is_err();
     let describe = move |chain: &Chain| {
         let network_id = chain.state.get_network_id();
         Ok(json!({
             "address": path.address,
             "amount": sum_amounts(iter_unspent(chain.get_verified_tip()?, &key)),
             "stake_address": stake.map(|credential| RewardAddress { network_id, credential }.to_string()),
-            "type": "shelley",
+            "type": if is_byron { "byron" } else { "shelley" },
             "script": matches!(payment, Credential::Script(_)),
         }))
     };
@@ -133,13 +135,17 @@ fn parse_bound(text: Option<&str>, default: (Height, u32)) -> ApiResult<(Height,
 /// Returns one page of the transactions in `range` that match `term`.
 pub fn describe_history(
     chain: &Chain,
+    client: &Client,
     term: &Term,
     range: &HistoryRange,
     paging: Paging,
 ) -> ApiResult<Vec<Value>> {
     let from = parse_bound(range.from.as_deref(), (0, 0))?;
     let to = parse_bound(range.to.as_deref(), (Height::MAX, u32::MAX))?;
-    let history = chain.read_history()?;
+    if from > to {
+        return Err(ApiError::bad_request("`from` must not be above `to`"));
+    }
+    let history = chain.request_history(client)?;
     let locations = history
         .iter_range(term, from.0..=to.0)?
         .map_ok(|found| found.location);
@@ -169,11 +175,12 @@ pub fn describe_history(
 #[utoipa::path(get, path = "/api/v0/addresses/{address}/transactions", tag = "blockfrost", params(AddressPath, Paging, HistoryRange), responses((status = 200, body = Vec<Object>)))]
 pub async fn list_address_transactions(
     State(state): SharedState,
+    Extension(client): Extension<Client>,
     Path(path): Path<AddressPath>,
     Query(paging): Query<Paging>,
     Query(range): Query<HistoryRange>,
 ) -> ApiResult<Response> {
     let term = parse_owner(&state, &path.address)?.into();
-    let describe = move |chain: &Chain| describe_history(chain, &term, &range, paging);
+    let describe = move |chain: &Chain| describe_history(chain, &client, &term, &range, paging);
     state.query_json(QueryClass::History, describe).await
 }

@@ -1,17 +1,19 @@
 //! Native assets: supply, metadata, holders and history.
 
+use axum::Extension;
 use axum::extract::{Path, Query, State};
 use axum::response::Response;
 use indexmap::IndexMap;
 use pallas_primitives::{BigInt, PlutusData};
 use serde_json::{Value, json};
-use surge_crypto::{Hash28, codec};
+use surge_crypto::Hash28;
 use surge_ledger::{Address, AssetId, OutputKey, VerifiedTransaction};
 
 use super::Paging;
 use super::addresses::{HistoryRange, describe_history};
 use super::format::encode_bech32;
-use super::json::{convert_metadatum, convert_token_metadata};
+use super::json::{convert_metadatum, convert_token_metadata, decode_datum};
+use crate::api::access::Client;
 use crate::api::chain::Chain;
 use crate::api::error::{ApiError, ApiResult};
 use crate::api::history::Term;
@@ -30,13 +32,14 @@ const CIP68_USER_PREFIXES: [u32; 3] = [0x000d_e140, 0x0014_df10, 0x001b_c280];
 #[utoipa::path(get, path = "/api/v0/assets/{asset}", tag = "blockfrost", params(AssetPath), responses((status = 200, body = Object)))]
 pub async fn describe_asset(
     State(state): SharedState,
+    Extension(client): Extension<Client>,
     Path(AssetPath { asset }): Path<AssetPath>,
 ) -> ApiResult<Response> {
     let describe = move |chain: &Chain| {
         let (mut first_id, quantity) = chain.state.genesis.assets().get(&asset).copied().unzip();
         let (mut quantity, mut mint_count, mut last_mint) = (quantity.unwrap_or(0), 0_u64, None);
         for mint in chain
-            .read_history()?
+            .request_history(&client)?
             .iter_matches(&Term::Mint(asset.clone()))?
         {
             let mint = mint?;
@@ -49,8 +52,7 @@ pub async fn describe_asset(
             quantity += mint.quantity;
             mint_count += 1;
         }
-        let first_id = first_id
-            .ok_or_else(|| ApiError::not_found(format!("asset {asset} has never been minted")))?;
+        let first_id = first_id.ok_or_else(|| report_unknown_asset(&asset))?;
         let (metadata, standard) = match (find_cip68_metadata(chain, &asset), last_mint) {
             (None, Some(location)) => {
                 find_cip25_metadata(&*chain.get_transaction_at(location)?, &asset).unzip()
@@ -73,6 +75,30 @@ pub async fn describe_asset(
     state.query_json(QueryClass::History, describe).await
 }
 
+fn report_unknown_asset(asset: &AssetId) -> ApiError {
+    ApiError::not_found(format!("asset {asset} has never been minted"))
+}
+
+/// Returns `page`, or fails with 404 if it is empty because `asset` has never existed.
+fn require_known_asset<T>(
+    chain: &Chain,
+    client: &Client,
+    asset: &AssetId,
+    page: Vec<T>,
+) -> ApiResult<Vec<T>> {
+    let key = OutputKey::Asset(asset.clone());
+    let is_known = !page.is_empty()
+        || chain.state.genesis.assets().contains_key(asset)
+        || iter_unspent(chain.view.tip(), &key).next().is_some()
+        || chain
+            .request_history(client)?
+            .find_newest(&Term::Mint(asset.clone()))?
+            .is_some();
+    is_known
+        .then_some(page)
+        .ok_or_else(|| report_unknown_asset(asset))
+}
+
 /// CIP-14.
 fn compute_fingerprint(asset: &AssetId) -> String {
     let bytes = [&asset.policy.0, &asset.name[..]].concat();
@@ -89,7 +115,7 @@ fn compute_fingerprint(asset: &AssetId) -> String {
 fn find_cip25_metadata(mint: &VerifiedTransaction, asset: &AssetId) -> Option<(Value, String)> {
     let mut metadata = mint.decode_contents().metadata.into_iter();
     let (_, bytes) = metadata.find(|(label, _)| *label == CIP25_METADATA_LABEL)?;
-    let policies = convert_metadatum(&codec::decode(bytes).ok()?);
+    let policies = convert_metadatum(bytes).ok()?;
     let keys_by_version = [
         (
             1,
@@ -123,7 +149,7 @@ fn find_cip68_metadata(chain: &Chain, asset: &AssetId) -> Option<(Value, String)
         name: [&CIP68_REFERENCE_PREFIX, name].concat(),
     });
     let output = iter_unspent(chain.view.tip(), &key).next()?;
-    let PlutusData::Constr(datum) = codec::decode(get_inline_datum(&output)?).ok()? else {
+    let PlutusData::Constr(datum) = decode_datum(get_inline_datum(&output)?).ok()? else {
         return None;
     };
     let [
@@ -142,15 +168,17 @@ fn find_cip68_metadata(chain: &Chain, asset: &AssetId) -> Option<(Value, String)
 #[utoipa::path(get, path = "/api/v0/assets/{asset}/history", tag = "blockfrost", params(AssetPath, Paging), responses((status = 200, body = Vec<Object>)))]
 pub async fn list_asset_mints(
     State(state): SharedState,
+    Extension(client): Extension<Client>,
     Path(path): Path<AssetPath>,
     Query(paging): Query<Paging>,
 ) -> ApiResult<Response> {
     let describe = move |chain: &Chain| {
         let mints = paging.try_select_page(
             chain
-                .read_history()?
-                .iter_matches(&Term::Mint(path.asset))?,
+                .request_history(&client)?
+                .iter_matches(&Term::Mint(path.asset.clone()))?,
         )?;
+        let mints = require_known_asset(chain, &client, &path.asset, mints)?;
         let descriptions = mints.iter().map(|mint| {
             Ok(json!({
                 "tx_hash": chain.get_transaction_id(mint.location)?,
@@ -167,12 +195,21 @@ pub async fn list_asset_mints(
 #[utoipa::path(get, path = "/api/v0/assets/{asset}/transactions", tag = "blockfrost", params(AssetPath, Paging, HistoryRange), responses((status = 200, body = Vec<Object>)))]
 pub async fn list_asset_transactions(
     State(state): SharedState,
+    Extension(client): Extension<Client>,
     Path(path): Path<AssetPath>,
     Query(paging): Query<Paging>,
     Query(range): Query<HistoryRange>,
 ) -> ApiResult<Response> {
-    let describe =
-        move |chain: &Chain| describe_history(chain, &Term::Asset(path.asset), &range, paging);
+    let describe = move |chain: &Chain| {
+        let page = describe_history(
+            chain,
+            &client,
+            &Term::Asset(path.asset.clone()),
+            &range,
+            paging,
+        )?;
+        require_known_asset(chain, &client, &path.asset, page)
+    };
     state.query_json(QueryClass::History, describe).await
 }
 
@@ -180,6 +217,7 @@ pub async fn list_asset_transactions(
 #[utoipa::path(get, path = "/api/v0/assets/{asset}/addresses", tag = "blockfrost", params(AssetPath, Paging), responses((status = 200, body = Vec<Object>)))]
 pub async fn list_asset_addresses(
     State(state): SharedState,
+    Extension(client): Extension<Client>,
     Path(path): Path<AssetPath>,
     Query(paging): Query<Paging>,
 ) -> ApiResult<Response> {
@@ -192,7 +230,8 @@ pub async fn list_asset_addresses(
             *holdings.entry(output.address()).or_default() +=
                 u128::from(output.value().get_quantity(&path.asset));
         }
-        let page = paging.select_page(holdings.into_iter()).into_iter();
+        let page = paging.select_page(holdings.into_iter());
+        let page = require_known_asset(chain, &client, &path.asset, page)?.into_iter();
         Ok(Value::from_iter(page.map(
             |(address, quantity)| json!({"address": address, "quantity": quantity.to_string()}),
         )))
@@ -204,6 +243,7 @@ pub async fn list_asset_addresses(
 #[utoipa::path(get, path = "/api/v0/assets/policy/{policy}", tag = "blockfrost", params(("policy" = String, Path), Paging), responses((status = 200, body = Vec<Object>)))]
 pub async fn list_policy_assets(
     State(state): SharedState,
+    Extension(client): Extension<Client>,
     Path(policy): Path<Hash28>,
     Query(paging): Query<Paging>,
 ) -> ApiResult<Response> {
@@ -218,11 +258,16 @@ pub async fn list_policy_assets(
             .map(|(asset, (_, quantity))| (asset.name.clone(), *quantity))
             .collect();
         for mint in chain
-            .read_history()?
+            .request_history(&client)?
             .iter_matches(&Term::PolicyMint(policy))?
         {
             let mint = mint?;
             *supplies.entry(mint.asset_name).or_default() += mint.quantity;
+        }
+        if supplies.is_empty() {
+            return Err(ApiError::not_found(format!(
+                "policy {policy} has never minted an asset"
+            )));
         }
         let page = paging.select_page(supplies.into_iter()).into_iter();
         Ok(Value::from_iter(page.map(|(name, quantity)| {

@@ -10,6 +10,7 @@ mod evaluation;
 mod format;
 mod json;
 mod network;
+mod ogmios;
 mod scripts;
 mod transactions;
 

@@ -1,5 +1,6 @@
 //! Health, genesis, epochs and parameters in Blockfrost's format.
 
+use axum::Extension;
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
@@ -10,6 +11,7 @@ use surge_crypto::kes;
 use surge_ledger::{EX_UNIT_PRICE_DENOMINATOR, ExecutionParameters, Slot};
 
 use super::format::get_slot_time;
+use crate::api::access::Client;
 use crate::api::chain::Chain;
 use crate::api::error::{ApiError, ApiResult};
 use crate::api::routes::SharedState;
@@ -88,8 +90,11 @@ fn find_first_height(chain: &Chain, slot: Slot) -> ApiResult<Height> {
 /// Returns the current epoch. `tx_count`, `output` and `fees` are absent while the history index
 /// lacks a part of it, because pycardano cannot start without this route.
 #[utoipa::path(get, path = "/api/v0/epochs/latest", tag = "blockfrost", responses((status = 200, body = Object)))]
-pub async fn describe_epoch(State(state): SharedState) -> ApiResult<Response> {
-    let describe = |chain: &Chain| {
+pub async fn describe_epoch(
+    State(state): SharedState,
+    Extension(client): Extension<Client>,
+) -> ApiResult<Response> {
+    let describe = move |chain: &Chain| {
         let (config, context, tip) = (
             &chain.state.config,
             chain.state.get_epoch_context()?,
@@ -108,7 +113,7 @@ pub async fn describe_epoch(State(state): SharedState) -> ApiResult<Response> {
             "active_stake": context.stake.total_stake().to_string(),
         });
         if let Ok(totals) = chain
-            .read_history()
+            .request_history(&client)
             .and_then(|history| history.sum_totals(first_height))
         {
             epoch["tx_count"] = json!(totals.transaction_count);

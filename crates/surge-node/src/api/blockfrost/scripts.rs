@@ -1,14 +1,15 @@
 //! Scripts and datums by hash.
 
+use axum::Extension;
 use axum::extract::{Path, State};
-use axum::http::StatusCode;
 use axum::response::Response;
-use serde_json::json;
+use serde_json::{json, value::RawValue};
 use surge_crypto::{Hash28, Hash32, codec};
 
-use super::json::{convert_datum, convert_native_script};
+use super::json::{convert_native_script, decode_datum, format_datum, report_missing_json_form};
+use crate::api::access::Client;
 use crate::api::chain::Chain;
-use crate::api::error::{ApiError, ApiResult};
+use crate::api::error::ApiResult;
 use crate::api::routes::SharedState;
 use crate::api::scripts::{find_datum, find_script};
 use crate::api::state::QueryClass;
@@ -17,10 +18,11 @@ use crate::api::state::QueryClass;
 #[utoipa::path(get, path = "/api/v0/scripts/{hash}", tag = "blockfrost", params(("hash" = String, Path)), responses((status = 200, body = Object)))]
 pub async fn describe_script(
     State(state): SharedState,
+    Extension(client): Extension<Client>,
     Path(hash): Path<Hash28>,
 ) -> ApiResult<Response> {
     let describe = move |chain: &Chain| {
-        let script = find_script(chain, hash)?;
+        let script = find_script(chain, &client, hash)?;
         let (language, size) = match script.language {
             None => ("timelock".into(), None),
             Some(language) => (
@@ -37,10 +39,11 @@ pub async fn describe_script(
 #[utoipa::path(get, path = "/api/v0/scripts/{hash}/json", tag = "blockfrost", params(("hash" = String, Path)), responses((status = 200, body = Object)))]
 pub async fn get_script_json(
     State(state): SharedState,
+    Extension(client): Extension<Client>,
     Path(hash): Path<Hash28>,
 ) -> ApiResult<Response> {
     let describe = move |chain: &Chain| {
-        let script = find_script(chain, hash)?;
+        let script = find_script(chain, &client, hash)?;
         let expression = script
             .language
             .is_none()
@@ -55,10 +58,11 @@ pub async fn get_script_json(
 #[utoipa::path(get, path = "/api/v0/scripts/{hash}/cbor", tag = "blockfrost", params(("hash" = String, Path)), responses((status = 200, body = Object)))]
 pub async fn get_script_cbor(
     State(state): SharedState,
+    Extension(client): Extension<Client>,
     Path(hash): Path<Hash28>,
 ) -> ApiResult<Response> {
     let describe = move |chain: &Chain| {
-        let script = find_script(chain, hash)?;
+        let script = find_script(chain, &client, hash)?;
         Ok(json!({"cbor": script.language.map(|_| hex::encode(script.bytes))}))
     };
     state.query_json(QueryClass::Address, describe).await
@@ -68,13 +72,14 @@ pub async fn get_script_cbor(
 #[utoipa::path(get, path = "/api/v0/scripts/datum/{hash}", tag = "blockfrost", params(("hash" = String, Path)), responses((status = 200, body = Object)))]
 pub async fn get_datum_json(
     State(state): SharedState,
+    Extension(client): Extension<Client>,
     Path(hash): Path<Hash32>,
 ) -> ApiResult<Response> {
     let describe = move |chain: &Chain| {
-        let datum = codec::decode(&find_datum(chain, hash)?).map_err(report_missing_json_form)?;
-        let value = convert_datum(&datum)
-            .ok_or_else(|| report_missing_json_form("an integer exceeds 64 bits"))?;
-        Ok(json!({"json_value": value}))
+        let datum =
+            decode_datum(&find_datum(chain, &client, hash)?).map_err(report_missing_json_form)?;
+        RawValue::from_string(format!(r#"{{"json_value":{}}}"#, format_datum(&datum)))
+            .map_err(report_missing_json_form)
     };
     state.query_json(QueryClass::History, describe).await
 }
@@ -83,15 +88,10 @@ pub async fn get_datum_json(
 #[utoipa::path(get, path = "/api/v0/scripts/datum/{hash}/cbor", tag = "blockfrost", params(("hash" = String, Path)), responses((status = 200, body = Object)))]
 pub async fn get_datum_cbor(
     State(state): SharedState,
+    Extension(client): Extension<Client>,
     Path(hash): Path<Hash32>,
 ) -> ApiResult<Response> {
-    let describe = move |chain: &Chain| Ok(json!({"cbor": hex::encode(find_datum(chain, hash)?)}));
+    let describe =
+        move |chain: &Chain| Ok(json!({"cbor": hex::encode(find_datum(chain, &client, hash)?)}));
     state.query_json(QueryClass::History, describe).await
-}
-
-fn report_missing_json_form(cause: impl std::fmt::Display) -> ApiError {
-    ApiError::new(
-        StatusCode::NOT_IMPLEMENTED,
-        format!("this value has no JSON form ({cause}); request its CBOR"),
-    )
 }

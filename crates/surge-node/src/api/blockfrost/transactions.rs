@@ -9,11 +9,11 @@ use surge_crypto::codec;
 use surge_ledger::{Coin, Output, RewardAddress, StakeAction, TransactionId, VerifiedTransaction};
 
 use super::format::{describe_output, get_slot_time, sum_amounts};
-use super::json::convert_metadatum;
+use super::json::{convert_metadatum, report_missing_json_form};
 use crate::api::access::Client;
 use crate::api::base_url::BaseUrlOptions;
 use crate::api::chain::Chain;
-use crate::api::error::{ApiError, ApiResult};
+use crate::api::error::ApiResult;
 use crate::api::paths::TransactionPath;
 use crate::api::routes::SharedState;
 use crate::api::state::QueryClass;
@@ -149,10 +149,11 @@ pub async fn get_transaction_cbor(
 #[utoipa::path(get, path = "/api/v0/txs/{id}/metadata", tag = "blockfrost", params(TransactionPath), responses((status = 200, body = Vec<Object>)))]
 pub async fn list_metadata(state: SharedState, path: Path<TransactionPath>) -> ApiResult<Response> {
     query_transaction(state, path, |transaction| {
-        let entries = transaction.decode_contents().metadata.into_iter().map(|(label, bytes)| {
-let metadatum = codec::decode(bytes).map_err(ApiError::unavailable)?;
-Ok(json!({"label": label.to_string(), "json_metadata": convert_metadatum(&metadatum)}))
-});
+        let metadata = transaction.decode_contents().metadata;
+        let entries = metadata.into_iter().map(|(label, bytes)| {
+            let value = convert_metadatum(bytes).map_err(report_missing_json_form)?;
+            Ok(json!({"label": label.to_string(), "json_metadata": value}))
+        });
         entries.collect()
     })
     .await

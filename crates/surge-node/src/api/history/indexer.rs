@@ -9,10 +9,11 @@ use axum::http::StatusCode;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use surge_consensus::{BlockHash, Height};
-use surge_storage::{HistoryIndex, IndexedBlock, IndexedRange, StorageError};
+use surge_storage::{Database, HistoryIndex, IndexedBlock, IndexedRange, StorageError};
 
 use super::terms::index_block;
 use crate::api::ApiState;
+use crate::api::access::Client;
 use crate::api::chain::Chain;
 use crate::api::error::{ApiError, ApiResult};
 
@@ -45,23 +46,30 @@ impl Indexer {
         response
     }
 
-    fn open_index(&self, state: &ApiState) -> ApiResult<Arc<HistoryIndex>> {
-        let (path, mut open) = (state.database.get_history_path(), self.open.lock());
-        if let Some(index) = &open.index {
-            match open.failure {
-                None => return Ok(index.clone()),
-                Some(_) if Arc::strong_count(index) == 1 => open.index = None,
-                Some(_) => {
-                    return Err(ApiError::unavailable("the history index is being reopened"));
-                }
-            }
+    /// Returns `None` until a query has enabled the index.
+    pub fn open_index(
+        &self,
+        database: &Database,
+    ) -> Result<Option<Arc<HistoryIndex>>, StorageError> {
+        let (path, mut open) = (database.get_history_path(), self.open.lock());
+        match &open.index {
+            Some(index) if open.failure.is_none() => return Ok(Some(index.clone())),
+            Some(index) if Arc::strong_count(index) > 1 => return Err(StorageError::Closed),
+            None if !path.try_exists()? => return Ok(None),
+            _ => open.index = None,
         }
         if let Some(StorageError::Corrupt(_)) = open.failure.take() {
-            HistoryIndex::delete(&path)?;
+            HistoryIndex::reset(&path)?;
         }
-        let result = HistoryIndex::open(&path).map(|index| open.index.insert(index.into()).clone());
-        drop(open);
-        result.map_err(|error| self.report_failure(error))
+        let index = match HistoryIndex::open(&path) {
+            Err(StorageError::Corrupt(cause)) => {
+                tracing::warn!(cause, "the history index is corrupt; rebuilding it");
+                HistoryIndex::reset(&path)?;
+                HistoryIndex::open(&path)
+            }
+            result => result,
+        };
+        Ok(Some(open.index.insert(index?.into()).clone()))
     }
 
     /// Indexes confirmed blocks for up to `duration`, and returns the index with the range that it has.
@@ -70,7 +78,11 @@ impl Indexer {
         chain: &Chain,
         duration: Duration,
     ) -> ApiResult<(Arc<HistoryIndex>, Option<IndexedRange>)> {
-        let (deadline, index) = (Instant::now() + duration, self.open_index(chain.state)?);
+        let deadline = Instant::now() + duration;
+        let index = self.open_index(&chain.state.database)?.ok_or_else(|| {
+            let message = "this node has no history index, and a web page or an unknown `Host` cannot create it without a token; request /api/v0/epochs/latest once on the node's machine";
+            ApiError::new(StatusCode::FORBIDDEN, message)
+        })?;
         loop {
             let range = index
                 .get_range()
@@ -149,6 +161,14 @@ impl Indexer {
     }
 }
 
+/// Makes the node create the index and maintain it for good, if `client` may ask for that.
+pub fn enable_history(state: &ApiState, client: &Client) -> ApiResult<()> {
+    if client.may_create_index && state.indexer.open.lock().index.is_none() {
+        std::fs::create_dir_all(state.database.get_history_path()).map_err(StorageError::Io)?;
+    }
+    Ok(())
+}
+
 /// Follows the chain once the index exists, so that queries rarely have to.
 pub async fn maintain_history(state: Arc<ApiState>) {
     let update = |state: Arc<ApiState>| {
@@ -156,9 +176,11 @@ pub async fn maintain_history(state: Arc<ApiState>) {
             return Ok(true);
         }
         let chain = Chain::new(&state, state.get_view())?;
-        let (_, range) = state.indexer.update_index(&chain, UPDATE_DURATION)?;
+        let (index, range) = state.indexer.update_index(&chain, UPDATE_DURATION)?;
         let is_current = range.is_some_and(|range| range.height >= chain.view.confirmed.height);
         if is_current {
+            let result = state.database.commit_history_index(&index);
+            result.map_err(|error| state.indexer.report_failure(error))?;
             chain.read_history()?;
         }
         ApiResult::Ok(is_current)

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::StatusCode;
-pub use indexer::{Indexer, maintain_history};
+pub use indexer::{Indexer, enable_history, maintain_history};
 use itertools::Itertools;
 use surge_consensus::Height;
 use surge_crypto::Hash28;
@@ -16,6 +16,7 @@ use surge_protocol::TransactionLocation;
 use surge_storage::{HistoryIndex, IndexedBlock, Posting, Totals};
 pub use terms::{Term, compute_totals};
 
+use super::access::Client;
 use super::chain::Chain;
 use super::error::{ApiError, ApiResult};
 use super::types::BlockPoint;
@@ -39,7 +40,13 @@ pub struct History<'a> {
 }
 
 impl Chain<'_> {
-    /// Fails with 503 while the index is being built.
+    /// Like [`Self::read_history`], and first creates the index if `client` may.
+    pub fn request_history(&self, client: &Client) -> ApiResult<History<'_>> {
+        enable_history(self.state, client)?;
+        self.read_history()
+    }
+
+    /// Fails with 403 if the node has no index, and with 503 while it is being built.
     pub fn read_history(&self) -> ApiResult<History<'_>> {
         let (indexer, confirmed_height) = (&self.state.indexer, self.view.confirmed.height);
         let (index, range) = indexer.update_index(self, INDEX_TIMEOUT)?;
@@ -112,6 +119,18 @@ impl History<'_> {
             Some(result) => Ok(Some(result?.location)),
             None => self.require_height(0).map(|()| None),
         }
+    }
+
+    /// Fails with 410 if the node has pruned a transaction from `min_height` on that matches any of `terms`.
+    pub fn require_unpruned_matches(&self, terms: &[Hash28], min_height: Height) -> ApiResult<()> {
+        self.require_height(min_height)?;
+        let heights = min_height..=self.chain.store.get_pruned_height()?;
+        let mut matches = terms
+            .iter()
+            .flat_map(|term| self.iter_indexed(*term, heights.clone()));
+        matches.next().map_or(Ok(()), |found| {
+            self.chain.require_unpruned(found?.location.height)
+        })
     }
 
     fn iter_indexed(

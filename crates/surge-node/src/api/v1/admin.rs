@@ -29,7 +29,10 @@ pub async fn get_backup(
     }
     let (reader, writer) = tokio::io::duplex(PIPE_BYTES);
     let sink = io::BufWriter::with_capacity(PIPE_BYTES, SyncIoBridge::new(writer));
-    let task = tokio::task::spawn_blocking(move || state.database.write_backup(sink));
+    let task = tokio::task::spawn_blocking(move || {
+        let database = &state.database;
+        database.write_backup(sink, || state.indexer.open_index(database))
+    });
     // A failure aborts the response, so the client cannot mistake a partial backup for a whole one.
     let outcome = task.map(|result| -> io::Result<_> {
         result?

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use axum::Json;
 use axum::extract::{Query, State};
-use axum::http::HeaderMap;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::Response;
+use axum::{Extension, Json};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use surge_consensus::{BlockHash, Height};
@@ -13,11 +13,12 @@ use surge_crypto::Hash28;
 use surge_ledger::{AssetId, Output, TransactionId, VerifiedTransaction};
 use utoipa::{IntoParams, ToSchema};
 
+use crate::api::access::Client;
 use crate::api::chain::Chain;
 use crate::api::cursor::CursorStep;
 use crate::api::error::{ApiError, ApiResult};
 use crate::api::events::{EventFormat, stream_events};
-use crate::api::history::Term;
+use crate::api::history::{Term, enable_history};
 use crate::api::owner::parse_owner;
 use crate::api::quantity::Quantity;
 use crate::api::routes::SharedState;
@@ -98,10 +99,11 @@ struct FeedOutput {
 )]
 pub async fn get_feed(
     state: SharedState,
+    client: Extension<Client>,
     query: Query<FeedQuery>,
     headers: HeaderMap,
 ) -> ApiResult<Response> {
-    post_feed(state, query, headers, Json(FeedFilter::default())).await
+    post_feed(state, client, query, headers, Json(FeedFilter::default())).await
 }
 
 /// Streams the feed of a filter that is too long for a URL.
@@ -114,12 +116,16 @@ pub async fn get_feed(
 )]
 pub async fn post_feed(
     State(state): SharedState,
+    Extension(client): Extension<Client>,
     Query(query): Query<FeedQuery>,
     headers: HeaderMap,
     Json(filter): Json<FeedFilter>,
 ) -> ApiResult<Response> {
     let from_height = query.from_height;
-    let create_feed = move |state: &ApiState| Feed::new(state, &query, &filter);
+    let create_feed = move |state: &ApiState| {
+        let feed = Feed::new(state, &query, &filter)?;
+        enable_history(state, &client).map(|()| feed)
+    };
     let feed = state
         .clone()
         .run_blocking(QueryClass::History, create_feed)
@@ -227,11 +233,12 @@ impl EventFormat for Feed {
     const QUERY_CLASS: QueryClass = QueryClass::History;
 
     fn check_start(&self, chain: &Chain, height: Height) -> ApiResult<()> {
-        // While the index is being built, the stream waits for it.
-        if let Ok(history) = chain.read_history() {
-            history.require_height(height)?;
+        match chain.read_history() {
+            Ok(history) => history.require_unpruned_matches(&self.terms, height),
+            // While the index is being built, the stream waits for it.
+            Err(error) if error.status == StatusCode::SERVICE_UNAVAILABLE => Ok(()),
+            Err(error) => Err(error),
         }
-        chain.require_unpruned(height)
     }
 
     fn describe_step(&self, chain: &Chain, step: CursorStep) -> ApiResult<Option<Value>> {

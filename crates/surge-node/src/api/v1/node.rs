@@ -1,9 +1,10 @@
 //! The routes that describe the node itself. They also answer while it catches up.
 
-use axum::Json;
 use axum::extract::State;
+use axum::{Extension, Json};
 use surge_protocol::{Problem, Readiness};
 
+use crate::api::access::Client;
 use crate::api::error::ApiResult;
 use crate::api::routes::SharedState;
 use crate::api::state::{ApiState, QueryClass, to_unix_ms};
@@ -22,13 +23,23 @@ pub fn read_readiness(state: &ApiState) -> Readiness {
 
 /// Returns the tip, the confirmed block and whether the node is synced.
 #[utoipa::path(get, path = "/v1/status", responses((status = 200, body = NodeStatus)))]
-pub async fn get_status(State(state): SharedState) -> Json<NodeStatus> {
+pub async fn get_status(
+    State(state): SharedState,
+    Extension(client): Extension<Client>,
+) -> Json<NodeStatus> {
     let (view, config, current_slot) = (state.get_view(), &state.config, state.get_current_slot());
     let readiness = read_readiness(&state);
-    let problems = readiness.problems().iter().map(|problem| ProblemReport {
-        cause: problem.get_cause().into(),
-        message: problem.to_string(),
-    });
+    // A foreign page sees only the problems that `/ready` names too, and so none of a pool's keys.
+    let is_visible =
+        |problem: &&Problem| client.is_trusted || !Readiness::new([(*problem).clone()]).is_ready();
+    let problems = readiness
+        .problems()
+        .iter()
+        .filter(is_visible)
+        .map(|problem| ProblemReport {
+            cause: problem.get_cause().into(),
+            message: problem.to_string(),
+        });
     Json(NodeStatus {
         problems: problems.collect(),
         software_version: env!("CARGO_PKG_VERSION").into(),

@@ -1,0 +1,200 @@
+//! Blockfrost's answers for unusual but valid data.
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use surge_crypto::{Hash32, codec};
+use surge_ledger::{
+    Address, AssetId, Datum, ExUnits, Language, Output, RedeemerPointer, RedeemerTag, Script,
+    verify_transaction,
+};
+use surge_plutus::Expression;
+
+use super::*;
+
+impl Fixture {
+    fn include_output(&mut self, address: &Address, datum: Option<Datum>) {
+        let output = Output::with_script(
+            address,
+            &surge_ledger::Value::from_coin(5_000_000),
+            datum,
+            None,
+        );
+        let builder = self.network.begin_payment(self.view.unconfirmed.len());
+        self.include_transactions(&[&self
+            .network
+            .sign_transaction(builder.add_output(output.unwrap()))]);
+    }
+
+    /// Includes a transaction with exactly the CBOR `metadatum_hex` under label 1, and no output.
+    fn include_metadatum(&mut self, metadatum_hex: &str) -> Transaction {
+        let metadata = format!("a101{metadatum_hex}");
+        let (reference, output) = &self.network.funds[self.view.unconfirmed.len()];
+        let hash_hex = |text: &str| Hash32::digest(&hex::decode(text).unwrap());
+        let body = format!(
+            "a40081825820{}{:02x}018002{}075820{}",
+            reference.transaction_id,
+            reference.index,
+            hex::encode(codec::encode(&output.coin())),
+            hash_hex(&metadata)
+        );
+        let key = &self.network.wallet_key;
+        let (public_key, signature) = (
+            hex::encode(key.public_key().0),
+            hex::encode(key.sign(&hash_hex(&body).0).0),
+        );
+        let bytes = hex::decode(format!(
+            "84{body}a10081825820{public_key}5840{signature}f5{metadata}"
+        ));
+        let transaction = verify_transaction(&bytes.unwrap().into()).unwrap();
+        self.include_transactions(&[&transaction]);
+        transaction
+    }
+}
+
+#[tokio::test]
+async fn every_valid_metadatum_has_a_json_form() {
+    let mut fixture = Fixture::start().await;
+    for (cbor, expected) in [
+        ("7f61616162ff", json!("ab")),
+        ("5f41014102ff", json!("0x0102")),
+        ("bf209f0102ff410aa0ff", json!({"-1": [1, 2], "0x0a": {}})),
+        ("3bffffffffffffffff", json!("-18446744073709551616")),
+    ] {
+        let path = format!(
+            "/api/v0/txs/{}/metadata",
+            fixture.include_metadatum(cbor).id()
+        );
+        assert_eq!(
+            fixture.get_json(&path).await,
+            json!([{"label": "1", "json_metadata": expected}])
+        );
+    }
+}
+
+#[tokio::test]
+async fn every_valid_datum_has_an_exact_json_form() {
+    let mut fixture = Fixture::start().await;
+    for (cbor, expected) in [
+        ("c249010000000000000000", r#"{"int":18446744073709551616}"#),
+        ("c349010000000000000000", r#"{"int":-18446744073709551617}"#),
+        ("3b8000000000000000", r#"{"int":-9223372036854775809}"#),
+        (
+            "a1410ac24105",
+            r#"{"map":[{"k":{"bytes":"0a"},"v":{"int":5}}]}"#,
+        ),
+        (
+            "9fd8669f18c880ff01ff",
+            r#"{"list":[{"constructor":200,"fields":[]},{"int":1}]}"#,
+        ),
+    ] {
+        let (bytes, address) = (
+            hex::decode(cbor).unwrap(),
+            fixture.network.wallet_address.clone(),
+        );
+        fixture.include_output(&address, Some(Datum::Inline(&bytes)));
+        let path = format!("/api/v0/scripts/datum/{}", Hash32::digest(&bytes));
+        let response = fixture
+            .begin_request(Method::GET, &path)
+            .send()
+            .await
+            .unwrap();
+        assert_eq!(
+            response.text().await.unwrap(),
+            format!(r#"{{"json_value":{expected}}}"#)
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_byron_address_has_a_balance_outputs_and_a_history() {
+    let mut fixture = Fixture::start().await;
+    let address = Address::from_bytes(&hex::decode("82d818582483581c02020202020202020202020202020202020202020202020202020202a1024101001a5b88b372").unwrap()).unwrap();
+    fixture.include_output(&address, None);
+    let path = format!("/api/v0/addresses/{address}");
+    let description = fixture.get_json(&path).await;
+    assert_eq!(
+        [&description["type"], &description["amount"][0]["quantity"]],
+        ["byron", "5000000"]
+    );
+    for suffix in ["utxos", "transactions"] {
+        let list = fixture.get_json(&format!("{path}/{suffix}")).await;
+        assert_eq!(list.as_array().unwrap().len(), 1);
+    }
+}
+
+#[tokio::test]
+async fn only_an_asset_that_never_existed_is_not_found() {
+    let mut fixture = Fixture::start().await;
+    let (mint, asset, _) = fixture.create_mint(0, 10);
+    let routes = [
+        format!("{asset}/history"),
+        format!("{asset}/transactions"),
+        format!("{asset}/addresses"),
+        format!("policy/{}", asset.policy),
+    ];
+    let paths = routes.map(|route| format!("/api/v0/assets/{route}?page=2"));
+    for path in &paths {
+        assert_eq!(fixture.get_status_code(path).await, 404, "{path}");
+    }
+    fixture.include_transactions(&[&mint, &fixture.create_burn(&mint)]);
+    for path in &paths {
+        assert_eq!(fixture.get_json(path).await, json!([]), "{path}");
+    }
+}
+
+#[tokio::test]
+async fn evaluation_accepts_each_encoding_version_and_script_kind() {
+    let fixture = Fixture::start().await;
+    let script = Expression::create_unit()
+        .wrap_in_lambda()
+        .to_script(Language::V3);
+    let asset = AssetId {
+        policy: Script::from_plutus(Language::V3, &script).hash(),
+        name: Vec::new(),
+    };
+    let pointer = RedeemerPointer {
+        tag: RedeemerTag::Mint,
+        index: 0,
+    };
+    let builder = fixture
+        .network
+        .begin_payment(0)
+        .mint_asset(asset, 1)
+        .add_plutus_script(Language::V3, &script)
+        .set_redeemer(pointer, &[0], ExUnits::default());
+    let bytes = builder.build_with_fee(0, &[]).bytes;
+    let begin_evaluation = |suffix| {
+        fixture.begin_request(Method::POST, &format!("/api/v0/utils/txs/evaluate{suffix}"))
+    };
+    let expected = send_request(begin_evaluation("").body(hex::encode(&bytes))).await;
+    let units = &expected.1["result"]["EvaluationResult"]["mint:0"];
+    assert!(units["steps"].as_u64() > Some(0), "{expected:?}");
+
+    let evaluate_base64 =
+        |suffix| send_request(begin_evaluation(suffix).body(BASE64_STANDARD.encode(&bytes)));
+    assert_eq!(evaluate_base64("?version=5").await, expected);
+    assert_eq!(evaluate_base64("?version=7").await.0, 400);
+    assert_eq!(
+        evaluate_base64("?version=6").await.1["result"],
+        json!([{"validator": {"purpose": "mint", "index": 0}, "budget": {"memory": units["memory"], "cpu": units["steps"]}}])
+    );
+    for (script, is_valid) in [
+        (
+            json!({"native": {"all": [{"1": ["01".repeat(28)]}, {"expiresAt": 9}]}}),
+            true,
+        ),
+        (json!({"plutus:v1": hex::encode(&script)}), true),
+        (json!({"native": {"some": []}}), false),
+    ] {
+        let output = json!({"address": fixture.network.wallet_address, "value": {"coins": 2_000_000}, "script": script});
+        let body = json!({"cbor": hex::encode(&bytes), "additionalUtxoSet": [[{"txId": "11".repeat(32), "index": 0}, output]]});
+        let actual = send_request(begin_evaluation("/utxos").json(&body)).await;
+        assert!(
+            if is_valid {
+                actual == expected
+            } else {
+                actual.0 == 400
+            },
+            "{actual:?}"
+        );
+    }
+}

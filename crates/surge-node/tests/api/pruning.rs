@@ -1,0 +1,90 @@
+//! The history index and the feed on a node that prunes.
+
+use std::time::Duration;
+
+use super::feed::connect_feed;
+use super::*;
+
+const ADMIN_TOKEN: &str = "admin-0123456789abcdef";
+
+impl Fixture {
+    /// Confirms a much later block, and prunes until every block is pruned.
+    pub async fn prune_all_blocks(&mut self) {
+        let content = BlockContent {
+            min_slot: self.view.tip().slot + 10_000,
+            ..Default::default()
+        };
+        self.adopt_block(self.network.extend_chain(self.view.tip(), content));
+        self.confirm_blocks(self.view.unconfirmed.len());
+        let prune_blocks = async {
+            while self.database.read().unwrap().get_pruned_height().unwrap()
+                < self.view.confirmed.height
+            {
+                self.database.prune_history(0).unwrap();
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(60), prune_blocks)
+            .await
+            .unwrap();
+    }
+}
+
+#[tokio::test]
+async fn the_history_survives_pruning_and_a_backup() {
+    let config = toml::from_str(&format!("admin_token = '{ADMIN_TOKEN}'")).unwrap();
+    let mut fixture = Fixture::start_with_config(config).await;
+    let (mint, _, address) = fixture.create_mint(0, 10);
+    let path = format!("/api/v0/addresses/{address}/transactions");
+    fixture.assert_history(&path, &[]).await;
+    // The runtime has one thread, so the indexer sees no new block before the first pruning.
+    fixture.commit_transactions(std::slice::from_ref(&mint), &[]);
+    fixture.prune_all_blocks().await;
+    fixture.assert_history(&path, &[&mint]).await;
+
+    let request = fixture.begin_request(Method::GET, "/v1/admin/backup");
+    let response = request.bearer_auth(ADMIN_TOKEN).send().await.unwrap();
+    let (backup, directory) = (
+        response.bytes().await.unwrap(),
+        tempfile::tempdir().unwrap(),
+    );
+    surge_storage::restore_backup(&backup[..], directory.path(), &fixture.network.config).unwrap();
+    let restored =
+        Fixture::start_in_directory(fixture.network, ApiConfig::default(), directory).await;
+    restored.assert_history(&path, &[&mint]).await;
+}
+
+#[tokio::test]
+async fn a_feed_resumes_after_pruning_unless_it_missed_a_pruned_match() {
+    let mut fixture = Fixture::start().await;
+    let (mint, _, address) = fixture.create_mint(0, 10);
+    let query = format!("addresses={address}&confirmed=true");
+    let mut live = connect_feed(&fixture, &query, "").await;
+    let first_id = live.last_id.clone();
+    fixture.include_transactions(&[&fixture.network.create_payment(1)]);
+    fixture.prune_all_blocks().await;
+    while !live.last_id.starts_with("2-2-") {
+        assert_eq!(live.read_message().await, None);
+    }
+
+    fixture.include_transactions(&[&mint]);
+    fixture.confirm_blocks(1);
+    for (suffix, last_id) in [
+        ("", &*first_id),
+        ("", &live.last_id),
+        ("&from_height=1", ""),
+    ] {
+        let mut resumed = connect_feed(&fixture, &format!("{query}{suffix}"), last_id).await;
+        assert_eq!(
+            resumed.read_event().await["transactions"][0]["id"],
+            json!(mint.id())
+        );
+    }
+    fixture.prune_all_blocks().await;
+    assert_eq!(
+        fixture
+            .get_status_code(&format!("/v1/feed?{query}&from_height=1"))
+            .await,
+        410
+    );
+}
