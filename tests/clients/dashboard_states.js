@@ -1,4 +1,5 @@
 // Shows the dashboard the states that a healthy devnet lacks, by replacing the node's responses.
+import assert from "node:assert/strict";
 import { testDashboard } from "./browser.js";
 
 const [TRANSACTION_ID, BLOCK_HASH] = ["ab".repeat(32), "cd".repeat(32)];
@@ -24,6 +25,17 @@ await testDashboard(async ({ page, waitForText, submitForm, expectLookup, saveSc
   await setResponse(statusPath, { status: "confirmed", ...inclusion });
   await setError(contentsPath, 410, "this node has pruned the transactions");
   await waitForText("#result", /confirmed.*Pruned: this node has pruned/);
+  await setError(statusPath, 429, "this client has exceeded its rate limit");
+  await waitForText("#result", /This result is stale.*rate limit.*confirmed/);
+  await setResponse(statusPath, { status: "failed", final: false, ...inclusion });
+  await waitForText("#result", /failed.*A rollback can still undo this/);
+  await setResponse(statusPath, { status: "confirmed", ...inclusion });
+
+  const times = { announced_at_ms: 1, validated_at_ms: 2, certified_at_ms: 3 };
+  const endorserBlock = { announcement_id: BLOCK_HASH, issuer: "ef".repeat(28), transaction_count: 12_000, transaction_bytes: 6e6, ...times };
+  await setResponse("v1/activity", { endorser_blocks: [endorserBlock], peers: [] });
+  await waitForText("#endorser-blocks td", "certified");
+  assert.ok(await page.locator("section:has(#endorser-blocks)").evaluate((section) => section.scrollWidth === section.clientWidth));
 
   const [status, block] = [await getJson("v1/status"), await getJson("v1/blocks/0")];
   const tip = { ...block, hash: BLOCK_HASH, height: 9000 };
@@ -34,6 +46,8 @@ await testDashboard(async ({ page, waitForText, submitForm, expectLookup, saveSc
   await waitForText("#error", /the disk is nearly full.*Backfill.*40 blocks/);
   await waitForText("#blocks", "9,000");
   await saveScreenshot("backfill");
+  await setError("v1/activity", 503, "the query queue is full");
+  await waitForText("#error", /disk_full: the disk is nearly full.*the query queue is full/);
 
   await expectLookup(BLOCK_HASH, "Block 9,000");
   await page.unrouteAll({ behavior: "wait" });

@@ -26,6 +26,7 @@ def test_dashboard_behind_a_tls_proxy(devnet, tls_proxy, tmp_path):
             TRANSACTION=transaction.to_cbor_hex(),
             FEE=f"{transaction.transaction_body.fee / ADA:.6f} ada",
             RECEIVER=str(receiver),
+            FAUCET=str(devnet.faucet.address),
             METADATA=markup,
             OUTPUT_DIRECTORY=str(tmp_path),
         )

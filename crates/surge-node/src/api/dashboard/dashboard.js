@@ -2,11 +2,12 @@
 
 import { fetchJson, fetchPath, fetchText, getToken, setToken } from "./api.js";
 import { CHART_DURATION_MS, drawChart } from "./chart.js";
-import { createElement, createTable, findElement, formatCount, formatSeconds, linkBlock, shortenHash, updateChildren, updateText } from "./elements.js";
+import { createElement, createTable, findElement, formatCount, formatSeconds, linkBlock, linkPool, shortenHash, updateChildren, updateText } from "./elements.js";
 import { refreshLookup, startLookup } from "./lookup.js";
 
 const POLL_INTERVAL_MS = 1000;
 const ROW_COUNT = 12;
+const EB_STAGES = ["announced", "validated", "voted", "certified", "committed"];
 const WRONG_TOKEN_MESSAGE = "The node does not know this token.";
 
 const samples = [];
@@ -62,7 +63,8 @@ function drawTables(status, activity, blocks) {
   const formatDelay = (field) => (eb) => eb[field] && formatSeconds(eb[field] - eb.announced_at_ms);
   drawTable("#endorser-blocks", activity.endorser_blocks.slice(0, ROW_COUNT), (eb) => eb.announcement_id, {
     Announcement: (eb) => shortenHash(eb.announcement_id),
-    Pool: (eb) => shortenHash(eb.issuer),
+    Stage: (eb) => EB_STAGES.findLast((stage) => eb[`${stage}_at_ms`]),
+    Pool: (eb) => linkPool(eb.issuer),
     Transactions: (eb) => formatCount(eb.transaction_count),
     Size: (eb) => `${(eb.transaction_bytes / 1e6).toFixed(2)} MB`,
     Validated: formatDelay("validated_at_ms"),
@@ -71,7 +73,7 @@ function drawTables(status, activity, blocks) {
     "Signer stake": (eb) => eb.signer_fraction && `${(eb.signer_fraction * 100).toFixed(0)}%`,
     Committed: formatDelay("committed_at_ms"),
     Block: (eb) => eb.block_height && linkBlock(eb.block_height),
-  });
+  }, ["Stage", "Transactions", "Block"]);
   drawTable("#blocks", blocks, (block) => block.hash, {
     Height: (block) => linkBlock(block.height),
     Hash: (block) => shortenHash(block.hash),
@@ -79,13 +81,13 @@ function drawTables(status, activity, blocks) {
     Transactions: (block) => formatCount(block.transaction_count),
     EBs: (block) => block.endorser_blocks.length,
     Status: (block) => (block.height <= status.confirmed.height ? "confirmed" : "included"),
-  });
+  }, ["Height", "Age", "Transactions", "Status"]);
   drawTable("#peers", activity.peers, (peer) => peer.node_key, {
     Address: (peer) => peer.address,
     Key: (peer) => shortenHash(peer.node_key),
     Direction: (peer) => (peer.outbound ? "outbound" : "inbound"),
     "Round trip": (peer) => `${peer.round_trip_ms} ms`,
-  });
+  }, ["Address", "Direction", "Round trip"]);
 }
 
 function showState(label, messages, isCurrent) {
@@ -96,20 +98,25 @@ function showState(label, messages, isCurrent) {
 }
 
 async function refreshOverview() {
+  let [label, messages] = [undefined, []];
   try {
-    const [response, activity, metrics] = await Promise.all([fetchPath("v1/status"), fetchJson("v1/activity"), fetchText("metrics")]);
+    // The problems must appear even if the node cannot answer the other requests.
+    const response = await fetchPath("v1/status");
     const status = await response.json();
-    const messages = status.problems.map((problem) => problem.message);
+    label = status.synced ? (status.problems.length ? "needs attention" : "synced") : "not synced";
+    messages = status.problems.map(({ cause, message }) => `${cause}: ${message}`);
     if (response.headers.has("surge-token")) messages.push(WRONG_TOKEN_MESSAGE);
     if (status.backfill_block_count) messages.push(`Backfill: the node is still fetching the transactions of ${formatCount(status.backfill_block_count)} blocks.`);
-    showState(status.synced ? (status.problems.length ? "needs attention" : "synced") : "not synced", messages, true);
-    addSample(status, metrics);
     updateText("#chain", `${status.chain_rule} · epoch ${status.epoch} · version ${status.software_version}, protocol ${status.protocol_version}`);
+    const [activity, metrics] = await Promise.all([fetchJson("v1/activity"), fetchText("metrics")]);
+    showState(label, messages, true);
+    addSample(status, metrics);
     drawSummary(status, activity);
     drawTables(status, activity, await fetchRecentBlocks(status.tip.hash));
   } catch (error) {
-    if (error.status === 401) showState("token required", [getToken() ? WRONG_TOKEN_MESSAGE : "Enter an API token."], false);
-    else showState(error.status ? "no data" : "disconnected", [error.message], false);
+    if (error.status === 401) showState("token required", [...messages, getToken() ? WRONG_TOKEN_MESSAGE : "Enter an API token."], false);
+    else if (error.status === 429) showState("rate limited", [...messages, error.message], false);
+    else showState(error.status || label ? "no data" : "disconnected", [...messages, error.message], false);
   }
 }
 

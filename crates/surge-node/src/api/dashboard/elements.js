@@ -16,10 +16,15 @@ export const createSvgElement = createFactory("http://www.w3.org/2000/svg");
 export const shortenHash = (hash) => createElement("code", { title: hash }, hash.slice(0, 10));
 export const createLink = (query, label) => createElement("a", { href: `#${query}` }, label);
 export const linkBlock = (height) => createLink(height, formatCount(height));
+export const linkPool = (id) => createLink(id, shortenHash(id));
 
-/** `columns` maps each heading to a function from an item to its cell. `getKey` identifies a row. */
-export function createTable(items, getKey, columns) {
-  const createRow = (key, tag, cells) => createElement("tr", { "data-key": key }, ...cells.map((cell) => createElement(tag, {}, cell)));
+/**
+ * `columns` maps each heading to a function from an item to its cell. `getKey` identifies a row.
+ * A narrow screen shows only `narrowHeadings`.
+ */
+export function createTable(items, getKey, columns, narrowHeadings = Object.keys(columns)) {
+  const classes = Object.keys(columns).map((heading) => (items.length && !narrowHeadings.includes(heading) ? "detail" : ""));
+  const createRow = (key, tag, cells) => createElement("tr", { "data-key": key }, ...cells.map((cell, index) => createElement(tag, { class: classes[index] }, cell)));
   const rows = items.map((item) => createRow(getKey(item), "td", Object.values(columns).map((getCell) => getCell(item) ?? "–")));
   return createElement("table", {}, createRow("", "th", items.length ? Object.keys(columns) : ["None"]), ...rows);
 }

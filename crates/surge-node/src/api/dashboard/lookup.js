@@ -1,6 +1,6 @@
-// The view of the block, transaction or address that the URL's fragment names: `#query` or `#query/page`.
+// The view of the block, transaction, address, pool or metrics that the URL's fragment names: `#query` or `#query/page`.
 
-import { fetchJson, fetchText } from "./api.js";
+import { fetchJson, fetchText, isTransient } from "./api.js";
 import { createElement, createLink, createTable, findElement, formatCount, linkBlock, shortenHash, updateChildren } from "./elements.js";
 
 const PAGE_SIZE = 20;
@@ -10,18 +10,30 @@ const STATUS_NOTES = {
   confirmed: "This is final.",
 };
 
-// The responses that cannot change, for the current query.
+// The responses for the current query, by path.
 const cache = new Map();
 let lastRequestId = 0;
+// The fragment whose result is open, the function that described it, and the time of that answer.
+let openResult = null;
 
-async function fetchOnce(path, fetchBody = fetchJson) {
-  if (!cache.has(path)) cache.set(path, await fetchBody(path));
-  return cache.get(path);
+/** Fetches `path` again only when `version` changes. */
+async function fetchOnce(path, fetchBody = fetchJson, version = "") {
+  if (cache.get(path)?.version === version) return cache.get(path).body;
+  const body = await fetchBody(path);
+  cache.set(path, { version, body });
+  return body;
 }
+
+const createError = (status, message) => Object.assign(new Error(message), { status });
+const ignoreAbsence = (error) => (error.status === 404 ? null : Promise.reject(error));
 
 const createCode = (text) => createElement("code", {}, text);
 const createHeading = (text) => createElement("h3", {}, text);
 const createNote = (text) => createElement("p", { class: "muted" }, text);
+const formatTime = (timeMs) => `${new Date(timeMs).toISOString().slice(0, 19).replace("T", " ")} UTC`;
+const linkId = (id) => createLink(id, createCode(id));
+// The node has no lookup for a Byron address.
+const linkAddress = ({ address }) => (address.startsWith("addr") ? linkId(address) : createCode(address));
 const formatAda = (lovelace) => `${formatCount(BigInt(lovelace) / 1_000_000n)}.${String(BigInt(lovelace) % 1_000_000n).padStart(6, "0")} ada`;
 
 function describeMissingData(error) {
@@ -34,7 +46,7 @@ function createFields(fields) {
 }
 
 function createStatus(status, note = STATUS_NOTES[status]) {
-  return createElement("span", {}, createElement("span", { id: "lookup-status", class: status === "confirmed" ? "badge good" : "badge" }, status), ` ${note}`);
+  return createElement("span", {}, createElement("span", { id: "lookup-status", class: `badge ${status === "confirmed" ? "good" : status}` }, status), ` ${note}`);
 }
 
 function formatAmount({ unit, quantity }) {
@@ -43,9 +55,11 @@ function formatAmount({ unit, quantity }) {
   return `${formatCount(BigInt(quantity))} ${/^[ -~]*$/.test(name) ? name : unit.slice(56)} (policy ${unit.slice(0, 8)})`;
 }
 
+const createAmount = (amount) => createElement("div", { title: amount.unit }, formatAmount(amount));
+
 function createOutputList(outputs, getLink) {
   const createItem = (output) => {
-    const amounts = output.amount.map((amount) => createElement("div", { title: amount.unit }, formatAmount(amount)));
+    const amounts = output.amount.map(createAmount);
     const role = ["collateral", "reference"].filter((name) => output[name]).map((name) => ` (${name})`);
     return createElement("li", { "data-key": `${output.tx_hash}#${output.output_index}` }, createElement("div", {}, getLink(output), ...role), createElement("div", {}, ...amounts));
   };
@@ -59,10 +73,10 @@ function createPager(query, page, hasNextPage) {
 
 async function describeBlock(query, page) {
   // A block that is fetched after the status, at or below its confirmed height, is final.
-  const { confirmed } = await fetchJson("v1/status");
+  const { confirmed, start_time_ms, slot_length_ms } = await fetchJson("v1/status");
   const block = await fetchJson(`v1/blocks/${query}`);
   const describeIds = (ids) => [
-    createTable(ids, (id) => id, { Id: (id) => createLink(id, createCode(id)) }),
+    createTable(ids, (id) => id, { Id: linkId }),
     createPager(query, page, page * PAGE_SIZE < block.transaction_count),
   ];
   return [
@@ -71,8 +85,9 @@ async function describeBlock(query, page) {
       Status: createStatus(block.height <= confirmed.height ? "confirmed" : "included"),
       Hash: createCode(block.hash),
       Parent: block.parent_hash && createLink(block.parent_hash, shortenHash(block.parent_hash)),
+      Time: formatTime(start_time_ms + block.slot * slot_length_ms),
       Slot: formatCount(block.slot),
-      Pool: block.issuer && createCode(block.issuer),
+      Pool: block.issuer && linkId(block.issuer),
       "State hash": createCode(block.state_hash),
       "Endorser blocks": block.endorser_blocks.length,
       Body: block.void ? "Void: it failed execution, so the block applies nothing." : null,
@@ -82,57 +97,133 @@ async function describeBlock(query, page) {
   ];
 }
 
+function getStatusNote({ status, reason, final }) {
+  if (status === "expired") return `${reason}. ${final ? "It can never land." : "It may still land on another fork."}`;
+  if (status === "failed") return `A script rejected it, so the block took its collateral and made none of its payments. ${STATUS_NOTES[final ? "confirmed" : "included"]}`;
+  return STATUS_NOTES[status];
+}
+
 async function describeTransaction(id) {
   const report = await fetchJson(`v1/transactions/${id}`);
-  const isExpired = report.status === "expired";
-  const linkAddress = ({ address }) => createLink(address, createCode(address));
-  const describeContents = async () => {
-    const { inputs, outputs, fees } = await fetchOnce(`pending/api/v0/txs/${id}/utxos`);
-    const elements = [createFields({ Fee: formatAda(fees) }), createHeading("Inputs"), createOutputList(inputs, linkAddress), createHeading("Outputs"), createOutputList(outputs, linkAddress)];
-    if (!report.block_hash) return elements;
-    const notation = await fetchOnce(`v1/transactions/${id}/diagnostic`, fetchText);
-    return [...elements, createElement("details", {}, createElement("summary", {}, "CBOR and metadata"), createElement("pre", {}, notation))];
-  };
+  const describeNotation = (notation) => [createElement("details", {}, createElement("summary", {}, "CBOR and metadata"), createElement("pre", {}, notation))];
+  const describeContents = async ({ inputs, outputs, fees }) => [
+    createFields({ [report.status === "failed" ? "Collateral taken" : "Fee"]: formatAda(fees) }),
+    createHeading("Inputs"),
+    createOutputList(inputs, linkAddress),
+    createHeading("Outputs"),
+    createOutputList(outputs, linkAddress),
+    ...(report.block_hash ? await fetchOnce(`v1/transactions/${id}/diagnostic`, fetchText).then(describeNotation, describeMissingData) : []),
+  ];
   return [
     createElement("h2", {}, "Transaction"),
     createFields({
-      Status: createStatus(report.status, isExpired ? `${report.reason}. ${report.final ? "It can never land." : "It may still land on another fork."}` : undefined),
+      Status: createStatus(report.status, getStatusNote(report)),
       Id: createCode(id),
       Block: report.block_hash && createElement("span", {}, linkBlock(report.block_height), `, at depth ${formatCount(report.depth)}`),
     }),
-    ...(isExpired ? [] : await describeContents().catch(describeMissingData)),
+    ...(report.status === "expired" ? [] : await fetchOnce(`pending/api/v0/txs/${id}/utxos`).then(describeContents, describeMissingData)),
   ];
 }
 
+async function describeGenesisEntry(id, page) {
+  const { inputs, outputs } = await fetchOnce(`api/v0/txs/${id}/utxos`);
+  if (inputs.length) throw createError(503, "The node has not reported this transaction's status yet.");
+  return [
+    createElement("h2", {}, "Genesis outputs"),
+    createFields({ Status: createStatus("confirmed", "The genesis file creates them."), Id: createCode(id), Block: linkBlock(0) }),
+    createHeading(`Outputs: ${formatCount(outputs.length)}`),
+    createOutputList(outputs.slice((page - 1) * PAGE_SIZE, page * PAGE_SIZE), linkAddress),
+    createPager(id, page, page * PAGE_SIZE < outputs.length),
+  ];
+}
+
+function describeBalance({ amount, stake_address }) {
+  const omission = amount.length > PAGE_SIZE ? `and ${formatCount(amount.length - PAGE_SIZE)} more assets` : "";
+  return [createFields({ Balance: createElement("div", {}, ...amount.slice(0, PAGE_SIZE).map(createAmount), omission), Account: stake_address && linkId(stake_address) })];
+}
+
+function describeAccount(account) {
+  if (!account) return [createNote("This account is not registered.")];
+  return [createFields({ Stake: formatAda(account.stake), Rewards: formatAda(account.rewards), Pool: account.pool_id && linkId(account.pool_id) })];
+}
+
 async function describeAddress(address, page) {
-  const outputs = await fetchJson(`api/v0/addresses/${address}/utxos?order=desc&count=${PAGE_SIZE}&page=${page}`);
+  // A balance reads every output of the address, so it is fetched once per block.
+  const { tip, synced } = await fetchJson("v1/status");
+  const fetchAtTip = (path) => fetchOnce(path, fetchJson, `${tip.hash} ${synced}`);
+  const outputs = await fetchAtTip(`api/v0/addresses/${address}/utxos?order=desc&count=${PAGE_SIZE}&page=${page}`);
+  const summary = address.startsWith("stake")
+    ? fetchAtTip(`v1/accounts/${address}`).catch(ignoreAbsence).then(describeAccount)
+    : fetchAtTip(`api/v0/addresses/${address}`).then(describeBalance);
   return [
     createElement("h2", {}, "Address"),
     createCode(address),
+    ...(await summary),
     createHeading("Unspent outputs, newest first"),
     createOutputList(outputs, (output) => createLink(output.tx_hash, createCode(`${output.tx_hash}#${output.output_index}`))),
     createPager(address, page, outputs.length === PAGE_SIZE),
   ];
 }
 
-async function describeQuery(query, page) {
-  const handleAbsence = (describe) => (error) => (error.status === 404 ? describe() : Promise.reject(error));
-  if (/^[0-9a-f]{64}$/.test(query)) {
-    const message = "No block of this node's chain and no transaction that it knows has this hash. A rollback removes a block.";
-    return describeBlock(query, page).catch(handleAbsence(() => describeTransaction(query))).catch(handleAbsence(() => Promise.reject(new Error(message))));
+async function describePool(id) {
+  const pool = await fetchJson(`v1/pools/${id}`).catch(ignoreAbsence);
+  if (!pool) return [createElement("h2", {}, "Pool"), createCode(id), createNote("No pool with this id is registered now. One that has forged blocks has since retired.")];
+  return [
+    createElement("h2", {}, "Pool"),
+    createFields({
+      Id: createCode(pool.id),
+      "Active stake": formatAda(pool.active_stake),
+      "Live stake": formatAda(pool.live_stake),
+      Delegators: formatCount(pool.delegator_count),
+      Blocks: `${formatCount(pool.block_count)} in this epoch`,
+      Pledge: formatAda(pool.pledge),
+      Cost: formatAda(pool.cost),
+      Margin: `${(pool.margin * 100).toFixed(2)}%`,
+      Account: linkId(pool.reward_address),
+      Retirement: pool.retirement_epoch && `epoch ${pool.retirement_epoch}`,
+    }),
+  ];
+}
+
+const describeMetrics = async () => [createElement("h2", {}, "Metrics"), createElement("pre", { id: "metrics" }, await fetchText("metrics"))];
+
+/** Returns the functions that may describe `query`, in the order in which to try them. */
+function listDescribers(query) {
+  if (query === "metrics") return [describeMetrics];
+  if (/^[0-9a-f]{64}$/.test(query)) return [describeBlock, describeTransaction, describeGenesisEntry];
+  if (/^([0-9a-f]{56}|pool1[a-z0-9]+)$/.test(query)) return [describePool];
+  if (/^(\d+|latest)$/.test(query)) return [describeBlock];
+  if (/^[a-z_]+1[a-z0-9]+$/.test(query) && !/^[0-9a-f]+$/.test(query)) return [describeAddress];
+  throw createError(400, "Enter a block height, a hash of 64 hexadecimal digits, a pool id or a bech32 address.");
+}
+
+async function describeFragment(fragment) {
+  const [[query, page = 1], errors] = [fragment.split("/"), []];
+  const describers = listDescribers(query);
+  for (const describe of openResult?.fragment === fragment ? [openResult.describe] : describers) {
+    try {
+      return { describe, elements: await describe(query, Number(page)) };
+    } catch (error) {
+      if (![404, 410, 503].includes(error.status)) throw error;
+      errors.push(error);
+    }
   }
-  if (/^(\d+|latest)$/.test(query)) return describeBlock(query, page);
-  if (/^[a-z_]+1[a-z0-9]+$/.test(query) && !/^[0-9a-f]+$/.test(query)) return describeAddress(query, page);
-  throw new Error("Enter a block height, a hash of 64 hexadecimal digits, or a bech32 address.");
+  const absence = createError(404, "No block of this node's chain and no transaction that it knows has this hash. A rollback removes a block.");
+  throw errors.find((error) => error.status !== 404 || describers.length === 1) ?? absence;
 }
 
 export async function refreshLookup() {
-  const [[query, page = 1], requestId] = [location.hash.slice(1).toLowerCase().split("/"), ++lastRequestId];
-  const describeError = (error) => [createElement("h2", {}, error.status >= 500 ? "Not available yet" : "No result"), createNote(error.message)];
-  const elements = query ? await describeQuery(query, Number(page)).catch(describeError) : [];
+  const [fragment, requestId] = [location.hash.slice(1).toLowerCase(), ++lastRequestId];
+  const { describe, elements = [], error } = fragment ? await describeFragment(fragment).catch((error) => ({ error })) : {};
   if (requestId !== lastRequestId) return;
-  findElement("#result").hidden = !query;
-  updateChildren(findElement("#result"), [createElement("div", { "data-key": query }, ...elements)]);
+  const isStale = Boolean(error && isTransient(error) && openResult?.fragment === fragment);
+  findElement("#result").hidden = !fragment;
+  findElement("#result-body").classList.toggle("stale", isStale);
+  updateChildren(findElement("#result-warning"), isStale ? [createElement("p", {}, `This result is stale, from ${formatTime(openResult.timeMs)}: ${error.message}`)] : []);
+  if (isStale) return;
+  openResult = describe && { fragment, describe, timeMs: Date.now() };
+  if (error) elements.push(createElement("h2", {}, isTransient(error) ? "Not available yet" : "No result"), createNote(error.message));
+  updateChildren(findElement("#result-body"), [createElement("div", { "data-key": fragment.split("/")[0] }, ...elements)]);
 }
 
 export function startLookup() {
