@@ -84,6 +84,32 @@ fn devnet_resumes_its_chain_and_a_wiped_node_rejoins_from_another_directory() {
     check_history_guards(&workspace, "net/node-0/config.toml");
 }
 
+#[test]
+fn first_port_sets_the_ports_and_must_be_free() {
+    let workspace = Workspace::new();
+    let endpoints =
+        surge_testbed::process::allocate_loopback_endpoints([0; 2].into_iter()).unwrap();
+    let options = format!("--nodes 2 --first-port {}", endpoints[0].address.port());
+    let listener = std::net::TcpListener::bind(endpoints[1].address).unwrap();
+    let expected_message = format!("cannot bind port {}", endpoints[1].address.port());
+    assert!(
+        workspace
+            .run(&format!("devnet --dir net {options}"), 2)
+            .contains(&expected_message)
+    );
+    drop(listener);
+    let (devnet, nodes) = start_devnet(&workspace, &options);
+    for (node, endpoint) in nodes.iter().zip(&endpoints) {
+        assert_eq!(node["api_url"], endpoint.api_url());
+    }
+    assert!(devnet.stop(Signal::TERM).success());
+    assert!(
+        workspace
+            .run("devnet --dir net --first-port 9000", 2)
+            .contains("was created with")
+    );
+}
+
 /// `config_file` must be that of a stopped node that has confirmed a block.
 fn check_history_guards(workspace: &Workspace, config_file: &str) {
     let reset = format!("reset-signing-record --config {config_file}");

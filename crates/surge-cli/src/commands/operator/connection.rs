@@ -1,5 +1,7 @@
 //! The options that select a node, and waiting for a transaction on it.
 
+use std::collections::BTreeSet;
+use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -9,6 +11,7 @@ use surge_testbed::driver::NodeApi;
 use tokio::time::Instant;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const PROBLEM_POLL_INTERVAL: Duration = Duration::from_secs(5);
 /// How long a command waits for a node that is catching up or overloaded.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -53,8 +56,28 @@ pub enum TargetStatus {
     Confirmed,
 }
 
-/// Polls until transaction `id` reaches `target`. Fails once it has finally expired or after
-/// `timeout`, but not while the node is restarting or has yet to see the transaction.
+/// Prints a warning for each problem of the node whose cause this process has not printed yet.
+pub async fn report_problems(api: &NodeApi) {
+    static REPORTED_CAUSES: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
+    // If the node does not answer, the command's own request reports that.
+    let status = api
+        .clone()
+        .with_retry_timeout(Duration::ZERO)
+        .get_status()
+        .await;
+    let mut reported_causes = REPORTED_CAUSES.lock().expect("no holder panics");
+    for problem in status.into_iter().flat_map(|status| status.problems) {
+        if reported_causes.insert(problem.cause.clone()) {
+            eprintln!(
+                "warning: the node reports {}: {}",
+                problem.cause, problem.message
+            );
+        }
+    }
+}
+
+/// Polls until transaction `id` reaches `target`. Fails once it has finally expired or failed, or
+/// after `timeout`, but not while the node is restarting or has yet to see the transaction.
 pub async fn wait_for_status(
     api: &NodeApi,
     id: TransactionId,
@@ -62,15 +85,20 @@ pub async fn wait_for_status(
     timeout: Duration,
 ) -> Result<TransactionReport> {
     let start = Instant::now();
+    let mut next_problem_poll = start;
     loop {
         let last_answer = match api
             .get_json::<TransactionReport>(&format!("/v1/transactions/{id}"))
             .await
         {
-            Ok(report) if get_progress(&report)? >= Some(target) => return Ok(report),
+            Ok(report) if get_progress(&report, target)? >= Some(target) => return Ok(report),
             Ok(report) => serde_json::to_string(&report)?,
             Err(error) => format!("{error:#}"),
         };
+        if Instant::now() >= next_problem_poll {
+            report_problems(api).await;
+            next_problem_poll = Instant::now() + PROBLEM_POLL_INTERVAL;
+        }
         if start.elapsed() >= timeout {
             bail!(
                 "timeout after {timeout:?} waiting for transaction {id}; last answer: {last_answer}"
@@ -80,20 +108,30 @@ pub async fn wait_for_status(
     }
 }
 
-fn get_progress(report: &TransactionReport) -> Result<Option<TargetStatus>> {
+fn get_progress(report: &TransactionReport, target: TargetStatus) -> Result<Option<TargetStatus>> {
     Ok(match &report.status {
         TransactionStatus::Pending => Some(TargetStatus::Pending),
         TransactionStatus::Included(_) => Some(TargetStatus::Included),
         TransactionStatus::Confirmed(_) => Some(TargetStatus::Confirmed),
+        TransactionStatus::Failed {
+            inclusion,
+            is_final,
+        } if *is_final || target < TargetStatus::Confirmed => bail!(
+            "transaction {} failed: a script rejected it, so block {} took its collateral and made none of its payments; {}",
+            report.id,
+            inclusion.block_height,
+            if *is_final {
+                "this is final"
+            } else {
+                "a rollback can still undo this"
+            }
+        ),
         TransactionStatus::Expired {
             reason,
             is_final: true,
         } => bail!("transaction {} expired: {reason}", report.id),
-        TransactionStatus::Failed { is_final: true, .. } => {
-            bail!("transaction {} failed", report.id)
-        }
-        TransactionStatus::Expired { .. }
-        | TransactionStatus::Failed { .. }
+        TransactionStatus::Failed { .. }
+        | TransactionStatus::Expired { .. }
         | TransactionStatus::Unknown
         | TransactionStatus::Unavailable => None,
     })

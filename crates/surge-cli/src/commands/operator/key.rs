@@ -1,5 +1,6 @@
 //! `surge key`, and the keys of a wallet.
 
+use std::fs::File;
 use std::path::PathBuf;
 
 use anyhow::Result;
@@ -82,6 +83,13 @@ impl WalletFiles {
                 .map(|path| read_signing_key(path, KeyRole::Stake))
                 .transpose()?,
         })
+    }
+
+    /// Blocks until no other process holds the lock. Dropping the result releases it.
+    pub fn lock_payment_key(&self) -> Result<File> {
+        let file = File::open(&self.payment_key)?;
+        file.lock()?;
+        Ok(file)
     }
 
     fn create_keys(&self) -> Result<()> {

@@ -1,6 +1,10 @@
 //! Commands for pool operators and wallet users. `docs/pools.md` describes the procedures.
 
+mod built_files;
 mod connection;
+mod effects;
+mod funding;
+mod kes;
 mod key;
 mod pool;
 mod pool_files;

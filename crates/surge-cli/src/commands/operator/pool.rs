@@ -14,15 +14,15 @@ use surge_node::read_json;
 use surge_testbed::key_file::KeyRole;
 use surge_testbed::process::write_json;
 
+use super::kes::KesOptions;
 use super::parse_assignment;
-use super::pool_files::{NODE_KEYS_FILE, PoolDirectory, PoolSecrets, check_absent};
+use super::pool_files::{NODE_KEYS_FILE, PoolDirectory, PoolSecrets};
 use super::schedule::ScheduleCommand;
-use super::stake::add_delegation;
+use super::stake::{add_delegation, create_withdrawal};
 use super::transaction::TransactionFile;
 use super::wallet::{Wallet, WalletOptions};
 
 const BASIS_POINTS_PER_UNIT: u64 = 10_000;
-const OFFLINE_VALIDITY_MS: u64 = 24 * 3_600_000;
 
 #[derive(clap::Subcommand)]
 pub enum PoolCommand {
@@ -48,18 +48,26 @@ pub enum PoolCommand {
     /// Replaces the KES key and its operational certificate. It needs no node.
     RotateKes {
         #[command(flatten)]
-        pool: PoolDirectory,
-        /// The chain's genesis file.
+        options: KesOptions,
+        /// Writes the new key to this file, for `install-kes`. Then only `cold.skey` is needed.
         #[arg(long, value_name = "FILE")]
-        genesis: PathBuf,
+        output: Option<PathBuf>,
+    },
+    /// Moves the key of `rotate-kes --output FILE` into `keys.json`, and deletes FILE.
+    InstallKes {
+        #[command(flatten)]
+        options: KesOptions,
+        file: PathBuf,
     },
     /// Generates new keys for a directory that has only `cold.skey`. Run `update` afterwards.
-    Recover {
+    Recover(KesOptions),
+    /// Moves the rewards of the pool's account to the wallet.
+    Withdraw {
+        /// Also closes the account and recovers its deposit.
+        #[arg(long)]
+        deregister: bool,
         #[command(flatten)]
-        pool: PoolDirectory,
-        /// The chain's genesis file.
-        #[arg(long, value_name = "FILE")]
-        genesis: PathBuf,
+        signers: Signers,
     },
     /// Prints the upcoming slots that the pool leads.
     Schedule(ScheduleCommand),
@@ -140,16 +148,34 @@ impl PoolCommand {
                     )
                     .await?;
             }
-            Self::RotateKes { pool, genesis } => {
-                pool.replace_kes_key(&read_json(&genesis)?)?;
-                eprintln!("Reload the node with the new {NODE_KEYS_FILE}.");
+            Self::RotateKes {
+                options,
+                output: None,
+            } => options.rotate_key()?,
+            Self::RotateKes {
+                options,
+                output: Some(path),
+            } => options.export_key(&path)?,
+            Self::InstallKes { options, file } => options.install_key(&file)?,
+            Self::Recover(options) => {
+                println!("{}", options.pool.recover_keys(options.issue_key(0)?)?)
             }
-            Self::Recover { pool, genesis } => {
-                println!("{}", pool.recover_keys(&read_json(&genesis)?)?)
+            Self::Withdraw {
+                deregister,
+                signers,
+            } => {
+                let (authority, wallet) = signers.open_wallet().await?;
+                let builder =
+                    create_withdrawal(&wallet, authority.get_reward_address(&wallet)?, deregister)
+                        .await?;
+                authority
+                    .send_transaction(&wallet, builder, vec![KeyRole::Stake])
+                    .await?;
             }
             Self::Schedule(command) => command.run().await?,
             Self::RotateVotingKey(signers) => {
                 let (authority, mut secrets, wallet) = signers.open().await?;
+                find_pool(&wallet, &secrets).await?;
                 // The key is on disk before the chain can expect it.
                 secrets.add_voting_key()?;
                 authority
@@ -190,18 +216,27 @@ impl PoolCommand {
 impl Signers {
     async fn open(self) -> Result<(Authority, PoolSecrets, Wallet)> {
         let secrets = self.authority.pool.read_secrets()?;
-        let wallet = match &self.authority.build {
-            Some(path) => {
-                check_absent(path)?;
-                self.wallet.open_with_validity(OFFLINE_VALIDITY_MS).await?
-            }
-            None => self.wallet.open().await?,
-        };
-        Ok((self.authority, secrets, wallet))
+        let (authority, wallet) = self.open_wallet().await?;
+        Ok((authority, secrets, wallet))
+    }
+
+    async fn open_wallet(self) -> Result<(Authority, Wallet)> {
+        let wallet = self
+            .wallet
+            .open_for_file(self.authority.build.clone())
+            .await?;
+        Ok((self.authority, wallet))
     }
 }
 
 impl Authority {
+    fn get_reward_address(&self, wallet: &Wallet) -> Result<RewardAddress> {
+        Ok(RewardAddress {
+            network_id: wallet.network_id(),
+            credential: Credential::Key(self.pool.read_owner()?),
+        })
+    }
+
     async fn send_action(&self, wallet: &Wallet, action: StakeAction) -> Result<()> {
         let builder = TransactionBuilder::new().add_stake_action(action);
         self.send_transaction(wallet, builder, vec![KeyRole::Cold])
@@ -214,13 +249,17 @@ impl Authority {
         builder: TransactionBuilder,
         missing_signers: Vec<KeyRole>,
     ) -> Result<()> {
-        let unsigned = wallet
+        let funded = wallet
             .balance_transaction(builder, 1 + missing_signers.len())
             .await?;
-        let cbor = unsigned.sign(&[&wallet.keys.payment]).bytes.into();
         let mut file = TransactionFile {
-            cbor,
+            cbor: funded
+                .transaction
+                .sign(&[&wallet.keys.payment])
+                .bytes
+                .into(),
             missing_signers,
+            input_lovelace: Some(funded.inputs.iter().map(|input| input.output.coin()).sum()),
         };
         if let Some(path) = &self.build {
             return write_json(path, &file);
@@ -230,14 +269,22 @@ impl Authority {
     }
 }
 
+/// Returns the registration of the pool of `secrets`, and fails if it has replaced those keys.
+async fn find_pool(wallet: &Wallet, secrets: &PoolSecrets) -> Result<Option<Pool>> {
+    let pool = wallet
+        .api
+        .find_json(&format!("/v1/pools/{}", secrets.keys.pool_id))
+        .await?;
+    pool.iter()
+        .try_for_each(|pool| secrets.check_not_replaced(pool))?;
+    Ok(pool)
+}
+
 /// Registers the pool, its keys and its owner's delegation in one transaction.
 async fn register_pool(terms: PoolTerms, signers: Signers) -> Result<()> {
     let (authority, secrets, wallet) = signers.open().await?;
     let pool_id = secrets.keys.pool_id;
-    let reward_address = RewardAddress {
-        network_id: wallet.network_id(),
-        credential: Credential::Key(authority.pool.read_owner()?),
-    };
+    let reward_address = authority.get_reward_address(&wallet)?;
     let parameters = PoolParameters {
         vrf_key_hash: secrets.keys.vrf.public_key().hash(),
         pledge: terms.pledge,
@@ -249,19 +296,19 @@ async fn register_pool(terms: PoolTerms, signers: Signers) -> Result<()> {
         reward_address,
         owners: vec![reward_address.credential.hash()],
     };
-    let mut builder = TransactionBuilder::new()
-        .add_stake_action(StakeAction::RegisterPool {
-            pool_id,
-            parameters,
-        })
-        .add_stake_action(secrets.create_key_registration()?);
-    if wallet
-        .api
-        .find_json::<Pool>(&format!("/v1/pools/{pool_id}"))
-        .await?
-        .is_none()
-    {
-        builder = builder.add_deposit(wallet.parameters.ledger.pool_deposit);
+    let mut builder = TransactionBuilder::new().add_stake_action(StakeAction::RegisterPool {
+        pool_id,
+        parameters,
+    });
+    let key_registration = match find_pool(&wallet, &secrets).await? {
+        Some(pool) => secrets.find_key_registration(&pool)?,
+        None => {
+            builder = builder.add_deposit(wallet.parameters.ledger.pool_deposit);
+            Some(secrets.create_key_registration()?)
+        }
+    };
+    if let Some(action) = key_registration {
+        builder = builder.add_stake_action(action);
     }
     let builder = add_delegation(&wallet, builder, reward_address, pool_id).await?;
     authority

@@ -5,13 +5,15 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use surge_consensus::{Genesis, NodeKeys, OperationalCertificate, PoolKeys};
-use surge_crypto::{Hash28, Hash32, bls, ed25519, kes, vrf};
+use surge_consensus::{NodeKeys, PoolKeys};
+use surge_crypto::{Hash28, Hash32, bls, ed25519, vrf};
 use surge_ledger::{Coin, GenesisPool, PoolId, PoolKeyRegistration, PoolUpdate, StakeAction};
-use surge_node::{get_time, read_json, read_keys, write_keys};
-use surge_testbed::driver::get_unix_time_s;
+use surge_node::api::types::Pool;
+use surge_node::{archive_voting_keys, read_json, read_keys, write_keys};
 use surge_testbed::key_file::{KeyRole, read_signing_key, write_signing_key};
 use surge_testbed::process::write_json;
+
+use super::kes::CertifiedKesKey;
 
 /// The only secret file that the node needs.
 pub const NODE_KEYS_FILE: &str = "keys.json";
@@ -81,30 +83,13 @@ impl PoolDirectory {
         fs::create_dir_all(&self.dir)
             .with_context(|| format!("cannot create {}", self.dir.display()))?;
         let cold_key = self.create_offline_key(KeyRole::Cold)?;
-        self.create_node_keys(&cold_key, 0, 0)
+        self.create_node_keys(CertifiedKesKey::generate(&cold_key, 0, 0))
     }
 
     /// Generates the keys that a directory with only the cold key lacks, and returns the pool's id.
-    pub fn recover_keys(&self, genesis: &Genesis) -> Result<PoolId> {
+    pub fn recover_keys(&self, kes_key: CertifiedKesKey) -> Result<PoolId> {
         check_absent(&self.dir.join(NODE_KEYS_FILE))?;
-        // The time exceeds every earlier counter, so the new certificate revokes the lost ones.
-        let (counter, cold_key) = (get_unix_time_s(), self.read_offline_key(KeyRole::Cold)?);
-        self.create_node_keys(&cold_key, counter, get_kes_period(genesis)?)
-    }
-
-    /// Replaces the KES key in the key file by one that starts in the current KES period.
-    pub fn replace_kes_key(&self, genesis: &Genesis) -> Result<()> {
-        let (mut secrets, cold_key) = (self.read_secrets()?, self.read_offline_key(KeyRole::Cold)?);
-        let keys = &mut secrets.keys;
-        ensure!(
-            keys.pool_id.0 == cold_key.public_key().hash(),
-            "{} does not belong to the pool of {COLD_KEY_FILE}",
-            secrets.keys_file.display()
-        );
-        let counter = keys.operational_certificate.counter + 1;
-        (keys.kes, keys.operational_certificate) =
-            create_kes_key(&cold_key, counter, get_kes_period(genesis)?);
-        secrets.save_keys()
+        self.create_node_keys(kes_key)
     }
 
     /// Reads the cold key, or the key of the account that owns the pool and receives its rewards.
@@ -120,7 +105,7 @@ impl PoolDirectory {
         Ok(read_genesis_pool(&self.dir.join(PUBLIC_KEYS_FILE), 0)?.reward_key_hash)
     }
 
-    fn get_offline_key_file(&self, role: KeyRole) -> PathBuf {
+    pub fn get_offline_key_file(&self, role: KeyRole) -> PathBuf {
         self.dir.join(if role == KeyRole::Cold {
             COLD_KEY_FILE
         } else {
@@ -134,16 +119,14 @@ impl PoolDirectory {
         Ok(key)
     }
 
-    fn create_node_keys(
-        &self,
-        cold_key: &ed25519::SecretKey,
-        counter: u64,
-        kes_period: u64,
-    ) -> Result<PoolId> {
+    fn create_node_keys(&self, kes_key: CertifiedKesKey) -> Result<PoolId> {
         if !self.get_offline_key_file(KeyRole::Stake).exists() {
             self.create_offline_key(KeyRole::Stake)?;
         }
-        let (kes, operational_certificate) = create_kes_key(cold_key, counter, kes_period);
+        let CertifiedKesKey {
+            kes,
+            operational_certificate,
+        } = kes_key;
         let pool_id = operational_certificate.pool_id();
         let node_key = ed25519::SecretKey::from_seed(&rand::random());
         let voting_key = bls::SecretKey::from_seed(&rand::random());
@@ -180,21 +163,6 @@ impl PoolDirectory {
     }
 }
 
-fn get_kes_period(genesis: &Genesis) -> Result<u64> {
-    let config = genesis.build_config()?;
-    Ok(config.get_kes_period(config.get_slot(get_time())))
-}
-
-fn create_kes_key(
-    cold_key: &ed25519::SecretKey,
-    counter: u64,
-    period: u64,
-) -> (kes::SecretKey, OperationalCertificate) {
-    let key = kes::SecretKey::from_seed(&rand::random());
-    let certificate = OperationalCertificate::sign(cold_key, key.public_key(), counter, period);
-    (key, certificate)
-}
-
 /// The keys of a pool's node.
 pub struct PoolSecrets {
     pub keys: PoolKeys,
@@ -205,17 +173,57 @@ pub struct PoolSecrets {
 impl PoolSecrets {
     /// Returns the action that registers the node key and the newest voting key.
     pub fn create_key_registration(&self) -> Result<StakeAction> {
-        let pool_id = self.keys.pool_id;
         let voting_key = self
             .keys
             .voting_keys
             .last()
             .with_context(|| format!("{} has no voting key", self.keys_file.display()))?;
+        Ok(self.create_registration_of(voting_key))
+    }
+
+    fn create_registration_of(&self, voting_key: &bls::SecretKey) -> StakeAction {
+        let pool_id = self.keys.pool_id;
         let keys = PoolKeyRegistration::new(pool_id, voting_key, &self.node_key);
-        Ok(StakeAction::UpdatePool {
+        StakeAction::UpdatePool {
             pool_id,
             update: PoolUpdate::Keys(Box::new(keys)),
-        })
+        }
+    }
+
+    /// Returns the key registration that an update of `pool` needs, if any. Only recovered keys
+    /// replace the registered voting key, so that an old copy of the key file undoes no rotation.
+    pub fn find_key_registration(&self, pool: &Pool) -> Result<Option<StakeAction>> {
+        if pool.node_key == Some(self.node_key.public_key()) {
+            return Ok(None);
+        }
+        match self
+            .keys
+            .voting_keys
+            .iter()
+            .find(|key| Some(key.public_key()) == pool.voting_key)
+        {
+            Some(key) if !self.has_other_vrf_key(pool) => {
+                Ok(Some(self.create_registration_of(key)))
+            }
+            _ => self.create_key_registration().map(Some),
+        }
+    }
+
+    fn has_other_vrf_key(&self, pool: &Pool) -> bool {
+        pool.vrf_key_hash != Some(self.keys.vrf.public_key().hash())
+    }
+
+    /// Fails for the keys that a recovery has replaced, which may be compromised.
+    pub fn check_not_replaced(&self, pool: &Pool) -> Result<()> {
+        let is_revoked =
+            self.keys.operational_certificate.counter < pool.operational_certificate_counter;
+        ensure!(
+            !(is_revoked && self.has_other_vrf_key(pool)),
+            "pool {} has replaced the keys in {}; use the key file of its node",
+            pool.id,
+            self.keys_file.display()
+        );
+        Ok(())
     }
 
     /// Adds a voting key to the key file. The earlier ones stay, because committees that are
@@ -224,10 +232,11 @@ impl PoolSecrets {
         self.keys
             .voting_keys
             .push(bls::SecretKey::from_seed(&rand::random()));
+        archive_voting_keys(&self.keys_file, &self.keys)?;
         self.save_keys()
     }
 
-    fn save_keys(&self) -> Result<()> {
+    pub fn save_keys(&self) -> Result<()> {
         let keys = NodeKeys {
             node_key: self.node_key.clone(),
             pool: Some(self.keys.clone()),

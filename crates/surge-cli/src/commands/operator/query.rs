@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use serde::Serialize;
 use surge_ledger::{Address, PoolId, RewardAddress, TransactionId};
+use surge_testbed::driver::NodeApi;
 
-use super::connection::{NodeOptions, TargetStatus, wait_for_status};
+use super::connection::{NodeOptions, TargetStatus, report_problems, wait_for_status};
 use super::wallet::list_outputs;
 
 #[derive(clap::Args)]
@@ -32,21 +33,38 @@ enum Subject {
     /// A block, by height or hash.
     Block { height_or_hash: String },
     /// The status of a transaction.
-    Transaction { id: TransactionId },
-    /// The unspent outputs of an address.
-    Utxos { address: Address },
+    Transaction {
+        #[arg(value_parser = parse_transaction_id)]
+        id: TransactionId,
+    },
+    /// The unspent outputs of an address, a stake address or a payment credential.
+    Utxos { address: String },
     /// A registered pool.
-    Pool { id: PoolId },
-    /// The stake, delegation and rewards of a stake address.
-    Account { address: RewardAddress },
+    Pool {
+        #[arg(value_parser = PoolId::parse_text)]
+        id: PoolId,
+    },
+    /// The stake, delegation and rewards of a stake address, or of the account of a base address.
+    Account {
+        #[arg(value_parser = parse_account)]
+        address: RewardAddress,
+    },
 }
 
 impl QueryCommand {
     pub async fn run(self) -> Result<()> {
         let api = self.node.connect()?;
-        let path = match self.subject {
+        let result = self.subject.print_answer(&api).await;
+        report_problems(&api).await;
+        result
+    }
+}
+
+impl Subject {
+    async fn print_answer(self, api: &NodeApi) -> Result<()> {
+        let path = match self {
             Subject::Utxos { address } => {
-                return print_json(&list_outputs(&api, &address, false).await?);
+                return print_json(&list_outputs(api, &address, false).await?);
             }
             Subject::Status => "status".to_owned(),
             Subject::Parameters => "parameters".to_owned(),
@@ -67,6 +85,7 @@ impl QueryCommand {
 
 #[derive(clap::Args)]
 pub struct WaitCommand {
+    #[arg(value_parser = parse_transaction_id)]
     transaction_id: TransactionId,
     /// The status to wait for.
     #[arg(long, value_name = "STATUS", default_value = "confirmed")]
@@ -91,6 +110,24 @@ impl WaitCommand {
             .await?,
         )
     }
+}
+
+/// Also accepts the reference of one of the transaction's outputs, `ID#INDEX`.
+fn parse_transaction_id(text: &str) -> Result<TransactionId> {
+    Ok(text.split_once('#').map_or(text, |(id, _)| id).parse()?)
+}
+
+fn parse_account(text: &str) -> Result<RewardAddress> {
+    let Ok(address) = text.parse::<Address>() else {
+        return Ok(text.parse()?);
+    };
+    let credential = address
+        .stake_credential()
+        .context("this address has no stake credential, and so no account")?;
+    Ok(RewardAddress {
+        network_id: address.network_id(),
+        credential,
+    })
 }
 
 fn print_json(value: &impl Serialize) -> Result<()> {

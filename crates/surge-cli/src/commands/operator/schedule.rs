@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use serde_json::json;
 use surge_consensus::{Committee, EpochContext, Genesis, StakeDistribution, evaluate_leadership};
@@ -12,8 +12,8 @@ use surge_ledger::{Epoch, PoolId, PoolStake};
 use surge_node::api::types;
 use surge_node::read_json;
 
-use super::connection::NodeOptions;
-use super::pool_files::PoolDirectory;
+use super::connection::{NodeOptions, report_problems};
+use super::pool_files::{NODE_KEYS_FILE, PoolDirectory};
 
 #[derive(clap::Args)]
 pub struct ScheduleCommand {
@@ -39,6 +39,7 @@ impl ScheduleCommand {
     pub async fn run(self) -> Result<()> {
         let config = read_json::<Genesis>(&self.genesis)?.build_config()?;
         let (keys, api) = (self.pool.read_secrets()?.keys, self.node.connect()?);
+        report_problems(&api).await;
         let (status, pool, total_stake, nonce) = loop {
             let status = api.get_status().await?;
             let pool: types::Pool = api.get_json(&format!("/v1/pools/{}", keys.pool_id)).await?;
@@ -54,6 +55,17 @@ impl ScheduleCommand {
             "{} is not the genesis of the node's chain",
             self.genesis.display()
         );
+        let vrf_key_hash = keys.vrf.public_key().hash();
+        let expected_hash = pool
+            .active_vrf_key_hash
+            .or(pool.vrf_key_hash)
+            .context("the node does not report VRF keys; upgrade it")?;
+        ensure!(
+            vrf_key_hash == expected_hash,
+            "the VRF key in {NODE_KEYS_FILE} has hash {vrf_key_hash}, but epoch {} elects pool {} with {expected_hash}",
+            status.epoch,
+            pool.id
+        );
         // Only the pool's share matters, so one entry stands for all other pools.
         let other_pools = (
             PoolId(Default::default()),
@@ -62,7 +74,7 @@ impl ScheduleCommand {
         let stakes = [(pool.id, pool.active_stake), other_pools].map(|(id, stake)| PoolStake {
             id,
             stake,
-            vrf_key_hash: keys.vrf.public_key().hash(),
+            vrf_key_hash,
             voting_key: None,
             node_key: None,
         });

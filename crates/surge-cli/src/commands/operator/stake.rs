@@ -12,8 +12,8 @@ use super::wallet::{Wallet, WalletOptions};
 pub enum StakeCommand {
     /// Delegates the wallet's stake to a pool. The first time, it also registers the account.
     Delegate {
-        /// The pool's id, in hexadecimal.
-        #[arg(long, value_name = "ID")]
+        /// The pool's id, in hexadecimal or bech32.
+        #[arg(long, value_name = "ID", value_parser = PoolId::parse_text)]
         pool: PoolId,
         #[command(flatten)]
         wallet: WalletOptions,
@@ -63,6 +63,16 @@ pub async fn add_delegation(
 
 async fn withdraw_rewards(wallet: &Wallet, closes_account: bool) -> Result<()> {
     let (key, address) = require_stake_key(wallet)?;
+    let builder = create_withdrawal(wallet, address, closes_account).await?;
+    wallet.send_transaction(builder, &[key]).await
+}
+
+/// Starts a transaction that withdraws the whole balance of the account at `address`.
+pub async fn create_withdrawal(
+    wallet: &Wallet,
+    address: RewardAddress,
+    closes_account: bool,
+) -> Result<TransactionBuilder> {
     let account = find_account(wallet, address)
         .await?
         .with_context(|| format!("account {address} is not registered"))?;
@@ -80,7 +90,7 @@ async fn withdraw_rewards(wallet: &Wallet, closes_account: bool) -> Result<()> {
             refund: Some(account.deposit),
         });
     }
-    wallet.send_transaction(builder, &[key]).await
+    Ok(builder)
 }
 
 fn require_stake_key(wallet: &Wallet) -> Result<(&ed25519::SecretKey, RewardAddress)> {

@@ -1,14 +1,20 @@
 //! `surge transaction`: the steps after a build, for keys that stay offline.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use surge_ledger::{BuiltTransaction, VerifiedTransaction, verify_transaction};
+use surge_crypto::ed25519;
+use surge_ledger::{
+    BuiltTransaction, Coin, Credential, StakeAction, VerifiedTransaction, verify_transaction,
+};
 use surge_node::read_json;
 use surge_testbed::key_file::KeyRole;
 use surge_testbed::process::write_json;
 
+use super::effects::print_effects;
 use super::pool_files::PoolDirectory;
 use super::wallet::SubmitOptions;
 
@@ -19,6 +25,8 @@ pub struct TransactionFile {
     #[serde(with = "hex")]
     pub cbor: Vec<u8>,
     pub missing_signers: Vec<KeyRole>,
+    /// The sum of the inputs, as the builder saw them. It gives the deposits, which a transaction does not state.
+    pub input_lovelace: Option<Coin>,
 }
 
 #[derive(clap::Subcommand)]
@@ -45,8 +53,9 @@ impl TransactionCommand {
                 let TransactionFile {
                     cbor,
                     missing_signers,
+                    ..
                 } = read_json(&file)?;
-                anyhow::ensure!(
+                ensure!(
                     missing_signers.is_empty(),
                     "{} is not signed; run `surge transaction sign`",
                     file.display()
@@ -58,34 +67,48 @@ impl TransactionCommand {
 }
 
 impl TransactionFile {
-    /// Adds the missing signatures, with the keys in `pool`.
-    pub fn sign(&mut self, pool: &PoolDirectory) -> Result<()> {
-        let keys = self
+    /// Decodes the transaction. Placeholders stand for the missing signatures, because a key
+    /// registration is valid only at its full size.
+    pub fn decode_transaction(&self) -> Result<Arc<VerifiedTransaction>> {
+        let placeholders = self
             .missing_signers
-            .drain(..)
-            .map(|role| pool.read_offline_key(role));
-        self.cbor =
-            BuiltTransaction::add_signatures(&self.cbor, &keys.collect::<Result<Vec<_>>>()?)?;
+            .iter()
+            .map(|&role| ed25519::SecretKey::from_seed(&[role as u8; 32]));
+        let cbor = BuiltTransaction::add_signatures(&self.cbor, &Vec::from_iter(placeholders))?;
+        Ok(verify_transaction(&cbor.into())?)
+    }
+
+    /// Adds the missing signatures. Fails if a key in `pool` is not one that the transaction needs.
+    pub fn sign(&mut self, pool: &PoolDirectory) -> Result<()> {
+        let transaction = self.decode_transaction()?;
+        let authorizers = BTreeSet::from_iter(
+            transaction
+                .stake_actions()
+                .iter()
+                .flat_map(StakeAction::get_authorizers),
+        );
+        let mut keys = Vec::new();
+        for &role in &self.missing_signers {
+            let key = pool.read_offline_key(role)?;
+            let credential = Credential::Key(key.public_key().hash());
+            ensure!(
+                authorizers.contains(&credential),
+                "{} is the wrong key: it holds {credential}, and the transaction needs {}",
+                pool.get_offline_key_file(role).display(),
+                Vec::from_iter(authorizers.iter().map(Credential::to_string)).join(" and ")
+            );
+            keys.push(key);
+        }
+        self.cbor = BuiltTransaction::add_signatures(&self.cbor, &keys)?;
+        self.missing_signers.clear();
         Ok(())
     }
 }
 
 fn sign_file(pool: &PoolDirectory, path: &Path) -> Result<()> {
     let mut file: TransactionFile = read_json(path)?;
-    file.sign(pool)?;
-    let transaction = verify_transaction(&file.cbor.clone().into())
-        .with_context(|| format!("{} is not a valid transaction of this pool", path.display()))?;
-    print_effects(&transaction);
+    file.sign(pool)
+        .with_context(|| format!("cannot sign {}", path.display()))?;
+    print_effects(&*file.decode_transaction()?, file.input_lovelace);
     write_json(path, &file)
-}
-
-fn print_effects(transaction: &VerifiedTransaction) {
-    println!("Transaction: {}", transaction.id());
-    println!("Fee: {} lovelace", transaction.fee());
-    for output in transaction.decode_outputs() {
-        println!("Output: {} lovelace to {}", output.coin(), output.address());
-    }
-    for action in transaction.stake_actions() {
-        println!("Action: {action:?}");
-    }
 }

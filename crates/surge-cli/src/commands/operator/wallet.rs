@@ -1,24 +1,31 @@
 //! Funds, signs and submits the transaction of any command; `surge pay` is the simplest.
 
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use surge_consensus::Parameters;
 use surge_crypto::ed25519;
 use surge_ledger::{
-    Address, AssetId, BuildError, Coin, LedgerParameters, Output, OutputReference, Slot,
-    TransactionBuilder, UnsignedTransaction, Value, compute_transaction_id,
+    Address, AssetId, Coin, LedgerParameters, Output, Slot, TransactionBuilder, Value,
+    compute_transaction_id,
 };
 use surge_node::api::types::{NodeStatus, UnspentOutput};
 use surge_testbed::driver::NodeApi;
 
-use super::connection::{NodeOptions, TargetStatus, wait_for_status};
+use super::built_files::find_built_files;
+use super::connection::{NodeOptions, TargetStatus, report_problems, wait_for_status};
+use super::funding::{Candidate, FundedTransaction, InputSelector, reserve_inputs};
 use super::key::{WalletFiles, WalletKeys};
 use super::parse_assignment;
+use super::pool_files::check_absent;
 
 const PAGE_SIZE: usize = 1_000;
 /// How long a transaction stays valid, so that one that does not land gets a final status.
 const VALIDITY_MS: u64 = 600_000;
+const OFFLINE_VALIDITY_MS: u64 = 24 * 3_600_000;
 /// Covers the validity period, the commit window and confirmation.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(1_800);
 
@@ -65,16 +72,25 @@ pub struct Wallet {
     pub status: NodeStatus,
     ttl: Slot,
     options: WalletOptions,
+    build_file: Option<PathBuf>,
+    /// Serializes concurrent builds, so that each sees the files of the others.
+    _build_lock: Option<File>,
 }
 
 impl WalletOptions {
     pub async fn open(self) -> Result<Wallet> {
-        self.open_with_validity(VALIDITY_MS).await
+        self.open_for_file(None).await
     }
 
-    /// Opens a wallet whose transactions stay valid for `validity_ms`.
-    pub async fn open_with_validity(self, validity_ms: u64) -> Result<Wallet> {
+    /// Opens a wallet whose transaction is written to `build_file`, if that is given.
+    pub async fn open_for_file(self, build_file: Option<PathBuf>) -> Result<Wallet> {
         let (keys, api) = (self.files.read_keys()?, self.submit.node.connect()?);
+        let (mut validity_ms, mut build_lock) = (VALIDITY_MS, None);
+        if let Some(path) = &build_file {
+            (validity_ms, build_lock) = (OFFLINE_VALIDITY_MS, Some(self.files.lock_payment_key()?));
+            check_absent(path)?;
+        }
+        report_problems(&api).await;
         let mut parameters: Parameters = api.get_json("/v1/parameters").await?;
         let status = api.get_status().await?;
         let ttl = status.current_slot + validity_ms / status.slot_length_ms.max(1);
@@ -87,6 +103,8 @@ impl WalletOptions {
             ttl,
             api,
             options: self,
+            build_file,
+            _build_lock: build_lock,
         })
     }
 }
@@ -120,6 +138,7 @@ impl Wallet {
         let transaction = self
             .balance_transaction(builder, keys.len())
             .await?
+            .transaction
             .sign(&keys);
         self.submit_transaction(transaction.bytes.into()).await
     }
@@ -133,76 +152,64 @@ impl Wallet {
         &self,
         builder: TransactionBuilder,
         signer_count: usize,
-    ) -> Result<UnsignedTransaction> {
+    ) -> Result<FundedTransaction> {
         let builder = builder
             .set_ttl(self.ttl)
             .set_fee_percent(self.options.fee_percent);
-        self.select_inputs(builder, self.list_funds().await?, signer_count)
+        let wallet_address = &self.keys.get_address(self.network_id());
+        let mut candidates = self.list_candidates(wallet_address).await?;
+        let files = find_built_files(self.build_file.as_deref(), self.status.current_slot);
+        reserve_inputs(&mut candidates, files, self.build_file.is_some());
+        let selector = InputSelector {
+            parameters: &self.parameters.ledger,
+            wallet_address,
+            signer_count,
+        };
+        let funded = selector
+            .fund_transaction(&builder, &candidates)
+            .with_context(|| format!("wallet {wallet_address} cannot fund the transaction"))?;
+        for side_effect in BTreeSet::from_iter(
+            funded
+                .inputs
+                .iter()
+                .filter_map(Candidate::describe_side_effect),
+        ) {
+            eprintln!("note: this transaction {side_effect}");
+        }
+        Ok(funded)
     }
 
-    /// Returns the outputs at the wallet's base and enterprise address, after pending transactions.
-    /// Outputs with a datum or script serve other transactions as references, so they are omitted.
-    async fn list_funds(&self) -> Result<Vec<(OutputReference, Output)>> {
-        let mut addresses = vec![
-            self.keys.get_address(self.network_id()),
-            Address::from_key(self.network_id(), &self.keys.payment.public_key()),
-        ];
-        addresses.dedup();
-        let mut funds = Vec::new();
-        for address in addresses {
-            for entry in list_outputs(&self.api, &address, true).await? {
-                funds.push((
-                    entry.transaction_id.get_output_reference(entry.index),
-                    Output::from_bytes(&entry.cbor.0)?,
-                ));
-            }
-        }
-        funds.retain(|(_, output)| output.datum().is_none() && output.reference_script().is_none());
-        Ok(funds)
-    }
-
-    /// Adds `funds` as inputs until the transaction balances: each time the output that holds the
-    /// most of what is still missing.
-    fn select_inputs(
-        &self,
-        mut builder: TransactionBuilder,
-        mut funds: Vec<(OutputReference, Output)>,
-        signer_count: usize,
-    ) -> Result<UnsignedTransaction> {
-        let address = self.keys.get_address(self.network_id());
-        loop {
-            let error =
-                match builder
-                    .clone()
-                    .balance(&self.parameters.ledger, &address, signer_count)
-                {
-                    Ok(transaction) => return Ok(transaction),
-                    Err(error) => error,
-                };
-            let quantities = funds.iter().map(|(_, output)| match &error {
-                BuildError::InsufficientAsset { asset, .. } => output.value().get_quantity(asset),
-                BuildError::NoInputs | BuildError::InsufficientCoin { .. } => output.coin(),
-                BuildError::Overflow => 0,
-            });
-            let Some((1.., index)) = quantities.zip(0..).max() else {
-                bail!("wallet {address} cannot fund the transaction: {error}");
-            };
-            let (reference, output) = funds.swap_remove(index);
-            builder = builder.add_input(reference, &output);
-        }
+    /// Returns the outputs at every address of the payment key, after pending transactions.
+    async fn list_candidates(&self, wallet_address: &Address) -> Result<Vec<Candidate>> {
+        let key_hash = self.keys.payment.public_key().hash();
+        let owner =
+            bech32::encode::<bech32::Bech32>(bech32::Hrp::parse("addr_vkh")?, key_hash.as_ref())?;
+        let create_candidate = |entry: &UnspentOutput| {
+            let reference = entry.transaction_id.get_output_reference(entry.index);
+            Ok(Candidate::new(
+                reference,
+                Output::from_bytes(&entry.cbor.0)?,
+                wallet_address,
+            ))
+        };
+        list_outputs(&self.api, &owner, true)
+            .await?
+            .iter()
+            .map(create_candidate)
+            .collect()
     }
 }
 
-/// Returns all pages of the unspent outputs of `address`.
+/// Returns all pages of the unspent outputs of `owner`: an address, a stake address or a credential.
 pub async fn list_outputs(
     api: &NodeApi,
-    address: &Address,
+    owner: &str,
     includes_pending: bool,
 ) -> Result<Vec<UnspentOutput>> {
     let mut outputs = Vec::new();
     for page in 1.. {
         let path = format!(
-            "/v1/addresses/{address}/utxos?pending={includes_pending}&count={PAGE_SIZE}&page={page}"
+            "/v1/addresses/{owner}/utxos?pending={includes_pending}&count={PAGE_SIZE}&page={page}"
         );
         outputs.extend(api.get_json::<Vec<UnspentOutput>>(&path).await?);
         if outputs.len() < page * PAGE_SIZE {

@@ -4,6 +4,7 @@
 
 mod load;
 mod network;
+mod offline;
 
 use std::collections::BTreeSet;
 use std::os::unix::fs::PermissionsExt;
@@ -142,7 +143,7 @@ fn join_network(network: &mut Network) -> String {
     assert!(
         network
             .run("transaction sign --dir offline registration.json")
-            .contains("cost: 1000,")
+            .contains("cost: 1000 lovelace")
     );
     network.run(&submit);
     move_offline_keys(network, "offline", "newcomer");

@@ -65,11 +65,15 @@ impl Network {
     }
 
     pub fn add_node(&mut self, name: &'static str) {
-        let (address, bootstrap) = (
-            self.endpoints[name].address,
-            self.endpoints["first"].address,
+        self.add_node_with(
+            name,
+            &format!("--bootstrap {}", self.endpoints["first"].address),
         );
-        self.run(&format!("config --dir {name} --genesis genesis.json --listen-address {address} --api-address {address} --bootstrap {bootstrap}"));
+    }
+
+    pub fn add_node_with(&mut self, name: &'static str, peer_options: &str) {
+        let address = self.endpoints[name].address;
+        self.run(&format!("config --dir {name} --genesis genesis.json --listen-address {address} --api-address {address} {peer_options}"));
         self.restart_node(name);
     }
 
