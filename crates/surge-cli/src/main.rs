@@ -44,3 +44,47 @@ fn main() -> ExitCode {
         })
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    #[test]
+    fn every_documented_operator_command_has_valid_and_complete_arguments() {
+        let pages = [
+            include_str!("../../../CHANGELOG.md"),
+            include_str!("../../../docs/operating.md"),
+            include_str!("../../../docs/pools.md"),
+        ];
+        let address =
+            surge_ledger::Address::from_key(0, &surge_crypto::ed25519::PublicKey([0; 32]))
+                .to_string();
+        let variables = [
+            ("$EPOCH", "9"),
+            ("$ALICE", &address),
+            ("$OPERATOR", &address),
+            ("$POOL", &"00".repeat(28)),
+            ("$TX", &"00".repeat(32)),
+        ];
+        for page in pages {
+            let text = variables
+                .iter()
+                .fold(page.replace("\\\n", ""), |text, (name, value)| {
+                    text.replace(name, value)
+                });
+            let lines = text.lines().map(str::trim);
+            let commands = Vec::from_iter(
+                lines.filter(|line| line.starts_with("surge ") && !line.contains('$')),
+            );
+            assert!(!commands.is_empty());
+            for command in commands {
+                let words = command
+                    .split_whitespace()
+                    .take_while(|word| !["#", "2>", "&"].contains(word));
+                if let Err(error) = super::Arguments::try_parse_from(words) {
+                    panic!("{command}\n{error}");
+                }
+            }
+        }
+    }
+}
