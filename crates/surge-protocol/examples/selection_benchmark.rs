@@ -100,7 +100,7 @@ fn time_selection(network: &TestNetwork, mempool: &Mempool, pending: &BranchView
         pending,
         context.parameters.max_body_bytes,
     );
-    assert!(snapshot.should_announce(context, pending));
+    assert!(snapshot.should_announce(config, context, 1, pending));
     let data = snapshot
         .select_endorser_block(
             config,

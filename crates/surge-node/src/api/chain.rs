@@ -6,7 +6,10 @@ use lru::LruCache;
 use serde::Deserialize;
 use surge_consensus::{AppliedBlock, BlockHash, Height};
 use surge_ledger::{LedgerState, Output, OutputReference, TransactionId, VerifiedTransaction};
-use surge_protocol::{BranchView, ChainView, ConfirmedBlock, HistoryGap, TransactionLocation};
+use surge_protocol::{
+    BranchView, ChainView, ConfirmedBlock, HistoryGap, SubmitError, TransactionLocation,
+    mempool::PendingView,
+};
 use surge_storage::{BlockRecord, Reader};
 
 use super::error::{ApiError, ApiResult};
@@ -269,25 +272,28 @@ impl<'a> Chain<'a> {
         Ok((self.get_transaction_at(location)?, location))
     }
 
-    /// Returns an output that is unspent at the tip, or that a pending transaction or EB creates.
-    pub fn find_live_output(&self, reference: &OutputReference) -> Option<Output> {
-        let ledgers = [&self.view.tip().ledger, &self.branch.ledger];
-        ledgers
-            .iter()
-            .find_map(|ledger| ledger.get_output(reference))
-            .or_else(|| {
-                self.state
-                    .pending
-                    .find_transaction(&reference.transaction_id)?
-                    .get_output(reference.index)
-            })
+    /// Returns the same node's state at the chain and the branch of `pending`.
+    pub fn align_with(&self, pending: &PendingView) -> ApiResult<Self> {
+        if !pending.is_complete() {
+            return Err(SubmitError::NotSynced.into());
+        }
+        let view = NodeView {
+            chain: pending.chain().clone(),
+            branch: pending.branch().clone(),
+            ..self.state.get_view()
+        };
+        Self::new(self.state, view)
     }
 
-    /// Returns the transaction of a pending EB or of this node's mempool that spends `reference`.
-    pub fn find_pending_spender(&self, reference: &OutputReference) -> Option<TransactionId> {
-        let mut ebs = self.branch.endorser_blocks.iter();
-        ebs.find_map(|(_, eb)| eb.diff.get_spender(reference))
-            .or_else(|| self.state.pending.find_spender(reference))
+    /// Returns an output that is unspent at the tip, or that an uncommitted transaction creates.
+    fn find_live_output(&self, reference: &OutputReference) -> Option<Output> {
+        (self.view.tip().ledger.get_output(reference)).or_else(|| {
+            let pending = self.state.pending.read_view();
+            match pending.get_transaction(reference.transaction_id) {
+                Some(transaction) => transaction.get_output(reference.index),
+                None => pending.branch().ledger.get_output(reference),
+            }
+        })
     }
 
     /// Returns an output that a valid transaction names, spent or not.

@@ -2,21 +2,20 @@
 
 use std::sync::Arc;
 
-use foldhash::HashMap;
 use surge_consensus::AppliedBlock;
-use surge_ledger::{AssetId, Credential, Output, OutputKey, OutputReference, TransactionId};
+use surge_ledger::{AssetId, Credential, EncodedOutput, Output, OutputKey, OutputReference};
+use surge_protocol::mempool::PendingView;
 
 use super::ApiState;
 use super::chain::{BlockSelector, Chain};
 use super::error::ApiResult;
 use super::paging::Paging;
-use super::types::TransactionStatus;
 
 /// The state whose outputs a list has.
 #[derive(Clone, Copy)]
 pub enum OutputSource {
     Block(BlockSelector),
-    /// The tip, once the live branch and this node's pending transactions have landed.
+    /// The tip, once the live branch and the listed pending transactions have landed.
     Pending,
 }
 
@@ -55,11 +54,13 @@ pub fn list_outputs<const MAX_SIZE: usize>(
             )
         }
         OutputSource::Pending => {
+            let pending = chain.state.pending.read_view();
+            let chain = &chain.align_with(&pending)?;
             let tip = chain.get_verified_tip()?;
-            let (mut references, created) =
-                chain.read_references(tip, key, false, |references| {
-                    apply_pending(chain, key, references)
-                })?;
+            let (mut references, created) = chain.read_references(tip, key, false, |references| {
+                apply_pending(chain, &pending, key, references)
+            });
+            drop(pending);
             if paging.is_reversed() {
                 references.reverse();
             }
@@ -119,69 +120,35 @@ type CreatedOutputs = indexmap::IndexMap<OutputReference, Output>;
 /// Appends the pending outputs with `key` to `references`, and removes what pending transactions spend.
 fn apply_pending(
     chain: &Chain,
+    pending: &PendingView,
     key: &OutputKey,
     references: impl Iterator<Item = OutputReference>,
-) -> ApiResult<(Vec<OutputReference>, CreatedOutputs)> {
-    let diffs = || chain.branch.endorser_blocks.iter().map(|(_, eb)| &eb.diff);
-    let transactions = chain.state.pending.get_transactions()?;
-    // The mempool lists none that a skipped block may include.
-    let is_pending = |id: &TransactionId| {
-        let status = chain.get_transaction_status(id)?;
-        ApiResult::Ok(matches!(
-            status,
-            TransactionStatus::Pending | TransactionStatus::Unavailable
-        ))
-    };
-    let mut created = CreatedOutputs::new();
+) -> (Vec<OutputReference>, CreatedOutputs) {
     let credential = get_credential(key);
-    let outputs = diffs().flat_map(|diff| diff.created());
-    for (reference, output) in outputs.filter(|(_, output)| {
+    let mut query = chain.state.begin_pending_query(pending);
+    let is_match = |output: EncodedOutput| {
         credential.is_none_or(|credential| output.may_have_credential(&credential))
-    }) {
-        let output = &output.to_output();
-        // The branch can lag the chain by one notification.
-        if key.matches_output(output)
-            && chain
-                .view
-                .find_transaction(&reference.transaction_id)
-                .is_none()
-        {
-            created.insert(reference, output.clone());
-        }
-    }
-    for (reference, output) in transactions
-        .iter()
-        .flat_map(|transaction| transaction.iter_outputs())
+            && key.matches_output(&output.to_output())
+    };
+    let mut created: CreatedOutputs = (chain.branch.endorser_blocks.iter())
+        .flat_map(|(_, eb)| eb.diff.created())
         .filter(|(_, output)| {
             credential.is_none_or(|credential| output.may_have_credential(&credential))
         })
-    {
-        let output = &output.to_output();
-        if key.matches_output(output)
-            && !created.contains_key(&reference)
-            && is_pending(&reference.transaction_id)?
-        {
-            created.insert(reference, output.clone());
-        }
-    }
-    let spenders: HashMap<&OutputReference, TransactionId> = transactions
-        .iter()
-        .flat_map(|transaction| {
-            transaction
-                .inputs()
-                .iter()
-                .map(|input| (input, transaction.id()))
-        })
+        .map(|(reference, output)| (reference, output.to_output()))
+        .filter(|(_, output)| key.matches_output(output))
         .collect();
-    let mut unspent = Vec::new();
-    for reference in references.chain(created.keys().copied()) {
-        let is_spent = diffs().any(|diff| diff.get_spender(&reference).is_some())
-            || spenders.get(&reference).map_or(Ok(false), is_pending)?;
-        if !is_spent {
-            unspent.push(reference);
-        }
-    }
-    Ok((unspent, created))
+    let transactions =
+        query.list_transactions(|transaction| transaction.encoded_outputs().any(is_match));
+    created.extend(
+        (transactions.iter())
+            .flat_map(|transaction| transaction.iter_outputs())
+            .filter(|(_, output)| is_match(*output))
+            .map(|(reference, output)| (reference, output.to_output())),
+    );
+    let unspent = (references.chain(created.keys().copied()))
+        .filter(|reference| query.find_spender(reference).is_none());
+    (unspent.collect(), created)
 }
 
 /// Indexes the outputs of each new block, so that queries rarely have to.

@@ -1,79 +1,82 @@
-//! A copy of the mempool's listed transactions, for clients that chain on their outputs.
+//! The API's copy of the pending transactions.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
-use surge_ledger::{OutputReference, TransactionId, VerifiedTransaction};
-use surge_protocol::{SubmitError, mempool::PendingChange};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
+use surge_ledger::{TransactionId, VerifiedTransaction};
+use surge_protocol::ChainView;
+use surge_protocol::mempool::{PendingChange, PendingQuery, PendingView};
 
-use super::error::ApiResult;
+use super::ApiState;
 use super::types::Latency;
 
 const LATENCY_SAMPLE_COUNT: usize = 50_000;
 
-#[derive(Default)]
-struct Listing {
-    transactions: BTreeMap<u64, Arc<VerifiedTransaction>>,
-    by_id: foldhash::HashMap<TransactionId, Arc<VerifiedTransaction>>,
-    spenders: foldhash::HashMap<OutputReference, TransactionId>,
-    is_incomplete: bool,
-    latencies_ms: VecDeque<u32>,
+/// The mempool's limits bound its size.
+pub struct PendingTransactions {
+    view: RwLock<PendingView>,
+    /// Changes that arrived during a query, which the state machine must not wait for.
+    unapplied: Mutex<Vec<PendingChange>>,
+    latencies_ms: Mutex<VecDeque<u32>>,
 }
 
-/// The mempool's admission limit bounds its size.
-#[derive(Default)]
-pub struct PendingTransactions(Mutex<Listing>);
+impl ApiState {
+    pub(super) fn begin_pending_query<'a>(&self, view: &'a PendingView) -> PendingQuery<'a> {
+        view.begin_query(&self.config, self.get_current_slot())
+    }
+
+    /// Returns a pending transaction, wherever it was admitted.
+    pub(super) fn find_pending(&self, id: TransactionId) -> Option<Arc<VerifiedTransaction>> {
+        let view = self.pending.read_view();
+        view.get_transaction(id)?;
+        self.begin_pending_query(&view)
+            .find_transaction(id)
+            .cloned()
+    }
+}
 
 impl PendingTransactions {
-    pub fn apply_change(&self, change: &PendingChange) {
-        let listing = &mut *self.0.lock();
-        let sequences = change.changes.iter().map(|(sequence, _)| sequence);
-        for transaction in sequences
-            .clone()
-            .filter_map(|sequence| listing.transactions.get(sequence))
-        {
-            listing.by_id.remove(&transaction.id());
-            for input in transaction.inputs() {
-                listing.spenders.remove(input);
-            }
-        }
-        change.apply_to(&mut listing.transactions);
-        for transaction in sequences.filter_map(|sequence| listing.transactions.get(sequence)) {
-            listing.by_id.insert(transaction.id(), transaction.clone());
-            listing.spenders.extend(
-                transaction
-                    .inputs()
-                    .iter()
-                    .map(|input| (*input, transaction.id())),
-            );
-        }
-        listing.is_incomplete = !change.is_complete;
-        let (samples, latencies) = (&mut listing.latencies_ms, &change.inclusion_latencies);
-        samples.extend(latencies.iter().map(|latency| latency.as_millis() as u32));
-        samples.drain(..samples.len().saturating_sub(LATENCY_SAMPLE_COUNT));
-    }
-
-    /// Returns the listed transactions in order of admission. The newest blocks may include some.
-    pub fn get_transactions(&self) -> ApiResult<Vec<Arc<VerifiedTransaction>>> {
-        let listing = self.0.lock();
-        match listing.is_incomplete {
-            true => Err(SubmitError::NotSynced.into()),
-            false => Ok(listing.transactions.values().cloned().collect()),
+    pub fn new(chain: Arc<ChainView>) -> Self {
+        Self {
+            view: RwLock::new(PendingView::new(chain)),
+            unapplied: Mutex::default(),
+            latencies_ms: Mutex::default(),
         }
     }
 
-    pub fn find_transaction(&self, id: &TransactionId) -> Option<Arc<VerifiedTransaction>> {
-        self.0.lock().by_id.get(id).cloned()
+    pub fn apply_change(&self, change: PendingChange) {
+        let mut samples = self.latencies_ms.lock();
+        samples
+            .extend((change.inclusion_latencies.iter()).map(|latency| latency.as_millis() as u32));
+        let excess_count = samples.len().saturating_sub(LATENCY_SAMPLE_COUNT);
+        samples.drain(..excess_count);
+        self.unapplied.lock().push(change);
+        if let Some(mut view) = self.view.try_write() {
+            self.update_view(&mut view);
+        }
     }
 
-    pub fn find_spender(&self, reference: &OutputReference) -> Option<TransactionId> {
-        self.0.lock().spenders.get(reference).copied()
+    /// Returns the view with every change so far. The caller must not hold another guard of it.
+    pub fn read_view(&self) -> RwLockReadGuard<'_, PendingView> {
+        if self.unapplied.lock().is_empty() {
+            return self.view.read();
+        }
+        let mut view = self.view.write();
+        self.update_view(&mut view);
+        RwLockWriteGuard::downgrade(view)
+    }
+
+    fn update_view(&self, view: &mut PendingView) {
+        let changes = std::mem::take(&mut *self.unapplied.lock());
+        changes
+            .into_iter()
+            .for_each(|change| view.apply_change(change));
     }
 
     /// Returns the time from admission to inclusion of this node's latest transactions.
     pub fn get_latency(&self) -> Option<Latency> {
-        let mut samples = Vec::from(self.0.lock().latencies_ms.clone());
+        let mut samples = Vec::from(self.latencies_ms.lock().clone());
         samples.sort_unstable();
         let get_percentile = |percent: usize| samples.get(samples.len() * percent / 100).copied();
         Some(Latency {

@@ -78,10 +78,10 @@ fn search_transactions<T>(
     if let Ok(Some(_)) = result {
         return result;
     }
-    let pending = chain.state.pending.get_transactions()?;
+    let pending = chain.state.pending.read_view();
+    chain.align_with(&pending)?;
     pending
-        .iter()
-        .rev()
+        .iter_transactions()
         .find_map(|transaction| extract(transaction))
         .map_or(result, |value| Ok(Some(value)))
 }

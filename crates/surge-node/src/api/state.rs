@@ -92,13 +92,13 @@ impl ApiState {
             database,
             submissions,
             metrics,
+            pending: PendingTransactions::new(view.chain.clone()),
             view: watch::Sender::new(view),
             damaged_height: watch::Sender::default(),
             last_tick_time: Mutex::default(),
             activity: Mutex::default(),
             indexer: Indexer::default(),
             block_totals: BlockTotals::default(),
-            pending: PendingTransactions::default(),
             reference_cache: ReferenceCache::default(),
 
             query_permits: std::array::from_fn(|_| Arc::new(Semaphore::new(QUERY_THREAD_COUNT))),
@@ -121,7 +121,7 @@ impl ApiState {
             Notification::BranchChanged(branch) => {
                 self.view.send_modify(|view| view.branch = branch)
             }
-            Notification::PendingChanged(change) => self.pending.apply_change(&change),
+            Notification::PendingChanged(change) => self.pending.apply_change(change),
             Notification::BackfillChanged { block_count } => self
                 .view
                 .send_modify(|view| view.backfill_block_count = block_count),

@@ -20,6 +20,11 @@ impl Chain<'_> {
         )?;
         Ok(match state {
             TransactionState::Unknown
+                if self.require_evidence().is_ok() && self.is_pending_elsewhere(id) =>
+            {
+                TransactionStatus::Pending
+            }
+            TransactionState::Unknown
             | TransactionState::Expired(Expiry {
                 is_final: false, ..
             }) if self.require_evidence().is_err() => TransactionStatus::Unavailable,
@@ -34,6 +39,18 @@ impl Chain<'_> {
                 TransactionStatus::Expired { reason, is_final }
             }
         })
+    }
+
+    fn is_pending_elsewhere(&self, id: &TransactionId) -> bool {
+        // The pending view may already have the next block.
+        self.state.find_pending(*id).is_some()
+            || self
+                .state
+                .pending
+                .read_view()
+                .chain()
+                .find_transaction(id)
+                .is_some()
     }
 
     /// Returns the ids of the failed transactions of a block, if `record` lists them.

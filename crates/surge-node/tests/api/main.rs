@@ -23,7 +23,9 @@ use surge_consensus::{AppliedBlock, ChainRule, Timestamp};
 use surge_ledger::VerifiedTransaction;
 use surge_node::api::{ApiConfig, ApiState, Submission, serve};
 use surge_protocol::mempool::PendingChange;
-use surge_protocol::{Admission, AdmissionStatus, ChainView, Expiry, Notification, Object, Record};
+use surge_protocol::{
+    Admission, AdmissionStatus, BranchView, ChainView, Expiry, Notification, Object, Record,
+};
 use surge_storage::Database;
 use tokio::{
     net::TcpListener,
@@ -39,7 +41,7 @@ struct Fixture {
     submissions: mpsc::Receiver<Submission>,
     view: ChainView,
     config: watch::Sender<ApiConfig>,
-    admitted_count: u64,
+    admitted: Vec<Transaction>,
     client: reqwest::Client,
     url: String,
     _directory: tempfile::TempDir,
@@ -99,7 +101,7 @@ impl Fixture {
             submissions,
             view,
             config,
-            admitted_count: 0,
+            admitted: Vec::new(),
             client,
             url,
             _directory: directory,
@@ -121,6 +123,26 @@ impl Fixture {
 
     fn publish_view(&self) {
         self.notify(Notification::ChainChanged(self.view.clone().into()));
+        self.publish_branch(BranchView::new(&self.view.tip().ledger, Vec::new()));
+    }
+
+    /// Publishes `branch` and the admitted transactions that are still pending, as a mempool does.
+    fn publish_branch(&self, branch: BranchView) {
+        let (branch, store) = (Arc::new(branch), self.database.read().unwrap());
+        let admitted = self.admitted.iter().map(|transaction| {
+            let (id, tip) = (transaction.id(), self.view.tip());
+            let status = store
+                .get_admission(&id)
+                .unwrap()
+                .map(|admission| admission.status);
+            let has_landed = self.view.find_transaction(&id).is_some()
+                || tip.ledger.get_output(&id.get_output_reference(0)).is_some();
+            (status == Some(AdmissionStatus::Pending) && !has_landed).then(|| transaction.clone())
+        });
+        let change =
+            PendingChange::from_admitted(self.view.clone().into(), branch.clone(), admitted);
+        self.notify(Notification::PendingChanged(change));
+        self.notify(Notification::BranchChanged(branch));
     }
 
     fn write_object(&self, object: Object) {
@@ -194,6 +216,7 @@ impl Fixture {
                 is_final: false,
             }),
         );
+        self.publish_view();
     }
 
     fn begin_request(&self, method: Method, path: &str) -> RequestBuilder {
@@ -209,12 +232,8 @@ impl Fixture {
         let response = tokio::spawn(send_request(self.begin_submission(transaction.bytes())));
         let submission = self.submissions.recv().await.unwrap();
         self.write_admission(&submission.transaction, AdmissionStatus::Pending);
-        self.admitted_count += 1;
-        self.notify(Notification::PendingChanged(PendingChange {
-            changes: vec![(self.admitted_count, Some(submission.transaction))],
-            is_complete: true,
-            inclusion_latencies: Vec::new(),
-        }));
+        self.admitted.push(submission.transaction);
+        self.publish_view();
         submission.reply.send(Ok(())).unwrap();
         assert_eq!(response.await.unwrap(), (200, json!(transaction.id())));
     }

@@ -1,6 +1,5 @@
 use surge_ledger::{Address, Credential, Output, OutputReference};
 use surge_node::api::types::UnspentOutput;
-use surge_protocol::BranchView;
 
 use super::*;
 
@@ -161,12 +160,9 @@ async fn pending_outputs_include_the_live_branch() {
         .network
         .commit_endorser_block(&fixture.view.confirmed, &data, &[]);
     let applied = block.endorser_blocks[0].clone();
-    fixture.notify(Notification::BranchChanged(
-        BranchView::new(
-            &fixture.view.confirmed.ledger,
-            vec![(applied.id, applied.eb)],
-        )
-        .into(),
+    fixture.publish_branch(BranchView::new(
+        &fixture.view.confirmed.ledger,
+        vec![(applied.id, applied.eb)],
     ));
     check_newest_outputs(&fixture, true, [(Some(&payments[0]), true), (None, false)]).await;
     let oldest = list_outputs(

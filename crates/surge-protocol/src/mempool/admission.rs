@@ -11,8 +11,9 @@ use super::{
     flow::MAX_WAIT,
     get_memory_limit,
     local::{Rank, Stage},
+    pending::TrackedTransactions,
     scripts::Submitter,
-    validation::Ancestors,
+    validation::{Ancestors, Purpose},
 };
 use crate::{ClientKey, Effects, Job, JobClass, Output, SubmissionId, SubmitError, cost};
 
@@ -74,7 +75,7 @@ impl Mempool {
                 ));
             }
             // Stake actions depend on the chain in other ways than through their inputs.
-            Err(SubmitError::Invalid(error)) if transaction.is_ranking_block_only() => {
+            Err(SubmitError::Invalid(error)) if transaction.has_stake_actions() => {
                 self.answer_submission(effects, id, Err(effects.readiness.create_refusal(error)))
             }
             result => self.answer_submission(effects, id, result),
@@ -107,7 +108,8 @@ impl Mempool {
             return Ok(());
         }
         let mut ancestors = Ancestors::default();
-        let mut result = self.validate_transaction(effects, &transaction, &ancestors);
+        let mut result =
+            self.validate_transaction(effects, &transaction, &ancestors, Purpose::Admission);
         if let Err(error) = &result {
             // It is recorded even if a block has it, because that block may be rolled back.
             if let Some(batch) = self.views.find_batch(&id) {
@@ -117,11 +119,15 @@ impl Mempool {
                 return Ok(());
             }
             if matches!(error, TransactionError::MissingInput(_)) {
-                let candidates = self.collect_untracked_ancestors(effects.now, &transaction);
                 ancestors = self
-                    .filter_valid(effects, candidates.ok_or(OVERLOADED)?)
+                    .find_valid_ancestors(effects, &transaction)
                     .ok_or(OVERLOADED)?;
-                result = self.validate_transaction(effects, &transaction, &ancestors);
+                result = self.validate_transaction(
+                    effects,
+                    &transaction,
+                    &ancestors,
+                    Purpose::Admission,
+                );
             }
         }
         let result = match result {
@@ -142,8 +148,20 @@ impl Mempool {
         let parameters = &self.get_parameters().ledger;
         self.rank_at_level(
             transaction,
-            FeeLevel::new(parameters, transaction, transaction.get_stateless_work()),
+            FeeLevel::new(
+                parameters,
+                transaction,
+                transaction.get_stateless_work(),
+                self.count_script_bytes(transaction),
+            ),
         )
+    }
+
+    fn count_script_bytes(&self, transaction: &VerifiedTransaction) -> u64 {
+        let ledger = &self.views.branch.ledger;
+        fees::count_script_bytes(&self.get_parameters().ledger, transaction, |reference| {
+            (self.local.get_output(reference)).or_else(|| ledger.get_output(reference))
+        })
     }
 
     /// Ranks `transaction` no higher than its queued parents, so that it is released after them. All
@@ -154,7 +172,11 @@ impl Mempool {
         }
         let own_rank = Rank {
             level,
-            is_urgent: fees::is_urgent(&self.get_parameters().ledger, transaction),
+            is_urgent: fees::is_urgent(
+                &self.get_parameters().ledger,
+                transaction,
+                self.count_script_bytes(transaction),
+            ),
             speculative_root: None,
         };
         let queued_parents = self
@@ -183,7 +205,12 @@ impl Mempool {
     ) -> Result<(), SubmitError> {
         let (now, id) = (effects.now, transaction.id());
         let replaced_count = self.count_replaced(&transaction)?;
-        let level = FeeLevel::new(&self.get_parameters().ledger, &transaction, work);
+        let level = FeeLevel::new(
+            &self.get_parameters().ledger,
+            &transaction,
+            work,
+            self.count_script_bytes(&transaction),
+        );
         let rank = match self.find_speculative_root(now, &transaction, &ancestors) {
             None => self.rank_at_level(&transaction, level),
             speculative_root => Rank {
@@ -241,12 +268,12 @@ impl Mempool {
         let ttl = transaction.ttl().unwrap_or(u64::MAX);
         if ttl >= get_min_ttl(SELECTION_DELAY)
             || parameters.protocol_version == ProtocolVersion::V1
-            || transaction.is_ranking_block_only()
+            || !transaction.is_endorsable(parameters.protocol_version)
  // Junk raises the arrival rate, but does not switch the lane on.
 || self.views.branch.endorser_blocks.is_empty() && !self.pool.is_lane_stalled()
             || self
                 .flow
-                .fits_bodies(fees::is_urgent(&parameters.ledger, transaction))
+                .fits_bodies(fees::is_urgent(&parameters.ledger, transaction, self.count_script_bytes(transaction)))
         {
             return Ok(());
         }

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use surge_ledger::{Coin, LedgerParameters, Slot, VerifiedTransaction, Work};
+use surge_ledger::{
+    Coin, LedgerParameters, Output, OutputReference, Slot, VerifiedTransaction, Work,
+};
 
 /// Surplus per byte below which a fee counts as the minimum. Wallets round their estimates up.
 const SURPLUS_UNIT: Coin = 16;
@@ -24,11 +26,14 @@ impl FeeLevel {
         parameters: &LedgerParameters,
         transaction: &VerifiedTransaction,
         work: Work,
+        script_bytes: u64,
     ) -> Self {
-        let surplus =
-            transaction
-                .fee()
-                .saturating_sub(compute_base_fee(parameters, transaction, work));
+        let surplus = transaction.fee().saturating_sub(compute_base_fee(
+            parameters,
+            transaction,
+            work,
+            script_bytes,
+        ));
         let units = surplus / (transaction.size() as u64).max(work / WORK_PER_BYTE) / SURPLUS_UNIT;
         Self(units - units % get_level_width(units))
     }
@@ -47,36 +52,40 @@ pub(super) struct Summary {
     /// The level of one transaction, as a sample.
     pub first_level: FeeLevel,
     pub has_urgent: bool,
-    /// The earliest TTL, or 0 if only a ranking block may carry a transaction.
-    pub min_eb_ttl: Slot,
+    pub min_ttl: Slot,
     pub stateless_work: Work,
     pub script_work: Work,
 }
 
 impl Summary {
+    pub fn from_transaction(
+        parameters: &LedgerParameters,
+        transaction: &VerifiedTransaction,
+        script_bytes: u64,
+    ) -> Self {
+        let stateless_work = transaction.get_stateless_work();
+        let level = FeeLevel::new(parameters, transaction, stateless_work, script_bytes);
+        Self {
+            min_level: level,
+            max_level: level,
+            first_level: level,
+            has_urgent: is_urgent(parameters, transaction, script_bytes),
+            min_ttl: transaction.ttl().unwrap_or(Slot::MAX),
+            stateless_work,
+            script_work: transaction.get_script_work(),
+        }
+    }
+
+    /// Its levels are upper bounds, because the fee for reference scripts needs the ledger state.
     pub fn new(parameters: &LedgerParameters, transactions: &[Arc<VerifiedTransaction>]) -> Self {
-        let summaries = transactions.iter().map(|transaction| {
-            let stateless_work = transaction.get_stateless_work();
-            let level = FeeLevel::new(parameters, transaction, stateless_work);
-            Self {
-                min_level: level,
-                max_level: level,
-                first_level: level,
-                has_urgent: is_urgent(parameters, transaction),
-                min_eb_ttl: match transaction.is_ranking_block_only() {
-                    true => 0,
-                    false => transaction.ttl().unwrap_or(Slot::MAX),
-                },
-                stateless_work,
-                script_work: transaction.get_script_work(),
-            }
-        });
+        let summaries = (transactions.iter())
+            .map(|transaction| Self::from_transaction(parameters, transaction, 0));
         let merged = summaries.reduce(|first, second| Self {
             min_level: first.min_level.min(second.min_level),
             max_level: first.max_level.max(second.max_level),
             first_level: first.first_level,
             has_urgent: first.has_urgent || second.has_urgent,
-            min_eb_ttl: first.min_eb_ttl.min(second.min_eb_ttl),
+            min_ttl: first.min_ttl.min(second.min_ttl),
             stateless_work: first.stateless_work.saturating_add(second.stateless_work),
             script_work: first.script_work.saturating_add(second.script_work),
         });
@@ -88,22 +97,50 @@ fn get_level_width(units: Coin) -> Coin {
     1 << units.max(1).ilog2().saturating_sub(2)
 }
 
-/// Returns the minimum fee without the part for reference scripts, which needs the ledger state.
+/// Returns the size of the reference scripts in the outputs that `transaction` spends or reads, or
+/// 0 without any lookup if its fee has the lowest level anyway.
+pub(super) fn count_script_bytes(
+    parameters: &LedgerParameters,
+    transaction: &VerifiedTransaction,
+    get_output: impl FnMut(&OutputReference) -> Option<Output>,
+) -> u64 {
+    if FeeLevel::new(parameters, transaction, transaction.get_stateless_work(), 0)
+        == FeeLevel::default()
+    {
+        return 0;
+    }
+    (transaction.iter_dependencies().map_while(get_output))
+        .filter_map(|output| Some(output.reference_script()?.bytes.len() as u64))
+        .sum()
+}
+
+/// Returns the minimum fee of `transaction` with `script_bytes` of reference scripts.
 fn compute_base_fee(
     parameters: &LedgerParameters,
     transaction: &VerifiedTransaction,
     work: Work,
+    script_bytes: u64,
 ) -> Coin {
     parameters
-        .compute_min_fee(transaction.size(), 0)
+        .compute_min_fee(transaction.size(), script_bytes)
         .saturating_add(parameters.compute_execution_fee(transaction.get_execution_units()))
         .max(parameters.compute_work_fee(work))
 }
 
 /// Returns whether `transaction` pays enough to bypass a congested or stalled lane.
-pub(super) fn is_urgent(parameters: &LedgerParameters, transaction: &VerifiedTransaction) -> bool {
+pub(super) fn is_urgent(
+    parameters: &LedgerParameters,
+    transaction: &VerifiedTransaction,
+    script_bytes: u64,
+) -> bool {
     transaction.fee() / URGENT_FEE_MULTIPLE
-        >= compute_base_fee(parameters, transaction, transaction.get_stateless_work()).max(1)
+        >= compute_base_fee(
+            parameters,
+            transaction,
+            transaction.get_stateless_work(),
+            script_bytes,
+        )
+        .max(1)
 }
 
 /// Returns the lowest fee that replaces transactions that pay `replaced_fee` in total.

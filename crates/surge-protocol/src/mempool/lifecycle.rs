@@ -20,6 +20,7 @@ use super::{
     Mempool,
     batches::{AppliedBatch, Change, iter_block_batches},
     local::{NO_DEADLINE, Rank, SELECTION_TIMEOUT, Stage},
+    validation::Purpose,
 };
 use crate::{AdmissionStatus, Effects};
 
@@ -36,6 +37,8 @@ enum Validity {
     /// It conflicts with an uncommitted EB or an active transaction, or its parent is suspended.
     Undecided,
     Invalid(String),
+    /// The work budget did not suffice to tell.
+    Deferred,
 }
 
 impl Mempool {
@@ -143,12 +146,8 @@ impl Mempool {
                 Some(_) => (Stage::Bundled(now), now + SELECTION_TIMEOUT),
                 None => (Stage::Queued, self.get_queue_deadline(&transaction)),
             };
-            if !stage.is_expired() && !self.stored.has_gap && !self.stored.is_loading() {
-                // A rollback or a cut can remove a parent that another node admitted.
-                let ancestors = self.collect_untracked_ancestors(now, &transaction);
-                queue.extend(self.track_ancestors(effects, ancestors.unwrap_or_default()));
-            }
-            match self.check_validity(effects, &transaction, stage) {
+            match self.check_validity(effects, &transaction, stage, &mut queue) {
+                Validity::Deferred => drop(self.validator.deferred_ids.insert(id)),
                 Validity::Valid if stage.is_active() => {}
                 Validity::Valid => {
                     self.local.set_stage(&id, active_stage, deadline);
@@ -171,26 +170,42 @@ impl Mempool {
         }
     }
 
+    /// Adds to `queue` the ancestors that it begins to track.
     fn check_validity(
         &mut self,
         effects: &Effects,
         transaction: &VerifiedTransaction,
         stage: Stage,
+        queue: &mut VecDeque<TransactionId>,
     ) -> Validity {
-        let error = match self.validate_transaction(effects, transaction, &Default::default()) {
-            Ok(_)
-                if self.has_suspended_parent(transaction)
-                    || self.local.iter_conflicts(transaction).next().is_some() =>
-            {
-                return Validity::Undecided;
+        let purpose = Purpose::Revalidation;
+        let error =
+            match self.validate_transaction(effects, transaction, &Default::default(), purpose) {
+                Ok(_)
+                    if self.has_suspended_parent(transaction)
+                        || self.local.iter_conflicts(transaction).next().is_some() =>
+                {
+                    return Validity::Undecided;
+                }
+                Ok(_) => return Validity::Valid,
+                Err(
+                    error @ (TransactionError::MissingInput(_)
+                    | TransactionError::BatchWorkExceeded { .. }),
+                ) => error,
+                Err(error) => return Validity::Invalid(error.to_string()),
+            };
+        let mut is_deferred = !matches!(error, TransactionError::MissingInput(_));
+        if !is_deferred && !stage.is_expired() && !self.stored.has_gap && !self.stored.is_loading()
+        {
+            // A rollback or a cut can remove a parent that another node admitted.
+            match self.collect_untracked_ancestors(effects, transaction, purpose) {
+                Ok(ancestors) => {
+                    let ancestors = ancestors.into_iter().map(|(ancestor, _)| ancestor);
+                    queue.extend(self.track_ancestors(effects, ancestors.collect()));
+                }
+                Err(_) => is_deferred = true,
             }
-            Ok(_) => return Validity::Valid,
-            Err(
-                error @ (TransactionError::MissingInput(_)
-                | TransactionError::BatchWorkExceeded { .. }),
-            ) => error,
-            Err(error) => return Validity::Invalid(error.to_string()),
-        };
+        }
         let mut blocks = iter_block_batches(&self.views.chain.unconfirmed).rev();
         if let Some(reason) = blocks.find_map(|batch| batch.describe_conflict(transaction)) {
             return Validity::Invalid(reason);
@@ -204,11 +219,18 @@ impl Mempool {
         }
         // An uncommitted EB is cut more easily than a block is rolled back, so it expires nothing.
         let mut uncommitted = self.views.iter_uncommitted();
-        let is_orphan = matches!(error, TransactionError::MissingInput(_))
-            && uncommitted.all(|batch| batch.find_spent_input(transaction).is_none());
+        if uncommitted.any(|batch| batch.find_spent_input(transaction).is_some()) {
+            return Validity::Undecided;
+        }
+        let deferred_ids = &self.validator.deferred_ids;
+        let mut parents = self.local.iter_parents(transaction);
         match stage {
+            _ if parents.any(|parent| deferred_ids.contains(&parent.transaction.id())) => {
+                Validity::Deferred
+            }
+            _ if is_deferred && !self.has_suspended_parent(transaction) => Validity::Deferred,
             Stage::Suspended(time)
-                if is_orphan && time + effects.limits.mempool.orphan_timeout <= effects.now =>
+                if !is_deferred && time + effects.limits.mempool.orphan_timeout <= effects.now =>
             {
                 Validity::Invalid(error.to_string())
             }
@@ -221,9 +243,23 @@ impl Mempool {
         parents.any(|parent| parent.stage.is_suspended())
     }
 
+    fn revalidate_deferred(&mut self, effects: &Effects) {
+        let mut ids = std::mem::take(&mut self.validator.deferred_ids).into_iter();
+        while self
+            .validator
+            .has_budget(effects.now, Purpose::Revalidation)
+            && let Some(id) = ids.next()
+        {
+            self.revalidate_transactions(effects, vec![id]);
+        }
+        let deferred_ids = &mut self.validator.deferred_ids;
+        *deferred_ids = ids.chain(deferred_ids.drain(..)).collect();
+    }
+
     /// Revalidates the transactions whose deadline has passed, and queues the active ones again.
     pub(super) fn handle_deadlines(&mut self, effects: &mut Effects) {
         let now = effects.now;
+        self.revalidate_deferred(effects);
         let mut unresolved_ids = Vec::new();
         for _ in 0..MAX_DEADLINES_PER_SERVICE {
             let Some(entry) = self.local.peek_due(now) else {

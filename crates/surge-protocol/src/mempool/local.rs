@@ -12,7 +12,11 @@ use indexmap::{IndexMap, IndexSet};
 use surge_consensus::Timestamp;
 use surge_ledger::{Output, OutputReference, Slot, TransactionId, VerifiedTransaction};
 
-use super::{batches::BatchId, fees::FeeLevel, status::ListingChange};
+use super::{
+    batches::BatchId,
+    fees::FeeLevel,
+    pending::{Tracked, TrackedChange, TrackedTransactions, Visibility},
+};
 use crate::PeerId;
 
 /// Time after which a bundled transaction is overdue. A working lane selects it within 8 s.
@@ -62,11 +66,6 @@ impl Stage {
     pub fn is_expired(self) -> bool {
         matches!(self, Self::Expired(_))
     }
-
-    /// Whether lists of pending outputs apply the transaction.
-    fn is_listed(self) -> bool {
-        self.is_active() || self.is_selected()
-    }
 }
 
 /// Determines when a transaction is released.
@@ -98,6 +97,23 @@ impl Entry {
     /// Whether its stored status is `pending`.
     pub fn is_pending(&self) -> bool {
         self.is_recorded && !self.stage.is_expired()
+    }
+
+    fn get_visibility(&self) -> Option<Visibility> {
+        match self.stage {
+            Stage::Selected(_) => None,
+            _ if !self.is_pending() => Some(Visibility::Hidden),
+            Stage::Suspended(_) => Some(Visibility::Spendable),
+            _ => Some(Visibility::Listed),
+        }
+    }
+
+    fn to_change(&self) -> TrackedChange {
+        let tracked = self.get_visibility().map(|visibility| Tracked {
+            transaction: self.transaction.clone(),
+            visibility,
+        });
+        (self.sequence, tracked)
     }
 }
 
@@ -190,8 +206,21 @@ pub(super) struct LocalTransactions {
     /// Pairs of a parent, tracked or not, and a tracked transaction that spends or reads its output.
     children: BTreeSet<(TransactionId, Option<TransactionId>)>,
     index: StageIndex,
-    listing_changes: Vec<ListingChange>,
+    /// By sequence number, the entries that have changed for observers.
+    changes: BTreeMap<u64, Option<Tracked>>,
     next_sequence: u64,
+}
+
+impl TrackedTransactions for LocalTransactions {
+    fn is_tracked(&self, id: &TransactionId) -> bool {
+        self.entries.contains_key(id)
+    }
+
+    fn get_output(&self, reference: &OutputReference) -> Option<Output> {
+        let entry = self.get_entry(&reference.transaction_id);
+        let parent = entry.filter(|entry| entry.is_recorded && entry.stage.is_unselected())?;
+        parent.transaction.get_output(reference.index)
+    }
 }
 
 impl LocalTransactions {
@@ -205,13 +234,6 @@ impl LocalTransactions {
 
     pub fn iter_entries(&self) -> impl Iterator<Item = &Entry> {
         self.entries.values()
-    }
-
-    /// Returns an output of a pending transaction that the live branch lacks.
-    pub fn get_output(&self, reference: &OutputReference) -> Option<Output> {
-        let entry = self.get_entry(&reference.transaction_id);
-        let parent = entry.filter(|entry| entry.is_recorded && entry.stage.is_unselected())?;
-        parent.transaction.get_output(reference.index)
     }
 
     /// Iterates over the other active transactions that spend an input of `transaction`.
@@ -290,8 +312,8 @@ impl LocalTransactions {
         &self.index.sizes
     }
 
-    pub fn take_listing_changes(&mut self) -> Vec<ListingChange> {
-        std::mem::take(&mut self.listing_changes)
+    pub fn take_changes(&mut self) -> Vec<TrackedChange> {
+        Vec::from_iter(std::mem::take(&mut self.changes))
     }
 
     /// Tracks a transaction, replacing any entry with its id.
@@ -309,10 +331,6 @@ impl LocalTransactions {
         let inputs = transaction.iter_dependencies();
         self.children
             .extend(inputs.map(|input| (input.transaction_id, Some(id))));
-        if stage.is_listed() {
-            self.listing_changes
-                .push((sequence, Some(transaction.clone())));
-        }
         let entry = Entry {
             transaction,
             admitted_slot,
@@ -325,6 +343,7 @@ impl LocalTransactions {
             was_denied: false,
         };
         self.index.insert_entry(&entry);
+        self.changes.extend([entry.to_change()]);
         self.entries.insert(id, entry);
     }
 
@@ -334,8 +353,8 @@ impl LocalTransactions {
         for input in entry.transaction.iter_dependencies() {
             self.children.remove(&(input.transaction_id, Some(*id)));
         }
-        if entry.stage.is_listed() {
-            self.listing_changes.push((entry.sequence, None));
+        if !entry.stage.is_selected() {
+            self.changes.insert(entry.sequence, None);
         }
         Some(entry)
     }
@@ -344,18 +363,19 @@ impl LocalTransactions {
         let Some(entry) = self.entries.get_mut(id) else {
             return;
         };
-        if entry.stage.is_listed() != stage.is_listed() {
-            let listed = stage.is_listed().then(|| entry.transaction.clone());
-            self.listing_changes.push((entry.sequence, listed));
-        }
+        let visibility = entry.get_visibility();
         self.index.remove_entry(entry);
         (entry.stage, entry.deadline) = (stage, deadline);
         self.index.insert_entry(entry);
+        if entry.get_visibility() != visibility {
+            self.changes.extend([entry.to_change()]);
+        }
     }
 
     pub fn set_recorded(&mut self, id: &TransactionId, is_recorded: bool) -> Option<&Entry> {
         let entry = self.entries.get_mut(id)?;
         entry.is_recorded = is_recorded;
+        self.changes.extend([entry.to_change()]);
         Some(entry)
     }
 

@@ -25,6 +25,7 @@ mod lifecycle;
 mod local;
 mod message;
 mod metrics;
+mod pending;
 mod pool;
 mod recovery;
 mod release;
@@ -38,7 +39,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use surge_consensus::{ChainConfig, Parameters, Timestamp, VerifiedBundle};
 use surge_crypto::ed25519;
-use surge_ledger::{Epoch, LedgerState, Slot, TransactionError, VerifiedTransaction};
+use surge_ledger::{Slot, TransactionError, VerifiedTransaction};
 
 use self::{
     batches::{Views, iter_block_batches},
@@ -56,12 +57,13 @@ pub use self::{
     claims::ClaimKey,
     forwarding::EncodedTransaction,
     message::MempoolMessage,
+    pending::{PendingChange, PendingQuery, PendingView},
     selection::MempoolSnapshot,
-    status::{PendingChange, TransactionState, get_transaction_state},
+    status::{TransactionState, get_transaction_state},
 };
 use crate::{
     Admission, BranchView, ChainView, Effects, Output, PeerId, PeerInfo, Record, SubmissionId,
-    SubmitError, WriteTicket, token_bucket::TokenBucket,
+    SubmitError, WriteTicket,
 };
 
 /// Period of releasing, sealing and sending claims.
@@ -127,15 +129,12 @@ pub struct Mempool {
     evicted: EvictedExpiries,
     /// The changes of status that the current event has made.
     unwritten: Vec<Record>,
-    /// The `is_complete` of the last [`PendingChange`].
-    is_listing_complete: bool,
+    publication: Option<status::Publication>,
     /// The newest write of a status.
     status_ticket: WriteTicket,
     /// Submissions that are answered once a write is durable, in ticket order.
     unanswered: VecDeque<(WriteTicket, SubmissionId, Result<(), SubmitError>)>,
-    /// The live branch after a due epoch transition, which is too slow to repeat per submission.
-    transitioned_ledger: Option<(Epoch, LedgerState)>,
-    validation_budget: TokenBucket,
+    validator: validation::Validator,
     flow: FlowControl,
     backlog: Backlog,
     next_backlog_time: Timestamp,
@@ -167,11 +166,10 @@ impl Mempool {
             stored: StoredAdmissions::new(&admissions),
             evicted: EvictedExpiries::default(),
             unwritten: Vec::new(),
-            is_listing_complete: true,
+            publication: None,
             status_ticket: WriteTicket::default(),
             unanswered: VecDeque::new(),
-            transitioned_ledger: None,
-            validation_budget: TokenBucket::new(validation::WORK_PER_S, validation::WORK_BURST),
+            validator: Default::default(),
             flow: FlowControl::new(effects.limits),
             backlog: Backlog::default(),
             next_backlog_time: effects.now,
@@ -315,7 +313,7 @@ impl Mempool {
         branch: Arc<BranchView>,
     ) {
         let previous = std::mem::replace(&mut self.views, Views { chain, branch });
-        self.transitioned_ledger = None;
+        self.validator.transitioned_ledger = None;
         self.update_parameters(effects);
         let change = self.views.compute_change(&previous);
         self.pool
@@ -350,6 +348,7 @@ impl Mempool {
         if age < Duration::from_millis(self.config.lane.bundle_lifetime_ms / 2) {
             self.local.mark_bundled(effects.now, &bundle.transactions);
         }
+        self.publish_pending(effects, Vec::new());
     }
 
     /// Sets the size of the bundles that peers hold and this node has not downloaded.
@@ -376,6 +375,7 @@ impl Mempool {
     pub fn get_snapshot(&self) -> MempoolSnapshot {
         MempoolSnapshot {
             candidates: self.pool.collect_candidates(),
+            blocked: self.pool.blocked().clone(),
             branch: self.views.branch.clone(),
             limits: *self.flow.limits(),
             is_load_low: self.flow.fits_bodies(false),

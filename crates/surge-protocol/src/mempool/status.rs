@@ -1,16 +1,17 @@
 //! What clients can read of a transaction's state: its status, and the pending outputs. The HTTP API
 //! and the simulator share this code.
 
-use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+use std::{mem, sync::Arc, time::Duration};
 
 use foldhash::HashSet;
 use surge_consensus::Timestamp;
-use surge_ledger::{TransactionId, VerifiedTransaction};
+use surge_ledger::TransactionId;
 
 use super::{
     Mempool,
-    batches::{Change, iter_block_batches},
+    batches::{Change, Views, iter_block_batches},
     local::Stage,
+    pending::PendingChange,
 };
 use crate::{
     Admission, AdmissionStatus, ChainView, Effects, Expiry, HistoryGap, Notification,
@@ -80,30 +81,11 @@ impl ChainView {
     }
 }
 
-/// Inserts or removes a listed transaction, by its sequence number in the order of admission.
-pub(super) type ListingChange = (u64, Option<Arc<VerifiedTransaction>>);
-
-/// A change to the node's transactions that are valid together on the live branch. Those whose
-/// status is `pending` determine the pending outputs.
-#[derive(Clone, Debug)]
-pub struct PendingChange {
-    pub changes: Vec<ListingChange>,
-    /// `false` while the node reads pending transactions back from its disk.
-    pub is_complete: bool,
-    /// The time since its admission of each transaction that a new block includes.
-    pub inclusion_latencies: Vec<Duration>,
-}
-
-impl PendingChange {
-    /// Updates an observer's copy of the listed transactions.
-    pub fn apply_to(&self, listed: &mut BTreeMap<u64, Arc<VerifiedTransaction>>) {
-        for (sequence, transaction) in &self.changes {
-            match transaction {
-                Some(transaction) => listed.insert(*sequence, transaction.clone()),
-                None => listed.remove(sequence),
-            };
-        }
-    }
+/// What observers last received in a [`PendingChange`].
+#[derive(Debug)]
+pub(super) struct Publication {
+    views: Views,
+    is_complete: bool,
 }
 
 impl Mempool {
@@ -121,11 +103,23 @@ impl Mempool {
         inclusion_latencies: Vec<Duration>,
     ) {
         self.write_statuses(effects);
-        let (changes, is_complete) = (self.local.take_listing_changes(), !self.stored.is_loading());
-        let was_complete = mem::replace(&mut self.is_listing_complete, is_complete);
-        if !changes.is_empty() || !inclusion_latencies.is_empty() || was_complete != is_complete {
+        let (tracked, groups) = (self.local.take_changes(), self.pool.take_index_changes());
+        let is_complete = !self.stored.is_loading();
+        let is_current = self.publication.as_ref().is_some_and(|last| {
+            last.is_complete == is_complete
+                && Arc::ptr_eq(&last.views.chain, &self.views.chain)
+                && Arc::ptr_eq(&last.views.branch, &self.views.branch)
+        });
+        if !is_current || !tracked.is_empty() || !groups.is_empty() {
+            let views = self.views.clone();
+            self.publication = Some(Publication {
+                views: views.clone(),
+                is_complete,
+            });
             effects.notify(Notification::PendingChanged(PendingChange {
-                changes,
+                views,
+                tracked,
+                groups,
                 is_complete,
                 inclusion_latencies,
             }));

@@ -2,27 +2,67 @@
 
 use std::sync::Arc;
 
-use foldhash::{HashSet, fast::RandomState};
-use indexmap::IndexMap;
+use foldhash::fast::RandomState;
+use indexmap::{IndexMap, IndexSet};
 use surge_consensus::Timestamp;
 use surge_ledger::{
     Epoch, Lane, LedgerBatch, LedgerState, TransactionError, TransactionId, VerifiedTransaction,
     Work,
 };
 
-use super::Mempool;
-use crate::Effects;
+use super::{
+    Mempool,
+    pending::{Resolver, TrackedTransactions, Verdict, WorkExhausted},
+};
+use crate::{Effects, token_bucket::TokenBucket};
 
-/// Work of searching for an ancestor, per input and output.
-const SEARCH_WORK: Work = 4_000;
 /// Work per second for which validation may occupy the state machine's thread, and the largest burst.
-pub(super) const WORK_PER_S: Work = 400_000_000;
-pub(super) const WORK_BURST: Work = 50_000_000;
+const WORK_PER_S: Work = 400_000_000;
+const WORK_BURST: Work = 50_000_000;
 /// Work, besides verification and scripts, up to which a transaction is validated even beyond that budget.
 const ORDINARY_WORK: Work = 400_000;
 
 /// Untracked transactions by id, parents first.
 pub(super) type Ancestors = IndexMap<TransactionId, Arc<VerifiedTransaction>, RandomState>;
+
+/// Each purpose has its own work budget, so that submissions cannot postpone a revalidation.
+#[derive(Clone, Copy)]
+pub(super) enum Purpose {
+    Admission,
+    Revalidation,
+}
+
+#[derive(Debug)]
+pub(super) struct Validator {
+    /// By [`Purpose`].
+    budgets: [TokenBucket; 2],
+    /// Tracked transactions that keep their stage until the budget permits their revalidation.
+    pub deferred_ids: IndexSet<TransactionId, RandomState>,
+    /// The live branch after a due epoch transition, which is too slow to repeat per submission.
+    pub transitioned_ledger: Option<(Epoch, LedgerState)>,
+}
+
+impl Default for Validator {
+    fn default() -> Self {
+        Self {
+            budgets: [WORK_PER_S, WORK_PER_S / 2].map(|rate| TokenBucket::new(rate, WORK_BURST)),
+            deferred_ids: IndexSet::default(),
+            transitioned_ledger: None,
+        }
+    }
+}
+
+impl Validator {
+    pub fn has_budget(&mut self, now: Timestamp, purpose: Purpose) -> bool {
+        self.budgets[purpose as usize].has_tokens(now)
+    }
+
+    fn charge_work(&mut self, now: Timestamp, purpose: Purpose, work: Work) {
+        let budget = &mut self.budgets[purpose as usize];
+        budget.take(now, work);
+        budget.limit_debt(WORK_BURST);
+    }
+}
 
 impl Mempool {
     /// Checks `transaction` against the ledger rules, and returns its work. It may also spend outputs
@@ -32,9 +72,10 @@ impl Mempool {
         effects: &Effects,
         transaction: &VerifiedTransaction,
         ancestors: &Ancestors,
+        purpose: Purpose,
     ) -> Result<Work, TransactionError> {
         let mut batch = self.begin_validation(effects, transaction);
-        if !self.validation_budget.has_tokens(effects.now) {
+        if !self.validator.has_budget(effects.now, purpose) {
             let other_work = transaction.get_stateless_work() - transaction.get_application_work();
             batch.set_work_limit(other_work.saturating_add(ORDINARY_WORK));
         }
@@ -47,9 +88,8 @@ impl Mempool {
                         .get_output(reference.index)
                 })
         });
-        self.validation_budget
-            .take(effects.now, batch.consumed_work());
-        self.validation_budget.limit_debt(WORK_BURST);
+        self.validator
+            .charge_work(effects.now, purpose, batch.consumed_work());
         result
     }
 
@@ -70,77 +110,62 @@ impl Mempool {
             .begin_batch(&self.get_parameters().ledger, context)
     }
 
-    /// Returns the ancestors of `transaction` that only the pool has, parents first, or `None` if
-    /// the search exceeds the work budget. They may be invalid.
+    /// Returns the ancestors of `transaction` that only the pool has, parents first.
     pub(super) fn collect_untracked_ancestors(
         &mut self,
-        now: Timestamp,
-        transaction: &Arc<VerifiedTransaction>,
-    ) -> Option<Vec<Arc<VerifiedTransaction>>> {
-        let mut remaining_work = match self.validation_budget.has_tokens(now) {
+        effects: &Effects,
+        transaction: &VerifiedTransaction,
+        purpose: Purpose,
+    ) -> Result<Vec<(Arc<VerifiedTransaction>, Verdict)>, WorkExhausted> {
+        let max_work = match self.validator.has_budget(effects.now, purpose) {
             true => WORK_BURST,
             false => ORDINARY_WORK,
         };
-        let get_output = self.views.branch.ledger.create_output_lookup();
-        let mut ancestors = Vec::new();
-        let mut visited_ids = HashSet::default();
-        let mut stack = vec![(transaction.clone(), false)];
-        while let Some((current, is_expanded)) = stack.pop() {
-            if is_expanded {
-                ancestors.push(current);
-            } else if visited_ids.insert(current.id()) {
-                let work = SEARCH_WORK
-                    * (current.iter_dependencies().count() + current.iter_outputs().count())
-                        as Work;
-                remaining_work = remaining_work.checked_sub(work)?;
-                self.validation_budget.take(now, work);
-                stack.push((current.clone(), true));
-                for input in current.iter_dependencies() {
-                    if self.local.get_entry(&input.transaction_id).is_none()
-                        && get_output(input).is_none()
-                        && let Some(parent) = self.pool.find_transaction(&input.transaction_id)
-                        && !self.views.has_applied(parent)
-                    {
-                        stack.push((parent.clone(), false));
-                    }
-                }
-            }
-        }
-        ancestors.pop();
-        Some(ancestors)
+        let batch = self.begin_validation(effects, transaction);
+        let mut resolver =
+            Resolver::new(batch, &self.views, &self.local, self.pool.index(), max_work);
+        let result = (transaction.iter_dependencies())
+            .try_for_each(|reference| resolver.resolve_transaction(reference.transaction_id));
+        self.validator
+            .charge_work(effects.now, purpose, max_work - resolver.remaining_work);
+        let verdicts = resolver.verdicts.into_values();
+        result.map(|()| {
+            verdicts
+                .map(|(ancestor, verdict)| (ancestor.clone(), verdict))
+                .collect()
+        })
     }
 
-    /// Returns those of `candidates`, which are ordered parents first, that are valid, or `None` if
-    /// the node is too busy to tell.
-    pub(super) fn filter_valid(
+    /// Returns the valid, untracked ancestors of a new `transaction`, or `None` if the node cannot tell yet.
+    pub(super) fn find_valid_ancestors(
         &mut self,
         effects: &Effects,
-        candidates: Vec<Arc<VerifiedTransaction>>,
+        transaction: &VerifiedTransaction,
     ) -> Option<Ancestors> {
-        let mut valid = Ancestors::default();
-        for candidate in candidates {
-            match self.validate_transaction(effects, &candidate, &valid) {
-                Ok(_) if self.scripts.is_unchecked(&candidate) => return None,
-                Ok(_) => drop(valid.insert(candidate.id(), candidate)),
-                Err(TransactionError::BatchWorkExceeded { .. }) => return None,
-                Err(_) => {}
-            }
-        }
-        Some(valid)
+        let ancestors = self
+            .collect_untracked_ancestors(effects, transaction, Purpose::Admission)
+            .ok()?;
+        (ancestors.into_iter())
+            .filter(|(_, verdict)| *verdict != Verdict::Invalid)
+            .map(|(ancestor, verdict)| {
+                (verdict == Verdict::Valid).then(|| (ancestor.id(), ancestor))
+            })
+            .collect()
     }
 
     /// Returns the live branch's state. Rewards and pools change at an epoch transition, so for
     /// stake actions it includes one that is due but that no block has applied yet.
     fn select_ledger(&mut self, transaction: &VerifiedTransaction, epoch: Epoch) -> LedgerState {
         let branch = &self.views.branch;
-        if !transaction.is_ranking_block_only()
-            || epoch <= self.views.chain.tip().praos.context().epoch
+        if !transaction.has_stake_actions() || epoch <= self.views.chain.tip().praos.context().epoch
         {
             return branch.ledger.clone();
         }
-        self.transitioned_ledger
+        self.validator
+            .transitioned_ledger
             .take_if(|(cached_epoch, _)| *cached_epoch != epoch);
-        self.transitioned_ledger
+        self.validator
+            .transitioned_ledger
             .get_or_insert_with(|| (epoch, branch.ledger.begin_epoch(epoch)))
             .1
             .clone()

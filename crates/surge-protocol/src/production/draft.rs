@@ -156,7 +156,7 @@ impl Drafter {
             ..
         } = self;
         let pending = BranchView::new(ledger, plan.pending);
-        if !mempool.should_announce(context, &pending) {
+        if !mempool.should_announce(config, context, *slot, &pending) {
             return None;
         }
         let mempool = mempool.reserve_for_bodies(config, context, *slot, &pending);

@@ -2,9 +2,11 @@
 
 mod admission;
 mod congestion;
+mod dependencies;
 mod model;
 mod node;
 mod peers;
+mod pending;
 mod scripts;
 mod selection;
 mod settlement;

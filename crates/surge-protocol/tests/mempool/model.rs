@@ -100,7 +100,7 @@ impl Model {
 
     /// Returns the listed transactions that the live branch lacks, parents first.
     fn collect_listed(&self) -> Vec<Transaction> {
-        let listed_ids = collect_ids(self.node.listed.values());
+        let listed_ids = self.node.list_pending();
         let mut listed =
             self.collect_matching(|state| !matches!(state, TransactionState::Included(_)));
         listed.retain(|transaction| {
@@ -187,7 +187,11 @@ impl Model {
         landed.extend(confirmed.iter().cloned());
         for transaction in &self.transactions {
             let (id, state) = (transaction.id(), self.node.get_state(transaction));
-            assert!(state == TransactionState::Pending || !collect_ids(&listed).contains(&id));
+            // A listed transaction that only a bundle has is not in the store.
+            assert!(
+                matches!(state, TransactionState::Pending | TransactionState::Unknown)
+                    || !collect_ids(&listed).contains(&id)
+            );
             match state {
                 TransactionState::Unknown => assert!(!self.admitted_ids.contains(&id)),
                 TransactionState::Pending => {

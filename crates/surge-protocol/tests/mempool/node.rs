@@ -1,6 +1,6 @@
 //! One mempool with an in-memory store, and a chain that the test controls.
 
-use std::{collections::BTreeMap, convert::Infallible, ops::Range, sync::Arc, time::Duration};
+use std::{convert::Infallible, ops::Range, sync::Arc, time::Duration};
 
 use surge_consensus::{
     AppliedBlock, ChainRule, EbData, EbInput, VerifiedBundle, budget,
@@ -10,7 +10,10 @@ use surge_consensus::{
 use surge_crypto::ed25519;
 use surge_ledger::{Slot, TransactionId, VerifiedTransaction};
 use surge_protocol::{
-    mempool::{Mempool, MempoolMessage, TransactionState, get_transaction_state},
+    mempool::{
+        Mempool, MempoolMessage, MempoolSnapshot, PendingView, TransactionState,
+        get_transaction_state,
+    },
     testing::MemoryStore,
     *,
 };
@@ -77,7 +80,7 @@ pub struct TestNode {
     pub sealed: Vec<Arc<VerifiedBundle>>,
     pub sent: Vec<(PeerId, MempoolMessage)>,
     pub answers: Vec<Result<(), SubmitError>>,
-    pub listed: BTreeMap<u64, Transaction>,
+    pub pending: PendingView,
     pub is_disk_paused: bool,
     /// Whether EBs leave transactions to ranking blocks, as a producer's do.
     pub reserves_for_bodies: bool,
@@ -117,13 +120,13 @@ impl TestNode {
             network: network.clone(),
             node_key: node_key.clone(),
             branch: BranchView::new(&chain.tip().ledger, Vec::new()),
+            pending: PendingView::new(Arc::new(chain.clone())),
             effects,
             mempool,
             chain,
             sealed: Vec::new(),
             sent: Vec::new(),
             answers: Vec::new(),
-            listed: BTreeMap::new(),
             is_disk_paused: false,
             reserves_for_bodies: false,
             store: MemoryStore::default(),
@@ -150,7 +153,7 @@ impl TestNode {
             &self.chain,
         );
         self.sealed.clear();
-        self.listed.clear();
+        self.pending = PendingView::new(Arc::new(self.chain.clone()));
     }
 
     /// Runs jobs and writes, and collects the other outputs, until there is none left.
@@ -184,7 +187,7 @@ impl TestNode {
                     ..
                 }) => self.sent.push((peer, message)),
                 Some(Output::Notify(Notification::PendingChanged(change))) => {
-                    change.apply_to(&mut self.listed)
+                    self.pending.apply_change(change)
                 }
                 Some(output) => panic!("unexpected output {output:?}"),
                 None => return,
@@ -255,6 +258,13 @@ impl TestNode {
             || Ok(store.get_admission(id)),
         );
         state
+    }
+
+    pub fn list_pending(&self) -> Vec<TransactionId> {
+        let mut query = self
+            .pending
+            .begin_query(&self.network.config, self.get_slot());
+        collect_ids(query.list_transactions(|_| true))
     }
 
     pub fn has_admission(&self, transaction: &Transaction) -> bool {
@@ -393,9 +403,12 @@ impl TestNode {
     }
 
     pub fn should_announce(&self) -> bool {
-        self.mempool
-            .get_snapshot()
-            .should_announce(self.chain.tip().praos.context(), &self.branch)
+        self.mempool.get_snapshot().should_announce(
+            &self.network.config,
+            self.chain.tip().praos.context(),
+            self.get_slot(),
+            &self.branch,
+        )
     }
 
     /// Selects an EB, and checks it as a voter would.
@@ -409,6 +422,15 @@ impl TestNode {
         if self.reserves_for_bodies {
             snapshot = snapshot.reserve_for_bodies(config, context, slot, &self.branch);
         }
+        self.select_from(&snapshot, available_bytes)
+    }
+
+    pub fn select_from(&self, snapshot: &MempoolSnapshot, available_bytes: u64) -> Option<EbData> {
+        let (config, context, slot) = (
+            &self.network.config,
+            self.chain.tip().praos.context(),
+            self.get_slot(),
+        );
         let (data, _) = snapshot.select_endorser_block(
             config,
             context,

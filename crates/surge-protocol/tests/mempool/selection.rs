@@ -189,7 +189,7 @@ fn forging_reads_no_more_transactions_from_a_larger_mempool() {
         let (snapshot, pending) = (node.mempool.get_snapshot(), &node.branch);
         let body = snapshot.select_body(config, context, 1, &pending.ledger, pending, 90_000);
         assert_eq!(body.len(), 178);
-        assert!(snapshot.should_announce(context, pending));
+        assert!(snapshot.should_announce(config, context, 1, pending));
         let data = snapshot
             .select_endorser_block(
                 config,

@@ -31,10 +31,12 @@ pub async fn evaluate_with_outputs(
 ) -> ApiResult<Response> {
     let evaluate = move |chain: &Chain| {
         let additional = request.decode_additional_outputs()?;
+        let pending = chain.state.pending.read_view();
+        let mut query = chain.state.begin_pending_query(&pending);
         // Mesh omits the datum and the script of an additional output, so the node's copy prevails.
         let resolve_input = |reference: &_| {
-            chain
-                .find_live_output(reference)
+            (query.find_output(reference))
+                .or_else(|| chain.view.tip().ledger.get_output(reference))
                 .or_else(|| additional.get(reference).cloned())
         };
         let parameters = &chain.state.get_epoch_context()?.parameters.ledger;

@@ -196,7 +196,7 @@ pub async fn list_transaction_outputs(
         let mut outputs = Vec::from_iter(chain.state.genesis.iter_outputs(id));
         let (mut inputs, mut fee, mut is_valid) = (Vec::new(), 0, true);
         if outputs.is_empty() {
-            let transaction = match chain.state.pending.find_transaction(&id) {
+            let transaction = match chain.state.find_pending(id) {
                 Some(transaction) if options.includes_pending => transaction,
                 _ => chain.get_transaction(&id)?.0,
             };
@@ -213,10 +213,12 @@ pub async fn list_transaction_outputs(
         }
         let spenders =
             chain.find_spenders(id, outputs.iter().map(|(reference, _)| reference.index))?;
+        let pending = chain.state.pending.read_view();
+        let mut query = chain.state.begin_pending_query(&pending);
         let outputs = outputs.iter().map(|(reference, output)| {
             let mut spender = spenders.get(&reference.index).copied();
             if options.includes_pending && spender.is_none() {
-                spender = chain.find_pending_spender(reference);
+                spender = query.find_spender(reference);
             }
             let mut description = json!(describe_output(reference, output));
             description["collateral"] = (!is_valid).into();

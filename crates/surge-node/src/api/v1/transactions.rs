@@ -56,7 +56,8 @@ pub async fn submit_batch(
     Ok(Json(outcomes.collect()))
 }
 
-/// Returns the status of a transaction that is on the chain or that this node has admitted.
+/// Returns the status of a transaction that is on the chain, that this node has admitted, or that is
+/// valid in a bundle of another node.
 #[utoipa::path(get, path = "/v1/transactions/{id}", params(TransactionPath), responses((status = 200, body = TransactionReport)))]
 pub async fn get_transaction_status(
     State(state): SharedState,

@@ -31,7 +31,10 @@ impl BundlePool {
         for entry in self.entries.values() {
             let is_skipped = entry.arrival_time + SKIP_MARGIN < self.selection_horizon;
             if is_skipped && entry.summary.script_work > 0 {
-                let deferred = iter_masked(&entry.bundle, entry.get_open_mask() & !entry.unchecked);
+                let deferred = iter_masked(
+                    &entry.bundle.transactions,
+                    entry.get_open_mask() & !entry.unchecked,
+                );
                 backlog.deferred_script_work += deferred
                     .map(|(_, transaction)| transaction.get_script_work())
                     .sum::<Work>();

@@ -1,11 +1,16 @@
 //! One bundle of the pool, with the state of each of its transactions as a bit mask.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use surge_consensus::{MAX_BUNDLE_TRANSACTIONS, ManifestEntry, Timestamp, VerifiedBundle};
-use surge_ledger::{Slot, VerifiedTransaction};
+use surge_ledger::{OutputReference, Slot, VerifiedTransaction};
 
-use crate::mempool::{batches::Views, fees::Summary};
+use super::examination::Waiter;
+use crate::mempool::{
+    batches::Views,
+    fees::Summary,
+    pending::{Group, GroupChange, Source},
+};
 
 /// Memory of a bundle besides its transactions.
 const ENTRY_OVERHEAD_BYTES: u64 = 512;
@@ -29,18 +34,22 @@ pub(in crate::mempool) struct Candidate {
     pub bundle: Arc<VerifiedBundle>,
     pub arrival_time: Timestamp,
     pub mask: Mask,
+    /// Transactions that are worth trying once a parent is selected.
+    pub blocked: Mask,
+    /// Transactions that no EB can carry.
+    pub ranking_only: Mask,
     pub summary: Summary,
 }
 
-/// Iterates over the transactions of `bundle` that are in `mask`, with their indexes.
+/// Iterates over the `transactions` that are in `mask`, with their indexes.
 pub(in crate::mempool) fn iter_masked(
-    bundle: &VerifiedBundle,
+    transactions: &[Arc<VerifiedTransaction>],
     mut mask: Mask,
 ) -> impl Iterator<Item = (usize, &Arc<VerifiedTransaction>)> {
     std::iter::from_fn(move || {
         let index = mask.trailing_zeros() as usize;
         mask &= mask.checked_sub(1)?;
-        Some((index, bundle.transactions.get(index)?))
+        Some((index, transactions.get(index)?))
     })
 }
 
@@ -58,6 +67,14 @@ pub(super) struct PoolEntry {
     pub obsolete: Mask,
     /// Transactions whose Plutus scripts have not passed their check.
     pub unchecked: Mask,
+    /// Transactions that need an output which the live branch lacks.
+    pub blocked: Mask,
+    /// By transaction index, the entries of those in the pool's set of blocked transactions.
+    pub waiters: BTreeMap<usize, (OutputReference, Waiter)>,
+    /// Transactions that broke another ledger rule at their last examination.
+    pub rejected: Mask,
+    /// Transactions that no EB can carry.
+    pub ranking_only: Mask,
     /// The last check at which the live branch selected from the bundle.
     pub selection_time: Timestamp,
 }
@@ -74,14 +91,31 @@ impl PoolEntry {
         ENTRY_OVERHEAD_BYTES + u64::from(self.bundle.bundle.size()) + transaction_bytes as u64
     }
 
+    pub fn to_group_change(&self) -> GroupChange {
+        let group = (self.uncommitted != 0).then(|| Group {
+            source: Source::Bundle(self.bundle.clone()),
+            uncommitted: self.uncommitted,
+            unselected: self.unselected,
+            unchecked: self.unchecked,
+        });
+        (self.sequence, group)
+    }
+
     pub fn get_open_mask(&self) -> Mask {
         self.unselected & !self.obsolete
+    }
+
+    /// Returns whether EBs can carry less than half of the transactions that keep the bundle in the pool.
+    pub fn is_stalled(&self) -> bool {
+        let stalled = self.blocked | self.rejected | self.ranking_only | self.unchecked;
+        let remaining = self.uncommitted & !self.obsolete;
+        2 * (remaining & self.unselected & stalled).count_ones() > remaining.count_ones()
     }
 
     /// Marks leading transactions as obsolete. It stops at the first selectable one, which keeps
     /// the bundle in the pool anyway, so the cost per check is constant when amortized.
     pub fn mark_obsolete(&mut self, slot: Slot, views: &Views) {
-        for (index, transaction) in iter_masked(&self.bundle, self.get_open_mask()) {
+        for (index, transaction) in iter_masked(&self.bundle.transactions, self.get_open_mask()) {
             let is_obsolete = transaction.ttl().is_some_and(|ttl| ttl <= slot)
                 || has_spent_input(transaction, views);
             if !is_obsolete {

@@ -2,29 +2,38 @@
 
 mod backlog;
 mod entry;
+mod examination;
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::{BinaryHeap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use foldhash::fast::RandomState;
 use indexmap::{IndexMap, IndexSet};
 use surge_consensus::{AppliedBlock, BundleHash, ChainConfig, Manifest, Timestamp, VerifiedBundle};
 use surge_crypto::ed25519;
-use surge_ledger::{TransactionId, VerifiedTransaction, restore_transaction};
+use surge_ledger::{VerifiedTransaction, restore_transaction};
 
-use self::entry::{PoolEntry, has_spent_input};
 pub(super) use self::{
     backlog::Backlog,
     entry::{Candidate, Mask, get_selection_mask, iter_masked},
+    examination::{BlockedTransactions, find_missing_dependency},
+};
+use self::{
+    entry::{PoolEntry, has_spent_input},
+    examination::Examiner,
 };
 use super::{
     JobOutput, MempoolJobResult,
     batches::{AppliedBatch, Change, Views, iter_block_batches},
     fees::Summary,
     flow::FlowControl,
+    pending::{BundleIndex, Group, GroupChange, Source},
 };
 use crate::{Effects, Job, JobClass, cost, store::restore_bundle};
 
-const INDEX_LIFETIME: Duration = Duration::from_secs(20);
 /// Period at which each bundle is checked for transactions that can no longer be selected.
 const CHECK_INTERVAL: Duration = Duration::from_secs(8);
 /// A bundle that producers have skipped for this long is dropped. Entry nodes bundle its valid
@@ -43,17 +52,19 @@ pub(super) struct BundlePool {
     checks: VecDeque<(Timestamp, BundleHash)>,
     /// The origin, bundle and index of the unchecked transactions that no check has been queued for.
     new_unchecked: Vec<(ed25519::PublicKey, BundleHash, usize)>,
+    examiner: Examiner,
     total_bytes: u64,
+    /// When the pool was last searched for stalled bundles.
+    eviction_time: Option<Timestamp>,
     next_sequence: u64,
     /// Producers have taken what they could of the bundles that arrived before this time.
     selection_horizon: Timestamp,
     is_lane_stalled: bool,
-    /// The transactions of recently rolled-back bodies, with the time of the rollback.
-    rolled_back: VecDeque<(Timestamp, Arc<VerifiedTransaction>)>,
-    /// Those and the bundled transactions by id. It is built on demand, so that only a node whose
-    /// clients spend unknown outputs pays for it, and dropped to release what has left the pool.
-    transaction_index: Option<foldhash::HashMap<TransactionId, Arc<VerifiedTransaction>>>,
-    index_time: Timestamp,
+    /// The sequence numbers of the transactions of rolled-back bodies, with the time of the rollback.
+    rolled_back: VecDeque<(Timestamp, u64)>,
+    /// Those and the bundled transactions.
+    index: BundleIndex,
+    unpublished_changes: Vec<GroupChange>,
 }
 
 impl BundlePool {
@@ -63,13 +74,15 @@ impl BundlePool {
             entries: IndexMap::default(),
             checks: VecDeque::new(),
             new_unchecked: Vec::new(),
+            examiner: Examiner::new(),
             total_bytes: 0,
+            eviction_time: None,
             next_sequence: 0,
             selection_horizon: Timestamp::default(),
             is_lane_stalled: false,
             rolled_back: VecDeque::new(),
-            transaction_index: None,
-            index_time: Timestamp::default(),
+            index: BundleIndex::default(),
+            unpublished_changes: Vec::new(),
         }
     }
 
@@ -85,22 +98,22 @@ impl BundlePool {
             effects.limits.mempool.max_pool_bytes,
             bundle.bundle.is_urgent(),
         );
-        if self.total_bytes >= limit || self.entries.contains_key(&hash) {
+        if self.entries.contains_key(&hash) {
             return false;
         }
-        if let Some(index) = &mut self.transaction_index {
-            index.extend(
-                bundle
-                    .transactions
-                    .iter()
-                    .map(|transaction| (transaction.id(), transaction.clone())),
-            );
+        if self.total_bytes >= limit {
+            self.evict_stalled(now, limit / 4 * 3);
+        }
+        if self.total_bytes >= limit {
+            return false;
         }
         self.next_sequence += 1;
         let all = !Mask::MAX.unbounded_shl(bundle.transactions.len() as u32);
         let sequence = self.next_sequence;
-        let mut unchecked = 0;
+        let version = views.get_context().parameters.protocol_version;
+        let (mut unchecked, mut ranking_only) = (0, 0);
         for (index, transaction) in bundle.transactions.iter().enumerate() {
+            ranking_only |= Mask::from(!transaction.is_endorsable(version)) << index;
             if transaction.has_plutus_scripts() {
                 unchecked |= 1 << index;
                 self.new_unchecked
@@ -116,12 +129,60 @@ impl BundlePool {
             unselected: all,
             obsolete: 0,
             unchecked,
+            blocked: 0,
+            waiters: Default::default(),
+            rejected: 0,
+            ranking_only,
             selection_time: Timestamp::default(),
         };
         self.total_bytes += entry.count_memory_bytes();
+        self.update_index(entry.to_group_change());
         self.entries.insert(hash, entry);
         self.checks.push_back((now + CHECK_INTERVAL, hash));
+        self.examiner.add_bundle(now, hash);
         true
+    }
+
+    /// Drops stalled bundles until the pool has `target_bytes`, beginning with the newest ones of the
+    /// origins that have the most. Their entry nodes bundle the valid transactions again.
+    fn evict_stalled(&mut self, now: Timestamp, target_bytes: u64) {
+        if self
+            .eviction_time
+            .is_some_and(|time| now < time + crate::TICK_INTERVAL)
+        {
+            return;
+        }
+        self.eviction_time = Some(now);
+        let mut stalled = Vec::from_iter(self.entries.values().filter(|entry| entry.is_stalled()));
+        stalled.sort_unstable_by_key(|entry| entry.sequence);
+        let mut origin_bytes = foldhash::HashMap::<_, u64>::default();
+        let mut queue = BinaryHeap::from_iter(stalled.into_iter().map(|entry| {
+            let bytes = origin_bytes
+                .entry(*entry.bundle.bundle.origin())
+                .or_default();
+            *bytes += entry.count_memory_bytes();
+            (*bytes, entry.bundle.bundle.hash())
+        }));
+        while self.total_bytes > target_bytes
+            && let Some((_, hash)) = queue.pop()
+        {
+            self.remove_bundle(hash);
+        }
+        self.checks
+            .retain(|(_, hash)| self.entries.contains_key(hash));
+    }
+
+    fn remove_bundle(&mut self, hash: BundleHash) {
+        if let Some(mut entry) = self.entries.swap_remove(&hash) {
+            self.total_bytes -= entry.count_memory_bytes();
+            self.examiner.remove_bundle(&mut entry);
+            self.update_index((entry.sequence, None));
+        }
+    }
+
+    fn update_index(&mut self, change: GroupChange) {
+        self.unpublished_changes.push(change.clone());
+        self.index.apply_change(change);
     }
 
     /// Inserts the bundles of a lost EB, which a newer EB may have selected while they were read.
@@ -152,18 +213,23 @@ impl BundlePool {
         views: &Views,
         flow: &mut FlowControl,
     ) {
-        self.transaction_index
-            .take_if(|_| !change.old.blocks.is_empty());
         let encodings = change
             .old
             .blocks
             .iter()
             .flat_map(|block| block.body.transactions());
-        let transactions = encodings.filter_map(|bytes| restore_transaction(bytes).ok());
-        self.rolled_back
-            .retain(|(time, _)| effects.now < *time + LOST_EB_RETENTION);
-        self.rolled_back
-            .extend(transactions.map(|transaction| (effects.now, transaction)));
+        for transaction in encodings.filter_map(|bytes| restore_transaction(bytes).ok()) {
+            let group = Group {
+                source: Source::RolledBack(transaction),
+                uncommitted: 1,
+                unselected: 1,
+                unchecked: 0,
+            };
+            self.next_sequence += 1;
+            self.rolled_back
+                .push_back((effects.now, self.next_sequence));
+            self.update_index((self.next_sequence, Some(group)));
+        }
         self.update_entries(iter_block_batches(&change.old.blocks), |entry, mask| {
             entry.uncommitted |= mask
         });
@@ -196,14 +262,20 @@ impl BundlePool {
                 self.selection_horizon = *median;
             }
         }
+        self.examiner.apply_change(change);
+        self.examine_queued(effects.now, views);
     }
 
     /// Checks the bundles that are due, and drops those with nothing left to select.
     pub fn check_bundles(&mut self, now: Timestamp, views: &Views) {
-        if self.index_time + INDEX_LIFETIME <= now {
-            (self.transaction_index, self.index_time) = (None, now);
+        while let Some((_, sequence)) = self
+            .rolled_back
+            .pop_front_if(|(time, _)| *time + LOST_EB_RETENTION <= now)
+        {
+            self.update_index((sequence, None));
         }
-        let slot = self.config.get_slot(now);
+        self.examine_queued(now, views);
+        let (slot, mut batch) = (self.config.get_slot(now), None);
         while let Some((_, hash)) = self.checks.pop_front_if(|(time, _)| *time <= now) {
             let entry = &mut self.entries[&hash];
             if entry.unselected != entry.uncommitted {
@@ -213,14 +285,14 @@ impl BundlePool {
                 && entry.selection_time + LOST_EB_RETENTION < now;
             // Judged before this check's marks, so that a shallow rollback still finds the bundle.
             if entry.uncommitted & !entry.obsolete == 0 || is_expired {
-                self.total_bytes -= entry.count_memory_bytes();
-                self.entries.swap_remove(&hash);
+                self.remove_bundle(hash);
                 continue;
             }
             if entry.arrival_time + SKIP_TIMEOUT < self.selection_horizon {
                 entry.obsolete |= entry.unselected;
             }
             entry.mark_obsolete(slot, views);
+            self.examine_bundle(now, views, &mut batch, hash, None);
             self.checks.push_back((now + CHECK_INTERVAL, hash));
         }
     }
@@ -249,23 +321,17 @@ impl BundlePool {
     pub fn mark_checked(&mut self, hash: BundleHash, index: usize) {
         if let Some(entry) = self.entries.get_mut(&hash) {
             entry.unchecked &= !(1 << index);
+            let change = entry.to_group_change();
+            self.update_index(change);
         }
     }
 
-    /// Returns a transaction of a bundle or of a rolled-back body.
-    pub fn find_transaction(&mut self, id: &TransactionId) -> Option<&Arc<VerifiedTransaction>> {
-        let index = self.transaction_index.get_or_insert_with(|| {
-            let bundled = self
-                .entries
-                .values()
-                .flat_map(|entry| &entry.bundle.transactions);
-            let rolled_back = self.rolled_back.iter().map(|(_, transaction)| transaction);
-            bundled
-                .chain(rolled_back)
-                .map(|transaction| (transaction.id(), transaction.clone()))
-                .collect()
-        });
-        index.get(id)
+    pub fn index(&self) -> &BundleIndex {
+        &self.index
+    }
+
+    pub fn take_index_changes(&mut self) -> Vec<GroupChange> {
+        std::mem::take(&mut self.unpublished_changes)
     }
 
     /// Returns the uncommitted transactions in order of arrival, including those of the live
@@ -273,13 +339,25 @@ impl BundlePool {
     pub fn collect_candidates(&self) -> Vec<Candidate> {
         let mut entries: Vec<_> = self.entries.values().collect();
         entries.sort_unstable_by_key(|entry| (entry.arrival_time, entry.sequence));
-        let candidates = entries.into_iter().map(|entry| Candidate {
-            bundle: entry.bundle.clone(),
-            arrival_time: entry.arrival_time,
-            mask: entry.uncommitted & !entry.obsolete & !entry.unchecked,
-            summary: entry.summary,
+        let candidates = entries.into_iter().filter_map(|entry| {
+            // An EB that selects a transaction proves that it was valid.
+            let open = entry.uncommitted & !entry.obsolete & !entry.unchecked;
+            let mask = open & !(entry.rejected & entry.unselected);
+            let blocked = mask & entry.blocked & entry.unselected;
+            (mask != 0).then(|| Candidate {
+                bundle: entry.bundle.clone(),
+                arrival_time: entry.arrival_time,
+                mask: mask & !blocked,
+                blocked,
+                ranking_only: entry.ranking_only,
+                summary: entry.summary,
+            })
         });
-        candidates.filter(|candidate| candidate.mask != 0).collect()
+        candidates.collect()
+    }
+
+    pub fn blocked(&self) -> &BlockedTransactions {
+        &self.examiner.blocked
     }
 
     pub fn selection_horizon(&self) -> Timestamp {
@@ -366,6 +444,8 @@ impl BundlePool {
         {
             if let Some(entry) = self.entries.get_mut(&manifest_entry.bundle) {
                 update(entry, get_selection_mask(manifest_entry));
+                let change = entry.to_group_change();
+                self.update_index(change);
             }
         }
     }

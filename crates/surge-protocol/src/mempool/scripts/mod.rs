@@ -340,7 +340,7 @@ impl Mempool {
         {
             let parent = (self.scripts.queues.get_unadmitted(source, id))
                 .or_else(|| self.local.get_entry(id).map(|entry| &entry.transaction))
-                .or_else(|| self.pool.find_transaction(id));
+                .or_else(|| Some(self.pool.index().iter_copies(*id).next()?.transaction));
             pending_parents.extend(parent.map(|parent| (*id, parent.clone())));
         }
         let batch = self

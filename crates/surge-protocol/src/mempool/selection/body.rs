@@ -1,30 +1,28 @@
 //! Chooses a ranking block's own transactions, and those that an EB leaves to ranking blocks.
 
-use std::{cmp::Reverse, collections::BinaryHeap, slice, sync::Arc, time::Duration};
+use std::{cmp::Reverse, collections::BinaryHeap, sync::Arc, time::Duration};
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashSet;
 use surge_consensus::{ChainConfig, ChainRule, EpochContext, TRANSACTION_FRAMING_BYTES};
-use surge_ledger::{
-    Lane, LedgerBatch, LedgerParameters, LedgerState, Slot, TransactionError, TransactionId,
-    VerifiedTransaction,
-};
+use surge_ledger::{Lane, LedgerParameters, LedgerState, Slot, TransactionId, VerifiedTransaction};
 
 use super::{
-    BACKLOG_BLOCK_COUNT, Candidate, MAX_BACKLOG_LOOKUPS, MempoolSnapshot, WorkBudget, begin_batch,
-    compute_level,
+    BACKLOG_BLOCK_COUNT, Candidate, MempoolSnapshot, begin_batch,
+    selector::{Position, Selector},
 };
-use crate::{BranchView, mempool::fees::Summary};
+use crate::{
+    BranchView,
+    mempool::fees::{FeeLevel, Summary},
+};
 
 /// While EBs carry the load, this fraction of a body is reserved for what they cannot carry, and at
 /// most the same goes to overdue transactions.
 const BODY_SHARE_DIVISOR: u64 = 6;
 /// Time in the pool after which a transaction goes into a body although EBs carry the load.
 const OVERDUE_AGE: Duration = Duration::from_secs(20);
-/// A body is full once this many transactions have exceeded its free space.
-const MAX_OVERSIZED_COUNT: usize = 256;
 
-/// A transaction with the bundle that holds it.
-type Bundled<'a> = (&'a Candidate, &'a Arc<VerifiedTransaction>);
+/// A selected transaction with its fee level.
+type Ranked<'a> = (&'a Arc<VerifiedTransaction>, FeeLevel);
 
 impl MempoolSnapshot {
     /// Returns transactions that are valid in order on `ledger` and leave `pending` committable.
@@ -41,14 +39,15 @@ impl MempoolSnapshot {
         let candidates = self.collect_unselected(pending);
         let mut batch = begin_batch(config, context, ledger, slot, Lane::Ranking);
         batch.set_work_limit(context.parameters.get_work_limits().max_body_ns);
-        let mut builder = BodyBuilder::new(self, context, &candidates, pending, batch, max_bytes);
+        let selector = Selector::new(self, &candidates, batch);
+        let mut builder = BodyBuilder::new(selector, context, pending, max_bytes);
         if self.is_lane_needed(pending) && !self.is_lane_stalled {
             let min_ttl = config.get_min_eb_ttl(&context.parameters, slot);
             let overdue_time = config.get_slot_start(slot) - OVERDUE_AGE;
             let share_bytes = max_bytes / BODY_SHARE_DIVISOR;
-            builder.add_transactions(share_bytes, |_, summary| summary.min_eb_ttl < min_ttl);
+            builder.add_transactions(share_bytes, |_, summary| summary.min_ttl < min_ttl);
             builder.add_transactions(max_bytes, |_, summary| {
-                summary.has_urgent || summary.min_eb_ttl < min_ttl
+                summary.has_urgent || summary.min_ttl < min_ttl
             });
             builder.add_transactions(share_bytes, |candidate, _| {
                 candidate.arrival_time <= overdue_time
@@ -56,7 +55,10 @@ impl MempoolSnapshot {
         } else {
             builder.add_transactions(max_bytes, |_, _| true);
         }
-        builder.selected
+        let selected = builder.selected.into_iter();
+        selected
+            .map(|(transaction, _)| transaction.clone())
+            .collect()
     }
 
     /// Returns a snapshot whose EBs omit what the next ranking blocks will carry sooner, and the cheaper
@@ -71,8 +73,10 @@ impl MempoolSnapshot {
         let mut snapshot = self.clone();
         // Under CIP-164, the block that commits an EB has no transactions.
         if config.chain_rule == ChainRule::Pipelined {
-            for transaction in self.select_reserved(config, context, slot, pending) {
-                let level = compute_level(&context.parameters, &transaction);
+            let candidates = self.collect_unselected(pending);
+            for (transaction, level) in
+                self.select_reserved(config, context, slot, pending, &candidates)
+            {
                 snapshot
                     .reserved_inputs
                     .extend(transaction.inputs().iter().map(|input| (*input, level)));
@@ -82,14 +86,14 @@ impl MempoolSnapshot {
     }
 
     /// Selects as many transactions as fit the next bodies at a low load, and otherwise the urgent ones.
-    fn select_reserved(
-        &self,
+    fn select_reserved<'a>(
+        &'a self,
         config: &ChainConfig,
-        context: &EpochContext,
+        context: &'a EpochContext,
         slot: Slot,
-        pending: &BranchView,
-    ) -> Vec<Arc<VerifiedTransaction>> {
-        let candidates = &self.collect_unselected(pending);
+        pending: &'a BranchView,
+        candidates: &'a [Candidate],
+    ) -> Vec<Ranked<'a>> {
         // A body cannot take what a pending EB selects, and without a quorum that EB will fail.
         let body_count = match self.is_load_low || self.is_lane_stalled {
             true => BACKLOG_BLOCK_COUNT,
@@ -99,7 +103,8 @@ impl MempoolSnapshot {
         let mut batch = begin_batch(config, context, &pending.ledger, slot, Lane::Ranking);
         batch.set_work_limit(body_count.saturating_mul(parameters.get_work_limits().max_body_ns));
         let max_bytes = body_count * parameters.max_body_bytes;
-        let mut builder = BodyBuilder::new(self, context, candidates, pending, batch, max_bytes);
+        let selector = Selector::new(self, candidates, batch);
+        let mut builder = BodyBuilder::new(selector, context, pending, max_bytes);
         builder.add_transactions(max_bytes, |_, summary| {
             summary.has_urgent || self.is_load_low
         });
@@ -107,42 +112,28 @@ impl MempoolSnapshot {
         // A chain that starts in a body is confined to bodies, which it can outgrow.
         if !self.is_lane_stalled {
             let chained_ids = match self.is_load_low {
-                true => self.collect_backlog_ancestors(&reserved, candidates),
+                true => collect_backlog_ancestors(&reserved, &builder.selector),
                 false => collect_chained_ids(&reserved),
             };
-            reserved.retain(|transaction| !chained_ids.contains(&transaction.id()));
+            reserved.retain(|(transaction, _)| !chained_ids.contains(&transaction.id()));
         }
         reserved
     }
-
-    /// Returns ids that include those of `reserved` with a descendant among the other `candidates`.
-    fn collect_backlog_ancestors(
-        &self,
-        reserved: &[Arc<VerifiedTransaction>],
-        candidates: &[Candidate],
-    ) -> HashSet<TransactionId> {
-        let reserved_ids = collect_ids(reserved);
-        let mut ancestor_ids: HashSet<_> = candidates
-            .iter()
-            .flat_map(|candidate| self.read_transactions(candidate))
-            .filter(|(_, transaction)| !reserved_ids.contains(&transaction.id()))
-            .flat_map(|(_, transaction)| iter_parent_ids(transaction))
-            .take(MAX_BACKLOG_LOOKUPS)
-            .collect();
-        for transaction in reserved.iter().rev() {
-            if ancestor_ids.contains(&transaction.id()) {
-                ancestor_ids.extend(iter_parent_ids(transaction));
-            }
-        }
-        ancestor_ids
-    }
 }
 
-fn collect_ids(transactions: &[Arc<VerifiedTransaction>]) -> HashSet<TransactionId> {
-    transactions
-        .iter()
-        .map(|transaction| transaction.id())
-        .collect()
+/// Returns ids that include those of `reserved` with a descendant that `selector` has not selected.
+fn collect_backlog_ancestors(reserved: &[Ranked], selector: &Selector) -> HashSet<TransactionId> {
+    let mut ancestor_ids: HashSet<_> = (0..selector.candidates.len())
+        .flat_map(|index| selector.read_ready(index))
+        .take(selector.snapshot.limits.max_eb_transactions)
+        .flat_map(|(_, transaction)| iter_parent_ids(transaction))
+        .collect();
+    for (transaction, _) in reserved.iter().rev() {
+        if ancestor_ids.contains(&transaction.id()) {
+            ancestor_ids.extend(iter_parent_ids(transaction));
+        }
+    }
+    ancestor_ids
 }
 
 fn iter_parent_ids(transaction: &VerifiedTransaction) -> impl Iterator<Item = TransactionId> {
@@ -152,49 +143,51 @@ fn iter_parent_ids(transaction: &VerifiedTransaction) -> impl Iterator<Item = Tr
 }
 
 /// Returns the ids of the `transactions` that have a parent or a child among them.
-fn collect_chained_ids(transactions: &[Arc<VerifiedTransaction>]) -> HashSet<TransactionId> {
-    let ids = collect_ids(transactions);
-    let links = transactions.iter().flat_map(|child| {
+fn collect_chained_ids(transactions: &[Ranked]) -> HashSet<TransactionId> {
+    let ids: HashSet<_> = transactions
+        .iter()
+        .map(|(transaction, _)| transaction.id())
+        .collect();
+    let links = transactions.iter().flat_map(|(child, _)| {
         let parent_ids = iter_parent_ids(child).filter(|id| ids.contains(id));
         parent_ids.flat_map(|parent_id| [parent_id, child.id()])
     });
     links.collect()
 }
 
+/// An entry of a body's queue. Each step lowers an upper bound on the fee level.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Step {
+    /// Rank each transaction of a bundle without the ledger state.
+    ReadBundle,
+    /// Deduct the fee for the transaction's reference scripts.
+    ResolveInputs,
+    Select,
+}
+
 struct BodyBuilder<'a> {
-    snapshot: &'a MempoolSnapshot,
+    selector: Selector<'a>,
     parameters: &'a LedgerParameters,
-    candidates: &'a [Candidate],
     pending: &'a BranchView,
-    batch: LedgerBatch,
-    budget: WorkBudget,
     max_bytes: u64,
     used_bytes: u64,
-    selected: Vec<Arc<VerifiedTransaction>>,
-    /// Transactions that wait for a parent of a lower rank.
-    children: HashMap<TransactionId, Vec<Bundled<'a>>>,
+    selected: Vec<Ranked<'a>>,
 }
 
 impl<'a> BodyBuilder<'a> {
     fn new(
-        snapshot: &'a MempoolSnapshot,
+        selector: Selector<'a>,
         context: &'a EpochContext,
-        candidates: &'a [Candidate],
         pending: &'a BranchView,
-        batch: LedgerBatch,
         max_bytes: u64,
     ) -> Self {
         Self {
-            snapshot,
+            selector,
             parameters: &context.parameters.ledger,
-            candidates,
             pending,
-            batch,
-            budget: WorkBudget::new(snapshot.limits.max_selection_work / 8),
             max_bytes,
             used_bytes: 0,
             selected: Vec::new(),
-            children: HashMap::default(),
         }
     }
 
@@ -205,69 +198,70 @@ impl<'a> BodyBuilder<'a> {
         target_bytes: u64,
         is_eligible: impl Fn(&Candidate, &Summary) -> bool,
     ) {
-        let candidates = self.candidates;
-        // An unread bundle has no transaction index, and ranks as high as its best transaction.
-        let create_entry = |summary: Summary, index: usize, transaction_index: Option<usize>| {
-            let rank = (summary.max_level, summary.min_eb_ttl == 0);
-            is_eligible(&candidates[index], &summary)
-                .then_some((rank, Reverse((index, transaction_index))))
+        let (candidates, parameters) = (self.selector.candidates, self.parameters);
+        let create_entry = |mut summary: Summary, position: Position, step| {
+            let candidate = &candidates[position.candidate_index];
+            let is_ranking_only = match step {
+                Step::ReadBundle => candidate.ranking_only != 0,
+                _ => candidate.ranking_only >> position.transaction_index & 1 == 1,
+            };
+            // It is eligible wherever a TTL that is too short for an EB would be.
+            if is_ranking_only {
+                summary.min_ttl = 0;
+            }
+            let rank = (summary.max_level, is_ranking_only);
+            is_eligible(candidate, &summary).then_some((rank, Reverse((position, step))))
         };
-        let mut queue: BinaryHeap<_> = (candidates.iter().enumerate())
-            .filter_map(|(index, candidate)| create_entry(candidate.summary, index, None))
+        let rank_transaction = |(position, transaction): (Position, &Arc<VerifiedTransaction>)| {
+            let summary = Summary::from_transaction(parameters, transaction, 0);
+            create_entry(summary, position, Step::ResolveInputs)
+        };
+        let mut queue: BinaryHeap<_> = (0..candidates.len())
+            .filter(|index| self.selector.has_ready(*index))
+            .filter_map(|candidate_index| {
+                let position = Position {
+                    candidate_index,
+                    transaction_index: 0,
+                };
+                create_entry(
+                    candidates[candidate_index].summary,
+                    position,
+                    Step::ReadBundle,
+                )
+            })
             .collect();
-        let mut oversized_count = 0;
+        self.selector.oversized_count = 0;
         while self.used_bytes < target_bytes
-            && oversized_count < MAX_OVERSIZED_COUNT
-            && let Some((_, Reverse((index, transaction_index)))) = queue.pop()
+            && !self.selector.is_full()
+            && let Some(((level, _), Reverse((position, step)))) = queue.pop()
         {
-            let candidate = &candidates[index];
-            if let Some(transaction_index) = transaction_index {
-                let transaction = &candidate.bundle.transactions[transaction_index];
-                oversized_count += self.add_with_descendants((candidate, transaction));
-            } else if self.budget.permits(candidate, &self.batch) {
-                let transactions = self.snapshot.read_transactions(candidate);
-                queue.extend(transactions.filter_map(|(transaction_index, transaction)| {
-                    let summary = Summary::new(self.parameters, slice::from_ref(transaction));
-                    create_entry(summary, index, Some(transaction_index))
-                }));
-            }
-        }
-    }
-
-    /// Adds `root` if it is valid, then the transactions that waited for it. Returns how many did not fit.
-    fn add_with_descendants(&mut self, root: Bundled<'a>) -> usize {
-        let (mut stack, mut oversized_count) = (vec![root], 0);
-        while let Some((candidate, transaction)) = stack.pop() {
+            let selector = &mut self.selector;
+            let transaction = selector.get_transaction(position);
             let size = (transaction.size() + TRANSACTION_FRAMING_BYTES) as u64;
-            if self.used_bytes + size > self.max_bytes {
-                oversized_count += 1;
-                continue;
-            }
-            let is_excluded = || conflicts_with_branch(transaction, self.pending);
-            match self
-                .budget
-                .try_apply(&mut self.batch, candidate, transaction, is_excluded)
-            {
-                Some(Ok(())) => {
-                    self.used_bytes += size;
-                    stack.extend(
-                        self.children
-                            .remove(&transaction.id())
-                            .into_iter()
-                            .flatten()
-                            .rev(),
-                    );
-                    self.selected.push(transaction.clone());
+            match step {
+                Step::ReadBundle => queue.extend(
+                    selector
+                        .read_ready(position.candidate_index)
+                        .filter_map(rank_transaction),
+                ),
+                _ if !selector.is_ready(position) => {}
+                _ if self.used_bytes + size > self.max_bytes => selector.oversized_count += 1,
+                Step::ResolveInputs if conflicts_with_branch(transaction, self.pending) => {}
+                Step::ResolveInputs => {
+                    let summary = selector.compute_summary(parameters, transaction);
+                    queue.extend(create_entry(summary, position, Step::Select));
                 }
-                Some(Err(TransactionError::MissingInput(input))) => self
-                    .children
-                    .entry(input.transaction_id)
-                    .or_default()
-                    .push((candidate, transaction)),
-                _ => {}
+                Step::Select => {
+                    if selector.try_select(position) {
+                        self.used_bytes += size;
+                        self.selected.push((transaction, level));
+                    }
+                    for child in std::mem::take(&mut selector.released) {
+                        queue.extend(rank_transaction((child, selector.get_transaction(child))));
+                    }
+                }
             }
         }
-        oversized_count
     }
 }
 

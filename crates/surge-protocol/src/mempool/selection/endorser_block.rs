@@ -6,21 +6,20 @@ use std::{
     sync::atomic::{AtomicBool, Ordering},
 };
 
-use foldhash::HashMap;
 use foldhash::HashSet;
 use surge_consensus::{
     BundleHash, ChainConfig, EbData, EpochContext, MAX_MANIFEST_BYTES, ManifestEntry, Parameters,
     budget,
 };
-use surge_ledger::{Lane, LedgerBatch, Slot, TransactionError, TransactionId, Work};
+use surge_ledger::{Lane, Slot, VerifiedTransaction, Work};
 
-use super::{MempoolSnapshot, WorkBudget, begin_batch, compute_level};
+use super::{
+    MempoolSnapshot, begin_batch,
+    selector::{Position, Selector},
+};
 use crate::{
     BranchView,
-    mempool::{
-        fees::FeeLevel,
-        pool::{Candidate, iter_masked},
-    },
+    mempool::{fees::FeeLevel, pool::Candidate},
 };
 
 /// Upper bound on the encoding of one manifest entry with its share of a write set hash.
@@ -44,7 +43,9 @@ impl MempoolSnapshot {
         is_stopped: &AtomicBool,
     ) -> Option<(EbData, Work)> {
         let mut candidates = self.collect_unselected(pending);
-        candidates.retain(|candidate| {
+        candidates.retain_mut(|candidate| {
+            candidate.mask &= !candidate.ranking_only;
+            candidate.blocked &= !candidate.ranking_only;
             let bundle = &candidate.bundle.bundle;
             !bundle.is_expired(config, slot)
                 && context.permits_origin(bundle.origin())
@@ -55,19 +56,15 @@ impl MempoolSnapshot {
         candidates.sort_by_cached_key(|candidate| Reverse(compute_priority(candidate)));
         let mut builder = ManifestBuilder {
             parameters: &context.parameters,
-            candidates: &candidates,
+            selector: Selector::new(self, &candidates, batch),
             paid,
             available_bytes,
             min_ttl: config.get_min_eb_ttl(&context.parameters, slot),
-            snapshot: self,
-            batch,
             is_referenced: vec![false; candidates.len()],
             sizes: Sizes::default(),
             selected: Vec::new(),
             justified_count: 0,
             remaining_script_work: self.limits.max_eb_script_work,
-            children: HashMap::default(),
-            budget: WorkBudget::new(self.limits.max_selection_work),
         };
         for index in 0..candidates.len() {
             if builder.is_full() || is_stopped.load(Ordering::Relaxed) {
@@ -75,7 +72,7 @@ impl MempoolSnapshot {
             }
             builder.add_candidate(index);
         }
-        let work = builder.batch.applied_work();
+        let work = builder.selector.batch.applied_work();
         Some((builder.build_data()?, work))
     }
 }
@@ -87,13 +84,6 @@ fn compute_priority(candidate: &Candidate) -> FeeLevel {
     } else {
         FeeLevel::default()
     }
-}
-
-/// Locates a transaction among the candidates.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Position {
-    candidate_index: usize,
-    transaction_index: usize,
 }
 
 impl Position {
@@ -120,14 +110,12 @@ impl Sizes {
 }
 
 struct ManifestBuilder<'a> {
-    snapshot: &'a MempoolSnapshot,
+    selector: Selector<'a>,
     parameters: &'a Parameters,
-    candidates: &'a [Candidate],
     paid: &'a HashSet<BundleHash>,
     available_bytes: u64,
     min_ttl: Slot,
     remaining_script_work: Work,
-    batch: LedgerBatch,
     /// By candidate index.
     is_referenced: Vec<bool>,
     sizes: Sizes,
@@ -135,104 +123,83 @@ struct ManifestBuilder<'a> {
     selected: Vec<Position>,
     /// Length of the longest prefix of `selected` that selects enough of what it pays for.
     justified_count: usize,
-    /// Transactions that wait for a parent, which may be in a later bundle.
-    children: HashMap<TransactionId, Vec<Position>>,
-    budget: WorkBudget,
 }
 
 impl ManifestBuilder<'_> {
     fn is_full(&self) -> bool {
-        self.selected.len() >= self.snapshot.limits.max_eb_transactions
+        let limits = &self.selector.snapshot.limits;
+        self.selected.len() >= limits.max_eb_transactions
+            || self.selector.get_selected_work() >= limits.max_selection_work
+            || self.selector.is_full()
     }
 
-    /// Selects what it can of one bundle, then the transactions that waited for those.
+    /// Selects what it can of one bundle, then the transactions of earlier bundles that waited for those.
     fn add_candidate(&mut self, candidate_index: usize) {
-        let candidate = &self.candidates[candidate_index];
-        if !self.budget.permits(candidate, &self.batch) || !self.has_space(candidate_index) {
+        if !self.selector.has_ready(candidate_index) || !self.has_space(candidate_index) {
             return;
         }
-        let transactions = iter_masked(&candidate.bundle, candidate.mask);
-        self.batch
-            .prefetch_transactions(transactions.map(|(_, transaction)| &**transaction));
-        let mut ready = BTreeSet::new();
-        for (transaction_index, _) in self.snapshot.read_transactions(candidate) {
-            if !self.try_transaction(
-                Position {
-                    candidate_index,
-                    transaction_index,
-                },
-                &mut ready,
-            ) {
-                break;
+        self.selector.prefetch_candidate(candidate_index);
+        let get_key = |position: Position| (position.candidate_index != candidate_index, position);
+        let ready = self.selector.read_ready(candidate_index);
+        let mut queue = BTreeSet::from_iter(ready.map(|(position, _)| get_key(position)));
+        while let Some((is_earlier, position)) = queue.pop_first() {
+            if !self.try_transaction(position) && !is_earlier {
+                queue.retain(|(is_earlier, _)| *is_earlier);
             }
-        }
-        while let Some(position) = ready.pop_first() {
-            self.try_transaction(position, &mut ready);
+            let released = self.selector.released.drain(..);
+            queue.extend(
+                released
+                    .filter(|child| child.candidate_index <= candidate_index)
+                    .map(get_key),
+            );
         }
     }
 
-    /// Selects a transaction if it is valid, and adds its children to `ready`. Returns `false` if a
-    /// limit prevented the attempt.
-    fn try_transaction(&mut self, position: Position, ready: &mut BTreeSet<Position>) -> bool {
+    /// Selects a transaction if it is valid. Returns `false` if a limit prevented the attempt.
+    fn try_transaction(&mut self, position: Position) -> bool {
         let sizes = self.compute_sizes(position);
-        let candidate = &self.candidates[position.candidate_index];
-        if !self.budget.permits(candidate, &self.batch) || !self.is_within_limits(&sizes) {
+        if !self.is_within_limits(&sizes) || !self.is_charge_justified(&sizes, position) {
             return false;
         }
-        let previous_work = self.batch.consumed_work();
-        if !self.is_charge_justified(&sizes, position) {
-            // The estimate has checked the rest of the bundle.
-            self.budget
-                .record_work(candidate, self.batch.consumed_work() - previous_work, false);
-            return false;
-        }
-        let transaction = &candidate.bundle.transactions[position.transaction_index];
-        // This covers the reserved transactions themselves.
-        let is_outbid = |input| {
-            (self.snapshot.reserved_inputs.get(input))
-                .is_some_and(|level| compute_level(self.parameters, transaction) <= *level)
-        };
-        let is_excluded = || {
-            transaction.ttl().is_some_and(|ttl| ttl < self.min_ttl)
-                || self.remaining_script_work == 0 && transaction.has_plutus_scripts()
-                || transaction.iter_dependencies().any(is_outbid)
-        };
-        match self
-            .budget
-            .try_apply(&mut self.batch, candidate, transaction, is_excluded)
-        {
-            Some(Ok(())) => {
-                self.sizes = sizes;
-                self.remaining_script_work = self
-                    .remaining_script_work
-                    .saturating_sub(transaction.get_script_work());
-                self.is_referenced[position.candidate_index] = true;
-                self.selected.push(position);
-                if sizes.get_charge()
-                    <= budget::compute_max_charge(self.parameters, sizes.unpaid_selected_bytes)
-                {
-                    self.justified_count = self.selected.len();
-                }
-                ready.extend(
-                    self.children
-                        .remove(&transaction.id())
-                        .into_iter()
-                        .flatten(),
-                );
+        let transaction = self.selector.get_transaction(position);
+        if !self.is_excluded(transaction) && self.selector.try_select(position) {
+            self.sizes = sizes;
+            self.remaining_script_work = self
+                .remaining_script_work
+                .saturating_sub(transaction.get_script_work());
+            self.is_referenced[position.candidate_index] = true;
+            self.selected.push(position);
+            if sizes.get_charge()
+                <= budget::compute_max_charge(self.parameters, sizes.unpaid_selected_bytes)
+            {
+                self.justified_count = self.selected.len();
             }
-            Some(Err(TransactionError::MissingInput(input))) => self
-                .children
-                .entry(input.transaction_id)
-                .or_default()
-                .push(position),
-            _ => {}
         }
         true
     }
 
+    /// Returns whether `transaction` must wait for a body or a later EB, even if it is valid.
+    fn is_excluded(&self, transaction: &VerifiedTransaction) -> bool {
+        // This covers the reserved transactions themselves.
+        let reserved_inputs = &self.selector.snapshot.reserved_inputs;
+        let rival_levels = transaction
+            .iter_dependencies()
+            .filter_map(|input| reserved_inputs.get(input));
+        transaction.ttl().is_some_and(|ttl| ttl < self.min_ttl)
+            || self.remaining_script_work == 0 && transaction.has_plutus_scripts()
+            || rival_levels.max().is_some_and(|rival_level| {
+                self.selector
+                    .compute_summary(&self.parameters.ledger, transaction)
+                    .max_level
+                    <= *rival_level
+            })
+    }
+
     /// Returns the EB's sizes after selecting the transaction at `position`.
     fn compute_sizes(&self, position: Position) -> Sizes {
-        let bundle = &self.candidates[position.candidate_index].bundle.bundle;
+        let bundle = &self.selector.candidates[position.candidate_index]
+            .bundle
+            .bundle;
         let added_bytes = if self.is_referenced[position.candidate_index] {
             0
         } else {
@@ -283,20 +250,19 @@ impl ManifestBuilder<'_> {
     }
 
     /// Returns the size of the independent, valid transactions from `position` to the end of its
-    /// bundle. Junk that has used up the allowance must not block the good bundles after it.
+    /// bundle. Spam that has used up the allowance must not block the good bundles after it.
     fn estimate_valid_bytes(&self, position: Position) -> u64 {
-        let candidate = &self.candidates[position.candidate_index];
-        let mut inputs = foldhash::HashSet::default();
-        self.snapshot
-            .read_transactions(candidate)
-            .filter(|(index, transaction)| {
-                *index >= position.transaction_index
+        let (batch, mut inputs) = (&self.selector.batch, HashSet::default());
+        self.selector
+            .read_ready(position.candidate_index)
+            .filter(|(other, transaction)| {
+                *other >= position
                     && transaction
-                        .iter_dependencies()
+                        .inputs()
+                        .iter()
                         .all(|input| inputs.insert(*input))
-                    && self
-                        .batch
-                        .check_transaction(transaction, |input| self.batch.get_output(input))
+                    && batch
+                        .check_transaction(transaction, |input| batch.get_output(input))
                         .is_ok()
             })
             .map(|(_, transaction)| transaction.size() as u64)
@@ -307,7 +273,7 @@ impl ManifestBuilder<'_> {
         let runs = self.selected[..self.justified_count].chunk_by(Position::shares_entry_with);
         let (entries, bundles): (Vec<_>, Vec<_>) = runs
             .map(|run| {
-                let verified = &self.candidates[run[0].candidate_index].bundle;
+                let verified = &self.selector.candidates[run[0].candidate_index].bundle;
                 let indexes = run.iter().map(|position| position.transaction_index);
                 (
                     ManifestEntry::new(&verified.bundle, indexes),

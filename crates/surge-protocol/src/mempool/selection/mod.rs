@@ -2,104 +2,30 @@
 
 mod body;
 mod endorser_block;
+mod selector;
 
-use std::{cell::Cell, sync::Arc};
+use std::{cell::Cell, collections::VecDeque, sync::Arc};
 
 use foldhash::HashMap;
-use surge_consensus::{BundleHash, ChainConfig, EpochContext, Parameters, ValidatedEb};
-use surge_crypto::ed25519;
-use surge_ledger::{
-    Lane, LedgerBatch, LedgerState, OutputReference, Slot, TransactionError, VerifiedTransaction,
-    Work,
-};
+use surge_consensus::{BundleHash, ChainConfig, EpochContext, ValidatedEb};
+use surge_ledger::{Lane, LedgerBatch, LedgerState, OutputReference, Slot};
 
+use self::selector::Selector;
 use super::{
     fees::FeeLevel,
-    pool::{Candidate, Mask, get_selection_mask, iter_masked},
+    pool::{BlockedTransactions, Candidate, Mask, get_selection_mask},
 };
 use crate::{BranchView, limits::MempoolLimits};
 
 /// The lane switches on when the backlog exceeds this many full ranking blocks.
 const BACKLOG_BLOCK_COUNT: u64 = 3;
-/// Most inputs that the lane switch looks up.
-const MAX_BACKLOG_LOOKUPS: usize = 60_000;
-/// Work of checking one input of a transaction that is excluded without a ledger lookup.
-const EXCLUSION_WORK: Work = 1_000;
-
-/// Bounds the work of one selection, and keeps one origin's junk from using all of it.
-struct WorkBudget {
-    limit: Work,
-    /// The work that the batch has not counted.
-    exclusion_work: Work,
-    /// By origin, the work of its failed candidates less that of its selected ones.
-    wasted_work: HashMap<ed25519::PublicKey, i64>,
-}
-
-impl WorkBudget {
-    fn new(limit: Work) -> Self {
-        Self {
-            limit,
-            exclusion_work: 0,
-            wasted_work: HashMap::default(),
-        }
-    }
-
-    fn permits(&self, candidate: &Candidate, batch: &LedgerBatch) -> bool {
-        // An honest gateway also fails often while one bundle of a long chain is late, so a failing
-        // origin is excluded only from the second half.
-        let used_work = batch.consumed_work() + self.exclusion_work;
-        let is_failing = || {
-            self.wasted_work.get(candidate.bundle.bundle.origin())
-                >= Some(&(self.limit as i64 / 64))
-        };
-        used_work < self.limit / 2 || used_work < self.limit && !is_failing()
-    }
-
-    /// Applies `transaction` to `batch`. Returns `None` if the budget or `is_excluded` prevents it.
-    fn try_apply(
-        &mut self,
-        batch: &mut LedgerBatch,
-        candidate: &Candidate,
-        transaction: &VerifiedTransaction,
-        is_excluded: impl FnOnce() -> bool,
-    ) -> Option<Result<(), TransactionError>> {
-        if !self.permits(candidate, batch) {
-            return None;
-        }
-        if is_excluded() {
-            let work = EXCLUSION_WORK * transaction.iter_dependencies().count() as Work;
-            self.exclusion_work += work;
-            self.record_work(candidate, work, false);
-            return None;
-        }
-        let previous_work = batch.consumed_work();
-        let result = batch.apply(transaction);
-        self.record_work(
-            candidate,
-            batch.consumed_work() - previous_work,
-            result.is_ok(),
-        );
-        Some(result)
-    }
-
-    fn record_work(&mut self, candidate: &Candidate, work: Work, is_selected: bool) {
-        let wasted_work = self
-            .wasted_work
-            .entry(*candidate.bundle.bundle.origin())
-            .or_default();
-        *wasted_work += if is_selected {
-            -(work as i64)
-        } else {
-            work as i64
-        };
-    }
-}
 
 /// The selectable transactions at one moment.
 #[derive(Clone, Debug)]
 pub struct MempoolSnapshot {
     /// In order of arrival.
     pub(super) candidates: Vec<Candidate>,
+    pub(super) blocked: BlockedTransactions,
     /// The live branch before the producer commits or cuts any of it.
     pub(super) branch: Arc<BranchView>,
     pub(super) limits: MempoolLimits,
@@ -118,8 +44,14 @@ impl MempoolSnapshot {
     }
 
     /// The lane switch: returns whether ranking blocks alone cannot carry the load.
-    pub fn should_announce(&self, context: &EpochContext, pending: &BranchView) -> bool {
-        self.is_lane_needed(pending) || self.has_backlog(context, pending)
+    pub fn should_announce(
+        &self,
+        config: &ChainConfig,
+        context: &EpochContext,
+        slot: Slot,
+        pending: &BranchView,
+    ) -> bool {
+        self.is_lane_needed(pending) || self.has_backlog(config, context, slot, pending)
     }
 
     /// Estimates how many transactions a selection tries.
@@ -140,44 +72,41 @@ impl MempoolSnapshot {
             .min(self.limits.max_eb_transactions)
     }
 
-    /// Iterates over the transactions of `candidate` that are worth trying, with their indexes.
-    fn read_transactions<'a>(
-        &self,
-        candidate: &'a Candidate,
-    ) -> impl Iterator<Item = (usize, &'a Arc<VerifiedTransaction>)> {
-        iter_masked(&candidate.bundle, candidate.mask)
-            .inspect(|_| self.read_count.update(|count| count + 1))
-    }
-
     /// Returns whether EBs are pending and the load is above the capacity of ranking blocks.
     fn is_lane_needed(&self, pending: &BranchView) -> bool {
         !pending.endorser_blocks.is_empty() && !self.is_load_low
     }
 
-    /// Returns whether the transactions whose inputs exist fill the next few ranking blocks.
-    fn has_backlog(&self, context: &EpochContext, pending: &BranchView) -> bool {
-        let threshold_bytes = BACKLOG_BLOCK_COUNT * context.parameters.max_body_bytes;
+    /// Returns whether the valid transactions exceed the size or the work of the next few bodies.
+    fn has_backlog(
+        &self,
+        config: &ChainConfig,
+        context: &EpochContext,
+        slot: Slot,
+        pending: &BranchView,
+    ) -> bool {
+        let parameters = &context.parameters;
+        let max_work = BACKLOG_BLOCK_COUNT.saturating_mul(parameters.get_work_limits().max_body_ns);
         let candidates = self.collect_unselected(pending);
-        let get_output = pending.ledger.create_output_lookup();
-        let mut counted_ids = foldhash::HashSet::default();
-        let (mut backlog_bytes, mut lookup_count) = (0, 0);
-        candidates
-            .iter()
-            .flat_map(|candidate| self.read_transactions(candidate))
-            .take_while(|(_, transaction)| {
-                lookup_count += transaction.inputs().len();
-                lookup_count <= MAX_BACKLOG_LOOKUPS
-            })
-            .any(|(_, transaction)| {
-                let mut inputs = transaction.inputs().iter();
-                let has_inputs = inputs.all(|input| {
-                    counted_ids.contains(&input.transaction_id) || get_output(input).is_some()
-                });
-                if has_inputs && counted_ids.insert(transaction.id()) {
-                    backlog_bytes += transaction.size() as u64;
+        let batch = begin_batch(config, context, &pending.ledger, slot, Lane::Ranking);
+        let mut selector = Selector::new(self, &candidates, batch);
+        let mut backlog_bytes = 0;
+        for index in 0..candidates.len() {
+            let mut queue =
+                VecDeque::from_iter(selector.read_ready(index).map(|(position, _)| position));
+            while let Some(position) = queue.pop_front() {
+                if selector.try_select(position) {
+                    backlog_bytes += selector.get_transaction(position).size() as u64;
+                    queue.extend(selector.released.drain(..));
                 }
-                backlog_bytes > threshold_bytes
-            })
+                if backlog_bytes > BACKLOG_BLOCK_COUNT * parameters.max_body_bytes
+                    || selector.batch.applied_work() > max_work
+                {
+                    return true;
+                }
+            }
+        }
+        false
     }
 
     /// Returns the candidates without the transactions of `pending`, and without those of the EBs
@@ -202,23 +131,16 @@ impl MempoolSnapshot {
             *selected.entry(entry.bundle).or_default() |= get_selection_mask(entry);
         }
         let unselected = self.candidates.iter().filter_map(|candidate| {
-            let mask =
-                candidate.mask & !selected.get(&candidate.bundle.bundle.hash()).unwrap_or(&0);
-            (mask != 0).then(|| Candidate {
+            let unselected = !selected.get(&candidate.bundle.bundle.hash()).unwrap_or(&0);
+            let (mask, blocked) = (candidate.mask & unselected, candidate.blocked & unselected);
+            (mask | blocked != 0).then(|| Candidate {
                 mask,
+                blocked,
                 ..candidate.clone()
             })
         });
         unselected.collect()
     }
-}
-
-fn compute_level(parameters: &Parameters, transaction: &VerifiedTransaction) -> FeeLevel {
-    FeeLevel::new(
-        &parameters.ledger,
-        transaction,
-        transaction.get_stateless_work(),
-    )
 }
 
 /// Distinguishes a committed EB from a cut one by a sample of its inputs. A wrong `true` only
@@ -233,7 +155,7 @@ fn is_applied(ledger: &LedgerState, eb: &ValidatedEb) -> bool {
         .all(|input| get_output(&input).is_none())
 }
 
-fn begin_batch(
+pub(super) fn begin_batch(
     config: &ChainConfig,
     context: &EpochContext,
     ledger: &LedgerState,

@@ -1,0 +1,165 @@
+//! The pending transactions of the whole network as one node knows them: the EBs of the live branch,
+//! the transactions that the node tracks, and the bundles that it has received.
+
+mod index;
+mod query;
+mod resolver;
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use foldhash::HashMap;
+use surge_ledger::{Output, OutputReference, TransactionId, VerifiedTransaction};
+
+pub use self::query::PendingQuery;
+pub(super) use self::{
+    index::{BundleIndex, Group, GroupChange, Source},
+    resolver::{Resolver, TrackedTransactions, Verdict, WorkExhausted},
+};
+use super::batches::Views;
+use crate::{BranchView, ChainView};
+
+/// What queries see of the outputs of a tracked transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Visibility {
+    Listed,
+    /// It is suspended, and so is a child.
+    Spendable,
+    /// It is expired or has never been valid.
+    Hidden,
+}
+
+/// A transaction that the node tracks, and that no block or EB has.
+#[derive(Clone, Debug)]
+pub(super) struct Tracked {
+    pub transaction: Arc<VerifiedTransaction>,
+    pub visibility: Visibility,
+}
+
+/// Inserts, replaces or removes a transaction, by its sequence number in the order of admission.
+pub(super) type TrackedChange = (u64, Option<Tracked>);
+
+/// An atomic update of a [`PendingView`].
+#[derive(Clone, Debug)]
+pub struct PendingChange {
+    pub(super) views: Views,
+    pub(super) tracked: Vec<TrackedChange>,
+    pub(super) groups: Vec<GroupChange>,
+    pub(super) is_complete: bool,
+    /// The time since its admission of each transaction that a new block includes.
+    pub inclusion_latencies: Vec<Duration>,
+}
+
+impl PendingChange {
+    /// Creates a change without a mempool. The index in `admitted` is the order of admission, and
+    /// `None` stands for a transaction that is no longer pending.
+    pub fn from_admitted(
+        chain: Arc<ChainView>,
+        branch: Arc<BranchView>,
+        admitted: impl Iterator<Item = Option<Arc<VerifiedTransaction>>>,
+    ) -> Self {
+        let track = |transaction| Tracked {
+            transaction,
+            visibility: Visibility::Listed,
+        };
+        Self {
+            views: Views { chain, branch },
+            tracked: (0..)
+                .zip(admitted.map(|transaction| transaction.map(track)))
+                .collect(),
+            groups: Vec::new(),
+            is_complete: true,
+            inclusion_latencies: Vec::new(),
+        }
+    }
+}
+
+/// An observer's copy of what admission reads.
+#[derive(Debug)]
+pub struct PendingView {
+    views: Views,
+    tracked: BTreeMap<u64, Tracked>,
+    sequences: HashMap<TransactionId, u64>,
+    /// The tracked and listed transaction that spends each input.
+    spenders: HashMap<OutputReference, TransactionId>,
+    bundles: BundleIndex,
+    is_complete: bool,
+}
+
+impl PendingView {
+    pub fn new(chain: Arc<ChainView>) -> Self {
+        let branch = Arc::new(BranchView::new(&chain.tip().ledger, Vec::new()));
+        Self {
+            views: Views { chain, branch },
+            tracked: BTreeMap::new(),
+            sequences: HashMap::default(),
+            spenders: HashMap::default(),
+            bundles: BundleIndex::default(),
+            is_complete: true,
+        }
+    }
+
+    pub fn apply_change(&mut self, change: PendingChange) {
+        // One change can move an id or an input from one sequence number to another.
+        for (sequence, _) in &change.tracked {
+            if let Some(old) = self.tracked.remove(sequence) {
+                self.sequences.remove(&old.transaction.id());
+                for input in old.get_claimed_inputs() {
+                    self.spenders.remove(input);
+                }
+            }
+        }
+        for (sequence, new) in change.tracked {
+            if let Some(new) = new {
+                let id = new.transaction.id();
+                self.sequences.insert(id, sequence);
+                self.spenders
+                    .extend(new.get_claimed_inputs().iter().map(|input| (*input, id)));
+                self.tracked.insert(sequence, new);
+            }
+        }
+        for group in change.groups {
+            self.bundles.apply_change(group);
+        }
+        (self.views, self.is_complete) = (change.views, change.is_complete);
+    }
+
+    /// The chain on which the transactions are pending.
+    pub fn chain(&self) -> &Arc<ChainView> {
+        &self.views.chain
+    }
+
+    pub fn branch(&self) -> &Arc<BranchView> {
+        &self.views.branch
+    }
+
+    /// `false` while the node reads pending transactions back from its disk.
+    pub fn is_complete(&self) -> bool {
+        self.is_complete
+    }
+
+    fn get_tracked(&self, id: &TransactionId) -> Option<&Tracked> {
+        self.tracked.get(self.sequences.get(id)?)
+    }
+}
+
+impl Tracked {
+    fn get_claimed_inputs(&self) -> &[OutputReference] {
+        match self.visibility {
+            Visibility::Listed => self.transaction.inputs(),
+            _ => &[],
+        }
+    }
+}
+
+impl TrackedTransactions for PendingView {
+    fn is_tracked(&self, id: &TransactionId) -> bool {
+        self.sequences.contains_key(id)
+    }
+
+    fn get_output(&self, reference: &OutputReference) -> Option<Output> {
+        let parent = self
+            .get_tracked(&reference.transaction_id)
+            .filter(|parent| parent.visibility != Visibility::Hidden)?;
+        parent.transaction.get_output(reference.index)
+    }
+}

@@ -1,0 +1,150 @@
+//! Answers one client request from a [`PendingView`].
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use surge_consensus::ChainConfig;
+use surge_ledger::{Lane, Output, OutputReference, Slot, TransactionId, VerifiedTransaction, Work};
+
+use super::{PendingView, Resolver, Verdict, Visibility};
+
+/// Reads a view, and validates only the bundled transactions that its answers depend on.
+///
+/// A transaction outside the live branch is *listed* if it is valid together with the branch and
+/// with all other listed ones. Of two that conflict, a tracked one prevails, or else the first one read.
+pub struct PendingQuery<'a> {
+    view: &'a PendingView,
+    resolver: Resolver<'a>,
+    /// Parallel to `resolver.verdicts`.
+    is_listed: Vec<bool>,
+    /// The listed, untracked transaction that spends each input.
+    spenders: HashMap<OutputReference, TransactionId>,
+}
+
+impl PendingView {
+    pub fn begin_query(&self, config: &ChainConfig, slot: Slot) -> PendingQuery<'_> {
+        let parameters = self.chain().tip().praos.get_parameters(config, slot);
+        let context =
+            config.create_batch_context(parameters, slot, config.get_epoch(slot), Lane::Ranking);
+        let batch = self
+            .branch()
+            .ledger
+            .begin_batch(&parameters.ledger, context);
+        PendingQuery {
+            view: self,
+            resolver: Resolver::new(batch, &self.views, self, &self.bundles, Work::MAX),
+            is_listed: Vec::new(),
+            spenders: HashMap::default(),
+        }
+    }
+
+    /// Returns one of [`Self::iter_transactions`]. Its id determines its outputs, valid or not.
+    pub fn get_transaction(&self, id: TransactionId) -> Option<&Arc<VerifiedTransaction>> {
+        (self.get_tracked(&id).map(|tracked| &tracked.transaction))
+            .or_else(|| Some(self.bundles.iter_copies(id).next()?.transaction))
+    }
+
+    /// Iterates over all uncommitted transactions whose bytes the node holds, valid or not.
+    pub fn iter_transactions(&self) -> impl Iterator<Item = &Arc<VerifiedTransaction>> {
+        let tracked = self.tracked.values().map(|tracked| &tracked.transaction);
+        tracked.chain(self.bundles.iter_all().map(|copy| copy.transaction))
+    }
+}
+
+impl<'a> PendingQuery<'a> {
+    /// Returns an output that admission finds. A pending transaction may already spend it.
+    pub fn find_output(&mut self, reference: &OutputReference) -> Option<Output> {
+        self.resolver.get_output(reference).or_else(|| {
+            self.resolve_transaction(reference.transaction_id);
+            self.resolver.get_output(reference)
+        })
+    }
+
+    /// Returns a transaction that is tracked, listed or in an EB of the live branch.
+    pub fn find_transaction(&mut self, id: TransactionId) -> Option<&'a Arc<VerifiedTransaction>> {
+        let view = self.view;
+        (view
+            .get_tracked(&id)
+            .filter(|tracked| tracked.visibility != Visibility::Hidden)
+            .map(|tracked| &tracked.transaction))
+        .or_else(|| {
+            Some(
+                view.bundles
+                    .iter_copies(id)
+                    .find(|copy| copy.is_selected)?
+                    .transaction,
+            )
+        })
+        .or_else(|| self.find_listed(id))
+    }
+
+    /// Returns the transaction of the live branch, or else the listed one, that spends `reference`.
+    pub fn find_spender(&mut self, reference: &OutputReference) -> Option<TransactionId> {
+        let view = self.view;
+        (view
+            .views
+            .iter_uncommitted()
+            .find_map(|batch| batch.diff.get_spender(reference)))
+        .or_else(|| view.spenders.get(reference).copied())
+        .or_else(|| {
+            view.bundles.iter_spenders(*reference).find_map(|copy| {
+                self.resolve_transaction(copy.transaction.id());
+                self.spenders.get(reference).copied()
+            })
+        })
+    }
+
+    /// Returns the listed transactions that match: the tracked ones in order of admission, and then
+    /// the others in order of arrival.
+    pub fn list_transactions(
+        &mut self,
+        is_match: impl Fn(&VerifiedTransaction) -> bool,
+    ) -> Vec<&'a Arc<VerifiedTransaction>> {
+        let view = self.view;
+        let unselected = view.bundles.iter_all().filter(|copy| !copy.is_selected);
+        let ids: indexmap::IndexSet<_> =
+            (view.tracked.values().map(|tracked| &tracked.transaction))
+                .chain(unselected.map(|copy| copy.transaction))
+                .filter(|transaction| is_match(transaction))
+                .map(|transaction| transaction.id())
+                .collect();
+        ids.into_iter()
+            .filter_map(|id| self.find_listed(id))
+            .collect()
+    }
+
+    fn find_listed(&mut self, id: TransactionId) -> Option<&'a Arc<VerifiedTransaction>> {
+        if let Some(tracked) = self.view.get_tracked(&id) {
+            return (tracked.visibility == Visibility::Listed).then_some(&tracked.transaction);
+        }
+        self.resolve_transaction(id);
+        let (index, _, (transaction, _)) = self.resolver.verdicts.get_full(&id)?;
+        self.is_listed[index].then_some(transaction)
+    }
+
+    fn resolve_transaction(&mut self, id: TransactionId) {
+        (self.resolver.resolve_transaction(id)).expect("the size of the pool bounds the work");
+        let verdicts = &self.resolver.verdicts;
+        for (id, (transaction, verdict)) in &verdicts[self.is_listed.len()..] {
+            let is_unlisted = |reference: &OutputReference| {
+                let id = &reference.transaction_id;
+                self.view
+                    .get_tracked(id)
+                    .is_some_and(|parent| parent.visibility != Visibility::Listed)
+                    || verdicts
+                        .get_index_of(id)
+                        .is_some_and(|index| self.is_listed.get(index) != Some(&true))
+            };
+            let is_spent =
+                |input| self.view.spenders.contains_key(input) || self.spenders.contains_key(input);
+            let is_listed = *verdict == Verdict::Valid
+                && !transaction.iter_dependencies().any(is_unlisted)
+                && !transaction.inputs().iter().any(is_spent);
+            if is_listed {
+                self.spenders
+                    .extend(transaction.inputs().iter().map(|input| (*input, *id)));
+            }
+            self.is_listed.push(is_listed);
+        }
+    }
+}

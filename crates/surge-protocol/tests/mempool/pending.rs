@@ -1,0 +1,63 @@
+//! Queries see the pending transactions that admission sees.
+
+use surge_ledger::TransactionBuilder;
+
+use crate::node::*;
+
+#[test]
+fn valid_bundled_transactions_are_listed_and_invalid_ones_are_not() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let (parent, own) = (network.create_payment(0), network.create_payment(1));
+    let child = network.create_child(&parent);
+    let invalid = network.sign_transaction(network.begin_payment(2).set_valid_from(u64::MAX));
+    let (invalid_child, rival) = (network.create_child(&invalid), create_bid(&network, 1, 900));
+    node.submit_transaction(&own).unwrap();
+    node.receive_transactions(
+        &[&child, &parent, &invalid, &invalid_child, &rival].map(Clone::clone),
+    );
+    node.process_outputs();
+    assert_eq!(node.list_pending(), collect_ids([&own, &child, &parent]));
+    let mut query = node.pending.begin_query(&network.config, node.get_slot());
+    let get_reference = |transaction: &Transaction| transaction.id().get_output_reference(0);
+    assert_eq!(query.find_spender(&child.inputs()[0]), Some(child.id()));
+    assert_eq!(query.find_spender(&own.inputs()[0]), Some(own.id()));
+    assert!(query.find_output(&get_reference(&child)).is_some());
+    assert!(query.find_output(&get_reference(&invalid_child)).is_none());
+    assert!(query.find_transaction(invalid.id()).is_none());
+}
+
+#[test]
+fn an_exhausted_work_budget_suspends_no_transaction() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let root = network.create_payment(0);
+    let (root_reference, root_output) = root.iter_outputs().last().unwrap();
+    node.submit_transaction(&root).unwrap();
+    let mut readers = Vec::new();
+    for index in 1..60 {
+        let add_reference = |builder: TransactionBuilder, (reference, output): &(_, _)| {
+            builder.add_reference_input(*reference, output)
+        };
+        let builder = network
+            .begin_payment(index)
+            .add_reference_input(root_reference, &root_output.to_output());
+        readers.push(
+            network.sign_transaction(
+                network.funds[3_000..3_400]
+                    .iter()
+                    .fold(builder, add_reference),
+            ),
+        );
+        node.submit_transaction(readers.last().unwrap()).unwrap();
+        node.advance_step();
+    }
+    node.add_body(&[&root]);
+    assert_eq!(node.list_pending(), collect_ids(&readers));
+    node.add_body(&[&network.create_child(&root)]);
+    assert!(
+        readers
+            .iter()
+            .all(|reader| node.get_expiry(reader).is_some())
+    );
+}
