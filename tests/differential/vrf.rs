@@ -26,7 +26,7 @@ fn proofs_outputs_and_verdicts_are_equal() {
         let expected = VrfProof03::from_bytes(&proof.0)
             .and_then(|proof| proof.verify(&reference_public_key, &input));
         assert_eq!(
-            key.public_key().verify(&input, &proof).ok(),
+            key.public_key().verify_unreduced(&input, &proof).ok(),
             expected.ok().map(vrf::Output)
         );
     }

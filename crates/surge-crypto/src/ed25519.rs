@@ -116,9 +116,12 @@ fn is_weak_point(encoding: &[u8; 32]) -> bool {
     }
     static SMALL_ORDER_COORDINATES: LazyLock<[[u8; 32]; 8]> =
         LazyLock::new(|| EIGHT_TORSION.map(|point| clear_sign(point.compress().0)));
-    let y = clear_sign(*encoding);
-    let is_unreduced = y[0] >= 0xed && y[1..31] == [0xff; 30] && y[31] == 0x7f;
-    is_unreduced || SMALL_ORDER_COORDINATES.contains(&y)
+    is_unreduced_point(encoding) || SMALL_ORDER_COORDINATES.contains(&clear_sign(*encoding))
+}
+
+/// Returns whether the y coordinate in `encoding` is at least 2^255 - 19.
+pub(crate) fn is_unreduced_point(encoding: &[u8; 32]) -> bool {
+    encoding[0] >= 0xed && encoding[1..31] == [0xff; 30] && encoding[31] & 0x7f == 0x7f
 }
 
 /// Checks that every (key, message, signature) is valid, at about half the cost of checking each.

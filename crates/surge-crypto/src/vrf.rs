@@ -11,6 +11,7 @@ use num_bigint::BigUint;
 use sha2::{Digest, Sha512};
 use zeroize::Zeroizing;
 
+use crate::ed25519::is_unreduced_point;
 use crate::macros::{define_byte_array, impl_secret_formats};
 use crate::{CryptoError, Hash32};
 
@@ -94,8 +95,22 @@ impl SecretKey {
 impl_secret_formats!(SecretKey);
 
 impl PublicKey {
-    /// Checks `proof` and returns this key's output for `input`.
+    /// Checks `proof` and returns this key's output for `input`. As in Cardano, the scalar and the
+    /// y coordinates of the key and of the proof's point must be reduced.
     pub fn verify(&self, input: &[u8], proof: &Proof) -> Result<Output, CryptoError> {
+        let response = Scalar::from_canonical_bytes(copy_prefix(&proof.0[48..]));
+        if response.is_none().into()
+            || [self.0, copy_prefix(&proof.0)]
+                .iter()
+                .any(is_unreduced_point)
+        {
+            return Err(CryptoError::InvalidProof);
+        }
+        self.verify_unreduced(input, proof)
+    }
+
+    /// Like [`Self::verify`], but accepts unreduced encodings, as protocol versions 1 and 2 do.
+    pub fn verify_unreduced(&self, input: &[u8], proof: &Proof) -> Result<Output, CryptoError> {
         let decompress_point = |bytes| {
             CompressedEdwardsY(bytes)
                 .decompress()

@@ -3,7 +3,7 @@
 
 use minicbor::{CborLen, Decode, Encode};
 use surge_crypto::{Hash32, vrf};
-use surge_ledger::{Coin, PoolId, PoolStake, Slot};
+use surge_ledger::{Coin, PoolId, PoolStake, ProtocolVersion, Slot};
 
 use crate::{ChainConfig, EpochContext, HeaderError};
 
@@ -39,9 +39,12 @@ impl LeaderProof {
             self.vrf_key.hash() == pool.vrf_key_hash,
             HeaderError::UnregisteredVrfKey(pool.id)
         );
-        let output = self
-            .vrf_key
-            .verify(compute_vrf_input(context, slot).as_ref(), &self.proof)
+        let verify_proof = match context.parameters.protocol_version >= ProtocolVersion::V3 {
+            true => vrf::PublicKey::verify,
+            false => vrf::PublicKey::verify_unreduced,
+        };
+        let input = compute_vrf_input(context, slot);
+        let output = verify_proof(&self.vrf_key, input.as_ref(), &self.proof)
             .map_err(|_| HeaderError::InvalidVrfProof)?;
         ensure!(
             compute_randomness(&output) == self.randomness,

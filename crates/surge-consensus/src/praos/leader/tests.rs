@@ -1,4 +1,7 @@
+use surge_ledger::ProtocolVersion;
+
 use super::{FIXED_POINT_ONE, compute_threshold};
+use crate::{ChainRule, testing::TestNetwork};
 
 #[test]
 fn threshold_matches_the_floating_point_formula() {
@@ -31,4 +34,29 @@ fn splitting_stake_does_not_change_the_chance_to_lead() {
     let get_complement = |stake| FIXED_POINT_ONE - compute_threshold(stake, 1_000, 20);
     let split_complement = get_complement(100) * get_complement(300) / FIXED_POINT_ONE;
     assert!(split_complement.abs_diff(get_complement(400)) < 128);
+}
+
+#[test]
+fn unreduced_vrf_scalar_is_valid_only_before_version_3() {
+    /// The group order is 2^252 plus this.
+    const ORDER_OFFSET: u128 = 0x14de_f9de_a2f7_9cd6_5812_631a_5cf5_d3ed;
+    for version in ProtocolVersion::iter_supported() {
+        let network = TestNetwork::with_genesis(ChainRule::Pipelined, &[1], |genesis| {
+            genesis.reset_to_version(version)
+        });
+        let (slot, _, mut leader) = network.find_leader(&network.genesis_block, 0);
+        let context = network.genesis_block.praos.context();
+        let pool = context
+            .stake
+            .get_pool(&network.pools[0].genesis_pool.id)
+            .unwrap();
+        leader.verify(&network.config, context, pool, slot).unwrap();
+
+        let (words, _) = leader.proof.0[48..].as_chunks_mut();
+        let (low, carry) = u128::from_le_bytes(words[0]).overflowing_add(ORDER_OFFSET);
+        let high = u128::from_le_bytes(words[1]) + (1 << 124) + u128::from(carry);
+        words.copy_from_slice(&[low.to_le_bytes(), high.to_le_bytes()]);
+        let result = leader.verify(&network.config, context, pool, slot);
+        assert_eq!(result.is_ok(), version < ProtocolVersion::V3);
+    }
 }
