@@ -3,6 +3,7 @@
 pub mod compressed;
 mod packing;
 mod payload;
+mod zstandard;
 
 use std::sync::Arc;
 
@@ -75,7 +76,7 @@ struct BundleContent {
     origin: ed25519::PublicKey,
     slot: Slot,
     is_urgent: bool,
-
+    is_conforming: bool,
     transactions: Vec<Bytes>,
     signature: ed25519::Signature,
 }
@@ -134,7 +135,7 @@ impl Bundle {
         };
         let signature = key.sign(fields.compute_signing_digest(config).as_ref());
         let bytes = codec::encode(&(&fields, signature));
-        Self::new(&bytes, &fields, transactions.to_vec(), signature)
+        Self::new(&bytes, &fields, transactions.to_vec(), signature, true)
     }
 
     /// Decodes the result of [`Bundle::to_bytes`].
@@ -144,13 +145,21 @@ impl Bundle {
         let decoded: (BundleFields, ed25519::Signature) = codec::decode(&bytes)?;
         check_canonical(&decoded, &bytes)?;
         let (fields, signature) = decoded;
-        let transactions = match &fields.payload {
-            Payload::Plain(transactions) => slice_transactions(&bytes, transactions),
+        let (transactions, is_conforming) = match &fields.payload {
+            Payload::Plain(transactions) => (slice_transactions(&bytes, transactions), true),
             Payload::Packed(frame) => unpack_transactions(frame)
-                .filter(|transactions| count_transaction_bytes(transactions) <= MAX_BUNDLE_BYTES)
+                .filter(|(transactions, _)| {
+                    count_transaction_bytes(transactions) <= MAX_BUNDLE_BYTES
+                })
                 .ok_or(FormatError::PackedPayload)?,
         };
-        Ok(Self::new(&bytes, &fields, transactions, signature))
+        Ok(Self::new(
+            &bytes,
+            &fields,
+            transactions,
+            signature,
+            is_conforming,
+        ))
     }
 
     /// `bytes` is the encoding of `fields` and `signature`, and `transactions` equals those of `fields`.
@@ -159,6 +168,7 @@ impl Bundle {
         fields: &BundleFields,
         transactions: Vec<Bytes>,
         signature: ed25519::Signature,
+        is_conforming: bool,
     ) -> Self {
         let min_size =
             saturate_size(count_transaction_bytes(&transactions)).div_ceil(Self::MAX_EXPANSION);
@@ -173,6 +183,7 @@ impl Bundle {
             origin: fields.origin,
             slot: fields.slot,
             is_urgent: fields.is_urgent,
+            is_conforming,
             transactions,
             signature,
         }))
@@ -200,12 +211,19 @@ impl Bundle {
         self.0.hash
     }
 
-    /// Returns the oldest version under which an endorser block may reference the bundle.
+    /// Returns the oldest version whose nodes all decode the bundle.
     pub fn get_min_version(&self) -> ProtocolVersion {
         match self.0.packed_payload {
+            Some(_) if !self.is_conforming() => ProtocolVersion::V3,
             Some(_) => ProtocolVersion::V2,
             None => ProtocolVersion::V1,
         }
+    }
+
+    /// Returns whether all Zstandard decoders agree on the payload. Any other bundle is valid only in
+    /// an endorser block of protocol version 2, and this node neither selects nor votes for it.
+    pub fn is_conforming(&self) -> bool {
+        self.0.is_conforming
     }
 
     /// Returns the size that all limits and budgets count: that of the signed encoding, but at least

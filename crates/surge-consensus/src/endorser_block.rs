@@ -59,6 +59,10 @@ pub enum EbError {
     UnregisteredOrigin(BundleHash),
     #[error("bundle {0} is packed, which requires protocol version 2")]
     PackedBundle(BundleHash),
+    #[error(
+        "bundle {0} has a nonconforming Zstandard frame, which only protocol version 2 permits"
+    )]
+    NonconformingBundle(BundleHash),
     #[error("write_set_hashes differs from the hashes of the selected transactions")]
     WriteSetHashes,
     #[error(transparent)]
@@ -192,8 +196,13 @@ impl EbData {
                 && entry.selection.len() == verified.transactions.len();
             ensure!(is_consistent, EbError::EntryMismatch(index));
             ensure!(entry.selection.count_ones() > 0, EbError::EmptyEntry(index));
+            let version = context.parameters.protocol_version;
             ensure!(
-                context.permits_format(bundle),
+                bundle.is_conforming() || version == ProtocolVersion::V2,
+                EbError::NonconformingBundle(entry.bundle)
+            );
+            ensure!(
+                version >= ProtocolVersion::V2 || bundle.get_min_version() == ProtocolVersion::V1,
                 EbError::PackedBundle(entry.bundle)
             );
             ensure!(

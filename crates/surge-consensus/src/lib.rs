@@ -22,6 +22,11 @@
     )
 )]
 
+const _: () = assert!(
+    usize::BITS == 64,
+    "decoders must reach the same verdict on every node"
+);
+
 /// Returns `error` unless `condition` holds.
 macro_rules! ensure {
     ($condition:expr, $error:expr) => {

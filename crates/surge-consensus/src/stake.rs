@@ -124,9 +124,9 @@ impl EpochContext {
             || self.stake.find_by_node_key(origin).is_some()
     }
 
-    /// Returns whether the epoch's protocol version has the format of `bundle`.
+    /// Returns whether voters accept the format of `bundle` in an endorser block of this epoch.
     pub fn permits_format(&self, bundle: &Bundle) -> bool {
-        bundle.get_min_version() <= self.parameters.protocol_version
+        bundle.get_min_version() <= self.parameters.protocol_version && bundle.is_conforming()
     }
 
     pub(crate) fn get_validators(&self) -> ValidatorSet {

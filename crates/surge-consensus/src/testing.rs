@@ -3,11 +3,11 @@
 
 use std::sync::Arc;
 
-use surge_crypto::{Hash32, ed25519};
+use surge_crypto::{Hash32, codec, ed25519};
 use surge_ledger::{
     Address, Coin, GenesisOutput, LedgerGenesis, Output, OutputReference, ParameterProposal,
-    PoolUpdate, Slot, StakeAction, TEST_NETWORK_ID, TransactionBuilder, Value, VerifiedTransaction,
-    verify_transaction,
+    PoolUpdate, ProtocolVersion, Slot, StakeAction, TEST_NETWORK_ID, TransactionBuilder, Value,
+    VerifiedTransaction, verify_transaction,
 };
 
 use crate::{
@@ -178,6 +178,34 @@ impl TestNetwork {
         Arc::new(VerifiedBundle {
             bundle,
             transactions: transactions.to_vec(),
+        })
+    }
+
+    /// Signs a packed bundle of payments whose frame is followed by a skippable one.
+    pub fn create_nonconforming_bundle(&self) -> Arc<VerifiedBundle> {
+        type Fields = (ed25519::PublicKey, Slot, bool, minicbor::bytes::ByteVec);
+        let (config, key) = (&self.config, &self.pools[0].keys.node_key);
+        let transactions = Vec::from_iter((0..4).map(|index| self.create_payment(index)));
+        let encodings = transactions
+            .iter()
+            .map(|transaction| transaction.bytes().clone());
+        let bundle = Bundle::sign_for_version(
+            config,
+            ProtocolVersion::V2,
+            key,
+            0,
+            false,
+            encodings.collect(),
+        );
+        let (mut fields, _): (Fields, ed25519::Signature) =
+            codec::decode(&bundle.to_bytes()).expect("the bundle is packed");
+        fields.3.extend([0x50, 0x2a, 0x4d, 0x18, 0, 0, 0, 0]);
+        let digest = config.compute_signing_digest("surge/bundle", &codec::encode(&fields));
+        let bytes = codec::encode(&(fields, key.sign(digest.as_ref())));
+        let bundle = Bundle::from_bytes(bytes.into()).expect("version 2 permits the payload");
+        Arc::new(VerifiedBundle {
+            bundle,
+            transactions,
         })
     }
 

@@ -12,6 +12,7 @@ use minicbor::{
 };
 use parking_lot::{MappedMutexGuard, MutexGuard};
 
+use super::zstandard::{Decompressed, decompress_bytes};
 use super::{Bundle, MAX_BUNDLE_BYTES, payload::compress_bytes};
 
 /// Most bytes by which a frame exceeds its incompressible content.
@@ -64,11 +65,16 @@ pub fn decode<C>(decoder: &mut Decoder, _: &mut C) -> Result<Bundle, DecodeError
         return decode_bundle(bytes.ok_or_else(DecodeError::end_of_input)?);
     }
     let frame = decoder.bytes()?;
-    let bytes = zstd::bulk::decompress(frame, MAX_BUNDLE_BYTES).map_err(DecodeError::custom)?;
+    let Decompressed {
+        content: bytes,
+        is_conforming,
+    } = decompress_bytes(frame, MAX_BUNDLE_BYTES)
+        .ok_or_else(|| DecodeError::message("the Zstandard frame is malformed or too large"))?;
     let bundle = decode_bundle(&bytes)?;
     // Budgets count the content, so a padded frame must not be forwarded.
     if frame.len() <= bytes.len().saturating_add(MAX_FRAME_OVERHEAD_BYTES) {
-        *bundle.0.compressed_bytes.lock() = Some(frame.into());
+        // A peer of an older version may reject a nonconforming frame, and ban its sender.
+        *bundle.0.compressed_bytes.lock() = is_conforming.then(|| frame.into());
         return Ok(bundle);
     }
     Err(DecodeError::message(format!(

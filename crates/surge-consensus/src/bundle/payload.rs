@@ -7,11 +7,11 @@ use minicbor::{Decode, Decoder, Encode, Encoder, decode, encode};
 use surge_crypto::codec;
 
 use super::packing::Streams;
+use super::zstandard::{Decompressed, FRAME_MAGIC, decompress_bytes};
 use super::{MAX_BUNDLE_BYTES, MAX_BUNDLE_TRANSACTIONS};
 
 const COMPRESSION_LEVEL: i32 = 6;
-/// The start of a Zstandard frame, and of no transaction.
-const FRAME_MAGIC: [u8; 4] = zstd::zstd_safe::MAGICNUMBER.to_le_bytes();
+const MAX_CONTENT_BYTES: usize = 2 * MAX_BUNDLE_BYTES;
 
 pub(super) enum Payload<'a> {
     Plain(Vec<&'a ByteSlice>),
@@ -58,6 +58,14 @@ pub(super) fn pack_transactions(transactions: &[Bytes]) -> Option<Box<[u8]>> {
     let mut content = codec::encode::<ByteSlice>(streams.structure[..].into());
     content.extend(streams.strings);
     let (frame, concatenation) = (compress_bytes(&content), transactions.concat());
+    // A bundle's validity must not depend on the version of its origin's compressor.
+    let expected = Decompressed {
+        content,
+        is_conforming: true,
+    };
+    if decompress_bytes(&frame, MAX_CONTENT_BYTES) != Some(expected) {
+        return Some(concatenation.into());
+    }
     Some(if frame.len() < concatenation.len() {
         frame
     } else {
@@ -65,12 +73,16 @@ pub(super) fn pack_transactions(transactions: &[Bytes]) -> Option<Box<[u8]>> {
     })
 }
 
-/// Inverts [`pack_transactions`]. Returns `None` if `frame` is malformed or its content too large.
-pub(super) fn unpack_transactions(frame: &[u8]) -> Option<Vec<Bytes>> {
+/// Inverts [`pack_transactions`], and also returns whether `frame` is conforming.
+/// Returns `None` if it is malformed or its content too large.
+pub(super) fn unpack_transactions(frame: &[u8]) -> Option<(Vec<Bytes>, bool)> {
     if !frame.starts_with(&FRAME_MAGIC) {
-        return split_transactions(frame);
+        return Some((split_transactions(frame)?, true));
     }
-    let content = zstd::bulk::decompress(frame, 2 * MAX_BUNDLE_BYTES).ok()?;
+    let Decompressed {
+        content,
+        is_conforming,
+    } = decompress_bytes(frame, MAX_CONTENT_BYTES)?;
     let mut decoder = Decoder::new(&content);
     let mut streams = Streams {
         structure: decoder.bytes().ok()?,
@@ -80,7 +92,8 @@ pub(super) fn unpack_transactions(frame: &[u8]) -> Option<Vec<Bytes>> {
     while !streams.structure.is_empty() && transactions.len() < MAX_BUNDLE_TRANSACTIONS {
         transactions.push(streams.unpack_transaction()?.into());
     }
-    (streams.structure.is_empty() && streams.strings.is_empty()).then_some(transactions)
+    (streams.structure.is_empty() && streams.strings.is_empty())
+        .then_some((transactions, is_conforming))
 }
 
 fn split_transactions(concatenation: &[u8]) -> Option<Vec<Bytes>> {

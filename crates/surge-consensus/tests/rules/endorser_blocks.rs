@@ -221,3 +221,29 @@ fn the_bucket_refills_at_its_rate_up_to_its_depth() {
     assert_eq!(get_available(Some((100, 7)), 99), 7);
     assert_eq!(get_available(Some((0, u64::MAX)), u64::MAX), 36_000_000);
 }
+
+#[test]
+fn nonconforming_bundle_is_valid_only_under_version_2() {
+    for version in ProtocolVersion::iter_supported() {
+        let network = create_versioned_network(ChainRule::Pipelined, version);
+        let data = testing::select_bundles(vec![network.create_nonconforming_bundle()]);
+        let (context, ledger) = (
+            network.genesis_block.praos.context(),
+            &network.genesis_block.ledger,
+        );
+        assert!(!context.permits_format(&data.bundles[0].bundle));
+        let result = validate_endorser_block(
+            &network.config,
+            context,
+            ledger,
+            0,
+            &data.get_reference(),
+            &data,
+        );
+        if version == ProtocolVersion::V2 {
+            result.unwrap();
+        } else {
+            assert_error!(result, EbError::NonconformingBundle(_));
+        }
+    }
+}

@@ -11,7 +11,7 @@ use surge_ledger::{Coin, LedgerState};
 use super::{
     Endorsement, EndorsementEvent,
     graph::{PendingEb, Validation},
-    voting::{Abstention, VoteState, check_withdrawals},
+    voting::{Abstention, VoteState, check_content},
 };
 use crate::{
     ChainView, Effects, Job, JobClass, Notification, Priority, cost,
@@ -148,8 +148,8 @@ impl Endorsement {
                 // Blocks that were confirmed while the job ran appear only in the older view.
                 entry.conflicting_block = find_conflicting_block(entry, &view);
                 update_conflict(entry, &self.view);
-                let withdrawal_result = (data.as_deref())
-                    .map(|data| check_withdrawals(&view, &entry.anchor.header, data));
+                let content_result =
+                    (data.as_deref()).map(|data| check_content(&view, &entry.anchor.header, data));
                 if let Some(reason) = self.charge_budgets(id, data.as_deref()) {
                     self.graph
                         .entries
@@ -157,7 +157,7 @@ impl Endorsement {
                         .and_modify(|entry| entry.exceeds_budget = true);
                     self.record_decision(id, Some(reason));
                 }
-                if let Some(Err(reason)) = withdrawal_result {
+                if let Some(Err(reason)) = content_result {
                     self.record_decision(id, Some(reason));
                 }
                 effects.notify(Notification::EbValidated {

@@ -28,7 +28,11 @@ impl VoteState {
         matches!(
             self,
             Self::Abstained(
-                LateAnnouncement | OverBranchBudget | OverBurstLimit | InvalidWithdrawal
+                LateAnnouncement
+                    | OverBranchBudget
+                    | OverBurstLimit
+                    | InvalidEb
+                    | InvalidWithdrawal
             )
         )
     }
@@ -114,12 +118,20 @@ pub(super) fn is_late(
         || now > slot_start + Duration::from_millis(timing.header_diffusion_ms)
 }
 
-/// Checks the accounts of the zero withdrawals of `data` in the state after `anchor`.
-pub(super) fn check_withdrawals(
+/// Checks what the validity of `data` does not imply: that nodes of every version can decode it, and
+/// that its zero withdrawals match their accounts in the state after `anchor`.
+pub(super) fn check_content(
     view: &ChainView,
     anchor: &Header,
     data: &EbData,
 ) -> Result<(), Abstention> {
+    if !data
+        .bundles
+        .iter()
+        .all(|verified| verified.bundle.is_conforming())
+    {
+        return Err(Abstention::InvalidEb);
+    }
     let block = view
         .get_block(anchor.height)
         .filter(|block| block.hash == anchor.hash());
