@@ -45,6 +45,14 @@ fn list_operands() -> Vec<(String, Expression)> {
         ("g1".to_owned(), g1),
         ("g2".to_owned(), g2),
     ];
+    // Divisions with mixed signs, with a short quotient, and with the shortest long divisor.
+    for size in [16, 520, 1_040, 7_992, 8_000, 8_200] {
+        let value = BigInt::from_signed_bytes_be(&vec![0xb5; size]);
+        operands.push((
+            format!("{size} B negative"),
+            Expression::from_integer(value),
+        ));
+    }
     for size in [16u16, 400, 8_000, 60_000] {
         let data = Expression::from_data(
             &[&[0x99], &size.to_be_bytes()[..], &vec![1; size.into()]].concat(),
@@ -98,7 +106,7 @@ fn find_slowest_call(builtin: Builtin, operands: &[(String, Expression)]) -> Opt
     // A call with three operands of all kinds has a constant cost, or takes only scalars and bytes.
     let operands = Vec::from_iter(operands.iter().filter(|(name, _)| {
         arity < 3
-            || !["text", "elements", "data", "60000"]
+            || !["text", "elements", "data", "negative", "60000"]
                 .iter()
                 .any(|word| name.contains(word))
     }));

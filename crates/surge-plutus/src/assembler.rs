@@ -48,6 +48,10 @@ impl Expression {
             .push_list(elements)
     }
 
+    #[expect(
+        clippy::arithmetic_side_effects,
+        reason = "a `BigInt` does not overflow"
+    )]
     fn push_integer(self, value: BigInt) -> Self {
         let doubled: BigInt = value << 1;
         self.push_natural(if doubled.sign() == Sign::Minus {
@@ -111,6 +115,7 @@ impl Expression {
     }
 
     /// Returns the script whose program is this term.
+    #[expect(clippy::arithmetic_side_effects, reason = "the remainder is below 8")]
     pub fn to_script(&self, language: Language) -> Vec<u8> {
         let mut bits = Vec::new();
         for &field in self.0.iter().chain([&Field::Padding]) {

@@ -99,6 +99,7 @@ impl<'a> Data<'a> {
     }
 
     /// Returns the encoding that the builtin `serialiseData` gives.
+    #[expect(clippy::expect_used, reason = "writing to a `Vec` does not fail")]
     pub fn to_cbor(&'a self) -> Vec<u8> {
         let mut encoder = Encoder::new(Vec::new());
         self.iter_events()
@@ -173,8 +174,8 @@ impl Arena {
             Type::Map | Type::MapIndef => {
                 let (length, mut entries) = (decoder.map()?, Vec::new());
                 codec::visit_entries(decoder, length, |decoder| {
-                    let key = self.read_data(decoder, depth + 1)?;
-                    entries.push([key, self.read_data(decoder, depth + 1)?]);
+                    let key = self.read_data(decoder, depth.saturating_add(1))?;
+                    entries.push([key, self.read_data(decoder, depth.saturating_add(1))?]);
                     Ok(())
                 })?;
                 return Ok(self.create_map(entries));
@@ -189,12 +190,16 @@ impl Arena {
     fn read_list(&self, decoder: &mut Decoder<'_>, depth: usize) -> Result<List<'_>, DecodeError> {
         let (length, mut elements) = (decoder.array()?, Vec::new());
         codec::visit_entries(decoder, length, |decoder| {
-            self.read_data(decoder, depth + 1)
+            self.read_data(decoder, depth.saturating_add(1))
                 .map(|element| elements.push(element))
         })?;
         Ok(self.collect_list(elements.into_iter().map(Value::Data)))
     }
 
+    #[expect(
+        clippy::arithmetic_side_effects,
+        reason = "`start` is an offset in the input, and `tag` is in its range"
+    )]
     fn read_tagged_data(
         &self,
         decoder: &mut Decoder<'_>,

@@ -6,6 +6,18 @@
 //!
 //! [`Program::decode`] reads a script, an [`Arena`] builds its arguments, and
 //! [`Program::evaluate`] runs it. The crate knows nothing of transactions.
+// A panic on a peer's input would stop every node at once.
+#![cfg_attr(
+    not(test),
+    deny(
+        clippy::arithmetic_side_effects,
+        clippy::expect_used,
+        clippy::indexing_slicing,
+        clippy::panic,
+        clippy::unreachable,
+        clippy::unwrap_used
+    )
+)]
 
 mod arena;
 mod assembler;

@@ -154,6 +154,11 @@ impl<'a> Machine<'a, '_> {
     }
 
     #[inline]
+    #[expect(
+        clippy::arithmetic_side_effects,
+        clippy::indexing_slicing,
+        reason = "the decoder yields only indexes of `terms`"
+    )]
     fn compute_term(&mut self, closure: Closure<'a>) -> Transition<'a> {
         let Closure { term, environment } = closure;
         let first_child = Closure {
@@ -233,6 +238,12 @@ impl<'a> Machine<'a, '_> {
     }
 
     /// Evaluates the next field of `constr`, or returns its value if there is none.
+    #[expect(
+        clippy::arithmetic_side_effects,
+        clippy::indexing_slicing,
+        clippy::unreachable,
+        reason = "callers pass a constructor term, and an earlier length of `fields`"
+    )]
     fn continue_constr(&mut self, constr: Closure<'a>, start: usize) -> State<'a> {
         let Term::Constr(&(tag, field_terms)) = self.program.terms[constr.term as usize] else {
             unreachable!("only constructor terms have fields");
@@ -249,6 +260,7 @@ impl<'a> Machine<'a, '_> {
     }
 
     #[inline]
+    #[expect(clippy::arithmetic_side_effects, reason = "the guard excludes 0")]
     fn force_value(&self, value: Value<'a>) -> Transition<'a> {
         match value {
             Value::Delay(body) => Ok(State::Compute(body)),
@@ -262,6 +274,10 @@ impl<'a> Machine<'a, '_> {
     }
 
     #[inline]
+    #[expect(
+        clippy::arithmetic_side_effects,
+        reason = "the count is below the arity"
+    )]
     fn apply_function(&mut self, function: Value<'a>, argument: Value<'a>) -> Transition<'a> {
         match function {
             Value::Lambda(Closure { term, environment }) => {
@@ -289,6 +305,10 @@ impl<'a> Machine<'a, '_> {
         State::Return(Value::Builtin(self.arena.bump.alloc(application)))
     }
 
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "no builtin has more than MAX_ARITY arguments"
+    )]
     fn call_builtin(
         &mut self,
         mut application: &PartialApplication<'a>,
@@ -312,6 +332,10 @@ impl<'a> Machine<'a, '_> {
 }
 
 #[inline]
+#[expect(
+    clippy::arithmetic_side_effects,
+    reason = "no jump is longer than the number of enclosing lambdas"
+)]
 fn bind_variable<'a>(parent: Environment<'a>, value: Value<'a>) -> Binding<'a> {
     let (jump, jump_length) = match parent {
         Some(Binding {
@@ -331,6 +355,10 @@ fn bind_variable<'a>(parent: Environment<'a>, value: Value<'a>) -> Binding<'a> {
 
 /// Returns the value of de Bruijn `index`, which is 1 for the innermost binding.
 #[inline]
+#[expect(
+    clippy::arithmetic_side_effects,
+    reason = "`index` exceeds what is subtracted"
+)]
 fn look_up_variable(
     mut environment: Environment<'_>,
     mut index: u32,

@@ -4,6 +4,10 @@
 //! divisions of huge integers at a constant. So a second meter counts the words that builtins copy,
 //! compare, multiply and divide, and a script needs the larger of the two counts. The second one
 //! prevails only in a script that spends most of its time on operands of kilobytes.
+#![expect(
+    clippy::indexing_slicing,
+    reason = "each table has one element per variant, and `arguments` has MAX_ARITY elements"
+)]
 
 use std::num::Saturating;
 

@@ -1,4 +1,9 @@
 //! Bitwise operations on byte strings (CIP-122, CIP-123). Bit 0 is the lowest of the last byte.
+#![expect(
+    clippy::arithmetic_side_effects,
+    clippy::indexing_slicing,
+    reason = "each index is first checked against, or clamped to, the length of its byte string"
+)]
 
 use super::{InvalidArgument, Result};
 use crate::value::List;
@@ -95,6 +100,18 @@ fn shift_within_bytes<'a>(arena: &'a Arena, source: &[u8], distance: i64) -> Val
             .bump
             .alloc_slice_fill_iter(source.array_windows().map(shift_pair)),
     )
+}
+
+pub fn count_set_bits(bytes: &[u8]) -> i64 {
+    // The price assumes a count by words.
+    let (words, suffix) = bytes.as_chunks();
+    let word_counts = words
+        .iter()
+        .map(|word| u64::from_le_bytes(*word).count_ones());
+    word_counts
+        .chain(suffix.iter().map(|byte| byte.count_ones()))
+        .map(i64::from)
+        .fold(0, i64::wrapping_add)
 }
 
 /// Returns the lowest index of a set bit, or -1.

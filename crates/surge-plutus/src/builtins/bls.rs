@@ -17,6 +17,7 @@ use crate::value::Integer;
 
 const SCALAR_BYTES: usize = 32;
 
+#[expect(clippy::expect_used, reason = "the digits are constant")]
 static GROUP_ORDER: LazyLock<BigInt> = LazyLock::new(|| {
     let digits = b"73eda753299d7d483339d80809a1d80553bda402fffe5bfeffffffff00000001";
     BigInt::parse_bytes(digits, 16).expect("the digits are hexadecimal")
@@ -45,7 +46,7 @@ macro_rules! define_group {
                 let (_, mut scalar) = factor.to_big_int().mod_floor(&GROUP_ORDER).to_bytes_le();
                 scalar.resize(SCALAR_BYTES, 0);
                 let mut product = Self::default();
-                unsafe { $multiply(&mut product.0, &self.0, scalar.as_ptr(), 8 * scalar.len()) };
+                unsafe { $multiply(&mut product.0, &self.0, scalar.as_ptr(), 8 * SCALAR_BYTES) };
                 product
             }
 

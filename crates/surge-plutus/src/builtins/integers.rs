@@ -1,49 +1,55 @@
 //! Arithmetic, and conversions between integers and byte strings.
 
-use std::ops::{Add, Div, Mul, Rem, Sub};
-
 use num_bigint::{BigInt, Sign};
 
+use super::division::{divide_flooring, divide_truncating};
 use super::{InvalidArgument, Result, check_result_length};
+use crate::Builtin::{self, *};
 use crate::value::Integer;
-use crate::{Arena, Builtin};
+use crate::{Arena, EvaluationError};
 
+const NOT_ARITHMETIC: EvaluationError = InvalidArgument("the builtin is not an arithmetic one");
+
+#[expect(
+    clippy::arithmetic_side_effects,
+    reason = "no divisor is 0, and no operation on two 64-bit operands overflows 128 bits"
+)]
 pub fn compute_arithmetic<'a>(
     arena: &'a Arena,
     builtin: Builtin,
     left: Integer<'_>,
     right: Integer<'_>,
 ) -> Result<Integer<'a>> {
-    let is_division = (Builtin::DivideInteger..=Builtin::ModInteger).contains(&builtin);
+    let is_division = (DivideInteger..=ModInteger).contains(&builtin);
     Ok(match (left, right) {
         (_, Integer::Small(0)) if is_division => return Err(InvalidArgument("division by zero")),
-        // No operation on two 64-bit operands overflows 128 bits.
         (Integer::Small(left), Integer::Small(right)) => {
-            arena.store_i128(apply_operator::<i128>(builtin, &left.into(), &right.into()))
+            let (left, right) = (i128::from(left), i128::from(right));
+            arena.store_i128(match builtin {
+                AddInteger => left + right,
+                SubtractInteger => left - right,
+                MultiplyInteger => left * right,
+                QuotientInteger => left / right,
+                RemainderInteger => left % right,
+                DivideInteger => num_integer::div_floor(left, right),
+                ModInteger => num_integer::mod_floor(left, right),
+                _ => return Err(NOT_ARITHMETIC),
+            })
         }
-        _ => arena.store_big_int(apply_operator::<BigInt>(
-            builtin,
-            &left.to_big_int(),
-            &right.to_big_int(),
-        )),
+        _ => {
+            let (left, right) = (&*left.to_big_int(), &*right.to_big_int());
+            arena.store_big_int(match builtin {
+                AddInteger => left + right,
+                SubtractInteger => left - right,
+                MultiplyInteger => left * right,
+                QuotientInteger => divide_truncating(left, right).0,
+                RemainderInteger => divide_truncating(left, right).1,
+                DivideInteger => divide_flooring(left, right).0,
+                ModInteger => divide_flooring(left, right).1,
+                _ => return Err(NOT_ARITHMETIC),
+            })
+        }
     })
-}
-
-fn apply_operator<T: num_integer::Integer>(builtin: Builtin, left: &T, right: &T) -> T
-where
-    for<'t> &'t T:
-        Add<Output = T> + Sub<Output = T> + Mul<Output = T> + Div<Output = T> + Rem<Output = T>,
-{
-    match builtin {
-        Builtin::AddInteger => left + right,
-        Builtin::SubtractInteger => left - right,
-        Builtin::MultiplyInteger => left * right,
-        Builtin::QuotientInteger => left / right,
-        Builtin::RemainderInteger => left % right,
-        Builtin::DivideInteger => left.div_floor(right),
-        Builtin::ModInteger => left.mod_floor(right),
-        _ => unreachable!("{builtin:?} is not an arithmetic builtin"),
-    }
 }
 
 /// Encodes `integer` in `width` bytes, or in as few as possible if `width` is 0.

@@ -2,6 +2,7 @@
 
 mod bitwise;
 pub(crate) mod bls;
+mod division;
 mod integers;
 mod signatures;
 
@@ -22,6 +23,10 @@ const DATA_PAIR: &Type = &Type::Pair(&Type::Data, &Type::Data);
 
 /// Calls `builtin`. The elements of `arguments` beyond its arity are ignored.
 #[inline]
+#[expect(
+    clippy::arithmetic_side_effects,
+    reason = "a product in a finite field does not overflow"
+)]
 pub(crate) fn call_builtin<'a>(
     arena: &'a Arena,
     language: Language,
@@ -95,12 +100,7 @@ pub(crate) fn call_builtin<'a>(
         ),
         ShiftByteString => bitwise::shift_bytes(arena, x.to_bytes()?, y.to_primitive()?),
         RotateByteString => bitwise::rotate_bytes(arena, x.to_bytes()?, y.to_primitive()?),
-        CountSetBits => create_integer(
-            x.to_bytes()?
-                .iter()
-                .map(|byte| i64::from(byte.count_ones()))
-                .sum(),
-        ),
+        CountSetBits => create_integer(bitwise::count_set_bits(x.to_bytes()?)),
         FindFirstSetBit => create_integer(bitwise::find_first_set_bit(x.to_bytes()?)),
 
         Sha2_256 => arena.copy_bytes(&hashing::sha256(x.to_bytes()?)),
@@ -208,6 +208,11 @@ fn check_result_length(length: usize) -> Result<usize> {
     }
 }
 
+#[expect(
+    clippy::arithmetic_side_effects,
+    clippy::indexing_slicing,
+    reason = "the result has the length of both operands, which are in memory"
+)]
 fn concatenate_bytes<'a>(arena: &'a Arena, left: &[u8], right: &[u8]) -> Value<'a> {
     let bytes = arena
         .bump
@@ -217,6 +222,10 @@ fn concatenate_bytes<'a>(arena: &'a Arena, left: &[u8], right: &[u8]) -> Value<'
     Value::Bytes(bytes)
 }
 
+#[expect(
+    clippy::indexing_slicing,
+    reason = "each bound is clamped to the length"
+)]
 fn slice_bytes(start: i64, length: i64, bytes: &[u8]) -> &[u8] {
     let suffix = &bytes[start.clamp(0, bytes.len() as i64) as usize..];
     &suffix[..length.clamp(0, suffix.len() as i64) as usize]

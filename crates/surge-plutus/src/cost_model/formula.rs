@@ -37,6 +37,10 @@ pub(crate) struct Formula {
 
 impl Formula {
     /// Takes the coefficients of `shape` from the start of `parameters`.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "no shape has more than MAX_COEFFICIENT_COUNT coefficients"
+    )]
     pub(super) fn read(shape: Shape, parameters: &mut &[i64]) -> Option<Self> {
         use Shape::*;
         let count = match shape {

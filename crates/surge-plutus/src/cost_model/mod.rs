@@ -72,6 +72,10 @@ pub struct CostModel {
 
 impl CostModel {
     /// Reads the `parameters` of Plutus V2 or V3.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "`builtin_costs` has one element per builtin"
+    )]
     pub fn new(language: Language, parameters: &[i64]) -> Self {
         let mut model = Self {
             parameters: parameters.to_vec(),

@@ -22,10 +22,15 @@ impl<'a> ConstantDecoder<'a> {
     pub fn new(arena: &'a Arena, script_bytes: usize) -> Self {
         Self {
             arena,
-            remaining_value_count: VALUES_PER_SCRIPT_BYTE * script_bytes,
+            remaining_value_count: VALUES_PER_SCRIPT_BYTE.saturating_mul(script_bytes),
         }
     }
 
+    #[expect(
+        clippy::arithmetic_side_effects,
+        clippy::indexing_slicing,
+        reason = "`tag_count` grows only while it is an index of `tags`"
+    )]
     pub fn read_constant(&mut self, reader: &mut BitReader<'_>) -> Result<Value<'a>> {
         let (mut tags, mut tag_count) = ([0; MAX_TYPE_TAG_COUNT], 0);
         while reader.read_bit()? {
@@ -66,7 +71,7 @@ impl<'a> ConstantDecoder<'a> {
             [11, ..] => &Type::MillerLoopResult,
             _ => return None,
         };
-        Some((simple_type, &tags[1..]))
+        Some((simple_type, tags.get(1..)?))
     }
 
     fn read_value(
@@ -79,7 +84,7 @@ impl<'a> ConstantDecoder<'a> {
                 "the script's constants have more than {VALUES_PER_SCRIPT_BYTE} values per script byte"
             ));
         }
-        self.remaining_value_count -= 1;
+        self.remaining_value_count = self.remaining_value_count.saturating_sub(1);
         let arena = self.arena;
         Ok(match *value_type {
             Type::Integer => Value::Integer(arena.store_big_int(reader.read_integer()?)),

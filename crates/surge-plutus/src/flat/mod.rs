@@ -100,7 +100,7 @@ impl<'a> Program<'a> {
             version,
             program: Self {
                 language,
-                terms: Vec::with_capacity(bytes.len() * 2),
+                terms: Vec::with_capacity(bytes.len().saturating_mul(2)),
                 static_error: (!is_available).then_some(EvaluationError::UnavailableVersion),
             },
             continuations: Vec::new(),
@@ -111,6 +111,10 @@ impl<'a> Program<'a> {
 }
 
 impl<'a> TermDecoder<'a, '_> {
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "`parent` is the index of a term that has been pushed"
+    )]
     fn read_program(mut self) -> Result<Program<'a>, DecodeError> {
         self.read_until_leaf(Some(0))?;
         while let Some((continuation, scope)) = self.continuations.pop() {
@@ -172,7 +176,7 @@ impl<'a> TermDecoder<'a, '_> {
             }
             1 => Term::Delay,
             2 => {
-                *scope = scope.map(|depth| depth + 1);
+                *scope = scope.map(|depth| depth.saturating_add(1));
                 Term::Lambda
             }
             3 => {

@@ -20,6 +20,10 @@ impl<'b> BitReader<'b> {
 
     /// Reads 1 to 8 bits, the most significant first.
     #[inline]
+    #[expect(
+        clippy::arithmetic_side_effects,
+        reason = "`count` is at most 8, and `bit_index` stays within `bytes`"
+    )]
     pub fn read_bits(&mut self, count: usize) -> Result<u8> {
         if self.bit_index + count > self.bytes.len() * 8 {
             return reject("the script ends unexpectedly");
@@ -55,6 +59,7 @@ impl<'b> BitReader<'b> {
     }
 
     /// Reads a natural number of any size.
+    #[expect(clippy::expect_used, reason = "each digit is masked to 7 bits")]
     pub fn read_natural(&mut self) -> Result<BigUint> {
         let mut digits = Vec::new();
         loop {
@@ -68,6 +73,10 @@ impl<'b> BitReader<'b> {
     }
 
     /// Reads a zigzag-encoded integer of any size.
+    #[expect(
+        clippy::arithmetic_side_effects,
+        reason = "a `BigUint` does not overflow"
+    )]
     pub fn read_integer(&mut self) -> Result<BigInt> {
         let zigzag = self.read_natural()?;
         let (is_negative, magnitude) = (zigzag.bit(0), BigInt::from(zigzag >> 1));
@@ -86,6 +95,10 @@ impl<'b> BitReader<'b> {
     }
 
     /// Reads the final padding, which nothing may follow.
+    #[expect(
+        clippy::arithmetic_side_effects,
+        reason = "`bit_index` stays within `bytes`"
+    )]
     pub fn read_end(&mut self) -> Result<()> {
         self.read_padding()?;
         match self.bytes.len() - self.bit_index / 8 {
