@@ -60,20 +60,20 @@ pub(crate) fn check_container(bytes: &[u8]) -> Result<()> {
 fn skip_item(mut bytes: &[u8], level_count: usize) -> Option<&[u8]> {
     const BREAK: u8 = 0xff;
     let mut pending_count = 1u64;
-    while pending_count > 0 {
-        pending_count -= 1;
+    while let Some(remaining_count) = pending_count.checked_sub(1) {
+        pending_count = remaining_count;
         let header = *bytes.split_off_first()?;
         let argument = match header & 0x1f {
             value @ 0..24 => value.into(),
             code @ 24..28 => {
-                let digits = bytes.split_off(..1 << (code - 24))?.iter();
+                let digits = bytes.split_off(..1 << (code & 3))?.iter();
                 digits.fold(0, |value, &digit| value << 8 | u64::from(digit))
             }
             _ => {
                 while *bytes.first()? != BREAK {
                     bytes = skip_item(bytes, level_count.checked_sub(1)?)?;
                 }
-                bytes = &bytes[1..];
+                bytes.split_off_first();
                 0
             }
         };
@@ -82,7 +82,7 @@ fn skip_item(mut bytes: &[u8], level_count: usize) -> Option<&[u8]> {
             2 | 3 => bytes = bytes.get(argument.try_into().ok()?..)?,
             4 => pending_count = pending_count.checked_add(argument)?,
             5 => pending_count = pending_count.checked_add(argument.checked_mul(2)?)?,
-            6 => pending_count += 1,
+            6 => pending_count = pending_count.checked_add(1)?,
             _ => {}
         }
     }
@@ -90,13 +90,25 @@ fn skip_item(mut bytes: &[u8], level_count: usize) -> Option<&[u8]> {
 }
 
 /// Returns the bytes of the next item, without validating its contents.
+#[expect(
+    clippy::arithmetic_side_effects,
+    clippy::indexing_slicing,
+    reason = "`remaining` is a suffix of `bytes`"
+)]
 pub(crate) fn read_item<'b>(decoder: &mut Decoder<'b>) -> Result<&'b [u8]> {
-    let bytes = &decoder.input()[decoder.position()..];
+    let bytes = get_unread_bytes(decoder);
     let Some(remaining) = skip_item(bytes, MAX_NESTING_DEPTH + 2) else {
         return reject("an item is truncated or exceeds the maximum depth");
     };
     decoder.set_position(decoder.input().len() - remaining.len());
     Ok(&bytes[..bytes.len() - remaining.len()])
+}
+
+fn get_unread_bytes<'b>(decoder: &Decoder<'b>) -> &'b [u8] {
+    decoder
+        .input()
+        .get(decoder.position()..)
+        .unwrap_or_default()
 }
 
 /// Checks that `bytes` are one Plutus data value.
@@ -163,7 +175,10 @@ pub(crate) fn read_map<'b, K: Decode<'b, ()> + Ord>(
         })
     })?;
     entries.sort_unstable();
-    if entries.windows(2).any(|pair| pair[0].0 == pair[1].0) {
+    if entries
+        .array_windows()
+        .any(|[left, right]| left.0 == right.0)
+    {
         return reject(format!("{name} has a duplicate key"));
     }
     Ok(entries)
@@ -172,7 +187,7 @@ pub(crate) fn read_map<'b, K: Decode<'b, ()> + Ord>(
 /// Sorts `elements`, which must be distinct.
 pub(crate) fn sort_set<T: Ord>(name: &str, elements: &mut [T]) -> Result<()> {
     elements.sort_unstable();
-    if elements.windows(2).any(|pair| pair[0] == pair[1]) {
+    if elements.array_windows().any(|[left, right]| left == right) {
         return reject(format!("duplicate element in {name}"));
     }
     Ok(())
@@ -197,7 +212,7 @@ impl<'b, const N: usize> Fields<'b, N> {
 
     fn split(name: &'static str, bytes: &'b [u8], is_map: bool) -> Result<Self> {
         let mut items = [None; N];
-        let mut count = 0;
+        let mut count = 0usize;
         let result = read_exact(bytes, |decoder| {
             let length = if is_map {
                 decoder.map()?
@@ -206,7 +221,7 @@ impl<'b, const N: usize> Fields<'b, N> {
             };
             visit_entries(decoder, length, |decoder| {
                 let key: usize = if is_map { decoder.decode()? } else { count };
-                count += 1;
+                count = count.saturating_add(1);
                 match items.get_mut(key) {
                     None => reject(format!("field {key} is unknown")),
                     Some(Some(_)) => reject(format!("field {key} appears twice")),
@@ -220,7 +235,7 @@ impl<'b, const N: usize> Fields<'b, N> {
 
     /// Returns the bytes of an optional field.
     pub fn get(&self, key: usize) -> Option<&'b [u8]> {
-        self.items[key]
+        *self.items.get(key)?
     }
 
     /// Returns whether any of `keys` is present.
@@ -277,7 +292,7 @@ pub(crate) fn strip_set_tag(bytes: &[u8]) -> &[u8] {
     let mut decoder = Decoder::new(bytes);
     if matches!(decoder.datatype(), Ok(Type::Tag)) && decoder.tag().is_ok_and(|tag| tag == SET_TAG)
     {
-        return &bytes[decoder.position()..];
+        return get_unread_bytes(&decoder);
     }
     bytes
 }
@@ -286,7 +301,7 @@ pub(crate) fn strip_set_tag(bytes: &[u8]) -> &[u8] {
 pub(crate) fn strip_tag<'b>(name: &str, bytes: &'b [u8], expected: u64) -> Result<&'b [u8]> {
     let mut decoder = Decoder::new(bytes);
     match decoder.tag()?.as_u64() {
-        tag if tag == expected => Ok(&bytes[decoder.position()..]),
+        tag if tag == expected => Ok(get_unread_bytes(&decoder)),
         tag => reject(format!("{name} has tag {tag}, expected {expected}")),
     }
 }

@@ -1,6 +1,11 @@
 //! The transactions with the most work per byte, for benchmarks and load generators.
 //!
 //! Each function extends a builder that has inputs, which the caller then balances and signs.
+#![expect(
+    clippy::arithmetic_side_effects,
+    clippy::expect_used,
+    reason = "it measures only the scripts that it assembles, whose cost grows with each call"
+)]
 
 use surge_crypto::{Hash32, ed25519};
 use surge_plutus::{Arena, Builtin, CostModel, Expression, Program};

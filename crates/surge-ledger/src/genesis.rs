@@ -98,6 +98,10 @@ impl LedgerGenesis {
     }
 
     /// Checks that every output is well-formed and that the supply is within its bound.
+    #[expect(
+        clippy::arithmetic_side_effects,
+        reason = "the sums and products of 64-bit amounts have 128 bits"
+    )]
     pub fn check_funds(&self) -> Result<(), StateError> {
         let mut supply: u128 = self.pools.iter().map(|pool| u128::from(pool.stake)).sum();
         for (index, entry) in self.outputs.iter().enumerate() {

@@ -8,6 +8,18 @@
 //! its transactions.
 //!
 //! The crate has no clock, disk or thread of its own.
+// A panic on a peer's input would stop every node at once.
+#![cfg_attr(
+    not(test),
+    deny(
+        clippy::arithmetic_side_effects,
+        clippy::expect_used,
+        clippy::indexing_slicing,
+        clippy::panic,
+        clippy::unreachable,
+        clippy::unwrap_used
+    )
+)]
 
 mod address;
 mod builder;

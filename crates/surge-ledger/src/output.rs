@@ -46,12 +46,18 @@ pub struct Output(ThinArc<Layout, u8>);
 pub struct EncodedOutput<'a>(pub(crate) &'a [u8]);
 
 impl<'a> EncodedOutput<'a> {
+    #[expect(
+        clippy::expect_used,
+        clippy::indexing_slicing,
+        reason = "the bytes are those of a valid output"
+    )]
     pub(crate) fn address_bytes(self) -> &'a [u8] {
         let layout = Layout::parse(self.0).expect("the bytes are those of a valid output");
         &self.0[layout.address.start.into()..layout.address.end.into()]
     }
 
     /// Copies the output and locates its parts, without validating them again.
+    #[expect(clippy::expect_used, reason = "the bytes are those of a valid output")]
     pub fn to_output(self) -> Output {
         Output::locate_parts(self.0).expect("the bytes are those of a valid output")
     }
@@ -102,6 +108,10 @@ struct Span {
 
 impl Span {
     /// Locates `part`, a subslice of `whole`, which has at most `u16::MAX` bytes.
+    #[expect(
+        clippy::arithmetic_side_effects,
+        reason = "`part` is a subslice of `whole`"
+    )]
     fn locate(whole: &[u8], part: &[u8]) -> Self {
         let start = part.as_ptr().addr() - whole.as_ptr().addr();
         Self {
@@ -195,6 +205,10 @@ impl Output {
     /// # Panics
     /// If an asset name exceeds 32 bytes or the encoding exceeds 65,535 bytes. Use
     /// [`Self::with_attachments`] for untrusted values.
+    #[expect(
+        clippy::expect_used,
+        reason = "untrusted values go through `with_attachments`"
+    )]
     pub fn new(address: &Address, value: &Value) -> Self {
         Self::with_attachments(address, value, None, None).expect("the value must be encodable")
     }
@@ -366,6 +380,10 @@ impl Output {
         &self.0.header.header
     }
 
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "each span was located in these bytes"
+    )]
     fn get_part(&self, span: Span) -> &[u8] {
         &self.bytes()[span.start.into()..span.end.into()]
     }

@@ -114,7 +114,7 @@ impl LedgerParameters {
         if self.execution.is_some() != (version >= ProtocolVersion::V2) {
             return Err(StateError::ExecutionParametersMismatch(version));
         }
-        let max_size = MAX_TRANSACTION_BYTES as u64 - 1;
+        let max_size = (MAX_TRANSACTION_BYTES - 1) as u64;
         // Below the size of a transaction, an output could hold a script that makes it unspendable.
         let min_script_limit = self.execution.as_ref().map_or(0, |_| max_size);
         let limits = [

@@ -180,6 +180,10 @@ where
 
 /// Visits the entries of a map that passed [`check_assets`], without allocating. Empty `bytes`
 /// stand for no assets.
+#[expect(
+    clippy::expect_used,
+    reason = "`check_assets` has decoded the same bytes"
+)]
 pub(crate) fn visit_assets<'b>(bytes: &'b [u8], mut visit: impl FnMut(AssetEntry<'b>)) {
     let mut visit_policies = |decoder: &mut Decoder<'b>| {
         let policy_count = decoder.map()?;

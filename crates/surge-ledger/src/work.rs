@@ -1,6 +1,10 @@
 //! The deterministic cost of a transaction, which bounds CPU time as its size bounds bandwidth.
 //!
 //! The prices are consensus rules. `benches/work.rs` compares them with measured times.
+#![expect(
+    clippy::arithmetic_side_effects,
+    reason = "each price is below 2^22, and the size of a transaction bounds each count"
+)]
 
 use crate::{
     ExecutionParameters, Output, PlutusError, PoolUpdate, StakeAction, TransactionError,

@@ -32,6 +32,10 @@ fn decode_canonical<'b, T: Decode<'b, ()> + Encode<()>>(bytes: &'b [u8]) -> Opti
 
 impl ByronAddress {
     /// Returns `None` unless `bytes`, which are not empty, are a Byron address.
+    #[expect(
+        clippy::arithmetic_side_effects,
+        reason = "the attributes are parts of `bytes`"
+    )]
     pub fn parse(bytes: &[u8]) -> Option<Self> {
         if !is_byron(bytes) {
             return None;

@@ -76,6 +76,11 @@ impl Credential {
     }
 
     /// Reads the credential at `index` (0 or 1) of a validated address.
+    #[expect(
+        clippy::arithmetic_side_effects,
+        clippy::indexing_slicing,
+        reason = "the address is valid, so its header determines its length"
+    )]
     fn from_address(address: &[u8], index: usize) -> Self {
         let (hashes, _) = address[1..].as_chunks();
         let hash = Hash28(hashes[index]);
@@ -180,6 +185,7 @@ pub struct RewardAddress {
 
 impl RewardAddress {
     /// Parses the binary form.
+    #[expect(clippy::indexing_slicing, reason = "the length is checked first")]
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, AddressError> {
         if bytes.len() != SHORT_ADDRESS_BYTES || bytes[0] >> 4 < REWARD_TYPE {
             return Err(AddressError::Invalid {
@@ -265,14 +271,24 @@ fn parse_pointer(address: &[u8]) -> Option<[u64; 3]> {
 }
 
 /// Returns the pointer of a pointer address. One that is out of range is zero, as on Cardano.
+#[expect(
+    clippy::indexing_slicing,
+    reason = "the address is valid, so its header determines its length"
+)]
 pub(crate) fn get_pointer(address: &[u8]) -> Option<[u64; 3]> {
     matches!(address[0] >> 4, 4 | 5).then(|| parse_pointer(address).unwrap_or_default())
 }
 
 pub(crate) fn is_byron(address: &[u8]) -> bool {
-    address[0] >> 4 == BYRON_TYPE
+    address
+        .first()
+        .is_some_and(|header| header >> 4 == BYRON_TYPE)
 }
 
+#[expect(
+    clippy::indexing_slicing,
+    reason = "the address is valid, so its header determines its length"
+)]
 pub(crate) fn get_network_id(address: &[u8]) -> u8 {
     ByronAddress::parse(address).map_or(address[0] & 0x0f, |byron| byron.network_id)
 }
@@ -284,6 +300,10 @@ pub(crate) fn get_payment_credential(address: &[u8]) -> Credential {
     }
 }
 
+#[expect(
+    clippy::indexing_slicing,
+    reason = "the address is valid, so its header determines its length"
+)]
 pub(crate) fn get_stake_credential(address: &[u8]) -> Option<Credential> {
     (address[0] >> 4 <= 3).then(|| Credential::from_address(address, 1))
 }

@@ -12,7 +12,8 @@ const MAX_BASE58_BYTES: usize = 2_048;
 
 fn get_prefix(bytes: &[u8]) -> Option<&'static str> {
     let header = bytes.first()?;
-    PREFIXES[usize::from(header >> 4 >= REWARD_TYPE)]
+    PREFIXES
+        .get(usize::from(header >> 4 >= REWARD_TYPE))?
         .get(usize::from(header & 0x0f))
         .copied()
 }

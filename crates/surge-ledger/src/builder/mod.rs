@@ -149,7 +149,7 @@ impl TransactionBuilder {
 
     /// Pays a deposit that no certificate states, such as that of a pool's first registration.
     pub fn add_deposit(mut self, deposit: Coin) -> Self {
-        self.implicit_deposit += deposit;
+        self.implicit_deposit = self.implicit_deposit.saturating_add(deposit);
         self
     }
 
@@ -241,6 +241,10 @@ impl TransactionBuilder {
 
     /// Returns what scripts and the work on resolved outputs add to the fee for the size. That fee
     /// covers all other work, even without its constant.
+    #[expect(
+        clippy::arithmetic_side_effects,
+        reason = "the outputs are in memory, and the minimum fee includes `fee_constant`"
+    )]
     fn compute_surcharge(&self, parameters: &LedgerParameters) -> Coin {
         let units = self.plutus.sum_units();
         let (mut script_bytes, mut input_work) = (0, 0);

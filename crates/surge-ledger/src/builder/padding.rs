@@ -16,6 +16,11 @@ const BREAK: u8 = 0xff;
 const MAX_SHORT_STRING_BYTES: usize = 23;
 
 /// Returns a list of pseudorandom byte strings that is `size` bytes longer than the empty list.
+#[expect(
+    clippy::arithmetic_side_effects,
+    clippy::indexing_slicing,
+    reason = "each chunk fits both `size` and MAX_CHUNK_BYTES"
+)]
 pub fn encode_padding((seed, stream): (Hash32, u64), mut size: usize) -> Vec<u8> {
     let mut generator = ChaCha8Rng::from_seed(seed.0);
     generator.set_stream(stream);

@@ -18,6 +18,10 @@ use crate::{
 
 /// Returns the execution units that each redeemer of an encoded transaction needs. The transaction
 /// may be unsigned and unbalanced, and its declared units are ignored.
+#[expect(
+    clippy::arithmetic_side_effects,
+    reason = "`check_work` bounds the sum after each output"
+)]
 pub fn evaluate_transaction(
     bytes: &Bytes,
     mut resolve_input: impl FnMut(&OutputReference) -> Option<Output>,
@@ -37,8 +41,8 @@ pub fn evaluate_transaction(
     let limit = parameters.get_max_units();
     run_scripts(&resolved, &invocations, parameters, schedule, |_, used| {
         ExUnits {
-            memory: limit.memory - used.memory,
-            steps: limit.steps - used.steps,
+            memory: limit.memory.saturating_sub(used.memory),
+            steps: limit.steps.saturating_sub(used.steps),
         }
     })
 }

@@ -30,6 +30,7 @@ impl<'a> Purpose<'a> {
         }
     }
 
+    #[expect(clippy::indexing_slicing, reason = "each certificate has an action")]
     fn get_tag_and_authorizer(self) -> (RedeemerTag, Option<Credential>) {
         match self {
             Self::Spend(_, output) => (RedeemerTag::Spend, Some(output.payment_credential())),

@@ -10,6 +10,7 @@ use crate::{CostModel, Language, TransactionError};
 const EMPTY_MAP: &[u8] = &[0xa0];
 
 /// Hashes the encoded witness fields with the cost models of the languages that run.
+#[expect(clippy::arithmetic_side_effects, reason = "language tags start at 1")]
 pub(crate) fn compute_script_data_hash<'a>(
     redeemers: Option<&[u8]>,
     datums: Option<&[u8]>,

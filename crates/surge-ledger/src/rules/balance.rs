@@ -7,6 +7,10 @@ use crate::stake::StakeFlows;
 use crate::value::{self, AssetEntry};
 use crate::{Output, TransactionError};
 
+#[expect(
+    clippy::arithmetic_side_effects,
+    reason = "the sums and products of 64-bit amounts have 128 bits"
+)]
 pub fn check_balance(
     resolved: &ResolvedTransaction<'_>,
     created: &[Output],
@@ -25,6 +29,11 @@ pub fn sum_coins(outputs: &[Output]) -> u128 {
     outputs.iter().map(|output| u128::from(output.coin())).sum()
 }
 
+#[expect(
+    clippy::arithmetic_side_effects,
+    clippy::indexing_slicing,
+    reason = "a quantity has 65 of its 128 bits, and no chunk is empty"
+)]
 pub fn check_asset_balance(
     spent: &[Output],
     mint: &[u8],

@@ -4,6 +4,10 @@ use super::{ResolvedTransaction, balance};
 use crate::plutus::PlutusFields;
 use crate::{Credential, ExecutionParameters, PlutusError};
 
+#[expect(
+    clippy::arithmetic_side_effects,
+    reason = "the sums and products of 64-bit amounts have 128 bits"
+)]
 pub fn check_collateral(
     resolved: &ResolvedTransaction<'_>,
     fields: &PlutusFields,

@@ -22,6 +22,10 @@ impl LedgerParameters {
     }
 
     /// Returns the price of the execution `units` that a transaction's redeemers declare.
+    #[expect(
+        clippy::arithmetic_side_effects,
+        reason = "each price is at most MAX_PRICE, so the sum fits 128 bits"
+    )]
     pub fn compute_execution_fee(&self, units: ExUnits) -> Coin {
         let numerator = self.execution.as_ref().map_or(0, |execution| {
             u128::from(units.memory) * u128::from(execution.memory_price)
@@ -32,6 +36,10 @@ impl LedgerParameters {
 
     /// Returns the least fee of a transaction with `work`. It exceeds Cardano's minimum fee only
     /// if the transaction reads far more bytes than it has.
+    #[expect(
+        clippy::arithmetic_side_effects,
+        reason = "valid parameters have a positive `work_per_fee_byte`"
+    )]
     pub fn compute_work_fee(&self, work: Work) -> Coin {
         let byte_count = self
             .execution
@@ -40,6 +48,10 @@ impl LedgerParameters {
         self.fee_per_byte.saturating_mul(byte_count)
     }
 
+    #[expect(
+        clippy::arithmetic_side_effects,
+        reason = "`denominator` is positive and at most `total`, which saturates first"
+    )]
     fn compute_reference_script_fee(&self, mut remaining_bytes: u64) -> Coin {
         // `total` and `price` are numerators over the common `denominator`.
         let (mut total, mut denominator) = (Saturating(0u128), 1u128);

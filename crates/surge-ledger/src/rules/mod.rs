@@ -58,6 +58,10 @@ impl<'a> ResolvedTransaction<'a> {
 
     /// Checks every rule that needs the resolved outputs or `parameters`, but runs no Plutus
     /// script. Returns the scripts to run.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "`created` starts with the outputs of the body"
+    )]
     pub fn check_rules(
         &self,
         parameters: &LedgerParameters,

@@ -9,6 +9,10 @@ const UTXO_ENTRY_OVERHEAD_BYTES: u64 = 160;
 
 impl LedgerParameters {
     /// Returns the least lovelace that an output with the encoded size of `output` must hold.
+    #[expect(
+        clippy::arithmetic_side_effects,
+        reason = "the size of a transaction bounds every operand"
+    )]
     pub fn compute_min_coin(&self, output: &Output) -> Coin {
         self.coins_per_utxo_byte
             .saturating_mul(UTXO_ENTRY_OVERHEAD_BYTES + output.bytes().len() as u64)
@@ -45,6 +49,11 @@ pub fn check_outputs(
 }
 
 /// Returns the size of the shortest encoding of the value, which is the one that Cardano limits.
+#[expect(
+    clippy::arithmetic_side_effects,
+    clippy::indexing_slicing,
+    reason = "the size of the output bounds the sum, and no chunk is empty"
+)]
 fn compute_min_value_size(output: &Output) -> u64 {
     // A longer map has indefinite length.
     let get_map_overhead = |length: usize| if length < 24 { 1 } else { 2 };

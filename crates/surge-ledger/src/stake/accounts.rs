@@ -1,4 +1,8 @@
 //! Rules for stake accounts: registration, delegation and withdrawal.
+#![expect(
+    clippy::arithmetic_side_effects,
+    reason = "the genesis supply bounds each pot and count, which includes whatever is taken from it"
+)]
 
 use std::collections::BTreeMap;
 

@@ -1,4 +1,8 @@
 //! The epoch transition: rewards from fees, pending pool parameters and retirements.
+#![expect(
+    clippy::arithmetic_side_effects,
+    reason = "the genesis supply bounds every pot, and no share exceeds its whole"
+)]
 
 use super::fixed_point::FixedPoint;
 use super::{Pool, StakeState};

@@ -8,6 +8,10 @@ use crate::{
 };
 
 impl StakeState {
+    #[expect(
+        clippy::arithmetic_side_effects,
+        reason = "only tests supply the accounts"
+    )]
     pub fn from_fixture(
         pool_ids: &[PoolId],
         accounts: &[(Credential, AccountStatus)],

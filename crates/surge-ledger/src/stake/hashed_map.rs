@@ -77,6 +77,7 @@ impl<C, K: Ord + Encode<C>, V: Encode<C>> Encode<C> for HashedMap<K, V> {
 }
 
 impl<C, K: Ord + CborLen<C>, V: CborLen<C>> CborLen<C> for HashedMap<K, V> {
+    #[expect(clippy::arithmetic_side_effects, reason = "the entries are in memory")]
     fn cbor_len(&self, context: &mut C) -> usize {
         let header_bytes = self.entries.len().cbor_len(context);
         self.entries

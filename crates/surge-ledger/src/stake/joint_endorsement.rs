@@ -28,6 +28,10 @@ pub(crate) fn decode_joint_endorsement(metadatum: &[u8]) -> Option<JointEndorsem
 impl StakeState {
     /// Sets the endorsement of each pool whose node key is in the sorted `signers`, if those pools
     /// have a quorum.
+    #[expect(
+        clippy::arithmetic_side_effects,
+        reason = "the sums and products of 64-bit amounts have 128 bits"
+    )]
     pub(crate) fn endorse_jointly(&mut self, signers: &[Hash28], endorsement: JointEndorsement) {
         let JointEndorsement { version, epoch } = endorsement;
         let sum_stake = |pools: &[PoolStake]| {

@@ -104,6 +104,10 @@ impl StakeState {
     }
 
     /// Applies `actions` in order. After an error the state is partly updated and must be dropped.
+    #[expect(
+        clippy::arithmetic_side_effects,
+        reason = "the sums and products of 64-bit amounts have 128 bits"
+    )]
     pub fn apply_actions(
         &mut self,
         actions: &[StakeAction],
@@ -130,6 +134,10 @@ impl StakeState {
         Ok(())
     }
 
+    #[expect(
+        clippy::arithmetic_side_effects,
+        reason = "the sums and products of 64-bit amounts have 128 bits"
+    )]
     fn get_locked_coin(&self) -> u128 {
         u128::from(self.deposits) + u128::from(self.rewards)
     }

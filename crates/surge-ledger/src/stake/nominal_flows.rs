@@ -8,6 +8,10 @@ use crate::{LedgerParameters, StakeAction};
 impl StakeState {
     /// Returns what `actions` would move. Conway requires a transaction that forfeits its
     /// collateral to balance with these amounts, but does not otherwise check its actions.
+    #[expect(
+        clippy::arithmetic_side_effects,
+        reason = "the sums and products of 64-bit amounts have 128 bits"
+    )]
     pub fn compute_nominal_flows(
         &self,
         actions: &[StakeAction],

@@ -116,6 +116,10 @@ impl StakeState {
             .filter_map(|(id, pool)| Some((id, pool.endorsement.as_ref()?)))
     }
 
+    #[expect(
+        clippy::arithmetic_side_effects,
+        reason = "a slot has at most one block"
+    )]
     pub fn record_block(&mut self, pool_id: &PoolId) {
         self.pools.update(pool_id, |pool| pool.block_count += 1);
     }
@@ -158,6 +162,10 @@ impl StakeState {
         self.update_pool(&pool.id, &PoolUpdate::Keys(Box::new(pool.keys.clone())))
     }
 
+    #[expect(
+        clippy::arithmetic_side_effects,
+        reason = "the genesis supply and MAX_PRICE bound the deposits"
+    )]
     pub(super) fn register_pool(
         &mut self,
         pool_id: &PoolId,
@@ -185,6 +193,10 @@ impl StakeState {
         Ok(())
     }
 
+    #[expect(
+        clippy::arithmetic_side_effects,
+        reason = "the clock bounds the epoch, and valid parameters bound `max_retirement_epochs`"
+    )]
     pub(super) fn schedule_retirement(
         &mut self,
         pool_id: &PoolId,

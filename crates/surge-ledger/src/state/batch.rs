@@ -99,7 +99,7 @@ impl LedgerBatch {
             self.diff.has_stake_actions = true;
         }
         self.diff.push(transaction.into(), spent);
-        self.applied_work += work;
+        self.applied_work = self.applied_work.saturating_add(work);
         Ok(())
     }
 
@@ -133,7 +133,8 @@ impl LedgerBatch {
     }
 
     fn consume_work(&self, work: Work) {
-        self.consumed_work.update(|consumed| consumed + work);
+        self.consumed_work
+            .update(|consumed| consumed.saturating_add(work));
     }
 
     /// Checks `transaction` without applying it or running its Plutus scripts, and returns its total
@@ -179,6 +180,10 @@ impl LedgerBatch {
     }
 
     /// Checks every rule.
+    #[expect(
+        clippy::arithmetic_side_effects,
+        reason = "the size of a transaction bounds its work, which includes its lookups"
+    )]
     fn evaluate_transaction(
         &self,
         transaction: &VerifiedTransaction,

@@ -81,6 +81,10 @@ impl OutputChunk {
     }
 
     /// Divides the range into consecutive chunks that each fit a message.
+    #[expect(
+        clippy::arithmetic_side_effects,
+        reason = "`size` restarts at TARGET_CHUNK_BYTES"
+    )]
     pub fn split_by_size(&self) -> Vec<Self> {
         let (mut chunks, mut start, mut size) = (Vec::new(), self.start, 0);
         for (reference, output) in self.iter_entries() {
@@ -121,6 +125,10 @@ impl OutputChunk {
     }
 
     /// Encodes this chunk for the holder of the outputs that have `fingerprints`.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "`is_unspent` has one element per fingerprint"
+    )]
     pub fn encode_difference(
         &self,
         fingerprints: &[u8],

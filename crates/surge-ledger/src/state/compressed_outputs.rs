@@ -3,6 +3,11 @@
 //! The format is LZ77 with random access. A record alternates literals and copies. A literal starts
 //! with its length, or with [`FINAL_LITERAL`]. A copy is a length and a 32-bit offset into the
 //! compressed bytes, so reading one output decompresses no other.
+#![expect(
+    clippy::arithmetic_side_effects,
+    clippy::indexing_slicing,
+    reason = "it reads only the records that it has written"
+)]
 
 #[cfg(test)]
 mod tests;

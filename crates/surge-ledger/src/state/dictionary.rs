@@ -32,7 +32,7 @@ impl AddressDictionary {
     /// Accepts any `bytes`. False ones only make chunks larger, or fail their hash.
     pub fn from_bytes(bytes: &[u8]) -> Self {
         Self {
-            content: [&[0], &bytes[..bytes.len().min(MAX_DICTIONARY_BYTES)]].concat(),
+            content: [&[0], bytes.get(..MAX_DICTIONARY_BYTES).unwrap_or(bytes)].concat(),
             encoder: OnceLock::new(),
             decoder: OnceLock::new(),
         }
@@ -44,7 +44,7 @@ impl AddressDictionary {
         for output in outputs {
             let address = EncodedOutput(&output).address_bytes();
             if let Some(count) = counts.get_mut(address) {
-                *count += 1;
+                *count = count.saturating_add(1);
             } else if counts.len() < MAX_COUNTED_ADDRESS_COUNT {
                 counts.insert(address.into(), 1);
             }
@@ -58,10 +58,12 @@ impl AddressDictionary {
     }
 
     /// Returns the input of [`Self::from_bytes`].
+    #[expect(clippy::indexing_slicing, reason = "`content` starts with a zero byte")]
     pub fn bytes(&self) -> &[u8] {
         &self.content[1..]
     }
 
+    #[expect(clippy::expect_used, reason = "no input makes it fail")]
     pub(super) fn compress(&self, bytes: &[u8]) -> Vec<u8> {
         let encoder = (self.encoder)
             .get_or_init(|| EncoderDictionary::copy(&self.content, COMPRESSION_LEVEL));

@@ -109,6 +109,10 @@ impl LedgerDiff {
     }
 
     /// Returns the transaction that spends `reference`, even if the diff also created that output.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "`push` extends these lists together"
+    )]
     pub fn get_spender(&self, reference: &OutputReference) -> Option<TransactionId> {
         let index = self.spender_indexes[self.inputs.get_index_of(reference)?];
         Some(self.transaction_ids[index as usize])
@@ -164,7 +168,7 @@ impl LedgerDiff {
     }
 
     pub(super) fn count_updates(&self) -> usize {
-        self.outputs.len() + self.inputs.len()
+        self.outputs.len().saturating_add(self.inputs.len())
     }
 
     /// Returns a filter of every reference on which this sealed diff has an effect.
@@ -182,6 +186,11 @@ impl LedgerDiff {
     }
 
     /// Returns those of [`Self::created`] that have `key`.
+    #[expect(
+        clippy::arithmetic_side_effects,
+        clippy::indexing_slicing,
+        reason = "the key index holds only indexes of `outputs`"
+    )]
     pub fn find_created(&self, key: &OutputKey) -> Vec<OutputReference> {
         let candidates = self.get_key_index().iter_candidates(&key.to_prefix());
         let resolve_candidate = |index| {
@@ -200,6 +209,10 @@ impl LedgerDiff {
     }
 
     /// Appends a valid `transaction`, whose inputs resolve to `spent`.
+    #[expect(
+        clippy::arithmetic_side_effects,
+        reason = "the genesis supply bounds the fees"
+    )]
     pub(super) fn push(&mut self, transaction: TransactionWrites, spent: Vec<Output>) {
         for reference in transaction.reference_inputs {
             if self.find_output_index(reference).is_none() && !self.reads.contains(reference) {

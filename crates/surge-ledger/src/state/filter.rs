@@ -1,4 +1,9 @@
 //! A Bloom filter over output references, which lets a lookup skip a layer with one memory access.
+#![expect(
+    clippy::arithmetic_side_effects,
+    clippy::indexing_slicing,
+    reason = "a 32-bit position, scaled by the word count, is below that count"
+)]
 
 use std::hash::BuildHasher;
 use std::sync::LazyLock;

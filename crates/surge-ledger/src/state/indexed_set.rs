@@ -1,4 +1,8 @@
 //! An append-only set whose keys keep their order of insertion.
+#![expect(
+    clippy::indexing_slicing,
+    reason = "`indexes` holds only indexes of `keys`"
+)]
 
 use std::hash::{BuildHasher, Hash};
 use std::ops::Deref;

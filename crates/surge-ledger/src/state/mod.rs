@@ -161,6 +161,10 @@ impl LedgerState {
         (self.commit_diff(&diff), diff)
     }
 
+    #[expect(
+        clippy::arithmetic_side_effects,
+        reason = "the genesis supply bounds the fees"
+    )]
     fn commit_diff(&self, diff: &Arc<LedgerDiff>) -> Self {
         let mut state = self.assume_diff(diff);
         state.fees += diff.fees;

@@ -70,6 +70,10 @@ impl Output {
     }
 }
 
+#[expect(
+    clippy::arithmetic_side_effects,
+    reason = "each tag is a small constant"
+)]
 fn encode_credential(tag: u8, credential: &Credential) -> Vec<u8> {
     let is_script = matches!(credential, Credential::Script(_));
     [&[tag + u8::from(is_script)], &credential.hash().0[..]].concat()
@@ -80,6 +84,11 @@ fn encode_asset((policy, name): (Hash28, &[u8])) -> Vec<u8> {
 }
 
 /// Returns an address without its payment credential.
+#[expect(
+    clippy::arithmetic_side_effects,
+    clippy::indexing_slicing,
+    reason = "a valid address has a header and a hash"
+)]
 fn encode_qualifier(address_bytes: &[u8]) -> Vec<u8> {
     [
         &address_bytes[..1],
@@ -105,6 +114,10 @@ impl KeyIndex {
     }
 
     /// Iterates in ascending order over the indexes of the outputs that may have `prefix`.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "a partition point is at most the length"
+    )]
     pub fn iter_candidates(&self, prefix: &[u8]) -> impl Iterator<Item = usize> + use<'_> {
         let hash = hash_prefix(prefix);
         let entries = self.0[self.0.partition_point(|entry| entry.0 < hash)..].iter();

@@ -1,4 +1,8 @@
 //! Outputs packed into one buffer.
+#![expect(
+    clippy::indexing_slicing,
+    reason = "callers pass indexes of the list, and `ends` holds offsets in `bytes`"
+)]
 
 use crate::EncodedOutput;
 

@@ -1,4 +1,9 @@
 //! A persistent sorted map from references to outputs, whose leaves are packed pages.
+#![expect(
+    clippy::arithmetic_side_effects,
+    clippy::indexing_slicing,
+    reason = "no page is empty, and each index is limited by the length of its page or list"
+)]
 
 #[cfg(test)]
 mod tests;

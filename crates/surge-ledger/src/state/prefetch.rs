@@ -14,6 +14,11 @@ const CACHE_LINE_BYTES: usize = 64;
 impl LedgerBatch {
     /// Speeds up the checks of `transactions` until the next call, and changes no result. A group
     /// should have some tens of transactions, such as those of one bundle.
+    #[expect(
+        clippy::arithmetic_side_effects,
+        clippy::indexing_slicing,
+        reason = "every input has just been inserted, and the transactions are in memory"
+    )]
     pub fn prefetch_transactions<'a>(
         &mut self,
         transactions: impl Iterator<Item = &'a VerifiedTransaction>,

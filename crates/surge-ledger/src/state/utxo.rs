@@ -173,6 +173,10 @@ impl UtxoView {
     }
 
     /// Returns [`Self::get_output`] for each of `references`, with overlapping cache misses.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "`keys` and `effects` have one element per reference"
+    )]
     pub fn get_outputs(&self, references: &[OutputReference]) -> Vec<Option<Output>> {
         let keys = Vec::from_iter(references.iter().map(FilterKey::new));
         let mut matches = Vec::with_capacity(references.len());
@@ -249,6 +253,11 @@ impl UtxoView {
 }
 
 /// Removes the layers of one pass from the end of `diffs`, and returns their sorted updates.
+#[expect(
+    clippy::arithmetic_side_effects,
+    clippy::indexing_slicing,
+    reason = "`start` falls from the length to 0, and the updates are in memory"
+)]
 fn take_oldest_updates<'a>(
     diffs: &mut &'a [Arc<LedgerDiff>],
 ) -> Vec<(OutputReference, Option<CreatedOutput<'a>>)> {

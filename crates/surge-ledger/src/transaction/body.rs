@@ -80,6 +80,10 @@ pub fn read_optional_inputs(
 }
 
 /// Returns the start and end of `part`, a subslice of `transaction`.
+#[expect(
+    clippy::arithmetic_side_effects,
+    reason = "`part` is a subslice of `transaction`"
+)]
 pub fn locate_part(transaction: &[u8], part: &[u8]) -> [u16; 2] {
     const _: () = assert!(MAX_TRANSACTION_BYTES <= u16::MAX as usize);
     let start = part.as_ptr().addr() - transaction.as_ptr().addr();

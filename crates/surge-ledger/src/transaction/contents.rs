@@ -30,6 +30,10 @@ pub struct TransactionContents<'a> {
 
 impl VerifiedTransaction {
     /// Decodes what [`VerifiedTransaction`] does not retain.
+    #[expect(
+        clippy::expect_used,
+        reason = "verification has decoded the same bytes"
+    )]
     pub fn decode_contents(&self) -> TransactionContents<'_> {
         TransactionContents::decode(self).expect("the transaction has been verified")
     }

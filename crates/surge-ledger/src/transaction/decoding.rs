@@ -52,6 +52,10 @@ impl<'b> Envelope<'b> {
 }
 
 /// Returns the transaction and the signatures that remain to be verified.
+#[expect(
+    clippy::arithmetic_side_effects,
+    reason = "the size of a transaction bounds every operand"
+)]
 pub(crate) fn decode_transaction(
     bytes: &Bytes,
     version: ProtocolVersion,

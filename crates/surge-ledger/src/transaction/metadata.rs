@@ -99,7 +99,7 @@ pub fn find_metadata(
 fn read_max_string_size(decoder: &mut Decoder<'_>) -> cbor::Result<usize> {
     let item_count = match decoder.datatype()? {
         Type::Array | Type::ArrayIndef => decoder.array()?,
-        Type::Map | Type::MapIndef => decoder.map()?.map(|length| 2 * length),
+        Type::Map | Type::MapIndef => decoder.map()?.map(|length| length.saturating_mul(2)),
         Type::Bytes | Type::BytesIndef => {
             return decoder.bytes_iter()?.map(|chunk| Ok(chunk?.len())).sum();
         }

@@ -133,6 +133,10 @@ impl VerifiedTransaction {
         }))
     }
 
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the offsets were located in these bytes"
+    )]
     fn iter_outputs_at<'a>(
         &'a self,
         offsets: &'a [u16],
@@ -237,11 +241,19 @@ impl VerifiedTransaction {
     }
 
     /// Sorted hashes of the keys that signed.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "`witness_hashes` starts with the signers"
+    )]
     pub(crate) fn signers(&self) -> &[Hash28] {
         &self.witness_hashes[..self.signer_count.into()]
     }
 
     /// Sorted hashes of the scripts in the witness set.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "`witness_hashes` starts with the signers"
+    )]
     pub(crate) fn scripts(&self) -> &[Hash28] {
         &self.witness_hashes[self.signer_count.into()..]
     }

@@ -33,6 +33,7 @@ impl IdIndex {
     }
 
     /// Adds those of `ids` that an input may stand for.
+    #[expect(clippy::indexing_slicing, reason = "an id is longer than its prefix")]
     pub fn insert_ids(&mut self, ids: impl Iterator<Item = TransactionId>) {
         for id in ids {
             if let Some(candidates) = self.0.get_mut(&id.as_ref()[..ID_PREFIX_BYTES])
@@ -116,6 +117,10 @@ pub(crate) fn decode_segment(bytes: &[u8]) -> Option<PackedSegment> {
 
 impl PackedSegment {
     /// Bounds what the segment costs before its hash can be checked.
+    #[expect(
+        clippy::arithmetic_side_effects,
+        reason = "MAX_SEGMENT_BYTES bounds each count"
+    )]
     fn has_valid_counts(&self) -> bool {
         let (mut input_count, mut output_count) = (0, 0);
         for transaction in &self.transactions {

@@ -71,6 +71,11 @@ pub(super) struct PackedOutput {
 }
 
 /// Encodes the write set of valid `transactions` as one segment.
+#[expect(
+    clippy::expect_used,
+    clippy::indexing_slicing,
+    reason = "an id is no shorter than its prefix, and no input makes compression fail"
+)]
 pub fn encode_write_set<'a>(
     transactions: impl Iterator<Item = &'a VerifiedTransaction>,
     form: WriteSetForm,
@@ -115,6 +120,11 @@ fn find_sole_owner(transaction: &VerifiedTransaction) -> Option<&Hash28> {
     }
 }
 
+#[expect(
+    clippy::arithmetic_side_effects,
+    clippy::indexing_slicing,
+    reason = "`offset` is the start of a hash in `bytes`"
+)]
 fn pack_output(EncodedOutput(bytes): EncodedOutput, owner: Option<&Hash28>) -> PackedOutput {
     let mut windows = bytes.windows(size_of::<Hash28>());
     let offset = owner.and_then(|owner| windows.position(|window| window == owner.0));

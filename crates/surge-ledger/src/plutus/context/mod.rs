@@ -24,6 +24,10 @@ pub(super) struct ContextBuilder<'a> {
 
 impl<'a> ContextBuilder<'a> {
     /// Creates `TxInfo`, which all scripts of one language share.
+    #[expect(
+        clippy::expect_used,
+        reason = "only a transaction with redeemers has invocations"
+    )]
     pub fn create_transaction_info(
         self,
         resolved: &ResolvedTransaction<'_>,
@@ -145,9 +149,10 @@ impl<'a> ContextBuilder<'a> {
         const POSITIVE_INFINITY: u64 = 2;
         let arena = self.arena;
         let create_bound = |slot: Option<Slot>, infinity, is_inclusive: bool| {
-            let offset_ms = slot.map(|slot| i128::from(slot) * i128::from(schedule.slot_length_ms));
+            let offset_ms =
+                slot.map(|slot| i128::from(slot).saturating_mul(schedule.slot_length_ms.into()));
             let time = offset_ms.map(|offset_ms| {
-                arena.create_integer(offset_ms + i128::from(schedule.start_time_ms))
+                arena.create_integer(offset_ms.saturating_add(schedule.start_time_ms.into()))
             });
             let closure = arena.create_constr((is_inclusive || slot.is_none()).into(), []);
             arena.create_constr(

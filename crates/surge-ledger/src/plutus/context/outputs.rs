@@ -59,6 +59,7 @@ impl<'a> ContextBuilder<'a> {
     }
 
     /// Creates the sorted map of `coin`, whose policy and name are empty, and the encoded `assets`.
+    #[expect(clippy::indexing_slicing, reason = "no chunk is empty")]
     pub(super) fn create_value(self, coin: Option<Coin>, assets: &[u8]) -> Node<'a> {
         let (arena, assets) = (self.arena, value::list_assets(assets));
         let create_entry = |name: &[u8], quantity: i128| {

@@ -30,6 +30,11 @@ impl<'a> ContextBuilder<'a> {
     }
 
     /// Creates `DCert`, or the `TxCert` of Plutus V3, from the `actions` of one certificate.
+    #[expect(
+        clippy::arithmetic_side_effects,
+        clippy::unreachable,
+        reason = "the decoder yields no other group of actions"
+    )]
     pub(super) fn create_certificate(self, actions: &[StakeAction]) -> Node<'a> {
         use StakeAction::*;
         let (arena, is_v3) = (self.arena, self.language == Language::V3);
