@@ -16,6 +16,7 @@ mod genesis;
 mod parameter_updates;
 mod praos;
 mod write_sets;
+mod zero_withdrawals;
 
 use std::sync::Arc;
 

@@ -24,7 +24,7 @@ fn create_chained_eb(network: &TestNetwork, count: usize) -> Arc<EbData> {
     network.create_endorser_block(0, &transactions)
 }
 
-fn create_write_set(data: &EbData, form: WriteSetForm) -> EbWriteSet {
+pub fn create_write_set(data: &EbData, form: WriteSetForm) -> EbWriteSet {
     let mut transactions = data.iter_transactions().map(AsRef::as_ref);
     let segments = data.manifest.iter_segments().map(|entries| {
         let count = entries

@@ -153,7 +153,17 @@ impl Chain {
         &mut self,
         transactions: &[&BuiltTransaction],
     ) -> Result<Arc<LedgerDiff>, TransactionError> {
-        let mut batch = self.begin_batch(Lane::Ranking);
+        self.apply_in_lane(Lane::Ranking, transactions)
+    }
+
+    /// Applies `transactions` under the validity rules of a block of `lane`.
+    pub fn apply_in_lane(
+        &mut self,
+        lane: Lane,
+        transactions: &[&BuiltTransaction],
+    ) -> Result<Arc<LedgerDiff>, TransactionError> {
+        let mut batch = self.begin_batch(lane);
+        batch.assume_zero_withdrawals_checked();
         for transaction in transactions {
             batch.apply(&*verify_transaction(&transaction.bytes)?)?;
         }

@@ -251,12 +251,16 @@ fn applying_a_diff_to_another_fork_equals_applying_its_transactions() {
         for _ in 0..15 {
             let transactions = model.clone().extend(generator, Lane::Endorser);
             let transactions = Vec::from_iter(&transactions);
-            let diff = model.chain.clone().apply(&transactions).unwrap();
+            let diff = model
+                .chain
+                .clone()
+                .apply_in_lane(Lane::Endorser, &transactions)
+                .unwrap();
             model.extend(generator, Lane::Ranking);
             model.chain.finish_epoch(&POOLS);
             let mut replica = model.chain.clone();
             let expected = replica
-                .apply(&transactions)
+                .apply_in_lane(Lane::Endorser, &transactions)
                 .map(|_| replica.state.state_hash());
             assert_eq!(
                 model

@@ -13,3 +13,4 @@ mod repair;
 mod snapshot_sync;
 mod sync_status;
 mod voting;
+mod voting_conditions;

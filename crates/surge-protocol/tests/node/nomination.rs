@@ -73,3 +73,62 @@ fn withheld_certificate_reverts_no_chain_that_leads_by_more_than_the_nominee_wei
         assert_eq!(harness.signing_record.cool_down_end_round, 0);
     }
 }
+
+/// Returns a node on the first 21 of 22 blocks, and its vote that nominates the first.
+fn vote_for_first_nominee() -> (Harness, Vec<std::sync::Arc<AppliedBlock>>, CheckpointLink) {
+    let mut harness = Harness::new(ChainRule::Pipelined);
+    let blocks = harness.create_fork(&harness.get_tip(), 22);
+    harness.announce_tip(&blocks[20]);
+    certify_last_vote(&mut harness);
+    let link = certify_last_vote(&mut harness);
+    assert_eq!(link.nominee, Some(blocks[0].hash));
+    (harness, blocks, link)
+}
+
+#[test]
+fn late_nomination_counts_but_starts_no_cool_down_before_the_first_vote_after_a_start() {
+    let (mut harness, blocks, link) = vote_for_first_nominee();
+    let fork = harness.create_fork(&harness.network.genesis_block.clone(), 23);
+    harness.announce_tip(&fork[22]);
+    harness.run_rounds(2);
+    harness.restart_node(true, ChainPoint::from(&*fork[22]));
+    harness.send_message(create_status(Some(certify_link(
+        &harness.network,
+        link,
+        0..4,
+    ))));
+    harness.run_for_ms(60_000);
+    assert_eq!(harness.view.get_block(1).unwrap().hash, blocks[0].hash);
+    assert_eq!(harness.signing_record.cool_down_end_round, 0);
+}
+
+#[test]
+fn block_that_arrives_as_a_round_begins_splits_only_the_nominee_of_that_round() {
+    let [early, late] = [0, 300].map(|delay_ms| {
+        let (mut harness, blocks, link) = vote_for_first_nominee();
+        harness.send_message(create_status(Some(certify_link(
+            &harness.network,
+            link,
+            0..4,
+        ))));
+        let round_start = harness
+            .network
+            .config
+            .get_round_start(link.target.round + 1);
+        harness.run_until(round_start - std::time::Duration::from_millis(150));
+        harness.run_for_ms(delay_ms);
+        harness.send_message(surge_protocol::chain::ChainMessage::Tip(ChainPoint::from(
+            &*blocks[21],
+        )));
+        harness.run_for_ms(1_000);
+        let split_link = *harness.voted_links.last().unwrap();
+        harness.run_rounds(1);
+        (split_link, *harness.voted_links.last().unwrap())
+    });
+    assert_ne!(early.0.nominee, late.0.nominee);
+    assert_eq!(
+        (early.0.source, early.0.target),
+        (late.0.source, late.0.target)
+    );
+    assert_eq!(early.1, late.1);
+}

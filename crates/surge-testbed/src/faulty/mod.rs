@@ -13,6 +13,7 @@ mod equivocation;
 mod inbound_slots;
 mod late_data;
 mod spam;
+mod stale_position;
 mod unseen;
 mod unseen_body;
 mod withholding;
@@ -124,6 +125,7 @@ fn create_behavior(fault: &FaultRecord) -> Option<Box<dyn Behavior>> {
         FaultKind::CostlyBlocks => Box::new(costly_blocks::CostlyBlocks::new()),
         FaultKind::CostlySpam => Box::new(spam::Spam::with_needless_signatures()),
         FaultKind::LateData => Box::new(late_data::LateData::new(fault)),
+        FaultKind::StalePosition => Box::new(stale_position::StalePosition::default()),
         FaultKind::SilentPeers => Box::new(InboundSlots::new(SlotUse::Silent)),
         FaultKind::LyingPeers => Box::new(InboundSlots::new(SlotUse::Lying)),
         FaultKind::DownloadingPeers => Box::new(InboundSlots::new(SlotUse::Downloading)),

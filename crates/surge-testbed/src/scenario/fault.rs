@@ -67,6 +67,8 @@ pub enum FaultKind {
     VoidBodies,
     /// The targets collude to commit endorser blocks that many nodes lack.
     LateData,
+    /// The targets put an endorser block that no block can commit on the live branch.
+    StalePosition,
     /// The targets fill the work limits of their ranking and endorser blocks.
     CostlyBlocks,
     /// Like `Spam`, but the junk consists of signatures.
@@ -117,7 +119,11 @@ impl FaultKind {
     pub fn needs_funds(self) -> bool {
         matches!(
             self,
-            Self::UnseenBodies | Self::VoidBodies | Self::LateData | Self::CostlyBlocks
+            Self::UnseenBodies
+                | Self::VoidBodies
+                | Self::LateData
+                | Self::StalePosition
+                | Self::CostlyBlocks
         )
     }
 }

@@ -57,6 +57,15 @@ fn surge_lands_while_colluders_commit_late_data() {
 }
 
 #[test]
+fn eb_with_a_stale_position_gets_no_votes_and_stalls_nothing() {
+    let run = Run::new(&(describe_surge(5, 120) + &describe_fault("stale_position", 4..5, 0..120)));
+    run.assert_counted("faulty_actions_total", Some("stale_position"));
+    run.assert_counted("eb_abstentions_total", Some("not_on_live_branch"));
+    run.assert_all_landed();
+    assert!(run.report.load.latency_s.p99.unwrap() <= 60.0);
+}
+
+#[test]
 fn pools_keep_signing_while_peers_without_stake_take_their_slots() {
     for kind in ["silent_peers", "lying_peers", "downloading_peers"] {
         let network = describe_surge(16, 40).replace("[load]", "relay_count = 12\n[load]");
