@@ -15,7 +15,7 @@ from run import report_violations, start_audit
 EPOCH_LENGTH_SLOTS = 240
 ACTIVATION_TIMEOUT_S = 300
 RESTART_INTERVAL_S = 8
-PROTOCOL_VERSION = 2
+PROTOCOL_VERSION = 3
 
 
 def restart_nodes(audit: Audit, binary: Path) -> None:
