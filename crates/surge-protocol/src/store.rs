@@ -177,6 +177,19 @@ impl Record {
         ebs.chain(block.header.clone().map(Self::Header)).collect()
     }
 
+    /// Returns how many transactions this step of [`Self::split_confirmation`] indexes.
+    pub fn count_indexed_transactions(&self) -> usize {
+        match self {
+            Self::PrepareConfirm { .. } => CONFIRM_STEP_TRANSACTION_COUNT,
+            Self::Confirm(block) => {
+                let counts = block.diffs().map(|diff| diff.transaction_ids().len());
+                let last_index = counts.sum::<usize>().checked_sub(1);
+                last_index.map_or(0, |index| index % CONFIRM_STEP_TRANSACTION_COUNT + 1)
+            }
+            _ => 0,
+        }
+    }
+
     /// Returns the records that confirm `block`, in steps that each occupy the disk only briefly.
     pub fn split_confirmation(block: Arc<AppliedBlock>) -> Vec<Self> {
         let total_count = block.diffs().map(|diff| diff.transaction_ids().len()).sum();

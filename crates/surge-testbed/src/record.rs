@@ -319,7 +319,6 @@ pub struct CounterSample {
     pub received_bytes_by_kind: BTreeMap<String, u64>,
     /// By [`Counter`].
     pub counters: [u64; Counter::COUNT],
-    /// Zero in a simulation.
     pub cpu_ms: u64,
     /// The resident set at the time of the sample. Zero in a simulation.
     pub peak_rss_bytes: u64,
@@ -365,7 +364,7 @@ pub struct ChainBlock {
 }
 
 /// A fault with its targets and times.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FaultRecord {
     pub kind: FaultKind,
     /// In ascending order.
@@ -374,6 +373,10 @@ pub struct FaultRecord {
     pub end_ms: RunTime,
     /// Zero unless `kind` is `ClockSkew`.
     pub skew_ms: i64,
+    /// Set if `kind` is `SlowCpu`.
+    pub core_count: Option<f64>,
+    /// Set if `kind` is `SlowDisk`.
+    pub sync_ms: Option<u64>,
     /// The scenario's seed, from which colluding targets derive each other's keys.
     pub seed: u64,
 }

@@ -4,7 +4,11 @@ use std::{path::PathBuf, sync::Arc};
 
 use anyhow::Result;
 use surge_node::{DriverHooks, read_json, run_node};
-use surge_testbed::{faulty, process::exit_with_parent, record::FaultRecord};
+use surge_testbed::{
+    faulty,
+    process::{delay_sync, exit_with_parent},
+    record::FaultRecord,
+};
 
 #[derive(clap::Args)]
 pub struct NodeCommand {
@@ -58,7 +62,9 @@ pub struct FaultyNodeCommand {
 impl FaultyNodeCommand {
     pub fn run(self) -> Result<()> {
         let faults: Vec<FaultRecord> = read_json(&self.faults)?;
+        let disk_faults = faults.clone();
         self.node.run_with_hooks(DriverHooks {
+            before_sync: Arc::new(move |config| delay_sync(config, &disk_faults)),
             wrap_node: Arc::new(move |node, config, keys| {
                 faulty::wrap_node(node, config.clone(), keys.clone(), faults.clone())
             }),

@@ -41,6 +41,7 @@ pub struct DiskWriter<'a> {
     metrics: &'a Metrics,
     is_stopping: &'a AtomicBool,
     deliver_event: &'a dyn Fn(Event),
+    before_sync: &'a dyn Fn(),
     group: Option<Group>,
     last_sync_start: Instant,
     is_space_low: bool,
@@ -53,6 +54,7 @@ impl<'a> DiskWriter<'a> {
         metrics: &'a Metrics,
         is_stopping: &'a AtomicBool,
         deliver_event: &'a dyn Fn(Event),
+        before_sync: &'a dyn Fn(),
     ) -> Self {
         Self {
             database,
@@ -60,6 +62,7 @@ impl<'a> DiskWriter<'a> {
             metrics,
             is_stopping,
             deliver_event,
+            before_sync,
             group: None,
             last_sync_start: Instant::now(),
             is_space_low: false,
@@ -114,6 +117,8 @@ impl<'a> DiskWriter<'a> {
             self.sync_group()?;
         }
         if let Some(record) = &request.signing_record {
+            // The file and its directory.
+            (0..2).for_each(|_| (self.before_sync)());
             let file = self.signing_record_file;
             self.retry_operation("signing_record", |_| {
                 file.write_record(record).map_err(StorageError::Io)
@@ -136,6 +141,8 @@ impl<'a> DiskWriter<'a> {
     fn sync_group(&mut self) -> Result<(), StorageError> {
         if let Some(group) = self.group.take() {
             self.last_sync_start = Instant::now();
+            // The store and its replica.
+            (0..2).for_each(|_| (self.before_sync)());
             self.retry_operation("sync", Database::sync)?;
             (self.deliver_event)(Event::Written(group.last_ticket));
         }

@@ -67,12 +67,15 @@ pub type NodeWrapper =
 #[derive(Clone)]
 pub struct DriverHooks {
     pub wrap_node: Arc<NodeWrapper>,
+    /// Runs once for each `fsync` for which the state machine waits.
+    pub before_sync: Arc<dyn Fn(&ChainConfig) + Send + Sync>,
 }
 
 impl Default for DriverHooks {
     fn default() -> Self {
         Self {
             wrap_node: Arc::new(|node, _, _| Box::new(node)),
+            before_sync: Arc::new(|_| {}),
         }
     }
 }
@@ -127,6 +130,7 @@ struct Shared {
     inputs: mpsc::Sender<Input>,
     database: Arc<Database>,
     signing_record_file: SigningRecordFile,
+    before_sync: Box<dyn Fn() + Send + Sync>,
     metrics: Arc<Metrics>,
     vote_cache: VoteCache,
     block_jobs: JobQueue,
@@ -175,6 +179,7 @@ impl Shared {
             &self.metrics,
             &self.is_stopping,
             &deliver_event,
+            &self.before_sync,
         )
         .run(requests);
         let is_stopping = self.is_stopping.load(Ordering::Relaxed);
@@ -242,6 +247,10 @@ impl Instance {
             inputs: input_sender,
             database: Arc::new(database),
             signing_record_file,
+            before_sync: {
+                let (before_sync, chain) = (hooks.before_sync.clone(), chain.clone());
+                Box::new(move || before_sync(&chain))
+            },
             metrics: Arc::default(),
             vote_cache: VoteCache::default(),
             block_jobs: JobQueue::default(),

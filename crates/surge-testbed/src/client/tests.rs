@@ -328,6 +328,8 @@ fn convergence_ends_at_the_common_tip_and_backfill_at_the_whole_history() {
         start_ms,
         end_ms,
         skew_ms: 0,
+        core_count: None,
+        sync_ms: None,
         seed: 0,
     });
     fixture.advance_time(1_100);
@@ -472,6 +474,8 @@ fn convergence_excludes_a_node_that_another_outage_holds() {
             start_ms: fixture.now,
             end_ms: fixture.now + duration_ms,
             skew_ms: 0,
+            core_count: None,
+            sync_ms: None,
             seed: 0,
         });
     }

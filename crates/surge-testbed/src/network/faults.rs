@@ -41,6 +41,8 @@ pub(super) fn plan_fault(
         start_ms: convert_offset(fault.at_s),
         end_ms: convert_offset(fault.at_s + fault.duration_s),
         skew_ms: fault.skew_ms.unwrap_or(0),
+        core_count: fault.core_count,
+        sync_ms: fault.sync_ms,
         seed,
     }
 }

@@ -20,6 +20,9 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 /// A node that this process can start, signal and stop.
 pub struct NodeProcess {
     pub files: NodeFiles,
+    /// It is dropped before the child is reaped, after which the process id may be reused.
+    #[cfg(target_os = "linux")]
+    cpu_limit: Option<super::cpu_limit::CpuLimit>,
     child: Option<Child>,
     has_crashed: bool,
 }
@@ -30,6 +33,8 @@ impl NodeProcess {
     pub fn start(files: NodeFiles) -> Result<Self> {
         let mut process = Self {
             files,
+            #[cfg(target_os = "linux")]
+            cpu_limit: None,
             child: None,
             has_crashed: false,
         };
@@ -76,14 +81,34 @@ impl NodeProcess {
 
     /// Ends the node with SIGKILL.
     pub async fn kill(&mut self) -> Result<()> {
+        self.set_cpu_limit(None, 0)?;
         if let Some(mut child) = self.child.take() {
             child.kill().await?;
         }
         Ok(())
     }
 
-    /// Suspends or resumes the node.
-    pub fn set_paused(&self, is_paused: bool) -> Result<()> {
+    /// Limits the node to `core_count` cores. `position` is its index among this machine's nodes.
+    #[cfg(target_os = "linux")]
+    pub fn set_cpu_limit(&mut self, core_count: Option<f64>, position: usize) -> Result<()> {
+        self.cpu_limit = None;
+        if let Some((pid, core_count)) = self.get_signal_target().zip(core_count) {
+            self.cpu_limit = Some(super::cpu_limit::CpuLimit::start(
+                pid, core_count, position,
+            )?);
+        }
+        Ok(())
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    pub fn set_cpu_limit(&mut self, core_count: Option<f64>, _position: usize) -> Result<()> {
+        ensure!(core_count.is_none(), "slow_cpu needs Linux");
+        Ok(())
+    }
+
+    /// Suspends or resumes the node, and ends its CPU limit.
+    pub fn set_paused(&mut self, is_paused: bool) -> Result<()> {
+        self.set_cpu_limit(None, 0)?;
         self.send_signal(if is_paused {
             Signal::STOP
         } else {
@@ -94,6 +119,7 @@ impl NodeProcess {
     /// Describes the exit of a node that ended without this process asking it to, once.
     pub fn poll_exit(&mut self) -> Option<String> {
         let status = self.child.as_mut()?.try_wait().ok()??;
+        self.set_cpu_limit(None, 0).ok();
         self.has_crashed = true;
         self.child = None;
         let log = read_log_tail(&self.files.log_file).unwrap_or_default();
@@ -121,8 +147,12 @@ impl NodeProcess {
         Ok(())
     }
 
+    fn get_signal_target(&self) -> Option<Pid> {
+        Pid::from_raw(self.pid()?.cast_signed())
+    }
+
     fn send_signal(&self, signal: Signal) -> Result<()> {
-        if let Some(pid) = self.pid().and_then(|id| Pid::from_raw(id.cast_signed())) {
+        if let Some(pid) = self.get_signal_target() {
             rustix::process::kill_process(pid, signal)?;
         }
         Ok(())

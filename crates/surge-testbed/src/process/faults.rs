@@ -1,4 +1,4 @@
-//! Injects outages into node processes. A node runs all other faults itself, on schedule.
+//! Injects outages and CPU limits into node processes. A node runs all other faults itself, on schedule.
 
 use std::{collections::VecDeque, fs, os::unix::fs::FileExt, path::Path, time::Duration};
 
@@ -45,7 +45,7 @@ impl<'a> FaultInjector<'a> {
         let outages = faults
             .iter()
             .enumerate()
-            .filter(|(_, fault)| fault.kind.is_outage());
+            .filter(|(_, fault)| fault.kind.is_outage() || fault.kind == FaultKind::SlowCpu);
         let steps = outages.flat_map(|(index, fault)| {
             [
                 (fault.start_ms / 2, index, Step::Prepare),
@@ -94,10 +94,12 @@ impl<'a> FaultInjector<'a> {
         {
             // Suspending all targets first makes them fail, or be copied, at the same instant.
             let processes = self.nodes.iter_mut();
-            let targets = processes
+            let mut targets = processes
                 .filter(|node| nodes.contains(&node.files.index))
                 .collect_vec();
-            targets.iter().try_for_each(|node| node.set_paused(true))?;
+            targets
+                .iter_mut()
+                .try_for_each(|node| node.set_paused(true))?;
             for node in targets {
                 if step == Step::Start {
                     node.kill().await?;
@@ -116,10 +118,14 @@ impl<'a> FaultInjector<'a> {
             let faults = self
                 .iter_active()
                 .filter(|fault| fault.nodes.contains(&self.nodes[node].files.index));
-            let kinds: Vec<_> = faults.map(|fault| fault.kind).collect();
+            let (kinds, core_counts): (Vec<_>, Vec<_>) =
+                faults.map(|fault| (fault.kind, fault.core_count)).unzip();
             if !kinds.iter().any(|kind| kind.is_crash()) {
                 self.nodes[node].ensure_started()?;
-                self.nodes[node].set_paused(kinds.contains(&FaultKind::Pause))?;
+                let is_paused = kinds.contains(&FaultKind::Pause);
+                self.nodes[node].set_paused(is_paused)?;
+                let core_count = core_counts.into_iter().flatten().min_by(f64::total_cmp);
+                self.nodes[node].set_cpu_limit(core_count.filter(|_| !is_paused), node)?;
             }
         }
         Ok(())

@@ -1,9 +1,12 @@
 //! Node processes on this machine: their files, ports and lifetimes.
 
 mod child;
+#[cfg(target_os = "linux")]
+mod cpu_limit;
 mod faults;
 mod files;
 mod ports;
+mod slow_disk;
 
 use anyhow::Result;
 use tokio::signal::unix::{SignalKind, signal};
@@ -14,6 +17,7 @@ pub use files::{
     Endpoint, NetworkLayout, NodeFiles, get_listen_address, lock_directory, write_json,
 };
 pub use ports::allocate_loopback_endpoints;
+pub use slow_disk::delay_sync;
 
 /// Starts to catch SIGINT and SIGTERM, and returns a future that ends at the first of them.
 pub fn listen_for_shutdown() -> Result<impl Future<Output = ()>> {

@@ -77,7 +77,7 @@ impl ResourceFigures {
                 .unwrap_or_default(),
             max_egress_mbit_s: compute_max_rate(|sample| sample.sent_ip_bytes)
                 .map(|rate| rate * MBIT_S_PER_BYTE_MS),
-            cpu_cores_per_node: compute_max_rate(|sample| sample.cpu_ms).filter(|_| has_processes),
+            cpu_cores_per_node: compute_max_rate(|sample| sample.cpu_ms),
             peak_rss_mib: peak_rss_bytes
                 .filter(|_| has_processes)
                 .map(|bytes| bytes as f64 / f64::from(1 << 20)),

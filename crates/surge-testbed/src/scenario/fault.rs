@@ -5,7 +5,7 @@ use std::fmt;
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::{MAX_DURATION_S, NetworkSettings, check_range};
+use super::{CORE_COUNT_RANGE, MAX_DURATION_S, MAX_SYNC_MS, NetworkSettings, check_range};
 
 /// One fault. Exactly one of `stake_fraction`, `region`, `nodes`, `relays` and `targets_of`
 /// selects its targets.
@@ -26,6 +26,10 @@ pub struct Fault {
     pub targets_of: Option<usize>,
     /// Offset of the targets' clocks. Required by `clock_skew` and by no other kind.
     pub skew_ms: Option<i64>,
+    /// The cores that each target keeps. Required by `slow_cpu` and by no other kind.
+    pub core_count: Option<f64>,
+    /// Added to each `fsync` of the targets. Required by `slow_disk` and by no other kind.
+    pub sync_ms: Option<u64>,
 }
 
 /// What happens to the targets of a fault.
@@ -59,6 +63,10 @@ pub enum FaultKind {
     Spam,
     /// The targets' clocks are offset by `skew_ms`.
     ClockSkew,
+    /// Each target can use only `core_count` cores.
+    SlowCpu,
+    /// Each `fsync` for which a target waits takes `sync_ms` longer.
+    SlowDisk,
     /// Thousands of idle and stalled connections occupy the targets' API. Processes only.
     StalledClients,
     /// The targets fill their blocks with valid transactions that no other node has. That is honest.
@@ -82,8 +90,7 @@ pub enum FaultKind {
 }
 
 impl FaultKind {
-    /// Whether the fault disconnects its targets, which must converge when it ends. All other
-    /// kinds run inside the node's process, in a wrapper around its state machine.
+    /// Whether the fault disconnects its targets, which must converge when it ends.
     pub fn is_outage(self) -> bool {
         self.is_crash() || matches!(self, Self::Pause | Self::Partition)
     }
@@ -103,7 +110,11 @@ impl FaultKind {
         !self.is_outage()
             && !matches!(
                 self,
-                Self::ClockSkew | Self::StalledClients | Self::UnseenBodies
+                Self::ClockSkew
+                    | Self::SlowCpu
+                    | Self::SlowDisk
+                    | Self::StalledClients
+                    | Self::UnseenBodies
             )
     }
 
@@ -175,11 +186,23 @@ impl Fault {
                 check_range("an element of nodes", node, 0..=network.node_count - 1)?;
             }
         }
-        ensure!(
-            self.skew_ms.is_some() == (self.kind == FaultKind::ClockSkew),
-            "skew_ms must be set if and only if kind is clock_skew; kind is {}",
-            self.kind
-        );
+        for (key, is_set, kind) in [
+            ("skew_ms", self.skew_ms.is_some(), FaultKind::ClockSkew),
+            ("core_count", self.core_count.is_some(), FaultKind::SlowCpu),
+            ("sync_ms", self.sync_ms.is_some(), FaultKind::SlowDisk),
+        ] {
+            ensure!(
+                is_set == (self.kind == kind),
+                "{key} must be set if and only if kind is {kind}; kind is {}",
+                self.kind
+            );
+        }
+        check_range(
+            "core_count",
+            self.core_count.unwrap_or(1.0),
+            CORE_COUNT_RANGE,
+        )?;
+        check_range("sync_ms", self.sync_ms.unwrap_or(0), 0..=MAX_SYNC_MS)?;
         check_range(
             "skew_ms",
             self.skew_ms.unwrap_or(0),

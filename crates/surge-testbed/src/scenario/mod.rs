@@ -19,6 +19,8 @@ pub const MAX_NODE_COUNT: usize = 10_000;
 const BOOTSTRAP_NODE_COUNT: usize = 3;
 /// Upper bound on every time in a scenario, so that the times of a run fit a `RunTime`.
 const MAX_DURATION_S: f64 = 604_800.0;
+const CORE_COUNT_RANGE: RangeInclusive<f64> = 0.001..=1_024.0;
+const MAX_SYNC_MS: u64 = 60_000;
 
 /// Everything that defines a run of `bench`, `simulate` or the commands for many hosts.
 #[derive(Clone, Debug, Deserialize)]
@@ -58,6 +60,10 @@ pub struct NetworkSettings {
     /// Replaces `link_mbit_s` for the nodes without stake.
     pub relay_link_mbit_s: Option<f64>,
     pub loss_percent: f64,
+    /// The CPU of each simulated host. It may be a fraction.
+    pub cores_per_node: f64,
+    /// Duration of one `fsync` on each simulated host.
+    pub disk_sync_ms: f64,
     /// Each region's share of the nodes and of the stake.
     pub region_weights: Vec<f64>,
     /// Round-trip time between each pair of regions.
@@ -82,6 +88,8 @@ impl Default for NetworkSettings {
             link_mbit_s: 10.0,
             relay_link_mbit_s: None,
             loss_percent: 0.0,
+            cores_per_node: 4.0,
+            disk_sync_ms: 1.5,
             region_weights: vec![0.4, 0.4, 0.2],
             region_rtt_ms: vec![
                 vec![30.0, 100.0, 300.0],
@@ -213,6 +221,16 @@ impl NetworkSettings {
             !self.colocate_relays || self.relays_per_pool > 0,
             "network.colocate_relays is true, but network.relays_per_pool is 0"
         );
+        check_range(
+            "network.cores_per_node",
+            self.cores_per_node,
+            CORE_COUNT_RANGE,
+        )?;
+        check_range(
+            "network.disk_sync_ms",
+            self.disk_sync_ms,
+            0.0..=MAX_SYNC_MS as f64,
+        )?;
         check_range("network.loss_percent", self.loss_percent, 0.0..=100.0)?;
         check_range(
             "network.stake_zipf_exponent",

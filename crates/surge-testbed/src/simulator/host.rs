@@ -57,7 +57,9 @@ pub struct Host<'a> {
     pub signing_record: SigningRecord,
     pub transport: Transport<'a>,
     /// `None` while the node is killed.
-    pub process: Option<Process>,
+    pub process: Option<Box<Process>>,
+    /// The traffic whose CPU time the process has been charged.
+    pub charged_ip_bytes: u64,
     pub is_paused: bool,
     /// `None` for a relay or a Byzantine pool.
     pub audit: Option<SigningAudit>,
@@ -91,6 +93,7 @@ impl<'a> Host<'a> {
             disk: world.create_disk(),
             signing_record: SigningRecord::default(),
             process: None,
+            charged_ip_bytes: 0,
             is_paused: false,
             audit: honest_pool.map(|keys| SigningAudit::new(index, keys.pool_id)),
             observations: Vec::new(),
@@ -110,9 +113,7 @@ impl<'a> Host<'a> {
         loop {
             let process = self.process.as_ref().filter(|_| !self.is_paused);
             let process_time = process.map_or(NEVER, |process| {
-                process
-                    .get_next_time()
-                    .min(self.transport.get_next_event_time())
+                process.get_next_time(self.transport.get_next_event_time())
             });
             let next_time = process_time
                 .min(self.packets.get_next_time())
@@ -141,13 +142,7 @@ impl<'a> Host<'a> {
 
     /// Returns the counters of the running process.
     pub fn sample_counters(&self) -> Option<CounterSample> {
-        let metrics = self
-            .process
-            .as_ref()
-            .filter(|_| !self.is_paused)?
-            .machine
-            .collect_metrics();
-
+        let process = self.process.as_ref().filter(|_| !self.is_paused)?;
         let counters = &self.transport.counters;
         let bytes_by_kind = counters
             .received_bytes_by_kind
@@ -158,9 +153,10 @@ impl<'a> Host<'a> {
             received_ip_bytes: counters.received_ip_bytes,
             sent_ip_bytes: counters.sent_ip_bytes,
             received_bytes_by_kind: bytes_by_kind.collect(),
+            cpu_ms: process.cpu.get_used_time().as_millis() as u64,
             ..CounterSample::default()
         };
-        for metric in metrics {
+        for metric in process.machine.collect_metrics() {
             sample.add_metric(metric.name, metric.value);
         }
         Some(sample)
@@ -212,8 +208,11 @@ impl<'a> Host<'a> {
             self.is_paused = false;
             return self.kill_process();
         }
-        if self.process.is_none() {
-            self.start_process();
+        match &mut self.process {
+            Some(process) => process
+                .cpu
+                .set_core_count(self.now, self.world.get_core_count(self.now, self.index)),
+            None => self.start_process(),
         }
         if self.is_paused != kinds.contains(&FaultKind::Pause) {
             self.is_paused = !self.is_paused;

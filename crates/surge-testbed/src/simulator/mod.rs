@@ -8,7 +8,10 @@ mod api;
 mod archive;
 mod audit;
 mod chain;
+mod cost;
+mod cpu;
 mod disk;
+mod disk_writer;
 mod event_queue;
 mod host;
 mod metrics;
@@ -53,10 +56,6 @@ pub struct Settings {
     pub thread_count: Option<NonZeroUsize>,
     /// Whether nodes share the results of keyed jobs. Has no effect on the result if all keys are correct.
     pub shares_job_results: bool,
-    /// Multiplies the estimated CPU time of every job.
-    pub job_cost_factor: u32,
-    /// Duration of one `fsync`.
-    pub disk_sync_duration: Duration,
     /// Upper bound on the difference between the clocks of two hosts without a `clock_skew` fault.
     pub max_clock_offset: Duration,
 }
@@ -67,8 +66,6 @@ impl Default for Settings {
             start_time_s: 1_800_000_000,
             thread_count: None,
             shares_job_results: true,
-            job_cost_factor: 1,
-            disk_sync_duration: Duration::from_millis(3),
             max_clock_offset: Duration::from_millis(10),
         }
     }

@@ -1,60 +1,111 @@
 //! Runs the node process of a host: delivers its events and carries out its outputs.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use rand::Rng;
 use surge_consensus::Timestamp;
-use surge_ledger::verify_transactions;
+use surge_ledger::{VerifiedTransaction, verify_transactions};
 use surge_protocol::{
-    ClientKey, Event, JobClass, JobResult, Node, NodeSettings, Notification, Output, Record,
-    StateMachine, SubmissionId, SubmitError, TICK_INTERVAL, WriteTicket, get_sync_interval,
+    ClientKey, Event, JobResult, Node, NodeSettings, Notification, Output, Record, StateMachine,
+    SubmissionId, SubmitError, TICK_INTERVAL,
 };
 
 use super::{
+    cost,
+    cpu::{Cpu, ThreadId},
+    disk_writer::{DiskWriter, Write},
     event_queue::{EventQueue, NEVER},
     host::{Host, Observation},
     transport::get_address,
-    workers::Workers,
+    workers::{WORKER_NICE_VALUES, Workers},
 };
 use crate::{faulty, record::Answer};
 
-/// Something that happens inside a process at a known time.
+/// Something that happens inside a process at a known time, or after some CPU time.
 pub enum Task {
-    Tick,
     Restart,
-    FinishJob(JobClass, Box<JobResult>),
+    FinishJob(usize, Box<JobResult>),
     /// A client's request. Its transactions have consecutive ids.
     Submit(SubmissionId, Vec<Bytes>),
+    QueueSubmission(SubmissionId, Arc<VerifiedTransaction>),
+    StartSyncs(u32),
+    FinishSyncs,
 }
 
-struct UnsyncedWrite {
-    ticket: WriteTicket,
-    records: Vec<Record>,
-    write_time: Timestamp,
-    is_urgent: bool,
+/// The threads of `surge node`.
+struct Threads {
+    event_loop: ThreadId,
+    network: ThreadId,
+    disk: ThreadId,
+    store: ThreadId,
+    api: ThreadId,
+    workers: Vec<ThreadId>,
 }
 
 /// Everything that is lost when a node is killed, except its connections.
 pub struct Process {
     pub machine: Box<dyn StateMachine>,
     pub tasks: EventQueue<Task>,
+    pub cpu: Cpu<Task>,
+    threads: Threads,
     workers: Workers,
-    unsynced_writes: VecDeque<UnsyncedWrite>,
-    last_sync_end: Timestamp,
-    /// When the next sync ends.
-    sync_deadline: Timestamp,
+    disk_writer: DiskWriter,
+    has_new_signing_record: bool,
+    next_tick_time: Timestamp,
+    /// The events that wait for the state machine, besides those of the transport.
+    inputs: VecDeque<(Timestamp, Event)>,
 }
 
 impl Process {
-    /// Returns when the sync that `write` asks for ends. One sync runs at a time.
-    fn compute_sync_end(&self, write: &UnsyncedWrite, sync_duration: Duration) -> Timestamp {
-        let interval = get_sync_interval(write.is_urgent).max(sync_duration);
-        (write.write_time + sync_duration).max(self.last_sync_end + interval)
+    fn new(now: Timestamp, core_count: f64, machine: Box<dyn StateMachine>) -> Self {
+        let mut cpu = Cpu::new(now, core_count);
+        Self {
+            machine,
+            tasks: EventQueue::default(),
+            threads: Threads {
+                event_loop: cpu.add_thread(0),
+                network: cpu.add_thread(0),
+                disk: cpu.add_thread(0),
+                store: cpu.add_thread(10),
+                api: cpu.add_thread(5),
+                workers: WORKER_NICE_VALUES.map(|nice| cpu.add_thread(nice)).into(),
+            },
+            cpu,
+            workers: Workers::default(),
+            disk_writer: DiskWriter::default(),
+            has_new_signing_record: false,
+            next_tick_time: now,
+            inputs: VecDeque::new(),
+        }
     }
 
-    pub fn get_next_time(&self) -> Timestamp {
-        self.tasks.get_next_time().min(self.sync_deadline)
+    /// Returns when [`Host::step_process`] is due, if the transport has an event at `message_time`.
+    pub fn get_next_time(&self, message_time: Timestamp) -> Timestamp {
+        let event_time = match self.cpu.is_busy(self.threads.event_loop) {
+            true => NEVER,
+            false => message_time
+                .min(self.next_tick_time)
+                .min(self.get_input_time()),
+        };
+        event_time
+            .min(self.tasks.get_next_time())
+            .min(self.cpu.get_next_time())
+            .min(self.disk_writer.get_next_time())
+    }
+
+    fn get_input_time(&self) -> Timestamp {
+        self.inputs.front().map_or(NEVER, |(time, _)| *time)
+    }
+
+    fn start_write_group(&mut self, now: Timestamp) {
+        let (group, threads) = (self.disk_writer.start_group(now), &self.threads);
+        let cpu_time = group.cpu_time + cost::SYNC * group.sync_count;
+        let task = Task::StartSyncs(group.sync_count);
+        self.cpu.add_task(now, threads.disk, cpu_time, Some(task));
+        let maintenance_time = group.cpu_time * cost::STORE_MAINTENANCE_FACTOR;
+        self.cpu
+            .add_task(now, threads.store, maintenance_time, None);
     }
 }
 
@@ -94,21 +145,10 @@ impl Host<'_> {
             self.signing_record.clone(),
             self.read_clock(),
         );
-        let mut tasks = EventQueue::default();
-        tasks.push(self.now, Task::Tick);
-        self.process = Some(Process {
-            machine: faulty::wrap_node(
-                node,
-                config.clone(),
-                keys.clone(),
-                plan.list_wrapper_faults(self.index),
-            ),
-            tasks,
-            workers: Workers::default(),
-            unsynced_writes: VecDeque::new(),
-            last_sync_end: self.now,
-            sync_deadline: NEVER,
-        });
+        let faults = plan.list_wrapper_faults(self.index);
+        let machine = faulty::wrap_node(node, config.clone(), keys.clone(), faults);
+        let core_count = self.world.get_core_count(self.now, self.index);
+        self.process = Some(Box::new(Process::new(self.now, core_count, machine)));
         self.observations.push((self.now, Observation::Started));
     }
 
@@ -118,8 +158,8 @@ impl Host<'_> {
         let Some(process) = self.process.take() else {
             return;
         };
-        let surviving_count = self.rng.random_range(0..=process.unsynced_writes.len());
-        for write in process.unsynced_writes.into_iter().take(surviving_count) {
+        let surviving_count = self.rng.random_range(0..=process.disk_writer.writes.len());
+        for write in process.disk_writer.writes.into_iter().take(surviving_count) {
             self.persist_records(write.records);
         }
         self.transport.reset();
@@ -131,35 +171,87 @@ impl Host<'_> {
         let Some(process) = &mut self.process else {
             return;
         };
-        if process.sync_deadline <= self.now {
-            return self.finish_sync();
-        }
-        if let Some(event) = self.transport.poll_event(self.now) {
-            return self.dispatch_event(event);
-        }
-        match process.tasks.pop_due(self.now) {
-            Some(Task::Tick) => {
-                let elapsed_us =
-                    (self.now + self.clock_offset).0 % TICK_INTERVAL.as_micros() as u64;
-                process.tasks.push(
-                    self.now + TICK_INTERVAL - Duration::from_micros(elapsed_us),
-                    Task::Tick,
-                );
-                let uplink_queue_bytes = self.transport.handle_tick(self.now);
-                self.dispatch_event(Event::Tick { uplink_queue_bytes });
+        if process.cpu.get_next_time() <= self.now {
+            if let Some(task) = process.cpu.finish_task() {
+                self.run_task(task);
             }
-            Some(Task::Restart) => {
+        } else if let Some(task) = process.tasks.pop_due(self.now) {
+            self.run_task(task);
+        } else if process.disk_writer.get_next_time() <= self.now {
+            process.start_write_group(self.now);
+        } else if let Some(event) = self.poll_event() {
+            self.dispatch_event(event);
+        }
+    }
+
+    /// Returns the next event in the order of the production driver's event loop.
+    fn poll_event(&mut self) -> Option<Event> {
+        let elapsed_us = self.read_clock().0 % TICK_INTERVAL.as_micros() as u64;
+        let process = self.process.as_mut()?;
+        if process.next_tick_time <= self.now {
+            process.next_tick_time = self.now + TICK_INTERVAL - Duration::from_micros(elapsed_us);
+            let counters = &self.transport.counters;
+            let total_bytes = counters.sent_ip_bytes + counters.received_ip_bytes;
+            let new_bytes =
+                total_bytes.saturating_sub(mem::replace(&mut self.charged_ip_bytes, total_bytes));
+            let cpu_time = cost::TRANSFER_BYTE * new_bytes as u32;
+            process
+                .cpu
+                .add_task(self.now, process.threads.network, cpu_time, None);
+            let uplink_queue_bytes = self.transport.handle_tick(self.now);
+            Some(Event::Tick { uplink_queue_bytes })
+        } else if process.get_input_time() < self.transport.get_next_event_time() {
+            Some(process.inputs.pop_front()?.1)
+        } else {
+            self.transport.poll_event(self.now)
+        }
+    }
+
+    fn run_task(&mut self, task: Task) {
+        let Some(process) = &mut self.process else {
+            return;
+        };
+        match task {
+            Task::Restart => {
                 self.kill_process();
                 self.start_process();
             }
-            Some(Task::FinishJob(class, result)) => {
-                process.workers.finish_job(class);
-                self.dispatch_event(Event::JobFinished(*result));
+            Task::FinishJob(worker, result) => {
+                process.workers.finish_job(worker);
+                process
+                    .inputs
+                    .push_back((self.now, Event::JobFinished(*result)));
+                self.start_jobs();
             }
-            Some(Task::Submit(first_id, transactions)) => {
-                self.submit_transactions(first_id, &transactions)
+            Task::Submit(first_id, transactions) => {
+                self.verify_submissions(first_id, &transactions)
             }
-            None => {}
+            Task::QueueSubmission(id, transaction) => {
+                // The whole load comes from one client, as in a run of processes.
+                let client = ClientKey(0);
+                process.inputs.push_back((
+                    self.now,
+                    Event::Submit {
+                        id,
+                        client,
+                        transaction,
+                    },
+                ));
+            }
+            Task::StartSyncs(sync_count) => {
+                let duration = self.world.get_sync_duration(self.now, self.index) * sync_count;
+                process.tasks.push(self.now + duration, Task::FinishSyncs);
+            }
+            Task::FinishSyncs => {
+                let writes = process.disk_writer.finish_group();
+                let event = writes
+                    .last()
+                    .map(|write| (self.now, Event::Written(write.ticket)));
+                process.inputs.extend(event);
+                for write in writes {
+                    self.persist_records(write.records);
+                }
+            }
         }
     }
 
@@ -184,20 +276,37 @@ impl Host<'_> {
         let Some(mut process) = self.process.take() else {
             return;
         };
+        let mut cpu_time = cost::estimate_event_cost(&event);
         process.machine.handle_event(clock_time, event);
         while let Some(output) = process.machine.poll_output() {
+            if matches!(output, Output::Send { .. }) {
+                cpu_time += cost::SEND_MESSAGE;
+            }
             self.handle_output(&mut process, output);
         }
-        while let Some(job) = process.workers.start_job() {
-            let (class, estimated_cost) = (job.class, job.cost);
-            let result = self.world.jobs.run_job(self.now, job, &self.disk);
-            let cost = estimated_cost.max(result.get_known_work());
-            let finish_time = self.now + cost * self.world.settings.job_cost_factor;
-            process
-                .tasks
-                .push(finish_time, Task::FinishJob(class, Box::new(result)));
-        }
+        process
+            .cpu
+            .add_task(self.now, process.threads.event_loop, cpu_time, None);
         self.process = Some(process);
+        self.start_jobs();
+    }
+
+    fn start_jobs(&mut self) {
+        let Some(process) = &mut self.process else {
+            return;
+        };
+        while let Some((worker, job)) = process.workers.start_job() {
+            let estimated_cost = job.cost;
+            let result = self.world.jobs.run_job(self.now, job, &self.disk);
+            let cpu_time = cost::CONTEXT_SWITCH + estimated_cost.max(result.get_known_work());
+            let task = Task::FinishJob(worker, Box::new(result));
+            process.cpu.add_task(
+                self.now,
+                process.threads.workers[worker],
+                cpu_time,
+                Some(task),
+            );
+        }
     }
 
     fn handle_output(&mut self, process: &mut Process, output: Output) {
@@ -223,19 +332,16 @@ impl Host<'_> {
                 ticket,
                 records,
                 is_urgent,
-            } => {
-                let write = UnsyncedWrite {
-                    ticket,
-                    records,
-                    write_time: self.now,
-                    is_urgent,
-                };
-                let deadline =
-                    process.compute_sync_end(&write, self.world.settings.disk_sync_duration);
-                process.sync_deadline = process.sync_deadline.min(deadline);
-                process.unsynced_writes.push_back(write);
+            } => process.disk_writer.push_write(Write {
+                ticket,
+                records,
+                is_urgent,
+                has_signing_record: mem::take(&mut process.has_new_signing_record),
+            }),
+            Output::WriteSigningRecord(record) => {
+                self.signing_record = record;
+                process.has_new_signing_record = true;
             }
-            Output::WriteSigningRecord(record) => self.signing_record = record,
             Output::SubmitResult { id, result } => self.answer_submission(id, result),
             Output::Restart => process.tasks.push(self.now, Task::Restart),
             Output::Notify(notification) => self.handle_notification(notification),
@@ -269,32 +375,6 @@ impl Host<'_> {
         }
     }
 
-    /// Makes the writes durable that were issued before the sync that ends now began.
-    fn finish_sync(&mut self) {
-        let Some(process) = &mut self.process else {
-            return;
-        };
-        let sync_start_time = self.now - self.world.settings.disk_sync_duration;
-        let synced_count = process
-            .unsynced_writes
-            .partition_point(|write| write.write_time <= sync_start_time);
-        let writes: Vec<_> = process.unsynced_writes.drain(..synced_count).collect();
-        process.last_sync_end = self.now;
-        process.sync_deadline = process
-            .unsynced_writes
-            .iter()
-            .map(|write| process.compute_sync_end(write, self.world.settings.disk_sync_duration))
-            .min()
-            .unwrap_or(NEVER);
-        let Some(ticket) = writes.last().map(|write| write.ticket) else {
-            return;
-        };
-        for write in writes {
-            self.persist_records(write.records);
-        }
-        self.dispatch_event(Event::Written(ticket));
-    }
-
     fn persist_records(&mut self, records: Vec<Record>) {
         for record in records {
             if let Some(audit) = &mut self.audit {
@@ -304,19 +384,23 @@ impl Host<'_> {
         }
     }
 
-    /// The whole load comes from one client, as in a run of processes.
-    fn submit_transactions(&mut self, first_id: SubmissionId, transactions: &[Bytes]) {
-        for (result, id) in verify_transactions(transactions)
-            .into_iter()
-            .zip((first_id.0..).map(SubmissionId))
-        {
-            match result {
-                Ok(transaction) => self.dispatch_event(Event::Submit {
-                    id,
-                    client: ClientKey(0),
-                    transaction,
-                }),
-                Err(error) => self.answer_submission(id, Err(error.into())),
+    /// Runs the stateless checks on the API's thread.
+    fn verify_submissions(&mut self, first_id: SubmissionId, transactions: &[Bytes]) {
+        let ids = (first_id.0..).map(SubmissionId);
+        for (result, id) in verify_transactions(transactions).into_iter().zip(ids) {
+            match (result, &mut self.process) {
+                (Ok(transaction), Some(process)) => {
+                    let work = Duration::from_nanos(transaction.get_verification_work());
+                    let task = Some(Task::QueueSubmission(id, transaction));
+                    process.cpu.add_task(
+                        self.now,
+                        process.threads.api,
+                        cost::SERVE_SUBMISSION + work,
+                        task,
+                    );
+                }
+                (Ok(_), None) => {}
+                (Err(error), _) => self.answer_submission(id, Err(error.into())),
             }
         }
     }

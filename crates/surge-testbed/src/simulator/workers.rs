@@ -10,10 +10,10 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use surge_consensus::Timestamp;
 use surge_crypto::Hash32;
-use surge_protocol::{Job, JobClass, JobContext, JobResult, Store, votes::VoteCache};
+use surge_protocol::{Job, JobContext, JobResult, Store, votes::VoteCache};
 
-/// Workers for the classes without a worker of their own, as in the production driver.
-const SHARED_WORKER_COUNT: usize = 2;
+/// Of the block worker, the ledger worker and two shared workers, as in the production driver.
+pub const WORKER_NICE_VALUES: [i32; 4] = [0, 0, 5, 5];
 /// A result that no node has used for this long is evicted. A late node then computes it again.
 const RESULT_LIFETIME: Duration = Duration::from_secs(120);
 const SHARD_COUNT: usize = 64;
@@ -21,11 +21,9 @@ const SHARD_COUNT: usize = 64;
 /// The queued and running jobs of one process.
 #[derive(Default)]
 pub struct Workers {
-    /// One queue per [`JobClass`].
+    /// One queue per job class.
     queues: [VecDeque<Job>; 4],
-    /// For [`JobClass::Block`] and [`JobClass::Ledger`].
-    is_dedicated_worker_busy: [bool; 2],
-    busy_shared_worker_count: usize,
+    is_busy: [bool; 4],
 }
 
 impl Workers {
@@ -34,34 +32,17 @@ impl Workers {
     }
 
     /// Assigns the next job to a free worker, which stays busy until [`Self::finish_job`].
-    pub fn start_job(&mut self) -> Option<Job> {
-        let (dedicated_queues, shared_queues) = self
-            .queues
-            .split_at_mut(self.is_dedicated_worker_busy.len());
-        for (queue, is_busy) in dedicated_queues
-            .iter_mut()
-            .zip(&mut self.is_dedicated_worker_busy)
-        {
-            if !*is_busy && !queue.is_empty() {
-                *is_busy = true;
-                return queue.pop_front();
-            }
-        }
-        if self.busy_shared_worker_count == SHARED_WORKER_COUNT {
-            return None;
-        }
-        let job = shared_queues.iter_mut().find_map(VecDeque::pop_front)?;
-        self.busy_shared_worker_count += 1;
-        Some(job)
+    pub fn start_job(&mut self) -> Option<(usize, Job)> {
+        let assignments = [(0, 0), (1, 1), (2, 2), (3, 2), (2, 3), (3, 3)].into_iter();
+        let (worker, job) = assignments
+            .filter(|&(worker, _)| !self.is_busy[worker])
+            .find_map(|(worker, class)| Some((worker, self.queues[class].pop_front()?)))?;
+        self.is_busy[worker] = true;
+        Some((worker, job))
     }
 
-    pub fn finish_job(&mut self, class: JobClass) {
-        match class {
-            JobClass::Block | JobClass::Ledger => {
-                self.is_dedicated_worker_busy[class as usize] = false
-            }
-            JobClass::Lane | JobClass::Background => self.busy_shared_worker_count -= 1,
-        }
+    pub fn finish_job(&mut self, worker: usize) {
+        self.is_busy[worker] = false;
     }
 }
 

@@ -79,6 +79,30 @@ impl<'a> World<'a> {
             .filter(move |fault| (fault.start_ms..fault.end_ms).contains(&run_time))
     }
 
+    fn iter_node_faults(&self, now: Timestamp, node: usize) -> impl Iterator<Item = &FaultRecord> {
+        self.iter_active_faults(now)
+            .filter(move |fault| fault.nodes.binary_search(&node).is_ok())
+    }
+
+    /// Returns the cores that the process of `node` can use at `now`.
+    pub fn get_core_count(&self, now: Timestamp, node: usize) -> f64 {
+        let get_limit = |fault: &FaultRecord| match fault.kind {
+            FaultKind::Pause => Some(0.0),
+            _ => fault.core_count,
+        };
+        let limits = self.iter_node_faults(now, node).filter_map(get_limit);
+        limits.fold(self.plan.scenario.network.cores_per_node, f64::min)
+    }
+
+    /// Returns the duration of an `fsync` that `node` starts at `now`.
+    pub fn get_sync_duration(&self, now: Timestamp, node: usize) -> Duration {
+        let delays_ms = self
+            .iter_node_faults(now, node)
+            .filter_map(|fault| fault.sync_ms);
+        Duration::from_secs_f64(self.plan.scenario.network.disk_sync_ms / 1e3)
+            + Duration::from_millis(delays_ms.max().unwrap_or(0))
+    }
+
     /// If `receiver` cannot receive from `sender` at `now`, returns when the causes end.
     pub fn get_outage_end(
         &self,

@@ -142,6 +142,8 @@ impl RunRecord {
             start_ms,
             end_ms,
             skew_ms: 0,
+            core_count: None,
+            sync_ms: None,
             seed: 0,
         });
     }

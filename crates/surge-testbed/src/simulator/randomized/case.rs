@@ -86,6 +86,14 @@ impl Case {
             .map(|fault| (fault.at_s + fault.duration_s) as u32);
         let probe_start_s = end_times_s.fold(*load_period_s.end(), u32::max) + PROBE_DELAY_S;
         let load = generator.generate_load(stakes.len() as u32, &load_period_s, probe_start_s);
+        network.insert(
+            "cores_per_node".into(),
+            generator.choose(&[4.0, 4.0, 1.0, 0.25]).into(),
+        );
+        network.insert(
+            "disk_sync_ms".into(),
+            generator.choose(&[1, 10, 100]).into(),
+        );
         let scenario = toml! {
             seed = seed
             drain_timeout_s = DRAIN_TIMEOUT_S
@@ -334,8 +342,6 @@ impl Generator {
         Settings {
             thread_count: Some(std::num::NonZeroUsize::MIN),
             shares_job_results: self.0.random_bool(0.85),
-            job_cost_factor: self.choose(&[1, 1, 5, 25]),
-            disk_sync_duration: Duration::from_millis(self.choose(&[1, 10, 150])),
             max_clock_offset: Duration::from_millis(self.choose(&[1, 20, 200])),
             ..Settings::default()
         }
