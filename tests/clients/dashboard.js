@@ -68,7 +68,7 @@ await testDashboard(async ({ page, waitForText, submitForm, expectLookup, saveSc
 
   await expectLookup(transactionId, /confirmed.*1,234.000000 ada/);
   await suspendNode();
-  await waitForText("#result", /This result is stale.*confirmed.*1,234.000000 ada/, 15_000);
+  await waitForText("#result", /This result is stale.*confirmed.*1,234.000000 ada/s, 15_000);
   await waitForText("#sync", "disconnected", 15_000);
   await saveScreenshot("stale");
   await resumeNode();

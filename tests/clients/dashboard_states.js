@@ -26,7 +26,7 @@ await testDashboard(async ({ page, waitForText, submitForm, expectLookup, saveSc
   await setError(contentsPath, 410, "this node has pruned the transactions");
   await waitForText("#result", /confirmed.*Pruned: this node has pruned/);
   await setError(statusPath, 429, "this client has exceeded its rate limit");
-  await waitForText("#result", /This result is stale.*rate limit.*confirmed/);
+  await waitForText("#result", /This result is stale.*rate limit.*confirmed/s);
   await setResponse(statusPath, { status: "failed", final: false, ...inclusion });
   await waitForText("#result", /failed.*A rollback can still undo this/);
   await setResponse(statusPath, { status: "confirmed", ...inclusion });

@@ -80,7 +80,7 @@ mod tests {
             for command in commands {
                 let words = command
                     .split_whitespace()
-                    .take_while(|word| !["#", "2>", "&"].contains(word));
+                    .take_while(|word| !["#", "2>", "&", "&&"].contains(word));
                 if let Err(error) = super::Arguments::try_parse_from(words) {
                     panic!("{command}\n{error}");
                 }

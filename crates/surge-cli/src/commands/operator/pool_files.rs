@@ -219,7 +219,7 @@ impl PoolSecrets {
             self.keys.operational_certificate.counter < pool.operational_certificate_counter;
         ensure!(
             !(is_revoked && self.has_other_vrf_key(pool)),
-            "pool {} has replaced the keys in {}; use the key file of its node",
+            "pool {} forges with newer keys than those in {}; use the key file of its node, or run `surge pool recover` again",
             pool.id,
             self.keys_file.display()
         );

@@ -58,6 +58,7 @@ fn register_and_rotate_voting_key(network: &Network) {
         "transaction sign --dir mixed register.json",
         "mixed/stake.skey is the wrong key",
     );
+    network.run(&format!("pool recover --dir mixed {GENESIS}"));
     let effects = sign_and_submit(network, "register.json");
     let account = network.run("key stake-address --stake-key cold/stake.skey");
     for expected in [
@@ -136,10 +137,14 @@ fn an_offline_pool_registers_rotates_its_keys_and_withdraws() {
     // The pool has a third of the stake, so this needs its rotated voting key.
     wait_for_confirmation(&network);
 
-    network.run(&format!("pool recover --dir cold {GENESIS}"));
     assert_refusal(
         &network,
-        &format!("pool schedule --dir cold {GENESIS}"),
+        &format!("pool update --dir mixed {TERMS} {FAUCET}"),
+        "forges with newer keys",
+    );
+    assert_refusal(
+        &network,
+        &format!("pool schedule --dir mixed {GENESIS}"),
         "the VRF key in keys.json",
     );
     withdraw_rewards(&network, &account);

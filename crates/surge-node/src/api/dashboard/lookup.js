@@ -152,13 +152,15 @@ async function describeAddress(address, page) {
   const { tip, synced } = await fetchJson("v1/status");
   const fetchAtTip = (path) => fetchOnce(path, fetchJson, `${tip.hash} ${synced}`);
   const outputs = await fetchAtTip(`api/v0/addresses/${address}/utxos?order=desc&count=${PAGE_SIZE}&page=${page}`);
-  const summary = address.startsWith("stake")
-    ? fetchAtTip(`v1/accounts/${address}`).catch(ignoreAbsence).then(describeAccount)
-    : fetchAtTip(`api/v0/addresses/${address}`).then(describeBalance);
+  const isAccount = address.startsWith("stake");
+  const summaryPath = `${isAccount ? "v1/accounts" : "api/v0/addresses"}/${address}`;
+  const summary = isAccount ? fetchAtTip(summaryPath).catch(ignoreAbsence).then(describeAccount) : fetchAtTip(summaryPath).then(describeBalance);
+  // A balance that was shown stays, as a stale result. One that never arrived must not hide the outputs.
+  const handleError = (error) => (cache.has(summaryPath) ? Promise.reject(error) : describeMissingData(error));
   return [
     createElement("h2", {}, "Address"),
     createCode(address),
-    ...(await summary),
+    ...(await summary.catch(handleError)),
     createHeading("Unspent outputs, newest first"),
     createOutputList(outputs, (output) => createLink(output.tx_hash, createCode(`${output.tx_hash}#${output.output_index}`))),
     createPager(address, page, outputs.length === PAGE_SIZE),
