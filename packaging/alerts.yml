@@ -13,11 +13,17 @@ groups:
         for: 2m
         labels: { severity: critical }
         annotations:
-          summary: The node is not synced, so it does not forge, vote or admit transactions.
+          summary: The node is not synced, so clients must use another. surge_problem names the cause.
       - alert: SurgeProblem
-        expr: surge_problem == 1
+        expr: surge_problem{cause!~"catching_up|lagging|restart_required|reload_failed|certificate_not_loaded"} == 1
         for: 30s
         labels: { severity: critical }
+        annotations:
+          summary: "The node reports the problem {{ $labels.cause }}. `surge query status` describes it."
+      - alert: SurgeMinorProblem
+        expr: surge_problem{cause=~"catching_up|lagging|restart_required|reload_failed|certificate_not_loaded"} == 1
+        for: 1m
+        labels: { severity: warning }
         annotations:
           summary: "The node reports the problem {{ $labels.cause }}. `surge query status` describes it."
       - alert: SurgeBlocksLost
@@ -41,7 +47,7 @@ groups:
         for: 5m
         labels: { severity: critical }
         annotations:
-          summary: Confirmation has paused. Less than 75% of stake is connected and voting.
+          summary: Confirmation has paused. surge_problem names the cause.
       - alert: SurgeLaneWithoutQuorum
         expr: increase(surge_ebs_announced_total[2m]) > 5 and increase(surge_ebs_certified_total[2m]) == 0
         for: 1m
@@ -49,7 +55,7 @@ groups:
         annotations:
           summary: Endorser blocks are announced, but none is certified.
       - alert: SurgeFewPeers
-        expr: sum without (role) (surge_mesh_peers) < 4
+        expr: sum without (role) (surge_mesh_peers) < 4 unless surge_behind_relays == 1
         for: 5m
         labels: { severity: warning }
         annotations:

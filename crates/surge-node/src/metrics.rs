@@ -154,6 +154,13 @@ impl Metrics {
         *self.protocol.lock() = samples;
     }
 
+    /// Replaces the samples of the state machine's readiness, which are stale while it is stalled.
+    pub(crate) fn set_readiness(&self, readiness: &surge_protocol::Readiness) {
+        let mut samples = self.protocol.lock();
+        samples.retain(|sample| !matches!(sample.name, "synced" | "problem"));
+        samples.extend(readiness.list_metrics());
+    }
+
     pub(crate) fn add_peer(&self, peer: PeerId, info: PeerInfo) {
         self.peers.lock().insert(peer, info);
     }

@@ -100,6 +100,16 @@ pub enum Problem {
     DuplicateNodeKey,
     #[error("a node that this one dialed has another genesis, or no wire version in common")]
     IncompatiblePeer,
+    #[error(
+        "the last reload has changed nothing, because the configuration or keys_file is invalid; the log has the error"
+    )]
+    ReloadFailed,
+    #[error(
+        "the last reload has kept the previous pool keys, because the operational certificate in keys_file covers KES periods {first} to {last}, but the current one is {current}; install one that covers it, and reload"
+    )]
+    CertificateNotLoaded { first: u64, last: u64, current: u64 },
+    #[error("the last reload has not applied {0}, which only a restart does")]
+    RestartRequired(String),
 }
 
 impl Problem {

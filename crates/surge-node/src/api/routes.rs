@@ -103,6 +103,9 @@ async fn get_readiness(State(state): SharedState) -> ApiResult<Json<Value>> {
 /// Returns the node's metrics in the Prometheus text format.
 #[utoipa::path(get, path = "/metrics", tag = "operations", responses((status = 200, body = String)))]
 async fn get_metrics(State(state): SharedState) -> impl IntoResponse {
+    state
+        .metrics
+        .set_readiness(&super::v1::node::read_readiness(&state));
     (
         [(header::CONTENT_TYPE, "text/plain; version=0.0.4")],
         state.metrics.encode(),

@@ -1,14 +1,15 @@
 //! Applies changes of the configuration, the pool's keys and DNS records to a running node.
 
-use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
+use serde_json::{Value, json};
 use surge_consensus::{ChainConfig, NodeKeys};
 use surge_crypto::{ed25519, kes};
-use surge_protocol::Event;
+use surge_protocol::{Event, Problem};
 use tokio::{signal::unix::Signal, sync::watch, task::block_in_place};
 
 use super::{Input, Shared, settings::Resolver};
-use crate::{NodeConfig, NodeError, api::ApiConfig, files, metrics::Metrics};
+use crate::{NodeConfig, NodeError, api::ApiConfig, files, get_time, metrics::Metrics};
 
 /// Names are resolved this often, which covers both failures and changed records.
 const RESOLVE_INTERVAL: Duration = Duration::from_secs(15);
@@ -24,19 +25,37 @@ pub struct Reloader {
 }
 
 impl Reloader {
+    /// Reports what a reload has not applied as problems, until the next reload.
     pub(super) async fn run(mut self, shared: Arc<Shared>, mut hangups: Signal) {
+        let send_problem = |problem: &Problem, is_present| {
+            let problem = problem.clone();
+            shared.send_input(Input::Event(Event::HostProblem {
+                problem,
+                is_present,
+            }));
+        };
+        let mut problems = Vec::new();
         loop {
             if tokio::time::timeout(RESOLVE_INTERVAL, hangups.recv())
                 .await
                 .is_ok()
             {
-                match block_in_place(|| self.reload_files(&shared)) {
-                    Ok(()) => {
-                        tracing::info!("reloaded the pool keys, API tokens and peer addresses")
-                    }
-                    Err(error) => tracing::error!(%error, "cannot reload; nothing has changed"),
+                problems
+                    .iter()
+                    .for_each(|problem| send_problem(problem, false));
+                problems = block_in_place(|| self.reload_files(&shared)).unwrap_or_else(|error| {
+                    // The error may quote an API token, so the status omits it.
+                    tracing::error!(%error, "cannot reload; nothing has changed");
+                    vec![Problem::ReloadFailed]
+                });
+                if problems.is_empty() {
+                    tracing::info!("reloaded the pool keys, API tokens and peer addresses");
                 }
             }
+            // A state machine that has restarted after a clock step has forgotten them.
+            problems
+                .iter()
+                .for_each(|problem| send_problem(problem, true));
             let addresses = block_in_place(|| {
                 self.resolver
                     .resolve_addresses(&self.config.peers, self.local_address)
@@ -45,23 +64,67 @@ impl Reloader {
         }
     }
 
-    fn reload_files(&mut self, shared: &Shared) -> Result<(), NodeError> {
+    fn reload_files(&mut self, shared: &Shared) -> Result<Vec<Problem>, NodeError> {
         let config = NodeConfig::load(&self.config_file)?;
         let keys = files::load_keys(&self.config.keys_file)?;
+        let mut unapplied = apply_config(&mut self.config, &config);
+        self.api_config.send_replace(self.config.api.clone());
+
+        let mut problems = Vec::new();
+        let is_pool = shared.metrics.kes_expiry_timestamp_seconds.get() != 0;
         if keys.node_key.public_key() != self.node_key {
-            return Err(NodeError::in_file(
-                &self.config.keys_file,
-                "a new node key requires a restart",
-            ));
+            unapplied.push("a keys_file with a new node key".into());
+        } else if let Some(pool) = &keys.pool {
+            let (certificate, slot) = (
+                &pool.operational_certificate,
+                self.chain.get_slot(get_time()),
+            );
+            if certificate.get_evolution(&self.chain, slot).is_ok() {
+                publish_kes_expiry(&shared.metrics, &self.chain, &keys);
+                shared.send_input(Input::Event(Event::PoolKeysReplaced(Box::new(
+                    pool.clone(),
+                ))));
+            } else {
+                problems.push(Problem::CertificateNotLoaded {
+                    first: certificate.start_period,
+                    last: (certificate.start_period)
+                        .saturating_add(u64::from(kes::PERIOD_COUNT) - 1),
+                    current: self.chain.get_kes_period(slot),
+                });
+            }
+        } else if is_pool {
+            unapplied.push("a keys_file without pool keys".into());
         }
-        publish_kes_expiry(&shared.metrics, &self.chain, &keys);
-        if let Some(pool) = keys.pool {
-            shared.send_input(Input::Event(Event::PoolKeysReplaced(Box::new(pool))));
+        if !unapplied.is_empty() {
+            problems.push(Problem::RestartRequired(unapplied.join(", ")));
         }
-        self.api_config.send_replace(config.api);
-        self.config.peers = config.peers;
-        Ok(())
+        Ok(problems)
     }
+}
+
+/// Copies the reloadable settings of `new` to `running`. Returns the keys that still differ.
+fn apply_config(running: &mut NodeConfig, new: &NodeConfig) -> Vec<String> {
+    running.api = ApiConfig {
+        listen_address: running.api.listen_address,
+        ..new.api.clone()
+    };
+    let peers = &mut running.peers;
+    peers.public_address = new.peers.public_address.clone();
+    peers.bootstrap_addresses = new.peers.bootstrap_addresses.clone();
+    if peers.relay_addresses.is_empty() == new.peers.relay_addresses.is_empty() {
+        peers.relay_addresses = new.peers.relay_addresses.clone();
+    }
+    list_differing_keys("", &json!(running), &json!(new))
+}
+
+fn list_differing_keys(path: &str, left: &Value, right: &Value) -> Vec<String> {
+    let (Some(left_table), Some(right_table)) = (left.as_object(), right.as_object()) else {
+        return Vec::from_iter((left != right).then(|| path.trim_start_matches('.').to_owned()));
+    };
+    BTreeSet::from_iter(left_table.keys().chain(right_table.keys()))
+        .into_iter()
+        .flat_map(|key| list_differing_keys(&format!("{path}.{key}"), &left[key], &right[key]))
+        .collect()
 }
 
 pub fn publish_kes_expiry(metrics: &Metrics, chain: &ChainConfig, keys: &NodeKeys) {

@@ -21,17 +21,17 @@ pub(super) struct Candidate {
 }
 
 /// Lists the oldest unexecuted and the oldest unadopted ancestors of each of `targets` above
-/// `skipped_height`, parents before children. With one window, adoption would wait for execution.
+/// `snapshot_height`, parents before children. With one window, adoption would wait for execution.
 pub(super) fn list_candidates(
     tree: &BlockTree,
     targets: impl Iterator<Item = BlockHash>,
-    skipped_height: Height,
+    snapshot_height: Height,
 ) -> Vec<Candidate> {
     let (mut candidates, mut visited) = (Vec::new(), BTreeSet::new());
     for target in targets {
         let unexecuted = Vec::from_iter(tree.iter_ancestry(&target).zip(0..).take_while(
             |(header, _)| {
-                header.height > skipped_height
+                header.height > snapshot_height
                     && tree.get_applied(&header.hash()).is_none()
                     && visited.insert(header.hash())
             },

@@ -319,7 +319,7 @@ impl Chain {
     }
 
     /// Starts the validation of every block that is ready. Returns the demand if it may have changed.
-    pub fn advance(
+    pub fn update_demand(
         &mut self,
         effects: &mut Effects,
         diffusion: &Diffusion,
@@ -332,7 +332,7 @@ impl Chain {
         if !self.tree.contains(&self.adopted_tip) {
             self.select_chain(effects);
         }
-        let skipped_height = match self.replay_mode {
+        let snapshot_height = match self.replay_mode {
             ReplayMode::Paused => return Some(Demand::default()),
             ReplayMode::AwaitingSnapshot {
                 height,
@@ -362,7 +362,7 @@ impl Chain {
             .chain([base])
             .chain(self.list_nominee_targets())
             .chain(self.header_sync.iter_horizon_blocks());
-        let candidates = adoption::list_candidates(&self.tree, targets, skipped_height);
+        let candidates = adoption::list_candidates(&self.tree, targets, snapshot_height);
         let bodies = self.advance_adoption(effects, diffusion, &candidates);
         Some(Demand {
             bodies,

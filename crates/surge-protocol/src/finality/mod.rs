@@ -146,6 +146,12 @@ impl Finality {
             .then_some(Problem::StateHashMismatch)
     }
 
+    /// Reports a cool-down until a quorum nominates a block again.
+    pub fn find_cool_down(&self) -> Option<Problem> {
+        let nomination_round = self.durable.state.nomination.map(|(round, _)| round);
+        (self.rounds.cool_down_round > nomination_round).then_some(Problem::CoolDown)
+    }
+
     /// Stores a verified `certificate`. It takes effect once it is durable.
     pub fn handle_certificate(
         &mut self,
@@ -193,7 +199,7 @@ impl Finality {
     }
 
     /// Votes in the current round and fetches missing certificates. `keys` is `None` for a relay
-    /// and while the node is not synced. `unexecuted_slots` has the slot of each adopted block
+    /// and while the node may not sign. `unexecuted_slots` has the slot of each adopted block
     /// after `view`.
     pub fn handle_tick(
         &mut self,

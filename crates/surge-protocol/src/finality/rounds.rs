@@ -30,6 +30,10 @@ pub(super) struct Rounds {
     /// The round of the newest certificate that the store or the signing record had at the start.
     stored_round: Round,
     pub cool_down_end_round: Round,
+    /// The link of `open_link`'s round with its nominee, if pools in a cool-down may omit that.
+    contested_link: Option<CheckpointLink>,
+    /// The newest round in which this pool, or enough stake to block a quorum, omitted the nominee.
+    pub cool_down_round: Option<Round>,
 }
 
 impl Rounds {
@@ -47,6 +51,8 @@ impl Rounds {
             unobserved_round: None,
             stored_round,
             cool_down_end_round,
+            contested_link: None,
+            cool_down_round: None,
         }
     }
 
@@ -61,8 +67,7 @@ impl Rounds {
         votes: &mut VotePool,
         keys: Option<&PoolKeys>,
     ) {
-        let open_link = self.open_link.map(|(link, _)| link);
-        let majority = open_link.filter(|&link| votes.has_majority(&VoteSubject::Checkpoint(link)));
+        let majority = self.count_votes(state, view, votes);
         for checkpoint in iter::once(state.justified).chain(majority.map(|link| link.target)) {
             if self.check_freshness(effects.now, checkpoint.round) {
                 self.record_evidence(checkpoint, view, unexecuted_slots.len() as Height);
@@ -78,13 +83,25 @@ impl Rounds {
         });
         if round > state.justified.round
             && !is_open
-            && let Some(link) = self.select_link(state, round, view, unexecuted_slots)
-            && let Some(committee) = get_committee(view, &link)
+            && let Some((ordinary_link, is_in_cool_down)) =
+                self.select_link(state, round, view, unexecuted_slots)
+            && let Some(committee) = get_committee(view, &ordinary_link)
         {
+            let mut link = ordinary_link;
+            if link.nominee.take_if(|_| is_in_cool_down).is_some() {
+                self.cool_down_round = Some(round);
+            }
+            // A cool-down splits the votes between two links with one target, and both are evidence.
+            let lacks_nomination =
+                (state.nomination).is_some_and(|(round, _)| round < state.justified.round);
+            self.contested_link = Some(ordinary_link)
+                .filter(|link| link.nominee.is_some() && (is_in_cool_down || lacks_nomination));
             self.open_link = Some((link, pool_id));
             let subject = VoteSubject::Checkpoint(link);
             let round_end = self.config.get_round_start(round + 1);
-            votes.open_subject(effects, subject, committee, round_end, round_end);
+            for subject in self.list_subjects() {
+                votes.open_subject(effects, subject, committee.clone(), round_end, round_end);
+            }
             if let Some(keys) = keys
                 && self.voter.try_record_vote(&link)
             {
@@ -133,6 +150,39 @@ impl Rounds {
         }
     }
 
+    fn list_subjects(&self) -> Vec<VoteSubject> {
+        let links = match self.contested_link {
+            Some(link) => vec![link, omit_nominee(link)],
+            None => Vec::from_iter(self.open_link.map(|(link, _)| link)),
+        };
+        links.into_iter().map(VoteSubject::Checkpoint).collect()
+    }
+
+    /// Detects other pools' cool-down. Returns the open link once a majority has voted for its target.
+    fn count_votes(
+        &mut self,
+        state: &FinalityState,
+        view: &ChainView,
+        votes: &VotePool,
+    ) -> Option<CheckpointLink> {
+        let (link, _) = self.open_link?;
+        let (committee, round) = (get_committee(view, &link)?, link.target.round);
+        if self.contested_link.is_some() && self.cool_down_round < Some(round) {
+            let subject = VoteSubject::Checkpoint(omit_nominee(link));
+            let is_certified = state.justified.round == round
+                && (state.nomination).is_some_and(|(nomination_round, _)| nomination_round < round);
+            let other_stake =
+                committee.total_stake() - votes.count_voted_stake([subject], &committee);
+            if is_certified || other_stake < committee.quorum_stake() {
+                self.cool_down_round = Some(round);
+            }
+        }
+        let has_new_majority = self.evidence_round < Some(round)
+            && votes.count_voted_stake(self.list_subjects(), &committee)
+                > committee.total_stake() / 2;
+        has_new_majority.then_some(link)
+    }
+
     /// Returns whether `round` began after the node's start, and before the node had its votes.
     /// The genesis stands in for the votes of round 0.
     fn check_freshness(&mut self, now: Timestamp, round: Round) -> bool {
@@ -168,13 +218,14 @@ impl Rounds {
         }
     }
 
+    /// Returns the link of a pool that is in no cool-down, and whether this pool is in one.
     fn select_link(
         &self,
         state: &FinalityState,
         round: Round,
         view: &ChainView,
         unexecuted_slots: &[Slot],
-    ) -> Option<CheckpointLink> {
+    ) -> Option<(CheckpointLink, bool)> {
         let config = &self.config;
         let round_slot = config.get_slot(config.get_round_start(round));
         let cutoff_slot =
@@ -184,7 +235,7 @@ impl Rounds {
             view.confirmed.height + slots.filter(|&&slot| slot <= cutoff_slot).count() as Height;
         let blocks = iter::once(&view.confirmed).chain(&view.unconfirmed).rev();
         let chain = blocks.map(|block| Checkpoint::from_block(block, round));
-        let mut link = state.select_link(chain, |checkpoint| {
+        let link = state.select_link(chain, |checkpoint| {
             config.is_deep(checkpoint.height, cutoff_height)
                 && checkpoint.snapshot_index <= get_max_snapshot_index(view)
         })?;
@@ -193,7 +244,13 @@ impl Rounds {
         let end_height = state.justified.height + config.consensus.security_parameter;
         let is_in_cool_down = self.cool_down_end_round > 0
             && (round < self.cool_down_end_round || cutoff_height < end_height);
-        link.nominee.take_if(|_| is_in_cool_down);
-        Some(link)
+        Some((link, is_in_cool_down))
+    }
+}
+
+fn omit_nominee(link: CheckpointLink) -> CheckpointLink {
+    CheckpointLink {
+        nominee: None,
+        ..link
     }
 }

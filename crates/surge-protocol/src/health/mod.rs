@@ -131,20 +131,11 @@ impl Health {
     }
 
     pub fn collect_metrics(&self, readiness: &Readiness, metrics: &mut Vec<Metric>) {
+        metrics.extend(readiness.list_metrics());
         metrics.extend(list_metrics! {
-            /// Whether the node has caught up and a majority of stake shares its chain
-            synced: readiness.is_synced().into(),
             /// Whether the node connects only to its relays
             behind_relays: self.is_behind_relays.into(),
         });
-        metrics.extend(readiness.problems().iter().map(|problem| {
-            Metric::new(
-                "problem",
-                "A cause for which the node does not do its job",
-                1,
-            )
-            .with_label("cause", problem.get_cause())
-        }));
     }
 
     fn find_isolation_cause(&self, now: Timestamp) -> IsolationCause {

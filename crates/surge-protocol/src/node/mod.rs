@@ -152,6 +152,7 @@ impl Node {
             self.clock.find_problem(),
             self.finality.find_problem(self.chain.view()),
             self.sync.get_problem(),
+            self.finality.find_cool_down(),
             self.own_blocks.find_problem(effects.now),
             self.own_blocks
                 .find_future_signature(&self.config, effects.now),

@@ -85,7 +85,8 @@ impl Node {
     fn advance_validation(&mut self) -> bool {
         let (effects, diffusion) = (&mut self.effects, &self.diffusion);
         let updates = [
-            self.chain.advance(effects, diffusion, &self.endorsement),
+            self.chain
+                .update_demand(effects, diffusion, &self.endorsement),
             self.sync.snapshot.poll_demand(),
             self.endorsement
                 .advance(effects, diffusion, self.chain.is_tip_executed())
@@ -93,7 +94,7 @@ impl Node {
                     endorser_blocks,
                     ..Demand::default()
                 }),
-            self.sync.backfill.advance(effects, diffusion),
+            self.sync.backfill.update_demand(effects, diffusion),
         ];
         if updates.iter().all(Option::is_none) {
             return false;

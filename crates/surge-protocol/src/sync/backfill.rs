@@ -152,7 +152,11 @@ impl Backfill {
     }
 
     /// Returns the demand if it may have changed.
-    pub fn advance(&mut self, effects: &mut Effects, diffusion: &Diffusion) -> Option<Demand> {
+    pub fn update_demand(
+        &mut self,
+        effects: &mut Effects,
+        diffusion: &Diffusion,
+    ) -> Option<Demand> {
         if !mem::take(&mut self.needs_advance) {
             return None;
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use surge_ledger::TransactionError;
 
-use crate::{Problem, SubmitError};
+use crate::{Metric, Problem, SubmitError, metric::list_metrics};
 
 /// The node's problems, root causes first, and the permissions that they leave.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -90,6 +90,22 @@ impl Readiness {
         } else {
             SubmitError::ChainUnverified(error)
         }
+    }
+
+    pub fn list_metrics(&self) -> Vec<Metric> {
+        let mut metrics = Vec::from(list_metrics! {
+            /// Whether the node has caught up and a majority of stake shares its chain
+            synced: self.is_synced().into(),
+        });
+        metrics.extend(self.problems.iter().map(|problem| {
+            Metric::new(
+                "problem",
+                "A cause for which the node does not do its job",
+                1,
+            )
+            .with_label("cause", problem.get_cause())
+        }));
+        metrics
     }
 
     fn check_problems(&self, is_blocking: impl Fn(&Problem) -> bool) -> Result<(), Problem> {

@@ -54,7 +54,7 @@ pub(crate) struct SnapshotSync {
     /// The demand that [`Self::poll_demand`] has not returned yet.
     new_demand: Option<Demand>,
     has_demand: bool,
-    skipped_block_count: u64,
+    imported_block_count: u64,
     failure_count: u64,
 }
 
@@ -70,7 +70,7 @@ impl SnapshotSync {
             timeout_factor: 1,
             new_demand: None,
             has_demand: false,
-            skipped_block_count: 0,
+            imported_block_count: 0,
             failure_count: 0,
         }
     }
@@ -103,7 +103,7 @@ impl SnapshotSync {
             self.new_demand = Some(demand.unwrap_or_default());
         }
         if let Some(import) = &import {
-            self.skipped_block_count += import.blocks.len() as u64;
+            self.imported_block_count += import.blocks.len() as u64;
             self.timeout_factor = 1;
         }
         SnapshotStep {
@@ -140,7 +140,7 @@ impl SnapshotSync {
     pub(super) fn collect_metrics(&self, metrics: &mut Vec<Metric>) {
         metrics.extend(list_metrics! {
             /// Blocks confirmed through a snapshot
-            skipped_blocks_total: self.skipped_block_count,
+            skipped_blocks_total: self.imported_block_count,
             /// Snapshots that were invalid or did not arrive
             snapshot_failures_total: self.failure_count,
         });

@@ -189,8 +189,8 @@ impl Collector {
         self.start_certification(effects);
     }
 
-    pub fn has_majority(&self) -> bool {
-        self.tally.as_ref().is_some_and(Tally::has_majority)
+    pub fn get_verified_seats(&self) -> Option<&Bitmap> {
+        self.tally.as_ref().map(Tally::verified_seats)
     }
 
     pub fn has_certificate_from(&self, peer: &PeerId) -> bool {

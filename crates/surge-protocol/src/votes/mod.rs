@@ -182,11 +182,21 @@ impl VotePool {
         self.certificates.get(subject)
     }
 
-    /// Returns whether over half of all stake has voted on a subject that is still uncertified.
-    pub fn has_majority(&self, subject: &VoteSubject) -> bool {
-        self.collectors
-            .get(subject)
-            .is_some_and(Collector::has_majority)
+    /// Returns the stake with a verified vote on any of `subjects`, which share `committee`.
+    pub fn count_voted_stake(
+        &self,
+        subjects: impl IntoIterator<Item = VoteSubject>,
+        committee: &Committee,
+    ) -> Coin {
+        let mut voted_seats = surge_consensus::Bitmap::new(committee.seats().len());
+        (subjects.into_iter())
+            .filter_map(|subject| self.collectors.get(&subject)?.get_verified_seats())
+            .flat_map(|seats| seats.iter_ones())
+            .for_each(|seat| voted_seats.set(seat));
+        voted_seats
+            .iter_ones()
+            .map(|seat| committee.seats()[seat].stake)
+            .sum()
     }
 
     /// Returns the next unreported event.

@@ -47,8 +47,8 @@ impl Tally {
         has_quorum.then_some((&self.verified_votes, self.verified_stake))
     }
 
-    pub fn has_majority(&self) -> bool {
-        self.verified_stake > self.committee.total_stake() / 2
+    pub fn verified_seats(&self) -> &Bitmap {
+        &self.verified_seats
     }
 
     /// Queues the votes of seats without a verified vote. An unverified vote never displaces

@@ -257,14 +257,14 @@ impl Downloader {
                 );
             }
         }
-        let culprit = segments.iter_mut().find_map(|(hash, segment)| {
+        let invalid_segment = segments.iter_mut().find_map(|(hash, segment)| {
             let received = segment
                 .received
                 .take_if(|received| **hash == rejected.hash && received.bytes == rejected.bytes)?;
             segment.was_rejected = true;
             Some(received)
         });
-        let ReceivedSegment { sender, form, .. } = culprit?;
+        let ReceivedSegment { sender, form, .. } = invalid_segment?;
         for (_, segment) in segments {
             segment
                 .received
