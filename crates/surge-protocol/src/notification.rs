@@ -16,7 +16,7 @@ pub enum Notification {
     BranchChanged(Arc<BranchView>),
     /// The node's own pending transactions changed.
     PendingChanged(PendingChange),
-    /// The node's problems changed. It starts with [`Readiness::default`].
+    /// The node's problems changed. Also sent once at the start.
     ReadinessChanged(Readiness),
     /// The number of applied blocks that may lack bundles changed. It starts at 0.
     BackfillChanged { block_count: u64 },

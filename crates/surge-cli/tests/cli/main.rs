@@ -5,5 +5,6 @@ mod devnet;
 mod faults;
 mod hosts;
 mod pool_lifecycle;
+mod reload;
 mod retries;
 mod support;

@@ -18,6 +18,8 @@ pub(crate) struct DuplicateKeyDetector {
     node_key: ed25519::PublicKey,
     /// The time and `is_outbound` of the last such handshake. A node that dials itself sees both ends.
     unpaired_handshake: Option<(Timestamp, bool)>,
+    /// Whether the newest handshake of any kind had the node's own key.
+    is_own_key_newest: bool,
     dial_times: BTreeMap<PeerId, Timestamp>,
     symptom_count: u32,
     symptom_time: Timestamp,
@@ -28,6 +30,7 @@ impl DuplicateKeyDetector {
         Self {
             node_key,
             unpaired_handshake: None,
+            is_own_key_newest: false,
             dial_times: BTreeMap::new(),
             symptom_count: 0,
             symptom_time: Timestamp::default(),
@@ -35,7 +38,8 @@ impl DuplicateKeyDetector {
     }
 
     pub fn handle_connected(&mut self, now: Timestamp, peer: PeerId, info: &PeerInfo) {
-        if info.identity != self.node_key {
+        self.is_own_key_newest = info.identity == self.node_key;
+        if !self.is_own_key_newest {
             return self
                 .dial_times
                 .extend(info.is_outbound.then_some((peer, now)));
@@ -51,7 +55,7 @@ impl DuplicateKeyDetector {
     }
 
     /// `was_active` tells whether the peer was still in the mesh, so that this node did not close it.
-    /// A ready node counts nothing, so that a single peer cannot raise an alert.
+    /// A synced node with other outbound peers counts nothing, so that one peer cannot raise an alert.
     pub fn handle_disconnected(&mut self, effects: &Effects, peer: PeerId, was_active: bool) {
         let dial_time = self.dial_times.remove(&peer);
         if was_active
@@ -66,6 +70,11 @@ impl DuplicateKeyDetector {
 
     pub fn has_duplicate(&self, now: Timestamp) -> bool {
         self.symptom_count >= MIN_SYMPTOM_COUNT && now < self.symptom_time + STALL_DURATION
+    }
+
+    /// Returns whether the last node that this one reached has its key. It is not dialed again.
+    pub fn has_reached_duplicate(&self) -> bool {
+        self.is_own_key_newest && self.unpaired_handshake.is_some()
     }
 
     fn record_symptom(&mut self, now: Timestamp) {

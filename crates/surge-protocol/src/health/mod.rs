@@ -139,7 +139,7 @@ impl Health {
     }
 
     fn find_isolation_cause(&self, now: Timestamp) -> IsolationCause {
-        if self.duplicate_key.has_duplicate(now) {
+        if self.duplicate_key.has_duplicate(now) || self.duplicate_key.has_reached_duplicate() {
             IsolationCause::DuplicateNodeKey
         } else if self.host_problems.contains(&Problem::IncompatiblePeer) {
             IsolationCause::PeersIncompatible

@@ -99,6 +99,7 @@ impl Node {
             &recovered,
             view.clone(),
         );
+        effects.notify(Notification::ReadinessChanged(effects.readiness.clone()));
         effects.notify(Notification::ChainChanged(view.clone()));
         let mut mempool = Mempool::new(
             &mut effects,

@@ -76,7 +76,8 @@ impl SyncStatus {
         if self.problem.is_none() || has_grown || is_isolated || is_working {
             self.supplied_time = now;
         }
-        let is_starved = now >= self.supplied_time + effects.limits.sync.majority_claim_timeout;
+        let timeout = effects.limits.sync.majority_claim_timeout;
+        let is_starved = now >= self.supplied_time + timeout;
 
         let claims = Claims::collect(effects, peers, chain, finality);
         self.update_catch_up(effects, &claims, chain, finality);
@@ -93,14 +94,14 @@ impl SyncStatus {
             || !has_evidence && tip.height < finality.justified().height;
 
         self.problem = if !self.has_caught_up {
-            Some(if is_isolated && !self.is_only_pool(chain) {
-                Problem::NoPeers(IsolationCause::PeersUnreachable)
-            } else if is_starved {
-                (chain.find_history_problem()).unwrap_or(Problem::BlocksUnavailable(tip.height))
-            } else if is_isolated && !chain.is_restoring() {
-                chain.find_history_problem().unwrap_or(Problem::CatchingUp)
-            } else {
-                Problem::CatchingUp
+            let has_stalled = is_starved || now >= self.progress_time + timeout;
+            Some(match chain.find_history_problem() {
+                _ if is_isolated && !self.is_only_pool(chain) => {
+                    Problem::NoPeers(IsolationCause::PeersUnreachable)
+                }
+                Some(problem) if has_stalled => problem,
+                _ if is_starved => Problem::BlocksUnavailable(tip.height),
+                _ => Problem::CatchingUp,
             })
         } else if is_starved && (is_behind || is_lagging) {
             Some(Problem::BlocksWithheld(tip.height))

@@ -316,6 +316,11 @@ fn a_spent_input_is_asserted_only_with_evidence_of_the_majority() {
         node.submit_transaction(&conflicting),
         Err(SubmitError::Invalid(_))
     ));
+    node.set_problems([surge_protocol::Problem::Lagging]);
+    assert!(matches!(
+        node.submit_transaction(&conflicting),
+        Err(SubmitError::ExecutionPending(_))
+    ));
     node.set_problems([surge_protocol::Problem::NoMajorityEvidence]);
     assert!(matches!(
         node.submit_transaction(&conflicting),

@@ -44,7 +44,7 @@ pub struct Harness {
     /// Changes or drops each message of the scripted peer's data server.
     pub edit_reply: fn(Message) -> Option<Message>,
     pub sent_segment_count: usize,
-    peer: PeerId,
+    pub peer: PeerId,
     /// Serves the scripted peer's data.
     server: Diffusion,
     server_effects: Effects,

@@ -9,6 +9,7 @@ mod harness;
 mod health;
 mod malformed;
 mod nomination;
+mod readiness;
 mod repair;
 mod snapshot_sync;
 mod sync_status;

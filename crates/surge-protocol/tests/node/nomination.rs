@@ -1,7 +1,7 @@
 //! Fork choice and the cool-down after a withheld checkpoint certificate.
 
 use surge_consensus::*;
-use surge_protocol::ChainPoint;
+use surge_protocol::{ChainPoint, Problem};
 
 use crate::{
     confirmation::{certify_link, create_status},
@@ -131,4 +131,42 @@ fn block_that_arrives_as_a_round_begins_splits_only_the_nominee_of_that_round() 
         (late.0.source, late.0.target)
     );
     assert_eq!(early.1, late.1);
+}
+
+#[test]
+fn votes_with_and_without_the_nominee_are_evidence_together_and_reveal_a_cool_down() {
+    // Pool 0 has 40% of the stake, so its vote for both links must count once.
+    for (other_pool_index, is_ready) in [(0, false), (1, true)] {
+        let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
+            for (pool, percent) in genesis.ledger.pools.iter_mut().zip([40, 20, 40]) {
+                pool.stake = percent * 10_000_000;
+            }
+            genesis.consensus.confirmation_depth = 2;
+        });
+        let blocks = harness.create_fork(&harness.get_tip(), 5);
+        harness.announce_tip(&blocks[4]);
+        let link = CheckpointLink {
+            nominee: None,
+            ..certify_last_vote(&mut harness)
+        };
+        harness.send_message(create_status(Some(certify_link(
+            &harness.network,
+            link,
+            0..4,
+        ))));
+        let config = harness.network.config.clone();
+        harness.run_until(config.get_round_start(link.target.round + 2));
+        harness.run_for_ms(config.consensus.checkpoint_round_ms / 2 + 100);
+        assert_eq!(harness.readiness.problems(), [Problem::NoMajorityEvidence]);
+
+        let renewal = *harness.voted_links.last().unwrap();
+        assert!(renewal.nominee.is_some());
+        for (pool_index, nominee) in [(0, None), (other_pool_index, renewal.nominee)] {
+            harness.send_checkpoint_vote(pool_index, CheckpointLink { nominee, ..renewal });
+        }
+        assert_eq!(harness.readiness.is_ready(), is_ready);
+        assert!(harness.readiness.problems().contains(&Problem::CoolDown));
+        certify_last_vote(&mut harness);
+        assert_eq!(harness.readiness.problems(), []);
+    }
 }

@@ -6,8 +6,8 @@ use surge_consensus::{testing::*, *};
 use surge_crypto::{Hash32, ed25519};
 use surge_ledger::ProtocolVersion;
 use surge_protocol::{
-    ChainPoint, Event, Message, PeerId, PeerInfo, Problem, chain::ChainMessage, peers::PeerMessage,
-    votes::VoteMessage,
+    ChainPoint, Event, HistorySource, Message, PeerId, PeerInfo, Problem, chain::ChainMessage,
+    peers::PeerMessage, votes::VoteMessage,
 };
 
 use crate::{
@@ -49,7 +49,7 @@ impl Harness {
         self.run_for_ms(5_000);
     }
 
-    fn finalize_block(&mut self, block: &AppliedBlock) {
+    pub fn finalize_block(&mut self, block: &AppliedBlock) {
         let round = self.network.config.get_round(self.now) - 1;
         self.send_message(create_status(Some(create_proof(
             &self.network,
@@ -58,6 +58,19 @@ impl Harness {
             2,
         ))));
         self.run_for_ms(100);
+    }
+
+    pub fn send_checkpoint_vote(&mut self, pool_index: usize, link: CheckpointLink) {
+        let subject = VoteSubject::Checkpoint(link);
+        let keys = self.network.get_pool_keys(pool_index);
+        let vote = Vote {
+            seat: (self.get_tip().praos.context().committee)
+                .find_seat(&keys.pool_id)
+                .unwrap(),
+            signature: subject.sign(&self.network.config.genesis_hash, &keys.voting_keys[0]),
+        };
+        self.send_message(VoteMessage::OwnVote { subject, vote });
+        self.run_for_ms(1_000);
     }
 
     pub fn run_rounds(&mut self, round_count: u64) {
@@ -86,7 +99,7 @@ impl Harness {
 }
 
 /// Returns a node that has confirmed the third of the five returned blocks.
-fn create_confirmed_chain() -> (Harness, Vec<Arc<AppliedBlock>>) {
+pub fn create_confirmed_chain() -> (Harness, Vec<Arc<AppliedBlock>>) {
     let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
         genesis.consensus.confirmation_depth = 2
     });
@@ -107,16 +120,7 @@ fn readiness_needs_recent_votes_of_a_majority() {
     for (pool_index, expected) in [(2, false), (0, true)] {
         let config = harness.network.config.clone();
         harness.run_until(config.get_round_start(config.get_round(harness.now) + 1));
-        let subject = VoteSubject::Checkpoint(*harness.voted_links.last().unwrap());
-        let keys = harness.network.get_pool_keys(pool_index);
-        let vote = Vote {
-            seat: (harness.get_tip().praos.context().committee)
-                .find_seat(&keys.pool_id)
-                .unwrap(),
-            signature: subject.sign(&config.genesis_hash, &keys.voting_keys[0]),
-        };
-        harness.send_message(VoteMessage::OwnVote { subject, vote });
-        harness.run_for_ms(1_000);
+        harness.send_checkpoint_vote(pool_index, *harness.voted_links.last().unwrap());
         assert_eq!(
             (harness.readiness.may_sign(), harness.readiness.is_ready()),
             (true, expected)
@@ -186,10 +190,7 @@ fn pool_with_an_empty_disk_waits_for_its_recorded_history() {
             harness
                 .readiness
                 .problems()
-                .contains(&Problem::HistoryMissing(
-                    surge_protocol::HistorySource::SigningRecord,
-                    3
-                ))
+                .contains(&Problem::HistoryMissing(HistorySource::SigningRecord, 3))
         );
     }
 
@@ -219,6 +220,16 @@ fn quorum_cannot_replace_a_recorded_or_trusted_block() {
         harness.run_for_ms(120_000);
         assert!(!harness.readiness.may_sign() && harness.get_tip().height < 3);
         assert_eq!(harness.view.confirmed.height, 0);
+        let source = match is_trusted {
+            true => HistorySource::TrustedCheckpoint,
+            false => HistorySource::SigningRecord,
+        };
+        let cause = harness.readiness.check_ready().unwrap_err();
+        assert_eq!(cause, Problem::HistoryConflict(source, 3));
+        assert_eq!(
+            cause.to_string().contains("reset-signing-record"),
+            !is_trusted
+        );
         harness.announce_tip(&fork[2]);
         for name in ["invalid_blocks_total", "peer_bans_total"] {
             assert_eq!(harness.get_metric(name, None), 0, "{name}");

@@ -186,9 +186,10 @@ impl<'a> Api<'a> {
             }
             Observation::ReadinessChanged(readiness) => {
                 let (is_synced, is_ready) = (readiness.is_synced(), readiness.is_ready());
-                self.streams[node].is_synced = is_synced;
-                self.emit_chain_events(node, time);
-                self.emit_event(node, time, NodeEventKind::Sync { is_synced });
+                if std::mem::replace(&mut self.streams[node].is_synced, is_synced) != is_synced {
+                    self.emit_chain_events(node, time);
+                    self.emit_event(node, time, NodeEventKind::Sync { is_synced });
+                }
                 self.emit_event(node, time, NodeEventKind::Readiness { is_ready })
             }
             Observation::BlockAdopted(hash) => {

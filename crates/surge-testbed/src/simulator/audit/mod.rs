@@ -1,5 +1,6 @@
 //! Watches what an honest pool signs and sends, across restarts and lost disks.
 
+mod readiness;
 #[cfg(test)]
 mod tests;
 
@@ -35,6 +36,7 @@ pub struct SigningAudit {
     vote_duties: HashMap<AnnouncementId, Duty>,
     /// The source round of the last checkpoint vote on the current disk.
     source_round: Round,
+    readiness: readiness::ReadinessAudit,
 }
 
 impl SigningAudit {
@@ -47,6 +49,7 @@ impl SigningAudit {
             durable_digests: HashSet::new(),
             vote_duties: HashMap::new(),
             source_round: 0,
+            readiness: Default::default(),
         }
     }
 
@@ -56,6 +59,9 @@ impl SigningAudit {
     }
 
     pub fn handle_notification(&mut self, notification: &Notification) {
+        if let Some(evidence) = self.readiness.check_notification(notification) {
+            self.report_violation("names_true_cause", evidence);
+        }
         if let &Notification::EbAnnounced {
             id, slot, issuer, ..
         } = notification

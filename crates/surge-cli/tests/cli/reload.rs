@@ -1,0 +1,63 @@
+//! What a node reports after SIGHUP.
+
+use std::fs;
+
+use rustix::process::Signal;
+use serde_json::Value;
+use surge_testbed::process::allocate_loopback_endpoints;
+
+use crate::support::{Workspace, send_signal, wait_until};
+
+#[test]
+fn reload_names_what_it_has_not_applied_until_the_next_reload() {
+    let workspace = Workspace::new();
+    let endpoints = allocate_loopback_endpoints([0].into_iter()).unwrap();
+    let address = endpoints[0].address;
+    workspace.run("pool create --dir pool", 0);
+    workspace.run("genesis --pool pool/pool.json=1000000000", 0);
+    workspace.run(&format!("config --dir pool --genesis genesis.json --listen-address {address} --api-address {address}"), 0);
+    let arguments = format!(
+        "node --config pool/config.toml --parent-pid {}",
+        std::process::id()
+    );
+    let mut node = workspace.create_command(&arguments).spawn().unwrap();
+    let wait_for_problems = |expected: &str| {
+        wait_until(expected, || {
+            let mut command = workspace.create_command("query status");
+            let output = command
+                .env("SURGE_API_URL", endpoints[0].api_url())
+                .output()
+                .unwrap();
+            serde_json::from_slice::<Value>(&output.stdout)
+                .is_ok_and(|status| status["problems"].to_string().contains(expected))
+        })
+    };
+    wait_for_problems("[]");
+
+    let read_file = |name| fs::read_to_string(workspace.get_path(name)).unwrap();
+    let (config_file, keys_file) = ("pool/config.toml", "pool/keys.json");
+    let config = read_file(config_file).replace("link_mbit_s = 10.0", "link_mbit_s = 5.0");
+    let mut future_keys = workspace.read_json(keys_file);
+    future_keys["pool"]["operational_certificate"]["start_period"] = 5.into();
+    for (name, contents, expected) in [
+        (
+            config_file,
+            format!("retained_block_count = 9\n{config}"),
+            "not applied peers.link_mbit_s, retained_block_count, which",
+        ),
+        (
+            config_file,
+            format!("unknown_key = 1\n{config}"),
+            "reload_failed",
+        ),
+        (keys_file, future_keys.to_string(), "certificate_not_loaded"),
+    ] {
+        for (contents, expected) in [(contents, expected), (read_file(name), "[]")] {
+            workspace.write_file(name, &contents);
+            send_signal(node.id().into(), Signal::HUP);
+            wait_for_problems(expected);
+        }
+    }
+    node.kill().unwrap();
+    node.wait().unwrap();
+}
