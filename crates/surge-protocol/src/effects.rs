@@ -1,6 +1,9 @@
 //! The handle through which components read the time and emit outputs.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -24,6 +27,8 @@ pub struct Effects {
     pub written_ticket: WriteTicket,
     /// Bytes that waited for the uplink at the last tick.
     pub uplink_queue_bytes: u64,
+    /// The timeout from which all components derive their retries. It grows under congestion.
+    pub request_timeout: Duration,
     pub(crate) peer_versions: BTreeMap<PeerId, ProtocolVersion>,
     last_ticket: WriteTicket,
     outputs: VecDeque<Output>,
@@ -39,6 +44,7 @@ impl Effects {
             readiness: Readiness::default(),
             written_ticket: WriteTicket::default(),
             uplink_queue_bytes: 0,
+            request_timeout: crate::requests::MIN_TIMEOUT,
             peer_versions: BTreeMap::new(),
             last_ticket: WriteTicket::default(),
             outputs: VecDeque::new(),

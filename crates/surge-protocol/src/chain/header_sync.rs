@@ -17,11 +17,8 @@ pub(super) const MAX_FLOODED_HEADERS_PER_ELECTION: usize = 2;
 /// Headers per peer that wait for their slot to begin on the local clock.
 const MAX_EARLY_HEADER_COUNT: usize = 4;
 const MAX_CONCURRENT_REQUEST_COUNT: usize = 2;
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// Delay before the next request to a peer. It bounds the verification work that a peer causes.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(100);
-/// Replaces [`REQUEST_INTERVAL`] after a response that could not be used.
-const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What the node knows about each peer's chain.
 #[derive(Debug)]
@@ -258,7 +255,7 @@ impl HeaderSync {
             + if has_advanced {
                 REQUEST_INTERVAL
             } else {
-                RETRY_INTERVAL
+                effects.request_timeout / 2
             };
         state.is_awaiting_response = false;
         state.is_deep_fork = is_disconnected;
@@ -321,7 +318,7 @@ impl HeaderSync {
             .min_by_key(|(_, _, state)| state.next_request_time);
         if let Some((message, peer, state)) = request {
             state.is_awaiting_response = true;
-            state.next_request_time = now + REQUEST_TIMEOUT;
+            state.next_request_time = now + effects.request_timeout;
             effects.send(peer, Priority::Control, message);
         }
     }

@@ -58,6 +58,9 @@ use crate::{
 /// Period of timeouts, evictions and batched writes.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
 
+/// Charged for each bundle, segment or message in memory besides its size, which bounds their number.
+const ENTRY_OVERHEAD_BYTES: usize = 512;
+
 /// The state of a demanded EB.
 #[derive(Clone, Debug)]
 pub enum EbStatus {
@@ -323,6 +326,7 @@ impl Diffusion {
     fn run_maintenance(&mut self, effects: &mut Effects) {
         let now = effects.now;
         self.scheduler.expire_requests(now);
+        effects.request_timeout = self.scheduler.timeout();
         self.route_failed_requests(now);
         for hash in self.downloader.select_write_sets(now, &self.scheduler.mesh) {
             self.mark_known(now, hash.into());

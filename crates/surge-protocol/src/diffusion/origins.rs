@@ -18,6 +18,7 @@ use surge_consensus::{Bundle, StakeDistribution, VerifiedBundle};
 use surge_crypto::ed25519;
 use surge_ledger::{Coin, Work};
 
+use super::ENTRY_OVERHEAD_BYTES;
 use crate::{
     limits::DiffusionLimits,
     requests::{BundleOffer, OriginHint},
@@ -25,8 +26,6 @@ use crate::{
 
 /// Reservation of a pool with negligible stake.
 const MIN_RESERVED_BYTES: u64 = 1_024;
-/// Charged per bundle on top of its size, for its index entries and offers.
-const BUNDLE_CHARGE_BYTES: u64 = 512;
 /// A bundle is charged one byte per this much verification work, if that exceeds its size.
 const WORK_PER_CHARGED_BYTE: Work = 500;
 /// Honest origins lose races between copies and conflicts. So this fraction of an origin's certified
@@ -42,7 +41,8 @@ pub(super) fn compute_charge(verified: &VerifiedBundle) -> i64 {
     let work: Work = transactions
         .map(|transaction| transaction.get_verification_work())
         .sum();
-    ((work / WORK_PER_CHARGED_BYTE).max(verified.bundle.size().into()) + BUNDLE_CHARGE_BYTES) as i64
+    ((work / WORK_PER_CHARGED_BYTE).max(verified.bundle.size().into())
+        + ENTRY_OVERHEAD_BYTES as u64) as i64
 }
 
 /// Returns the share of `bytes` that belongs to `stake`.

@@ -14,9 +14,6 @@ use crate::{ChainView, Effects, PeerId, Priority};
 /// Minimum time between a reply and the next request.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Time after which an unanswered request is sent to another peer.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
-
 #[derive(Debug, Default)]
 pub(super) struct CatchUp {
     next_request_time: Timestamp,
@@ -36,7 +33,7 @@ impl CatchUp {
         self.next_request_time = effects.now + REQUEST_INTERVAL;
         if let Some((peer, max_height)) = requests.choose(&mut effects.rng) {
             self.awaited_peer = Some(peer);
-            self.next_request_time = effects.now + REQUEST_TIMEOUT;
+            self.next_request_time = effects.now + effects.request_timeout / 2;
             effects.send(
                 peer,
                 Priority::Vote,

@@ -16,7 +16,7 @@ pub(super) const MAX_SHARED_ADDRESSES: usize = 16;
 /// Most unreachable addresses that are redialed to detect the end of a partition.
 const MAX_UNREACHABLE_ADDRESSES: usize = 4;
 /// Delay before an address is dialed again. It doubles with each consecutive failure.
-const RETRY_DELAY: Duration = Duration::from_secs(1);
+pub(super) const RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DOUBLINGS: u32 = 6;
 /// Minimum time between two writes of the learned addresses.
 const STORE_INTERVAL: Duration = Duration::from_secs(10);

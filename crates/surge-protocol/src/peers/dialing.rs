@@ -13,26 +13,21 @@ use surge_crypto::ed25519;
 use surge_ledger::Coin;
 
 use super::{
-    Connection, ConnectionState, PeerManager,
-    address_book::{is_dialable, is_loopback},
+    Connection, ConnectionState, PENDING_TIMEOUT, PeerManager,
+    address_book::{RETRY_DELAY, is_dialable, is_loopback},
 };
 use crate::{Effects, Output, PeerId, PeerInfo};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
-/// Minimum time between two dials of one address to fill a slot.
-const MIN_DIAL_INTERVAL: Duration = Duration::from_secs(1);
 const REDIAL_INTERVAL: Duration = Duration::from_secs(3);
-/// The first probes for near peers are this frequent, so that a new mesh settles quickly.
-const FAST_PROBE_INTERVAL: Duration = Duration::from_millis(750);
-const FAST_PROBE_COUNT: u32 = 16;
-const SLOW_PROBE_INTERVAL: Duration = Duration::from_secs(20);
+/// Longest time between two probes for near peers.
+const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(20);
 /// Smallest gain in round-trip time for which a near peer is replaced, besides a gain of a third.
 const MIN_ROUND_TRIP_GAIN: Duration = Duration::from_millis(15);
 const STAKELESS_DISTANCE: Duration = Duration::from_secs(2);
 /// Range of the time between two replacements of a random peer, which end any lasting eclipse.
 const ROTATION_INTERVAL: std::ops::Range<Duration> =
     Duration::from_secs(120)..Duration::from_secs(480);
-const MIN_ROTATION_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Why an outbound peer was chosen.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,9 +59,10 @@ pub(super) struct DialSchedule {
     maintain_at: Timestamp,
     redial_at: Timestamp,
     probe_at: Timestamp,
-    probe_count: u32,
     rotate_at: Option<Timestamp>,
     started_at: Option<Timestamp>,
+    /// Time from the first dials to the latest.
+    age: Duration,
 }
 
 #[derive(Debug)]
@@ -83,6 +79,12 @@ impl DialSchedule {
             self.maintain_at = now + MAINTENANCE_INTERVAL;
         }
         is_due
+    }
+
+    /// Returns the node's age divided by `divisor`. Its first peers are among the few addresses that it
+    /// has learned, so probes and rotation start fast, and slow down as the mesh settles.
+    fn get_age_interval(&self, divisor: u32) -> Duration {
+        RETRY_DELAY.max(self.age / divisor)
     }
 }
 
@@ -112,6 +114,8 @@ impl PeerManager {
 
     pub(super) fn start_dials(&mut self, effects: &mut Effects) {
         let now = effects.now;
+        let schedule = &mut self.dial_schedule;
+        schedule.age = now.duration_since(*schedule.started_at.get_or_insert(now));
         for role in [Role::Staked, Role::Random, Role::Near] {
             for _ in self.count_reserved_slots(now, role)..self.get_slot_count(role) {
                 self.dial_candidate(effects, role);
@@ -122,14 +126,7 @@ impl PeerManager {
         }
         if self.dial_schedule.probe_at <= now {
             let schedule = &mut self.dial_schedule;
-            schedule.probe_count = schedule.probe_count.saturating_add(1);
-            let is_fast = schedule.probe_count < FAST_PROBE_COUNT;
-            schedule.probe_at = now
-                + if is_fast {
-                    FAST_PROBE_INTERVAL
-                } else {
-                    SLOW_PROBE_INTERVAL
-                };
+            schedule.probe_at = now + schedule.get_age_interval(10).min(MAX_PROBE_INTERVAL);
             self.dial_candidate(effects, Role::Near);
             self.dial_far_pool(effects);
         }
@@ -146,10 +143,7 @@ impl PeerManager {
             };
             self.dial_candidate(effects, role);
         }
-        // The first draws are from the few addresses that the node has learned, mostly of its own
-        // region. So rotation starts fast, and slows down as the node ages.
-        let age = now.duration_since(*self.dial_schedule.started_at.get_or_insert(now));
-        let max_interval = MIN_ROTATION_INTERVAL.max(age / 3);
+        let max_interval = self.dial_schedule.get_age_interval(3);
         let rotate_at = &mut self.dial_schedule.rotate_at;
         rotate_at.get_or_insert_with(|| {
             now + effects
@@ -210,7 +204,7 @@ impl PeerManager {
             .filter(|(_, connection)| connection.stake > 0);
         let shortfall = min_peer_count.saturating_sub(inbound_pools.count());
         // Inbound peers need a few seconds to find a new node.
-        let is_established = self.dial_schedule.probe_count >= FAST_PROBE_COUNT / 2;
+        let is_established = self.dial_schedule.age > PENDING_TIMEOUT;
         let outbound_count =
             self.target_peer_count
                 .div_ceil(2)
@@ -232,8 +226,7 @@ impl PeerManager {
     /// dead addresses do not delay the replacement of lost peers.
     fn count_reserved_slots(&self, now: Timestamp, role: Role) -> usize {
         let dials = self.dial_schedule.pending.values();
-        let dials =
-            dials.filter(|dial| dial.role == role && now < dial.started_at + MIN_DIAL_INTERVAL);
+        let dials = dials.filter(|dial| dial.role == role && now < dial.started_at + RETRY_DELAY);
         let connections = self.connections.values().filter(|connection| {
             connection.role == Some(role) && connection.state != ConnectionState::Closing
         });
@@ -342,7 +335,7 @@ impl PeerManager {
             .entry(address)
             .or_insert_with(|| {
                 self.address_book
-                    .defer_address(address, started_at + MIN_DIAL_INTERVAL);
+                    .defer_address(address, started_at + RETRY_DELAY);
                 effects.emit(Output::Connect { address });
                 Dial { role, started_at }
             });

@@ -46,9 +46,7 @@ const PENDING_TIMEOUT: Duration = Duration::from_secs(5);
 /// Most refused identities. A further one replaces the oldest.
 const MAX_REFUSED_IDENTITIES: usize = 1024;
 const BAN_DURATION: Duration = Duration::from_secs(600);
-/// Time for which a slow peer is refused, so that its replacement is another node.
-const REPLACEMENT_DELAY: Duration = Duration::from_secs(10);
-/// Time before a node that rejected this one is dialed again.
+/// Time for which two nodes stay apart after one has rejected or replaced the other.
 const REJECTION_DELAY: Duration = Duration::from_secs(5);
 
 /// Messages that open and close mesh membership.
@@ -328,7 +326,7 @@ impl PeerManager {
         if self.is_active(peer) && self.relay_addresses.is_empty() {
             tracing::debug!(peer = peer.0, reason, "replaced a peer");
             self.replacement_count += 1;
-            self.refuse_peer(peer, effects.now + REPLACEMENT_DELAY);
+            self.refuse_peer(peer, effects.now + REJECTION_DELAY);
             self.leave_peer(effects, peer);
         }
     }

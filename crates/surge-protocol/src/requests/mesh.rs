@@ -20,13 +20,9 @@ const GOODPUT_PERCENT: u64 = 86;
 const UPLINK_PERCENT: u64 = 92;
 /// Share of the uplink, and its burst in seconds, for all peers that have neither stake nor credit.
 const UNEARNED_LINK_SHARE: (u64, u64) = (20, 4);
-/// Beyond this uplink queue, a peer that has used up its share is refused.
-const BUSY_QUEUE_DELAY: Duration = Duration::from_millis(700);
-/// Beyond this uplink queue, everything but bodies is refused.
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(1_200);
-
-/// Beyond this uplink queue, requests that get only spare capacity are refused.
-const MAX_HISTORY_QUEUE_DELAY: Duration = Duration::from_millis(300);
+/// Beyond this uplink queue, everything but bodies is refused. The limit halves for each weaker claim:
+/// requests beyond the peer's share, history, and unearned requests of peers without stake.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(1_300);
 
 /// A message that answers a request.
 pub(crate) trait Reply: Into<Message> {
@@ -207,7 +203,7 @@ impl Mesh {
                 && !self.unearned_allowance.try_take(now, bytes)
         {
             // Peers without stake cannot fill the queue that those with stake may use.
-            let max_delay = MAX_HISTORY_QUEUE_DELAY / if peer.has_stake { 1 } else { 2 };
+            let max_delay = MAX_QUEUE_DELAY / if peer.has_stake { 4 } else { 8 };
             return (total_delay < max_delay).then_some(Priority::History);
         }
         peer.credit_bytes = peer.credit_bytes.saturating_sub(bytes);
@@ -215,7 +211,7 @@ impl Mesh {
         if is_within_share && (priority == Priority::Block || queue_delay < MAX_QUEUE_DELAY) {
             return Some(priority);
         }
-        (queue_delay < BUSY_QUEUE_DELAY).then(|| priority.max(Priority::Unreferenced))
+        (queue_delay < MAX_QUEUE_DELAY / 2).then(|| priority.max(Priority::Unreferenced))
     }
 
     pub(super) fn record_timeout(&mut self, now: Timestamp, index: PeerIndex, timeout: Duration) {

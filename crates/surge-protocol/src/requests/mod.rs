@@ -36,7 +36,7 @@ pub(crate) const MAX_PENDING_REQUESTS: usize = 128;
 /// A peer that reports a longer uplink queue has its window divided by the number of peers.
 const CONGESTED_QUEUE_DELAY: Duration = Duration::from_millis(120);
 /// Time past its expected arrival after which a request fails, without and with the longest backoff.
-const MIN_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const MIN_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_TIMEOUT: Duration = Duration::from_secs(8);
 /// IP, UDP and QUIC bytes around a small message, which usually has a packet to itself.
 pub(crate) const PACKET_OVERHEAD_BYTES: u64 = 60;

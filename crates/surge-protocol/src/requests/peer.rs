@@ -10,10 +10,9 @@ use crate::{PeerId, PeerInfo, Priority, token_bucket::TokenBucket};
 
 /// Share of the link, and its burst in seconds, for each service allowance of a peer.
 const SERVICE_LINK_SHARE: (u64, u64) = (8, 2);
-/// One write set segment or snapshot part is computed for a peer per this many bytes of the link.
+/// One write set segment, snapshot part or snapshot offer is computed for a peer per this many
+/// bytes of the link.
 const LINK_BYTES_PER_SEGMENT: u64 = 31_000;
-/// Snapshot offers sent to a peer per second.
-const OFFERS_PER_S: u64 = 3;
 
 /// The requests that a peer has not answered.
 #[derive(Debug, Default)]
@@ -78,7 +77,6 @@ pub(crate) struct Peer {
     pub unsent_requests: Vec<ShortId>,
     pub inventory_sent_at: Timestamp,
     pub segment_allowance: TokenBucket,
-    pub query_allowance: TokenBucket,
     /// The form in which the peer is asked for write sets.
     pub write_set_form: WriteSetForm,
     /// Whether the peer has been reported for replacement.
@@ -109,7 +107,6 @@ impl Peer {
             unsent_requests: Vec::new(),
             inventory_sent_at: Timestamp::default(),
             segment_allowance: TokenBucket::new(segments_per_s, segments_per_s),
-            query_allowance: TokenBucket::new(OFFERS_PER_S, OFFERS_PER_S),
             write_set_form: WriteSetForm::Compact,
             is_reported: false,
             service_allowances: std::array::from_fn(|_| {

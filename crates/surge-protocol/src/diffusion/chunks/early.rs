@@ -1,21 +1,17 @@
 //! Holds chunk messages that arrive while the header or announcement of their object is still
 //! being verified, and therefore before the object is demanded.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use std::collections::{BTreeMap, VecDeque};
 
 use surge_consensus::Timestamp;
 
+use super::RETENTION;
+use crate::diffusion::ENTRY_OVERHEAD_BYTES;
 use crate::requests::PeerIndex;
 use crate::{ObjectKey, diffusion::ChunkMessage};
 
 /// Most bytes held per peer. A further message replaces the oldest.
 const MAX_BYTES_PER_PEER: usize = 192_000;
-/// Counted per message on top of its encoding.
-const MESSAGE_CHARGE_BYTES: usize = 256;
-const RETENTION: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
 struct EarlyMessage {
@@ -37,7 +33,7 @@ impl EarlyMessages {
         message: ChunkMessage,
     ) {
         let queue = self.0.entry(peer).or_default();
-        let charge_bytes = minicbor::len(&message) + MESSAGE_CHARGE_BYTES;
+        let charge_bytes = minicbor::len(&message) + ENTRY_OVERHEAD_BYTES;
         queue.push_back(EarlyMessage {
             received_at: now,
             key,

@@ -18,9 +18,8 @@ use crate::{
 };
 
 const QUERY_PEER_COUNT: usize = 3;
-/// Delay between queries for one object. It grows by this much with each query, up to the maximum.
+/// Delay between queries for one object. It grows by this much with each query, up to the request timeout.
 const QUERY_INTERVAL: Duration = Duration::from_millis(200);
-const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A body or manifest that the node needs.
 #[derive(Clone, Debug)]
@@ -120,7 +119,9 @@ impl Entry {
             && !mesh.members().is_empty()
             && self.transfer.lacks_source()
         {
-            *query_interval = MAX_QUERY_INTERVAL.min(*query_interval + QUERY_INTERVAL);
+            *query_interval = effects
+                .request_timeout
+                .min(*query_interval + QUERY_INTERVAL);
             *query_at = now + *query_interval;
             for peer in mesh
                 .members()

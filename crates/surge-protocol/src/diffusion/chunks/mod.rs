@@ -27,12 +27,11 @@ use super::{
 use crate::requests::{Mesh, PeerIndex, RequestKey, RequestScheduler, create_allowance};
 use crate::{Effects, Object, ObjectKey, PeerId, Priority, token_bucket::TokenBucket};
 
-/// Time for which an object stays in memory after it was last demanded or served.
+/// Time for which an object stays in memory after it was last demanded or served, and a
+/// message about an unknown object after its arrival.
 const RETENTION: Duration = Duration::from_secs(10);
 /// Most objects in memory that are not demanded. A further one replaces the least recently used.
 const MAX_UNDEMANDED_OBJECTS: usize = 128;
-/// Peers offer a new object unasked, so they are queried only once it is this old.
-const OFFER_WAIT: Duration = Duration::from_secs(1);
 /// Share of the downlink, and its burst in seconds, with which manifests may overtake bundles.
 const MANIFEST_LINK_SHARE: (u64, u64) = (10, 2);
 
@@ -223,7 +222,8 @@ impl ChunkExchange {
                 .as_ref()
                 .map_or(now, |demand| demand.created_at.min(now));
             entry.state = State::Fetching {
-                query_at: created_at + OFFER_WAIT,
+                // Peers offer a new object unasked.
+                query_at: created_at + effects.request_timeout / 2,
                 query_interval: Duration::ZERO,
             };
         }

@@ -20,12 +20,15 @@ const PUSH_LINK_DIVISOR: u64 = 2;
 /// Share of the uplink for repeating a single push that seems lost. Its burst, in seconds, covers what
 /// one dead peer is sent before the first loss is noticed.
 const RETRY_LINK_SHARE: (u64, u64) = (20, 5);
-/// Time after its upload within which a pushed bundle normally reaches the origin's other peers.
-const SPREAD_TIMEOUT: Duration = Duration::from_secs(3);
-/// Number of such periods after which even a busy origin offers a bundle to all its peers.
+/// Number of spread timeouts after which even a busy origin offers a bundle to all its peers.
 const BUSY_WAIT_COUNT: u8 = 3;
 /// A bundle that this many other peers have offered no longer depends on its origin.
 const SUFFICIENT_HOLDER_COUNT: u32 = 4;
+
+/// Returns the time after its upload within which a pushed bundle reaches the origin's other peers.
+fn get_spread_timeout(effects: &Effects) -> Duration {
+    effects.request_timeout * 3 / 2
+}
 
 #[derive(Debug)]
 struct PushedBundle {
@@ -105,7 +108,7 @@ impl Publisher {
             bundle: bundle.clone(),
             targets: PeerSet::default(),
             holders: PeerSet::default(),
-            due_at: effects.now + mesh.get_uplink_queue_delay() + SPREAD_TIMEOUT,
+            due_at: effects.now + mesh.get_uplink_queue_delay() + get_spread_timeout(effects),
             remaining_wait_count: if copy_count == 1 { BUSY_WAIT_COUNT } else { 1 },
         };
         (0..copy_count).for_each(|_| pushed.push_copy(effects, mesh));
@@ -142,7 +145,7 @@ impl Publisher {
                     .for_each(|peer| mesh[peer].score.mark_suspected(now));
                 pushed.push_copy(effects, mesh);
             }
-            pushed.due_at = now + SPREAD_TIMEOUT;
+            pushed.due_at = now + get_spread_timeout(effects);
             self.pushed.insert(id, pushed);
         }
     }

@@ -9,11 +9,12 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use surge_consensus::Timestamp;
 
-use crate::{Effects, PeerId, diffusion::SegmentKey};
+use crate::{
+    Effects, PeerId,
+    diffusion::{ENTRY_OVERHEAD_BYTES, SegmentKey},
+};
 
 const RETENTION: Duration = Duration::from_secs(60);
-/// Charged per segment besides its size, which bounds their number.
-const ENTRY_BYTES: usize = 256;
 
 #[derive(Debug, Default)]
 pub(in crate::diffusion) struct SegmentCache {
@@ -35,7 +36,7 @@ impl SegmentCache {
         sender: PeerId,
         bytes: Bytes,
     ) {
-        let charge = bytes.len() + ENTRY_BYTES;
+        let charge = bytes.len() + ENTRY_OVERHEAD_BYTES;
         self.charged_bytes += charge;
         self.insertions.push_back((effects.now, key, charge));
         self.segments.insert(key, (sender, bytes));

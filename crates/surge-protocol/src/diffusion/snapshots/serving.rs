@@ -21,7 +21,7 @@ impl Diffusion {
         point: ChainPoint,
     ) {
         let (now, exchange) = (effects.now, &mut self.snapshots);
-        if !self.scheduler.mesh[peer].query_allowance.try_take(now, 1) {
+        if !self.scheduler.mesh[peer].segment_allowance.try_take(now, 1) {
             return;
         }
         exchange.use_time = now;
@@ -32,10 +32,9 @@ impl Diffusion {
             .take_if(|snapshot| is_replaceable && snapshot.descriptor.block != point);
         if let Some(snapshot) = &exchange.snapshot {
             let offer = DiffusionMessage::Snapshot(snapshot.create_offer());
-            return self
-                .scheduler
-                .mesh
-                .send_data(effects, peer, Priority::Committed, offer);
+            let mesh = &mut self.scheduler.mesh;
+            mesh.try_send_reply(effects, peer, Priority::Committed, offer);
+            return;
         }
         // A snapshot flattens its block's state, and each newer block would keep that copy for long.
         // No checkpoint is that shallow.

@@ -230,6 +230,11 @@ fn producer_contacts_only_its_relays_which_share_its_stake() {
                 .all(|&(dialer, listener)| listener != 19 && (dialer != 19 || listener > 19))
         );
     }
+    let (manager, effects) = &mut network.nodes[19];
+    for relay in Vec::from_iter(manager.connections.keys().copied()) {
+        manager.replace_peer(effects, relay, "requests timed out".to_owned());
+        assert!(manager.is_active(relay));
+    }
     assert_eq!(network.list_neighbors()[19].len(), 2);
     for (manager, _) in &network.nodes {
         assert_eq!(
