@@ -52,7 +52,8 @@ impl Assembly {
             (_, Priority::Unreferenced) => true,
             (AssemblyState::Collecting(collection), Priority::Uncertified) => {
                 let missing_bytes: u64 = collection.missing.values().copied().map(u64::from).sum();
-                missing_bytes > effects.limits.endorsement.max_unseen_bytes + backlog_bytes
+                missing_bytes.saturating_sub(backlog_bytes)
+                    > effects.limits.endorsement.max_unseen_bytes
             }
             _ => false,
         }
