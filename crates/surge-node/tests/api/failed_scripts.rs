@@ -143,3 +143,44 @@ async fn a_failed_script_is_known_from_a_write_set_and_from_a_backfilled_block()
         serde_json::from_value(report.clone()).unwrap();
     assert_eq!(json!(decoded), report);
 }
+
+#[tokio::test]
+async fn a_failed_script_in_the_store_of_an_earlier_release_is_never_confirmed() {
+    let directory = tempfile::tempdir().unwrap();
+    let decoder = zstd::Decoder::new(&include_bytes!("../released/2b63fc7.tar.zst")[..]).unwrap();
+    tar::Archive::new(decoder).unpack(&directory).unwrap();
+    let genesis = surge_node::read_json(&directory.path().join("genesis.json")).unwrap();
+    let network =
+        TestNetwork::with_genesis(ChainRule::Pipelined, &[1], |default| *default = genesis);
+    let data_directory = tempfile::tempdir().unwrap();
+    std::fs::rename(directory.path().join("node-0/data"), &data_directory).unwrap();
+    let fixture = Fixture::start_in_directory(network, ApiConfig::default(), data_directory).await;
+    for (id, expected) in [
+        // Retained scripts that succeeded and failed.
+        (
+            "3032a73fe258538edd5762d9f15468d0da239695e53a8a851c09aed272dcd376",
+            "confirmed",
+        ),
+        (
+            "a67e4432aeddbc098928759ce7b791a7315555a80468d545d419954f8cb59956",
+            "failed",
+        ),
+        // The same in a pruned block, and a payment there whose output is spent.
+        (
+            "f2e74ffe896660f87dcdd12c3be9ac5b5747fa8cda82d6801a993d7c4623e49c",
+            "confirmed",
+        ),
+        (
+            "089d3a82116911fa3c15557344e3c43a0bd521d234e83ed9cfaf2db22444762e",
+            "unavailable",
+        ),
+        (
+            "429dc600ac92fafe2a9f4f36f4b37e926a128a629262ab1d4db3643d4f412af8",
+            "confirmed",
+        ),
+    ] {
+        let request = fixture.begin_request(Method::POST, "/v1/transactions/status");
+        let (_, reports) = send_request(request.json(&json!({"ids": [id]}))).await;
+        assert_eq!(reports[0]["status"], expected, "{id}");
+    }
+}
