@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
 use surge_consensus::{ChainConfig, CheckpointCertificate, Genesis, Height};
@@ -24,6 +25,9 @@ use crate::writer::Writer;
 
 /// Free space below which a failed store is not reopened, and so stays readable.
 const MIN_REOPEN_FREE_BYTES: u64 = 16 << 20;
+/// A failure within this time of a reopening is not transient, and justifies reading every key.
+/// That takes time proportional to the history, during which the node is down.
+const REPEATED_FAILURE_INTERVAL: Duration = Duration::from_mins(10);
 
 /// The store of one node. Reads never wait for a write.
 ///
@@ -46,6 +50,7 @@ pub(crate) struct WriteState {
     pub engines: Option<(Writer, Replica)>,
     /// The writes since the last sync, which a reopened store may lack.
     unsynced: Vec<Vec<Record>>,
+    last_reopen_time: Option<Instant>,
     _directory_lock: File,
 }
 
@@ -76,6 +81,7 @@ impl Database {
             write_state: Mutex::new(Some(WriteState {
                 engines: Some((writer, replica)),
                 unsynced: Vec::new(),
+                last_reopen_time: None,
                 _directory_lock: lock,
             })),
         };
@@ -161,7 +167,7 @@ impl Database {
         self.corruption.check()?;
         let (mut writer, replica) = match state.engines.take() {
             Some(engines) => engines,
-            None => self.corruption.observe(self.reopen(&state.unsynced))?,
+            None => self.corruption.observe(self.reopen(state))?,
         };
         let result =
             self.corruption
@@ -170,13 +176,18 @@ impl Database {
         Ok(result)
     }
 
-    fn reopen(&self, unsynced: &[Vec<Record>]) -> Result<(Writer, Replica)> {
+    fn reopen(&self, state: &mut WriteState) -> Result<(Writer, Replica)> {
         if self.get_free_bytes()? < MIN_REOPEN_FREE_BYTES {
             return Err(StorageError::Io(std::io::ErrorKind::StorageFull.into()));
         }
         *self.tables.write() = None;
-        let (mut writer, replica) = self.opener.reopen()?;
-        unsynced
+        let is_repeated = state
+            .last_reopen_time
+            .is_some_and(|time| time.elapsed() < REPEATED_FAILURE_INTERVAL);
+        let (mut writer, replica) = self.opener.reopen(is_repeated)?;
+        state.last_reopen_time = Some(Instant::now());
+        state
+            .unsynced
             .iter()
             .try_for_each(|records| writer.write(records))?;
         *self.tables.write() = Some(writer.tables.clone());

@@ -63,11 +63,11 @@ impl Opener {
     }
 
     /// Opens the store after a failed write. A background compaction reports a corrupt table only
-    /// as such a failure, so this also reads every key.
-    pub fn reopen(&self) -> Result<(Writer, Replica)> {
+    /// as such a failure, so with `checks_keys` this also reads every key.
+    pub fn reopen(&self, checks_keys: bool) -> Result<(Writer, Replica)> {
         let mut replica = Replica::open(&self.directory.replica)?;
         let (writer, _) = self.open_store(&replica)?;
-        for keyspace in writer.tables.iter_with_merged() {
+        for keyspace in writer.tables.iter_with_merged().filter(|_| checks_keys) {
             keyspace.len()?;
         }
         let scan_result = replica.tables.live.len().and(replica.tables.expired.len());
