@@ -18,7 +18,16 @@ Only the last option was built.
 
 Such an iterator pins only the files and buffers that existed at its creation. It deletes obsolete files by
 name when it ends, and a reopened engine can reuse those names, so closing the engine cancels it.
-MEASURED
+
+One run of a development build of commit `d82320b`, on a busy host, with a download of 10 kB/s:
+
+| Transactions written since the backup began | Memory of a relay without a backup | With one |
+|---|---:|---:|
+| 0 | 38 MiB | 39 MiB |
+| 65 MB | 54 MiB | 73 MiB |
+| 130 MB | 54 MiB | 78 MiB |
+
+After a failed sync during a download, the node was ready and two blocks further within 8 s.
 
 ## Pruning and the history index
 
@@ -43,4 +52,6 @@ indexes instead. Its absence marks an older block, so no migration is needed.
 The format file changed before the conversion, so on a full disk neither release started. An estimate of the
 space alone would not fix that, because another process can take the space. The format now changes last.
 The conversion also applies the old snapshot and its deltas as idempotent updates to the runs, instead of
-sorting the whole set in memory.
+sorting the whole set in memory. For 2,000,000 outputs, the process peaked at 109 MiB instead of 295 MiB, and
+took 8.6 s as a development build, against 7.0 s for the older release build. The runs had the same size, 2.3
+times that of the snapshot, with enterprise addresses.

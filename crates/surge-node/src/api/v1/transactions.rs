@@ -73,7 +73,7 @@ pub async fn get_transaction_status(
             "transaction {id} is not on the chain, and this node has not admitted it"
         ))),
         TransactionStatus::Unavailable => Err(ApiError::unavailable(format!(
-            "transaction {id} may be in a block that this node has not fetched or heard of yet"
+            "transaction {id} may be in a block whose data this node lacks; ask another node"
         ))),
         status => Ok(Json(TransactionReport { id, status })),
     }
