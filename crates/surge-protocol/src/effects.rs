@@ -1,5 +1,8 @@
 //! The handle through which components read the time and emit outputs.
 
+#[cfg(test)]
+mod tests;
+
 use std::{
     collections::{BTreeMap, VecDeque},
     time::Duration,
@@ -11,11 +14,13 @@ use surge_consensus::Timestamp;
 use surge_ledger::ProtocolVersion;
 
 use crate::{
-    Job, Message, Notification, Output, PeerId, Priority, ProtocolLimits, Readiness, Record,
-    VersionedMessage, WriteTicket,
+    Job, JobId, JobScheduler, Message, Notification, Output, PeerId, Priority, Problem,
+    ProtocolLimits, Readiness, Record, VersionedMessage, WriteTicket,
 };
 
-/// The time, the limits, the random number generator and the output queue of one node.
+const STALL_THRESHOLD: Duration = Duration::from_secs(5);
+
+/// The time, the limits, the random number generator, the jobs and the output queue of one node.
 #[derive(Debug)]
 pub struct Effects {
     /// The time of the event being processed. It never decreases.
@@ -23,6 +28,7 @@ pub struct Effects {
     pub limits: ProtocolLimits,
     pub rng: ChaCha8Rng,
     pub readiness: Readiness,
+    pub jobs: JobScheduler,
     /// The newest durable write.
     pub written_ticket: WriteTicket,
     /// Bytes that waited for the uplink at the last tick.
@@ -31,7 +37,11 @@ pub struct Effects {
     pub request_timeout: Duration,
     pub(crate) peer_versions: BTreeMap<PeerId, ProtocolVersion>,
     last_ticket: WriteTicket,
-    outputs: VecDeque<Output>,
+    /// When each write after `written_ticket` was emitted.
+    write_times: VecDeque<Timestamp>,
+    /// The end of the last suspension of the process.
+    pub(crate) resume_time: Timestamp,
+    pub(crate) outputs: VecDeque<Output>,
     violations: VecDeque<(PeerId, String)>,
 }
 
@@ -42,6 +52,9 @@ impl Effects {
             limits,
             rng: ChaCha8Rng::from_seed(random_seed),
             readiness: Readiness::default(),
+            jobs: JobScheduler::default(),
+            write_times: VecDeque::new(),
+            resume_time: now,
             written_ticket: WriteTicket::default(),
             uplink_queue_bytes: 0,
             request_timeout: crate::requests::MIN_TIMEOUT,
@@ -76,8 +89,8 @@ impl Effects {
             .unwrap_or(&ProtocolVersion::LATEST)
     }
 
-    pub fn spawn(&mut self, job: Job) {
-        self.emit(Output::Job(job));
+    pub fn spawn(&mut self, job: Job) -> JobId {
+        self.jobs.add_job(self.now, job)
     }
 
     pub fn notify(&mut self, notification: Notification) {
@@ -99,8 +112,28 @@ impl Effects {
         self.violations.push_back((peer, reason.to_string()));
     }
 
-    pub fn poll_output(&mut self) -> Option<Output> {
-        self.outputs.pop_front()
+    /// Returns the age of the oldest write that is not durable.
+    pub fn get_write_delay(&self) -> Duration {
+        let pending_count = (self.last_ticket.0.saturating_sub(self.written_ticket.0)) as usize;
+        let pending_times = self.write_times.iter().rev().take(pending_count);
+        self.measure_running_time(pending_times.copied().next_back())
+    }
+
+    /// Returns the problems of a disk or of workers that have completed nothing for seconds.
+    pub(crate) fn find_stalls(&self) -> [Option<Problem>; 2] {
+        let job_delay = self.measure_running_time(self.jobs.find_stall_start());
+        [
+            (Problem::StoreStalled, self.get_write_delay()),
+            (Problem::WorkerStalled, job_delay),
+        ]
+        .map(|(problem, delay)| (delay > STALL_THRESHOLD).then_some(problem))
+    }
+
+    /// Excludes suspensions of the process, during which no other thread could run either.
+    fn measure_running_time(&self, start_time: Option<Timestamp>) -> Duration {
+        start_time.map_or(Duration::ZERO, |time| {
+            self.now.duration_since(time.max(self.resume_time))
+        })
     }
 
     pub fn poll_violation(&mut self) -> Option<(PeerId, String)> {
@@ -108,6 +141,10 @@ impl Effects {
     }
 
     fn emit_write(&mut self, records: Vec<Record>, is_urgent: bool) -> WriteTicket {
+        let pending_count = self.last_ticket.0.saturating_sub(self.written_ticket.0) as usize;
+        self.write_times
+            .drain(..self.write_times.len().saturating_sub(pending_count));
+        self.write_times.push_back(self.now);
         self.last_ticket.0 += 1;
         self.emit(Output::Write {
             ticket: self.last_ticket,

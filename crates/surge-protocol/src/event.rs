@@ -49,7 +49,7 @@ pub struct PeerInfo {
 pub struct SubmissionId(pub u64);
 
 /// Identifies the sender of an [`Event::Submit`]. Clients share the script workers fairly.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ClientKey(pub u64);
 
 /// Why a submission was refused. A refused transaction leaves no trace on the node.
@@ -110,6 +110,8 @@ pub enum Event {
         transaction: Arc<VerifiedTransaction>,
     },
     JobFinished(JobResult),
+    /// Follows the results of each [`Output::Job`], with its `worker`.
+    WorkerIdle(usize),
     /// Every write up to and including this ticket is durable and visible to [`Store`](crate::Store).
     Written(WriteTicket),
     /// An object of the confirmed block at this height could not be read.
@@ -149,6 +151,7 @@ pub enum Output {
         peer: PeerId,
         reason: String,
     },
+    /// Its `worker` is idle, and must run it now.
     Job(Job),
     /// Stores `records` atomically, after all earlier writes. A failed write is retried; it is
     /// never acknowledged or skipped.

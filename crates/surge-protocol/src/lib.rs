@@ -32,7 +32,7 @@ mod effects;
 mod event;
 mod health;
 mod history_gap;
-mod job;
+mod jobs;
 mod message;
 mod metric;
 mod node;
@@ -50,7 +50,9 @@ pub use event::{
     TICK_INTERVAL,
 };
 pub use history_gap::{BlockData, HistoryGap, SnapshotImport};
-pub use job::{Job, JobClass, JobContext, JobResult, cost};
+pub use jobs::{
+    Job, JobContext, JobId, JobPriority, JobResult, JobScheduler, JobSource, WorkerPool, cost,
+};
 pub use limits::ProtocolLimits;
 pub use message::{MAX_MESSAGE_BYTES, Message, Priority, VersionedMessage, get_wire_version};
 pub use metric::Metric;

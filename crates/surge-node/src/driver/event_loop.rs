@@ -1,7 +1,7 @@
 //! Feeds events to the state machine and routes its outputs to the other threads.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{HashMap, HashSet, VecDeque},
     mem,
     sync::{
         atomic::Ordering,
@@ -12,8 +12,8 @@ use std::{
 
 use surge_crypto::codec;
 use surge_protocol::{
-    Event, Job, JobClass, MAX_MESSAGE_BYTES, Message, Notification, Output, PeerId, Priority,
-    Problem, StateMachine, SubmissionId, SubmitError, TICK_INTERVAL, finality::SigningRecord,
+    Event, Job, MAX_MESSAGE_BYTES, Message, Notification, Output, PeerId, Priority, Problem,
+    StateMachine, SubmissionId, SubmitError, TICK_INTERVAL, finality::SigningRecord,
 };
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
@@ -30,19 +30,16 @@ use crate::{
 const METRICS_INTERVAL: Duration = Duration::from_millis(250);
 /// Exceeds the longest delay between two dials of one address.
 const INCOMPATIBILITY_REPORT_DURATION: Duration = Duration::from_secs(120);
-/// The node reports a stall once a write, or every queued job, has waited this long.
-const STALL_THRESHOLD: Duration = Duration::from_secs(5);
+/// Most messages, and most submissions, that the loop handles before it looks for results again.
+const MAX_ROUND_INPUT_COUNT: usize = 64;
 
 /// What other threads send to the event loop. Each source bounds its own share of the channel.
-#[allow(
-    clippy::large_enum_variant,
-    reason = "a box would allocate for every vote"
-)]
 pub enum Input {
     Network(Vec<NetworkEvent>),
     /// A permit counts its submission as outstanding until it is answered.
     Submissions(Vec<(Submission, OwnedSemaphorePermit)>),
-    Event(Event),
+    /// Results of jobs and writes, and changes of the host.
+    Events(Vec<Event>),
     Stop,
 }
 
@@ -51,7 +48,7 @@ type Reply = (
     OwnedSemaphorePermit,
 );
 
-/// Owns the state machine. Dropping it ends the network and disk threads.
+/// Owns the state machine. Dropping it ends the other threads.
 pub struct EventLoop<'a> {
     machine: Box<dyn StateMachine>,
     clock: MonotonicClock,
@@ -62,8 +59,9 @@ pub struct EventLoop<'a> {
     /// The writes of the current input, which go to the disk thread together to share a sync.
     writes: Vec<WriteRequest>,
     batcher: SubmissionBatcher<(Submission, OwnedSemaphorePermit)>,
-    /// Collects the mergeable jobs until the next tick.
-    merged_job: Option<Job>,
+    workers: Vec<Sender<Job>>,
+    network_events: VecDeque<NetworkEvent>,
+    submissions: VecDeque<(Submission, OwnedSemaphorePermit)>,
     /// Goes to the disk thread with the next write.
     signing_record: Option<SigningRecord>,
     commands: Vec<Command>,
@@ -74,6 +72,7 @@ pub struct EventLoop<'a> {
     closing_peers: HashSet<PeerId>,
     needs_restart: bool,
     incompatible_peer_seen_at: Option<Instant>,
+    reports_incompatible_peer: bool,
 }
 
 impl<'a> EventLoop<'a> {
@@ -84,6 +83,7 @@ impl<'a> EventLoop<'a> {
         api: &'a ApiState,
         network: Network,
         disk: Sender<Vec<WriteRequest>>,
+        workers: Vec<Sender<Job>>,
     ) -> Self {
         Self {
             machine,
@@ -94,15 +94,18 @@ impl<'a> EventLoop<'a> {
             disk,
             writes: Vec::new(),
             batcher: SubmissionBatcher::new(),
-            merged_job: None,
+            workers,
+            network_events: VecDeque::new(),
+            submissions: VecDeque::new(),
             signing_record: None,
             commands: Vec::new(),
             replies: HashMap::new(),
             last_submission: SubmissionId(0),
-            pending_writes: PendingWrites::new(Instant::now()),
+            pending_writes: PendingWrites::default(),
             closing_peers: HashSet::new(),
             needs_restart: false,
             incompatible_peer_seen_at: None,
+            reports_incompatible_peer: false,
         }
     }
 
@@ -112,11 +115,11 @@ impl<'a> EventLoop<'a> {
         let metrics = &self.shared.metrics;
         let mut last_tick_index = 0;
         let mut next_metrics_update = Instant::now();
+        let mut round_inputs = Vec::new();
         while !self.needs_restart {
             let now = clock::get_time();
             let tick_index = now.0 / tick_us;
             if mem::replace(&mut last_tick_index, tick_index) != tick_index {
-                self.pending_writes.advance_time(Instant::now());
                 self.handle_event(Event::WallClock(clock::get_time()));
                 self.handle_event(Event::Tick {
                     uplink_queue_bytes: metrics.uplink_queue_bytes.get() as u64,
@@ -125,9 +128,6 @@ impl<'a> EventLoop<'a> {
                 let submissions = self.batcher.handle_tick();
                 self.handle_submissions(submissions);
                 self.flush_outputs();
-                if let Some(job) = self.merged_job.take() {
-                    self.queue_job(job);
-                }
                 if Instant::now() >= next_metrics_update {
                     next_metrics_update = Instant::now() + METRICS_INTERVAL;
                     self.report_problems();
@@ -135,23 +135,51 @@ impl<'a> EventLoop<'a> {
                 }
             }
             let timeout_us = ((tick_index + 1) * tick_us).saturating_sub(clock::get_time().0);
-            match inputs.recv_timeout(Duration::from_micros(timeout_us).min(TICK_INTERVAL)) {
-                Ok(Input::Network(events)) => events
-                    .into_iter()
-                    .for_each(|event| self.handle_network_event(event)),
-                Ok(Input::Submissions(batch)) => {
-                    let batch = self
-                        .batcher
-                        .add_submissions(batch, !self.replies.is_empty());
-                    self.handle_submissions(batch)
+            let has_backlog = self.network_events.len() + self.submissions.len() > 0;
+            let timeout = match has_backlog && !self.pending_writes.is_full() {
+                true => Duration::ZERO,
+                false => Duration::from_micros(timeout_us).min(TICK_INTERVAL),
+            };
+            // Handling a result can cause the next one, so the round's inputs are fixed first.
+            let first_input = inputs.recv_timeout(timeout);
+            round_inputs.extend(first_input.into_iter().chain(inputs.try_iter()));
+            for input in round_inputs.drain(..) {
+                match input {
+                    Input::Events(events) => events
+                        .into_iter()
+                        .for_each(|event| self.handle_event(event)),
+                    Input::Network(events) => self.network_events.extend(events),
+                    Input::Submissions(batch) => self.submissions.extend(batch),
+                    Input::Stop => {
+                        self.flush_outputs();
+                        return false;
+                    }
                 }
-                Ok(Input::Event(event)) => self.handle_event(event),
-                Ok(Input::Stop) => return false,
-                Err(_) => {}
+            }
+            if !self.pending_writes.is_full() {
+                self.handle_queued_inputs();
             }
             self.flush_outputs();
         }
         true
+    }
+
+    /// Handles a bounded number of messages, and then of submissions.
+    fn handle_queued_inputs(&mut self) {
+        for _ in 0..MAX_ROUND_INPUT_COUNT {
+            let Some(event) = self.network_events.pop_front() else {
+                break;
+            };
+            self.handle_network_event(event);
+        }
+        let count = self.submissions.len().min(MAX_ROUND_INPUT_COUNT);
+        if count > 0 {
+            let batch = self.submissions.drain(..count).collect();
+            let batch = self
+                .batcher
+                .add_submissions(batch, !self.replies.is_empty());
+            self.handle_submissions(batch);
+        }
     }
 
     fn has_incompatible_peer(&self) -> bool {
@@ -160,23 +188,12 @@ impl<'a> EventLoop<'a> {
     }
 
     fn report_problems(&mut self) {
-        self.handle_event(Event::HostProblem {
-            problem: Problem::IncompatiblePeer,
-            is_present: self.has_incompatible_peer(),
-        });
-        let job_delay = self
-            .shared
-            .block_jobs
-            .get_delay()
-            .max(self.shared.ledger_jobs.get_delay())
-            .max(self.shared.other_jobs.get_delay());
-        for (problem, delay) in [
-            (Problem::StoreStalled, self.pending_writes.get_delay()),
-            (Problem::WorkerStalled, job_delay),
-        ] {
+        let is_present = self.has_incompatible_peer();
+        if mem::replace(&mut self.reports_incompatible_peer, is_present) != is_present {
+            let problem = Problem::IncompatiblePeer;
             self.handle_event(Event::HostProblem {
                 problem,
-                is_present: delay > STALL_THRESHOLD,
+                is_present,
             });
         }
     }
@@ -198,27 +215,6 @@ impl<'a> EventLoop<'a> {
                 client,
                 transaction,
             });
-        }
-    }
-
-    fn queue_job(&self, job: Job) {
-        let queue = match job.class {
-            JobClass::Block => &self.shared.block_jobs,
-            JobClass::Ledger => &self.shared.ledger_jobs,
-            JobClass::Lane | JobClass::Background => &self.shared.other_jobs,
-        };
-        queue.push_job(job);
-    }
-
-    fn spawn_job(&mut self, mut job: Job) {
-        if job.is_mergeable()
-            && let Some(earlier) = self.merged_job.take()
-        {
-            job = earlier.merge(job);
-        }
-        match job.is_mergeable() {
-            true => self.merged_job = Some(job),
-            false => self.queue_job(job),
         }
     }
 
@@ -266,9 +262,6 @@ impl<'a> EventLoop<'a> {
     }
 
     fn receive_message(&mut self, peer: PeerId, bytes: &[u8]) {
-        if self.pending_writes.is_disk_stalled() {
-            return self.close_connection(peer, "the node's disk is stalled".into());
-        }
         match codec::decode::<Message>(bytes) {
             Ok(message) => {
                 self.count_message("received", &message, bytes.len());
@@ -342,13 +335,14 @@ impl<'a> EventLoop<'a> {
             Output::Disconnect { peer, reason } => {
                 self.commands.push(Command::Disconnect { peer, reason })
             }
-            Output::Job(job) => self.spawn_job(job),
+            // A worker ends only after this channel is dropped.
+            Output::Job(job) => drop(self.workers[job.worker].send(job)),
             Output::Write {
                 ticket,
                 records,
                 is_urgent,
             } => {
-                self.pending_writes.add_write(ticket);
+                self.pending_writes.add_write(ticket, &records);
                 self.writes.push(WriteRequest {
                     ticket,
                     records,
@@ -398,7 +392,7 @@ fn get_event_label(event: &Event) -> &'static str {
         Event::AddressesResolved(_) | Event::PoolKeysReplaced(_) => "reload",
         Event::Message { .. } => "message",
         Event::Submit { .. } => "submission",
-        Event::JobFinished(_) => "job_result",
+        Event::JobFinished(_) | Event::WorkerIdle(_) => "job_result",
         Event::Written(_) | Event::BlockDamaged(_) => "disk",
     }
 }

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | the caller's | [`event_loop`]: the state machine, and encoding and decoding of messages |
 //! | `network` | QUIC |
-//! | `block-worker`, `worker` | [`workers`]: jobs of the block class, and all others |
+//! | `*-worker` | [`workers`]: jobs |
 //! | `disk` | [`disk`]: writes |
 //! | `api` | HTTP, and [`tasks`] |
 
@@ -25,12 +25,12 @@ use std::{
         atomic::{AtomicBool, AtomicU64, Ordering},
         mpsc,
     },
-    thread::{self, Scope},
+    thread,
     time::{Duration, Instant},
 };
 
 use surge_consensus::{ChainConfig, Genesis, NodeKeys};
-use surge_protocol::{Event, JobContext, Node, ProtocolLimits, StateMachine, votes::VoteCache};
+use surge_protocol::{Event, Node, ProtocolLimits, StateMachine, WorkerPool, votes::VoteCache};
 use surge_storage::{Database, StorageError};
 use tokio::{
     net::TcpListener,
@@ -42,7 +42,6 @@ use tokio::{
 use self::{
     disk::DiskWriter,
     event_loop::{EventLoop, Input},
-    workers::JobQueue,
 };
 use crate::{
     NodeConfig, NodeError, SigningRecordFile,
@@ -91,7 +90,9 @@ pub fn run_node(config_file: &Path, hooks: DriverHooks) -> Result<(), NodeError>
                     .map_or(1, usize::from)
                     .min(MAX_API_THREAD_COUNT),
             )
-            .on_thread_start(workers::lower_thread_priority)
+            .on_thread_start(|| {
+                surge_storage::lower_thread_priority(WorkerPool::Bulk.get_nice_value())
+            })
             .thread_name("api")
             .enable_all()
             .build()?;
@@ -133,9 +134,6 @@ struct Shared {
     before_sync: Box<dyn Fn() + Send + Sync>,
     metrics: Arc<Metrics>,
     vote_cache: VoteCache,
-    block_jobs: JobQueue,
-    ledger_jobs: JobQueue,
-    other_jobs: JobQueue,
     confirmed_slot: AtomicU64,
     is_stopping: AtomicBool,
 }
@@ -146,33 +144,15 @@ impl Shared {
         let _ = self.inputs.send(input);
     }
 
-    fn run_jobs(&self, queue: &JobQueue) {
-        let context = JobContext {
-            store: &*self.database,
-            vote_cache: &self.vote_cache,
-        };
-        queue.run_jobs(&context, &self.metrics, |result| {
-            self.send_input(Input::Event(Event::JobFinished(result)))
-        });
-    }
-
-    fn spawn_workers<'scope>(&'scope self, scope: &'scope Scope<'scope, '_>) -> io::Result<()> {
-        name_thread("block-worker").spawn_scoped(scope, || self.run_jobs(&self.block_jobs))?;
-        name_thread("ledger-worker").spawn_scoped(scope, || self.run_jobs(&self.ledger_jobs))?;
-        for _ in 0..workers::SHARED_WORKER_COUNT {
-            name_thread("worker").spawn_scoped(scope, || {
-                workers::lower_thread_priority();
-                self.run_jobs(&self.other_jobs);
-            })?;
-        }
-        Ok(())
+    fn send_event(&self, event: Event) {
+        self.send_input(Input::Events(vec![event]));
     }
 
     fn run_disk_writer(
         &self,
         requests: &mpsc::Receiver<Vec<disk::WriteRequest>>,
     ) -> Result<Exit, NodeError> {
-        let deliver_event = |event| self.send_input(Input::Event(event));
+        let deliver_event = |event| self.send_event(event);
         let result = DiskWriter::new(
             &self.database,
             &self.signing_record_file,
@@ -253,9 +233,6 @@ impl Instance {
             },
             metrics: Arc::default(),
             vote_cache: VoteCache::default(),
-            block_jobs: JobQueue::default(),
-            ledger_jobs: JobQueue::default(),
-            other_jobs: JobQueue::default(),
             confirmed_slot: AtomicU64::default(),
             is_stopping: AtomicBool::default(),
         });
@@ -328,7 +305,7 @@ impl Instance {
         let shared = &*self.shared;
         let result = thread::scope(|scope| {
             let run_event_loop = || -> io::Result<_> {
-                shared.spawn_workers(scope)?;
+                let workers = workers::spawn_workers(shared, scope)?;
                 let (disk, requests) = mpsc::channel();
                 let disk_thread = name_thread("disk")
                     .spawn_scoped(scope, move || shared.run_disk_writer(&requests))?;
@@ -341,15 +318,19 @@ impl Instance {
                     &shared.metrics,
                     deliver_events,
                 )?;
-                let event_loop =
-                    EventLoop::new(self.machine, self.clock, shared, &self.api, network, disk);
+                let event_loop = EventLoop::new(
+                    self.machine,
+                    self.clock,
+                    shared,
+                    &self.api,
+                    network,
+                    disk,
+                    workers,
+                );
                 Ok((event_loop.run(&self.inputs), disk_thread))
             };
             let outcome = run_event_loop();
             shared.is_stopping.store(true, Ordering::Relaxed);
-            shared.block_jobs.close();
-            shared.ledger_jobs.close();
-            shared.other_jobs.close();
             let (needs_restart, disk_thread) = outcome?;
             let exit = disk_thread
                 .join()

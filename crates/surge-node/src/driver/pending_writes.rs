@@ -1,62 +1,56 @@
-//! Detects a disk that has stopped completing writes.
+//! Bounds the data that waits for the disk.
 
 #[cfg(test)]
 mod tests;
 
-use std::{
-    collections::VecDeque,
-    time::{Duration, Instant},
-};
+use std::collections::VecDeque;
 
-use surge_protocol::{SUSPENSION_THRESHOLD, WriteTicket};
+use surge_protocol::{Object, Record, WriteTicket};
 
-/// While a write has waited this long, the node takes no messages, which bounds the write queue.
-const MAX_WRITE_DELAY: Duration = Duration::from_secs(30);
+/// About half a minute of a surge.
+const MAX_PENDING_BYTES: usize = 32 << 20;
 
 /// The writes that the disk thread has not completed.
+#[derive(Default)]
 pub struct PendingWrites {
-    /// In ticket order, each with the `running_time` at which it was queued.
-    writes: VecDeque<(WriteTicket, Duration)>,
-    /// Excludes suspensions of the process, during which the disk thread could not run either.
-    running_time: Duration,
-    updated_at: Instant,
+    /// In ticket order, each with its size.
+    writes: VecDeque<(WriteTicket, usize)>,
+    total_bytes: usize,
 }
 
 impl PendingWrites {
-    pub fn new(now: Instant) -> Self {
-        Self {
-            writes: VecDeque::new(),
-            running_time: Duration::ZERO,
-            updated_at: now,
-        }
-    }
-
-    /// Must be called on every tick, because a long interval counts as a suspension.
-    pub fn advance_time(&mut self, now: Instant) {
-        let interval = now - std::mem::replace(&mut self.updated_at, now);
-        if interval < SUSPENSION_THRESHOLD {
-            self.running_time += interval;
-        }
-    }
-
-    pub fn add_write(&mut self, ticket: WriteTicket) {
-        self.writes.push_back((ticket, self.running_time));
+    pub fn add_write(&mut self, ticket: WriteTicket, records: &[Record]) {
+        let size_bytes =
+            size_of_val(records) + records.iter().map(count_payload_bytes).sum::<usize>();
+        self.total_bytes += size_bytes;
+        self.writes.push_back((ticket, size_bytes));
     }
 
     /// Removes the writes up to `written_ticket`.
     pub fn complete_writes(&mut self, written_ticket: WriteTicket) {
-        self.writes.retain(|(ticket, _)| *ticket > written_ticket);
+        while let Some((_, size_bytes)) = self
+            .writes
+            .pop_front_if(|(ticket, _)| *ticket <= written_ticket)
+        {
+            self.total_bytes -= size_bytes;
+        }
     }
 
-    pub fn is_disk_stalled(&self) -> bool {
-        self.get_delay() > MAX_WRITE_DELAY
+    /// While this holds, the node reads no message and no submission, so their senders must wait.
+    pub fn is_full(&self) -> bool {
+        self.total_bytes >= MAX_PENDING_BYTES
     }
+}
 
-    /// Returns how long the oldest write has waited.
-    pub fn get_delay(&self) -> Duration {
-        let oldest_write = self.writes.front();
-        oldest_write.map_or(Duration::ZERO, |(_, queued_at)| {
-            self.running_time - *queued_at
-        })
+/// Omits what the state machine holds anyway, such as the blocks that it confirms.
+fn count_payload_bytes(record: &Record) -> usize {
+    match record {
+        Record::Object { object, .. } => match object {
+            Object::Body(_, body) => body.bytes().len(),
+            Object::Manifest(manifest) => manifest.bytes().len(),
+            Object::Bundle(bundle) => bundle.size() as usize,
+        },
+        Record::Admission(admission) => admission.bytes.len(),
+        _ => 0,
     }
 }

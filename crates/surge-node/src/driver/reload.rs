@@ -8,7 +8,7 @@ use surge_crypto::{ed25519, kes};
 use surge_protocol::{Event, Problem};
 use tokio::{signal::unix::Signal, sync::watch, task::block_in_place};
 
-use super::{Input, Shared, settings::Resolver};
+use super::{Shared, settings::Resolver};
 use crate::{NodeConfig, NodeError, api::ApiConfig, files, get_time, metrics::Metrics};
 
 /// Names are resolved this often, which covers both failures and changed records.
@@ -29,10 +29,10 @@ impl Reloader {
     pub(super) async fn run(mut self, shared: Arc<Shared>, mut hangups: Signal) {
         let send_problem = |problem: &Problem, is_present| {
             let problem = problem.clone();
-            shared.send_input(Input::Event(Event::HostProblem {
+            shared.send_event(Event::HostProblem {
                 problem,
                 is_present,
-            }));
+            });
         };
         let mut problems = Vec::new();
         loop {
@@ -60,7 +60,7 @@ impl Reloader {
                 self.resolver
                     .resolve_addresses(&self.config.peers, self.local_address)
             });
-            shared.send_input(Input::Event(Event::AddressesResolved(addresses)));
+            shared.send_event(Event::AddressesResolved(addresses));
         }
     }
 
@@ -81,9 +81,7 @@ impl Reloader {
             );
             if certificate.get_evolution(&self.chain, slot).is_ok() {
                 publish_kes_expiry(&shared.metrics, &self.chain, &keys);
-                shared.send_input(Input::Event(Event::PoolKeysReplaced(Box::new(
-                    pool.clone(),
-                ))));
+                shared.send_event(Event::PoolKeysReplaced(Box::new(pool.clone())));
             } else {
                 problems.push(Problem::CertificateNotLoaded {
                     first: certificate.start_period,

@@ -74,9 +74,7 @@ pub async fn forward_submissions(shared: Arc<Shared>, mut submissions: mpsc::Rec
 /// Asks the state machine to repair each confirmed block that the API could not read.
 pub async fn forward_damaged_heights(shared: Arc<Shared>, mut heights: watch::Receiver<Height>) {
     while heights.changed().await.is_ok() {
-        shared.send_input(Input::Event(Event::BlockDamaged(
-            *heights.borrow_and_update(),
-        )));
+        shared.send_event(Event::BlockDamaged(*heights.borrow_and_update()));
         tokio::time::sleep(DAMAGE_REPORT_INTERVAL).await;
     }
 }

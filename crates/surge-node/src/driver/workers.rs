@@ -1,103 +1,51 @@
-//! The threads that run the state machine's jobs.
+//! The threads that run what the state machine's scheduler assigns to them.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
-    time::{Duration, Instant},
+    io,
+    sync::mpsc::{self, Receiver, Sender},
+    thread::Scope,
 };
 
-use parking_lot::{Condvar, Mutex};
-use surge_protocol::{Job, JobClass, JobContext, JobResult};
+use surge_protocol::{Event, Job, JobContext, JobPriority, WorkerPool};
 
-use crate::metrics::Metrics;
+use super::{Input, Shared, name_thread};
 
-/// Workers for the classes without a worker of their own. Two verify several times the link's
-/// capacity. One core needs two as well, or no bundle is relayed while a long job runs.
-pub const SHARED_WORKER_COUNT: usize = 2;
-/// Added to the nice value of the shared workers and the API. On a busy core, packets and blocks
-/// then go first, and clients cannot starve validation.
-const SHARED_WORKER_NICE_INCREMENT: i32 = 5;
-
-/// Jobs that wait for a worker. Each component bounds the jobs that it has outstanding.
-#[derive(Default)]
-pub struct JobQueue {
-    state: Mutex<QueueState>,
-    changed: Condvar,
+/// Returns a channel to each of [`WorkerPool::WORKERS`]. A worker ends when its channel is dropped.
+pub fn spawn_workers<'scope>(
+    shared: &'scope Shared,
+    scope: &'scope Scope<'scope, '_>,
+) -> io::Result<Vec<Sender<Job>>> {
+    let spawn_worker = |pool: WorkerPool| {
+        let (sender, jobs) = mpsc::channel();
+        name_thread(&format!("{pool}-worker")).spawn_scoped(scope, move || {
+            surge_storage::lower_thread_priority(pool.get_nice_value());
+            run_jobs(shared, jobs);
+        })?;
+        Ok(sender)
+    };
+    WorkerPool::WORKERS.into_iter().map(spawn_worker).collect()
 }
 
-#[derive(Default)]
-struct QueueState {
-    jobs: BTreeMap<JobClass, VecDeque<(Job, Instant)>>,
-    last_start: Option<Instant>,
-    is_closed: bool,
-}
-
-impl JobQueue {
-    pub fn push_job(&self, job: Job) {
-        self.state
-            .lock()
-            .jobs
-            .entry(job.class)
-            .or_default()
-            .push_back((job, Instant::now()));
-        self.changed.notify_one();
+fn run_jobs(shared: &Shared, jobs: Receiver<Job>) {
+    let context = JobContext {
+        store: &*shared.database,
+        vote_cache: &shared.vote_cache,
+    };
+    for job in jobs {
+        let class = match job.priority {
+            JobPriority::Block => "block",
+            JobPriority::Committed => "ledger",
+            JobPriority::History => "background",
+            _ => "lane",
+        };
+        let (metrics, worker) = (&shared.metrics, job.worker);
+        let wait_time = metrics.job_wait_seconds.with_label_values(&[class]);
+        wait_time.observe(job.wait.as_secs_f64());
+        let run_time = metrics.job_seconds.with_label_values(&[job.name]);
+        let results = run_time.observe_closure_duration(|| job.run(&context));
+        let events = results.into_iter().map(Event::JobFinished);
+        shared.send_input(Input::Events(
+            events.chain([Event::WorkerIdle(worker)]).collect(),
+        ));
     }
-
-    /// Returns for how long jobs have waited without any of them starting.
-    pub fn get_delay(&self) -> Duration {
-        let state = self.state.lock();
-        let queued_at = state
-            .jobs
-            .values()
-            .filter_map(|jobs| Some(jobs.front()?.1))
-            .min();
-        queued_at.map_or(Duration::ZERO, |time| {
-            time.max(state.last_start.unwrap_or(time)).elapsed()
-        })
-    }
-
-    /// Makes every worker return after its current job.
-    pub fn close(&self) {
-        self.state.lock().is_closed = true;
-        self.changed.notify_all();
-    }
-
-    /// Runs jobs until the queue is closed.
-    pub fn run_jobs(
-        &self,
-        context: &JobContext,
-        metrics: &Metrics,
-        deliver_result: impl Fn(JobResult),
-    ) {
-        while let Some((job, queued_at)) = self.wait_for_job() {
-            let class = match job.class {
-                JobClass::Block => "block",
-                JobClass::Ledger => "ledger",
-                JobClass::Lane => "lane",
-                JobClass::Background => "background",
-            };
-            metrics
-                .job_wait_seconds
-                .with_label_values(&[class])
-                .observe(queued_at.elapsed().as_secs_f64());
-            let run_time = metrics.job_seconds.with_label_values(&[job.name]);
-            deliver_result(run_time.observe_closure_duration(|| job.run(context)));
-        }
-    }
-
-    fn wait_for_job(&self) -> Option<(Job, Instant)> {
-        let mut state = self.state.lock();
-        while !state.is_closed {
-            if let Some(job) = state.jobs.values_mut().find_map(VecDeque::pop_front) {
-                state.last_start = Some(Instant::now());
-                return Some(job);
-            }
-            self.changed.wait(&mut state);
-        }
-        None
-    }
-}
-
-/// Gives the calling thread the priority of a shared worker.
-pub fn lower_thread_priority() {
-    surge_storage::lower_thread_priority(SHARED_WORKER_NICE_INCREMENT);
 }

@@ -8,7 +8,7 @@ use surge_consensus::{
 };
 
 use super::{Chain, ChainJobResult, ChainPoint, tree::BlockTree};
-use crate::{Effects, Job, JobClass, Notification, Priority, cost, diffusion::Diffusion};
+use crate::{Effects, Job, JobPriority, Notification, Priority, cost, diffusion::Diffusion};
 
 /// Blocks of one fork whose data is fetched ahead of validation.
 pub(super) const MAX_PREFETCH_BLOCK_COUNT: usize = 32;
@@ -158,7 +158,7 @@ impl Chain {
         let (config, hash) = (self.config.clone(), header.hash());
         let anchor = self.get_anchor(&hash)?;
         let cost = cost::VERIFY_CERTIFICATE * body.commits().len() as u32;
-        let job = Job::new("adopt_block", JobClass::Block, cost, move |_| {
+        let job = Job::new("adopt_block", JobPriority::Block, cost, move |_| {
             let result = adopt_block(&config, &anchors, anchor, body).map_err(Box::new);
             ChainJobResult::BodyChecked { hash, result }
         });

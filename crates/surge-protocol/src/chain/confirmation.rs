@@ -4,7 +4,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use surge_consensus::{AppliedBlock, Checkpoint, Height};
 
-use crate::{ChainView, Effects, Job, JobClass, Record, SnapshotImport, WriteTicket, cost};
+use crate::{ChainView, Effects, Job, JobPriority, Record, SnapshotImport, WriteTicket, cost};
 
 /// The confirmation of consecutive blocks, while its writes are in progress.
 #[derive(Debug)]
@@ -72,7 +72,7 @@ impl Confirmation {
         let ledger = self.newest_block.ledger.clone();
         effects.spawn(Job::new(
             "flatten_ledger",
-            JobClass::Background,
+            JobPriority::History,
             cost,
             move |_| ledger.flatten(),
         ));

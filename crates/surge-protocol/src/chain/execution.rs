@@ -10,7 +10,7 @@ use surge_ledger::PoolId;
 
 use super::{Chain, ChainEvent, ChainJobResult, adoption::Candidate};
 use crate::{
-    Effects, Job, JobClass, Priority, Record, RecoveredState, cost,
+    Effects, Job, JobPriority, Priority, Record, RecoveredState, cost,
     diffusion::{Diffusion, EbDemand, EbStatus},
     endorsement::Endorsement,
 };
@@ -188,12 +188,12 @@ fn create_execution_job(
     let is_validated = inputs
         .iter()
         .all(|input| matches!(input, EbInput::Validated(_)));
-    let class = if is_validated || !config.is_execution_deferred(&block.context.parameters) {
-        JobClass::Block
+    let priority = if is_validated || !config.is_execution_deferred(&block.context.parameters) {
+        JobPriority::Block
     } else {
-        JobClass::Ledger
+        JobPriority::Committed
     };
-    Job::new("apply_block", class, cost, move |_| {
+    Job::new("apply_block", priority, cost, move |_| {
         let result = execute_block(&config, &parent, &block, &inputs).map_err(Box::new);
         ChainJobResult::BlockApplied { hash, result }
     })

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use surge_consensus::{BlockHash, Header, Height, Timestamp};
 
 use super::{ChainJobResult, MAX_HEADER_BATCH_COUNT, tree::BlockTree};
-use crate::{ChainView, Effects, Job, JobClass, PeerId, cost, token_bucket::TokenBucket};
+use crate::{ChainView, Effects, Job, JobPriority, PeerId, cost, token_bucket::TokenBucket};
 
 /// Limits a peer to about 40 kB/s of the uplink. Requests beyond the limit are dropped.
 const HEADERS_PER_S: u64 = 40;
@@ -72,14 +72,14 @@ impl HeaderServer {
         let header_count = u64::from(stored_count) + recent.len() as u64;
         allowance.take(effects.now, REQUEST_CHARGE_COUNT + header_count);
 
-        let class = if stored_count == 0 {
-            JobClass::Block
+        let priority = if stored_count == 0 {
+            JobPriority::Block
         } else {
-            JobClass::Background
+            JobPriority::History
         };
         effects.spawn(Job::new(
             "read_headers",
-            class,
+            priority,
             cost::READ_RECORD * stored_count,
             move |context| {
                 let stored = stored_heights

@@ -6,7 +6,7 @@ use surge_consensus::{Bundle, BundleError, BundleHash, Timestamp, VerifiedBundle
 
 use super::{Diffusion, DiffusionEvent, ShortId, gossip::queue_offers};
 use crate::requests::{PeerIndex, PeerSet, RequestKey};
-use crate::{Effects, Job, PeerId};
+use crate::{Effects, Job, JobPriority, PeerId};
 
 /// Tolerated clock skew of an origin. A bundle from further in the future is dropped even if an EB
 /// references it, because its slot determines how long the store keeps it.
@@ -66,7 +66,11 @@ impl Diffusion {
         let (config, sender) = (self.config.clone(), self.scheduler.mesh[peer].id);
         self.verifications
             .insert(hash, Verification { sender, holders });
-        effects.spawn(Job::verify_bundle(config, bundle));
+        effects.spawn(Job::verify_bundle(
+            config,
+            bundle,
+            JobPriority::Unreferenced,
+        ));
     }
 
     pub(super) fn finish_verification(

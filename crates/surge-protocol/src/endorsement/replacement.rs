@@ -4,7 +4,7 @@ use surge_consensus::{AnnouncementId, VoteSubject};
 use surge_ledger::Coin;
 
 use super::{Endorsement, EndorsementJobResult, graph::PendingEb};
-use crate::{Effects, Job, JobClass, cost};
+use crate::{Effects, Job, JobPriority, cost};
 
 impl Endorsement {
     /// Spawns the verification, unless the replaced EB is unknown or already has a certificate.
@@ -17,7 +17,7 @@ impl Endorsement {
             let committee = replaced.anchor.context.committee.clone();
             let job = Job::new(
                 "verify_replacement",
-                JobClass::Lane,
+                JobPriority::Vote,
                 cost::VERIFY_CERTIFICATE,
                 move |_| {
                     let subject = VoteSubject::EndorserBlock(replacement.id);

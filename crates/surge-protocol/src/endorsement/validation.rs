@@ -14,7 +14,7 @@ use super::{
     voting::{Abstention, VoteState, check_content},
 };
 use crate::{
-    ChainView, Effects, Job, JobClass, Notification, Priority, cost,
+    ChainView, Effects, Job, JobPriority, Notification, Priority, cost,
     diffusion::{Diffusion, EbDemand, EbStatus},
 };
 
@@ -246,7 +246,7 @@ impl Endorsement {
         let (id, slot, proposal) = (entry.id, entry.slot, entry.announcement.proposal.clone());
         let base_height = entry.anchor.header.height.max(self.view.confirmed.height);
         let cost = Duration::from_nanos(data.estimate_application_work());
-        Job::new("validate_eb", JobClass::Lane, cost, move |_| {
+        Job::new("validate_eb", JobPriority::Uncertified, cost, move |_| {
             let result = proposal
                 .check_valid_until(&context.parameters, &data)
                 .and_then(|()| {
@@ -304,13 +304,18 @@ fn create_write_set_job(entry: &PendingEb, ledger: LedgerState, write_set: Arc<E
     let (id, reference) = (entry.id, entry.announcement.proposal.eb);
     let scope = (reference, entry.slot, entry.anchor.context.epoch);
     let cost = cost::APPLY_WRITES * write_set.manifest.count_transactions() as u32;
-    Job::new("apply_write_set", JobClass::Lane, cost, move |_| {
-        let result = write_set.apply_to(&ledger, scope);
-        EndorsementJobResult::Validated {
-            id,
-            result: result.map(|(_, eb)| eb).map_err(Box::new),
-        }
-    })
+    Job::new(
+        "apply_write_set",
+        JobPriority::Uncertified,
+        cost,
+        move |_| {
+            let result = write_set.apply_to(&ledger, scope);
+            EndorsementJobResult::Validated {
+                id,
+                result: result.map(|(_, eb)| eb).map_err(Box::new),
+            }
+        },
+    )
 }
 
 /// Brings `entry.conflicting_block` up to date with `view`. Returns whether a conflict is new.

@@ -6,7 +6,7 @@ use surge_consensus::{CertificateError, CheckpointCertificate, CheckpointLink, H
 use surge_crypto::codec;
 
 use super::{Finality, FinalityMessage, catch_up::find_max_provable_height, get_committee};
-use crate::{ChainView, Effects, Job, JobClass, PeerId, Priority, cost};
+use crate::{ChainView, Effects, Job, JobPriority, PeerId, Priority, cost};
 
 /// Minimum time between a reply to a peer's proof request and the next request that is served.
 const MIN_SERVE_INTERVAL: Duration = Duration::from_millis(50);
@@ -198,7 +198,7 @@ impl Finality {
         let key = codec::encode(&(genesis_hash, &certificate));
         let job = Job::new(
             "verify_checkpoint",
-            JobClass::Lane,
+            JobPriority::Vote,
             cost::VERIFY_CERTIFICATE,
             move |_| {
                 let result = certificate.verify(&genesis_hash, &committee).map(drop);
@@ -215,7 +215,7 @@ impl Finality {
 fn create_read_job(peer: PeerId, max_height: Height) -> Job {
     Job::new(
         "read_finality_proof",
-        JobClass::Background,
+        JobPriority::History,
         cost::READ_RECORD,
         move |context| {
             let proof = context.store.get_finality_proof(max_height).map(Box::new);

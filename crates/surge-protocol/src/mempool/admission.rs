@@ -15,7 +15,7 @@ use super::{
     scripts::Submitter,
     validation::{Ancestors, Purpose},
 };
-use crate::{ClientKey, Effects, Job, JobClass, Output, SubmissionId, SubmitError, cost};
+use crate::{ClientKey, Effects, Job, JobPriority, Output, SubmissionId, SubmitError, cost};
 
 /// Time from the release of a transaction until an EB selects it, without a backlog.
 const SELECTION_DELAY: Duration = Duration::from_secs(6);
@@ -66,7 +66,7 @@ impl Mempool {
                 };
                 effects.spawn(Job::new(
                     "find_submission",
-                    JobClass::Lane,
+                    JobPriority::Unreferenced,
                     cost::READ_RECORD,
                     move |context| {
                         let location = context.store.get_transaction_location(&transaction.id());

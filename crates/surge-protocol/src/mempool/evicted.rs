@@ -13,7 +13,7 @@ use super::{
     local::Stage,
     recovery::{DecodedAdmissions, read_admissions},
 };
-use crate::{AdmissionStatus, Effects, Job, JobClass, cost};
+use crate::{AdmissionStatus, Effects, Job, JobPriority, cost};
 
 /// Most expiries read back per [`RECHECK_INTERVAL`], which bounds their memory and CPU time.
 const MAX_RELOAD_COUNT: usize = 1_000;
@@ -60,7 +60,7 @@ impl Mempool {
         let check = self.create_finality_check();
         effects.spawn(Job::new(
             "reload_expiries",
-            JobClass::Background,
+            JobPriority::History,
             (cost::READ_RECORD + cost::VERIFY_TRANSACTION) * count as u32,
             move |context| {
                 let mut admissions = read_admissions(context.store, &ids);

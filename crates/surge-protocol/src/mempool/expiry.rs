@@ -12,7 +12,7 @@ use super::{
     lifecycle::RECHECK_INTERVAL,
     local::{Entry, Stage},
 };
-use crate::{Admission, AdmissionStatus, Effects, Expiry, Job, JobClass, Record, Store, cost};
+use crate::{Admission, AdmissionStatus, Effects, Expiry, Job, JobPriority, Record, Store, cost};
 
 /// Span of confirmed history after which an expiry that is still not final is evicted to disk.
 const EXPIRED_RETENTION: Duration = Duration::from_secs(3_600);
@@ -238,7 +238,7 @@ impl Mempool {
         let cost = cost::READ_RECORD * transactions.len() as u32;
         effects.spawn(Job::new(
             "check_expiries",
-            JobClass::Background,
+            JobPriority::History,
             cost,
             move |context| {
                 let outcomes = check.collect_outcomes(context.store, transactions.iter());

@@ -16,7 +16,7 @@ use super::{
     JobOutput, Mempool, MempoolJobResult, MempoolMessage, batches::Views, local::Stage,
     scripts::Submitter,
 };
-use crate::{Effects, Job, JobClass, PeerId, Priority, cost};
+use crate::{Effects, Job, JobPriority, PeerId, Priority, cost};
 
 /// Wait for a bundle with a forwarded transaction, before another pool is tried.
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(20);
@@ -136,7 +136,7 @@ impl Forwarder {
         let cost = cost::VERIFY_TRANSACTION * count as u32;
         effects.spawn(Job::new(
             "verify_forwarded",
-            JobClass::Lane,
+            JobPriority::Unreferenced,
             cost,
             move |_| {
                 MempoolJobResult(JobOutput::Forwarded(

@@ -23,7 +23,7 @@ use super::{
     lifecycle::RECHECK_INTERVAL,
     local::Stage,
 };
-use crate::{Admission, AdmissionStatus, Effects, HistoryGap, Job, JobClass, Store, cost};
+use crate::{Admission, AdmissionStatus, Effects, HistoryGap, Job, JobPriority, Store, cost};
 
 /// Depth below which included transactions stay in memory. A deeper rollback reads them from disk.
 const RETAINED_BLOCK_COUNT: usize = 2;
@@ -121,7 +121,7 @@ impl Mempool {
             self.stored.next_check_time = effects.now + INDEX_CHECK_INTERVAL;
             effects.spawn(Job::new(
                 "check_index",
-                JobClass::Background,
+                JobPriority::History,
                 cost::READ_RECORD,
                 |context| {
                     let is_complete = context.store.has_complete_index();
@@ -201,7 +201,7 @@ impl Mempool {
         let cost = (cost::READ_RECORD + cost::VERIFY_TRANSACTION) * ids.len() as u32;
         effects.spawn(Job::new(
             "load_admissions",
-            JobClass::Lane,
+            JobPriority::Unreferenced,
             cost,
             move |context| {
                 let gap = context.store.get_history_gap();

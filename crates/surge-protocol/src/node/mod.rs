@@ -160,7 +160,8 @@ impl Node {
             self.sync.backfill.find_problem(effects),
             (self.health.progress).check_quorum(effects, self.finality.justified().round),
         ];
-        if (self.health).update_readiness(effects, &tip.praos, problems.into_iter().flatten()) {
+        let problems = effects.find_stalls().into_iter().chain(problems).flatten();
+        if (self.health).update_readiness(effects, &tip.praos, problems) {
             self.sync.handle_readiness_change(effects);
             self.mempool.handle_readiness_change(effects);
         }
@@ -304,6 +305,7 @@ impl StateMachine for Node {
         let was_suspended = now.duration_since(self.effects.now) >= SUSPENSION_THRESHOLD;
         self.effects.now = now;
         if was_suspended {
+            self.effects.resume_time = now;
             let problem = Problem::EventLoopStalled;
             tracing::warn!(cause = problem.get_cause(), "{problem}");
             self.chain.handle_resume(&mut self.effects);
@@ -315,6 +317,7 @@ impl StateMachine for Node {
         match event {
             Event::Tick { uplink_queue_bytes } => {
                 effects.uplink_queue_bytes = uplink_queue_bytes;
+                effects.jobs.release_verifications();
                 self.handle_tick();
             }
             Event::PeerConnected { peer, info } => {
@@ -336,6 +339,7 @@ impl StateMachine for Node {
                 transaction,
             } => self.handle_submission(id, client, transaction),
             Event::JobFinished(result) => self.handle_job_result(result),
+            Event::WorkerIdle(worker) => return effects.jobs.finish_job(now, worker),
             Event::Written(ticket) => {
                 effects.written_ticket = ticket;
                 self.handle_written();
@@ -356,13 +360,17 @@ impl StateMachine for Node {
     }
 
     fn poll_output(&mut self) -> Option<Output> {
-        self.effects.poll_output()
+        let Effects {
+            outputs, jobs, now, ..
+        } = &mut self.effects;
+        (outputs.pop_front()).or_else(|| jobs.start_job(*now).map(Output::Job))
     }
 
     fn collect_metrics(&self) -> Vec<Metric> {
         let mut metrics = Vec::new();
         self.health
             .collect_metrics(&self.effects.readiness, &mut metrics);
+        (self.effects.jobs).collect_metrics(self.effects.now, &mut metrics);
         self.own_blocks.collect_metrics(&mut metrics);
         self.peers.collect_metrics(&mut metrics);
         self.diffusion.collect_metrics(&mut metrics);

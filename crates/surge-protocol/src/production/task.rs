@@ -15,12 +15,12 @@ use surge_consensus::{
 use surge_ledger::Slot;
 
 use super::{Draft, Producer, ProductionJobResult, Sources, draft::Drafter};
-use crate::{Effects, Job, JobClass, cost};
+use crate::{Effects, Job, JobPriority, cost};
 
 /// Size of the smallest common transaction, for estimating the time to fill a body.
 const SMALL_TRANSACTION_BYTES: u64 = 200;
-/// The class of a job that selects an EB, and its most transactions, which the mempool limits.
-const EB_SELECTION: (JobClass, usize) = (JobClass::Ledger, usize::MAX);
+/// The priority of a job that selects an EB, and its most transactions, which the mempool limits.
+const EB_SELECTION: (JobPriority, usize) = (JobPriority::Committed, usize::MAX);
 
 /// The block or follow-up of one slot, until it is signed.
 #[derive(Debug)]
@@ -69,14 +69,14 @@ impl Task {
         &mut self,
         effects: &mut Effects,
         drafter: Drafter,
-        (class, max_count): (JobClass, usize),
+        (priority, max_count): (JobPriority, usize),
         create_draft: impl FnOnce(&Drafter) -> Option<Draft> + Send + 'static,
     ) {
         let count = drafter.mempool.estimate_transaction_count();
         let cost = cost::SELECT_TRANSACTION * count.min(max_count) as u32;
         let (parent_hash, task_start_time) = (self.parent_hash, self.start_time);
         self.running_job_count += 1;
-        effects.spawn(Job::new("draft", class, cost, move |_| {
+        effects.spawn(Job::new("draft", priority, cost, move |_| {
             ProductionJobResult {
                 slot: drafter.slot,
                 task_start_time,
@@ -134,7 +134,7 @@ impl Producer {
         let Some(announcement) = &plan.announcement else {
             return Some(task);
         };
-        let stages = [(false, (JobClass::Block, body_count))]
+        let stages = [(false, (JobPriority::Block, body_count))]
             .into_iter()
             .chain((announcement.is_due && !self.announces_early).then_some((true, EB_SELECTION)));
         for (may_announce, selection) in stages {

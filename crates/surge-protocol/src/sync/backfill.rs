@@ -10,7 +10,7 @@ use surge_consensus::{BlockBody, EbCommit, Header, Height, Timestamp};
 use super::SyncJobResult;
 use crate::diffusion::{Demand, Diffusion, EbDemand, EbStatus};
 use crate::{
-    BlockData, ChainView, ConfirmedBlock, Effects, HistoryGap, Job, JobClass, Metric,
+    BlockData, ChainView, ConfirmedBlock, Effects, HistoryGap, Job, JobPriority, Metric,
     NO_EXPIRY_SLOT, Notification, Object, Priority, Problem, Record, RecoveredState,
     SnapshotImport, cost, metric::list_metrics,
 };
@@ -243,7 +243,7 @@ fn create_read_job(
 ) -> Job {
     Job::new(
         "read_confirmed_header",
-        JobClass::Background,
+        JobPriority::History,
         cost::READ_RECORD,
         move |context| wrap_result(context.store.get_confirmed_block(height)),
     )

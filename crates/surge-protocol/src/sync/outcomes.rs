@@ -6,7 +6,8 @@ use surge_consensus::Height;
 
 use super::{SyncJobResult, SyncMessage};
 use crate::{
-    ChainPoint, ChainView, Effects, Job, JobClass, PeerId, Store, cost, token_bucket::TokenBucket,
+    ChainPoint, ChainView, Effects, Job, JobPriority, PeerId, Store, cost,
+    token_bucket::TokenBucket,
 };
 
 /// The most outcomes that fit in a message, and so the most blocks that one snapshot replaces.
@@ -34,7 +35,7 @@ pub(super) fn serve_outcomes(
     let (view, cost) = (view.clone(), cost::READ_RECORD * count as u32);
     effects.spawn(Job::new(
         "read_outcomes",
-        JobClass::Background,
+        JobPriority::History,
         cost,
         move |context| {
             SyncJobResult::OutcomesRead(

@@ -22,6 +22,13 @@ pub const TICK: Event = Event::Tick {
     uplink_queue_bytes: 0,
 };
 
+impl Effects {
+    /// Returns the next output of a component that runs without a node. No job waits for a worker.
+    pub fn poll_output(&mut self) -> Option<Output> {
+        (self.outputs.pop_front()).or_else(|| self.jobs.pop_job().map(Output::Job))
+    }
+}
+
 /// Returns the effects of a node with default settings on the chain of `config`.
 pub fn create_effects(config: &ChainConfig, now: Timestamp, random_seed: [u8; 32]) -> Effects {
     let limits = ProtocolLimits::from_genesis(config, &NodeSettings::default());

@@ -94,11 +94,14 @@ impl MemoryStore {
     }
 
     /// Runs `job` on this store, with an empty vote cache.
+    /// Panics unless `job` has exactly one result.
     pub fn run_job(&self, job: Job) -> JobResult {
-        job.run(&JobContext {
+        let results = job.run(&JobContext {
             store: self,
             vote_cache: &Default::default(),
-        })
+        });
+        let [result] = results.try_into().expect("the job has one result");
+        result
     }
 }
 

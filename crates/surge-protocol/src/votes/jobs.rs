@@ -9,7 +9,7 @@ use surge_crypto::{Hash32, codec};
 use surge_ledger::Coin;
 
 use super::VoteCache;
-use crate::{Job, JobClass, PeerId, cost};
+use crate::{Job, JobPriority, PeerId, cost};
 
 /// CPU time to decompress one signature and add it to an aggregate.
 const AGGREGATE_VOTE_COST: Duration = Duration::from_micros(20);
@@ -102,9 +102,11 @@ impl SubjectContext {
         cost: Duration,
         function: impl FnOnce(&Self, &VoteCache) -> Outcome + Send + 'static,
     ) -> Job {
-        Job::new(name, JobClass::Lane, cost, move |context| VoteJobResult {
-            subject: self.subject,
-            outcome: function(&self, context.vote_cache),
+        Job::new(name, JobPriority::Vote, cost, move |context| {
+            VoteJobResult {
+                subject: self.subject,
+                outcome: function(&self, context.vote_cache),
+            }
         })
     }
 

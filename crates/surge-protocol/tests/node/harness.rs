@@ -372,8 +372,13 @@ impl Harness {
     fn handle_node_output(&mut self, output: Output) -> Option<Event> {
         match output {
             Output::Job(job) => {
-                self.job_names.push(job.name);
-                return Some(Event::JobFinished(self.disk.run_job(job)));
+                let worker = job.worker;
+                for part in job.split() {
+                    self.job_names.push(part.name);
+                    let result = self.disk.run_job(part);
+                    self.node.handle_event(self.now, Event::JobFinished(result));
+                }
+                return Some(Event::WorkerIdle(worker));
             }
             Output::Write {
                 ticket, records, ..

@@ -298,11 +298,13 @@ impl Network {
             Output::Job(job) => {
                 let cost = job.cost;
                 node.job_cost += cost;
-                let result = job.run(&JobContext {
+                let results = job.run(&JobContext {
                     store: &node.store,
                     vote_cache: &self.vote_cache,
                 });
-                self.schedule_event(cost, index, Event::JobFinished(result));
+                for result in results {
+                    self.schedule_event(cost, index, Event::JobFinished(result));
+                }
             }
             Output::Write {
                 ticket, records, ..

@@ -23,7 +23,8 @@ pub const STORE_MAINTENANCE_FACTOR: u32 = 2;
 pub fn estimate_event_cost(event: &Event) -> Duration {
     Duration::from_micros(match event {
         Event::Tick { .. } => 400,
-        Event::Submit { .. } | Event::JobFinished(..) => 80,
+        Event::Submit { .. } => 80,
+        Event::JobFinished(_) => 40,
         _ => 25,
     })
 }

@@ -7,8 +7,8 @@ use rand::Rng;
 use surge_consensus::Timestamp;
 use surge_ledger::{VerifiedTransaction, verify_transactions};
 use surge_protocol::{
-    ClientKey, Event, JobResult, Node, NodeSettings, Notification, Output, Record, StateMachine,
-    SubmissionId, SubmitError, TICK_INTERVAL,
+    ClientKey, Event, Job, JobResult, Node, NodeSettings, Notification, Output, Record,
+    StateMachine, SubmissionId, SubmitError, TICK_INTERVAL, WorkerPool,
 };
 
 use super::{
@@ -18,14 +18,13 @@ use super::{
     event_queue::{EventQueue, NEVER},
     host::{Host, Observation},
     transport::get_address,
-    workers::{WORKER_NICE_VALUES, Workers},
 };
 use crate::{faulty, record::Answer};
 
 /// Something that happens inside a process at a known time, or after some CPU time.
 pub enum Task {
     Restart,
-    FinishJob(usize, Box<JobResult>),
+    FinishJob(usize, Vec<JobResult>),
     /// A client's request. Its transactions have consecutive ids.
     Submit(SubmissionId, Vec<Bytes>),
     QueueSubmission(SubmissionId, Arc<VerifiedTransaction>),
@@ -49,12 +48,14 @@ pub struct Process {
     pub tasks: EventQueue<Task>,
     pub cpu: Cpu<Task>,
     threads: Threads,
-    workers: Workers,
     disk_writer: DiskWriter,
     has_new_signing_record: bool,
     next_tick_time: Timestamp,
-    /// The events that wait for the state machine, besides those of the transport.
-    inputs: VecDeque<(Timestamp, Event)>,
+    /// The results of jobs and writes that wait for the state machine.
+    results: VecDeque<Event>,
+    submissions: VecDeque<Event>,
+    /// Under a backlog, messages and submissions alternate.
+    is_submission_next: bool,
 }
 
 impl Process {
@@ -68,15 +69,18 @@ impl Process {
                 network: cpu.add_thread(0),
                 disk: cpu.add_thread(0),
                 store: cpu.add_thread(10),
-                api: cpu.add_thread(5),
-                workers: WORKER_NICE_VALUES.map(|nice| cpu.add_thread(nice)).into(),
+                api: cpu.add_thread(WorkerPool::Bulk.get_nice_value()),
+                workers: WorkerPool::WORKERS
+                    .map(|pool| cpu.add_thread(pool.get_nice_value()))
+                    .into(),
             },
             cpu,
-            workers: Workers::default(),
             disk_writer: DiskWriter::default(),
             has_new_signing_record: false,
             next_tick_time: now,
-            inputs: VecDeque::new(),
+            results: VecDeque::new(),
+            submissions: VecDeque::new(),
+            is_submission_next: false,
         }
     }
 
@@ -84,18 +88,13 @@ impl Process {
     pub fn get_next_time(&self, message_time: Timestamp) -> Timestamp {
         let event_time = match self.cpu.is_busy(self.threads.event_loop) {
             true => NEVER,
-            false => message_time
-                .min(self.next_tick_time)
-                .min(self.get_input_time()),
+            false if self.results.len() + self.submissions.len() > 0 => Timestamp::default(),
+            false => message_time.min(self.next_tick_time),
         };
         event_time
             .min(self.tasks.get_next_time())
             .min(self.cpu.get_next_time())
             .min(self.disk_writer.get_next_time())
-    }
-
-    fn get_input_time(&self) -> Timestamp {
-        self.inputs.front().map_or(NEVER, |(time, _)| *time)
     }
 
     fn start_write_group(&mut self, now: Timestamp) {
@@ -200,10 +199,15 @@ impl Host<'_> {
                 .add_task(self.now, process.threads.network, cpu_time, None);
             let uplink_queue_bytes = self.transport.handle_tick(self.now);
             Some(Event::Tick { uplink_queue_bytes })
-        } else if process.get_input_time() < self.transport.get_next_event_time() {
-            Some(process.inputs.pop_front()?.1)
+        } else if let Some(result) = process.results.pop_front() {
+            Some(result)
         } else {
-            self.transport.poll_event(self.now)
+            process.is_submission_next ^= true;
+            (process
+                .submissions
+                .pop_front_if(|_| process.is_submission_next))
+            .or_else(|| self.transport.poll_event(self.now))
+            .or_else(|| process.submissions.pop_front())
         }
     }
 
@@ -216,12 +220,11 @@ impl Host<'_> {
                 self.kill_process();
                 self.start_process();
             }
-            Task::FinishJob(worker, result) => {
-                process.workers.finish_job(worker);
+            Task::FinishJob(worker, results) => {
                 process
-                    .inputs
-                    .push_back((self.now, Event::JobFinished(*result)));
-                self.start_jobs();
+                    .results
+                    .extend(results.into_iter().map(Event::JobFinished));
+                process.results.push_back(Event::WorkerIdle(worker));
             }
             Task::Submit(first_id, transactions) => {
                 self.verify_submissions(first_id, &transactions)
@@ -229,14 +232,11 @@ impl Host<'_> {
             Task::QueueSubmission(id, transaction) => {
                 // The whole load comes from one client, as in a run of processes.
                 let client = ClientKey(0);
-                process.inputs.push_back((
-                    self.now,
-                    Event::Submit {
-                        id,
-                        client,
-                        transaction,
-                    },
-                ));
+                process.submissions.push_back(Event::Submit {
+                    id,
+                    client,
+                    transaction,
+                });
             }
             Task::StartSyncs(sync_count) => {
                 let duration = self.world.get_sync_duration(self.now, self.index) * sync_count;
@@ -244,10 +244,9 @@ impl Host<'_> {
             }
             Task::FinishSyncs => {
                 let writes = process.disk_writer.finish_group();
-                let event = writes
-                    .last()
-                    .map(|write| (self.now, Event::Written(write.ticket)));
-                process.inputs.extend(event);
+                process
+                    .results
+                    .extend(writes.last().map(|write| Event::Written(write.ticket)));
                 for write in writes {
                     self.persist_records(write.records);
                 }
@@ -288,25 +287,24 @@ impl Host<'_> {
             .cpu
             .add_task(self.now, process.threads.event_loop, cpu_time, None);
         self.process = Some(process);
-        self.start_jobs();
     }
 
-    fn start_jobs(&mut self) {
-        let Some(process) = &mut self.process else {
-            return;
-        };
-        while let Some((worker, job)) = process.workers.start_job() {
-            let estimated_cost = job.cost;
-            let result = self.world.jobs.run_job(self.now, job, &self.disk);
-            let cpu_time = cost::CONTEXT_SWITCH + estimated_cost.max(result.get_known_work());
-            let task = Task::FinishJob(worker, Box::new(result));
-            process.cpu.add_task(
-                self.now,
-                process.threads.workers[worker],
-                cpu_time,
-                Some(task),
-            );
+    fn start_job(&mut self, process: &mut Process, job: Job) {
+        let (worker, mut cpu_time, mut results) = (job.worker, cost::CONTEXT_SWITCH, Vec::new());
+        for part in job.split() {
+            let estimated_cost = part.cost;
+            let part_results = self.world.jobs.run_job(self.now, part, &self.disk);
+            cpu_time +=
+                estimated_cost.max(part_results.iter().map(JobResult::get_known_work).sum());
+            results.extend(part_results);
         }
+        let task = Task::FinishJob(worker, results);
+        process.cpu.add_task(
+            self.now,
+            process.threads.workers[worker],
+            cpu_time,
+            Some(task),
+        );
     }
 
     fn handle_output(&mut self, process: &mut Process, output: Output) {
@@ -327,7 +325,7 @@ impl Host<'_> {
                 tracing::debug!(?peer, reason, "disconnecting");
                 self.transport.disconnect(self.now, peer);
             }
-            Output::Job(job) => process.workers.push_job(job),
+            Output::Job(job) => self.start_job(process, job),
             Output::Write {
                 ticket,
                 records,

@@ -1,7 +1,6 @@
-//! Worker threads in virtual time, and the results that all nodes share.
+//! Runs jobs, and shares their results among all nodes.
 
 use std::{
-    collections::VecDeque,
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -12,43 +11,13 @@ use surge_consensus::Timestamp;
 use surge_crypto::Hash32;
 use surge_protocol::{Job, JobContext, JobResult, Store, votes::VoteCache};
 
-/// Of the block worker, the ledger worker and two shared workers, as in the production driver.
-pub const WORKER_NICE_VALUES: [i32; 4] = [0, 0, 5, 5];
 /// A result that no node has used for this long is evicted. A late node then computes it again.
 const RESULT_LIFETIME: Duration = Duration::from_secs(120);
 const SHARD_COUNT: usize = 64;
 
-/// The queued and running jobs of one process.
-#[derive(Default)]
-pub struct Workers {
-    /// One queue per job class.
-    queues: [VecDeque<Job>; 4],
-    is_busy: [bool; 4],
-}
-
-impl Workers {
-    pub fn push_job(&mut self, job: Job) {
-        self.queues[job.class as usize].push_back(job);
-    }
-
-    /// Assigns the next job to a free worker, which stays busy until [`Self::finish_job`].
-    pub fn start_job(&mut self) -> Option<(usize, Job)> {
-        let assignments = [(0, 0), (1, 1), (2, 2), (3, 2), (2, 3), (3, 3)].into_iter();
-        let (worker, job) = assignments
-            .filter(|&(worker, _)| !self.is_busy[worker])
-            .find_map(|(worker, class)| Some((worker, self.queues[class].pop_front()?)))?;
-        self.is_busy[worker] = true;
-        Some((worker, job))
-    }
-
-    pub fn finish_job(&mut self, worker: usize) {
-        self.is_busy[worker] = false;
-    }
-}
-
 #[derive(Default)]
 struct CachedResult {
-    result: Arc<OnceLock<JobResult>>,
+    result: Arc<OnceLock<Vec<JobResult>>>,
     last_use_time: Timestamp,
 }
 
@@ -68,7 +37,8 @@ impl JobRunner {
         }
     }
 
-    pub fn run_job(&self, now: Timestamp, job: Job, store: &dyn Store) -> JobResult {
+    /// `job` must not be a merged one, whose key covers only its first part.
+    pub fn run_job(&self, now: Timestamp, job: Job, store: &dyn Store) -> Vec<JobResult> {
         let context = JobContext {
             store,
             vote_cache: &self.vote_cache,
@@ -87,7 +57,7 @@ impl JobRunner {
         }
     }
 
-    fn get_cell(&self, now: Timestamp, key: Hash32) -> Option<Arc<OnceLock<JobResult>>> {
+    fn get_cell(&self, now: Timestamp, key: Hash32) -> Option<Arc<OnceLock<Vec<JobResult>>>> {
         let mut shard = self.shards.get(usize::from(key.0[0]) % SHARD_COUNT)?.lock();
         let cached = shard.entry(key).or_default();
         cached.last_use_time = cached.last_use_time.max(now);

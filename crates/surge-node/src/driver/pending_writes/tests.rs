@@ -1,16 +1,21 @@
+use surge_protocol::{Admission, AdmissionStatus};
+
 use super::*;
 
 #[test]
-fn only_running_time_counts_toward_a_stall() {
-    let start = Instant::now();
-    let mut writes = PendingWrites::new(start);
-    writes.add_write(WriteTicket(1));
-    // The process is suspended for the first 600 s.
-    for second in 600..=631 {
-        writes.advance_time(start + Duration::from_secs(second));
-        assert_eq!(writes.is_disk_stalled(), second == 631);
+fn queue_is_full_until_the_disk_completes_a_write() {
+    let records = [Record::Admission(Admission {
+        id: Default::default(),
+        admitted_slot: 0,
+        status: AdmissionStatus::Pending,
+        bytes: vec![0; MAX_PENDING_BYTES / 32].into(),
+    })];
+    let mut writes = PendingWrites::default();
+    for ticket in 1..=32 {
+        assert!(!writes.is_full());
+        writes.add_write(WriteTicket(ticket), &records);
     }
-    writes.add_write(WriteTicket(2));
+    assert!(writes.is_full());
     writes.complete_writes(WriteTicket(1));
-    assert!(!writes.is_disk_stalled());
+    assert!(!writes.is_full());
 }

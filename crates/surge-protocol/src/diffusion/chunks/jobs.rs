@@ -3,15 +3,15 @@
 use bytes::Bytes;
 use surge_consensus::{BODY_CHUNK_BYTES, BlockBody, Manifest};
 
-use crate::{Job, JobClass, Object, ObjectKey, PeerId, cost, diffusion::DiffusionJobResult};
+use crate::{Job, JobPriority, Object, ObjectKey, PeerId, cost, diffusion::DiffusionJobResult};
 
 pub(super) fn create_read_job(key: ObjectKey, requester: Option<PeerId>) -> Job {
-    let class = if requester.is_some() {
-        JobClass::Background
+    let priority = if requester.is_some() {
+        JobPriority::History
     } else {
-        JobClass::Lane
+        JobPriority::Vote
     };
-    Job::new("read_object", class, cost::READ_RECORD, move |context| {
+    Job::new("read_object", priority, cost::READ_RECORD, move |context| {
         DiffusionJobResult::ObjectRead {
             key,
             requester,
@@ -21,12 +21,12 @@ pub(super) fn create_read_job(key: ObjectKey, requester: Option<PeerId>) -> Job 
 }
 
 pub(super) fn create_decode_job(key: ObjectKey, chunks: Vec<Bytes>) -> Job {
-    let class = if matches!(key, ObjectKey::Body(_)) {
-        JobClass::Block
+    let priority = if matches!(key, ObjectKey::Body(_)) {
+        JobPriority::Block
     } else {
-        JobClass::Lane
+        JobPriority::Vote
     };
-    let job = Job::new("decode_object", class, cost::READ_RECORD, move |_| {
+    let job = Job::new("decode_object", priority, cost::READ_RECORD, move |_| {
         DiffusionJobResult::ObjectDecoded(key, decode_object(key, &chunks))
     });
     job.with_key(&[&surge_crypto::codec::encode(&key)])

@@ -12,7 +12,7 @@ use surge_ledger::Slot;
 
 use super::{Downloader, sources::Sources, write_sets::WriteSetDownload};
 use crate::diffusion::{DiffusionEvent, DiffusionJobResult, EbStatus};
-use crate::{Effects, Job, JobClass, Object, ObjectKey, Priority, cost, store::restore_bundle};
+use crate::{Effects, Job, JobPriority, Object, ObjectKey, Priority, cost, store::restore_bundle};
 
 #[derive(Debug)]
 pub(super) struct Assembly {
@@ -313,7 +313,7 @@ fn collect_bundle_sizes(
 fn create_disk_check_job(eb: EbReference, hashes: Vec<BundleHash>) -> Job {
     Job::new(
         "read_bundles",
-        JobClass::Lane,
+        JobPriority::Uncertified,
         (cost::READ_RECORD + cost::RESTORE_BUNDLE) * hashes.len() as u32,
         move |context| {
             let bundles = hashes

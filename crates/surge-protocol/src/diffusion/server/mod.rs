@@ -9,7 +9,7 @@ use surge_ledger::{WriteSetForm, encode_write_set, restore_transaction};
 use self::segment_cache::SegmentCache;
 use super::{DiffusionJobResult, DiffusionMessage, SegmentKey, ShortId, downloader::Downloader};
 use crate::requests::{MAX_PENDING_REQUESTS, Mesh, PeerIndex};
-use crate::{Effects, Job, JobClass, Object, ObjectKey, PeerId, Priority, Store, cost};
+use crate::{Effects, Job, JobPriority, Object, ObjectKey, PeerId, Priority, Store, cost};
 
 /// Charged to a peer's overhead allowance for each disk read that finds nothing.
 pub(super) const FAILED_READ_CHARGE_BYTES: u64 = 128;
@@ -48,10 +48,10 @@ impl RequestServer {
         request: PeerRequest,
     ) {
         let (peer, priority) = (mesh[index].id, priority.max(Priority::Committed));
-        let class = if priority == Priority::History || !mesh[index].has_stake {
-            JobClass::Background
+        let job_priority = if priority == Priority::History || !mesh[index].has_stake {
+            JobPriority::History
         } else {
-            JobClass::Lane
+            JobPriority::Unreferenced
         };
         let create_result = move |replies| {
             DiffusionJobResult::RepliesRead(StoredReplies {
@@ -87,15 +87,20 @@ impl RequestServer {
                 }
                 if !uncached.is_empty() {
                     let cost = cost::READ_RECORD * uncached.len() as u32;
-                    effects.spawn(Job::new("serve_bundles", class, cost, move |context| {
-                        let read_reply = |hash: BundleHash| {
-                            (
-                                hash.into(),
-                                read_bundle(context.store, hash).map(DiffusionMessage::Bundle),
-                            )
-                        };
-                        create_result(uncached.into_iter().map(read_reply).collect())
-                    }));
+                    effects.spawn(Job::new(
+                        "serve_bundles",
+                        job_priority,
+                        cost,
+                        move |context| {
+                            let read_reply = |hash: BundleHash| {
+                                (
+                                    hash.into(),
+                                    read_bundle(context.store, hash).map(DiffusionMessage::Bundle),
+                                )
+                            };
+                            create_result(uncached.into_iter().map(read_reply).collect())
+                        },
+                    ));
                 }
             }
             PeerRequest::Segment(key, form) => {
@@ -116,7 +121,7 @@ impl RequestServer {
                 {
                     effects.spawn(Job::new(
                         "serve_write_set",
-                        class,
+                        job_priority,
                         cost::ENCODE_SEGMENT,
                         move |context| {
                             create_result(vec![create_reply(compute_segment(

@@ -13,7 +13,7 @@ use super::contents::{PAGE_BYTES, Part, Snapshot, SnapshotIndex};
 use super::{PartKey, SnapshotExchange, SnapshotJobResult, SnapshotMessage, SnapshotStatus};
 use crate::diffusion::{Diffusion, DiffusionEvent, DiffusionMessage};
 use crate::requests::{PeerIndex, PeerSet, Request, RequestKey};
-use crate::{Effects, Job, JobClass, PeerId, Priority, cost};
+use crate::{Effects, Job, JobPriority, PeerId, Priority, cost};
 
 /// A download fails after this time without a new part.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -164,7 +164,7 @@ impl Diffusion {
         let page_hash = snapshot.descriptor.page_hashes.get(index).copied();
         effects.spawn(Job::new(
             "decode_snapshot_part",
-            JobClass::Lane,
+            JobPriority::Committed,
             cost::PROCESS_CHUNK,
             move |_| {
                 let part = match base {
@@ -274,7 +274,7 @@ impl Diffusion {
         effects.spawn(match download.index.clone() {
             None => Job::new(
                 "decode_snapshot_index",
-                JobClass::Lane,
+                JobPriority::Committed,
                 cost::CREATE_SNAPSHOT,
                 move |_| {
                     let index = snapshot.decode_index().map(Arc::new);
@@ -288,7 +288,7 @@ impl Diffusion {
                     "downloaded a snapshot"
                 );
                 let cost = cost::PROCESS_CHUNK * index.chunk_count() as u32;
-                Job::new("restore_snapshot", JobClass::Block, cost, move |_| {
+                Job::new("restore_snapshot", JobPriority::Block, cost, move |_| {
                     SnapshotJobResult::Restored(id, snapshot.restore_block(&config, &index))
                 })
                 .with_key(&[id.as_ref()])

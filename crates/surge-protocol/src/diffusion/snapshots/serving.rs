@@ -8,7 +8,7 @@ use super::{PartKey, Snapshot, SnapshotJobResult, SnapshotMessage, contents::Par
 use crate::ChainPoint;
 use crate::diffusion::{Diffusion, DiffusionMessage, server::send_replies};
 use crate::requests::PeerIndex;
-use crate::{Effects, Job, JobClass, PeerId, Priority, cost};
+use crate::{Effects, Job, JobPriority, PeerId, Priority, cost};
 
 /// A query for another block replaces a snapshot of this age, so that no peer can pin an old one.
 const MAX_SNAPSHOT_AGE: Duration = Duration::from_secs(90);
@@ -47,7 +47,7 @@ impl Diffusion {
             let block = block.clone();
             let job = Job::new(
                 "create_snapshot",
-                JobClass::Background,
+                JobPriority::History,
                 cost::CREATE_SNAPSHOT,
                 move |_| SnapshotJobResult::Created(Snapshot::from_block(&block)),
             );
@@ -72,18 +72,20 @@ impl Diffusion {
         }) {
             None => self.send_part(effects, peer, key, None),
             Some((Part::Page(bytes), _)) => self.send_part(effects, peer, key, Some(bytes)),
-            Some((Part::Chunk(chunk), dictionary)) => effects.spawn(Job::new(
-                "encode_chunk",
-                JobClass::Lane,
-                cost::PROCESS_CHUNK,
-                move |_| {
-                    SnapshotJobResult::PartEncoded(
-                        peer,
-                        key,
-                        chunk.encode_difference(&fingerprints, &dictionary).into(),
-                    )
-                },
-            )),
+            Some((Part::Chunk(chunk), dictionary)) => {
+                effects.spawn(Job::new(
+                    "encode_chunk",
+                    JobPriority::Unreferenced,
+                    cost::PROCESS_CHUNK,
+                    move |_| {
+                        SnapshotJobResult::PartEncoded(
+                            peer,
+                            key,
+                            chunk.encode_difference(&fingerprints, &dictionary).into(),
+                        )
+                    },
+                ));
+            }
         }
     }
 

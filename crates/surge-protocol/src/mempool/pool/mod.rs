@@ -32,7 +32,7 @@ use super::{
     flow::FlowControl,
     pending::{BundleIndex, Group, GroupChange, Source},
 };
-use crate::{Effects, Job, JobClass, cost, store::restore_bundle};
+use crate::{Effects, Job, JobPriority, cost, store::restore_bundle};
 
 /// Period at which each bundle is checked for transactions that can no longer be selected.
 const CHECK_INTERVAL: Duration = Duration::from_secs(8);
@@ -421,7 +421,7 @@ impl BundlePool {
         let cost = (cost::READ_RECORD + cost::RESTORE_BUNDLE) * hashes.len() as u32;
         effects.spawn(Job::new(
             "load_lost_bundles",
-            JobClass::Lane,
+            JobPriority::Unreferenced,
             cost,
             move |context| {
                 let bundles = hashes

@@ -21,7 +21,7 @@ use surge_ledger::{
 pub(super) use self::queues::Submitter;
 use self::queues::{BundledRequest, FairQueues, Request, Source};
 use super::{JobOutput, Mempool, MempoolJobResult, MempoolMessage, admission::OVERLOADED};
-use crate::{Effects, Job, JobClass, PeerId, Priority, SubmitError};
+use crate::{Effects, Job, JobPriority, PeerId, Priority, SubmitError};
 
 /// A job takes no further transaction once it has this much work, so that votes do not wait long.
 const MAX_JOB_WORK: Work = 10_000_000;
@@ -379,7 +379,7 @@ impl Mempool {
 fn create_job(source: Source, checks: Vec<Check>, work: Work) -> Job {
     Job::new(
         "run_scripts",
-        JobClass::Lane,
+        JobPriority::Script,
         Duration::from_nanos(work),
         move |_| {
             let run_check = |check: Check| {

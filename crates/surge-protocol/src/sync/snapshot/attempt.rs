@@ -10,7 +10,7 @@ use surge_consensus::{
 use surge_crypto::Hash32;
 
 use crate::{
-    ChainPoint, Effects, Job, JobClass, PeerId, Priority, SnapshotImport,
+    ChainPoint, Effects, Job, JobPriority, PeerId, Priority, SnapshotImport,
     chain::Chain,
     cost,
     diffusion::Diffusion,
@@ -55,10 +55,15 @@ impl Attempt {
         let commit_count: usize = blocks.iter().map(|(_, body)| body.commits().len()).sum();
         let cost = cost::VERIFY_CERTIFICATE * commit_count as u32;
         let (config, parent) = (config.clone(), base.clone());
-        let job = Job::new("verify_skipped_blocks", JobClass::Block, cost, move |_| {
-            let result = verify_skipped_blocks(&config, &parent, blocks).map_err(Box::new);
-            SyncJobResult::BodiesVerified { target, result }
-        });
+        let job = Job::new(
+            "verify_skipped_blocks",
+            JobPriority::Block,
+            cost,
+            move |_| {
+                let result = verify_skipped_blocks(&config, &parent, blocks).map_err(Box::new);
+                SyncJobResult::BodiesVerified { target, result }
+            },
+        );
         effects.spawn(job.with_key(&[base.hash.as_ref(), target.hash.as_ref()]));
         Some(Self {
             target,

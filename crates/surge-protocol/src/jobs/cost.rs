@@ -1,0 +1,27 @@
+//! CPU time of unit operations on one core. The simulator charges these for each job.
+//! `journal/node-performance.md` has the measured job times.
+
+use std::time::Duration;
+
+/// Decoding a transaction and batch-verifying its signatures.
+pub const VERIFY_TRANSACTION: Duration = Duration::from_micros(50);
+/// Decoding the transactions of a stored bundle.
+pub const RESTORE_BUNDLE: Duration = Duration::from_micros(100);
+/// Applying a transaction to a ledger batch without hashing.
+pub const SELECT_TRANSACTION: Duration = Duration::from_micros(7);
+/// Applying a transaction and updating the state hash.
+pub const APPLY_TRANSACTION: Duration = Duration::from_micros(10);
+/// Committing a validated transaction. Its inputs are rarely looked up again.
+pub const COMMIT_TRANSACTION: Duration = Duration::from_nanos(300);
+/// Expanding, hashing and applying one transaction of a write set.
+pub const APPLY_WRITES: Duration = Duration::from_micros(15);
+/// Computing a write set segment from stored bundles.
+pub const ENCODE_SEGMENT: Duration = Duration::from_millis(3);
+/// Flattening a UTxO set of half a million outputs, and hashing its chunks.
+pub const CREATE_SNAPSHOT: Duration = Duration::from_millis(600);
+/// Encoding or decoding one chunk of a snapshot, or adding it to the state hash.
+pub const PROCESS_CHUNK: Duration = Duration::from_millis(1);
+pub const VERIFY_CERTIFICATE: Duration = Duration::from_millis(4);
+/// One vote in a batch. A batch also costs [`VERIFY_CERTIFICATE`].
+pub const VERIFY_VOTE: Duration = Duration::from_micros(150);
+pub const READ_RECORD: Duration = Duration::from_micros(100);

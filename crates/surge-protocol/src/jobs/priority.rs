@@ -1,0 +1,81 @@
+//! The priorities of jobs, and the workers that serve them.
+
+use crate::Priority;
+
+/// Highest first. The order follows the link's [`Priority`].
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::Display, strum::VariantArray,
+)]
+#[strum(serialize_all = "snake_case")]
+pub enum JobPriority {
+    /// Forging and adopting ranking blocks.
+    Block,
+    /// Votes, certificates and manifests.
+    Vote,
+    /// Executing blocks, and selecting this pool's EB.
+    Committed,
+    Certified,
+    Uncertified,
+    /// Bundles that no EB references yet, admission, and serving peers.
+    Unreferenced,
+    /// Scripts of transactions that no block or EB has selected yet.
+    Script,
+    /// Old blocks, snapshots and housekeeping.
+    History,
+}
+
+impl From<Priority> for JobPriority {
+    fn from(priority: Priority) -> Self {
+        match priority {
+            Priority::Control | Priority::Block => Self::Block,
+            Priority::Vote => Self::Vote,
+            Priority::Committed => Self::Committed,
+            Priority::Certified => Self::Certified,
+            Priority::Uncertified => Self::Uncertified,
+            Priority::Unreferenced => Self::Unreferenced,
+            Priority::History => Self::History,
+        }
+    }
+}
+
+impl JobPriority {
+    pub fn get_pool(self) -> WorkerPool {
+        match self {
+            Self::Block => WorkerPool::Block,
+            Self::Vote => WorkerPool::Vote,
+            Self::Committed | Self::Certified | Self::Uncertified => WorkerPool::Ledger,
+            Self::Unreferenced | Self::Script | Self::History => WorkerPool::Bulk,
+        }
+    }
+}
+
+/// The workers of some priorities. Jobs are not preempted, so short urgent ones need their own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display)]
+#[strum(serialize_all = "snake_case")]
+pub enum WorkerPool {
+    Block,
+    Vote,
+    Ledger,
+    Bulk,
+}
+
+impl WorkerPool {
+    /// The pool of each thread that a driver runs. A pool with long jobs has two, even on one core.
+    pub const WORKERS: [Self; 6] = [
+        Self::Block,
+        Self::Vote,
+        Self::Ledger,
+        Self::Ledger,
+        Self::Bulk,
+        Self::Bulk,
+    ];
+
+    /// Returns the nice value of the pool's threads, relative to the state machine's.
+    pub fn get_nice_value(self) -> i32 {
+        match self {
+            Self::Block | Self::Vote => 0,
+            Self::Ledger => 2,
+            Self::Bulk => 5,
+        }
+    }
+}

@@ -1,0 +1,250 @@
+//! Holds every job until a worker is free, so that both drivers run the same schedule.
+
+#[cfg(test)]
+mod tests;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use strum::VariantArray;
+use surge_consensus::Timestamp;
+
+use super::{Job, JobId, JobPriority, JobSource, WorkerPool, queue::FairQueue};
+use crate::{Metric, metric::list_metrics};
+
+/// Jobs are merged up to this cost: about a hundred signatures. A larger batch saves little more.
+const MAX_BATCH_COST: Duration = Duration::from_millis(5);
+/// A priority or a source with this much delay or queued work takes no optional work.
+const MAX_BACKLOG: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug)]
+struct RunningJob {
+    priority: JobPriority,
+    source: Option<JobSource>,
+    cost: Duration,
+    start_time: Timestamp,
+}
+
+/// The queued and running jobs of one node.
+///
+/// A free worker takes the highest priority of its pool. Nothing is dropped unless its owner cancels
+/// it, so whoever creates optional work asks [`Self::is_backlogged`] first.
+#[derive(Debug, Default)]
+pub struct JobScheduler {
+    /// By [`JobPriority`].
+    queues: [FairQueue; JobPriority::VARIANTS.len()],
+    locations: BTreeMap<JobId, (JobPriority, Option<JobSource>)>,
+    workers: [Option<RunningJob>; WorkerPool::WORKERS.len()],
+    last_id: JobId,
+    /// Later verifications wait for the next tick or a full batch.
+    last_released_id: JobId,
+    unreleased_cost: Duration,
+    /// The work by which higher priorities have overtaken each priority of the bulk pool.
+    overtaking_work: [Duration; JobPriority::VARIANTS.len()],
+    /// Whether a job may have become able to start.
+    is_dirty: bool,
+    /// By how many times their estimates ledger jobs have recently exceeded them.
+    overrun_ratio: f64,
+    cancelled_count: u64,
+}
+
+impl JobScheduler {
+    pub fn add_job(&mut self, now: Timestamp, mut job: Job) -> JobId {
+        self.last_id.0 += 1;
+        job.spawn_time = now;
+        if job.is_verification() {
+            self.unreleased_cost += job.cost;
+        }
+        if self.unreleased_cost >= MAX_BATCH_COST {
+            self.release_verifications();
+        }
+        self.insert_job(self.last_id, job);
+        self.last_id
+    }
+
+    /// Lets the bundles that have arrived since the last tick start, as one signature batch.
+    pub fn release_verifications(&mut self) {
+        (self.last_released_id, self.unreleased_cost) = (self.last_id, Duration::ZERO);
+        self.is_dirty = true;
+    }
+
+    /// Gives a queued job `priority`, if that is higher than its own.
+    pub fn raise_priority(&mut self, id: JobId, priority: JobPriority) {
+        if self
+            .locations
+            .get(&id)
+            .is_some_and(|(current, _)| priority < *current)
+            && let Some(job) = self.remove_job(id)
+        {
+            self.insert_job(id, Job { priority, ..job });
+        }
+    }
+
+    /// Returns true if the job had not started. It then yields no result.
+    pub fn cancel_job(&mut self, id: JobId) -> bool {
+        let was_queued = self.remove_job(id).is_some();
+        self.cancelled_count += u64::from(was_queued);
+        was_queued
+    }
+
+    /// Assigns a job to a free worker, which is busy until [`Self::finish_job`].
+    pub fn start_job(&mut self, now: Timestamp) -> Option<Job> {
+        if !self.is_dirty || self.locations.is_empty() {
+            return None;
+        }
+        let mut free_workers =
+            (0..self.workers.len()).filter(|&index| self.workers[index].is_none());
+        let assignment = free_workers
+            .find_map(|worker| Some((worker, self.select_job(WorkerPool::WORKERS[worker])?)));
+        let Some((worker, first)) = assignment else {
+            self.is_dirty = false;
+            return None;
+        };
+        let ids = self.queues[first.priority as usize].list_batch(first, MAX_BATCH_COST);
+        let jobs = ids.into_iter().filter_map(|id| self.remove_job(id));
+        let mut job = jobs.reduce(Job::merge)?;
+        (job.worker, job.wait) = (worker, now.duration_since(job.spawn_time));
+        self.queues[job.priority as usize].record_start(&job);
+        self.record_overtaking(&job);
+        self.workers[worker] = Some(RunningJob {
+            priority: job.priority,
+            source: job.source,
+            cost: job.cost,
+            start_time: now,
+        });
+        Some(job)
+    }
+
+    pub fn finish_job(&mut self, now: Timestamp, worker: usize) {
+        let Some(job) = self.workers[worker].take() else {
+            return;
+        };
+        self.is_dirty = true;
+        self.queues[job.priority as usize].record_finish(job.source);
+        if job.priority.get_pool() == WorkerPool::Ledger {
+            // A short job mostly measures the latency of a wake-up, and one outlier a suspension.
+            let overrun = now.duration_since(job.start_time).saturating_sub(job.cost);
+            let ratio = overrun.div_duration_f64(job.cost.max(MAX_BATCH_COST));
+            let ratio = ratio.min(4.0 * (1.0 + self.overrun_ratio));
+            self.overrun_ratio += (ratio - self.overrun_ratio) / 4.0;
+        }
+    }
+
+    /// Returns the estimated cost that a ledger job can complete in `duration`, at the measured speed.
+    pub fn get_affordable_cost(&self, duration: Duration) -> Duration {
+        duration.div_f64(1.0 + self.overrun_ratio)
+    }
+
+    /// Returns the age of the oldest queued job of `priority` or a higher one.
+    pub fn get_delay(&self, now: Timestamp, priority: JobPriority) -> Duration {
+        self.measure_backlog(now, priority).0
+    }
+
+    /// Returns whether a new job of `priority` would wait for seconds.
+    pub fn is_backlogged(&self, now: Timestamp, priority: JobPriority) -> bool {
+        let (delay, cost) = self.measure_backlog(now, priority);
+        delay.max(cost) >= MAX_BACKLOG
+    }
+
+    /// Returns whether a new job of `source` would wait for seconds behind its earlier ones.
+    pub fn is_source_backlogged(&self, now: Timestamp, source: JobSource) -> bool {
+        self.queues.iter().any(|queue| {
+            let (delay, _) = queue.measure_backlog(now, |other| other == Some(source));
+            delay.max(queue.get_source_backlog(source)) >= MAX_BACKLOG
+        })
+    }
+
+    /// Returns since when a pool with queued jobs has had all its workers on the same jobs.
+    pub(crate) fn find_stall_start(&self) -> Option<Timestamp> {
+        let waiting_priorities = JobPriority::VARIANTS
+            .iter()
+            .filter(|&&priority| self.find_next_job(priority).is_some());
+        let stall_starts = waiting_priorities.filter_map(|priority| {
+            let workers = self.workers.iter().zip(WorkerPool::WORKERS);
+            workers
+                .filter(|(_, pool)| *pool == priority.get_pool())
+                .try_fold(Timestamp::default(), |time, (job, _)| {
+                    Some(time.max(job.as_ref()?.start_time))
+                })
+        });
+        stall_starts.min()
+    }
+
+    /// Removes the most urgent job, without a worker and without merging.
+    pub(crate) fn pop_job(&mut self) -> Option<Job> {
+        self.release_verifications();
+        let first = JobPriority::VARIANTS
+            .iter()
+            .find_map(|&priority| self.find_next_job(priority))?;
+        let index = first.priority as usize;
+        let job = self.remove_job(self.queues[index].list_batch(first, Duration::ZERO)[0])?;
+        self.queues[index].record_start(&job);
+        self.queues[index].record_finish(job.source);
+        Some(job)
+    }
+
+    /// Lets the scripts of other sources overtake those of `source` by `work`.
+    pub fn charge_source(&mut self, source: JobSource, work: Duration) {
+        self.queues[JobPriority::Script as usize].charge_source(Some(source), work);
+    }
+
+    pub(crate) fn collect_metrics(&self, now: Timestamp, metrics: &mut Vec<Metric>) {
+        for (queue, priority) in self.queues.iter().zip(JobPriority::VARIANTS) {
+            let (delay, _) = queue.measure_backlog(now, |_| true);
+            let [metric] = list_metrics! {
+                /// Age of the oldest job that waits for a worker
+                job_delay_milliseconds: delay.as_millis() as u64,
+            };
+            metrics.push(metric.with_label("priority", priority));
+        }
+        metrics.extend(list_metrics! {
+            /// Jobs that became useless before they started
+            jobs_cancelled_total: self.cancelled_count,
+        });
+    }
+
+    /// Returns the next job of `pool`. Scripts and history each keep about a tenth of the bulk pool.
+    fn select_job(&self, pool: WorkerPool) -> Option<&Job> {
+        let priorities = JobPriority::VARIANTS
+            .iter()
+            .filter(|priority| priority.get_pool() == pool);
+        let jobs = priorities.filter_map(|&priority| self.find_next_job(priority));
+        jobs.min_by_key(|job| {
+            self.overtaking_work[job.priority as usize] < 9 * job.cost.max(MAX_BATCH_COST)
+        })
+    }
+
+    fn record_overtaking(&mut self, job: &Job) {
+        if job.priority.get_pool() == WorkerPool::Bulk {
+            self.overtaking_work[job.priority as usize] = Duration::ZERO;
+            for &lower in &JobPriority::VARIANTS[job.priority as usize + 1..] {
+                let is_waiting = self.find_next_job(lower).is_some();
+                self.overtaking_work[lower as usize] += job.cost * is_waiting.into();
+            }
+        }
+    }
+
+    fn find_next_job(&self, priority: JobPriority) -> Option<&Job> {
+        self.queues[priority as usize]
+            .find_next_job(|id, job| id <= self.last_released_id || !job.is_verification())
+    }
+
+    fn measure_backlog(&self, now: Timestamp, priority: JobPriority) -> (Duration, Duration) {
+        let queues = self.queues[..=priority as usize].iter();
+        queues
+            .map(|queue| queue.measure_backlog(now, |_| true))
+            .fold(Default::default(), |total, (age, cost)| {
+                (total.0.max(age), total.1 + cost)
+            })
+    }
+
+    fn insert_job(&mut self, id: JobId, job: Job) {
+        self.locations.insert(id, (job.priority, job.source));
+        self.queues[job.priority as usize].insert_job(id, job);
+        self.is_dirty = true;
+    }
+
+    fn remove_job(&mut self, id: JobId) -> Option<Job> {
+        let (priority, source) = self.locations.remove(&id)?;
+        self.queues[priority as usize].remove_job(source, id)
+    }
+}

@@ -1,0 +1,188 @@
+use std::iter;
+
+use surge_consensus::{Bundle, ChainRule, testing::TestNetwork};
+
+use super::*;
+use crate::{ClientKey, JobResult, PeerId, diffusion::DiffusionJobResult, testing::MemoryStore};
+use JobPriority::*;
+
+const START: Timestamp = Timestamp(0);
+
+fn create_job(name: &'static str, priority: JobPriority, cost_ms: u64) -> Job {
+    Job::new(name, priority, Duration::from_millis(cost_ms), |_| ())
+}
+
+fn start_jobs(scheduler: &mut JobScheduler) -> Vec<&'static str> {
+    iter::from_fn(|| Some(scheduler.start_job(START)?.name)).collect()
+}
+
+/// Runs `count` jobs one after another, and returns their names.
+fn run_jobs(scheduler: &mut JobScheduler, count: usize) -> Vec<&'static str> {
+    let run_job = || {
+        let job = scheduler.start_job(START)?;
+        scheduler.finish_job(START, job.worker);
+        Some(job.name)
+    };
+    iter::from_fn(run_job).take(count).collect()
+}
+
+fn count_names(names: &[&str], name: &str) -> usize {
+    names.iter().filter(|other| **other == name).count()
+}
+
+#[test]
+fn blocks_votes_and_ebs_start_while_bulk_jobs_wait() {
+    let mut scheduler = JobScheduler::default();
+    for _ in 0..300 {
+        scheduler.add_job(START, create_job("bulk", Unreferenced, 10));
+    }
+    assert_eq!(start_jobs(&mut scheduler), ["bulk"; 2]);
+    for (name, priority) in [
+        ("uncertified", Uncertified),
+        ("certified", Certified),
+        ("committed", Committed),
+        ("vote", Vote),
+        ("block", Block),
+    ] {
+        scheduler.add_job(START, create_job(name, priority, 10));
+    }
+    assert_eq!(
+        start_jobs(&mut scheduler),
+        ["block", "vote", "committed", "certified"]
+    );
+    assert!(scheduler.is_backlogged(START, Unreferenced));
+    assert!(!scheduler.is_backlogged(START, Uncertified));
+    assert!(scheduler.is_backlogged(START + MAX_BACKLOG, Uncertified));
+    assert_eq!(
+        scheduler.get_delay(START + MAX_BACKLOG, Certified),
+        Duration::ZERO
+    );
+}
+
+#[test]
+fn only_a_queued_job_can_be_promoted_or_cancelled() {
+    let mut scheduler = JobScheduler::default();
+    let [started, cancelled, unchanged, promoted] =
+        ["started", "cancelled", "unchanged", "promoted"]
+            .map(|name| scheduler.add_job(START, create_job(name, Unreferenced, 10)));
+    assert_eq!(run_jobs(&mut scheduler, 1), ["started"]);
+    assert!(!scheduler.cancel_job(started));
+    assert!(scheduler.cancel_job(cancelled));
+    scheduler.raise_priority(promoted, Certified);
+    scheduler.raise_priority(unchanged, History);
+    scheduler.add_job(START, create_job("script", Script, 10));
+    assert_eq!(
+        run_jobs(&mut scheduler, 9),
+        ["promoted", "unchanged", "script"]
+    );
+}
+
+#[test]
+fn scripts_and_history_keep_a_share_under_a_backlog() {
+    let mut scheduler = JobScheduler::default();
+    for (name, priority) in [
+        ("bundle", Unreferenced),
+        ("script", Script),
+        ("history", History),
+    ] {
+        for _ in 0..100 {
+            scheduler.add_job(START, create_job(name, priority, 5));
+        }
+    }
+    let names = run_jobs(&mut scheduler, 100);
+    for name in ["script", "history"] {
+        assert!((8..=10).contains(&count_names(&names, name)), "{names:?}");
+    }
+}
+
+#[test]
+fn sources_get_equal_work_and_all_clients_one_share() {
+    let mut scheduler = JobScheduler::default();
+    let [cheap, costly, charged] = [1, 2, 3].map(|index| JobSource::Peer(PeerId(index)));
+    let clients = (0..4).map(|index| ("client", JobSource::Client(ClientKey(index)), 10));
+    for (name, source, cost_ms) in clients.chain([
+        ("cheap", cheap, 10),
+        ("costly", costly, 40),
+        ("charged", charged, 10),
+    ]) {
+        for _ in 0..60 {
+            scheduler.add_job(START, create_job(name, Script, cost_ms).with_source(source));
+        }
+    }
+    assert!(!scheduler.is_source_backlogged(START, cheap));
+    assert!(scheduler.is_source_backlogged(START, costly));
+    assert!(scheduler.is_source_backlogged(START, JobSource::Client(ClientKey(0))));
+    scheduler.charge_source(charged, Duration::from_millis(300));
+    let names = run_jobs(&mut scheduler, 100);
+    let counts = ["client", "cheap", "costly", "charged"].map(|name| count_names(&names, name));
+    assert_eq!(counts, [40, 40, 10, 10]);
+}
+
+#[test]
+fn a_source_has_one_running_job() {
+    let mut scheduler = JobScheduler::default();
+    for name in ["first", "second"] {
+        scheduler.add_job(
+            START,
+            create_job(name, Script, 10).with_source(JobSource::Peer(PeerId(1))),
+        );
+    }
+    let first = scheduler.start_job(START).unwrap();
+    assert!(scheduler.start_job(START).is_none());
+    scheduler.finish_job(START, first.worker);
+    assert_eq!(start_jobs(&mut scheduler), ["second"]);
+}
+
+#[test]
+fn affordable_cost_follows_the_measured_speed_and_ignores_one_suspension() {
+    let mut scheduler = JobScheduler::default();
+    let mut measure_cost_ms = |job_count, run_time_ms| {
+        for _ in 0..job_count {
+            scheduler.add_job(START, create_job("validate", Uncertified, 20));
+            let worker = scheduler.start_job(START).unwrap().worker;
+            scheduler.finish_job(START + Duration::from_millis(run_time_ms), worker);
+        }
+        scheduler
+            .get_affordable_cost(Duration::from_secs(1))
+            .as_millis()
+    };
+    assert_eq!(measure_cost_ms(5, 10), 1_000);
+    assert_eq!(measure_cost_ms(1, 60_000), 500);
+    assert_eq!(measure_cost_ms(30, 200), 100);
+    assert!(measure_cost_ms(30, 20) > 990);
+}
+
+#[test]
+fn bundles_of_one_tick_share_a_bounded_batch_that_reports_each() {
+    let network = TestNetwork::with_genesis(ChainRule::Pipelined, &[1], |_| {});
+    let payment = network.create_payment(0).bytes().clone();
+    let [empty, valid] = [0, 20].map(|count| {
+        Bundle::sign(
+            &network.config,
+            &network.wallet_key,
+            0,
+            false,
+            vec![payment.clone(); count],
+        )
+    });
+    let create_job =
+        |bundle: &Bundle| Job::verify_bundle(network.config.clone(), bundle.clone(), Unreferenced);
+    let mut scheduler = JobScheduler::default();
+    for bundle in [&empty, &valid, &valid, &valid, &valid, &valid] {
+        assert!(scheduler.start_job(START).is_none());
+        scheduler.add_job(START, create_job(bundle));
+    }
+    let result = MemoryStore::default().run_job(scheduler.start_job(START).unwrap());
+    let JobResult::Diffusion(DiffusionJobResult::BundlesVerified(results)) = result else {
+        panic!("unexpected result {result:?}");
+    };
+    let verdicts = results.iter().map(|(hash, result)| (*hash, result.is_ok()));
+    let expected = iter::once((empty.hash(), false)).chain([(valid.hash(), true); 4]);
+    assert_eq!(Vec::from_iter(verdicts), Vec::from_iter(expected));
+    assert_eq!(run_jobs(&mut scheduler, 9).len(), 1);
+
+    scheduler.add_job(START, create_job(&valid));
+    assert!(scheduler.start_job(START).is_none());
+    scheduler.release_verifications();
+    assert!(scheduler.start_job(START).is_some());
+}
