@@ -58,7 +58,10 @@ class History:
     def get_status(self, node: Node, payment: Payment) -> str:
         """Return the status, `final` for a final expiry, or else the HTTP status code."""
         code, answer = self.send_request(node, f"/v1/transactions/{payment.id}")
-        return str(code if code != 200 else "final" if answer.get("final") else answer["status"])
+        if code != 200:
+            return str(code)
+        status = str(answer["status"])
+        return "final" if status == "expired" and answer["final"] else status
 
     def check_final_fact(self, key: int | str, value: object) -> None:
         first = self.final_facts.setdefault(key, value)
@@ -117,6 +120,7 @@ class Client:
         if status is None:
             return None
         evidence = (self.node.index, status)
+        self.history.check_claim(status["status"] != "failed", "a payment never fails", evidence)
         self.history.check_claim(not status.get("final"), "a valid payment lands", evidence)
         if status["status"] == "confirmed":
             self.history.check_final_fact(payment.id, (status["block_hash"], status["index"]))
@@ -193,6 +197,8 @@ def follow_events(history: History, nodes: list[Node], stop: threading.Event) ->
                 if event["type"] == "block":
                     holds = height == len(chain) + 1 and chain[-1:] in ([], [event["parent_hash"]])
                     chain.append(event["hash"])
+                    has_failure = bool(event.get("failed_transactions"))
+                    history.check_claim(not has_failure, "a payment never fails", (url, event))
                 elif event["type"] == "rollback":
                     holds = confirmed_height <= height < len(chain)
                     del chain[height:]

@@ -42,6 +42,10 @@ pub struct RunRecord {
     /// Unix time of slot 0; with the plan, it yields the genesis.
     pub start_time_s: u64,
     pub end_ms: RunTime,
+    /// No [`Attempt::final_status`] was requested before this time.
+    pub final_query_ms: RunTime,
+    /// The periods in which the clients' own process did not run, and so observed nothing.
+    pub driver_stalls: Vec<Range<RunTime>>,
     /// Whether the record was merged from reduced host records. There, the times of an attempt
     /// are rounded, and each [`Position::index`] of a landed transaction counts from its landing.
     pub is_reduced: bool,
@@ -64,6 +68,13 @@ pub struct RunRecord {
 }
 
 impl RunRecord {
+    /// Whether a stall of the clients' process overlaps `period`.
+    pub fn has_driver_stall(&self, period: Range<RunTime>) -> bool {
+        self.driver_stalls
+            .iter()
+            .any(|stall| stall.start <= period.end && period.start <= stall.end)
+    }
+
     /// Returns the sum of `counter` over the honest nodes, at the end of the run.
     pub fn sum_honest_counter(&self, counter: Counter) -> u64 {
         let nodes = (0..self.nodes.len()).filter(|&node| is_honest(&self.faults, node));
@@ -83,6 +94,8 @@ pub struct RowRecord {
     pub effects: RowEffects,
     /// Whether the client waited for the admission of a parent before it built the row.
     pub was_deferred: bool,
+    /// When the last query was sent that a node answered with `pending`, or zero.
+    pub last_pending_ms: RunTime,
     /// For each revision, one per entry node: copies of one transaction, or conflicting
     /// transactions. A resend is last. Empty if a deferred row was never built.
     pub submissions: SmallVec<[Submission; 1]>,
@@ -197,6 +210,25 @@ pub enum ReportedStatus {
     Unavailable,
     /// The node answered 400 when a probe submitted the transaction again.
     Rejected,
+    /// A block took only its collateral. It is final once that block is confirmed.
+    Failed {
+        position: Position,
+        is_final: bool,
+    },
+}
+
+impl ReportedStatus {
+    /// Returns the status that a successful transaction would have at the same position.
+    pub fn ignore_failure(self) -> Self {
+        match self {
+            Self::Failed {
+                position,
+                is_final: true,
+            } => Self::Confirmed(position),
+            Self::Failed { position, .. } => Self::Included(position),
+            status => status,
+        }
+    }
 }
 
 impl From<&TransactionStatus> for ReportedStatus {
@@ -207,16 +239,15 @@ impl From<&TransactionStatus> for ReportedStatus {
         };
         match status {
             TransactionStatus::Pending => Self::Pending,
-            TransactionStatus::Included(inclusion)
-            | TransactionStatus::Failed {
+            TransactionStatus::Included(inclusion) => Self::Included(get_position(inclusion)),
+            TransactionStatus::Confirmed(inclusion) => Self::Confirmed(get_position(inclusion)),
+            TransactionStatus::Failed {
                 inclusion,
-                is_final: false,
-            } => Self::Included(get_position(inclusion)),
-            TransactionStatus::Confirmed(inclusion)
-            | TransactionStatus::Failed {
-                inclusion,
-                is_final: true,
-            } => Self::Confirmed(get_position(inclusion)),
+                is_final,
+            } => Self::Failed {
+                position: get_position(inclusion),
+                is_final: *is_final,
+            },
             &TransactionStatus::Expired { is_final, .. } => Self::Expired { is_final },
             TransactionStatus::Unknown => Self::Unknown,
             TransactionStatus::Unavailable => Self::Unavailable,
@@ -228,6 +259,7 @@ impl From<&TransactionStatus> for ReportedStatus {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StatusSample {
     pub node: u16,
+    pub sent_ms: RunTime,
     /// Time of the answer.
     pub at_ms: RunTime,
     pub transaction_id: TransactionId,
@@ -342,6 +374,8 @@ impl CounterSample {
 pub struct ReplayedBlock {
     pub issuer: PoolId,
     pub is_void: bool,
+    /// The [`Position::index`] of each transaction with `is_valid` false, in ascending order.
+    pub failed_indexes: Vec<u32>,
     /// The bundles of its endorser blocks, in ledger order.
     pub bundles: Vec<CommittedBundle>,
 }

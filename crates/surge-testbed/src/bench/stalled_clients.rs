@@ -11,6 +11,7 @@ use tokio::{
 };
 
 use crate::{
+    checker::Promise,
     driver::RunClock,
     process::{Endpoint, NodeFiles},
     record::{Answer, FaultRecord, RunRecord, RunTime, Violation},
@@ -137,7 +138,10 @@ pub fn check_answer_times(record: &RunRecord) -> impl Iterator<Item = Violation>
             None => "the targets admitted no submission".into(),
         };
         Some(Violation {
-            promise: "api_responsive",
+            promise: match record.has_driver_stall(fault.start_ms..fault.end_ms) {
+                true => Promise::CompleteRecord.into(),
+                false => "api_responsive",
+            },
             evidence,
         })
     })

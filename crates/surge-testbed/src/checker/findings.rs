@@ -57,6 +57,11 @@ pub enum Promise {
     TtlHolds,
     /// A body is void only if a faulty pool forged it and its execution fails, and then has no effect.
     VoidOnlyIfInvalid,
+    /// While a quorum is honest and connected, pending transactions land at a minimum rate.
+    PendingTransactionsLand,
+    /// The clients observed enough to decide every check. It is no promise of the nodes: a run that
+    /// breaks only this one is inconclusive.
+    CompleteRecord,
 }
 
 #[derive(Default)]
@@ -77,6 +82,17 @@ impl Findings {
         }
     }
 
+    /// Adds a violation, or an undecided check if late or missing observations can explain `evidence`.
+    pub fn add_finding(&mut self, promise: Promise, is_conclusive: bool, evidence: fmt::Arguments) {
+        match is_conclusive {
+            true => self.add_violation(promise, evidence),
+            false => self.add_violation(
+                Promise::CompleteRecord,
+                format_args!("{}: {evidence}", <&str>::from(promise)),
+            ),
+        }
+    }
+
     pub fn into_violations(mut self) -> Vec<Violation> {
         let truncated = self
             .counts
@@ -86,7 +102,7 @@ impl Findings {
             .extend(truncated.map(|(promise, count)| Violation {
                 promise: promise.into(),
                 evidence: format!(
-                    "{} more violations are not listed",
+                    "{} more findings are not listed",
                     count - MAX_VIOLATIONS_PER_PROMISE
                 ),
             }));

@@ -77,8 +77,10 @@ pub async fn check_live_chain(
                 replay.apply_block(&objects, &report);
             }
             Err(error) => {
-                replay.findings.add_violation(
+                // A failed connection is no answer, unlike an error status or wrong bytes.
+                replay.findings.add_finding(
                     Promise::BlocksAreAvailable,
+                    !error.is::<reqwest::Error>(),
                     format_args!("cannot read the confirmed block {height}: {error:#}"),
                 );
                 break;

@@ -29,6 +29,7 @@ mod tests;
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque},
+    ops::Range,
     time::Duration,
 };
 
@@ -65,6 +66,8 @@ pub const TARGET_LATENCY_MS: RunTime = 60_000;
 pub const SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
 /// Period at which a driver calls [`Client::add_metrics`]. A multiple of [`SAMPLE_INTERVAL`].
 pub const METRICS_INTERVAL: Duration = Duration::from_secs(30);
+/// A longer time between two ticks is a stall of the driver.
+const MAX_TICK_GAP_MS: RunTime = 3_000;
 
 /// Indexes of a row in `Client::rows` and of a submission in that row. Sorts in order of sending.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -112,6 +115,8 @@ pub struct Client {
     probe_transactions: BTreeMap<SubmissionKey, Bytes>,
     probe_requests: VecDeque<SubmitRequest>,
     drain: status::Drain,
+    last_tick_ms: Option<RunTime>,
+    driver_stalls: Vec<Range<RunTime>>,
 }
 
 impl Client {
@@ -144,6 +149,8 @@ impl Client {
             probe_transactions: BTreeMap::new(),
             probe_requests: VecDeque::new(),
             drain: status::Drain::new(plan),
+            last_tick_ms: None,
+            driver_stalls: Vec::new(),
         }
     }
 
@@ -155,12 +162,21 @@ impl Client {
 
     /// Advances timers. Call it every second.
     pub fn handle_tick(&mut self, now: RunTime) {
+        self.detect_stall(now);
         self.follow_winning_chain();
         self.close_settled_rows();
         self.poll_pending_rows(now);
         self.queue_retries(now);
         self.queue_probes(now);
         self.advance_drain(now);
+    }
+
+    fn detect_stall(&mut self, now: RunTime) {
+        if let Some(previous_ms) = self.last_tick_ms.replace(now)
+            && now > previous_ms + MAX_TICK_GAP_MS
+        {
+            self.driver_stalls.push(previous_ms..now);
+        }
     }
 
     /// Records an observation of `node`. If the node is no longer ready, its clients fail over.
@@ -197,11 +213,14 @@ impl Client {
 
     /// Ends the run at `now`. The record has the scheduled times of the faults.
     pub fn finish(mut self, mode: Mode, start_time_s: u64, now: RunTime) -> RunRecord {
+        self.detect_stall(now);
         self.follow_winning_chain();
         RunRecord {
             mode,
             start_time_s,
             end_ms: now,
+            final_query_ms: self.drain.final_query_ms.unwrap_or(now),
+            driver_stalls: self.driver_stalls,
             is_reduced: false,
             rows: self.rows,
             nodes: self.nodes.into_iter().map(|node| node.record).collect(),

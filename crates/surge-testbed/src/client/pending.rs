@@ -10,7 +10,7 @@ use super::{
 };
 use crate::{
     record::{Answer, ReportedStatus, RunTime, StatusSample, Submission},
-    workload::{RowFeedback, RowKind, RowState},
+    workload::{RowFeedback, RowState},
 };
 
 /// Period of the status queries about a row that has not landed.
@@ -47,7 +47,7 @@ impl Client {
         let interval_ms = match self.rows[row as usize].kind {
             // A prepared load cannot react, and its backup hosts do the resending.
             _ if self.is_prepared() => MAX_ROW_AGE_MS,
-            RowKind::Settle => BATCHER_POLL_INTERVAL_MS,
+            kind if kind.spends_pool_output() => BATCHER_POLL_INTERVAL_MS,
             _ => WALLET_POLL_INTERVAL_MS,
         };
         self.poll_times

@@ -25,6 +25,9 @@ pub(super) const SLOW_RETRY_INTERVAL_MS: RunTime = 10_000;
 impl Client {
     /// Like [`Self::start_row`], but queues a row of a prepared load that cannot be sent at once.
     pub fn start_or_queue_row(&mut self, item: LoadItem, now: RunTime) {
+        if self.drain.has_stopped_submissions {
+            return;
+        }
         let row = create_row(&item);
         let must_wait = self.is_standby(&row)
             || now > row.scheduled_ms + MAX_SEND_DELAY_MS

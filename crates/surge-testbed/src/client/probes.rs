@@ -1,5 +1,7 @@
 //! Requests that are no part of the load, and whose answers only the checker reads.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use rand::{
     Rng, SeedableRng,
@@ -97,7 +99,7 @@ impl Client {
 
     pub(super) fn handle_probe_answer(
         &mut self,
-        at_ms: RunTime,
+        period: Range<RunTime>,
         node: u16,
         key: SubmissionKey,
         answer: Answer,
@@ -106,7 +108,8 @@ impl Client {
             let transaction_id = key.get(&self.rows).transaction_id;
             self.status_samples.push(StatusSample {
                 node,
-                at_ms,
+                sent_ms: period.start,
+                at_ms: period.end,
                 transaction_id,
                 status: ReportedStatus::Rejected,
             });

@@ -23,6 +23,7 @@ pub struct StatusQuery {
     /// The submission of each id.
     keys: Vec<SubmissionKey>,
     purpose: QueryPurpose,
+    sent_ms: RunTime,
 }
 
 /// What becomes of the answers to a query.
@@ -46,6 +47,10 @@ pub(super) struct Drain {
     /// The height of the tip at `start_ms`. Confirming it shows that every fault has healed.
     start_height: Option<usize>,
     has_unresolved_transactions: bool,
+    pub has_stopped_submissions: bool,
+    pub final_query_ms: Option<RunTime>,
+    /// The highest block that a final status calls confirmed.
+    reported_height: usize,
 }
 
 impl Drain {
@@ -56,6 +61,9 @@ impl Drain {
             next_query_ms: plan.drain_start_ms(),
             start_height: None,
             has_unresolved_transactions: true,
+            has_stopped_submissions: false,
+            final_query_ms: None,
+            reported_height: 0,
         }
     }
 
@@ -66,8 +74,12 @@ impl Drain {
 
 impl Client {
     /// Returns the next query to send. A driver drops a query that the node does not answer.
-    pub fn poll_status_query(&mut self) -> Option<StatusQuery> {
-        self.status_queries.pop_front()
+    pub fn poll_status_query(&mut self, now: RunTime) -> Option<StatusQuery> {
+        let query = self.status_queries.pop_front()?;
+        Some(StatusQuery {
+            sent_ms: now,
+            ..query
+        })
     }
 
     /// Records one status per id of `query`.
@@ -82,10 +94,14 @@ impl Client {
         {
             let sample = StatusSample {
                 node,
+                sent_ms: query.sent_ms,
                 at_ms: now,
                 transaction_id,
                 status,
             };
+            if status == ReportedStatus::Pending {
+                self.rows[key.row as usize].last_pending_ms = query.sent_ms;
+            }
             match query.purpose {
                 _ if status == ReportedStatus::Unavailable => {}
                 QueryPurpose::Record => self.status_samples.push(sample),
@@ -94,7 +110,12 @@ impl Client {
                     self.probe_pending_transaction(key, sample);
                 }
                 QueryPurpose::Poll => self.handle_polled_status(key, sample),
+                QueryPurpose::Final if Some(query.sent_ms) < self.drain.final_query_ms => {}
                 QueryPurpose::Final => {
+                    if let ReportedStatus::Confirmed(position) = status.ignore_failure() {
+                        self.drain.reported_height =
+                            self.drain.reported_height.max(position.height as usize);
+                    }
                     let attempts = key.get_mut(&mut self.rows).attempts.iter_mut();
                     attempts
                         .filter(|attempt| {
@@ -109,19 +130,37 @@ impl Client {
     /// Whether the run is over: every admitted transaction has landed or expired and every
     /// honest node has confirmed and stored all that landed, or the drain's deadline has passed.
     pub fn is_drained(&self, now: RunTime) -> bool {
-        let is_idle = self.requests.is_empty()
+        let is_idle = !self.has_open_requests()
             && !self.is_awaiting_rows(now)
             && self
                 .retry_queue
                 .iter()
-                .all(|&key| self.is_retry_deferred(key, now))
-            && self.unanswered_request_count == 0;
+                .all(|&key| self.is_retry_deferred(key, now));
         now >= self.drain.deadline_ms
             || (is_idle && !self.drain.has_unresolved_transactions && self.is_load_confirmed())
     }
 
+    /// Starts no further row or retry, so that no admission can follow the final queries.
+    pub fn stop_submissions(&mut self) {
+        self.drain.has_stopped_submissions = true;
+    }
+
+    /// Whether a submission is queued for the driver, or awaits its answer.
+    pub fn has_open_requests(&self) -> bool {
+        !self.requests.is_empty() || self.unanswered_request_count > 0
+    }
+
+    /// Whether the recorded chain has every block that an event or a final status calls confirmed.
+    pub fn has_confirmed_chain(&self) -> bool {
+        let confirmed_height = self
+            .find_leading_node()
+            .map_or(0, |(_, view)| view.confirmed_height as usize);
+        self.chain.len() >= confirmed_height.max(self.drain.reported_height)
+    }
+
     /// Queries the status of every admitted transaction, on each node that admitted it.
-    pub fn start_final_queries(&mut self) {
+    pub fn start_final_queries(&mut self, now: RunTime) {
+        self.drain.final_query_ms = Some(now);
         let submissions = self.rows.iter_mut().flat_map(|row| &mut row.submissions);
         for attempt in submissions.flat_map(|submission| &mut submission.attempts) {
             attempt.final_status = None;
@@ -151,7 +190,7 @@ impl Client {
     }
 
     pub(super) fn advance_drain(&mut self, now: RunTime) {
-        if now < self.drain.next_query_ms {
+        if now < self.drain.next_query_ms || self.drain.final_query_ms.is_some() {
             return;
         }
         self.drain.next_query_ms = now + DRAIN_QUERY_INTERVAL_MS;
@@ -163,10 +202,8 @@ impl Client {
                     Some(ReportedStatus::Expired { .. } | ReportedStatus::Unknown)
                 )
         });
-        self.drain.has_unresolved_transactions = query_count > 0
-            || self.is_awaiting_rows(now)
-            || !self.requests.is_empty()
-            || self.unanswered_request_count > 0;
+        self.drain.has_unresolved_transactions =
+            query_count > 0 || self.is_awaiting_rows(now) || self.has_open_requests();
     }
 
     /// Queues queries for the admissions that `is_selected` accepts, and returns their number.
@@ -210,6 +247,7 @@ impl Client {
                             .collect(),
                         keys: keys.to_vec(),
                         purpose,
+                        sent_ms: 0,
                     }
                 }));
         }

@@ -60,7 +60,9 @@ impl StoredSubmission {
             .iter_mut()
             .filter_map(|attempt| attempt.final_status.as_mut())
         {
-            if let ReportedStatus::Included(position) | ReportedStatus::Confirmed(position) = status
+            if let ReportedStatus::Included(position)
+            | ReportedStatus::Confirmed(position)
+            | ReportedStatus::Failed { position, .. } = status
             {
                 position.index = position.index.wrapping_sub(landed_index);
             }

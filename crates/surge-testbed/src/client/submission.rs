@@ -99,6 +99,7 @@ pub fn create_row(item: &LoadItem) -> RowRecord {
         scheduled_ms: LOAD_START_MS + item.offset_ms as RunTime,
         kind: item.kind,
         effects: item.effects.clone(),
+        last_pending_ms: 0,
         was_deferred: item.submissions.is_empty(),
         submissions: submissions.collect(),
     }
@@ -193,7 +194,10 @@ impl Client {
     /// Returns the next request to send. Each must come back through [`Self::handle_answers`].
     pub fn poll_request(&mut self, now: RunTime) -> Option<SubmitRequest> {
         let Some(mut request) = self.requests.pop_front() else {
-            return self.probe_requests.pop_front();
+            return self.probe_requests.pop_front().map(|probe| SubmitRequest {
+                sent_ms: now,
+                ..probe
+            });
         };
         if !request.is_retry {
             request.node = self.select_node(request.node, now).unwrap_or(request.node);
@@ -206,7 +210,12 @@ impl Client {
     /// Records one answer per transaction of `request`.
     pub fn handle_answers(&mut self, now: RunTime, request: SubmitRequest, answers: &[Answer]) {
         if request.is_probe {
-            return self.handle_probe_answer(now, request.node as u16, request.keys[0], answers[0]);
+            return self.handle_probe_answer(
+                request.sent_ms..now,
+                request.node as u16,
+                request.keys[0],
+                answers[0],
+            );
         }
         self.unanswered_request_count -= 1;
         let node = &mut self.nodes[request.node];
@@ -332,6 +341,9 @@ impl Client {
 
     /// Sends at most one batch per node, in the original order, so that parents precede children.
     pub(super) fn queue_retries(&mut self, now: RunTime) {
+        if self.drain.has_stopped_submissions {
+            return;
+        }
         let mut substitutes = BTreeMap::new();
         let mut batches: BTreeMap<usize, SubmitRequest> = BTreeMap::new();
         let mut retry_queue = std::mem::take(&mut self.retry_queue);

@@ -132,7 +132,7 @@ impl Fixture {
     fn answer_poll(&mut self, status: ReportedStatus) -> Vec<(usize, Vec<u8>)> {
         self.now += pending::WALLET_POLL_INTERVAL_MS;
         self.client.poll_pending_rows(self.now);
-        while let Some(query) = self.client.poll_status_query() {
+        while let Some(query) = self.client.poll_status_query(self.now) {
             let statuses = vec![status; query.ids.len()];
             self.client.handle_statuses(self.now, query, &statuses);
         }
@@ -259,7 +259,7 @@ fn restarted_node_is_queried_before_any_resubmission() {
     (0..FIXTURE_NODE_COUNT).for_each(|node| fixture.send_event(node, NodeEventKind::Unreachable));
     fixture.start_node(0);
     assert_eq!(
-        fixture.client.poll_status_query().unwrap().ids,
+        fixture.client.poll_status_query(fixture.now).unwrap().ids,
         [TransactionId(Hash32([7; 32]))]
     );
     fixture.advance_time(0);
@@ -293,8 +293,8 @@ fn reduced_history_keeps_a_wrong_position() {
         fixture.submit_row(0, Answer::Admitted);
         fixture.add_block(&[0], 1, &[9, 0]);
         fixture.advance_time(1_000);
-        fixture.client.start_final_queries();
-        let query = fixture.client.poll_status_query().unwrap();
+        fixture.client.start_final_queries(fixture.now);
+        let query = fixture.client.poll_status_query(fixture.now).unwrap();
         fixture.client.handle_statuses(
             fixture.now,
             query,
@@ -711,4 +711,51 @@ fn deferred_row_is_one_row_and_keeps_its_clock() {
     assert_eq!((load.submitted_count, load.deferred_count), (1, 1));
     assert_eq!(load.latency_s.max, Some(2.0));
     assert!(!load.is_generator_limited);
+}
+
+#[test]
+fn nothing_is_admitted_or_overwritten_after_the_final_queries_start() {
+    let mut fixture = Fixture::new();
+    fixture.submit_row(0, Answer::Admitted);
+    fixture.advance_time(10_000);
+    let earlier_query = std::iter::from_fn(|| fixture.client.poll_status_query(fixture.now))
+        .last()
+        .unwrap();
+    fixture.submit_row(1, Answer::Unavailable);
+    fixture.client.stop_submissions();
+    fixture
+        .client
+        .start_or_queue_row(create_item(2), fixture.now);
+    fixture.advance_time(1_000);
+    assert!(!fixture.client.has_open_requests());
+
+    fixture.client.start_final_queries(fixture.now);
+    let query = fixture.client.poll_status_query(fixture.now).unwrap();
+    let status = ReportedStatus::Confirmed(Position {
+        height: 1,
+        index: 0,
+    });
+    fixture
+        .client
+        .handle_statuses(fixture.now, query, &[status]);
+    fixture
+        .client
+        .handle_statuses(fixture.now, earlier_query, &[ReportedStatus::Pending]);
+    assert!(!fixture.client.has_confirmed_chain());
+    fixture.add_block(&[0], 1, &[0]);
+    fixture.advance_time(9_000);
+    assert!(fixture.client.has_confirmed_chain());
+    let record = fixture.client.finish(Mode::Processes, 0, fixture.now);
+    assert_eq!(
+        record.rows[0].submissions[0].attempts[0].final_status,
+        Some(status)
+    );
+    assert_eq!(
+        record
+            .driver_stalls
+            .iter()
+            .map(|stall| stall.len())
+            .collect_vec(),
+        [9_000]
+    );
 }

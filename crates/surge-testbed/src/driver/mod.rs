@@ -41,6 +41,8 @@ const MIN_REQUEST_INTERVAL: Duration = Duration::from_micros(125);
 const MAX_UNMERGED_REQUEST_COUNT: usize = 128;
 /// Upper bound on the final status queries in flight.
 const FINAL_QUERY_CONCURRENCY: usize = 4;
+/// Ticks for which the driver waits for the blocks that the final statuses name.
+const MAX_CHAIN_WAIT_TICK_COUNT: usize = 60;
 
 enum Input {
     Row(LoadItem),
@@ -167,25 +169,49 @@ impl HttpDriver {
 
     /// Asks for the status of every admitted transaction. Call it once the run has drained.
     pub async fn query_final_statuses(&mut self) {
-        self.client.start_final_queries();
-        let queries: Vec<_> = std::iter::from_fn(|| self.client.poll_status_query()).collect();
-        let requests = stream::iter(queries)
-            .map(|query| async { (self.apis[query.node].get_statuses(&query.ids).await, query) });
-        let mut answers = requests.buffer_unordered(FINAL_QUERY_CONCURRENCY);
-        while let Some((result, query)) = answers.next().await {
-            match result {
-                Ok(statuses) => self
-                    .client
-                    .handle_statuses(self.clock.now(), query, &statuses),
-                Err(error) => {
-                    tracing::warn!(node = query.node, "a final status query failed: {error:#}")
+        self.client.stop_submissions();
+        while self.client.has_open_requests() {
+            self.run_until_tick().await;
+        }
+        let now = self.clock.now();
+        self.client.start_final_queries(now);
+        let mut requests = Vec::new();
+        while let Some(query) = self.client.poll_status_query(now) {
+            requests.push(self.send_status_query(query));
+        }
+        let requests =
+            stream::iter(requests).for_each_concurrent(FINAL_QUERY_CONCURRENCY, |request| async {
+                if let Err(error) = request.await {
+                    tracing::warn!("a final status query failed: {error:#}");
                 }
+            });
+        let requests = tokio::spawn(requests);
+        while !requests.is_finished() {
+            self.run_until_tick().await;
+        }
+        for _ in 0..MAX_CHAIN_WAIT_TICK_COUNT {
+            while let Ok(input) = self.inputs.try_recv() {
+                self.handle_input(input);
+            }
+            self.run_until_tick().await;
+            if self.client.has_confirmed_chain() {
+                break;
             }
         }
-        drop(answers);
-        // The answers may name blocks that arrived meanwhile.
-        self.run_until_tick().await;
-        self.run_until_tick().await;
+    }
+
+    fn send_status_query(&self, query: StatusQuery) -> impl Future<Output = Result<()>> + use<> {
+        let (api, sender, clock) = (
+            self.apis[query.node].clone(),
+            self.sender.clone(),
+            self.clock,
+        );
+        async move {
+            let statuses = api.get_statuses(&query.ids).await?;
+            Ok(sender
+                .send(Input::Statuses(clock.now(), query, statuses))
+                .await?)
+        }
     }
 
     fn handle_input(&mut self, input: Input) {
@@ -227,16 +253,8 @@ impl HttpDriver {
                     .await
             });
         }
-        while let Some(query) = self.client.poll_status_query() {
-            let (api, sender) = (self.apis[query.node].clone(), self.sender.clone());
-            tokio::spawn(async move {
-                let statuses = api.get_statuses(&query.ids).await?;
-                anyhow::Ok(
-                    sender
-                        .send(Input::Statuses(clock.now(), query, statuses))
-                        .await?,
-                )
-            });
+        while let Some(query) = self.client.poll_status_query(clock.now()) {
+            tokio::spawn(self.send_status_query(query));
         }
         let feedback: Vec<_> = std::iter::from_fn(|| self.client.poll_feedback()).collect();
         if !feedback.is_empty() {

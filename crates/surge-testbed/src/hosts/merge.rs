@@ -8,7 +8,7 @@ use surge_consensus::ChainConfig;
 
 use super::{Deployment, record_file::HostRecord, shard::ShardMap};
 use crate::{
-    checker::check_history,
+    checker::{Promise, check_history},
     client::{StoredRow, create_row},
     driver::RunClock,
     network::get_load_start,
@@ -78,10 +78,13 @@ pub fn merge_records(
         .plan
         .create_genesis(clock.start_time_s)
         .build_config()?;
+    let end_ms = parts.values().map(|part| part.end_ms).max().unwrap_or(0);
     let mut record = RunRecord {
         mode: Mode::Processes,
         start_time_s: clock.start_time_s,
-        end_ms: parts.values().map(|part| part.end_ms).max().unwrap_or(0),
+        end_ms,
+        final_query_ms: end_ms.min(deployment.plan.drain_deadline_ms()),
+        driver_stalls: Vec::new(),
         is_reduced: true,
         rows: Vec::new(),
         replayed_blocks: Vec::new(),
@@ -150,7 +153,7 @@ fn mark_incomplete_hosts(
     }
     Ok(
         (hosts.len() * 100 > host_count * MAX_INCOMPLETE_HOST_PERCENT).then(|| Violation {
-            promise: "complete_record",
+            promise: Promise::CompleteRecord.into(),
             evidence: format!("the records of hosts {hosts:?} are missing or incomplete"),
         }),
     )

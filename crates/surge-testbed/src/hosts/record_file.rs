@@ -12,7 +12,7 @@ use surge_crypto::Hash32;
 
 use crate::{client::StoredHistory, record::RunTime};
 
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 4;
 
 /// What the clients on one host have sent and seen.
 #[derive(Clone, Debug, Serialize, Deserialize)]

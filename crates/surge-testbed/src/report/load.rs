@@ -10,7 +10,7 @@ use super::{
 use crate::{
     client::{Outcome, TARGET_LATENCY_MS, Timeline, was_revision_refused},
     network::{LOAD_START_MS, NetworkPlan},
-    record::{Answer, Attempt, RowRecord, RunRecord, RunTime, Submission},
+    record::{Answer, Attempt, ReportedStatus, RowRecord, RunRecord, RunTime, Submission},
     scenario::FaultKind,
     workload::RowEffects,
 };
@@ -41,6 +41,8 @@ pub struct LoadFigures {
     /// Refused rows that a client sent again with a higher fee, and those of them that then landed.
     pub replaced_count: usize,
     pub landed_replacement_count: usize,
+    /// Landed rows whose final status is `failed`.
+    pub failed_count: usize,
     /// Rows that waited for the admission of a parent.
     pub deferred_count: usize,
     /// Rows that a node answered with 503.
@@ -161,6 +163,9 @@ impl LoadFigures {
             resent_count: count_rows_with_attempt(rows, |submission, _| submission.is_resend),
             replaced_count: replaced_rows.clone().count(),
             landed_replacement_count: replaced_rows.filter_map(RowRecord::find_landing).count(),
+            failed_count: count_rows_with_attempt(rows, |_, attempt| {
+                matches!(attempt.final_status, Some(ReportedStatus::Failed { .. }))
+            }),
             deferred_count: rows.iter().filter(|row| row.was_deferred).count(),
             unavailable_count: count_rows_with_attempt(rows, |_, attempt| {
                 attempt.answer == Answer::Unavailable

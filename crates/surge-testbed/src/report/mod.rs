@@ -23,6 +23,7 @@ use serde::Serialize;
 use surge_consensus::ChainRule;
 
 use crate::{
+    checker::Promise,
     client::Timeline,
     network::NetworkPlan,
     record::{Mode, RunRecord, Violation},
@@ -48,6 +49,8 @@ pub struct Report {
     pub start_time_s: u64,
     pub link_mbit_s: f64,
     pub violations: Vec<Violation>,
+    /// What the clients could not observe, and the checker therefore could not decide.
+    pub inconclusive_checks: Vec<String>,
     /// One sentence per threshold of the scenario's `[expect]` table that the run missed.
     pub missed_expectations: Vec<String>,
     /// Nodes whose host left no complete record. The checks cover them until their record ends.
@@ -66,6 +69,9 @@ impl Report {
     pub fn new(plan: &NetworkPlan, record: &RunRecord, violations: Vec<Violation>) -> Self {
         let timeline = Timeline::new(record);
         let load = LoadFigures::new(plan, record, &timeline);
+        let (gaps, violations): (Vec<_>, _) = violations
+            .into_iter()
+            .partition(|finding| finding.promise == <&str>::from(Promise::CompleteRecord));
         let mut report = Self {
             mode: record.mode,
             chain_rule: plan.scenario.chain.rule,
@@ -74,6 +80,7 @@ impl Report {
             start_time_s: record.start_time_s,
             link_mbit_s: plan.scenario.network.link_mbit_s,
             violations,
+            inconclusive_checks: gaps.into_iter().map(|gap| gap.evidence).collect(),
             missed_expectations: Vec::new(),
             truncated_nodes: record
                 .nodes
@@ -94,7 +101,9 @@ impl Report {
 
     /// Whether every promise held and every threshold was met.
     pub fn has_passed(&self) -> bool {
-        self.violations.is_empty() && self.missed_expectations.is_empty()
+        self.violations.is_empty()
+            && self.inconclusive_checks.is_empty()
+            && self.missed_expectations.is_empty()
     }
 
     /// Whether more than 1% of the load did not land within 60 s. No promise forbids that.

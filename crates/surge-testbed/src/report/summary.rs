@@ -33,6 +33,10 @@ impl Report {
                 format_percent(self.load.within_60_s_fraction)
             ),
             true => "PASSED: every promise held".into(),
+            false if self.violations.is_empty() && !self.inconclusive_checks.is_empty() => format!(
+                "INCONCLUSIVE: the clients observed too little to check every promise; {} missed expectations",
+                self.missed_expectations.len()
+            ),
             false => format!(
                 "FAILED: {} broken promises, {} missed expectations",
                 self.violations.len(),
@@ -46,6 +50,11 @@ impl Report {
         let violations =
             violations.map(|violation| format!("{}: {}", violation.promise, violation.evidence));
         violations
+            .chain(
+                self.inconclusive_checks
+                    .iter()
+                    .map(|check| format!("inconclusive: {check}")),
+            )
             .chain(self.missed_expectations.iter().cloned())
             .collect()
     }
@@ -85,6 +94,15 @@ impl Report {
         ];
         if load.landed_latency_s != load.latency_s {
             lines.push(("Without misses", load.landed_latency_s.to_string()));
+        }
+        if load.failed_count > 0 {
+            lines.push((
+                "Failed",
+                format!(
+                    "{} of the landed rows only lost their collateral",
+                    load.failed_count
+                ),
+            ));
         }
         if load.replaced_count > 0 {
             lines.push((

@@ -70,6 +70,7 @@ fn get_status_name(status: ReportedStatus) -> &'static str {
         ReportedStatus::Included(_) => "included",
         ReportedStatus::Confirmed(_) => "confirmed",
         ReportedStatus::Expired { .. } => "expired",
+        ReportedStatus::Failed { .. } => "failed",
         ReportedStatus::Unknown => "unknown",
         ReportedStatus::Unavailable => "unavailable",
         ReportedStatus::Rejected => "rejected",

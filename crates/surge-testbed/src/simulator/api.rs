@@ -1,7 +1,7 @@
 //! Stands in for the nodes' HTTP API: connects the [`Client`] to the hosts, between windows.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, HashSet},
     convert::Infallible,
     sync::Arc,
 };
@@ -74,6 +74,8 @@ pub struct Api<'a> {
     pub client: Client,
     /// Every block that some node has adopted.
     pub blocks: HashMap<BlockHash, SimulatedBlock>,
+    /// The transactions of which the execution of those blocks took only the collateral.
+    failed_ids: HashSet<TransactionId>,
     world: &'a World<'a>,
     streams: Vec<EventStream>,
     /// By the id of their first transaction, which is the order of their deadlines.
@@ -86,6 +88,7 @@ impl<'a> Api<'a> {
         Self {
             client: Client::new(world.plan),
             blocks: HashMap::new(),
+            failed_ids: HashSet::new(),
             world,
             streams: vec![EventStream::default(); world.plan.nodes.len()],
             open_requests: BTreeMap::new(),
@@ -118,7 +121,7 @@ impl<'a> Api<'a> {
 
     /// Answers the client's status queries. A node that is down or unsynced answers none.
     pub fn answer_queries(&mut self, now: Timestamp, hosts: &[Host]) {
-        while let Some(query) = self.client.poll_status_query() {
+        while let Some(query) = self.client.poll_status_query(self.world.get_run_time(now)) {
             let host = &hosts[query.node];
             if let Some(view) = self.streams[query.node]
                 .view
@@ -128,7 +131,7 @@ impl<'a> Api<'a> {
                 let statuses: Vec<_> = query
                     .ids
                     .iter()
-                    .map(|id| get_status(view, &host.disk, id))
+                    .map(|id| get_status(view, &host.disk, id, self.failed_ids.contains(id)))
                     .collect();
                 self.client
                     .handle_statuses(self.world.get_run_time(now), query, &statuses);
@@ -281,6 +284,12 @@ impl<'a> Api<'a> {
                     - block.body_diff.transaction_ids().len(),
                 transaction_ids,
             };
+            for diff in block.diffs() {
+                self.failed_ids.extend(
+                    diff.iter_failed_indexes()
+                        .map(|index| diff.transaction_ids()[index]),
+                );
+            }
             self.world.archive.insert_adopted_block(block.clone());
             self.client.add_block_contents(block.hash, contents);
             self.blocks
@@ -299,7 +308,12 @@ impl<'a> Api<'a> {
     }
 }
 
-fn get_status(view: &ChainView, store: &dyn Store, id: &TransactionId) -> ReportedStatus {
+fn get_status(
+    view: &ChainView,
+    store: &dyn Store,
+    id: &TransactionId,
+    has_failed: bool,
+) -> ReportedStatus {
     let Some(gap) = store.get_history_gap() else {
         return ReportedStatus::Unavailable;
     };
@@ -318,6 +332,14 @@ fn get_status(view: &ChainView, store: &dyn Store, id: &TransactionId) -> Report
         TransactionState::Unknown => ReportedStatus::Unknown,
         TransactionState::Unavailable => ReportedStatus::Unavailable,
         TransactionState::Pending => ReportedStatus::Pending,
+        TransactionState::Included(location) | TransactionState::Confirmed(location)
+            if has_failed =>
+        {
+            ReportedStatus::Failed {
+                position: convert_location(location),
+                is_final: location.height <= view.confirmed.height,
+            }
+        }
         TransactionState::Included(location) => {
             ReportedStatus::Included(convert_location(location))
         }

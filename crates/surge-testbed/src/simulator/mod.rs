@@ -219,7 +219,9 @@ impl<'a> Simulator<'a> {
 
     fn finish(mut self) -> Simulation {
         self.sample_counters();
-        self.api.client.start_final_queries();
+        self.api
+            .client
+            .start_final_queries(self.world.get_run_time(self.now));
         self.api.answer_queries(self.now, &self.hosts);
         let mut record = self.api.client.finish(
             Mode::Simulation,

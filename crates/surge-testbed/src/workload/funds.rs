@@ -96,7 +96,7 @@ impl Funds {
         let fill_coin = (unit_coin + ORDER_PRICE) * u64::from(config.use_validators);
         let settlement_coin: Coin = rows
             .iter()
-            .filter(|row| row.kind == RowKind::Settle)
+            .filter(|row| row.kind.spends_pool_output())
             .map(|row| unit_coin + fill_coin * row.count_settled_orders() as u64)
             .sum();
         let pool_value = Value::from_coin(unit_coin + settlement_coin);
@@ -182,7 +182,9 @@ impl Funds {
 
     pub fn get_signer(&self, row: &Row) -> &Account {
         match row.kind {
-            RowKind::Settle => &self.batchers[&row.market.into()],
+            RowKind::Settle | RowKind::Chain | RowKind::Withdrawal | RowKind::Certificate => {
+                &self.batchers[&row.market.into()]
+            }
             RowKind::Liquidation
             | RowKind::DoubleSpend
             | RowKind::Costly
@@ -219,7 +221,7 @@ fn count_wallet_outputs(rows: &[Row], groups: RowGroups) -> BTreeMap<u32, [usize
     for row in rows {
         let change_times =
             &mut wallets[row.trader as usize].get_or_insert_default()[groups.get_wallet_index(row)];
-        if row.kind == RowKind::Settle || row.kind.spends_position() {
+        if row.kind.spends_pool_output() || row.kind.spends_position() {
             continue;
         }
         change_times.pop_front_if(|time| *time + CHANGE_MATURITY_MS <= row.offset_ms);

@@ -33,6 +33,7 @@ pub struct RowEffects {
     pub output_growth: i16,
     /// The rows whose outputs it spends.
     pub parent_rows: SmallVec<[u32; 4]>,
+    pub has_stake_action: bool,
     /// For a settlement, the rows of the orders that it spends.
     pub settled_rows: Box<[u32]>,
     /// For a liquidation, the row of the oracle price that it reads.

@@ -107,6 +107,8 @@ pub struct Workload {
     funds: Funds,
     upgrade: Upgrade,
     uses_validators: bool,
+    /// Whether the first transaction of each batcher registers its account.
+    uses_accounts: bool,
     has_impatient_clients: bool,
 }
 
@@ -137,6 +139,7 @@ impl Workload {
         Ok(Self {
             funds: Funds::new(&table.rows, groups, seed, config),
             groups,
+            uses_accounts: table.rows.iter().any(|row| row.kind.needs_account()),
             table,
             upgrade: config.upgrade.clone(),
             uses_validators: config.use_validators,

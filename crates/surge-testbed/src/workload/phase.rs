@@ -142,7 +142,9 @@ impl Expander {
             };
             update_order_book(order_books.entry(row.market).or_default(), &mut row);
             let home = match row.kind {
-                RowKind::Order | RowKind::Cancel | RowKind::Settle => {
+                kind if kind.spends_pool_output()
+                    || matches!(kind, RowKind::Order | RowKind::Cancel) =>
+                {
                     nodes.len() - 1 - usize::from(row.market) % nodes.len()
                 }
                 _ => row.trader as usize,

@@ -28,6 +28,12 @@ pub enum RowKind {
     Cancel,
     /// The batcher spends the market's oldest open orders and its pool output.
     Settle,
+    /// The batcher spends only its pool output, which lengthens the market's dependency chain.
+    Chain,
+    /// Like `Chain`, with a zero withdrawal from the batcher's account.
+    Withdrawal,
+    /// Like `Chain`, but deregisters that account and registers it again.
+    Certificate,
     /// A liquidator spends a funded position.
     Liquidation,
     /// Conflicting transactions for one funded position go to different nodes.
@@ -55,6 +61,14 @@ impl RowKind {
             self,
             Self::Costly | Self::Failing | Self::Forfeiture | Self::Deployment
         )
+    }
+
+    pub(crate) fn spends_pool_output(self) -> bool {
+        matches!(self, Self::Settle | Self::Chain) || self.needs_account()
+    }
+
+    pub(super) fn needs_account(self) -> bool {
+        matches!(self, Self::Withdrawal | Self::Certificate)
     }
 
     pub(super) fn spends_position(self) -> bool {
@@ -94,7 +108,10 @@ impl Row {
 
     /// Returns how many orders a settlement of this size spends.
     pub fn count_settled_orders(&self) -> usize {
-        usize::from(self.size_bytes.saturating_sub(400) / 90)
+        match self.kind {
+            RowKind::Settle => usize::from(self.size_bytes.saturating_sub(400) / 90),
+            _ => 0,
+        }
     }
 }
 

@@ -20,6 +20,10 @@ const MIXED_LOAD: &str = "trader_count = 50
     mix = { transfer = 4, order = 4, cancel = 1, settle = 1, liquidation = 1, double_spend = 1 }";
 
 fn begin_genesis_batch(workload: &Workload) -> (Arc<ChainConfig>, LedgerBatch) {
+    begin_lane_batch(workload, Lane::Endorser)
+}
+
+fn begin_lane_batch(workload: &Workload, lane: Lane) -> (Arc<ChainConfig>, LedgerBatch) {
     let pools = vec![generate_pool(&[1; 32], 1_000).genesis_pool];
     let genesis = Genesis::new(
         ChainRule::Pipelined,
@@ -34,7 +38,7 @@ fn begin_genesis_batch(workload: &Workload) -> (Arc<ChainConfig>, LedgerBatch) {
         protocol_version: ProtocolVersion::LATEST,
         slot: 1,
         epoch: 0,
-        lane: Lane::Endorser,
+        lane,
         slot_schedule: config.get_slot_schedule(),
     };
     let batch = block
@@ -198,8 +202,7 @@ fn a_trace_error_names_the_line_and_the_cause() {
 
 #[test]
 fn a_row_that_reuses_a_refused_input_is_another_transaction() {
-    let config =
-        "trader_count = 1\nphases = [{ duration_s = 1, tx_per_s = 200, mix = { settle = 1 } }]";
+    let config = "trader_count = 1\nphases = [{ duration_s = 1, tx_per_s = 200, mix = { settle = 1 }, size_bytes = 100, max_size_bytes = 500 }]";
     let workload = Workload::new(&toml::from_str(config).unwrap(), 1, 1).unwrap();
     let network = surge_consensus::testing::TestNetwork::new(ChainRule::Pipelined, &[1]);
     let mut generator = workload.generate(&network.config, Timestamp(0));
@@ -332,4 +335,22 @@ fn rows_wait_for_admitted_parents_and_replacements_pay_more() {
         fees.iter()
             .all(|fees| fees.is_sorted_by(|fee, next_fee| fee * 5 / 4 < *next_fee))
     );
+}
+
+#[test]
+fn chained_stake_actions_apply_to_the_ledger() {
+    let load = "market_count = 1\nphases = [{ duration_s = 10, tx_per_s = 20, mix = { chain = 1, withdrawal = 1, certificate = 1 } }]";
+    let workload = Workload::new(&toml::from_str(load).unwrap(), 1, 4).unwrap();
+    let (config, mut batch) = begin_lane_batch(&workload, Lane::Ranking);
+    for item in workload.generate_shard(&config, Timestamp(0), |_| true) {
+        batch
+            .apply(&verify_transaction(&item.submissions[0].bytes).unwrap())
+            .unwrap();
+        let previous_row = (item.row_index as u32).checked_sub(1);
+        assert_eq!(*item.effects.parent_rows, *previous_row.as_slice());
+        assert_eq!(
+            item.effects.has_stake_action,
+            previous_row.is_none() || item.kind != RowKind::Chain
+        );
+    }
 }

@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// The longest time for which a connected node may lack the common tip.
-const CONVERGENCE_TIMEOUT_MS: RunTime = 60_000;
+pub(super) const CONVERGENCE_TIMEOUT_MS: RunTime = 60_000;
 /// The checkpoint rounds in which a deep block must confirm. It takes up to four without a
 /// fault: one until the next vote, and one each to nominate, justify and finalize.
 const CONFIRMATION_TIMEOUT_ROUNDS: u64 = 6;
@@ -95,7 +95,8 @@ fn check_convergence(
             .iter()
             .filter(|&&time| time <= deadline_ms)
             .count();
-        findings.add_violation(Promise::Converges, format_args!(
+        let is_conclusive = !history.record.has_driver_stall(lag.start..deadline_ms);
+        findings.add_finding(Promise::Converges, is_conclusive, format_args!(
             "node {node}, connected since {} ms, lacked the common tip during {lag:?} ms; at {deadline_ms} ms it had {} of {due_count} winning blocks (synced: {}, ready: {})",
             period.start, state.common_height, state.is_serving, !state.is_unready
         ));
@@ -120,7 +121,10 @@ fn check_confirmation_delay(
             .get_state(span.start + timeout_ms)
             .max_confirmed_height;
         if confirmed_height < deep_height {
-            return findings.add_violation(Promise::DeepBlocksConfirm, format_args!(
+            let is_conclusive = !history
+                .record
+                .has_driver_stall(span.start..span.start + timeout_ms);
+            return findings.add_finding(Promise::DeepBlocksConfirm, is_conclusive, format_args!(
                 "node {node} had block {deep_height} at the confirmation depth at {} ms, but only height {confirmed_height} confirmed {timeout_ms} ms later; a quorum was connected during {period:?} ms",
                 span.start
             ));

@@ -1,6 +1,7 @@
 //! Checks what clients sent and got back, and what each honest node reported.
 
 mod connectivity;
+mod landing_rate;
 mod liveness;
 mod readiness;
 mod safety;
@@ -48,6 +49,7 @@ pub fn check_history(plan: &NetworkPlan, record: &RunRecord) -> Vec<Violation> {
     let mut findings = Findings::default();
     safety::check_safety(&history, &mut findings);
     liveness::check_liveness(&history, &connectivity, &mut findings);
+    landing_rate::check_landing_rate(&history, &connectivity, &mut findings);
     statuses::check_transactions(&history, &mut findings);
     readiness::check_readiness(&history, &mut findings);
     findings.into_violations()

@@ -37,7 +37,8 @@ pub(super) fn check_readiness(history: &History, findings: &mut Findings) {
             if period.end - period.start > MAX_UNAVAILABLE_MS
                 && refusals.iter().unique_by(|answer| answer.1).count() >= MIN_ROW_COUNT
             {
-                findings.add_violation(Promise::ReadyNodeAdmits, format_args!(
+                let is_conclusive = !history.record.has_driver_stall(period.clone());
+                findings.add_finding(Promise::ReadyNodeAdmits, is_conclusive, format_args!(
                     "node {node} was ready during {period:?} ms, but answered all {} submissions with 503", refusals.len()
                 ));
             }

@@ -34,7 +34,7 @@ pub(super) fn check_safety(history: &History, findings: &mut Findings) {
             .get(height as usize - 1)
             .map(|block| block.point.hash);
         if winner != Some(point.hash) {
-            findings.add_violation(Promise::ConfirmedIsFinal, format_args!(
+            findings.add_finding(Promise::ConfirmedIsFinal, winner.is_some(), format_args!(
                 "node {node} confirmed block {} at height {height}, but the winning chain has {winner:?}", point.hash
             ));
         }

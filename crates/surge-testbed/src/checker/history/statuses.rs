@@ -30,7 +30,7 @@ pub(super) fn check_transactions(history: &History, findings: &mut Findings) {
         .map(|sample| (sample.transaction_id, None))
         .collect();
     for row in &record.rows {
-        check_row(row, findings);
+        check_row(history, row, findings);
         for submission in &row.submissions {
             check_final_statuses(history, row, submission, &final_bounds, findings);
             if let Some(sampled_row) = sampled.get_mut(&submission.transaction_id) {
@@ -41,7 +41,7 @@ pub(super) fn check_transactions(history: &History, findings: &mut Findings) {
     check_samples(history, &sampled, findings);
 }
 
-fn check_row(row: &RowRecord, findings: &mut Findings) {
+fn check_row(history: &History, row: &RowRecord, findings: &mut Findings) {
     let index = row.row_index;
     let landed = row
         .submissions
@@ -88,8 +88,14 @@ fn check_row(row: &RowRecord, findings: &mut Findings) {
                 .iter()
                 .flat_map(|submission| &submission.attempts);
             if attempts.all(|attempt| attempt.answer == Answer::NoResponse) {
-                findings.add_violation(
+                let is_conclusive = row.iter_attempts().any(|attempt| {
+                    !history
+                        .record
+                        .has_driver_stall(attempt.sent_ms..attempt.answered_ms)
+                });
+                findings.add_finding(
                     Promise::RefusedOrPending,
+                    is_conclusive,
                     format_args!(
                         "no node answered row {index}, which was due at {} ms",
                         row.scheduled_ms
@@ -119,6 +125,7 @@ fn check_final_statuses(
         if let Some(status) = attempt.final_status {
             StatusAnswer {
                 node,
+                sent_ms: history.record.final_query_ms,
                 at_ms,
                 row,
                 submission,
@@ -127,7 +134,10 @@ fn check_final_statuses(
             }
             .check_status(history, findings);
         } else if !history.has_fault(node, at_ms, at_ms, stops_process) {
-            findings.add_violation(Promise::PendingKeepsStatus, format_args!(
+            let is_conclusive = !history
+                .record
+                .has_driver_stall(history.record.final_query_ms..at_ms);
+            findings.add_finding(Promise::PendingKeepsStatus, is_conclusive, format_args!(
                 "node {node} admitted transaction {} at {} ms, but did not answer the final status query",
                 submission.transaction_id, attempt.answered_ms
             ));
@@ -165,9 +175,14 @@ fn check_samples(
                 .any(|attempt| (attempt.node, attempt.answer) == (sample.node, Answer::Admitted))
         };
         if let Some(submission) = copies.rev().max_by_key(is_admitted) {
-            let bounds = ChainBounds::during(history, node, get_answer_period(history, at_ms));
+            let bounds = ChainBounds::during(
+                history,
+                node,
+                get_answer_period(history, sample.sent_ms..at_ms),
+            );
             StatusAnswer {
                 node,
+                sent_ms: sample.sent_ms,
                 at_ms,
                 row,
                 submission,
@@ -182,6 +197,8 @@ fn check_samples(
                 *was_rejected = true;
                 continue;
             }
+            // The node may have answered overlapping queries in the other order.
+            Some((previous, _)) if sample.sent_ms < previous.at_ms => continue,
             Some(&mut (previous, was_rejected)) => {
                 check_transition(history, previous, was_rejected, sample, findings)
             }
@@ -203,11 +220,12 @@ fn check_transition(
         at_ms,
         transaction_id: id,
         status,
+        ..
     } = sample;
     let has_lost_disk = history.has_fault(node.into(), previous.at_ms, at_ms, |kind| {
         kind.is_disk_loss()
     });
-    let promise = match (previous.status, status) {
+    let promise = match (previous.status.ignore_failure(), status) {
         (ReportedStatus::Pending, ReportedStatus::Pending)
             if was_rejected && at_ms <= previous.at_ms + EVENT_DELAY_MS =>
         {
@@ -248,7 +266,7 @@ fn check_parents(
         )
     }) {
         if let Some((parent, _)) = latest.get(&(node, parent_id))
-            && parent.at_ms == at_ms
+            && (parent.sent_ms, parent.at_ms) == (sample.sent_ms, at_ms)
             && matches!(parent.status, ReportedStatus::Expired { .. })
         {
             findings.add_violation(Promise::AnswersAgree, format_args!(

@@ -86,10 +86,13 @@ fn create_record() -> RunRecord {
         mode: Mode::Processes,
         start_time_s: 1,
         end_ms: 409_000,
+        final_query_ms: 408_000,
+        driver_stalls: Vec::new(),
         is_reduced: false,
         rows: vec![RowRecord {
             row_index: 0,
             was_deferred: false,
+            last_pending_ms: 0,
             scheduled_ms: 20_000,
             kind: RowKind::Transfer,
             effects: Default::default(),
@@ -129,6 +132,7 @@ impl RunRecord {
     fn add_sample(&mut self, at_ms: RunTime, status: ReportedStatus) {
         self.status_samples.push(StatusSample {
             node: 0,
+            sent_ms: at_ms,
             at_ms,
             transaction_id: TransactionId::default(),
             status,
@@ -436,6 +440,125 @@ fn detects_a_node_that_stays_unready_with_a_correct_clock() {
             let events = &mut record.nodes[1].events;
             let kind = Readiness { is_ready: false };
             events.insert(2, NodeEvent { kind, ..events[1] });
+        });
+    }
+}
+
+#[test]
+fn truncated_chain_is_inconclusive() {
+    assert_broken(&[CompleteRecord], |record| {
+        record.chain.truncate(4);
+        record.get_submission().landing = None;
+    });
+}
+
+#[test]
+fn missing_answers_during_a_driver_stall_are_inconclusive() {
+    for (stall, expected) in [
+        (408_000..409_000, CompleteRecord),
+        (300_000..310_000, PendingKeepsStatus),
+    ] {
+        assert_broken(&[expected], |record| {
+            record.set_unlanded_status(None);
+            record.driver_stalls.push(stall);
+        });
+    }
+    assert_broken(&[CompleteRecord], |record| {
+        record.set_unlanded_status(None);
+        record.get_submission().attempts[0].answer = Answer::NoResponse;
+        record.driver_stalls.push(20_000..30_000);
+    });
+}
+
+#[test]
+fn accepts_a_late_answer_that_was_true_when_its_query_was_sent() {
+    assert_broken(&[], |record| {
+        record.add_sample(80_000, Confirmed(POSITION));
+        record.add_sample(90_000, Pending);
+        record.status_samples[1].sent_ms = 45_000;
+    });
+}
+
+#[test]
+fn confirmation_that_the_event_stream_reports_late_is_inconclusive() {
+    assert_broken(&[CompleteRecord], |record| {
+        let mut events = record.nodes[0].events.iter_mut();
+        events
+            .find(|event| event.kind == Confirmation(create_point(5, 0)))
+            .unwrap()
+            .at_ms = 76_000;
+        record.add_sample(71_000, Confirmed(POSITION));
+    });
+}
+
+#[test]
+fn status_is_failed_exactly_if_the_replay_finds_a_failed_script() {
+    let failure = Failed {
+        position: POSITION,
+        is_final: true,
+    };
+    for (status, failed_index, expected) in [
+        (failure, POSITION.index, &[][..]),
+        (failure, 0, &[StatusIsCorrect]),
+        (Confirmed(POSITION), POSITION.index, &[StatusIsCorrect]),
+        (
+            Failed {
+                position: POSITION,
+                is_final: false,
+            },
+            POSITION.index,
+            &[ConfirmedIsFinal],
+        ),
+    ] {
+        assert_broken(expected, |record| {
+            let block = ReplayedBlock {
+                issuer: surge_ledger::PoolId(Default::default()),
+                is_void: false,
+                failed_indexes: vec![failed_index],
+                bundles: Vec::new(),
+            };
+            record.replayed_blocks = vec![block; 5];
+            record.get_submission().attempts[0].final_status = Some(status);
+        });
+    }
+}
+
+impl RunRecord {
+    /// Adds a row that node 0 admits at 20 s, and that lands at `height`.
+    fn add_landed_row(&mut self, height: u32, size_bytes: u32) {
+        let (mut row, position) = (self.rows[0].clone(), Position { height, index: 0 });
+        let submission = &mut row.submissions[0];
+        submission.size_bytes = size_bytes;
+        submission.landing = Some(Landing {
+            position,
+            is_in_body: false,
+        });
+        submission.attempts[0].final_status = Some(Confirmed(position));
+        self.rows.push(row);
+    }
+}
+
+#[test]
+fn backlog_lands_at_a_tenth_of_the_capacity_while_a_quorum_is_honest() {
+    for (block_bytes, faulty_nodes, expected) in [
+        (1_100_000, &[4][..], &[][..]),
+        (200_000, &[4], &[PendingTransactionsLand]),
+        (200_000, &[3, 4], &[]),
+        (200_000, &[0], &[]),
+    ] {
+        assert_broken(expected, |record| {
+            (3..=38).for_each(|height| record.add_landed_row(height, block_bytes));
+            record.add_fault(FaultKind::WithholdVotes, faulty_nodes, 0, 400_000);
+        });
+    }
+}
+
+#[test]
+fn detects_one_transaction_that_stays_pending_while_nothing_lands() {
+    for (last_pending_ms, expected) in [(79_000, &[][..]), (80_000, &[PendingTransactionsLand])] {
+        assert_broken(expected, |record| {
+            record.set_unlanded_status(Some(Expired { is_final: true }));
+            record.rows[0].last_pending_ms = last_pending_ms;
         });
     }
 }

@@ -12,6 +12,8 @@ pub(super) type Period = Range<RunTime>;
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct NodeState {
     pub since_ms: RunTime,
+    /// When the node executed the newest block that it has reported.
+    executed_ms: RunTime,
     /// Whether the node is reachable and calls itself synced.
     pub is_serving: bool,
     /// Whether the newest probe of `/ready` failed.
@@ -49,6 +51,7 @@ impl NodeTimeline {
                     let next_block = winning_chain.get(state.common_height as usize);
                     state.common_height +=
                         u64::from(next_block.is_some_and(|block| block.point == point));
+                    state.executed_ms = state.executed_ms.max(event.at_ms);
                     state.max_tip_height = state.max_tip_height.max(point.height);
                 }
                 NodeEventKind::Rollback(point) => {
@@ -72,6 +75,23 @@ impl NodeTimeline {
 
     pub fn get_state(&self, at_ms: RunTime) -> &NodeState {
         &self.states[self.find_index(at_ms)]
+    }
+
+    /// Returns every state that the node can have had during `period`, however slowly it ran, and
+    /// whether an event proves that no later state is among them.
+    ///
+    /// A block is timestamped before queries see it, so only a later event proves that they did.
+    /// Confirmations and rollbacks are timestamped when the stream sends them, which is before it
+    /// sends any block that was executed after them.
+    pub fn list_possible_states(&self, period: Period) -> (&[NodeState], bool) {
+        let first = self.find_index(self.get_state(period.start).since_ms.saturating_sub(1));
+        let last = self
+            .states
+            .partition_point(|state| state.executed_ms <= period.end);
+        (
+            &self.states[first..self.states.len().min(last + 1)],
+            last < self.states.len(),
+        )
     }
 
     /// Returns when the node first confirmed `height`.

@@ -24,6 +24,8 @@ pub(super) struct Ledger {
     outputs: HashMap<(TransactionId, u64), Quantities>,
     /// Of every applied transaction.
     pub positions: HashMap<TransactionId, Position>,
+    /// The indexes of the applied transactions with `is_valid` false. The caller takes them after each block.
+    pub failed_indexes: Vec<u32>,
     assets: indexmap::IndexSet<(PolicyId, Vec<u8>)>,
     key_deposit: i128,
     pool_deposit: i128,
@@ -34,6 +36,7 @@ impl Ledger {
         let mut ledger = Self {
             outputs: HashMap::new(),
             positions: HashMap::new(),
+            failed_indexes: Vec::new(),
             assets: Default::default(),
             key_deposit: genesis.parameters.ledger.key_deposit.into(),
             pool_deposit: genesis.parameters.ledger.pool_deposit.into(),
@@ -61,6 +64,7 @@ impl Ledger {
                 .filter_map(|key| Some((key, self.outputs.get(&key)?.clone())))
                 .collect(),
             positions: HashMap::new(),
+            failed_indexes: Vec::new(),
             assets: self.assets.clone(),
             ..*self
         };
@@ -94,6 +98,9 @@ impl Ledger {
                 format_args!("transaction {id} is applied at {first:?} and at {position:?}"),
             );
             return Some(id);
+        }
+        if !transaction.is_valid() {
+            self.failed_indexes.push(position.index);
         }
         if let Some(ttl) = transaction.ttl().filter(|&ttl| ttl <= slot) {
             findings.add_violation(Promise::TtlHolds, format_args!("transaction {id} at {position:?} has the TTL {ttl}, but is applied in slot {slot}"));

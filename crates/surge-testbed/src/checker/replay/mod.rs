@@ -147,6 +147,7 @@ impl Replay {
         self.blocks.push(ReplayedBlock {
             issuer: objects.header.issuer(),
             is_void: report.is_void,
+            failed_indexes: std::mem::take(&mut self.ledger.failed_indexes),
             bundles,
         });
         self.headers

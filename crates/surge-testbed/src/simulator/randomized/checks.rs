@@ -6,7 +6,7 @@ use super::case::{PROBE_DURATION_S, PROBE_TTL_S};
 use crate::{
     client::Outcome,
     network::NetworkPlan,
-    record::{Counter, RowRecord, RunRecord, RunTime, Violation},
+    record::{Answer, Counter, RowRecord, RunRecord, RunTime, Violation},
     simulator::{SimulatedBlock, Simulation},
 };
 
@@ -84,16 +84,18 @@ fn check_probe_row(plan: &NetworkPlan, simulation: &Simulation, row: &RowRecord)
             && can_select_row(plan, block, row)
     });
     let block_count = empty_blocks.count();
-    (outcome != Outcome::Refused && block_count > MAX_EMPTY_BLOCK_COUNT)
+    (block_count > MAX_EMPTY_BLOCK_COUNT)
         .then(|| format!("{block_count} empty blocks passed over row {index} of the probe"))
 }
 
-/// Whether `row` is still valid, and has had time to reach the producer of `block`.
+/// Whether `row` is still valid, and has had time since its admission to reach the producer of `block`.
 fn can_select_row(plan: &NetworkPlan, block: &SimulatedBlock, row: &RowRecord) -> bool {
-    let age_ms = plan
-        .get_slot_start_ms(block.header.slot)
-        .saturating_sub(row.scheduled_ms);
-    (RESEND_PERIOD_MS..PROBE_TTL_S * 1_000).contains(&age_ms)
+    let forged_ms = plan.get_slot_start_ms(block.header.slot);
+    forged_ms < row.scheduled_ms + PROBE_TTL_S * 1_000
+        && row.iter_attempts().any(|attempt| {
+            attempt.answer == Answer::Admitted
+                && attempt.answered_ms + RESEND_PERIOD_MS <= forged_ms
+        })
 }
 
 /// Counts the blocks that cip164 permitted to commit an EB with `row`, and that committed less than

@@ -51,7 +51,9 @@ impl LoadGenerator<'_> {
             .flatten();
         let parents = match row.kind {
             RowKind::Cancel if own_order.is_some() => [own_order, None],
-            RowKind::Settle => [self.holdings.find_blocking_settlement(row.market), None],
+            kind if kind.spends_pool_output() => {
+                [self.holdings.find_blocking_settlement(row.market), None]
+            }
             RowKind::Liquidation if self.workload.uses_validators => {
                 self.select_loan(row).map(|output| output.row_index)
             }

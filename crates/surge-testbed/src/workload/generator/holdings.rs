@@ -137,7 +137,7 @@ impl<'a> Holdings<'a> {
         match feedback {
             RowFeedback::Admitted { entry_node } => {
                 self.states.add_admission(row_index);
-                if let Some(market) = self.find_market(row_index, RowKind::Settle) {
+                if let Some(market) = self.find_market(row_index, RowKind::spends_pool_output) {
                     market.admitted_settlement_count += 1;
                 }
                 self.add_visibility(row_index, Visibility::EntryNode(entry_node));
@@ -155,7 +155,7 @@ impl<'a> Holdings<'a> {
             self.spent_orders.remove(&row_index);
         }
         for failed_row in self.states.set_state(row_index, state) {
-            if let Some(market) = self.find_market(failed_row, RowKind::Settle) {
+            if let Some(market) = self.find_market(failed_row, RowKind::spends_pool_output) {
                 market.admitted_settlement_count = 0;
             }
             if let Some(orders) = self.find_order_book(failed_row) {
@@ -171,14 +171,22 @@ impl<'a> Holdings<'a> {
         }
     }
 
-    /// Returns the row's market, if the row is of `kind`.
-    fn find_market(&mut self, row_index: u32, kind: RowKind) -> Option<&mut Market> {
+    /// Returns the row's market, if `is_selected` accepts its kind.
+    fn find_market(
+        &mut self,
+        row_index: u32,
+        is_selected: fn(RowKind) -> bool,
+    ) -> Option<&mut Market> {
         let row = &self.workload.table.rows[row_index as usize];
-        (row.kind == kind).then(|| self.get_market(row.market))
+        is_selected(row.kind).then(|| self.get_market(row.market))
     }
 
     fn find_order_book(&mut self, row_index: u32) -> Option<&mut OrderBook> {
-        Some(&mut self.find_market(row_index, RowKind::Order)?.open_orders)
+        Some(
+            &mut self
+                .find_market(row_index, |kind| kind == RowKind::Order)?
+                .open_orders,
+        )
     }
 
     /// Returns the settlement whose answer the batcher of `market` must wait for. One settlement per

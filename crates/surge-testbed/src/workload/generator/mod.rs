@@ -7,6 +7,7 @@ mod order_book;
 mod row_states;
 mod transactions;
 
+use foldhash::HashSet;
 use rayon::prelude::*;
 use surge_consensus::{ChainConfig, Timestamp};
 
@@ -69,6 +70,8 @@ pub struct LoadGenerator<'a> {
     recipients: Vec<Option<u32>>,
     waits_for_admission: bool,
     deferred: DeferredRows,
+    /// The leading bytes of every id so far. Only feedback makes two rows spend the same inputs.
+    id_prefixes: Option<HashSet<[u8; 8]>>,
     holdings: Holdings<'a>,
     /// The outputs of the deployment.
     reference_scripts: Vec<ExpectedOutput>,
@@ -92,6 +95,7 @@ impl<'a> LoadGenerator<'a> {
             started_count: 0,
             now_ms: 0,
             waits_for_admission: false,
+            id_prefixes: None,
             deferred: DeferredRows::default(),
             recipients,
             holdings: Holdings::new(workload, config.chain_rule),
@@ -102,6 +106,7 @@ impl<'a> LoadGenerator<'a> {
     /// Makes the generator wait for [`Self::apply_feedback`] instead of assuming that each row lands.
     pub(super) fn with_feedback(mut self) -> Self {
         self.holdings.states = RowStates::new(self.workload.row_count());
+        self.id_prefixes = Some(HashSet::default());
         self.waits_for_admission = !self.workload.has_impatient_clients;
         self
     }

@@ -6,8 +6,8 @@ use smallvec::SmallVec;
 use surge_consensus::Timestamp;
 use surge_crypto::codec;
 use surge_ledger::{
-    Address, Credential, NativeScript, Output, TEST_NETWORK_ID, TransactionBuilder,
-    UnsignedTransaction, Value, costly::CostlyScript,
+    Address, Credential, NativeScript, Output, RewardAddress, StakeAction, TEST_NETWORK_ID,
+    TransactionBuilder, UnsignedTransaction, Value, costly::CostlyScript,
 };
 
 use super::{
@@ -42,7 +42,9 @@ impl LoadGenerator<'_> {
                 self.build_cancellation(row)
                     .unwrap_or_else(|| self.build_transfer(row, recipient)),
             ],
-            RowKind::Settle => vec![self.build_settlement(row)],
+            RowKind::Settle | RowKind::Chain | RowKind::Withdrawal | RowKind::Certificate => {
+                vec![self.build_settlement(row)]
+            }
             RowKind::Liquidation if self.workload.uses_validators => {
                 vec![self.build_validated_liquidation(row)]
             }
@@ -129,13 +131,48 @@ impl LoadGenerator<'_> {
                 .map(|&trader| self.create_order_script(trader, row.market))
                 .fold(TransactionBuilder::new(), TransactionBuilder::add_script)
         };
+        let actions = self.list_stake_actions(row, &inputs[inputs.len() - 1]);
+        let has_stake_action = !actions.is_empty();
+        let builder = actions
+            .into_iter()
+            .fold(builder, TransactionBuilder::add_stake_action);
         let (mut draft, mut outputs) = self.balance_transaction(row, &inputs, builder);
+        draft.effects.has_stake_action = has_stake_action;
         draft.effects.settled_rows = settled_rows;
         self.holdings
             .get_market(row.market)
             .pool
             .add_output(outputs.remove(outputs.len() - 1));
         draft
+    }
+
+    fn list_stake_actions(&self, row: &Row, pool_output: &ExpectedOutput) -> Vec<StakeAction> {
+        let credential = Credential::Key(self.workload.funds.get_signer(row).key_hash);
+        let deposit = Some(self.config.initial_parameters.ledger.key_deposit);
+        let registration = StakeAction::Register {
+            credential,
+            deposit,
+        };
+        match row.kind {
+            _ if self.workload.uses_accounts && pool_output.row_index.is_none() => {
+                vec![registration]
+            }
+            RowKind::Withdrawal => vec![StakeAction::Withdraw {
+                address: RewardAddress {
+                    network_id: TEST_NETWORK_ID,
+                    credential,
+                },
+                amount: 0,
+            }],
+            RowKind::Certificate => vec![
+                StakeAction::Deregister {
+                    credential,
+                    refund: deposit,
+                },
+                registration,
+            ],
+            _ => Vec::new(),
+        }
     }
 
     fn build_liquidation(&mut self, row: &Row) -> Draft {
@@ -180,7 +217,9 @@ impl LoadGenerator<'_> {
     fn build_endorsement(&mut self, row: &Row) -> Draft {
         let builder =
             TransactionBuilder::new().add_stake_action(self.workload.upgrade.create_action(row));
-        self.fund_from_wallet(row, Vec::new(), builder).0
+        let (mut draft, _) = self.fund_from_wallet(row, Vec::new(), builder);
+        draft.effects.has_stake_action = true;
+        draft
     }
 
     pub(super) fn take_position(&mut self, market: u16) -> ExpectedOutput {
@@ -223,19 +262,35 @@ impl LoadGenerator<'_> {
             builder.add_input(input.reference, &input.output)
         });
         let revision = self.holdings.states.get_revision(self.row_index as u32);
-        let transaction = builder
+        let builder = builder
             .set_padding_seed(self.row_index as u64)
             .set_ttl(self.config.get_slot(self.get_expiry_time(row)))
-            .set_fee_percent(row.compute_fee_percent(revision).into())
-            .pad_to(row.size_bytes.into())
-            .balance(
-                &self.config.initial_parameters.ledger,
-                &signer.address,
-                self.workload.list_signing_keys(row).len(),
-            )
-            .expect("genesis funds cover every row");
+            .pad_to(row.size_bytes.into());
+        let signer_count = self.workload.list_signing_keys(row).len();
+        // Without room for padding, a row can equal the failed row whose inputs it spends again.
+        let mut fee_percent = row.compute_fee_percent(revision).into();
+        let (transaction, outputs) = loop {
+            let transaction = builder
+                .clone()
+                .set_fee_percent(fee_percent)
+                .balance(
+                    &self.config.initial_parameters.ledger,
+                    &signer.address,
+                    signer_count,
+                )
+                .expect("genesis funds cover every row");
+            let outputs = transaction.get_outputs();
+            let prefix = std::array::from_fn(|index| outputs[0].0.transaction_id.0.0[index]);
+            if self
+                .id_prefixes
+                .as_mut()
+                .is_none_or(|prefixes| prefixes.insert(prefix))
+            {
+                break (transaction, outputs.into_iter());
+            }
+            fee_percent += 1;
+        };
         let row_index = Some(self.row_index as u32);
-        let outputs = transaction.get_outputs().into_iter();
         let effects = RowEffects {
             output_growth: outputs.len() as i16 - inputs.len() as i16,
             parent_rows,
