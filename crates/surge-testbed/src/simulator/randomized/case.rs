@@ -15,6 +15,7 @@ use surge_consensus::{ChainRule, ConsensusParameters};
 use surge_ledger::Coin;
 use toml::{Table, Value, toml};
 
+use super::stress::StressGenerator;
 use crate::{
     network::{LOAD_START_MS, distribute_stake},
     scenario::{ChainSettings, Fault, FaultKind},
@@ -66,7 +67,10 @@ impl Case {
     pub fn from_seed(seed: u32) -> Result<Self> {
         let mut generator = Generator(ChaCha8Rng::seed_from_u64(seed.into()));
         let link_mbit_s = generator.choose(&[3, 10, 10, 30, 100]);
-        let chain = generator.generate_chain(link_mbit_s);
+        let stress = StressGenerator::new(seed);
+        let mut chain = generator.generate_chain(link_mbit_s);
+        stress.vary_initial_version(&mut chain);
+        let chain_settings = chain.clone().try_into()?;
         let mut network = generator.generate_network(link_mbit_s);
         // These loads never reach the default threshold.
         if seed % 3 == 2 {
@@ -74,18 +78,27 @@ impl Case {
         }
         let load_duration_s = generator.draw(20..=70);
         // The load and the faults overlap the activation of a new protocol version.
-        let start_s = compute_upgrade_time_s(&chain.clone().try_into()?).map_or(0, |time_s| {
+        let start_s = compute_upgrade_time_s(&chain_settings).map_or(0, |time_s| {
             time_s.saturating_sub(generator.draw(0..=load_duration_s))
         });
         let load_period_s = start_s..=start_s + load_duration_s;
         let stakes = distribute_stake(&network.clone().try_into()?);
-        let faults = generator.generate_faults(&stakes, &load_period_s);
+        let (minority, majority) = generator.split_nodes(&stakes);
+        let mut faults = generator.generate_faults(&minority, majority, &load_period_s);
+        faults.extend(stress.generate_fault(&minority, stakes.len() as u32, &load_period_s));
         let parsed_faults: Vec<Fault> = Value::from(faults.clone()).try_into()?;
         let end_times_s = parsed_faults
             .iter()
             .map(|fault| (fault.at_s + fault.duration_s) as u32);
         let probe_start_s = end_times_s.fold(*load_period_s.end(), u32::max) + PROBE_DELAY_S;
-        let load = generator.generate_load(stakes.len() as u32, &load_period_s, probe_start_s);
+        let stress_phases = stress.generate_phases(&chain_settings, &load_period_s);
+        let mut load = generator.generate_load(
+            stakes.len() as u32,
+            &load_period_s,
+            probe_start_s,
+            stress_phases,
+        );
+        load.extend(stress.generate_client_settings());
         network.insert(
             "cores_per_node".into(),
             generator.choose(&[4.0, 4.0, 1.0, 0.25]).into(),
@@ -115,14 +128,14 @@ fn compute_upgrade_time_s(chain: &ChainSettings) -> Option<u32> {
     Some((time_ms as u32).saturating_sub(LOAD_START_MS) / 1_000)
 }
 
-struct Generator(ChaCha8Rng);
+pub(super) struct Generator(pub ChaCha8Rng);
 
 impl Generator {
-    fn draw(&mut self, range: RangeInclusive<u32>) -> u32 {
+    pub fn draw(&mut self, range: RangeInclusive<u32>) -> u32 {
         self.0.random_range(range)
     }
 
-    fn choose<T: Clone>(&mut self, options: &[T]) -> T {
+    pub fn choose<T: Clone>(&mut self, options: &[T]) -> T {
         options[self.0.random_range(0..options.len())].clone()
     }
 
@@ -225,6 +238,7 @@ impl Generator {
         node_count: u32,
         period_s: &RangeInclusive<u32>,
         probe_start_s: u32,
+        stress_phases: Vec<Table>,
     ) -> Table {
         let (start_s, duration_s) = (*period_s.start(), period_s.end() - period_s.start());
         let first_entry_node = self.choose(&[0, 0, node_count - 2]);
@@ -267,19 +281,19 @@ impl Generator {
             resend_after_s = (u32::MAX)
             trader_count = (self.choose(&[10, 100]))
             market_count = 3
-            phases = (vec![surge, high_fees, probe])
+            phases = ([vec![surge, high_fees, probe], stress_phases].concat())
         }
     }
 
     fn generate_faults(
         &mut self,
-        stakes: &[Coin],
+        minority: &[u32],
+        mut majority: Vec<u32>,
         load_period_s: &RangeInclusive<u32>,
     ) -> Vec<Table> {
-        let (minority, mut majority) = self.split_nodes(stakes);
         // If no fault hits one node, it keeps the history, and all others may lose their disks.
         let has_intact_node = self.0.random_bool(0.3) && majority.pop().is_some();
-        let all_nodes = [&minority[..], &majority].concat();
+        let all_nodes = [minority, &majority].concat();
         let fault_count = self.draw(1..=5);
         let generate_fault = |_| {
             let kind = *FAULT_KINDS.choose(&mut self.0)?;
@@ -289,25 +303,27 @@ impl Generator {
                 FaultKind::WipeDisk | FaultKind::OldDisk if has_intact_node => &all_nodes,
                 FaultKind::ClockSkew if has_intact_node => return None,
                 FaultKind::ClockSkew => &majority,
-                _ => &minority,
+                _ => minority,
             };
-            let target_count = self.draw(1..=candidates.len().max(1) as u32) as usize;
-            let nodes = candidates
-                .iter()
-                .copied()
-                .choose_multiple(&mut self.0, target_count);
-            (!nodes.is_empty()).then(|| self.generate_fault(kind, nodes, load_period_s))
+            self.generate_fault(kind, candidates, load_period_s)
         };
         (0..fault_count).filter_map(generate_fault).collect()
     }
 
-    fn generate_fault(
+    pub fn generate_fault(
         &mut self,
         kind: FaultKind,
-        nodes: Vec<u32>,
-
+        candidates: &[u32],
         load_period_s: &RangeInclusive<u32>,
-    ) -> Table {
+    ) -> Option<Table> {
+        let target_count = self.draw(1..=candidates.len().max(1) as u32) as usize;
+        let nodes = candidates
+            .iter()
+            .copied()
+            .choose_multiple(&mut self.0, target_count);
+        if nodes.is_empty() {
+            return None;
+        }
         let max_duration_ms = self.choose(&[3_000, 15_000, 40_000, 90_000]);
         let mut fault = toml! {
             kind = (kind.to_string())
@@ -322,7 +338,7 @@ impl Generator {
                 self.0.random_range(-max_skew_ms..=max_skew_ms).into(),
             );
         }
-        fault
+        Some(fault)
     }
 
     /// Splits the nodes at random into a set with at most a third of the stake, and the rest.

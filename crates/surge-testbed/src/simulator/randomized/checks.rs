@@ -89,7 +89,7 @@ fn check_probe_row(plan: &NetworkPlan, simulation: &Simulation, row: &RowRecord)
 }
 
 /// Whether `row` is still valid, and has had time since its admission to reach the producer of `block`.
-fn can_select_row(plan: &NetworkPlan, block: &SimulatedBlock, row: &RowRecord) -> bool {
+pub(super) fn can_select_row(plan: &NetworkPlan, block: &SimulatedBlock, row: &RowRecord) -> bool {
     let forged_ms = plan.get_slot_start_ms(block.header.slot);
     forged_ms < row.scheduled_ms + PROBE_TTL_S * 1_000
         && row.iter_attempts().any(|attempt| {

@@ -5,6 +5,9 @@
 
 mod case;
 mod checks;
+mod stress;
+#[cfg(test)]
+mod tests;
 
 use std::ops::Range;
 
