@@ -44,7 +44,7 @@ pub struct RunRecord {
     pub end_ms: RunTime,
     /// No [`Attempt::final_status`] was requested before this time.
     pub final_query_ms: RunTime,
-    /// The periods in which the clients' own process did not run, and so observed nothing.
+    /// The periods in which the clients' own process was behind, and so observed too little.
     pub driver_stalls: Vec<Range<RunTime>>,
     /// Whether the record was merged from reduced host records. There, the times of an attempt
     /// are rounded, and each [`Position::index`] of a landed transaction counts from its landing.

@@ -67,46 +67,51 @@ pub enum Promise {
 #[derive(Default)]
 pub(super) struct Findings {
     violations: Vec<Violation>,
-    counts: BTreeMap<Promise, usize>,
+    /// By promise, and by whether the findings are conclusive.
+    counts: BTreeMap<(Promise, bool), usize>,
 }
 
 impl Findings {
     pub fn add_violation(&mut self, promise: Promise, evidence: fmt::Arguments) {
-        let count = self.counts.entry(promise).or_default();
-        *count += 1;
-        if *count <= MAX_VIOLATIONS_PER_PROMISE {
-            self.violations.push(Violation {
-                promise: promise.into(),
-                evidence: evidence.to_string(),
-            });
-        }
+        self.add_finding(promise, true, evidence);
     }
 
     /// Adds a violation, or an undecided check if late or missing observations can explain `evidence`.
     pub fn add_finding(&mut self, promise: Promise, is_conclusive: bool, evidence: fmt::Arguments) {
-        match is_conclusive {
-            true => self.add_violation(promise, evidence),
-            false => self.add_violation(
-                Promise::CompleteRecord,
-                format_args!("{}: {evidence}", <&str>::from(promise)),
-            ),
+        let count = self.counts.entry((promise, is_conclusive)).or_default();
+        *count += 1;
+        if *count <= MAX_VIOLATIONS_PER_PROMISE {
+            self.violations
+                .push(describe_finding(promise, is_conclusive, evidence));
         }
     }
 
     pub fn into_violations(mut self) -> Vec<Violation> {
-        let truncated = self
-            .counts
-            .into_iter()
-            .filter(|&(_, count)| count > MAX_VIOLATIONS_PER_PROMISE);
-        self.violations
-            .extend(truncated.map(|(promise, count)| Violation {
-                promise: promise.into(),
-                evidence: format!(
+        for ((promise, is_conclusive), count) in self.counts {
+            if count > MAX_VIOLATIONS_PER_PROMISE {
+                let evidence = format_args!(
                     "{} more findings are not listed",
                     count - MAX_VIOLATIONS_PER_PROMISE
-                ),
-            }));
+                );
+                self.violations
+                    .push(describe_finding(promise, is_conclusive, evidence));
+            }
+        }
         self.violations
+    }
+}
+
+fn describe_finding(promise: Promise, is_conclusive: bool, evidence: fmt::Arguments) -> Violation {
+    let promise = promise.into();
+    match is_conclusive {
+        true => Violation {
+            promise,
+            evidence: evidence.to_string(),
+        },
+        false => Violation {
+            promise: Promise::CompleteRecord.into(),
+            evidence: format!("{promise}: {evidence}"),
+        },
     }
 }
 

@@ -66,8 +66,10 @@ pub const TARGET_LATENCY_MS: RunTime = 60_000;
 pub const SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
 /// Period at which a driver calls [`Client::add_metrics`]. A multiple of [`SAMPLE_INTERVAL`].
 pub const METRICS_INTERVAL: Duration = Duration::from_secs(30);
-/// A longer time between two ticks is a stall of the driver.
-const MAX_TICK_GAP_MS: RunTime = 3_000;
+/// Period at which a driver calls [`Client::handle_tick`].
+const TICK_INTERVAL_MS: RunTime = 1_000;
+/// A driver that is later than this with a tick or a row has stalled.
+const MAX_DRIVER_DELAY_MS: RunTime = 2_000;
 
 /// Indexes of a row in `Client::rows` and of a submission in that row. Sorts in order of sending.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -172,10 +174,16 @@ impl Client {
     }
 
     fn detect_stall(&mut self, now: RunTime) {
-        if let Some(previous_ms) = self.last_tick_ms.replace(now)
-            && now > previous_ms + MAX_TICK_GAP_MS
-        {
-            self.driver_stalls.push(previous_ms..now);
+        if let Some(previous_ms) = self.last_tick_ms.replace(now) {
+            self.record_driver_delay(previous_ms + TICK_INTERVAL_MS, now);
+        }
+    }
+
+    fn record_driver_delay(&mut self, due_ms: RunTime, now: RunTime) {
+        if now > due_ms + MAX_DRIVER_DELAY_MS {
+            let overlapping = self.driver_stalls.pop_if(|stall| stall.end >= due_ms);
+            self.driver_stalls
+                .push(overlapping.map_or(due_ms, |stall| stall.start.min(due_ms))..now);
         }
     }
 

@@ -29,6 +29,7 @@ impl Client {
             return;
         }
         let row = create_row(&item);
+        self.record_driver_delay(row.scheduled_ms, now);
         let must_wait = self.is_standby(&row)
             || now > row.scheduled_ms + MAX_SEND_DELAY_MS
             || self.unanswered_request_count + self.requests.len() >= MAX_UNANSWERED_REQUEST_COUNT;

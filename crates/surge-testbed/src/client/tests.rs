@@ -756,6 +756,6 @@ fn nothing_is_admitted_or_overwritten_after_the_final_queries_start() {
             .iter()
             .map(|stall| stall.len())
             .collect_vec(),
-        [9_000]
+        [8_000]
     );
 }

@@ -542,12 +542,13 @@ impl RunRecord {
 fn backlog_lands_at_a_tenth_of_the_capacity_while_a_quorum_is_honest() {
     for (block_bytes, faulty_nodes, expected) in [
         (1_100_000, &[4][..], &[][..]),
-        (200_000, &[4], &[PendingTransactionsLand]),
+        (900_000, &[4], &[PendingTransactionsLand]),
         (200_000, &[3, 4], &[]),
         (200_000, &[0], &[]),
     ] {
         assert_broken(expected, |record| {
             (3..=38).for_each(|height| record.add_landed_row(height, block_bytes));
+            record.add_landed_row(38, 100_000_000);
             record.add_fault(FaultKind::WithholdVotes, faulty_nodes, 0, 400_000);
         });
     }
@@ -555,7 +556,7 @@ fn backlog_lands_at_a_tenth_of_the_capacity_while_a_quorum_is_honest() {
 
 #[test]
 fn detects_one_transaction_that_stays_pending_while_nothing_lands() {
-    for (last_pending_ms, expected) in [(79_000, &[][..]), (80_000, &[PendingTransactionsLand])] {
+    for (last_pending_ms, expected) in [(144_000, &[][..]), (145_000, &[PendingTransactionsLand])] {
         assert_broken(expected, |record| {
             record.set_unlanded_status(Some(Expired { is_final: true }));
             record.rows[0].last_pending_ms = last_pending_ms;
