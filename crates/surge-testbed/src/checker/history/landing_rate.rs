@@ -22,7 +22,7 @@ const WINDOW_BLOCK_COUNT: u64 = 24;
 const MIN_WINDOW_MS: u64 = 60_000;
 /// Time between the starts of two windows.
 const WINDOW_STEP_MS: RunTime = 5_000;
-/// The share of the nominal capacity that must land in a window, unless half of its backlog is less.
+/// The share of the nominal capacity that must land in a window, unless its backlog is less.
 const MIN_CAPACITY_PERCENT: u64 = 10;
 /// The work of a row that runs the costliest script.
 const COSTLY_ROW_WORK_NS: u64 = 20_000_000;
@@ -67,7 +67,7 @@ pub(super) fn check_landing_rate(
         let required_bytes = min_bytes
             .iter()
             .zip(backlog_bytes)
-            .map(|(&min_bytes, bytes)| min_bytes.min(bytes / 2))
+            .map(|(&min_bytes, bytes)| min_bytes.min(bytes))
             .fold(0, u64::max);
         if let Some(row) = oldest_row
             && landed_bytes < required_bytes
@@ -89,7 +89,7 @@ fn compute_capacities_bytes_s(plan: &NetworkPlan) -> [u64; 2] {
         |block_bytes: u64| link_bytes_s.min(block_bytes * 1_000 / plan.block_interval_ms());
     [
         compute_rate(parameters.max_commit_bytes).min(parameters.budget_rate_bytes_s),
-        compute_rate(parameters.max_body_bytes.into()),
+        compute_rate(parameters.max_body_bytes),
     ]
 }
 
