@@ -1,6 +1,6 @@
 //! Fills the block tree with headers: floods recent ones and requests missing ancestors.
 
-use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, mem, sync::Arc};
 
 use surge_consensus::{BlockHash, ChainConfig, Header, HeaderError, Height};
 use surge_ledger::{PoolId, Slot};
@@ -10,6 +10,7 @@ use super::{
     peer_chain::PeerChain,
     tree::{BlockTree, InsertError},
 };
+use crate::limits::sync::REQUEST_INTERVAL;
 use crate::{ChainView, Effects, PeerId, Priority};
 
 /// Two headers prove equivocation. Further ones are fetched only if a peer adopts or extends them.
@@ -17,8 +18,6 @@ pub(super) const MAX_FLOODED_HEADERS_PER_ELECTION: usize = 2;
 /// Headers per peer that wait for their slot to begin on the local clock.
 const MAX_EARLY_HEADER_COUNT: usize = 4;
 const MAX_CONCURRENT_REQUEST_COUNT: usize = 2;
-/// Delay before the next request to a peer. It bounds the verification work that a peer causes.
-const REQUEST_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What the node knows about each peer's chain.
 #[derive(Debug)]

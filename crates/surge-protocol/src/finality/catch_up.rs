@@ -3,16 +3,12 @@
 //! A node trusts only the committees that its confirmed block determines. Each proof confirms
 //! blocks of a later epoch, which makes the next committee known.
 
-use std::time::Duration;
-
 use rand::seq::IteratorRandom;
 use surge_consensus::{CheckpointCertificate, Height, Timestamp};
 
 use super::{FinalityMessage, get_max_snapshot_index};
+use crate::limits::sync::REQUEST_INTERVAL;
 use crate::{ChainView, Effects, PeerId, Priority};
-
-/// Minimum time between a reply and the next request.
-const REQUEST_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Default)]
 pub(super) struct CatchUp {

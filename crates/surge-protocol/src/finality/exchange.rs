@@ -1,15 +1,11 @@
 //! Exchanges checkpoint certificates with peers, and verifies theirs.
 
-use std::time::Duration;
-
 use surge_consensus::{CertificateError, CheckpointCertificate, CheckpointLink, Height, Timestamp};
 use surge_crypto::codec;
 
 use super::{Finality, FinalityMessage, catch_up::find_max_provable_height, get_committee};
+use crate::limits::sync::REQUEST_INTERVAL;
 use crate::{ChainView, Effects, Job, JobPriority, PeerId, Priority, cost};
-
-/// Minimum time between a reply to a peer's proof request and the next request that is served.
-const MIN_SERVE_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A node that catches up fetches an older proof once it has this many unconfirmed blocks. Their
 /// effects stay in memory, and the newest finalized block may be two epochs ahead.
@@ -127,7 +123,8 @@ impl Finality {
             FinalityJobResult::ProofRead { peer, proof } => {
                 if let Some(state) = self.peers.get_mut(&peer) {
                     state.is_reading_proof = false;
-                    state.next_serve_time = effects.now + MIN_SERVE_INTERVAL;
+                    // A peer is served at twice an honest one's rate at most.
+                    state.next_serve_time = effects.now + REQUEST_INTERVAL / 2;
                     effects.send(peer, Priority::Vote, FinalityMessage::Proof(proof));
                 }
             }

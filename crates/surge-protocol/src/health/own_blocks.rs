@@ -10,8 +10,6 @@ use crate::{ChainView, Metric, metric::list_metrics};
 
 /// Time for which a foreign block with this pool's signature is reported.
 const DUPLICATE_REPORT_DURATION: Duration = Duration::from_secs(3_600);
-/// Exceeds the time by which a pool with a correct clock signs ahead of a slot.
-const MAX_SIGNING_LEAD: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Default)]
 pub(crate) struct OwnBlocks {
@@ -70,7 +68,8 @@ impl OwnBlocks {
 
     /// Reports a pool that cannot sign, because an earlier process signed with a later time.
     pub fn find_future_signature(&self, config: &ChainConfig, now: Timestamp) -> Option<Problem> {
-        (self.start_slot > config.get_slot(now + MAX_SIGNING_LEAD))
+        // A pool with a correct clock signs at most Δ early, and the floor is the slot after that.
+        (self.start_slot > config.get_slot(now) + config.consensus.delta_slots + 1)
             .then_some(Problem::FutureSlotSigned(self.start_slot))
     }
 

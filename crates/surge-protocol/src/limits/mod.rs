@@ -7,7 +7,7 @@ mod chain;
 mod diffusion;
 mod endorsement;
 mod mempool;
-mod sync;
+pub(crate) mod sync;
 
 use std::time::Duration;
 

@@ -15,6 +15,10 @@ const MIN_SNAPSHOT_CANDIDATE_COUNT: usize = 8;
 /// Covers the timeouts of requests to a few unresponsive peers, which no chain's timing shortens.
 const RETRY_ALLOWANCE: Duration = Duration::from_secs(6);
 
+/// Delay between a peer's reply with headers or a proof and the next request. It bounds the
+/// verification work that a peer causes.
+pub(crate) const REQUEST_INTERVAL: Duration = Duration::from_millis(100);
+
 #[derive(Clone, Copy, Debug)]
 pub struct SyncLimits {
     pub max_lag_block_count: Height,
@@ -24,7 +28,8 @@ pub struct SyncLimits {
     pub majority_claim_timeout: Duration,
     /// Time from the start of a round until its votes are no longer evidence. One round may fail.
     pub evidence_lifetime: Duration,
-    /// A node whose replay of justified blocks makes no progress for this long asks for a snapshot.
+    /// A replay of justified blocks, or a snapshot's download, gives way to the other after this long
+    /// without progress.
     pub replay_stall_timeout: Duration,
     /// Snapshot sync may take as long as the replay that it saves, plus this time for finality.
     pub checkpoint_timeout: Duration,

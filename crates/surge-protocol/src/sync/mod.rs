@@ -140,8 +140,7 @@ impl Synchronizer {
     pub fn handle_job_result(&mut self, effects: &mut Effects, result: SyncJobResult) {
         match result {
             SyncJobResult::BodiesVerified { target, result } => {
-                self.snapshot
-                    .handle_verification(effects.now, target, result)
+                self.snapshot.handle_verification(effects, target, result)
             }
             SyncJobResult::OutcomesRead(peer, Some(reply)) => {
                 effects.send(peer, Priority::Committed, reply)

@@ -27,7 +27,6 @@ mod attempt;
 const MAX_CHECKPOINT_AGE_ROUNDS: Round = 2;
 /// Replay pauses for this long to leave the link to the bodies and to the offers of a snapshot.
 const OFFER_WAIT: Duration = Duration::from_secs(4);
-const MIN_RETRY_DELAY: Duration = Duration::from_secs(10);
 
 /// What snapshot sync needs from the other components after a tick.
 pub(crate) struct SnapshotStep {
@@ -92,7 +91,7 @@ impl SnapshotSync {
             .take_if(|attempt| attempt.target.height <= chain.view().tip().height);
         let result = self.continue_attempt(effects, chain, finality, diffusion);
         let import = result.unwrap_or_else(|reason| {
-            self.abandon_attempt(effects.now, &reason);
+            self.abandon_attempt(effects, &reason);
             None
         });
         let demand = match &self.attempt {
@@ -115,13 +114,13 @@ impl SnapshotSync {
 
     pub(super) fn handle_verification(
         &mut self,
-        now: Timestamp,
+        effects: &Effects,
         target: ChainPoint,
         result: Result<Vec<SkippedBlock>, Box<BlockError>>,
     ) {
         match (self.find_attempt(target), result) {
             (Some(attempt), Ok(blocks)) => attempt.set_blocks(blocks),
-            (Some(_), Err(error)) => self.abandon_attempt(now, &error.to_string()),
+            (Some(_), Err(error)) => self.abandon_attempt(effects, &error.to_string()),
             (None, _) => {}
         }
     }
@@ -152,12 +151,15 @@ impl SnapshotSync {
             .filter(|attempt| attempt.target == target)
     }
 
-    fn abandon_attempt(&mut self, now: Timestamp, reason: &str) {
+    fn abandon_attempt(&mut self, effects: &Effects, reason: &str) {
         if let Some(attempt) = self.attempt.take() {
             let height = attempt.target.height;
             warn!(height, reason, "abandoned a snapshot; replaying the chain");
-            self.next_attempt_time =
-                now + now.duration_since(attempt.start_time).max(MIN_RETRY_DELAY);
+            self.next_attempt_time = effects.now
+                + effects
+                    .now
+                    .duration_since(attempt.start_time)
+                    .max(effects.limits.sync.replay_stall_timeout);
             self.failure_count += 1;
         }
     }

@@ -1,6 +1,6 @@
 //! Fetches the parts of a snapshot from all peers that offer it, and restores its state.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use indexmap::IndexMap;
@@ -15,8 +15,6 @@ use crate::diffusion::{Diffusion, DiffusionEvent, DiffusionMessage};
 use crate::requests::{PeerIndex, PeerSet, Request, RequestKey};
 use crate::{Effects, Job, JobPriority, PeerId, Priority, cost};
 
-/// A download fails after this time without a new part.
-const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Bounds the memory that an invalid snapshot can fill. It holds about two million new outputs.
 const MAX_DECODED_BYTES: usize = 256_000_000;
 /// Requests pause while this many parts wait for a worker.
@@ -233,13 +231,14 @@ impl Diffusion {
         self.insert_part(effects, key, part);
     }
 
-    pub(super) fn check_download(&mut self, now: Timestamp) {
+    pub(super) fn check_download(&mut self, effects: &Effects) {
+        let timeout = effects.limits.sync.replay_stall_timeout;
         if let (Some(download), Some(snapshot)) =
             (&self.snapshots.download, &self.snapshots.snapshot)
             && !download.missing.is_empty()
-            && download.progress_time + STALL_TIMEOUT <= now
+            && download.progress_time + timeout <= effects.now
         {
-            let reason = format!("no part arrived for {STALL_TIMEOUT:?}");
+            let reason = format!("no part arrived for {timeout:?}");
             self.end_download(snapshot.id, SnapshotStatus::Failed(reason));
         }
     }

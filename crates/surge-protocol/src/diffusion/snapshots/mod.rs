@@ -213,7 +213,7 @@ impl Diffusion {
             }
         }
         if exchange.download.is_some() {
-            self.check_download(now);
+            self.check_download(effects);
         } else if let Some(descriptor) = exchange.select_offer(now, members.len() as usize) {
             tracing::info!(height = descriptor.block.height, "downloading a snapshot");
             exchange.download = Some(Download::new(effects, descriptor.page_hashes.len()));

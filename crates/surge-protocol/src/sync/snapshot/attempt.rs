@@ -18,9 +18,6 @@ use crate::{
     sync::{SyncJobResult, SyncMessage},
 };
 
-/// Time after which the request for the outcomes is also sent to another peer.
-const OUTCOME_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
-
 #[derive(Debug)]
 pub(super) struct Attempt {
     pub target: ChainPoint,
@@ -178,7 +175,7 @@ impl Attempt {
         if self.next_request_time <= effects.now
             && let Some((peer, _)) = sources.choose(&mut effects.rng)
         {
-            self.next_request_time = effects.now + OUTCOME_REQUEST_INTERVAL;
+            self.next_request_time = effects.now + effects.request_timeout / 2;
             self.asked_peers.push(peer);
             let (from_height, target) = (self.base.height + 1, self.target);
             effects.send(
