@@ -78,9 +78,9 @@ pub use bundle::{
 };
 pub use chain::{
     AdoptedBlock, Anchor, AppliedBlock, AppliedEb, BlockError, BlockOutcome, BlockSummary,
-    ChainSummary, CommitError, CommittedEb, EbInput, RestoreError, SkippedBlock, VerifiedCommit,
+    ChainSummary, CommitError, CommittedEb, EbInput, RestoreError, SnapshotBlock, VerifiedCommit,
     VoidBody, adopt_block, apply_block, check_eb_order, count_committable, execute_block,
-    verify_commits, verify_skipped_blocks,
+    verify_commits, verify_snapshot_blocks,
 };
 pub use checkpoint::{
     Checkpoint, CheckpointCertificate, CheckpointLink, CheckpointVoter, FinalityState,

@@ -1,17 +1,17 @@
-//! The confirmed blocks whose transactions a node does not know, because it skipped to a snapshot.
+//! The confirmed blocks whose transactions a node does not know, because it imported a snapshot.
 
 use std::{ops::Range, sync::Arc};
 
 use foldhash::{HashMap, HashSet};
 use minicbor::{Decode, Encode};
 use surge_consensus::{
-    AppliedBlock, BlockBody, BlockOutcome, CommittedEb, EbData, Height, SkippedBlock,
+    AppliedBlock, BlockBody, BlockOutcome, CommittedEb, EbData, Height, SnapshotBlock,
 };
 use surge_ledger::{LedgerState, Slot, TransactionId, VerifiedTransaction, restore_transaction};
 
 use crate::{Admission, AdmissionStatus, ConfirmedBlock, ConfirmedEb};
 
-/// The skipped blocks whose transactions the store has not indexed yet.
+/// The snapshot blocks whose transactions the store has not indexed yet.
 ///
 /// While it is not empty, the absence of a transaction from the index proves nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
@@ -21,7 +21,7 @@ pub struct HistoryGap {
     ranges: Vec<Range<Height>>,
     /// The slot in which the latest import happened.
     #[n(1)]
-    skip_slot: Slot,
+    import_slot: Slot,
 }
 
 impl HistoryGap {
@@ -37,17 +37,17 @@ impl HistoryGap {
         Some(self.ranges.first()?.start)
     }
 
-    /// Returns whether a skipped block may include a transaction that is not in the index and has
+    /// Returns whether a snapshot block may include a transaction that is not in the index and has
     /// this `admission`. One that was valid after the import, and is still pending, is in none.
     pub fn may_include(&self, admission: Option<&Admission>) -> bool {
         let is_excluded = |admission: &Admission| match &admission.status {
-            AdmissionStatus::Pending => admission.admitted_slot > self.skip_slot,
+            AdmissionStatus::Pending => admission.admitted_slot > self.import_slot,
             AdmissionStatus::Expired(expiry) => expiry.is_final,
         };
         !self.is_empty() && !admission.is_some_and(is_excluded)
     }
 
-    /// Returns those `transactions` that are in no skipped block, because they or an ancestor among
+    /// Returns those `transactions` that are in no snapshot block, because they or an ancestor among
     /// them have an input that is unspent in one of `ledgers`, which are states after the import.
     pub fn collect_excluded<'a>(
         transactions: impl Iterator<Item = &'a Arc<VerifiedTransaction>>,
@@ -78,7 +78,7 @@ impl HistoryGap {
 
     pub fn add_snapshot_import(&mut self, import: &SnapshotImport) {
         self.ranges.push(import.heights());
-        self.skip_slot = self.skip_slot.max(import.slot);
+        self.import_slot = self.import_slot.max(import.slot);
     }
 
     /// Removes `height` if it is the first, and returns whether it was.
@@ -98,7 +98,7 @@ pub struct SnapshotImport {
     /// The last committed EB before the first of `blocks`.
     pub base_committed_eb: Option<CommittedEb>,
     /// Ends with `target`.
-    pub blocks: Vec<(SkippedBlock, BlockOutcome)>,
+    pub blocks: Vec<(SnapshotBlock, BlockOutcome)>,
     /// Restored from a snapshot, so it has no diffs.
     pub target: Arc<AppliedBlock>,
     /// The current slot.
@@ -112,7 +112,7 @@ impl SnapshotImport {
     }
 
     /// Iterates over the blocks with their index entries, whose transaction counts are 0.
-    pub fn iter_entries(&self) -> impl Iterator<Item = (&SkippedBlock, ConfirmedBlock)> {
+    pub fn iter_entries(&self) -> impl Iterator<Item = (&SnapshotBlock, ConfirmedBlock)> {
         let mut committed = self.base_committed_eb;
         self.blocks.iter().map(move |(block, outcome)| {
             let is_in_order = block.check_commit_order(committed).is_ok();

@@ -144,7 +144,7 @@ pub enum Record {
     SnapshotImport(Arc<SnapshotImport>),
     /// Indexes the transactions of the first block of the [`HistoryGap`], deletes their admissions
     /// and removes the block from the gap. Ignored for any other block.
-    IndexSkipped(BlockData),
+    IndexSnapshotBlock(BlockData),
     /// Inserts or replaces an admission. Ignored if the transaction is confirmed.
     Admission(Admission),
     /// The certificate of the newest justified checkpoint. Replaces the previous one.

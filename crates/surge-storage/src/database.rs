@@ -128,7 +128,7 @@ impl Database {
                             .committed_ebs
                             .queue_change(FileChange::RemoveConfirmed(block.height));
                     }
-                    Record::IndexSkipped(_) => writer.outputs.request_update(),
+                    Record::IndexSnapshotBlock(_) => writer.outputs.request_update(),
                     // Only now, so that the file cannot survive a crash that loses its bundles.
                     Record::CommittedEb { height, id, eb } => writer
                         .committed_ebs

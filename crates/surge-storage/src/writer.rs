@@ -162,7 +162,7 @@ impl<'a> BatchBuilder<'a> {
             }
             Record::Confirm(block) => self.confirm_block(block)?,
             Record::SnapshotImport(import) => self.import_snapshot(import)?,
-            Record::IndexSkipped(data) => self.index_skipped_block(data)?,
+            Record::IndexSnapshotBlock(data) => self.index_skipped_block(data)?,
             Record::Admission(admission) => self.add_admission(admission)?,
             Record::Header(header) if header.height <= self.writer.confirmed_height => {}
             Record::Header(header) => {

@@ -2,14 +2,14 @@
 //!
 //! A block passes [`adopt_block`], which verifies its certificates, and then [`execute_block`].
 //! If execution is deferred, the first step alone decides validity, and a body that fails the second
-//! is void. [`apply_block`] runs both, and [`verify_skipped_blocks`] only the first.
+//! is void. [`apply_block`] runs both, and [`verify_snapshot_blocks`] only the first.
 
 mod adoption;
 mod apply;
 mod commit;
 mod error;
 mod outcome;
-mod skipped;
+mod snapshot_blocks;
 mod summary;
 
 use std::sync::Arc;
@@ -23,7 +23,7 @@ pub use self::apply::{EbInput, apply_block, execute_block};
 pub use self::commit::{VerifiedCommit, check_eb_order, count_committable, verify_commits};
 pub use self::error::{BlockError, CommitError};
 pub use self::outcome::{BlockOutcome, VoidBody};
-pub use self::skipped::{SkippedBlock, verify_skipped_blocks};
+pub use self::snapshot_blocks::{SnapshotBlock, verify_snapshot_blocks};
 pub use self::summary::{BlockSummary, ChainSummary, RestoreError};
 use crate::{
     Announcement, AnnouncementId, BlockBody, BlockHash, ChainConfig, Committee, EpochContext,

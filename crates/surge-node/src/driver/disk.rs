@@ -109,7 +109,7 @@ impl<'a> DiskWriter<'a> {
                 Record::PrepareConfirm { .. }
                     | Record::Confirm(_)
                     | Record::SnapshotImport(_)
-                    | Record::IndexSkipped(_)
+                    | Record::IndexSnapshotBlock(_)
             )
         });
         if is_confirmation && self.group.as_ref().is_some_and(|group| group.is_urgent) {

@@ -128,7 +128,10 @@ async fn a_failed_script_is_known_from_a_write_set_and_from_a_backfilled_block()
         body: blocks[0].body.clone(),
         endorser_blocks: Vec::new(),
     };
-    let records = [Record::SnapshotImport(import), Record::IndexSkipped(data)];
+    let records = [
+        Record::SnapshotImport(import),
+        Record::IndexSnapshotBlock(data),
+    ];
     for record in records {
         fixture.database.write(&[record]).unwrap();
     }

@@ -71,7 +71,7 @@ async fn node_answers_503_for_what_a_skipped_block_may_hold() {
         };
         fixture
             .database
-            .write(&[Record::IndexSkipped(data)])
+            .write(&[Record::IndexSnapshotBlock(data)])
             .unwrap();
     }
 }

@@ -46,7 +46,7 @@ impl Node {
                 header,
                 body,
                 data,
-                is_lagging,
+                lacks_parent_state,
             } => {
                 tracing::info!(height = header.height, slot = header.slot, hash = %header.hash(), "forged a block");
                 self.own_blocks.record_forged(&header);
@@ -57,7 +57,7 @@ impl Node {
                         .publish_endorser_block(effects, header.slot, data);
                 }
                 effects.notify(Notification::BlockForged(header.clone()));
-                if is_lagging {
+                if lacks_parent_state {
                     effects.notify(Notification::BlockForgedEmpty(header.hash()));
                 }
             }

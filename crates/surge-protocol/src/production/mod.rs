@@ -45,7 +45,7 @@ pub(crate) enum Product {
         body: BlockBody,
         data: Option<Arc<EbData>>,
         /// Whether the body is empty because the parent was not executed.
-        is_lagging: bool,
+        lacks_parent_state: bool,
     },
     FollowUp {
         follow_up: FollowUp,
@@ -209,23 +209,32 @@ impl Producer {
             self.lost_slot_count += 1;
             return None;
         }
-        if is_tip_earlier && (task.parent_hash != tip.hash || task.is_lagging && is_executed) {
+        if is_tip_earlier
+            && (task.parent_hash != tip.hash || task.lacks_parent_state && is_executed)
+        {
             task = self.start_block(effects, sources, keys, slot)?;
         }
         task.limit_selection(now, deadline);
         let (last_height, adoption_deadline) = self.last_block;
         let awaits_own_block = tip.height < last_height && now < adoption_deadline;
-        let awaits_draft = (task.is_lagging || task.running_job_count > 0) && now < deadline;
+        let awaits_draft =
+            (task.lacks_parent_state || task.running_job_count > 0) && now < deadline;
         if now < slot_start || !sources.may_sign || awaits_own_block || awaits_draft {
             return Some(task);
         }
-        self.lag_empty_count += u64::from(task.is_lagging);
+        self.lag_empty_count += u64::from(task.lacks_parent_state);
         self.late_draft_count += u64::from(task.running_job_count > 0);
         self.last_block = (
             tip.height + u64::from(is_tip_earlier),
             now + effects.limits.base.delta,
         );
-        match self.sign_draft(effects, keys, slot, task.draft.take()?, task.is_lagging) {
+        match self.sign_draft(
+            effects,
+            keys,
+            slot,
+            task.draft.take()?,
+            task.lacks_parent_state,
+        ) {
             true => self.forged_count += 1,
             false => self.lost_slot_count += 1,
         }
@@ -266,7 +275,7 @@ impl Producer {
         keys: &mut PoolKeys,
         slot: Slot,
         draft: Draft,
-        is_lagging: bool,
+        lacks_parent_state: bool,
     ) -> bool {
         let signed = match draft {
             Draft::Block {
@@ -283,7 +292,7 @@ impl Producer {
                             header,
                             body,
                             data,
-                            is_lagging,
+                            lacks_parent_state,
                         },
                     )
                 })

@@ -32,7 +32,7 @@ pub(super) struct Task {
     pub draft: Option<Draft>,
     pub running_job_count: usize,
     /// Whether the parent is not executed, so that no job has started.
-    pub is_lagging: bool,
+    pub lacks_parent_state: bool,
     /// Makes the selection of an EB end with what it has.
     is_stopped: Arc<AtomicBool>,
 }
@@ -51,7 +51,7 @@ impl Task {
             start_time: effects.now,
             draft: None,
             running_job_count: 0,
-            is_lagging: !sources.chain.is_tip_executed(),
+            lacks_parent_state: !sources.chain.is_tip_executed(),
             is_stopped: Arc::default(),
         }
     }
@@ -109,7 +109,7 @@ impl Producer {
         let leader_proof =
             evaluate_leadership(&self.config, &context, &keys.pool_id, &keys.vrf, slot)?;
         let mut task = Task::new(effects, sources);
-        if let Some(parent) = parent.filter(|_| task.is_lagging) {
+        if let Some(parent) = parent.filter(|_| task.lacks_parent_state) {
             let header = HeaderDraft {
                 slot,
                 height: parent.height + 1,
@@ -158,7 +158,7 @@ impl Producer {
         // The plan would omit an announcement that is not on disk yet.
         if self.config.chain_rule != ChainRule::Pipelined
             || tip.header.as_ref()?.issuer() != keys.pool_id
-            || task.is_lagging
+            || task.lacks_parent_state
             || !self.unwritten.is_empty()
             || !self.tasks.is_empty()
         {

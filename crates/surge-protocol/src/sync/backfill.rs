@@ -167,7 +167,7 @@ impl Backfill {
                 if block.is_void {
                     (data.body, data.endorser_blocks) = (BlockBody::default(), Vec::new());
                 }
-                effects.write(vec![Record::IndexSkipped(data)]);
+                effects.write(vec![Record::IndexSnapshotBlock(data)]);
             }
             self.window.pop_front();
             self.next_height += 1;

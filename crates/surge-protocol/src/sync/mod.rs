@@ -13,7 +13,7 @@ mod status;
 use std::{collections::BTreeMap, sync::Arc};
 
 use minicbor::{CborLen, Decode, Encode};
-use surge_consensus::{BlockError, BlockOutcome, ChainConfig, Height, SkippedBlock};
+use surge_consensus::{BlockError, BlockOutcome, ChainConfig, Height, SnapshotBlock};
 use surge_ledger::PoolId;
 
 use self::{backfill::Backfill, snapshot::SnapshotSync, status::SyncStatus};
@@ -58,7 +58,7 @@ impl VersionedMessage for SyncMessage {
 pub enum SyncJobResult {
     BodiesVerified {
         target: ChainPoint,
-        result: Result<Vec<SkippedBlock>, Box<BlockError>>,
+        result: Result<Vec<SnapshotBlock>, Box<BlockError>>,
     },
     OutcomesRead(PeerId, Option<SyncMessage>),
     BackfillBlockRead(Option<ConfirmedBlock>),

@@ -7,7 +7,7 @@
 use std::{mem, sync::Arc, time::Duration};
 
 use surge_consensus::{
-    BlockError, BlockOutcome, ChainConfig, Header, Height, Round, SkippedBlock, Timestamp,
+    BlockError, BlockOutcome, ChainConfig, Header, Height, Round, SnapshotBlock, Timestamp,
 };
 use tracing::warn;
 
@@ -116,7 +116,7 @@ impl SnapshotSync {
         &mut self,
         effects: &Effects,
         target: ChainPoint,
-        result: Result<Vec<SkippedBlock>, Box<BlockError>>,
+        result: Result<Vec<SnapshotBlock>, Box<BlockError>>,
     ) {
         match (self.find_attempt(target), result) {
             (Some(attempt), Ok(blocks)) => attempt.set_blocks(blocks),

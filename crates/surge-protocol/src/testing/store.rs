@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use surge_consensus::{
     AnnouncementId, AppliedBlock, ChainConfig, Checkpoint, CheckpointCertificate, CheckpointLink,
-    Header, Height, ValidatedEb, VoteSubject, testing::TestNetwork, verify_skipped_blocks,
+    Header, Height, ValidatedEb, VoteSubject, testing::TestNetwork, verify_snapshot_blocks,
 };
 use surge_ledger::{Slot, TransactionId, VerifiedTransaction};
 
@@ -53,7 +53,7 @@ impl MemoryStore {
                     self.confirmed_blocks
                         .extend(entries.map(|(block, entry)| (block.header.height, entry)));
                 }
-                Record::IndexSkipped(data) => {
+                Record::IndexSnapshotBlock(data) => {
                     assert!(self.history_gap.remove_first(data.height));
                     let transactions = data.list_transactions();
                     self.index_transactions(
@@ -145,7 +145,7 @@ pub fn create_snapshot_import(
         .iter()
         .filter_map(|block| Some((block.anchors().last()?.clone(), block.body.clone())));
     let skipped =
-        verify_skipped_blocks(config, base, pairs.collect()).expect("the blocks are valid");
+        verify_snapshot_blocks(config, base, pairs.collect()).expect("the blocks are valid");
     let outcomes = blocks.iter().map(|block| block.get_outcome());
     Arc::new(SnapshotImport {
         base_committed_eb: base.last_committed_eb,

@@ -415,7 +415,7 @@ fn skipped_block_needs_a_valid_certificate() {
             header,
             context: context.clone(),
         };
-        let result = verify_skipped_blocks(&network.config, &blocks[0], vec![(anchor, body)]);
+        let result = verify_snapshot_blocks(&network.config, &blocks[0], vec![(anchor, body)]);
         assert_eq!(result.is_ok(), is_valid);
     }
 }

@@ -25,7 +25,7 @@ fn create_stores() -> (Fixture, Fixture, Vec<Arc<VerifiedTransaction>>, Vec<Reco
         &blocks,
     ))];
     for block in blocks {
-        records.push(Record::IndexSkipped(BlockData {
+        records.push(Record::IndexSnapshotBlock(BlockData {
             height: block.height,
             body: block.body.clone(),
             endorser_blocks: vec![data.clone(); block.endorser_blocks.len()],

@@ -79,7 +79,7 @@ impl Disk {
             Record::PrepareConfirm { .. } => {}
             Record::Confirm(block) => self.confirm_block(block),
             Record::SnapshotImport(import) => self.import_snapshot(&import),
-            Record::IndexSkipped(data) => self.index_skipped_block(&data),
+            Record::IndexSnapshotBlock(data) => self.index_skipped_block(&data),
             Record::Admission(admission) => self.insert_admission(admission),
             Record::PeerAddresses(addresses) => self.peer_addresses = addresses,
             Record::BackfillHeights(heights) => self.backfill_heights = heights,

@@ -9,7 +9,7 @@ fn create_task() -> (Task, Arc<AtomicBool>) {
         start_time: Timestamp::default(),
         draft: None,
         running_job_count: 1,
-        is_lagging: false,
+        lacks_parent_state: false,
         is_stopped: is_stopped.clone(),
     };
     (task, is_stopped)

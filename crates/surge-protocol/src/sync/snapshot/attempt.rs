@@ -4,8 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use rand::seq::IteratorRandom;
 use surge_consensus::{
-    AppliedBlock, BlockOutcome, ChainConfig, Header, Height, SkippedBlock, Timestamp,
-    verify_skipped_blocks,
+    AppliedBlock, BlockOutcome, ChainConfig, Header, Height, SnapshotBlock, Timestamp,
+    verify_snapshot_blocks,
 };
 use surge_crypto::Hash32;
 
@@ -26,7 +26,7 @@ pub(super) struct Attempt {
     /// The newest ancestor of `target` that the node had executed at `start_time`.
     base: Arc<AppliedBlock>,
     /// The blocks after `base`, up to `target`. Empty until their certificates are verified.
-    blocks: Vec<SkippedBlock>,
+    blocks: Vec<SnapshotBlock>,
     /// The state hash of `target`, once a quorum has vouched for it.
     state_hash: Option<Hash32>,
     asked_peers: Vec<PeerId>,
@@ -57,7 +57,7 @@ impl Attempt {
             JobPriority::Block,
             cost,
             move |_| {
-                let result = verify_skipped_blocks(&config, &parent, blocks).map_err(Box::new);
+                let result = verify_snapshot_blocks(&config, &parent, blocks).map_err(Box::new);
                 SyncJobResult::BodiesVerified { target, result }
             },
         );
@@ -75,7 +75,7 @@ impl Attempt {
         })
     }
 
-    pub fn set_blocks(&mut self, blocks: Vec<SkippedBlock>) {
+    pub fn set_blocks(&mut self, blocks: Vec<SnapshotBlock>) {
         self.blocks = blocks;
     }
 

@@ -216,7 +216,7 @@ fn skipped_blocks_are_indexed_in_order() {
             |store| Some(store.get_confirmed_block(block.height)?.state_hash),
             Some(block.state_hash),
         );
-        stores.write_records([Record::IndexSkipped(BlockData {
+        stores.write_records([Record::IndexSnapshotBlock(BlockData {
             height: block.height,
             body: block.body.clone(),
             endorser_blocks: vec![stores.data.clone(); block.endorser_blocks.len()],

@@ -5,15 +5,15 @@ use std::sync::Arc;
 use crate::{AdoptedBlock, Anchor, AppliedBlock, BlockBody, BlockError, ChainConfig, adopt_block};
 
 /// A block whose transactions were not applied.
-pub type SkippedBlock = AdoptedBlock;
+pub type SnapshotBlock = AdoptedBlock;
 
 /// Checks the bodies and the certificates of `blocks`, whose verified headers must be consecutive
 /// and extend `base`.
-pub fn verify_skipped_blocks(
+pub fn verify_snapshot_blocks(
     config: &ChainConfig,
     base: &AppliedBlock,
     blocks: Vec<(Anchor, BlockBody)>,
-) -> Result<Vec<SkippedBlock>, BlockError> {
+) -> Result<Vec<SnapshotBlock>, BlockError> {
     let mut anchors: Arc<[Anchor]> = base.anchors.clone();
     let verify_block = |(anchor, body)| {
         let block = adopt_block(config, &anchors, anchor, body)?;
