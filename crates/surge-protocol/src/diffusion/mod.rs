@@ -49,10 +49,10 @@ use self::{
     verification::Verification,
 };
 pub use crate::requests::{BundleOffer, OriginHint, SegmentKey, ShortId};
-use crate::requests::{RequestScheduler, read_prefix};
+use crate::requests::{PeerSet, RequestScheduler, read_prefix};
 use crate::{
     ChainView, Effects, NodeSettings, Object, ObjectKey, PeerId, PeerInfo, Priority,
-    ProtocolLimits, WriteTicket,
+    ProtocolLimits, WriteTicket, peers::PeerClass,
 };
 
 /// Period of timeouts, evictions and batched writes.
@@ -116,6 +116,7 @@ pub struct Diffusion {
     server: RequestServer,
     snapshots: snapshots::SnapshotExchange,
     verifications: BTreeMap<BundleHash, Verification>,
+    download_backlog_bytes: u64,
     maintain_at: Timestamp,
     counters: metrics::Counters,
 }
@@ -135,6 +136,7 @@ impl Diffusion {
             server: RequestServer::default(),
             snapshots: Default::default(),
             verifications: BTreeMap::new(),
+            download_backlog_bytes: 0,
             maintain_at: Timestamp::default(),
             counters: Default::default(),
             config,
@@ -154,10 +156,12 @@ impl Diffusion {
     }
 
     /// Records which peers have stake. The others get only what they earn, and spare capacity.
-    pub fn update_peer_stakes(&mut self, has_stake: impl Fn(PeerId) -> bool) {
+    pub fn update_peer_classes(&mut self, get_class: impl Fn(PeerId) -> PeerClass) {
         let mesh = &mut self.scheduler.mesh;
         for index in mesh.members().iter() {
-            mesh[index].has_stake = has_stake(mesh[index].id);
+            let class = get_class(mesh[index].id);
+            mesh[index].has_stake = class != PeerClass::Stakeless;
+            mesh[index].is_own_producer = class == PeerClass::OwnProducer;
         }
     }
 
@@ -241,7 +245,7 @@ impl Diffusion {
 
     /// Returns the size of the bundles that wait for this node's downlink.
     pub fn download_backlog_bytes(&self) -> u64 {
-        self.downloader.backlog_bytes
+        self.download_backlog_bytes
     }
 
     /// Returns whether peers will soon drop this node's bundles, because too many are unreferenced
@@ -356,9 +360,16 @@ impl Diffusion {
         let mesh = &scheduler.mesh;
         let trusted_peers = (mesh.members().iter())
             .filter(|&peer| mesh[peer].has_stake && mesh[peer].score.has_delivered);
-        downloader.backlog_bytes = gossip
-            .offers
-            .count_backlog_bytes(&downloader.cache.origins, trusted_peers.collect());
+        let trusted_peers: PeerSet = trusted_peers.collect();
+        // A bundle that over two thirds of them hold is this node's backlog, not the network's.
+        [downloader.backlog_bytes, self.download_backlog_bytes] =
+            [trusted_peers.len(), trusted_peers.len() * 2 / 3].map(|max_holder_count| {
+                gossip.offers.count_backlog_bytes(
+                    &downloader.cache.origins,
+                    trusted_peers,
+                    max_holder_count,
+                )
+            });
     }
 
     /// Spends the downlink in order of demand, then on unreferenced bundles, then on the rest.

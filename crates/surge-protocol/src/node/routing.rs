@@ -123,7 +123,7 @@ impl Node {
                 self.endorsement.add_peer(effects, peer);
                 self.diffusion.add_peer(effects, peer, &info);
                 self.diffusion
-                    .update_peer_stakes(|peer| self.peers.get_weight(peer).stake > 0);
+                    .update_peer_classes(|peer| self.peers.get_class(peer));
                 self.votes.add_peer(effects, peer, &info);
                 self.mempool.add_peer(effects, peer, &info);
             }
@@ -161,7 +161,7 @@ impl Node {
                     .set_stake(effects, &view.confirmed.praos.context().stake);
                 self.diffusion.set_chain(effects, view.clone());
                 self.diffusion
-                    .update_peer_stakes(|peer| self.peers.get_weight(peer).stake > 0);
+                    .update_peer_classes(|peer| self.peers.get_class(peer));
                 self.sync.backfill.set_chain(effects, view.clone());
                 self.endorsement.set_chain(effects, view);
             }

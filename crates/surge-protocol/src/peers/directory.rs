@@ -177,6 +177,17 @@ impl PoolDirectory {
             .sum()
     }
 
+    /// Returns whether the pool with `node_key` advertises `identity`, which is not a pool itself.
+    pub fn is_relay_of(
+        &self,
+        identity: &ed25519::PublicKey,
+        node_key: &ed25519::PublicKey,
+    ) -> bool {
+        self.stake.find_by_node_key(identity).is_none()
+            && (self.entries.get(node_key))
+                .is_some_and(|entry| entry.advertisement.names_node(identity))
+    }
+
     /// Iterates over the advertisements that `identity` signed or is an endpoint of.
     pub fn iter_naming(
         &self,

@@ -92,6 +92,16 @@ pub struct PeerWeight {
     pub is_sampled: bool,
 }
 
+/// A peer's claim on this node's uplink.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PeerClass {
+    Stakeless,
+    /// A pool, or a relay of one.
+    Staked,
+    /// A pool that advertises this node as its relay, and has almost no other source.
+    OwnProducer,
+}
+
 /// The addresses of the names in a node's configuration. See [`NodeSettings`] for their meanings.
 #[derive(Clone, Debug, Default)]
 pub struct ConfiguredAddresses {
@@ -343,6 +353,24 @@ impl PeerManager {
                 stake: connection.stake,
                 is_sampled: connection.role == Some(Role::Staked),
             })
+    }
+
+    pub fn get_class(&self, peer: PeerId) -> PeerClass {
+        match self
+            .connections
+            .get(&peer)
+            .filter(|connection| connection.stake > 0)
+        {
+            None => PeerClass::Stakeless,
+            Some(Connection { info, .. })
+                if self
+                    .directory
+                    .is_relay_of(&self.own_identity, &info.identity) =>
+            {
+                PeerClass::OwnProducer
+            }
+            Some(_) => PeerClass::Staked,
+        }
     }
 
     pub fn poll_event(&mut self) -> Option<PeerEvent> {

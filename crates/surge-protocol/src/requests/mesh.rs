@@ -20,6 +20,8 @@ const GOODPUT_PERCENT: u64 = 86;
 const UPLINK_PERCENT: u64 = 92;
 /// Share of the uplink, and its burst in seconds, for all peers that have neither stake nor credit.
 const UNEARNED_LINK_SHARE: (u64, u64) = (20, 4);
+/// Likewise for all producers whose relay this node is. Two relays thus fill a producer's downlink.
+const PRODUCER_LINK_SHARE: (u64, u64) = (2, 1);
 /// Beyond this uplink queue, everything but bodies is refused. The limit halves for each weaker claim:
 /// requests beyond the peer's share, history, and unearned requests of peers without stake.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(1_300);
@@ -37,6 +39,7 @@ pub(crate) struct Mesh {
     members: PeerSet,
     link_bytes_per_s: u64,
     unearned_allowance: TokenBucket,
+    producer_allowance: TokenBucket,
     /// Estimated bytes that wait for the uplink, above and at [`Priority::History`].
     uplink_queue_bytes: u64,
     history_queue_bytes: u64,
@@ -53,6 +56,7 @@ impl Mesh {
             members: PeerSet::default(),
             link_bytes_per_s,
             unearned_allowance: create_allowance(link_bytes_per_s, UNEARNED_LINK_SHARE),
+            producer_allowance: create_allowance(link_bytes_per_s, PRODUCER_LINK_SHARE),
             uplink_queue_bytes: 0,
             history_queue_bytes: 0,
             slow_peers: Vec::new(),
@@ -205,6 +209,13 @@ impl Mesh {
             // Peers without stake cannot fill the queue that those with stake may use.
             let max_delay = MAX_QUEUE_DELAY / if peer.has_stake { 4 } else { 8 };
             return (total_delay < max_delay).then_some(Priority::History);
+        }
+        // The other peers of a relay have a dozen sources each, and would get equal turns.
+        if peer.is_own_producer
+            && priority != Priority::Block
+            && self.producer_allowance.try_take(now, bytes)
+        {
+            return Some(priority.min(Priority::Certified));
         }
         peer.credit_bytes = peer.credit_bytes.saturating_sub(bytes);
         let is_within_share = peer.get_service_allowance(priority).try_take(now, bytes);

@@ -54,6 +54,8 @@ pub(crate) struct Peer {
     pub id: PeerId,
     pub protocol_version: ProtocolVersion,
     pub has_stake: bool,
+    /// Whether this node is a relay of the peer.
+    pub is_own_producer: bool,
     pub score: PeerScore,
     /// Uplink bytes that the peer has earned by uploading. Only a peer without stake needs them.
     pub credit_bytes: u64,
@@ -95,6 +97,7 @@ impl Peer {
             queue_reported_at: Timestamp::default(),
             protocol_version: info.protocol_version,
             has_stake: false,
+            is_own_producer: false,
             score: PeerScore::new(link_bytes_per_s),
             credit_bytes: 0,
             windows: Default::default(),

@@ -143,9 +143,13 @@ impl OfferTable {
     }
 
     /// Returns the size of the offered bundles that indicate load rather than misbehaviour. Only the
-    /// offers of `trusted_peers` count. A bundle that over two thirds of them hold is this node's
-    /// backlog after an outage, not the network's.
-    pub fn count_backlog_bytes(&self, origins: &Origins, trusted_peers: PeerSet) -> u64 {
+    /// offers of `trusted_peers` count, and only bundles that at most `max_holder_count` of them hold.
+    pub fn count_backlog_bytes(
+        &self,
+        origins: &Origins,
+        trusted_peers: PeerSet,
+        max_holder_count: u32,
+    ) -> u64 {
         // An origin adds at most its share, because new spam has a low rank until it is fetched. With
         // less, all origins together could not signal an overload before they have credit.
         let mut allowances = BTreeMap::new();
@@ -157,7 +161,7 @@ impl OfferTable {
                 .is_some_and(|rank| rank <= MAX_REGULAR_RANK)
             {
                 let holders = entry.holders & trusted_peers;
-                if holders.is_empty() || 3 * holders.len() > 2 * trusted_peers.len() {
+                if holders.is_empty() || holders.len() > max_holder_count {
                     continue;
                 }
                 let allowance = allowances

@@ -147,7 +147,10 @@ impl Network {
             node.diffusion
                 .add_peer(&mut node.effects, PeerId(remote as u64), &info);
             node.diffusion
-                .update_peer_stakes(|peer| peer.0 < self.staked_node_count);
+                .update_peer_classes(|peer| match peer.0 < self.staked_node_count {
+                    true => peers::PeerClass::Staked,
+                    false => peers::PeerClass::Stakeless,
+                });
         }
     }
 

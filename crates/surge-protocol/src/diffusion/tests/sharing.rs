@@ -58,6 +58,43 @@ fn peers_without_stake_get_spare_capacity_and_what_they_have_earned() {
 }
 
 #[test]
+fn producers_of_a_relay_together_get_half_of_its_uplink_first() {
+    let mut network = Network::new(3);
+    (1..3).for_each(|peer| network.connect_nodes(0, peer));
+    let verified = network.create_bundle(0, 30);
+    network.nodes[0].publish_bundle(verified.clone());
+    network.run_for_ms(1_000);
+    let node = &mut network.nodes[0];
+    node.diffusion
+        .update_peer_classes(|_| crate::peers::PeerClass::OwnProducer);
+    for peer in 1..3 {
+        let requests = vec![verified.bundle.hash().into(); 30];
+        node.receive_message(
+            peer,
+            DiffusionMessage::Inventory {
+                queue_delay_ms: 0,
+                offers: Vec::new(),
+                requests,
+            },
+        );
+    }
+    let outputs = std::iter::from_fn(|| node.effects.poll_output());
+    let preferred = outputs.filter(|output| {
+        matches!(
+            output,
+            Output::Send {
+                priority: Priority::Certified,
+                ..
+            }
+        )
+    });
+    assert_eq!(
+        preferred.count() as u64,
+        LINK_BYTES_PER_S / 2 / u64::from(verified.bundle.size())
+    );
+}
+
+#[test]
 fn offer_of_an_unregistered_origin_serves_an_eb_that_needs_the_bundle() {
     let mut network = Network::new(2);
     network.connect_nodes(0, 1);

@@ -230,6 +230,11 @@ fn producer_contacts_only_its_relays_which_share_its_stake() {
                 .all(|&(dialer, listener)| listener != 19 && (dialer != 19 || listener > 19))
         );
     }
+    for (node, (manager, _)) in network.nodes.iter().enumerate() {
+        let producers = (manager.connections.keys())
+            .filter(|&&peer| manager.get_class(peer) == PeerClass::OwnProducer);
+        assert_eq!(producers.count(), usize::from(node >= 20));
+    }
     let (manager, effects) = &mut network.nodes[19];
     for relay in Vec::from_iter(manager.connections.keys().copied()) {
         manager.replace_peer(effects, relay, "requests timed out".to_owned());
