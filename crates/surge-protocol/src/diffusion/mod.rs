@@ -194,9 +194,7 @@ impl Diffusion {
             .handle_tick(effects, &mut self.scheduler);
         self.downloader.request_bodies(effects, &mut self.scheduler);
         self.request_parts(effects);
-        if !self.is_verification_backlogged(effects) {
-            self.request_bundles(effects);
-        }
+        self.request_bundles(effects);
         self.gossip
             .send_inventories(effects, &mut self.scheduler.mesh);
     }
@@ -336,6 +334,7 @@ impl Diffusion {
             self.mark_known(now, hash.into());
         }
         self.maintain_snapshot(effects);
+        let unverified_bytes = self.update_verification_priorities(effects);
         let Self {
             gossip,
             downloader,
@@ -370,6 +369,7 @@ impl Diffusion {
                     max_holder_count,
                 )
             });
+        downloader.backlog_bytes += unverified_bytes;
     }
 
     /// Spends the downlink in order of demand, then on unreferenced bundles, then on the rest.
@@ -385,7 +385,9 @@ impl Diffusion {
                 .then(|| gossip.offers.get_holders(hash.into()))
         };
         downloader.request_endorser_blocks(effects, scheduler, false, &find_holders);
-        gossip.request_bundles(effects.now, scheduler, &downloader.cache);
+        if verification::may_fetch(effects, Priority::Unreferenced) {
+            gossip.request_bundles(effects.now, scheduler, &downloader.cache);
+        }
         downloader.request_endorser_blocks(effects, scheduler, true, &find_holders);
     }
 }

@@ -4,19 +4,27 @@ use std::{sync::Arc, time::Duration};
 
 use surge_consensus::{Bundle, BundleError, BundleHash, Timestamp, VerifiedBundle};
 
-use super::{Diffusion, DiffusionEvent, ShortId, gossip::queue_offers};
+use super::{BundleOffer, Diffusion, DiffusionEvent, ShortId, gossip::queue_offers};
 use crate::requests::{PeerIndex, PeerSet, RequestKey};
-use crate::{Effects, Job, JobPriority, PeerId};
+use crate::{Effects, Job, JobId, PeerId, Priority};
 
 /// Tolerated clock skew of an origin. A bundle from further in the future is dropped even if an EB
 /// references it, because its slot determines how long the store keeps it.
 pub const MAX_CLOCK_SKEW: Duration = Duration::from_secs(10);
 
-/// A bundle whose verification job is running.
+/// A bundle whose verification job is queued or running.
 #[derive(Debug)]
 pub(super) struct Verification {
+    job: JobId,
+    size: u32,
     sender: PeerId,
     pub holders: PeerSet,
+}
+
+/// Returns whether bundles of `priority` would be verified soon. The chain bounds its own demand, so
+/// committed data never waits.
+pub(super) fn may_fetch(effects: &Effects, priority: Priority) -> bool {
+    priority <= Priority::Committed || !effects.jobs.is_backlogged(effects.now, priority.into())
 }
 
 impl Diffusion {
@@ -44,8 +52,6 @@ impl Diffusion {
             .finish_request(now, RequestKey::Bundle(id), peer, size);
         if let Some(request) = request {
             self.downloader.record_outcome(request, true);
-        } else if self.is_verification_backlogged(effects) {
-            return self.scheduler.mesh.record_waste(now, peer, waste_bytes);
         }
         let is_useful = !self.verifications.contains_key(&hash)
             && (self.downloader.is_bundle_missing(hash)
@@ -56,6 +62,13 @@ impl Diffusion {
             self.scheduler.mesh.wasted_bytes += waste_bytes;
             return;
         }
+        let priority = self.downloader.get_bundle_priority(effects, hash);
+        // The delay is local, so the push is not held against the peer, and counts as its offer.
+        if is_useful && request.is_none() && !may_fetch(effects, priority) {
+            let offer = BundleOffer::new(&bundle, self.downloader.cache.origins.salt());
+            self.scheduler.mesh.wasted_bytes += waste_bytes;
+            return self.gossip.offers.insert_offer(effects, peer, offer);
+        }
         // A dropped push may be requested later, when its origin is below its limit again.
         if is_useful || request.is_some() {
             self.mark_known(now, id);
@@ -64,13 +77,34 @@ impl Diffusion {
             return self.scheduler.mesh.record_waste(now, peer, waste_bytes);
         }
         let (config, sender) = (self.config.clone(), self.scheduler.mesh[peer].id);
+        let size = bundle.size();
+        let job = effects.spawn(Job::verify_bundle(config, bundle, priority.into()));
+        self.verifications.insert(
+            hash,
+            Verification {
+                job,
+                size,
+                sender,
+                holders,
+            },
+        );
+    }
+
+    /// Gives each waiting bundle the priority of the EBs that need it. Returns the size of all.
+    pub(super) fn update_verification_priorities(&self, effects: &mut Effects) -> u64 {
+        for (missing, priority) in self.downloader.list_missing_bundles(effects) {
+            for (hash, verification) in &self.verifications {
+                if missing.contains_key(hash) {
+                    effects
+                        .jobs
+                        .raise_priority(verification.job, priority.into());
+                }
+            }
+        }
         self.verifications
-            .insert(hash, Verification { sender, holders });
-        effects.spawn(Job::verify_bundle(
-            config,
-            bundle,
-            JobPriority::Unreferenced,
-        ));
+            .values()
+            .map(|verification| u64::from(verification.size))
+            .sum()
     }
 
     pub(super) fn finish_verification(
@@ -79,7 +113,10 @@ impl Diffusion {
         hash: BundleHash,
         result: Result<Arc<VerifiedBundle>, BundleError>,
     ) {
-        let Some(Verification { sender, holders }) = self.verifications.remove(&hash) else {
+        let Some(Verification {
+            sender, holders, ..
+        }) = self.verifications.remove(&hash)
+        else {
             return;
         };
         let verified = match result {
@@ -105,10 +142,6 @@ impl Diffusion {
             }
         }
         self.accept_bundle(effects, verified);
-    }
-
-    pub(super) fn is_verification_backlogged(&self, effects: &Effects) -> bool {
-        self.verifications.len() > effects.limits.diffusion.max_verification_count
     }
 
     /// Stops fetching the bundle `id` unless an EB needs it.

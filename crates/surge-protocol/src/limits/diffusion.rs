@@ -21,8 +21,6 @@ pub struct DiffusionLimits {
     pub max_offer_count: usize,
     /// Most short ids that are remembered as needing no download.
     pub max_known_id_count: usize,
-    /// Most bundles that wait for verification before requests pause and pushed ones are dropped.
-    pub max_verification_count: usize,
     /// Capacity of the cache of received write set segments.
     pub max_segment_cache_bytes: usize,
 }
@@ -39,7 +37,6 @@ impl DiffusionLimits {
             // An offer takes 9 bytes, and all must fit one message.
             max_offer_count: (memory_bytes as usize / 480_000).min(crate::MAX_MESSAGE_BYTES / 32),
             max_known_id_count: memory_bytes as usize / 8_000,
-            max_verification_count: memory_bytes as usize / 2_000_000,
             max_segment_cache_bytes: memory_bytes as usize / 62,
         }
     }

@@ -14,6 +14,8 @@ use super::{Downloader, sources::Sources, write_sets::WriteSetDownload};
 use crate::diffusion::{DiffusionEvent, DiffusionJobResult, EbStatus};
 use crate::{Effects, Job, JobPriority, Object, ObjectKey, Priority, cost, store::restore_bundle};
 
+type BundleSizes = IndexMap<BundleHash, u32, RandomState>;
+
 #[derive(Debug)]
 pub(super) struct Assembly {
     pub slot: Slot,
@@ -36,7 +38,7 @@ pub(super) struct Collection {
     pub manifest: Manifest,
     found: HashMap<BundleHash, Arc<VerifiedBundle>>,
     /// The size that the manifest declares for each bundle that has not arrived.
-    pub missing: IndexMap<BundleHash, u32, RandomState>,
+    pub missing: BundleSizes,
     pub sources: Sources,
     pub is_disk_checked: bool,
     /// If set, it is requested instead of the missing bundles.
@@ -46,7 +48,7 @@ pub(super) struct Collection {
 impl Assembly {
     /// Returns whether the EB is unlikely to be committed: it has no certificate, and is abandoned
     /// or references much unseen data. Otherwise any producer could fill every link for its tenure.
-    /// An honest producer may hold the `backlog_bytes` that wait for this node's downlink.
+    /// An honest producer may hold the `backlog_bytes` that wait at this node.
     pub fn is_speculative(&self, effects: &Effects, backlog_bytes: u64) -> bool {
         match (&self.state, self.priority) {
             (_, Priority::Unreferenced) => true,
@@ -56,6 +58,14 @@ impl Assembly {
                     > effects.limits.endorsement.max_unseen_bytes
             }
             _ => false,
+        }
+    }
+
+    pub fn get_fetch_priority(&self, effects: &Effects, backlog_bytes: u64) -> Priority {
+        if self.is_speculative(effects, backlog_bytes) {
+            Priority::Unreferenced
+        } else {
+            self.priority
         }
     }
 }
@@ -85,6 +95,29 @@ impl Downloader {
         self.assemblies
             .get(eb)
             .is_some_and(|assembly| assembly.is_speculative(effects, self.backlog_bytes))
+    }
+
+    /// Returns the priority of the most urgent EB that lacks the bundle `hash`.
+    pub fn get_bundle_priority(&self, effects: &Effects, hash: BundleHash) -> Priority {
+        let priorities = self
+            .iter_waiting_ebs(hash)
+            .map(|eb| self.assemblies[&eb].get_fetch_priority(effects, self.backlog_bytes));
+        priorities.min().unwrap_or(Priority::Unreferenced)
+    }
+
+    /// Lists the missing bundles of each EB, with its priority.
+    pub fn list_missing_bundles(&self, effects: &Effects) -> Vec<(&BundleSizes, Priority)> {
+        let lists = self
+            .assemblies
+            .values()
+            .filter_map(|assembly| match &assembly.state {
+                AssemblyState::Collecting(collection) => Some((
+                    &collection.missing,
+                    assembly.get_fetch_priority(effects, self.backlog_bytes),
+                )),
+                _ => None,
+            });
+        lists.collect()
     }
 
     pub fn is_bundle_missing(&self, hash: BundleHash) -> bool {
@@ -233,7 +266,12 @@ impl Downloader {
         // Nodes that catch up together fetch in different orders, so that they can serve each other.
         missing.sort_by_cached_key(|_, _| effects.rng.random::<u32>());
         if !missing.is_empty() {
-            effects.spawn(create_disk_check_job(eb, missing.keys().copied().collect()));
+            let priority = self.assemblies[&eb].priority.into();
+            effects.spawn(create_disk_check_job(
+                eb,
+                priority,
+                missing.keys().copied().collect(),
+            ));
         }
         let collection = Collection {
             manifest,
@@ -276,10 +314,7 @@ impl Downloader {
 
 /// Returns the declared size of each bundle, if those agree with the announced sizes, which bound
 /// the download.
-fn collect_bundle_sizes(
-    eb: &EbReference,
-    manifest: &Manifest,
-) -> Result<IndexMap<BundleHash, u32, RandomState>, String> {
+fn collect_bundle_sizes(eb: &EbReference, manifest: &Manifest) -> Result<BundleSizes, String> {
     let entries = manifest.entries().iter();
     let sizes: IndexMap<_, _, RandomState> = entries
         .map(|entry| (entry.bundle, entry.bundle_bytes))
@@ -310,10 +345,10 @@ fn collect_bundle_sizes(
     Ok(sizes)
 }
 
-fn create_disk_check_job(eb: EbReference, hashes: Vec<BundleHash>) -> Job {
+fn create_disk_check_job(eb: EbReference, priority: JobPriority, hashes: Vec<BundleHash>) -> Job {
     Job::new(
         "read_bundles",
-        JobPriority::Uncertified,
+        priority,
         (cost::READ_RECORD + cost::RESTORE_BUNDLE) * hashes.len() as u32,
         move |context| {
             let bundles = hashes

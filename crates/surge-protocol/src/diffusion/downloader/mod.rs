@@ -22,7 +22,7 @@ use self::speculation::SpeculationAllowance;
 pub(super) use self::write_sets::WRITE_SET_SIZE_RATIO;
 use super::{
     DiffusionEvent, DiffusionMessage, EbStatus, cache::BundleCache, chunks::ChunkExchange,
-    writer::ObjectWriter,
+    verification::may_fetch, writer::ObjectWriter,
 };
 use crate::requests::{PeerIndex, PeerSet, Request, RequestKey, RequestScheduler};
 use crate::{Effects, Object, ObjectKey, Priority};
@@ -37,7 +37,7 @@ pub(super) struct Downloader {
     /// The demanded bodies and EBs, most urgent first.
     bodies: Vec<BlockHash>,
     assemblies: IndexMap<EbReference, Assembly>,
-    /// Size of the offered bundles that wait for the downlink.
+    /// Size of the bundles that wait for this node's downlink or workers.
     pub backlog_bytes: u64,
     speculation_allowance: SpeculationAllowance,
     /// Until this time, certified EBs are fetched as write sets.
@@ -114,16 +114,12 @@ impl Downloader {
     ) {
         let mut download_count = 0;
         for (&eb, assembly) in &mut self.assemblies {
-            let (now, priority) = (effects.now, assembly.priority);
+            let now = effects.now;
             if !scheduler.downlink.has_tokens(now) {
                 return;
             }
-            let is_speculative = assembly.is_speculative(effects, self.backlog_bytes);
-            let priority = if is_speculative {
-                Priority::Unreferenced
-            } else {
-                priority
-            };
+            let priority = assembly.get_fetch_priority(effects, self.backlog_bytes);
+            let is_speculative = priority == Priority::Unreferenced;
             let collection = match &mut assembly.state {
                 _ if (priority >= Priority::Unreferenced) != is_background => continue,
                 AssemblyState::Finished(_) => continue,
@@ -149,6 +145,9 @@ impl Downloader {
                         collection.sources.get_candidates(true),
                     );
                 }
+                continue;
+            }
+            if !may_fetch(effects, priority) {
                 continue;
             }
             let announced_at = self.config.get_slot_start(assembly.slot);

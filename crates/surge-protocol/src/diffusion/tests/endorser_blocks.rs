@@ -407,3 +407,47 @@ fn mostly_unseen_eb_gets_a_busy_link_only_once_it_is_certified() {
     network.run_for_ms(3_000);
     assert!(network.nodes[0].has_endorser_block(&data));
 }
+
+#[test]
+fn eb_overtakes_a_backlog_of_verifications() {
+    let mut network = Network::create_ring(3, 1);
+    let data = create_endorser_block(&mut network, 2, 1);
+    let (unreferenced, deferred) = (network.create_bundle(1, 1), network.create_bundle(1, 1));
+    let node = &mut network.nodes[0];
+    for verified in [&unreferenced, &data.bundles[0]] {
+        node.receive_message(1, DiffusionMessage::Bundle(verified.bundle.clone()));
+    }
+    node.effects.now += Duration::from_secs(3);
+    node.receive_message(1, DiffusionMessage::Bundle(deferred.bundle.clone()));
+    assert_eq!(node.diffusion.gossip.offers.count_offers(), 1);
+
+    let manifest = crate::Object::Manifest(data.manifest.clone());
+    (node.diffusion.downloader.chunks).insert_own_object(node.effects.now, manifest, None);
+    node.set_demand(create_demand([data.get_reference()], Priority::Committed));
+    node.diffusion
+        .downloader
+        .finish_disk_check(&data.get_reference(), |_| true);
+    node.diffusion.handle_tick(&mut node.effects);
+    let are_requested = [&data.bundles[0], &data.bundles[1], &deferred].map(|verified| {
+        node.diffusion
+            .scheduler
+            .is_requested(crate::requests::RequestKey::Bundle(
+                verified.bundle.hash().into(),
+            ))
+    });
+    assert_eq!(are_requested, [false, true, false]);
+
+    while crate::testing::poll_diffusion_message(
+        &mut node.diffusion,
+        &mut node.effects,
+        &mut node.store,
+    )
+    .is_some()
+    {}
+    node.events
+        .extend(std::iter::from_fn(|| node.diffusion.poll_event()));
+    assert_eq!(
+        node.list_bundles(),
+        [data.bundles[0].bundle.hash(), unreferenced.bundle.hash()]
+    );
+}
