@@ -1,13 +1,13 @@
 //! Puts an EB that no block can commit on the live branch.
 //!
-//! Each block of the node commits nothing, and names as its `eb_tip` a follow-up of an older block
-//! of the same pool. That follow-up is valid, and is a child of the last committed EB and later in
-//! time, but its anchor is lower.
+//! Each block of the node names as its `eb_tip` a follow-up of an older block of the same pool. That
+//! follow-up is valid, is a child of the last committed EB and is later in time, but its anchor is lower.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use surge_consensus::{
-    Announcement, AnnouncementId, EbProposal, FollowUp, Timestamp, budget, testing::select_bundles,
+    Announcement, AnnouncementId, CommittedEb, EbCommit, EbProposal, FollowUp, Timestamp, budget,
+    testing::select_bundles,
 };
 use surge_ledger::Work;
 use surge_protocol::{
@@ -44,7 +44,14 @@ impl StalePosition {
             context.view.as_ref()?.tip(),
             context.keys.pool.clone()?,
         );
-        let parent = tip.last_committed_eb?;
+        let parent = match body.commits().last() {
+            Some(EbCommit { announcement, .. }) => CommittedEb::new(
+                config,
+                &tip.get_anchor(&announcement.anchor)?.header,
+                announcement,
+            ),
+            None => tip.last_committed_eb?,
+        };
         let (parent_height, _) = parent.position?;
         let anchor = (tip.anchors().iter()).rfind(|anchor| {
             anchor.header.issuer() == keys.pool_id && anchor.header.height < parent_height
@@ -98,7 +105,7 @@ impl StalePosition {
             config.get_slot_start(slot) + Duration::from_millis(config.lane.header_diffusion_ms);
         self.follow_ups.insert(id, (follow_up, deadline));
         (header.eb_tip, header.proposal) = (Some(id), None);
-        (*body, *data) = (Default::default(), Some(stale_data));
+        *data = Some(stale_data);
         context.count_action("stale_position");
         Some(())
     }
