@@ -46,8 +46,11 @@ fn quorum_on_empty_or_old_disks_waits_for_the_history_and_then_confirms() {
 
 #[test]
 fn withheld_checkpoints_revert_no_confirmed_block_and_start_a_cool_down() {
+    // The attacker must win a long fork, which depends on the leader schedule and so on the genesis
+    // hash. A fixed version fixes that hash.
     let run = Run::new(&format!(
-        "security_parameter = 400\n[network]\nnode_count = 3\n[load]\ntrader_count = 10\n\
+        "protocol_version = 2\nsecurity_parameter = 400\n\
+         [network]\nnode_count = 3\n[load]\ntrader_count = 10\n\
          phases = [{{ duration_s = 4000, tx_per_s = 0.05 }}]\n{}",
         describe_fault("withhold_checkpoints", 0..1, 0..1_800)
     ));
