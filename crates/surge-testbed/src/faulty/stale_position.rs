@@ -11,7 +11,8 @@ use surge_consensus::{
 };
 use surge_ledger::Work;
 use surge_protocol::{
-    Event, JobResult, Priority, endorsement::EndorsementMessage, production::Draft,
+    Event, JobResult, Notification, Output, Priority, endorsement::EndorsementMessage,
+    production::Draft,
 };
 
 use super::{
@@ -106,16 +107,17 @@ impl StalePosition {
         self.follow_ups.insert(id, (follow_up, deadline));
         (header.eb_tip, header.proposal) = (Some(id), None);
         *data = Some(stale_data);
-        context.count_action("stale_position");
         Some(())
     }
 
     /// Sends the follow-up that the tip names to the peers, and to the node itself.
     fn send_follow_up(&mut self, context: &mut Context) -> Option<()> {
-        self.follow_ups
-            .retain(|_, (_, deadline)| context.now <= *deadline);
         let id = context.view.as_ref()?.tip().header.as_ref()?.eb_tip?;
-        let message = EndorsementMessage::FollowUp(self.follow_ups.get(&id)?.0.clone());
+        let (follow_up, _) = self
+            .follow_ups
+            .get(&id)
+            .filter(|(_, deadline)| context.now <= *deadline)?;
+        let message = EndorsementMessage::FollowUp(follow_up.clone());
         let peer = *context.peer_salts.keys().next()?;
         context.broadcast_message(Priority::Control, message.clone());
         context.injected_events.push(Event::Message {
@@ -141,5 +143,17 @@ impl Behavior for StalePosition {
             self.send_follow_up(context);
         }
         Some(event)
+    }
+
+    fn filter_output(&mut self, context: &mut Context, output: Output) -> Option<Output> {
+        let (id, action) = match &output {
+            Output::Notify(Notification::EbAnnounced { id, .. }) => (id, "announced_stale_eb"),
+            Output::Notify(Notification::EbCertified { id, .. }) => (id, "certified_stale_eb"),
+            _ => return Some(output),
+        };
+        if self.follow_ups.contains_key(id) {
+            context.count_action(action);
+        }
+        Some(output)
     }
 }

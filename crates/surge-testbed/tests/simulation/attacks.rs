@@ -59,8 +59,12 @@ fn surge_lands_while_colluders_commit_late_data() {
 #[test]
 fn eb_with_a_stale_position_gets_no_votes_and_stalls_nothing() {
     let run = Run::new(&(describe_surge(5, 120) + &describe_fault("stale_position", 4..5, 0..120)));
-    run.assert_counted("faulty_actions_total", Some("stale_position"));
-    run.assert_counted("eb_abstentions_total", Some("not_on_live_branch"));
+    run.assert_counted("faulty_actions_total", Some("announced_stale_eb"));
+    let metrics = &run.simulation.metrics;
+    assert_eq!(
+        metrics.get_labeled_sum("faulty_actions_total", "certified_stale_eb"),
+        0
+    );
     run.assert_all_landed();
     assert!(run.report.load.latency_s.p99.unwrap() <= 60.0);
 }
