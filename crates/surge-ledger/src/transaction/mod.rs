@@ -181,11 +181,6 @@ impl VerifiedTransaction {
         !self.extras().stake_actions.is_empty()
     }
 
-    /// Whether no endorser block of protocol version 1 or 2 may have the transaction.
-    pub fn is_ranking_block_only(&self) -> bool {
-        !self.is_endorsable(crate::ProtocolVersion::V2)
-    }
-
     /// Whether an endorser block whose anchor has `version` may have the transaction. The only
     /// stake action that it may contain is a withdrawal of zero, from version 3.
     pub fn is_endorsable(&self, version: crate::ProtocolVersion) -> bool {
