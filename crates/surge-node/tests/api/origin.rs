@@ -28,10 +28,10 @@ async fn a_rebound_name_reads_only_the_chain() {
         ("127.0.0.1.page.example", 403),
         ("a.pool.example", 403),
         ("Pool.Example:443", 200),
-        ("10.0.0.7:8100", 200),
+        ("192.0.2.7:8100", 200),
         ("[::1]:8100", 200),
         ("localhost", 200),
-        ("node0:8100", 200),
+        ("relay:8100", 200),
         ("pool.svc.cluster.local", 200),
     ] {
         let host = ("host", host);
