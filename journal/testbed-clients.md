@@ -110,3 +110,23 @@ wait in a growing order book. `hot-market` has equal rates, and is the scenario 
 
 Convergence is the first return to the common tip. After a short pause a node may reach it with data
 that it already had, and trail again later. The checker limits every such lag to 60 s.
+
+## Clients under overload
+
+Clients built on every row that they had sent. One refused or unanswered parent made its descendants
+invalid, and each of those was retried every second for 45 s, so retries hid what the nodes did.
+
+| Option | Result |
+|---|---|
+| Hold a signed child until its parent is admitted | Not built: each refusal would sign the whole waiting chain again |
+| Build a row only after its parent's answer | Chosen for wallets. A batcher would be limited to one settlement per round trip, below the 50 a second of `hot-market` |
+| Let a batcher pipeline, with a window that grows with admissions and closes at a failure | Chosen for batchers |
+
+A replacement with a higher fee is a new revision of the same row. The row stays refused in the report,
+because counting it as landed would hide a refusal. The highest fees are ranked by each row's last
+offer: a doubled middle fee outbids a high first one, and the node is right to prefer it.
+
+`load.impatient_clients` keeps the earlier behaviour, since a node cannot choose its clients.
+
+Each settlement scanned its market's open orders for those that its node had seen. The order book now
+has an index by node and one by trader.
