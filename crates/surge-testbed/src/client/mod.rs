@@ -30,6 +30,7 @@ use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque},
     ops::Range,
+    sync::Arc,
     time::Duration,
 };
 
@@ -45,7 +46,7 @@ use crate::{
         ChainBlock, CounterSample, FaultRecord, Mode, NodeEvent, RowRecord, RunRecord, RunTime,
         StatusSample, Submission,
     },
-    workload::RowFeedback,
+    workload::{RowFeedback, Workload},
 };
 pub use chain::BlockContents;
 use chain::ObservedBlock;
@@ -89,6 +90,7 @@ pub struct Client {
     nodes: Vec<ObservedNode>,
     faults: Vec<FaultRecord>,
     slot_length_ms: u64,
+    workload: Arc<Workload>,
 
     /// The transactions that may have to be sent again.
     open_transactions: BTreeMap<SubmissionKey, Bytes>,
@@ -131,6 +133,7 @@ impl Client {
             nodes: (0..plan.nodes.len()).map(create_node).collect(),
             faults: plan.faults.clone(),
             slot_length_ms: plan.slot_length_ms(),
+            workload: plan.workload.clone(),
             open_transactions: BTreeMap::new(),
             retry_queue: BTreeSet::new(),
             is_impatient: plan.scenario.load.impatient_clients,

@@ -32,14 +32,12 @@ impl Outcome {
             .submissions
             .iter()
             .flat_map(|submission| &submission.attempts);
-        if was_refused(row) {
+        if was_revision_refused(row, 0) {
             Self::Refused
         } else if row.find_landing().is_some() {
             Self::Landed
         } else if attempts.clone().next().is_none() {
             Self::Unrecorded
-        } else if !row.submissions.iter().any(Submission::is_admitted) {
-            Self::Refused
         } else if attempts
             .any(|attempt| matches!(attempt.final_status, Some(ReportedStatus::Expired { .. })))
         {
@@ -52,11 +50,19 @@ impl Outcome {
 
 /// Returns whether every first transaction of `row` was refused before any node admitted it.
 pub(super) fn was_refused(row: &RowRecord) -> bool {
-    was_revision_refused(row, 0)
+    has_final_refusal(row, 0)
+}
+
+/// Returns whether `revision` of a finished `row` was refused, or no node admitted the row at all.
+pub fn was_revision_refused(row: &RowRecord, revision: u8) -> bool {
+    let is_unadmitted = row.iter_attempts().next().is_some()
+        && row.find_landing().is_none()
+        && !row.submissions.iter().any(Submission::is_admitted);
+    is_unadmitted || has_final_refusal(row, revision)
 }
 
 /// Returns whether every transaction of `revision` was refused before any node admitted it.
-pub fn was_revision_refused(row: &RowRecord, revision: u8) -> bool {
+fn has_final_refusal(row: &RowRecord, revision: u8) -> bool {
     let submissions = row.submissions.iter();
     submissions
         .filter(|submission| submission.revision == revision)

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | The entry node is down, unsynced or not ready | Use the next available node of [`iter_failover_order`] |
 //! | 503, or no response | Avoid the node for a while and retry on the next one |
-//! | 400 | Retry for [`INVALID_RETRY_MS`]: the parent transaction may not have arrived yet |
+//! | 400 | Retry for [`INVALID_RETRY_MS`] or until the TTL: the parent transaction may not have arrived yet |
 //! | 425 | The row is refused, and may be replaced with a higher fee |
 //! | The node fails before it reports an admitted transaction included | Resubmit on the next one |
 
@@ -16,7 +16,7 @@ use smallvec::SmallVec;
 use super::{Client, SubmissionKey};
 use crate::{
     network::LOAD_START_MS,
-    record::{Answer, Attempt, RowRecord, RunTime, Submission},
+    record::{Answer, Attempt, RowRecord, RunTime, Submission, convert_to_run_time},
     workload::{LoadItem, LoadSubmission, RowFeedback, RowKind},
 };
 
@@ -281,7 +281,13 @@ impl Client {
             Answer::Admitted | Answer::Unrecorded => return,
             Answer::Unavailable | Answer::NoResponse => true,
             Answer::Invalid if self.rows[key.row as usize].kind == RowKind::Failing => false,
-            Answer::Invalid => !has_stayed_invalid(attempt) || self.is_prepared(),
+            Answer::Invalid => {
+                let row = &self.rows[key.row as usize];
+                let expiry_ms =
+                    row.scheduled_ms + convert_to_run_time(self.workload.get_ttl(row.row_index));
+                self.is_prepared()
+                    || (!has_stayed_invalid(attempt) && attempt.answered_ms < expiry_ms)
+            }
             Answer::Overloaded => submission.is_admitted() || self.is_prepared(),
         };
         if should_retry {

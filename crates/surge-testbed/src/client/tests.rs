@@ -759,3 +759,18 @@ fn nothing_is_admitted_or_overwritten_after_the_final_queries_start() {
         [8_000]
     );
 }
+
+#[test]
+fn invalid_transaction_is_not_retried_after_its_ttl_and_is_no_admission() {
+    let mut fixture = Fixture::new();
+    fixture.now += 600_000;
+    fixture.submit_row(0, Answer::Invalid);
+    assert_eq!(fixture.take_states(), [(0, RowState::Refused)]);
+    fixture.submit_row(1, Answer::Admitted);
+    fixture.add_block(&[0], 1, &[1]);
+    let load = fixture.create_report().load;
+    assert_eq!(
+        (load.refused_count, load.admitted_latency_s.max),
+        (1, Some(600.0))
+    );
+}
