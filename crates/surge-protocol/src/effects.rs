@@ -5,6 +5,7 @@ mod tests;
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    ops::RangeInclusive,
     time::Duration,
 };
 
@@ -31,6 +32,8 @@ pub struct Effects {
     pub jobs: JobScheduler,
     /// The newest durable write.
     pub written_ticket: WriteTicket,
+    /// The writes of the newest sync of the signature log.
+    pub logged_tickets: RangeInclusive<WriteTicket>,
     /// Bytes that waited for the uplink at the last tick.
     pub uplink_queue_bytes: u64,
     /// The timeout from which all components derive their retries. It grows under congestion.
@@ -56,6 +59,7 @@ impl Effects {
             write_times: VecDeque::new(),
             resume_time: now,
             written_ticket: WriteTicket::default(),
+            logged_tickets: WriteTicket::default()..=WriteTicket::default(),
             uplink_queue_bytes: 0,
             request_timeout: crate::requests::MIN_TIMEOUT,
             peer_versions: BTreeMap::new(),
@@ -102,9 +106,14 @@ impl Effects {
         self.emit_write(records, false)
     }
 
-    /// Stores `records` without delay, because a client or a consensus message waits for them.
+    /// Stores `records` without delay, because a client or a checkpoint waits for them.
     pub fn write_urgently(&mut self, records: Vec<Record>) -> WriteTicket {
         self.emit_write(records, true)
+    }
+
+    /// Returns whether the [`Record::Signed`] of `ticket` has become durable, in the log or the store.
+    pub fn is_signature_durable(&self, ticket: WriteTicket) -> bool {
+        ticket <= self.written_ticket || self.logged_tickets.contains(&ticket)
     }
 
     /// Reports a message that no honest node sends. The peer is disconnected and banned.

@@ -1,6 +1,6 @@
 //! The inputs and outputs of the state machine.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{net::SocketAddr, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use surge_consensus::{Height, PoolKeys, Timestamp};
 use surge_crypto::ed25519;
@@ -114,6 +114,8 @@ pub enum Event {
     WorkerIdle(usize),
     /// Every write up to and including this ticket is durable and visible to [`Store`](crate::Store).
     Written(WriteTicket),
+    /// The signature log holds the signed messages of these writes, whose `Written` comes later.
+    SignaturesLogged(RangeInclusive<WriteTicket>),
     /// An object of the confirmed block at this height could not be read.
     BlockDamaged(Height),
     /// A problem that only the driver can observe began or ended.
@@ -154,11 +156,12 @@ pub enum Output {
     /// Its `worker` is idle, and must run it now.
     Job(Job),
     /// Stores `records` atomically, after all earlier writes. A failed write is retried; it is
-    /// never acknowledged or skipped.
+    /// never acknowledged or skipped. A single [`Record::Signed`] that is not urgent also goes to
+    /// the signature log at once.
     Write {
         ticket: WriteTicket,
         records: Vec<Record>,
-        /// Whether a consensus message waits for this write. Others may wait for a group commit.
+        /// Whether a client or a checkpoint waits for this write. Others may wait for a group commit.
         is_urgent: bool,
     },
     /// Replaces the signing record. It must be durable before the next [`Output::Write`] is.

@@ -13,12 +13,13 @@ use std::{
 use surge_crypto::codec;
 use surge_protocol::{
     Event, Job, MAX_MESSAGE_BYTES, Message, Notification, Output, PeerId, Priority, Problem,
-    StateMachine, SubmissionId, SubmitError, TICK_INTERVAL, finality::SigningRecord,
+    Record, StateMachine, SubmissionId, SubmitError, TICK_INTERVAL, finality::SigningRecord,
 };
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use super::{
     Shared, batching::SubmissionBatcher, disk::WriteRequest, pending_writes::PendingWrites,
+    signature_log::SignedMessage,
 };
 use crate::{
     api::{ApiState, Submission},
@@ -56,6 +57,7 @@ pub struct EventLoop<'a> {
     api: &'a ApiState,
     network: Network,
     disk: Sender<Vec<WriteRequest>>,
+    signatures: Sender<SignedMessage>,
     /// The writes of the current input, which go to the disk thread together to share a sync.
     writes: Vec<WriteRequest>,
     batcher: SubmissionBatcher<(Submission, OwnedSemaphorePermit)>,
@@ -82,7 +84,7 @@ impl<'a> EventLoop<'a> {
         shared: &'a Shared,
         api: &'a ApiState,
         network: Network,
-        disk: Sender<Vec<WriteRequest>>,
+        (disk, signatures): (Sender<Vec<WriteRequest>>, Sender<SignedMessage>),
         workers: Vec<Sender<Job>>,
     ) -> Self {
         Self {
@@ -92,6 +94,7 @@ impl<'a> EventLoop<'a> {
             api,
             network,
             disk,
+            signatures,
             writes: Vec::new(),
             batcher: SubmissionBatcher::new(),
             workers,
@@ -342,6 +345,14 @@ impl<'a> EventLoop<'a> {
                 records,
                 is_urgent,
             } => {
+                if let ([Record::Signed { slot, bytes, .. }], false) = (&records[..], is_urgent) {
+                    // The log's thread ends only after this channel is dropped.
+                    let _ = self.signatures.send(SignedMessage {
+                        ticket,
+                        slot: *slot,
+                        bytes: bytes.clone(),
+                    });
+                }
                 self.pending_writes.add_write(ticket, &records);
                 self.writes.push(WriteRequest {
                     ticket,
@@ -393,6 +404,6 @@ fn get_event_label(event: &Event) -> &'static str {
         Event::Message { .. } => "message",
         Event::Submit { .. } => "submission",
         Event::JobFinished(_) | Event::WorkerIdle(_) => "job_result",
-        Event::Written(_) | Event::BlockDamaged(_) => "disk",
+        Event::Written(_) | Event::SignaturesLogged(_) | Event::BlockDamaged(_) => "disk",
     }
 }

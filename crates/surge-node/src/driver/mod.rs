@@ -6,6 +6,7 @@
 //! | `network` | QUIC |
 //! | `*-worker` | [`workers`]: jobs |
 //! | `disk` | [`disk`]: writes |
+//! | `signature-log` | [`signature_log`]: writes of signed messages |
 //! | `api` | HTTP, and [`tasks`] |
 
 mod batching;
@@ -14,6 +15,7 @@ mod event_loop;
 mod pending_writes;
 mod reload;
 mod settings;
+mod signature_log;
 mod tasks;
 mod workers;
 
@@ -42,6 +44,7 @@ use tokio::{
 use self::{
     disk::DiskWriter,
     event_loop::{EventLoop, Input},
+    signature_log::SignatureLog,
 };
 use crate::{
     NodeConfig, NodeError, SigningRecordFile,
@@ -183,6 +186,7 @@ struct Instance {
     machine: Box<dyn StateMachine>,
     clock: MonotonicClock,
     api: Arc<ApiState>,
+    signature_log: SignatureLog,
     socket: PeerSocket,
     transport: Transport,
 }
@@ -212,7 +216,7 @@ impl Instance {
         ProtocolLimits::from_genesis(&chain, &settings).check_consistency()?;
         let signing_record_file = SigningRecordFile::new(config, &chain);
         let signing_record = signing_record_file.open_record()?;
-        let (database, recovered) = Database::open(&config.data_directory, &chain, &genesis)
+        let (database, mut recovered) = Database::open(&config.data_directory, &chain, &genesis)
             .map_err(|error| match error {
                 StorageError::InvalidGenesis(error) => {
                     NodeError::in_file(&config.genesis_file, error)
@@ -220,6 +224,9 @@ impl Instance {
                 error => error.into(),
             })?;
         crate::signing_record::check_stored_chain(config, &signing_record, &database)?;
+        let signature_log = SignatureLog::open(&config.data_directory)
+            .map_err(|error| NodeError::in_file(&config.data_directory, error))?;
+        recovered.last_signed_slot = recovered.last_signed_slot.max(signature_log.last_slot);
         tracing::info!(genesis_hash = %chain.genesis_hash, confirmed_height = recovered.confirmed.height, peer_address = %local_address, api_address = %listener.local_addr()?, "starting");
 
         let (input_sender, inputs) = mpsc::channel();
@@ -296,6 +303,7 @@ impl Instance {
             machine,
             clock,
             api,
+            signature_log,
             socket,
             transport,
         })
@@ -309,6 +317,9 @@ impl Instance {
                 let (disk, requests) = mpsc::channel();
                 let disk_thread = name_thread("disk")
                     .spawn_scoped(scope, move || shared.run_disk_writer(&requests))?;
+                let (signatures, messages) = mpsc::channel();
+                name_thread("signature-log")
+                    .spawn_scoped(scope, move || self.signature_log.run(shared, &messages))?;
                 let deliver_events = |events| shared.send_input(Input::Network(events));
                 let network = Network::spawn(
                     scope,
@@ -324,7 +335,7 @@ impl Instance {
                     shared,
                     &self.api,
                     network,
-                    disk,
+                    (disk, signatures),
                     workers,
                 );
                 Ok((event_loop.run(&self.inputs), disk_thread))

@@ -344,6 +344,10 @@ impl StateMachine for Node {
                 effects.written_ticket = ticket;
                 self.handle_written();
             }
+            Event::SignaturesLogged(tickets) => {
+                effects.logged_tickets = tickets;
+                self.handle_written();
+            }
             Event::BlockDamaged(height) => self.sync.backfill.handle_damage(effects, height),
             Event::HostProblem {
                 problem,

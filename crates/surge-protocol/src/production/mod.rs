@@ -321,7 +321,7 @@ impl Producer {
         let Ok((kind, bytes, product)) = signed.inspect_err(log_error) else {
             return false;
         };
-        let ticket = effects.write_urgently(vec![Record::Signed { kind, slot, bytes }]);
+        let ticket = effects.write(vec![Record::Signed { kind, slot, bytes }]);
         self.unwritten.push_back((ticket, product));
         true
     }
@@ -329,7 +329,7 @@ impl Producer {
     pub fn poll_product(&mut self, effects: &Effects) -> Option<Product> {
         let (_, product) = self
             .unwritten
-            .pop_front_if(|(ticket, _)| *ticket <= effects.written_ticket)?;
+            .pop_front_if(|(ticket, _)| effects.is_signature_durable(*ticket))?;
         Some(product)
     }
 

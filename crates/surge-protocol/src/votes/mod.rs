@@ -76,7 +76,7 @@ pub struct VotePool {
     collectors: BTreeMap<VoteSubject, Collector>,
     certificates: BTreeMap<VoteSubject, Certificate>,
     /// Own votes that are not yet durable, in ticket order.
-    unwritten_votes: VecDeque<(WriteTicket, VoteSubject, Vote)>,
+    unwritten_votes: Vec<(WriteTicket, VoteSubject, Vote)>,
     events: VecDeque<VoteEvent>,
     next_sweep_time: Timestamp,
     counters: Counters,
@@ -91,7 +91,7 @@ impl VotePool {
             expiry_times: BTreeMap::new(),
             collectors: BTreeMap::new(),
             certificates: BTreeMap::new(),
-            unwritten_votes: VecDeque::new(),
+            unwritten_votes: Vec::new(),
             events: VecDeque::new(),
             next_sweep_time: Timestamp::default(),
             counters: Counters::default(),
@@ -167,12 +167,17 @@ impl VotePool {
         else {
             return false;
         };
-        let ticket = effects.write_urgently(vec![Record::Signed {
+        let records = vec![Record::Signed {
             kind: SignedKind::Vote,
             slot: self.config.get_slot(effects.now),
             bytes: codec::encode(&VoteMessage::OwnVote { subject, vote }).into(),
-        }]);
-        self.unwritten_votes.push_back((ticket, subject, vote));
+        }];
+        // A checkpoint vote also attests that the blocks and certificates written earlier are durable.
+        let ticket = match subject {
+            VoteSubject::Checkpoint(_) => effects.write_urgently(records),
+            VoteSubject::EndorserBlock(_) => effects.write(records),
+        };
+        self.unwritten_votes.push((ticket, subject, vote));
         self.counters.cast_votes += 1;
         true
     }
@@ -206,11 +211,10 @@ impl VotePool {
 
     /// Sends the own votes that have become durable.
     pub fn handle_written(&mut self, effects: &mut Effects) {
-        let written_ticket = effects.written_ticket;
-        while let Some((_, subject, vote)) = self
+        let durable_votes = self
             .unwritten_votes
-            .pop_front_if(|(ticket, ..)| *ticket <= written_ticket)
-        {
+            .extract_if(.., |(ticket, ..)| effects.is_signature_durable(*ticket));
+        for (_, subject, vote) in Vec::from_iter(durable_votes) {
             if let Some(collector) = self.collectors.get_mut(&subject) {
                 collector.add_own_vote(effects, &self.peers, vote);
             }

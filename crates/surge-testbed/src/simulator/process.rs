@@ -1,6 +1,6 @@
 //! Runs the node process of a host: delivers its events and carries out its outputs.
 
-use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
+use std::{collections::VecDeque, mem, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use rand::Rng;
@@ -8,7 +8,7 @@ use surge_consensus::Timestamp;
 use surge_ledger::{VerifiedTransaction, verify_transactions};
 use surge_protocol::{
     ClientKey, Event, Job, JobResult, Node, NodeSettings, Notification, Output, Record,
-    StateMachine, SubmissionId, SubmitError, TICK_INTERVAL, WorkerPool,
+    StateMachine, SubmissionId, SubmitError, TICK_INTERVAL, WorkerPool, WriteTicket,
 };
 
 use super::{
@@ -30,6 +30,7 @@ pub enum Task {
     QueueSubmission(SubmissionId, Arc<VerifiedTransaction>),
     StartSyncs(u32),
     FinishSyncs,
+    LogSignature(WriteTicket, Vec<Record>),
 }
 
 /// The threads of `surge node`.
@@ -50,6 +51,8 @@ pub struct Process {
     threads: Threads,
     disk_writer: DiskWriter,
     has_new_signing_record: bool,
+    /// The start and end of the newest sync of the signature log.
+    signature_sync: Range<Timestamp>,
     next_tick_time: Timestamp,
     /// The results of jobs and writes that wait for the state machine.
     results: VecDeque<Event>,
@@ -77,6 +80,7 @@ impl Process {
             cpu,
             disk_writer: DiskWriter::default(),
             has_new_signing_record: false,
+            signature_sync: now..now,
             next_tick_time: now,
             results: VecDeque::new(),
             submissions: VecDeque::new(),
@@ -242,6 +246,12 @@ impl Host<'_> {
                 let duration = self.world.get_sync_duration(self.now, self.index) * sync_count;
                 process.tasks.push(self.now + duration, Task::FinishSyncs);
             }
+            Task::LogSignature(ticket, records) => {
+                process
+                    .results
+                    .push_back(Event::SignaturesLogged(ticket..=ticket));
+                self.persist_records(records);
+            }
             Task::FinishSyncs => {
                 let writes = process.disk_writer.finish_group();
                 process
@@ -330,12 +340,17 @@ impl Host<'_> {
                 ticket,
                 records,
                 is_urgent,
-            } => process.disk_writer.push_write(Write {
-                ticket,
-                records,
-                is_urgent,
-                has_signing_record: mem::take(&mut process.has_new_signing_record),
-            }),
+            } => {
+                if let ([Record::Signed { .. }], false) = (&records[..], is_urgent) {
+                    self.log_signature(process, ticket, records.clone());
+                }
+                process.disk_writer.push_write(Write {
+                    ticket,
+                    records,
+                    is_urgent,
+                    has_signing_record: mem::take(&mut process.has_new_signing_record),
+                });
+            }
             Output::WriteSigningRecord(record) => {
                 self.signing_record = record;
                 process.has_new_signing_record = true;
@@ -344,6 +359,18 @@ impl Host<'_> {
             Output::Restart => process.tasks.push(self.now, Task::Restart),
             Output::Notify(notification) => self.handle_notification(notification),
         }
+    }
+
+    /// Joins the sync that has not started yet, or else queues one.
+    fn log_signature(&self, process: &mut Process, ticket: WriteTicket, records: Vec<Record>) {
+        let sync = &mut process.signature_sync;
+        if sync.start <= self.now {
+            let start_time = self.now.max(sync.end);
+            *sync = start_time..start_time + self.world.get_sync_duration(self.now, self.index);
+        }
+        process
+            .tasks
+            .push(sync.end, Task::LogSignature(ticket, records));
     }
 
     fn handle_notification(&mut self, notification: Notification) {
