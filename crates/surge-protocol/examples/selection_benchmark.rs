@@ -109,7 +109,7 @@ fn time_selection(network: &TestNetwork, mempool: &Mempool, pending: &BranchView
             pending,
             (context.parameters.budget_depth_bytes, u64::MAX),
             &Default::default(),
-            &false.into(),
+            u64::MAX,
         )
         .map(|(data, _)| data);
     Sample {

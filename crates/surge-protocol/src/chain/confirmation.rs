@@ -4,7 +4,9 @@ use std::{collections::VecDeque, sync::Arc};
 
 use surge_consensus::{AppliedBlock, Checkpoint, Height};
 
-use crate::{ChainView, Effects, Job, JobPriority, Record, SnapshotImport, WriteTicket, cost};
+use crate::{
+    ChainView, Effects, Job, JobId, JobPriority, Record, SnapshotImport, WriteTicket, cost,
+};
 
 /// The confirmation of consecutive blocks, while its writes are in progress.
 #[derive(Debug)]
@@ -67,10 +69,12 @@ impl Confirmation {
     }
 
     /// Starts to merge the ledger layers of the confirmed blocks, and returns the newest block.
-    pub fn finish(self, effects: &mut Effects) -> Arc<AppliedBlock> {
-        let cost = cost::APPLY_TRANSACTION * self.transaction_count as u32;
+    /// That supersedes `flatten_job`, the merge of the previous confirmation.
+    pub fn finish(self, effects: &mut Effects, flatten_job: &mut JobId) -> Arc<AppliedBlock> {
+        let cost = cost::COMMIT_TRANSACTION * self.transaction_count as u32;
         let ledger = self.newest_block.ledger.clone();
-        effects.spawn(Job::new(
+        effects.jobs.cancel_job(*flatten_job);
+        *flatten_job = effects.spawn(Job::new(
             "flatten_ledger",
             JobPriority::History,
             cost,

@@ -118,6 +118,10 @@ impl Chain {
                     slot: header.slot,
                     priority,
                 });
+                if let Some(job) = endorsement.find_validation_job(&commit.announcement) {
+                    effects.jobs.raise_priority(job, JobPriority::Committed);
+                    continue;
+                }
                 match diffusion.get_endorser_block(&eb) {
                     EbStatus::Complete { data, .. } => inputs.push((EbInput::Data(data), false)),
                     EbStatus::WriteSet(write_set) => {

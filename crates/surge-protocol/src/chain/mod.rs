@@ -37,7 +37,7 @@ use self::{
     header_sync::HeaderSync, tree::BlockTree,
 };
 use crate::{
-    ChainPoint, ChainView, Effects, PeerId, Priority, RecoveredState,
+    ChainPoint, ChainView, Effects, JobId, PeerId, Priority, RecoveredState,
     diffusion::{Demand, Diffusion},
     endorsement::Endorsement,
 };
@@ -105,6 +105,7 @@ pub(crate) struct Chain {
     /// The nominee, while the selected chain omits it.
     missing_nominee: Option<BlockHash>,
     confirmation: Option<Confirmation>,
+    flatten_job: JobId,
     next_prune_time: Timestamp,
     is_dirty: bool,
     events: VecDeque<ChainEvent>,
@@ -138,6 +139,7 @@ impl Chain {
             required_blocks,
             missing_nominee: None,
             confirmation: None,
+            flatten_job: JobId::default(),
             next_prune_time: now,
             is_dirty: true,
             events: VecDeque::new(),
@@ -273,7 +275,8 @@ impl Chain {
             .confirmation
             .take_if(|confirmation| confirmation.continue_writes(effects))
         {
-            self.tree.advance_root(confirmation.finish(effects));
+            self.tree
+                .advance_root(confirmation.finish(effects, &mut self.flatten_job));
             self.select_chain(effects);
         }
     }

@@ -9,7 +9,7 @@ use surge_consensus::{
 use surge_ledger::Slot;
 
 use super::{traffic::LinkQueue, voting::VoteState};
-use crate::{ChainView, WriteTicket};
+use crate::{ChainView, JobId, WriteTicket};
 
 /// How long after the vote deadline a producer still expects a certificate.
 const QUORUM_GRACE_PERIOD: Duration = Duration::from_secs(2);
@@ -45,6 +45,8 @@ pub(super) struct PendingEb {
     /// `None` for the announcement in the anchor's header.
     pub follow_up: Option<FollowUp>,
     pub validation: Validation,
+    /// The job of the newest [`Validation::Running`].
+    pub validation_job: JobId,
     /// The EB's data is on disk once this is written. `None` while the node lacks bundles.
     pub data_ticket: Option<WriteTicket>,
     /// The ranking block whose own transactions spend an input of the EB.
@@ -81,6 +83,7 @@ impl PendingEb {
             time: config.get_slot_start(slot),
             follow_up,
             validation: Validation::Waiting,
+            validation_job: JobId::default(),
             data_ticket: None,
             conflicting_block: None,
             certificate: None,

@@ -60,7 +60,8 @@ pub(crate) enum EndorsementEvent {
         expires: Timestamp,
         route: Option<Route>,
     },
-    Validated,
+    /// A validation has finished, whatever its verdict, or was cancelled.
+    ValidationEnded,
     SegmentMismatch(WriteSetSegment),
     /// The announcement meets every voting condition.
     Vote(AnnouncementId),

@@ -3,7 +3,7 @@
 use std::{mem, sync::Arc, time::Duration};
 
 use surge_consensus::{
-    AnnouncementId, ChainRule, EbData, EbError, EbWriteSet, Header, ValidatedEb,
+    Announcement, AnnouncementId, ChainRule, EbData, EbError, EbWriteSet, Header, ValidatedEb,
     validate_endorser_block,
 };
 use surge_ledger::{Coin, LedgerState};
@@ -14,7 +14,7 @@ use super::{
     voting::{Abstention, VoteState, check_content},
 };
 use crate::{
-    ChainView, Effects, Job, JobPriority, Notification, Priority, cost,
+    ChainView, Effects, Job, JobId, JobPriority, Notification, Priority, cost,
     diffusion::{Diffusion, EbDemand, EbStatus},
 };
 
@@ -46,6 +46,10 @@ impl Endorsement {
         let mut started = Vec::new();
         for entry in self.graph.entries.values() {
             let Some(ancestors) = self.collect_needed_ancestors(effects, entry) else {
+                if effects.jobs.cancel_job(entry.validation_job) {
+                    started.push((entry.id, Validation::Waiting, None, entry.validation_job));
+                    self.events.push_back(EndorsementEvent::ValidationEnded);
+                }
                 continue;
             };
             let eb = entry.announcement.proposal.eb;
@@ -63,6 +67,10 @@ impl Endorsement {
                 slot: entry.slot,
                 priority,
             });
+            let job_priority = priority.min(Priority::Uncertified).into();
+            effects
+                .jobs
+                .raise_priority(entry.validation_job, job_priority);
             // The unexecuted blocks may commit this EB, and their execution then applies it.
             if !is_tip_executed
                 || !matches!(entry.validation, Validation::Waiting)
@@ -86,20 +94,27 @@ impl Endorsement {
                 EbStatus::Invalid(reason) => {
                     tracing::warn!(id = %entry.id, reason, "rejected an invalid EB");
                     self.invalid_count += 1;
-                    started.push((entry.id, Validation::Invalid, entry.data_ticket));
+                    started.push((
+                        entry.id,
+                        Validation::Invalid,
+                        entry.data_ticket,
+                        entry.validation_job,
+                    ));
                     self.is_dirty = true;
                     continue;
                 }
             };
             if let Some(job) = job {
-                effects.spawn(job);
+                let job_id = effects.spawn(job);
+                effects.jobs.raise_priority(job_id, job_priority);
                 let view = self.view.clone();
-                started.push((entry.id, Validation::Running { data, view }, ticket));
+                started.push((entry.id, Validation::Running { data, view }, ticket, job_id));
             }
         }
-        for (id, validation, ticket) in started {
+        for (id, validation, ticket, job_id) in started {
             if let Some(entry) = self.graph.entries.get_mut(&id) {
                 (entry.validation, entry.data_ticket) = (validation, ticket);
+                entry.validation_job = job_id;
             }
         }
         for entry in self.graph.entries.values_mut() {
@@ -108,6 +123,14 @@ impl Endorsement {
         }
         demand.sort_by_key(|item| (item.priority, item.slot));
         demand
+    }
+
+    /// Returns the job that is validating exactly this announcement.
+    pub fn find_validation_job(&self, announcement: &Announcement) -> Option<JobId> {
+        let entry = self.graph.entries.get(&announcement.id())?;
+        (entry.announcement == *announcement
+            && matches!(entry.validation, Validation::Running { .. }))
+        .then_some(entry.validation_job)
     }
 
     pub fn handle_job_result(&mut self, effects: &mut Effects, result: EndorsementJobResult) {
@@ -127,6 +150,7 @@ impl Endorsement {
         id: AnnouncementId,
         result: Result<Arc<ValidatedEb>, Box<EbError>>,
     ) {
+        self.events.push_back(EndorsementEvent::ValidationEnded);
         let entry = self.graph.entries.get_mut(&id);
         let Some(entry) =
             entry.filter(|entry| matches!(entry.validation, Validation::Running { .. }))
@@ -164,7 +188,6 @@ impl Endorsement {
                     id,
                     transaction_count,
                 });
-                self.events.push_back(EndorsementEvent::Validated);
             }
             (Err(ref error), _) if let Some(segment) = error.get_mismatched_segment() => {
                 entry.validation = Validation::Waiting;

@@ -136,13 +136,20 @@ impl JobScheduler {
 
     /// Returns the age of the oldest queued job of `priority` or a higher one.
     pub fn get_delay(&self, now: Timestamp, priority: JobPriority) -> Duration {
-        self.measure_backlog(now, priority).0
+        let queues = self.queues[..=priority as usize].iter();
+        let delays = queues.map(|queue| queue.measure_backlog(now, |_| true).0);
+        delays.max().unwrap_or_default()
     }
 
-    /// Returns whether a new job of `priority` would wait for seconds.
+    /// Returns whether a new job of `priority` would wait for seconds for a worker of its pool.
     pub fn is_backlogged(&self, now: Timestamp, priority: JobPriority) -> bool {
-        let (delay, cost) = self.measure_backlog(now, priority);
-        delay.max(cost) >= MAX_BACKLOG
+        let queues = self.queues[..=priority as usize]
+            .iter()
+            .zip(JobPriority::VARIANTS);
+        queues
+            .filter(|(_, other)| other.get_pool() == priority.get_pool())
+            .map(|(queue, _)| queue.measure_backlog(now, |_| true))
+            .any(|(delay, cost)| delay.max(cost) >= MAX_BACKLOG)
     }
 
     /// Returns whether a new job of `source` would wait for seconds behind its earlier ones.
@@ -226,15 +233,6 @@ impl JobScheduler {
     fn find_next_job(&self, priority: JobPriority) -> Option<&Job> {
         self.queues[priority as usize]
             .find_next_job(|id, job| id <= self.last_released_id || !job.is_verification())
-    }
-
-    fn measure_backlog(&self, now: Timestamp, priority: JobPriority) -> (Duration, Duration) {
-        let queues = self.queues[..=priority as usize].iter();
-        queues
-            .map(|queue| queue.measure_backlog(now, |_| true))
-            .fold(Default::default(), |total, (age, cost)| {
-                (total.0.max(age), total.1 + cost)
-            })
     }
 
     fn insert_job(&mut self, id: JobId, job: Job) {

@@ -187,7 +187,6 @@ impl Node {
         if let Some(keys) = &mut self.pool_keys {
             let sources = Sources {
                 chain: &self.chain,
-                may_sign,
                 endorsement: &self.endorsement,
                 mempool: &self.mempool,
             };
@@ -259,14 +258,13 @@ impl Node {
     }
 
     fn handle_job_result(&mut self, result: JobResult) {
-        let (may_sign, effects) = (self.effects.readiness.may_sign(), &mut self.effects);
+        let effects = &mut self.effects;
         match result {
             JobResult::Chain(result) => self.chain.handle_job_result(effects, result),
             JobResult::Endorsement(result) => self.endorsement.handle_job_result(effects, result),
             JobResult::Production(result) => {
                 let sources = Sources {
                     chain: &self.chain,
-                    may_sign,
                     endorsement: &self.endorsement,
                     mempool: &self.mempool,
                 };

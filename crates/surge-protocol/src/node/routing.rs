@@ -212,7 +212,7 @@ impl Node {
                     self.votes.set_route(&subject, route);
                 }
             }
-            EndorsementEvent::Validated => self.chain.handle_data_progress(),
+            EndorsementEvent::ValidationEnded => self.chain.handle_data_progress(),
             EndorsementEvent::SegmentMismatch(segment) => {
                 self.diffusion.reject_segment(effects, &segment)
             }

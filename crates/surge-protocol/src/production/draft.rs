@@ -1,6 +1,6 @@
 //! Selects the content of a block or follow-up. Runs as a job, on snapshots.
 
-use std::sync::{Arc, atomic::AtomicBool};
+use std::{sync::Arc, time::Duration};
 
 use surge_consensus::{
     Announcement, AnnouncementId, AppliedBlock, BlockBody, ChainConfig, ChainRule, EbData,
@@ -38,7 +38,8 @@ pub(super) struct Drafter {
     pub tip: Arc<AppliedBlock>,
     pub slot: Slot,
     pub mempool: MempoolSnapshot,
-    pub is_stopped: Arc<AtomicBool>,
+    /// The work after which the selection of an EB ends.
+    pub max_selection_cost: Duration,
 }
 
 impl Drafter {
@@ -168,7 +169,7 @@ impl Drafter {
             &pending,
             (plan.available_bytes, plan.work_level.unwrap_or(Work::MAX)),
             &paid,
-            &self.is_stopped,
+            self.max_selection_cost.as_nanos() as Work,
         )?;
         let charge =
             budget::compute_charge(&context.parameters, &data, |hash| paid.contains(hash)).ok()?;

@@ -60,7 +60,6 @@ pub(crate) struct Sources<'a> {
     pub chain: &'a Chain,
     pub endorsement: &'a Endorsement,
     pub mempool: &'a Mempool,
-    pub may_sign: bool,
 }
 
 #[derive(Debug)]
@@ -126,10 +125,9 @@ impl Producer {
             .max(current_slot.saturating_sub(self.config.consensus.delta_slots));
         while self.checked_slot < self.config.get_slot(horizon) {
             self.checked_slot += 1;
-            let slot = self.checked_slot;
-            let task = self.start_block(effects, sources, keys, slot);
-            self.tasks
-                .extend(task.map(|task| (slot, (task, horizon + limits.draft_timeout))));
+            let (slot, deadline) = (self.checked_slot, horizon + limits.draft_timeout);
+            let task = self.start_block(effects, sources, keys, slot, deadline);
+            self.tasks.extend(task.map(|task| (slot, (task, deadline))));
         }
         let lead = get_announcement_margin(&self.config) * self.announces_early.into();
         self.checked_follow_up_slot = self
@@ -173,12 +171,21 @@ impl Producer {
 
     fn advance_tasks(&mut self, effects: &mut Effects, sources: Sources, keys: &mut PoolKeys) {
         for (slot, (task, deadline)) in mem::take(&mut self.tasks) {
+            let job_ids = task.job_ids.clone();
             let remaining = match task.draft {
                 Some(Draft::Block { .. }) => {
                     self.advance_block(effects, sources, keys, slot, task, deadline)
                 }
                 _ => self.advance_follow_up(effects, sources, keys, slot, task, deadline),
             };
+            if remaining
+                .as_ref()
+                .is_none_or(|task| task.job_ids != job_ids)
+            {
+                for id in job_ids {
+                    effects.jobs.cancel_job(id);
+                }
+            }
             self.tasks
                 .extend(remaining.map(|task| (slot, (task, deadline))));
         }
@@ -212,14 +219,13 @@ impl Producer {
         if is_tip_earlier
             && (task.parent_hash != tip.hash || task.lacks_parent_state && is_executed)
         {
-            task = self.start_block(effects, sources, keys, slot)?;
+            task = self.start_block(effects, sources, keys, slot, deadline)?;
         }
-        task.limit_selection(now, deadline);
         let (last_height, adoption_deadline) = self.last_block;
         let awaits_own_block = tip.height < last_height && now < adoption_deadline;
         let awaits_draft =
             (task.lacks_parent_state || task.running_job_count > 0) && now < deadline;
-        if now < slot_start || !sources.may_sign || awaits_own_block || awaits_draft {
+        if now < slot_start || !effects.readiness.may_sign() || awaits_own_block || awaits_draft {
             return Some(task);
         }
         self.lag_empty_count += u64::from(task.lacks_parent_state);
@@ -251,21 +257,22 @@ impl Producer {
         mut task: Task,
         due_time: Timestamp,
     ) -> Option<Task> {
-        let slot_start = self.config.get_slot_start(slot);
-        // An announcement that reaches the voters late fails, and so do its descendants.
-        let deadline = slot_start + get_announcement_margin(&self.config);
-        if !sources.may_sign
-            || effects.now > deadline
+        if !effects.readiness.may_sign()
+            || effects.now > self.get_follow_up_deadline(slot)
             || task.parent_hash != sources.chain.get_adopted_point().hash
         {
             return None;
         }
-        task.limit_selection(effects.now, deadline);
         if effects.now < due_time || task.running_job_count > 0 {
             return Some(task);
         }
         self.sign_draft(effects, keys, slot, task.draft.take()?, false);
         None
+    }
+
+    /// An announcement that reaches the voters late fails, and so do its descendants.
+    fn get_follow_up_deadline(&self, slot: Slot) -> Timestamp {
+        self.config.get_slot_start(slot) + get_announcement_margin(&self.config)
     }
 
     /// Signs and stores `draft`. Returns whether the KES key could sign it.

@@ -1,12 +1,6 @@
 //! Starts the drafts of one slot: checks leadership, plans the content and spawns the selection.
 
-#[cfg(test)]
-mod tests;
-
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering},
-};
+use std::sync::Arc;
 
 use surge_consensus::{
     BlockBody, BlockHash, ChainRule, EpochContext, HeaderDraft, PoolKeys, Timestamp,
@@ -15,7 +9,7 @@ use surge_consensus::{
 use surge_ledger::Slot;
 
 use super::{Draft, Producer, ProductionJobResult, Sources, draft::Drafter};
-use crate::{Effects, Job, JobPriority, cost};
+use crate::{Effects, Job, JobId, JobPriority, cost};
 
 /// Size of the smallest common transaction, for estimating the time to fill a body.
 const SMALL_TRANSACTION_BYTES: u64 = 200;
@@ -33,14 +27,8 @@ pub(super) struct Task {
     pub running_job_count: usize,
     /// Whether the parent is not executed, so that no job has started.
     pub lacks_parent_state: bool,
-    /// Makes the selection of an EB end with what it has.
-    is_stopped: Arc<AtomicBool>,
-}
-
-impl Drop for Task {
-    fn drop(&mut self) {
-        self.is_stopped.store(true, Ordering::Relaxed);
-    }
+    /// Cancelled when the task ends.
+    pub job_ids: Vec<JobId>,
 }
 
 impl Task {
@@ -52,15 +40,7 @@ impl Task {
             draft: None,
             running_job_count: 0,
             lacks_parent_state: !sources.chain.is_tip_executed(),
-            is_stopped: Arc::default(),
-        }
-    }
-
-    /// Stops selection after two thirds of the time to `deadline`; hashing the result takes the rest.
-    /// A slow producer thus announces a smaller EB instead of none.
-    pub fn limit_selection(&self, now: Timestamp, deadline: Timestamp) {
-        if now.duration_since(self.start_time) >= 2 * deadline.duration_since(now) {
-            self.is_stopped.store(true, Ordering::Relaxed);
+            job_ids: Vec::new(),
         }
     }
 
@@ -74,16 +54,18 @@ impl Task {
     ) {
         let count = drafter.mempool.estimate_transaction_count();
         let cost = cost::SELECT_TRANSACTION * count.min(max_count) as u32;
+        let cost = cost.min(drafter.max_selection_cost);
         let (parent_hash, task_start_time) = (self.parent_hash, self.start_time);
         self.running_job_count += 1;
-        effects.spawn(Job::new("draft", priority, cost, move |_| {
-            ProductionJobResult {
-                slot: drafter.slot,
-                task_start_time,
-                parent_hash,
-                draft: create_draft(&drafter).map(Box::new),
-            }
-        }));
+        self.job_ids
+            .push(effects.spawn(Job::new("draft", priority, cost, move |_| {
+                ProductionJobResult {
+                    slot: drafter.slot,
+                    task_start_time,
+                    parent_hash,
+                    draft: create_draft(&drafter).map(Box::new),
+                }
+            })));
     }
 }
 
@@ -95,6 +77,7 @@ impl Producer {
         sources: Sources,
         keys: &PoolKeys,
         slot: Slot,
+        deadline: Timestamp,
     ) -> Option<Task> {
         let Sources {
             chain, endorsement, ..
@@ -129,7 +112,7 @@ impl Producer {
 
         let plan = endorsement.plan_block(effects.now, &context.parameters, slot);
         let body_count = (context.parameters.max_body_bytes / SMALL_TRANSACTION_BYTES) as usize;
-        let drafter = self.create_drafter(&task, sources, context, slot);
+        let drafter = self.create_drafter(effects, sources, context, slot, deadline);
         task.draft = Some(drafter.draft_commits(&plan, leader_proof.clone()));
         let Some(announcement) = &plan.announcement else {
             return Some(task);
@@ -176,7 +159,8 @@ impl Producer {
             sources
                 .endorsement
                 .plan_follow_up(effects.now, &context.parameters, slot, index)?;
-        let drafter = self.create_drafter(&task, sources, context, slot);
+        let deadline = self.get_follow_up_deadline(slot);
+        let drafter = self.create_drafter(effects, sources, context, slot, deadline);
         task.spawn_job(effects, drafter, EB_SELECTION, move |drafter| {
             drafter.draft_follow_up(plan, index)
         });
@@ -185,18 +169,21 @@ impl Producer {
 
     fn create_drafter(
         &self,
-        task: &Task,
+        effects: &Effects,
         sources: Sources,
         context: Arc<EpochContext>,
         slot: Slot,
+        deadline: Timestamp,
     ) -> Drafter {
+        // Hashing the result takes the last third. A slow producer announces a smaller EB instead of none.
+        let selection_time = deadline.duration_since(effects.now) * 2 / 3;
         Drafter {
             config: self.config.clone(),
             context,
             tip: sources.chain.view().tip().clone(),
             slot,
             mempool: sources.mempool.get_snapshot(),
-            is_stopped: task.is_stopped.clone(),
+            max_selection_cost: effects.jobs.get_affordable_cost(selection_time),
         }
     }
 }

@@ -438,7 +438,7 @@ impl TestNode {
             &self.branch,
             (available_bytes, u64::MAX),
             &Default::default(),
-            &false.into(),
+            u64::MAX,
         )?;
         validate_endorser_block(
             config,

@@ -198,7 +198,7 @@ fn forging_reads_no_more_transactions_from_a_larger_mempool() {
                 pending,
                 (u64::MAX, u64::MAX),
                 &Default::default(),
-                &false.into(),
+                u64::MAX,
             )
             .map(|(data, _)| data);
         assert_eq!(data.unwrap().manifest.count_transactions(), max_count);
@@ -220,7 +220,7 @@ fn a_stopped_selection_reads_no_further_bundle() {
         &node.branch,
         (u64::MAX, u64::MAX),
         &Default::default(),
-        &true.into(),
+        0,
     );
     assert!(selected.is_none());
     assert_eq!(snapshot.read_count(), 0);

@@ -1,10 +1,6 @@
 //! Builds an EB's manifest: urgent bundles by fee, then the others in order of arrival.
 
-use std::{
-    cmp::Reverse,
-    collections::BTreeSet,
-    sync::atomic::{AtomicBool, Ordering},
-};
+use std::{cmp::Reverse, collections::BTreeSet};
 
 use foldhash::HashSet;
 use surge_consensus::{
@@ -30,7 +26,7 @@ const MAX_FIRST_ENTRY_BYTES: u64 = MAX_ENTRY_BYTES + 48;
 impl MempoolSnapshot {
     /// Returns an EB that is valid on `pending.ledger` and is within both budgets, with its
     /// work, or `None` if it would be empty. The bundles in `paid` are free. Once
-    /// `is_stopped` is set, no further bundle is added.
+    /// the selected work reaches `max_selection_work`, no further bundle is added.
     #[allow(clippy::too_many_arguments, reason = "the limits are independent")]
     pub fn select_endorser_block(
         &self,
@@ -40,7 +36,7 @@ impl MempoolSnapshot {
         pending: &BranchView,
         (available_bytes, available_work): (u64, Work),
         paid: &HashSet<BundleHash>,
-        is_stopped: &AtomicBool,
+        max_selection_work: Work,
     ) -> Option<(EbData, Work)> {
         let mut candidates = self.collect_unselected(pending);
         candidates.retain_mut(|candidate| {
@@ -67,7 +63,7 @@ impl MempoolSnapshot {
             remaining_script_work: self.limits.max_eb_script_work,
         };
         for index in 0..candidates.len() {
-            if builder.is_full() || is_stopped.load(Ordering::Relaxed) {
+            if builder.is_full() || builder.selector.get_selected_work() >= max_selection_work {
                 break;
             }
             builder.add_candidate(index);
