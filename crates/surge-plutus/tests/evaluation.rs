@@ -235,3 +235,23 @@ fn writing_bits_pays_for_each_index() {
     });
     assert_eq!(many_steps - few_steps, 100 * 18_848);
 }
+
+#[test]
+fn builtins_that_work_in_blocks_handle_every_length() {
+    for length in 0..=130 {
+        let bytes = vec![0xa7; length];
+        let call_builtin =
+            |builtin| Expression::call_builtin(builtin, [Expression::from_bytes(&bytes)]);
+        let (digest, _) = evaluate_term(Language::V3, &call_builtin(Sha2_256));
+        assert_eq!(digest.unwrap(), cryptoxide::hashing::sha256(&bytes));
+        let counts = [
+            call_builtin(CountSetBits),
+            Expression::from_integer(5 * length),
+        ];
+        let (is_equal, _) = evaluate_term(
+            Language::V3,
+            &Expression::call_builtin(EqualsInteger, counts),
+        );
+        assert_eq!(is_equal, Ok(vec![1]));
+    }
+}

@@ -7,6 +7,7 @@ mod integers;
 mod signatures;
 
 use cryptoxide::hashing;
+use sha2::{Digest, Sha256};
 use surge_crypto::{Hash28, Hash32};
 
 use self::bls::{G1, G2};
@@ -103,7 +104,7 @@ pub(crate) fn call_builtin<'a>(
         CountSetBits => create_integer(bitwise::count_set_bits(x.to_bytes()?)),
         FindFirstSetBit => create_integer(bitwise::find_first_set_bit(x.to_bytes()?)),
 
-        Sha2_256 => arena.copy_bytes(&hashing::sha256(x.to_bytes()?)),
+        Sha2_256 => arena.copy_bytes(&Sha256::digest(x.to_bytes()?)),
         Sha3_256 => arena.copy_bytes(&hashing::sha3_256(x.to_bytes()?)),
         Keccak256 => arena.copy_bytes(&hashing::keccak256(x.to_bytes()?)),
         Ripemd160 => arena.copy_bytes(&hashing::ripemd160(x.to_bytes()?)),
