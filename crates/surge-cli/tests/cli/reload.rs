@@ -14,7 +14,12 @@ fn reload_names_what_it_has_not_applied_until_the_next_reload() {
     let endpoints = allocate_loopback_endpoints([0].into_iter()).unwrap();
     let address = endpoints[0].address;
     workspace.run("pool create --dir pool", 0);
-    workspace.run("genesis --pool pool/pool.json=1000000000", 0);
+    let output = workspace.run("key create --payment-key faucet.skey", 0);
+    let faucet_address = output.lines().last().unwrap();
+    workspace.run(
+        &format!("genesis --pool pool/pool.json=1000000000 --fund {faucet_address}=1000000000"),
+        0,
+    );
     workspace.run(&format!("config --dir pool --genesis genesis.json --listen-address {address} --api-address {address}"), 0);
     let arguments = format!(
         "node --config pool/config.toml --parent-pid {}",
@@ -37,8 +42,16 @@ fn reload_names_what_it_has_not_applied_until_the_next_reload() {
     let read_file = |name| fs::read_to_string(workspace.get_path(name)).unwrap();
     let (config_file, keys_file) = ("pool/config.toml", "pool/keys.json");
     let config = read_file(config_file).replace("link_mbit_s = 10.0", "link_mbit_s = 5.0");
-    let mut future_keys = workspace.read_json(keys_file);
-    future_keys["pool"]["operational_certificate"]["start_period"] = 5.into();
+    // With shorter KES periods, the command certifies one that the real chain has not reached.
+    let (keys, mut genesis) = (read_file(keys_file), workspace.read_json("genesis.json"));
+    genesis["consensus"]["kes_period_slots"] = 1.into();
+    workspace.write_file("short-periods.json", &genesis.to_string());
+    wait_until("the certificate is for a later period", || {
+        workspace.run("pool rotate-kes --dir pool --genesis short-periods.json", 0);
+        workspace.read_json(keys_file)["pool"]["operational_certificate"]["start_period"] != 0
+    });
+    let future_keys = read_file(keys_file);
+    workspace.write_file(keys_file, &keys);
     for (name, contents, expected) in [
         (
             config_file,
@@ -50,7 +63,7 @@ fn reload_names_what_it_has_not_applied_until_the_next_reload() {
             format!("unknown_key = 1\n{config}"),
             "reload_failed",
         ),
-        (keys_file, future_keys.to_string(), "certificate_not_loaded"),
+        (keys_file, future_keys, "certificate_not_loaded"),
     ] {
         for (contents, expected) in [(contents, expected), (read_file(name), "[]")] {
             workspace.write_file(name, &contents);

@@ -145,6 +145,7 @@ fn votes_with_and_without_the_nominee_are_evidence_together_and_reveal_a_cool_do
         });
         let blocks = harness.create_fork(&harness.get_tip(), 5);
         harness.announce_tip(&blocks[4]);
+        certify_last_vote(&mut harness);
         let link = CheckpointLink {
             nominee: None,
             ..certify_last_vote(&mut harness)
