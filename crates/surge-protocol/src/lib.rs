@@ -31,7 +31,6 @@ mod config;
 mod effects;
 mod event;
 mod health;
-mod history_gap;
 mod jobs;
 mod message;
 mod metric;
@@ -49,7 +48,6 @@ pub use event::{
     ClientKey, Event, Output, PeerId, PeerInfo, StateMachine, SubmissionId, SubmitError,
     TICK_INTERVAL,
 };
-pub use history_gap::{BlockData, HistoryGap, SnapshotImport};
 pub use jobs::{
     Job, JobContext, JobId, JobPriority, JobResult, JobScheduler, JobSource, WorkerPool, cost,
 };
@@ -60,9 +58,9 @@ pub use node::{Node, SUSPENSION_THRESHOLD};
 pub use notification::Notification;
 pub use problem::{HistorySource, IsolationCause, Problem, StallCause};
 pub use store::{
-    Admission, AdmissionStatus, ConfirmedBlock, ConfirmedEb, Expiry, NO_EXPIRY_SLOT, Object,
-    ObjectKey, Record, RecoveredState, SignedKind, Store, TransactionLocation, WriteTicket,
-    get_sync_interval,
+    Admission, AdmissionStatus, BlockData, ConfirmedBlock, ConfirmedEb, Expiry, HistoryGap,
+    NO_EXPIRY_SLOT, Object, ObjectKey, Record, RecoveredState, SignedKind, SnapshotImport, Store,
+    TransactionLocation, WriteTicket, get_sync_interval,
 };
 pub use sync::readiness::Readiness;
 pub use view::{BranchView, ChainPoint, ChainView};

@@ -1,5 +1,7 @@
 //! What the state machine writes to disk, and how jobs read it back.
 
+mod history_gap;
+
 use std::{collections::BTreeMap, net::SocketAddr, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
@@ -11,7 +13,7 @@ use surge_consensus::{
 use surge_crypto::Hash32;
 use surge_ledger::{Coin, Slot, TransactionId, restore_transaction};
 
-use crate::{BlockData, HistoryGap, SnapshotImport};
+pub use self::history_gap::{BlockData, HistoryGap, SnapshotImport};
 
 /// Most transactions that one write indexes, which takes about 20 ms.
 const CONFIRM_STEP_TRANSACTION_COUNT: usize = 4_096;

@@ -9,7 +9,7 @@ use surge_consensus::{
 };
 use surge_ledger::{LedgerState, Slot, TransactionId, VerifiedTransaction, restore_transaction};
 
-use crate::{Admission, AdmissionStatus, ConfirmedBlock, ConfirmedEb};
+use super::{Admission, AdmissionStatus, ConfirmedBlock, ConfirmedEb};
 
 /// The snapshot blocks whose transactions the store has not indexed yet.
 ///
