@@ -83,11 +83,11 @@ impl<'a> DiskWriter<'a> {
             let deadline = self.get_sync_deadline().unwrap_or(next_space_check);
             match requests.recv_timeout(deadline.saturating_duration_since(Instant::now())) {
                 Ok(first) => {
-                    let queued: Vec<_> = requests.try_iter().collect();
-                    [first]
+                    let mut queued =
+                        Vec::from_iter([first].into_iter().chain(requests.try_iter()).flatten());
+                    merge_signing_records(&mut queued);
+                    queued
                         .into_iter()
-                        .chain(queued)
-                        .flatten()
                         .try_for_each(|request| self.write_records(request))?;
                 }
                 Err(RecvTimeoutError::Timeout) => {}
@@ -186,5 +186,17 @@ impl<'a> DiskWriter<'a> {
         } else {
             tracing::info!("the disk has space again; admission has resumed");
         }
+    }
+}
+
+/// Lets the first request with a signing record write the newest one, and the others none. Each
+/// takes two syncs, so a slow disk would otherwise fall further behind.
+fn merge_signing_records(requests: &mut [WriteRequest]) {
+    let records = requests
+        .iter_mut()
+        .map(|request| &mut request.signing_record);
+    let mut records = records.filter(|record| record.is_some());
+    if let Some(first) = records.next() {
+        records.for_each(|later| *first = later.take());
     }
 }

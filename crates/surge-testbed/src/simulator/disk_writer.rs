@@ -50,11 +50,7 @@ impl DiskWriter {
         self.last_start_time = now;
         let mut records = self.writes.iter().flat_map(|write| &write.records);
         let cpu_time = records.clone().map(cost::estimate_write_cost).sum();
-        let signing_record_count = self
-            .writes
-            .iter()
-            .filter(|write| write.has_signing_record)
-            .count();
+        let has_signing_record = self.writes.iter().any(|write| write.has_signing_record);
         let is_replicated = |record: &Record| {
             matches!(
                 record,
@@ -67,7 +63,9 @@ impl DiskWriter {
         Group {
             cpu_time,
             // Replacing a file syncs it and its directory.
-            sync_count: 1 + u32::from(records.any(is_replicated)) + 2 * signing_record_count as u32,
+            sync_count: 1
+                + u32::from(records.any(is_replicated))
+                + 2 * u32::from(has_signing_record),
         }
     }
 
