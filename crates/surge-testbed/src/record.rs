@@ -180,6 +180,18 @@ pub enum Answer {
     Unrecorded,
 }
 
+impl Answer {
+    pub fn from_status_code(status_code: u16) -> Self {
+        match status_code {
+            200 => Self::Admitted,
+            400 | 413 => Self::Invalid,
+            425 | 429 => Self::Overloaded,
+            503 => Self::Unavailable,
+            _ => Self::NoResponse,
+        }
+    }
+}
+
 /// The position of a transaction on a chain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Position {

@@ -94,7 +94,7 @@ pub struct Chain<'a> {
     pub state: &'a ApiState,
     pub view: Arc<ChainView>,
     pub branch: Arc<BranchView>,
-    readiness: surge_protocol::Readiness,
+    pub readiness: surge_protocol::Readiness,
     /// Taken after `view`, so it has every block up to `view.confirmed`. Any later block that it
     /// has counts as absent, because its confirmation may not be durable.
     pub store: Reader,

@@ -39,6 +39,7 @@ mod transaction_status;
 mod v1;
 
 pub use config::{ApiConfig, ApiToken, RateLimit, Secret};
+pub use error::ApiError;
 pub use server::serve;
 pub use state::ApiState;
 pub use submit::Submission;

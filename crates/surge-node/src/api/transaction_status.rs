@@ -18,16 +18,10 @@ impl Chain<'_> {
             || self.locate_confirmed(id),
             || Ok(self.store.get_admission(id)?),
         )?;
-        Ok(match state {
-            TransactionState::Unknown
-                if self.require_evidence().is_ok() && self.is_pending_elsewhere(id) =>
-            {
+        Ok(match state.restrict_to(&self.readiness) {
+            TransactionState::Unknown if self.is_pending_elsewhere(id) => {
                 TransactionStatus::Pending
             }
-            TransactionState::Unknown
-            | TransactionState::Expired(Expiry {
-                is_final: false, ..
-            }) if self.require_evidence().is_err() => TransactionStatus::Unavailable,
             TransactionState::Unknown => TransactionStatus::Unknown,
             TransactionState::Unavailable => TransactionStatus::Unavailable,
             TransactionState::Pending => TransactionStatus::Pending,

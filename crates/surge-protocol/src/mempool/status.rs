@@ -14,7 +14,7 @@ use super::{
     pending::PendingChange,
 };
 use crate::{
-    Admission, AdmissionStatus, ChainView, Effects, Expiry, HistoryGap, Notification,
+    Admission, AdmissionStatus, ChainView, Effects, Expiry, HistoryGap, Notification, Readiness,
     TransactionLocation,
 };
 
@@ -29,6 +29,19 @@ pub enum TransactionState {
     Included(TransactionLocation),
     Confirmed(TransactionLocation),
     Expired(Expiry),
+}
+
+impl TransactionState {
+    /// Withholds a state that claims absence from the chain, unless `readiness` permits that claim.
+    pub fn restrict_to(self, readiness: &Readiness) -> Self {
+        match self {
+            Self::Unknown
+            | Self::Expired(Expiry {
+                is_final: false, ..
+            }) if !readiness.may_report_absence() => Self::Unavailable,
+            state => state,
+        }
+    }
 }
 
 /// Returns the status of transaction `id`. `gap` and the two lookups read a store that has every

@@ -168,13 +168,7 @@ impl NodeApi {
         let answers = status_codes
             .unwrap_or_default()
             .into_iter()
-            .map(|code| match code {
-                200 => Answer::Admitted,
-                400 | 413 => Answer::Invalid,
-                425 | 429 => Answer::Overloaded,
-                503 => Answer::Unavailable,
-                _ => Answer::NoResponse,
-            });
+            .map(Answer::from_status_code);
         answers
             .chain(std::iter::repeat(Answer::NoResponse))
             .take(transactions.len())

@@ -10,7 +10,7 @@ use surge_consensus::{AppliedBlock, BlockHash, Timestamp};
 use surge_ledger::TransactionId;
 use surge_node::api::cursor::{Cursor, CursorSource, CursorStep};
 use surge_protocol::{
-    ChainView, Expiry, Store, SubmissionId, TransactionLocation,
+    ChainView, Expiry, Readiness, Store, SubmissionId, TransactionLocation,
     mempool::{TransactionState, get_transaction_state},
 };
 
@@ -39,7 +39,7 @@ struct EventStream {
     view: Option<Arc<ChainView>>,
     /// `None` until the first event: a client replays the chain from genesis when it connects.
     cursor: Option<Cursor>,
-    is_synced: bool,
+    readiness: Readiness,
     /// When the clients notice that the node is paused.
     pause_deadline: Option<Timestamp>,
 }
@@ -119,19 +119,27 @@ impl<'a> Api<'a> {
         }
     }
 
-    /// Answers the client's status queries. A node that is down or unsynced answers none.
+    /// Answers the client's status queries. A node that is down or catching up answers none.
     pub fn answer_queries(&mut self, now: Timestamp, hosts: &[Host]) {
         while let Some(query) = self.client.poll_status_query(self.world.get_run_time(now)) {
-            let host = &hosts[query.node];
+            let (host, readiness) = (&hosts[query.node], &self.streams[query.node].readiness);
             if let Some(view) = self.streams[query.node]
                 .view
                 .as_ref()
-                .filter(|_| host.is_running() && self.streams[query.node].is_synced)
+                .filter(|_| host.is_running() && readiness.may_report_chain())
             {
                 let statuses: Vec<_> = query
                     .ids
                     .iter()
-                    .map(|id| get_status(view, &host.disk, id, self.failed_ids.contains(id)))
+                    .map(|id| {
+                        get_status(
+                            view,
+                            readiness,
+                            &host.disk,
+                            id,
+                            self.failed_ids.contains(id),
+                        )
+                    })
                     .collect();
                 self.client
                     .handle_statuses(self.world.get_run_time(now), query, &statuses);
@@ -189,7 +197,9 @@ impl<'a> Api<'a> {
             }
             Observation::ReadinessChanged(readiness) => {
                 let (is_synced, is_ready) = (readiness.is_synced(), readiness.is_ready());
-                if std::mem::replace(&mut self.streams[node].is_synced, is_synced) != is_synced {
+                if std::mem::replace(&mut self.streams[node].readiness, readiness).is_synced()
+                    != is_synced
+                {
                     self.emit_chain_events(node, time);
                     self.emit_event(node, time, NodeEventKind::Sync { is_synced });
                 }
@@ -265,7 +275,7 @@ impl<'a> Api<'a> {
         stream
             .cursor
             .as_mut()?
-            .advance(&chain, stream.is_synced)
+            .advance(&chain, stream.readiness.is_synced())
             .ok()?
     }
 
@@ -310,6 +320,7 @@ impl<'a> Api<'a> {
 
 fn get_status(
     view: &ChainView,
+    readiness: &Readiness,
     store: &dyn Store,
     id: &TransactionId,
     has_failed: bool,
@@ -328,7 +339,7 @@ fn get_status(
         height: height as u32,
         index,
     };
-    match state {
+    match state.restrict_to(readiness) {
         TransactionState::Unknown => ReportedStatus::Unknown,
         TransactionState::Unavailable => ReportedStatus::Unavailable,
         TransactionState::Pending => ReportedStatus::Pending,

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use rand::Rng;
 use surge_consensus::Timestamp;
 use surge_ledger::{VerifiedTransaction, verify_transactions};
+use surge_node::api::ApiError;
 use surge_protocol::{
     ClientKey, Event, Job, JobResult, Node, NodeSettings, Notification, Output, Record,
     StateMachine, SubmissionId, SubmitError, TICK_INTERVAL, WorkerPool, WriteTicket,
@@ -431,22 +432,10 @@ impl Host<'_> {
     }
 
     fn answer_submission(&mut self, id: SubmissionId, result: Result<(), SubmitError>) {
-        let answer =
-            match result.inspect_err(|error| tracing::trace!(%error, "refused a transaction")) {
-                Ok(()) => Answer::Admitted,
-                Err(SubmitError::Invalid(_) | SubmitError::Conflict(_)) => Answer::Invalid,
-                Err(
-                    SubmitError::Overloaded { .. }
-                    | SubmitError::TtlTooShort { .. }
-                    | SubmitError::ExecutionPending(_),
-                ) => Answer::Overloaded,
-                Err(
-                    SubmitError::NotSynced
-                    | SubmitError::HistoryIncomplete(_)
-                    | SubmitError::ChainUnverified(_)
-                    | SubmitError::Unavailable(_),
-                ) => Answer::Unavailable,
-            };
+        let answer = result.err().map_or(Answer::Admitted, |error| {
+            tracing::trace!(%error, "refused a transaction");
+            Answer::from_status_code(ApiError::from(error).status.as_u16())
+        });
         self.observations
             .push((self.now, Observation::Answered(id, answer)));
     }
