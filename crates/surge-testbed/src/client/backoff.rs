@@ -19,7 +19,7 @@ pub(super) struct Backoff {
 
 impl Client {
     /// A prepared load cannot be rebuilt, and its chains must be retried together.
-    fn uses_backoff(&self) -> bool {
+    pub(super) fn uses_backoff(&self) -> bool {
         !self.is_impatient && !self.is_prepared()
     }
 
@@ -40,8 +40,8 @@ impl Client {
             .is_some_and(|backoff| now < backoff.retry_ms)
     }
 
-    /// Requests a replacement of the refused `row` if a node answered 425. After a request without
-    /// a response, both revisions could land.
+    /// Requests a replacement of the refused `row` if it got 425 or was never sent. After a request
+    /// without a response, both revisions could land.
     pub(super) fn request_replacement(&mut self, row: u32) {
         let record = &self.rows[row as usize];
         let has_answer = |answer| {
@@ -52,7 +52,7 @@ impl Client {
         if self.uses_backoff()
             && record.get_revision() < MAX_REVISION
             && !record.kind.is_setup()
-            && has_answer(Answer::Overloaded)
+            && (has_answer(Answer::Overloaded) || record.iter_attempts().next().is_none())
             && !has_answer(Answer::NoResponse)
         {
             self.awaited_rows.insert(row);

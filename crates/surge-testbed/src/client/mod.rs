@@ -5,6 +5,7 @@
 //! - `submission`: where a transaction goes, and when it is retried or refused.
 //! - `backoff`: how long a retry waits, and when a refused row is replaced with a higher fee.
 //! - `pending`: how a row is followed until it settles, and when it is resent.
+//! - `pipeline`: when the rows that a batcher builds ahead are sent.
 //! - `prepared`: what differs when several hosts hold a load that was signed in advance.
 //! - `chain`: which chain wins, and where each transaction lands on it.
 //! - `status`: which statuses are queried, and when the run has drained.
@@ -17,6 +18,7 @@ mod health;
 mod node;
 mod outcome;
 mod pending;
+mod pipeline;
 mod prepared;
 mod probes;
 mod progress;
@@ -99,6 +101,8 @@ pub struct Client {
     backoffs: HashMap<SubmissionKey, backoff::Backoff>,
     /// The deferred and refused rows that the generator has yet to yield again.
     awaited_rows: BTreeSet<u32>,
+    /// Each parent that awaits admission, with a child that was built but not sent.
+    held_rows: BTreeSet<(u32, u32)>,
     requests: VecDeque<SubmitRequest>,
     unanswered_request_count: usize,
     refused_count: usize,
@@ -139,6 +143,7 @@ impl Client {
             is_impatient: plan.scenario.load.impatient_clients,
             backoffs: HashMap::default(),
             awaited_rows: BTreeSet::new(),
+            held_rows: BTreeSet::new(),
             requests: VecDeque::new(),
             unanswered_request_count: 0,
             resend_after_ms: plan.resend_after_ms(),

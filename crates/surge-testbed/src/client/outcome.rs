@@ -55,7 +55,7 @@ pub(super) fn was_refused(row: &RowRecord) -> bool {
 
 /// Returns whether `revision` of a finished `row` was refused, or no node admitted the row at all.
 pub fn was_revision_refused(row: &RowRecord, revision: u8) -> bool {
-    let is_unadmitted = row.iter_attempts().next().is_some()
+    let is_unadmitted = (row.was_deferred || row.iter_attempts().next().is_some())
         && row.find_landing().is_none()
         && !row.submissions.iter().any(Submission::is_admitted);
     is_unadmitted || has_final_refusal(row, revision)

@@ -36,6 +36,11 @@ impl Client {
             .push_back((self.rows[row as usize].row_index, feedback));
     }
 
+    pub(super) fn list_open_keys(&self, row: u32) -> Vec<SubmissionKey> {
+        let entries = self.open_transactions.range(get_key_range(row));
+        entries.map(|(&key, _)| key).collect()
+    }
+
     pub(super) fn is_row_open(&self, row: u32) -> bool {
         self.open_transactions
             .range(get_key_range(row))
@@ -61,8 +66,7 @@ impl Client {
         {
             self.poll_times.pop();
             let record = &self.rows[row as usize];
-            let keys = self.open_transactions.range(get_key_range(row));
-            let keys: Vec<_> = keys.map(|(&key, _)| key).collect();
+            let keys = self.list_open_keys(row);
             let is_closed = keys.is_empty() && !self.awaited_rows.contains(&row);
             if is_closed || now >= record.scheduled_ms + MAX_ROW_AGE_MS {
                 keys.into_iter()
@@ -148,6 +152,7 @@ impl Client {
         self.add_feedback(key.row, RowFeedback::StateChanged(state));
         if state == RowState::Refused {
             self.request_replacement(key.row);
+            self.abandon_held_rows(key.row);
         }
     }
 
@@ -171,6 +176,7 @@ impl Client {
                     .extract_if(get_key_range(row), |_, _| true)
                     .for_each(drop);
                 self.add_feedback(row, RowFeedback::StateChanged(RowState::Settled));
+                self.release_held_rows(row);
             }
             !is_settled
         });

@@ -8,7 +8,7 @@
 //! | 425 | The row is refused, and may be replaced with a higher fee |
 //! | The node fails before it reports an admitted transaction included | Resubmit on the next one |
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use smallvec::SmallVec;
@@ -108,7 +108,11 @@ pub fn create_row(item: &LoadItem) -> RowRecord {
 impl Client {
     /// Sends the transactions of a row that is due.
     pub fn start_row(&mut self, item: LoadItem) {
-        for (key, entry_node) in self.open_row(create_row(&item), item) {
+        let keys = self.open_row(create_row(&item), item);
+        if keys.first().is_some_and(|(key, _)| self.hold_row(key.row)) {
+            return;
+        }
+        for (key, entry_node) in keys {
             let mut request = SubmitRequest::new(entry_node, false);
             request.add_transaction(key, self.open_transactions[&key].clone());
             self.requests.push_back(request);
@@ -171,22 +175,29 @@ impl Client {
         if self.requests.len() <= max_count {
             return;
         }
-        let (retries, first_attempts) = self
+        let (retries, first_attempts): (VecDeque<_>, _) = self
             .requests
             .drain(..)
             .partition(|request| request.is_retry);
         self.requests = retries;
+        self.queue_batches(first_attempts.into_iter().flat_map(|request| request.keys));
+    }
+
+    /// Queues the first attempts of `keys` in order, in as few requests as possible.
+    pub(super) fn queue_batches(&mut self, keys: impl IntoIterator<Item = SubmissionKey>) {
         let mut batches = BTreeMap::new();
-        for request in first_attempts {
-            let create_batch = || SubmitRequest::new(request.node, false);
-            let batch = batches.entry(request.node).or_insert_with(create_batch);
-            for (key, bytes) in request.keys.into_iter().zip(request.transactions) {
-                if !batch.has_capacity(&bytes) {
-                    self.requests
-                        .push_back(std::mem::replace(batch, create_batch()));
-                }
-                batch.add_transaction(key, bytes);
+        for key in keys {
+            let Some(bytes) = self.open_transactions.get(&key) else {
+                continue;
+            };
+            let node = key.get(&self.rows).entry_node.into();
+            let create_batch = || SubmitRequest::new(node, false);
+            let batch = batches.entry(node).or_insert_with(create_batch);
+            if !batch.has_capacity(bytes) {
+                self.requests
+                    .push_back(std::mem::replace(batch, create_batch()));
             }
+            batch.add_transaction(key, bytes.clone());
         }
         self.requests.extend(batches.into_values());
     }
@@ -267,6 +278,7 @@ impl Client {
         let entry_node = submission.entry_node;
         if attempt.answer == Answer::Admitted {
             self.add_feedback(key.row, RowFeedback::Admitted { entry_node });
+            self.release_held_rows(key.row);
         }
         self.schedule_next_attempt(key);
     }

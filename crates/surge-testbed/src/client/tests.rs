@@ -774,3 +774,28 @@ fn invalid_transaction_is_not_retried_after_its_ttl_and_is_no_admission() {
         (1, Some(600.0))
     );
 }
+
+#[test]
+fn pipelined_rows_follow_an_admission_in_one_batch_and_are_rebuilt_after_a_refusal() {
+    for (answer, expected_requests, expected_replacement_count) in [
+        (Answer::Admitted, vec![(0, vec![0]), (0, vec![1, 2])], 0),
+        (Answer::Overloaded, vec![(0, vec![0])], 3),
+    ] {
+        let mut fixture = Fixture::new();
+        for row in 0..3 {
+            let mut item = LoadItem {
+                kind: RowKind::Chain,
+                ..create_item(row)
+            };
+            item.effects
+                .parent_rows
+                .extend(u32::from(row).checked_sub(1));
+            fixture.client.start_row(item);
+        }
+        assert_eq!(fixture.answer_requests(answer), expected_requests);
+        let feedback = std::iter::from_fn(|| fixture.client.poll_feedback());
+        let replacements =
+            feedback.filter(|(_, feedback)| *feedback == RowFeedback::ReplacementRequested);
+        assert_eq!(replacements.count(), expected_replacement_count);
+    }
+}

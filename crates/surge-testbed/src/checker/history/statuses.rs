@@ -81,7 +81,7 @@ fn check_row(history: &History, row: &RowRecord, findings: &mut Findings) {
                 );
             }
         }
-        Ok(None) if row.submissions.is_empty() => {}
+        Ok(None) if row.was_deferred && row.iter_attempts().next().is_none() => {}
         Ok(None) => {
             let mut attempts = row
                 .submissions
