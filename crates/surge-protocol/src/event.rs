@@ -13,6 +13,8 @@ use crate::{
 
 /// Period of [`Event::Tick`]. It divides every slot length, so forging starts on time.
 pub const TICK_INTERVAL: Duration = Duration::from_millis(25);
+/// A gap this long between events means that the process was suspended, so its view is stale.
+pub const SUSPENSION_THRESHOLD: Duration = Duration::from_secs(4);
 
 /// What a driver runs: a [`Node`](crate::Node), or a test wrapper around one.
 pub trait StateMachine: Send {

@@ -45,8 +45,8 @@ mod view;
 pub use config::{DEFAULT_SNAPSHOT_THRESHOLD, NodeSettings};
 pub use effects::Effects;
 pub use event::{
-    ClientKey, Event, Output, PeerId, PeerInfo, StateMachine, SubmissionId, SubmitError,
-    TICK_INTERVAL,
+    ClientKey, Event, Output, PeerId, PeerInfo, SUSPENSION_THRESHOLD, StateMachine, SubmissionId,
+    SubmitError, TICK_INTERVAL,
 };
 pub use jobs::{
     Job, JobContext, JobId, JobPriority, JobResult, JobScheduler, JobSource, WorkerPool, cost,
@@ -54,7 +54,7 @@ pub use jobs::{
 pub use limits::ProtocolLimits;
 pub use message::{MAX_MESSAGE_BYTES, Message, Priority, VersionedMessage, get_wire_version};
 pub use metric::Metric;
-pub use node::{Node, SUSPENSION_THRESHOLD};
+pub use node::Node;
 pub use notification::Notification;
 pub use problem::{HistorySource, IsolationCause, Problem, StallCause};
 pub use store::{

@@ -2,15 +2,15 @@
 
 mod routing;
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use surge_consensus::{ChainConfig, NodeKeys, PoolKeys, Timestamp};
 use surge_ledger::VerifiedTransaction;
 
 use crate::{
     ChainPoint, ClientKey, Effects, Event, HistorySource, JobResult, Message, Metric, NodeSettings,
-    Notification, Output, PeerId, Problem, ProtocolLimits, RecoveredState, StateMachine,
-    SubmissionId, SubmitError,
+    Notification, Output, PeerId, Problem, ProtocolLimits, RecoveredState, SUSPENSION_THRESHOLD,
+    StateMachine, SubmissionId, SubmitError,
     chain::{Chain, RequiredBlock},
     clock::Clock,
     diffusion::{Demand, Diffusion},
@@ -23,9 +23,6 @@ use crate::{
     sync::Synchronizer,
     votes::VotePool,
 };
-
-/// A gap this long between events means that the process was suspended, so its view is stale.
-pub const SUSPENSION_THRESHOLD: Duration = Duration::from_secs(4);
 
 /// A pool or relay. See [`StateMachine`] for how to drive it.
 pub struct Node {
