@@ -32,7 +32,7 @@ struct Entry {
     charge: i64,
     /// Whether the origin has paid `charge` in advance.
     is_prepaid: bool,
-    /// The part of `charge` that was waste. `None` until the bundle is certified or skipped.
+    /// The part of `charge` that became debt. `None` until the bundle is certified or skipped.
     wasted_charge: Option<i64>,
     bundle: Arc<VerifiedBundle>,
     evict_at: Timestamp,
@@ -292,6 +292,7 @@ impl BundleCache {
     fn charge_if_skipped(&mut self, id: ShortId) {
         if let Some(entry) = self.entries.get_mut(&id)
             && entry.wasted_charge.is_none()
+            && !entry.is_prepaid
             && entry.arrived_at <= self.skip_horizon
         {
             let transactions = &entry.bundle.transactions;

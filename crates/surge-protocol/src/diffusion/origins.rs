@@ -72,18 +72,17 @@ impl Account {
         self.reserved_bytes + self.credit_bytes[class]
     }
 
-    fn get_max_debt(&self) -> u64 {
-        self.waste_burst_bytes + self.credit_bytes.iter().sum::<u64>()
-    }
-
     fn is_paced(&self) -> bool {
-        self.debt_bytes > self.get_max_debt()
+        self.debt_bytes > self.waste_burst_bytes + self.credit_bytes.iter().sum::<u64>()
     }
 
+    /// Refills the allowance first, so that an origin that keeps spamming stays paced.
     fn add_income(&mut self, bytes: u64) {
-        self.debt_bytes = self.debt_bytes.saturating_sub(bytes);
-        self.allowance_bytes =
-            (self.allowance_bytes + bytes as i64).min(self.get_max_debt() as i64);
+        let total_bytes = self.allowance_bytes + bytes as i64;
+        self.allowance_bytes = total_bytes.min(self.waste_burst_bytes as i64);
+        self.debt_bytes = self
+            .debt_bytes
+            .saturating_add_signed(self.allowance_bytes - total_bytes);
     }
 }
 
@@ -146,9 +145,7 @@ impl Origins {
     /// Returns the most bytes that the origin of `offer` adds to the download backlog.
     pub fn get_backlog_allowance(&self, offer: BundleOffer) -> u64 {
         let account = (self.accounts.get(&offer.origin())).filter(|account| !account.is_paced());
-        let share_bytes = account.map_or(0, |account| account.get_share(offer.is_urgent().into()));
-        (u128::from(share_bytes) * u128::from(self.limits.reserved_backlog_bytes)
-            / u128::from(self.limits.reserved_bytes)) as u64
+        account.map_or(0, |account| account.get_share(offer.is_urgent().into()))
     }
 
     /// Returns whether `origin` is paced, or its normal bundles use over three quarters of its limit.

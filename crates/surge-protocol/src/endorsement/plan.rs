@@ -249,7 +249,8 @@ impl Endorsement {
                     .last()
                     .is_none_or(|parent| self.is_successor_due(parent, slot)),
                 self.traffic
-                    .get_available_bytes(&self.config, parameters, slot),
+                    .get_available_bytes(&self.config, parameters, slot)
+                    .min(self.limits.max_announced_bytes),
             ),
         };
         let replaces = self.select_replacement(branch);

@@ -8,9 +8,6 @@ use super::BaseQuantities;
 pub struct DiffusionLimits {
     /// Unreferenced bytes that are divided among the pools by stake, for each urgency.
     pub reserved_bytes: u64,
-    /// Most download backlog that origins can signal per `reserved_bytes` of their share. It follows R
-    /// rather than memory, because admission converts the backlog to time.
-    pub reserved_backlog_bytes: u64,
     /// Unreferenced bytes that any origin may use beyond its share: of normal and of urgent bundles.
     pub shared_bytes: [u64; 2],
     /// Waste that is divided among the pools by stake, and beyond which each is paced.
@@ -29,8 +26,7 @@ impl DiffusionLimits {
     pub(super) fn new(base: &BaseQuantities) -> Self {
         let memory_bytes = base.memory_budget_bytes;
         Self {
-            reserved_bytes: memory_bytes / 250,
-            reserved_backlog_bytes: base.count_budget_bytes(Duration::from_secs(8)),
+            reserved_bytes: base.count_budget_bytes(Duration::from_secs(8)),
             shared_bytes: [memory_bytes / 36, memory_bytes / 160],
             waste_burst_bytes: base.count_link_bytes(Duration::from_secs(3)),
             max_credit_bytes: memory_bytes / 62,

@@ -10,6 +10,9 @@ use super::BaseQuantities;
 pub struct EndorsementLimits {
     /// An EB with this many transactions has left a backlog.
     pub max_eb_transactions: usize,
+    /// Most that a producer's EB pays under the pipelined rule. A voter that lacks all of it still
+    /// votes in time, so nodes whose backlogs have diverged can certify.
+    pub max_announced_bytes: u64,
     /// Least time from an EB that is not full to the next.
     pub announcement_spacing: Duration,
     /// The same while EBs miss their quorum, because each then costs a whole period of vote polling.
@@ -40,6 +43,9 @@ impl EndorsementLimits {
         Self {
             max_eb_transactions: super::MempoolLimits::new(base, config, parameters)
                 .max_eb_transactions,
+            max_announced_bytes: base
+                .count_link_bytes(vote_deadline / 3)
+                .max(base.count_budget_bytes(vote_deadline / 3)),
             announcement_spacing,
             retry_spacing: announcement_spacing.max(vote_deadline / 5),
             validation_timeout: equivocation_wait + header_diffusion,

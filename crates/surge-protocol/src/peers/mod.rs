@@ -17,6 +17,7 @@ mod tests;
 use std::{
     collections::{BTreeMap, VecDeque},
     net::SocketAddr,
+    ops::Range,
     sync::Arc,
     time::Duration,
 };
@@ -153,7 +154,8 @@ pub struct PeerManager {
     queried_at: Timestamp,
     query_interval: Duration,
     dial_schedule: DialSchedule,
-    refused_until: IndexMap<ed25519::PublicKey, Timestamp>,
+    /// The latest period for which each identity was refused.
+    refusals: IndexMap<ed25519::PublicKey, Range<Timestamp>>,
     events: VecDeque<PeerEvent>,
     ban_count: u64,
     replacement_count: u64,
@@ -187,7 +189,7 @@ impl PeerManager {
             queried_at: Timestamp::default(),
             query_interval: advertising::MIN_QUERY_INTERVAL,
             dial_schedule: DialSchedule::default(),
-            refused_until: IndexMap::new(),
+            refusals: IndexMap::new(),
             events: VecDeque::new(),
             ban_count: 0,
             replacement_count: 0,
@@ -323,7 +325,7 @@ impl PeerManager {
 
     /// Disconnects a peer that broke the protocol, and refuses its identity for ten minutes.
     pub fn ban_peer(&mut self, effects: &mut Effects, peer: PeerId, reason: String) {
-        if self.refuse_peer(peer, effects.now + BAN_DURATION) {
+        if self.refuse_peer(peer, effects.now..effects.now + BAN_DURATION) {
             tracing::warn!(peer = peer.0, reason, "banned a peer");
             self.ban_count += 1;
             self.close_connection(effects, peer, &reason);
@@ -336,7 +338,13 @@ impl PeerManager {
         if self.is_active(peer) && self.relay_addresses.is_empty() {
             tracing::debug!(peer = peer.0, reason, "replaced a peer");
             self.replacement_count += 1;
-            self.refuse_peer(peer, effects.now + REJECTION_DELAY);
+            // Each connection starts with a full score, so a peer that returns and fails waits longer.
+            let previous = (self.refusals.get(&self.connections[&peer].info.identity))
+                .filter(|period| effects.now < period.end + BAN_DURATION);
+            let duration = previous.map_or(REJECTION_DELAY, |period| {
+                (2 * period.end.duration_since(period.start)).min(8 * REJECTION_DELAY)
+            });
+            self.refuse_peer(peer, effects.now..effects.now + duration);
             self.leave_peer(effects, peer);
         }
     }
@@ -428,20 +436,20 @@ impl PeerManager {
     }
 
     fn is_refused(&self, now: Timestamp, identity: &ed25519::PublicKey) -> bool {
-        self.refused_until
+        self.refusals
             .get(identity)
-            .is_some_and(|&until| now < until)
+            .is_some_and(|period| now < period.end)
     }
 
-    /// Refuses the identity of `peer` until `until`. Returns whether the peer is still connected.
-    fn refuse_peer(&mut self, peer: PeerId, until: Timestamp) -> bool {
+    /// Refuses the identity of `peer` for `period`. Returns whether the peer is still connected.
+    fn refuse_peer(&mut self, peer: PeerId, period: Range<Timestamp>) -> bool {
         let Some(connection) = self.connections.get(&peer) else {
             return false;
         };
-        if self.refused_until.len() >= MAX_REFUSED_IDENTITIES {
-            self.refused_until.shift_remove_index(0);
+        if self.refusals.len() >= MAX_REFUSED_IDENTITIES {
+            self.refusals.shift_remove_index(0);
         }
-        self.refused_until.insert(connection.info.identity, until);
+        self.refusals.insert(connection.info.identity, period);
         true
     }
 

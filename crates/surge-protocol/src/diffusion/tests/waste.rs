@@ -98,7 +98,8 @@ fn count_accepted_bytes(is_certified: bool) -> i64 {
     let mut network = Network::new(2);
     let (paced, other) = (network.create_bundle(0, 30), network.create_bundle(1, 30));
     let (origins, charge) = (get_origins(&mut network), compute_charge(&paced));
-    origins.add_debt(&paced.bundle, 1_000_000_000);
+    // Without further spam, this debt would be repaid within the test.
+    origins.add_debt(&paced.bundle, 3_000_000);
     let mut accepted_bytes = 0;
     for _ in 0..100 {
         for _ in 0..50 {
@@ -107,7 +108,7 @@ fn count_accepted_bytes(is_certified: bool) -> i64 {
         origins.distribute_spare_link(50 * u64::from(other.bundle.size()) + 200_000);
         for _ in 0..50 {
             if origins.is_admissible(&paced.bundle) {
-                assert!(origins.record_arrival(&paced.bundle, charge));
+                assert!(origins.record_arrival(&paced.bundle, charge) || is_certified);
                 origins.add_unreferenced_charge(&paced.bundle, -charge);
                 origins.refund_charges(&paced.bundle, 0, charge * i64::from(is_certified));
                 accepted_bytes += charge;

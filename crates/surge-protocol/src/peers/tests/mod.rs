@@ -303,3 +303,18 @@ fn changed_bootstrap_and_relay_addresses_are_dialed() {
     network.run_for(10);
     assert_eq!(network.list_neighbors()[..2], [[2], [2]]);
 }
+
+#[test]
+fn peer_that_is_replaced_again_is_refused_for_longer() {
+    let mut network = Network::new(2);
+    for expected_s in [5, 10, 20, 40, 40] {
+        network.run_for(60);
+        let (manager, effects) = &mut network.nodes[0];
+        let (peer, _) = manager.find_member(&get_identity(1)).unwrap();
+        manager.replace_peer(effects, peer, "requests timed out".to_owned());
+        let are_refused = [expected_s - 1, expected_s].map(|age_s| {
+            manager.is_refused(effects.now + Duration::from_secs(age_s), &get_identity(1))
+        });
+        assert_eq!(are_refused, [true, false]);
+    }
+}
