@@ -104,24 +104,28 @@ fn costly_transactions_and_blocks_cost_no_leader_slot() {
     run.assert_all_landed();
 }
 
-/// A tenth of the full scale: honest traffic takes two thirds of 1 Mb/s links, and spam offers more than all.
+/// A fifth of the full scale. The spam alone would fill the links.
 #[test]
 fn honest_clients_keep_their_latency_while_a_fifth_of_the_stake_spams_and_sends_late_data() {
     let network = "
-        budget_rate_bytes_s = 100000
+        slot_length_ms = 500
+        budget_rate_bytes_s = 200000
         [network]
         node_count = 10
-        link_mbit_s = 1
+        link_mbit_s = 2
         [load]
         trader_count = 100
-        phases = [{ duration_s = 150, tx_per_s = 9, size_bytes = 6000, entry_nodes = [0, 1, 2, 3, 4, 5, 6, 7] }]
+        phases = [{ duration_s = 120, tx_per_s = 22, size_bytes = 6000, entry_nodes = [0, 1, 2, 3, 4, 5, 6, 7] }]
     ";
     let faults =
-        describe_fault("late_data", 8..10, 0..150) + &describe_fault("spam", 8..10, 0..150);
+        describe_fault("late_data", 8..10, 0..120) + &describe_fault("spam", 8..10, 0..120);
     let run = Run::new(&format!("{network}{faults}"));
     run.assert_counted("faulty_actions_total", Some("unseen_eb"));
     run.assert_counted("faulty_actions_total", Some("spam_bundle"));
     assert_eq!(run.report.load.refused_count, 0);
     let p99_s = run.report.load.latency_s.p99.unwrap();
     assert!(p99_s <= 40.0, "{p99_s}");
+    // Links that spam keeps full carry about two bytes per byte of this load.
+    let wire_ratio = run.report.resources.wire_bytes_per_payload_byte.unwrap();
+    assert!(wire_ratio <= 1.9, "{wire_ratio}");
 }

@@ -28,7 +28,7 @@ pub struct Run {
 }
 
 impl Run {
-    /// Runs `text`, whose leading keys extend the `[chain]` table, and asserts that every promise held.
+    /// Runs `text`, whose leading keys amend the `[chain]` table, and asserts that every promise held.
     pub fn new(text: &str) -> Self {
         Self::with_settings(text, &Settings::default())
     }
@@ -37,7 +37,12 @@ impl Run {
         // A resend could land a transaction that its node has stopped forwarding.
         let disable_resend =
             |scenario: &mut Scenario| scenario.load.resend_after_s = Some(u32::MAX);
-        let scenario = Scenario::parse(&format!("{CHAIN}{text}"), disable_resend).unwrap();
+        let is_overridden = |line: &&str| {
+            line.split_once('=')
+                .is_some_and(|(key, _)| text.contains(key.trim()))
+        };
+        let chain = Vec::from_iter(CHAIN.lines().filter(|line| !is_overridden(line))).join("\n");
+        let scenario = Scenario::parse(&format!("{chain}\n{text}"), disable_resend).unwrap();
         let plan = NetworkPlan::new(&scenario).unwrap();
         let simulation = simulate(&plan, settings, |_| {}).unwrap();
         assert_eq!(simulation.violations, []);
