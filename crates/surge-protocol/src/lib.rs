@@ -31,6 +31,7 @@ mod config;
 mod effects;
 mod event;
 mod health;
+mod input_queue;
 mod jobs;
 mod message;
 mod metric;
@@ -48,6 +49,7 @@ pub use event::{
     ClientKey, Event, Output, PeerId, PeerInfo, SUSPENSION_THRESHOLD, StateMachine, SubmissionId,
     SubmitError, TICK_INTERVAL,
 };
+pub use input_queue::InputQueue;
 pub use jobs::{
     Job, JobContext, JobId, JobPriority, JobResult, JobScheduler, JobSource, WorkerPool, cost,
 };

@@ -1,7 +1,7 @@
 //! Feeds events to the state machine and routes its outputs to the other threads.
 
 use std::{
-    collections::{HashMap, HashSet, VecDeque},
+    collections::{HashMap, HashSet},
     mem,
     sync::{
         atomic::Ordering,
@@ -12,8 +12,9 @@ use std::{
 
 use surge_crypto::codec;
 use surge_protocol::{
-    Event, Job, MAX_MESSAGE_BYTES, Message, Notification, Output, PeerId, Priority, Problem,
-    Record, StateMachine, SubmissionId, SubmitError, TICK_INTERVAL, finality::SigningRecord,
+    Event, InputQueue, Job, MAX_MESSAGE_BYTES, Message, Notification, Output, PeerId, Priority,
+    Problem, Record, StateMachine, SubmissionId, SubmitError, TICK_INTERVAL,
+    finality::SigningRecord,
 };
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
@@ -31,8 +32,8 @@ use crate::{
 const METRICS_INTERVAL: Duration = Duration::from_millis(250);
 /// Exceeds the longest delay between two dials of one address.
 const INCOMPATIBILITY_REPORT_DURATION: Duration = Duration::from_secs(120);
-/// Most messages, and most submissions, that the loop handles before it looks for results again.
-const MAX_ROUND_INPUT_COUNT: usize = 64;
+/// Longest time for which the loop handles queued inputs before it looks for more urgent ones.
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// What other threads send to the event loop. Each source bounds its own share of the channel.
 pub enum Input {
@@ -42,6 +43,17 @@ pub enum Input {
     /// Results of jobs and writes, and changes of the host.
     Events(Vec<Event>),
     Stop,
+}
+
+/// One entry of the [`InputQueue`].
+#[allow(
+    clippy::large_enum_variant,
+    reason = "a box would allocate for every result"
+)]
+enum QueuedInput {
+    Event(Event),
+    Network(NetworkEvent),
+    Submissions(Vec<(Submission, OwnedSemaphorePermit)>),
 }
 
 type Reply = (
@@ -62,8 +74,7 @@ pub struct EventLoop<'a> {
     writes: Vec<WriteRequest>,
     batcher: SubmissionBatcher<(Submission, OwnedSemaphorePermit)>,
     workers: Vec<Sender<Job>>,
-    network_events: VecDeque<NetworkEvent>,
-    submissions: VecDeque<(Submission, OwnedSemaphorePermit)>,
+    queue: InputQueue<QueuedInput>,
     /// Goes to the disk thread with the next write.
     signing_record: Option<SigningRecord>,
     commands: Vec<Command>,
@@ -98,8 +109,7 @@ impl<'a> EventLoop<'a> {
             writes: Vec::new(),
             batcher: SubmissionBatcher::new(),
             workers,
-            network_events: VecDeque::new(),
-            submissions: VecDeque::new(),
+            queue: InputQueue::default(),
             signing_record: None,
             commands: Vec::new(),
             replies: HashMap::new(),
@@ -118,7 +128,6 @@ impl<'a> EventLoop<'a> {
         let metrics = &self.shared.metrics;
         let mut last_tick_index = 0;
         let mut next_metrics_update = Instant::now();
-        let mut round_inputs = Vec::new();
         while !self.needs_restart {
             let now = clock::get_time();
             let tick_index = now.0 / tick_us;
@@ -138,50 +147,64 @@ impl<'a> EventLoop<'a> {
                 }
             }
             let timeout_us = ((tick_index + 1) * tick_us).saturating_sub(clock::get_time().0);
-            let has_backlog = self.network_events.len() + self.submissions.len() > 0;
-            let timeout = match has_backlog && !self.pending_writes.is_full() {
-                true => Duration::ZERO,
-                false => Duration::from_micros(timeout_us).min(TICK_INTERVAL),
+            let timeout = match self.queue.is_empty() || self.pending_writes.is_full() {
+                true => Duration::from_micros(timeout_us).min(TICK_INTERVAL),
+                false => Duration::ZERO,
             };
-            // Handling a result can cause the next one, so the round's inputs are fixed first.
-            let first_input = inputs.recv_timeout(timeout);
-            round_inputs.extend(first_input.into_iter().chain(inputs.try_iter()));
-            for input in round_inputs.drain(..) {
+            for input in inputs
+                .recv_timeout(timeout)
+                .into_iter()
+                .chain(inputs.try_iter())
+            {
                 match input {
                     Input::Events(events) => events
                         .into_iter()
-                        .for_each(|event| self.handle_event(event)),
-                    Input::Network(events) => self.network_events.extend(events),
-                    Input::Submissions(batch) => self.submissions.extend(batch),
-                    Input::Stop => {
-                        self.flush_outputs();
-                        return false;
+                        .for_each(|event| self.queue.push_result(QueuedInput::Event(event))),
+                    Input::Network(events) => events
+                        .into_iter()
+                        .for_each(|event| self.queue_network_event(event)),
+                    Input::Submissions(batch) => {
+                        self.queue.push_submission(QueuedInput::Submissions(batch))
                     }
+                    Input::Stop => return false,
                 }
             }
-            if !self.pending_writes.is_full() {
-                self.handle_queued_inputs();
-            }
+            self.handle_queued_inputs();
             self.flush_outputs();
         }
         true
     }
 
-    /// Handles a bounded number of messages, and then of submissions.
-    fn handle_queued_inputs(&mut self) {
-        for _ in 0..MAX_ROUND_INPUT_COUNT {
-            let Some(event) = self.network_events.pop_front() else {
-                break;
-            };
-            self.handle_network_event(event);
+    fn queue_network_event(&mut self, event: NetworkEvent) {
+        let (queue, wrap) = (&mut self.queue, QueuedInput::Network);
+        match event {
+            NetworkEvent::Message { peer, priority, .. } => {
+                queue.push_message(peer, priority, wrap(event))
+            }
+            NetworkEvent::Connected(..) => queue.push_connection(wrap(event)),
+            NetworkEvent::Disconnected(peer) => queue.push_disconnection(peer, wrap(event)),
+            NetworkEvent::Incompatible(_) | NetworkEvent::ConnectFailed(_) => {
+                queue.push_result(wrap(event))
+            }
         }
-        let count = self.submissions.len().min(MAX_ROUND_INPUT_COUNT);
-        if count > 0 {
-            let batch = self.submissions.drain(..count).collect();
-            let batch = self
-                .batcher
-                .add_submissions(batch, !self.replies.is_empty());
-            self.handle_submissions(batch);
+    }
+
+    fn handle_queued_inputs(&mut self) {
+        let deadline = Instant::now() + POLL_INTERVAL;
+        while let Some(input) = match Instant::now() < deadline && !self.pending_writes.is_full() {
+            true => self.queue.pop_input(),
+            false => self.queue.pop_result(),
+        } {
+            match input {
+                QueuedInput::Event(event) => self.handle_event(event),
+                QueuedInput::Network(event) => self.handle_network_event(event),
+                QueuedInput::Submissions(batch) => {
+                    let batch = self
+                        .batcher
+                        .add_submissions(batch, !self.replies.is_empty());
+                    self.handle_submissions(batch);
+                }
+            }
         }
     }
 
@@ -255,6 +278,7 @@ impl<'a> EventLoop<'a> {
                 peer,
                 message,
                 permit,
+                ..
             } => {
                 if !self.closing_peers.contains(&peer) {
                     self.receive_message(peer, &message);

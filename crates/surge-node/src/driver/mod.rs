@@ -155,6 +155,8 @@ impl Shared {
         &self,
         requests: &mpsc::Receiver<Vec<disk::WriteRequest>>,
     ) -> Result<Exit, NodeError> {
+        // On a busy core, later and larger groups then need fewer syncs.
+        surge_storage::lower_thread_priority(WorkerPool::Bulk.get_nice_value());
         let deliver_event = |event| self.send_event(event);
         let result = DiskWriter::new(
             &self.database,

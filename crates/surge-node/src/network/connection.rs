@@ -182,9 +182,10 @@ impl Connection {
         }
         if self.has_unread_bytes() {
             let peer = self.peer;
-            let deliver = |message, permit| {
+            let deliver = |priority, message, permit| {
                 events.push_back(NetworkEvent::Message {
                     peer,
+                    priority,
                     message,
                     permit,
                 })

@@ -7,7 +7,7 @@ use std::sync::{
 
 use bytes::{Buf, Bytes, BytesMut};
 use quinn_proto::{Dir, ReadError, StreamId, VarInt, coding::Codec};
-use surge_protocol::MAX_MESSAGE_BYTES;
+use surge_protocol::{MAX_MESSAGE_BYTES, Priority};
 
 /// Bound on a peer's delivered, unprocessed messages. Above it, QUIC flow control stops the peer.
 pub const MAX_UNPROCESSED_BYTES: usize = 512 << 10;
@@ -67,12 +67,12 @@ impl Ingress {
     pub fn read_messages(
         &mut self,
         quic: &mut quinn_proto::Connection,
-        mut deliver: impl FnMut(Bytes, IngressPermit),
+        mut deliver: impl FnMut(Priority, Bytes, IngressPermit),
     ) -> Result<(), IngressError> {
         while let Some(id) = quic.streams().accept(Dir::Uni) {
             self.streams.push((id, BytesMut::new()));
         }
-        for (id, buffer) in &mut self.streams {
+        for ((id, buffer), priority) in self.streams.iter_mut().zip(Priority::ALL) {
             let mut stream = quic.recv_stream(*id);
             let mut chunks = stream.read(true).map_err(|_| IngressError::StreamClosed)?;
             loop {
@@ -81,7 +81,7 @@ impl Ingress {
                 }
                 if let Some(message) = split_message(buffer)? {
                     let permit = IngressPermit::new(&self.unprocessed_bytes, &message);
-                    deliver(message, permit);
+                    deliver(priority, message, permit);
                     continue;
                 }
                 match chunks.next(usize::MAX) {

@@ -56,6 +56,7 @@ pub enum NetworkEvent {
     Message {
         peer: PeerId,
         message: Bytes,
+        priority: Priority,
         permit: IngressPermit,
     },
 }

@@ -74,8 +74,8 @@ impl WorkerPool {
     pub fn get_nice_value(self) -> i32 {
         match self {
             Self::Block | Self::Vote => 0,
-            Self::Ledger => 2,
-            Self::Bulk => 5,
+            Self::Ledger => 4,
+            Self::Bulk => 8,
         }
     }
 }

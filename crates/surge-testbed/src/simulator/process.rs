@@ -1,6 +1,6 @@
 //! Runs the node process of a host: delivers its events and carries out its outputs.
 
-use std::{collections::VecDeque, mem, ops::Range, sync::Arc, time::Duration};
+use std::{mem, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use rand::Rng;
@@ -8,7 +8,7 @@ use surge_consensus::Timestamp;
 use surge_ledger::{VerifiedTransaction, verify_transactions};
 use surge_node::api::ApiError;
 use surge_protocol::{
-    ClientKey, Event, Job, JobResult, Node, NodeSettings, Notification, Output, Record,
+    ClientKey, Event, InputQueue, Job, JobResult, Node, NodeSettings, Notification, Output, Record,
     StateMachine, SubmissionId, SubmitError, TICK_INTERVAL, WorkerPool, WriteTicket,
 };
 
@@ -55,11 +55,7 @@ pub struct Process {
     /// The start and end of the newest sync of the signature log.
     signature_sync: Range<Timestamp>,
     next_tick_time: Timestamp,
-    /// The results of jobs and writes that wait for the state machine.
-    results: VecDeque<Event>,
-    submissions: VecDeque<Event>,
-    /// Under a backlog, messages and submissions alternate.
-    is_submission_next: bool,
+    inputs: InputQueue<Event>,
 }
 
 impl Process {
@@ -71,7 +67,7 @@ impl Process {
             threads: Threads {
                 event_loop: cpu.add_thread(0),
                 network: cpu.add_thread(0),
-                disk: cpu.add_thread(0),
+                disk: cpu.add_thread(WorkerPool::Bulk.get_nice_value()),
                 store: cpu.add_thread(10),
                 api: cpu.add_thread(WorkerPool::Bulk.get_nice_value()),
                 workers: WorkerPool::WORKERS
@@ -83,9 +79,7 @@ impl Process {
             has_new_signing_record: false,
             signature_sync: now..now,
             next_tick_time: now,
-            results: VecDeque::new(),
-            submissions: VecDeque::new(),
-            is_submission_next: false,
+            inputs: InputQueue::default(),
         }
     }
 
@@ -93,7 +87,7 @@ impl Process {
     pub fn get_next_time(&self, message_time: Timestamp) -> Timestamp {
         let event_time = match self.cpu.is_busy(self.threads.event_loop) {
             true => NEVER,
-            false if self.results.len() + self.submissions.len() > 0 => Timestamp::default(),
+            false if !self.inputs.is_empty() => Timestamp::default(),
             false => message_time.min(self.next_tick_time),
         };
         event_time
@@ -204,15 +198,20 @@ impl Host<'_> {
                 .add_task(self.now, process.threads.network, cpu_time, None);
             let uplink_queue_bytes = self.transport.handle_tick(self.now);
             Some(Event::Tick { uplink_queue_bytes })
-        } else if let Some(result) = process.results.pop_front() {
-            Some(result)
         } else {
-            process.is_submission_next ^= true;
-            (process
-                .submissions
-                .pop_front_if(|_| process.is_submission_next))
-            .or_else(|| self.transport.poll_event(self.now))
-            .or_else(|| process.submissions.pop_front())
+            while let Some((priority, event)) = self.transport.poll_event(self.now) {
+                match event {
+                    Event::Message { peer, .. } => {
+                        process.inputs.push_message(peer, priority, event)
+                    }
+                    Event::PeerConnected { .. } => process.inputs.push_connection(event),
+                    Event::PeerDisconnected { peer } => {
+                        process.inputs.push_disconnection(peer, event)
+                    }
+                    _ => process.inputs.push_result(event),
+                }
+            }
+            process.inputs.pop_input()
         }
     }
 
@@ -226,10 +225,10 @@ impl Host<'_> {
                 self.start_process();
             }
             Task::FinishJob(worker, results) => {
-                process
-                    .results
-                    .extend(results.into_iter().map(Event::JobFinished));
-                process.results.push_back(Event::WorkerIdle(worker));
+                for result in results {
+                    process.inputs.push_result(Event::JobFinished(result));
+                }
+                process.inputs.push_result(Event::WorkerIdle(worker));
             }
             Task::Submit(first_id, transactions) => {
                 self.verify_submissions(first_id, &transactions)
@@ -237,7 +236,7 @@ impl Host<'_> {
             Task::QueueSubmission(id, transaction) => {
                 // The whole load comes from one client, as in a run of processes.
                 let client = ClientKey(0);
-                process.submissions.push_back(Event::Submit {
+                process.inputs.push_submission(Event::Submit {
                     id,
                     client,
                     transaction,
@@ -249,15 +248,15 @@ impl Host<'_> {
             }
             Task::LogSignature(ticket, records) => {
                 process
-                    .results
-                    .push_back(Event::SignaturesLogged(ticket..=ticket));
+                    .inputs
+                    .push_result(Event::SignaturesLogged(ticket..=ticket));
                 self.persist_records(records);
             }
             Task::FinishSyncs => {
                 let writes = process.disk_writer.finish_group();
-                process
-                    .results
-                    .extend(writes.last().map(|write| Event::Written(write.ticket)));
+                if let Some(write) = writes.last() {
+                    process.inputs.push_result(Event::Written(write.ticket));
+                }
                 for write in writes {
                     self.persist_records(write.records);
                 }

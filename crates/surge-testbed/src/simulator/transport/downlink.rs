@@ -116,7 +116,7 @@ impl Transport<'_> {
                 .or_default() += size_bytes as u64;
             self.events.push(
                 connection.streams[priority as usize].readable_time,
-                QueuedEvent::Message(peer, message),
+                QueuedEvent::Message(peer, priority, message),
             );
         }
     }

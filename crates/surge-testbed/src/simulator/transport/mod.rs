@@ -38,7 +38,7 @@ const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// An [`Event`] in few bytes. A message stays in the allocation of its sender.
 enum QueuedEvent {
-    Message(PeerId, Box<Message>),
+    Message(PeerId, Priority, Box<Message>),
     Other(Box<Event>),
 }
 
@@ -100,20 +100,23 @@ impl<'a> Transport<'a> {
         self.events.get_next_time()
     }
 
-    /// Returns the next event for the state machine that is due at `now`.
-    pub fn poll_event(&mut self, now: Timestamp) -> Option<Event> {
+    /// Returns the next event for the state machine that is due at `now`, with its stream's priority.
+    pub fn poll_event(&mut self, now: Timestamp) -> Option<(Priority, Event)> {
         loop {
-            let event = match self.events.pop_due(now)? {
-                QueuedEvent::Message(peer, message) => Event::Message {
-                    peer,
-                    message: *message,
-                },
-                QueuedEvent::Other(event) => *event,
+            let (priority, event) = match self.events.pop_due(now)? {
+                QueuedEvent::Message(peer, priority, message) => (
+                    priority,
+                    Event::Message {
+                        peer,
+                        message: *message,
+                    },
+                ),
+                QueuedEvent::Other(event) => (Priority::Control, *event),
             };
             match event {
                 Event::Message { peer, .. } if !self.connections.contains_key(&peer) => {}
                 Event::PeerDisconnected { peer } if self.connections.remove(&peer).is_none() => {}
-                event => return Some(event),
+                event => return Some((priority, event)),
             }
         }
     }

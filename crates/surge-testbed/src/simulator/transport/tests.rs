@@ -80,7 +80,7 @@ impl Network<'_> {
             }
             events.extend(
                 std::iter::from_fn(|| self.transports[0].poll_event(self.now))
-                    .map(|event| (elapsed_ms, event)),
+                    .map(|(_, event)| (elapsed_ms, event)),
             );
         }
         events
