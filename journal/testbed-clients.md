@@ -120,8 +120,8 @@ invalid, and each of those was retried every second for 45 s, so retries hid wha
 |---|---|
 | Hold a signed child until its parent is admitted | Not built: each refusal would sign the whole waiting chain again |
 | Build a row only after its parent's answer | Chosen for wallets. A batcher would be limited to one settlement per round trip, below the 50 a second of `hot-market` |
-| Let a batcher pipeline, with a window that grows with admissions and closes at a failure | Concurrent requests overtook each other on real sockets and got 400. After a pause of 2 s, a market of 50 rows a second advanced by about 10 to 20 |
-| The same, but the rows that are built ahead follow their parent's admission in one batch | Chosen for batchers. The window bounds what a refusal wastes |
+| Let a batcher pipeline, with a window that grows with admissions and closes at a failure | Concurrent requests overtook each other on real sockets and got 400. In a market of 50 rows a second on three processes, 1,287 attempts got 400, and the mean admission took 4.4 s |
+| The same, but the rows that are built ahead follow their parent's admission in one batch | Chosen for batchers: one 400, and 0.17 s. The window bounds what a refusal wastes |
 
 A replacement with a higher fee is a new revision of the same row. The row stays refused in the report,
 because counting it as landed would hide a refusal. The highest fees are ranked by each row's last

@@ -64,6 +64,13 @@ pub enum Promise {
     CompleteRecord,
 }
 
+impl Violation {
+    /// Whether this is a check that could not be decided, rather than a broken promise.
+    pub fn is_inconclusive(&self) -> bool {
+        self.promise == <&str>::from(Promise::CompleteRecord)
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Findings {
     violations: Vec<Violation>,

@@ -7,8 +7,9 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use futures_util::future::try_join_all;
+use futures_util::{StreamExt, future::try_join_all, stream};
 use surge_consensus::Genesis;
+use surge_ledger::TransactionId;
 use surge_node::api::types::{Block, BlockObjects, CommitteeReport, NodeStatus};
 
 use super::{
@@ -23,6 +24,8 @@ use crate::{
 /// Time after which the nodes that are still fetching their history are left out.
 const BACKFILL_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// Upper bound on the blocks that are downloaded at once.
+const MAX_PREFETCH_COUNT: usize = 32;
 
 /// Replays every block that one of `apis` has confirmed, and compares it with `record`, if any.
 ///
@@ -61,16 +64,22 @@ pub async fn check_live_chain(
         apis.is_empty() || !sources.is_empty(),
         "every node still lacks a part of its history after {BACKFILL_TIMEOUT:?}"
     );
-    for height in 1.. {
+    let prefetch_count = sources.len().clamp(1, MAX_PREFETCH_COUNT);
+    let downloads = (1..).map_while(|height| {
         sources.retain(|&(_, confirmed_height)| confirmed_height >= height);
-        if sources.is_empty() {
-            break;
-        }
-        let select_api = |index: usize| sources[index % sources.len()].0;
-        match tokio::try_join!(
-            fetch_objects(select_api(height), height),
-            fetch_report(select_api(height + 1), height, &mut committees)
-        ) {
+        let select_api = |index: usize| Some(sources[index.checked_rem(sources.len())?].0.clone());
+        Some(tokio::spawn(fetch_block(
+            select_api(height)?,
+            select_api(height + 1)?,
+            height,
+        )))
+    });
+    let mut downloads = stream::iter(downloads)
+        .buffered(prefetch_count)
+        .zip(stream::iter(1..));
+    while let Some((download, height)) = downloads.next().await {
+        let download = download?;
+        match async { complete_report(download?, &mut committees).await }.await {
             Ok((objects, mut report)) => {
                 // A node reports a void block as it reports an empty one.
                 report.is_void &= objects.body.size() > 0;
@@ -107,20 +116,35 @@ async fn wait_for_backfill(api: &NodeApi) -> Result<(NodeStatus, bool)> {
     Ok((status, has_progressed))
 }
 
-async fn fetch_objects(api: &NodeApi, height: usize) -> Result<BlockObjects> {
-    Ok(minicbor::decode(
-        &api.get_bytes(&format!("/v1/blocks/{height}/objects"))
-            .await?,
-    )?)
+/// The bytes of a block from one node, and the view of it from the node `api`.
+struct FetchedBlock {
+    objects: BlockObjects,
+    api: NodeApi,
+    block: Block,
+    transaction_ids: Vec<TransactionId>,
+}
+
+async fn fetch_block(objects_api: NodeApi, api: NodeApi, height: usize) -> Result<FetchedBlock> {
+    let path = format!("/v1/blocks/{height}");
+    Ok(FetchedBlock {
+        objects: minicbor::decode(&objects_api.get_bytes(&format!("{path}/objects")).await?)?,
+        block: api.get_json(&path).await?,
+        transaction_ids: api.get_json(&format!("{path}/transactions")).await?,
+        api,
+    })
 }
 
 /// `committees` caches the committees by snapshot index.
-async fn fetch_report(
-    api: &NodeApi,
-    height: usize,
+async fn complete_report(
+    fetched: FetchedBlock,
     committees: &mut HashMap<u64, Arc<Voters>>,
-) -> Result<BlockReport> {
-    let block: Block = api.get_json(&format!("/v1/blocks/{height}")).await?;
+) -> Result<(BlockObjects, BlockReport)> {
+    let FetchedBlock {
+        objects,
+        api,
+        block,
+        transaction_ids,
+    } = fetched;
     let mut endorser_blocks = Vec::new();
     for eb in &block.endorser_blocks {
         if let Entry::Vacant(entry) = committees.entry(eb.snapshot_index) {
@@ -141,7 +165,7 @@ async fn fetch_report(
             voters: committees[&eb.snapshot_index].clone(),
         });
     }
-    Ok(BlockReport {
+    let report = BlockReport {
         point: BlockPoint {
             height: block.height,
             slot: block.slot,
@@ -150,9 +174,7 @@ async fn fetch_report(
         },
         is_void: block.transaction_count == 0 && endorser_blocks.is_empty(),
         endorser_blocks,
-        transaction_ids: Some(
-            api.get_json(&format!("/v1/blocks/{height}/transactions"))
-                .await?,
-        ),
-    })
+        transaction_ids: Some(transaction_ids),
+    };
+    Ok((objects, report))
 }

@@ -23,7 +23,6 @@ use serde::Serialize;
 use surge_consensus::ChainRule;
 
 use crate::{
-    checker::Promise,
     client::Timeline,
     network::NetworkPlan,
     record::{Mode, RunRecord, Violation},
@@ -69,9 +68,8 @@ impl Report {
     pub fn new(plan: &NetworkPlan, record: &RunRecord, violations: Vec<Violation>) -> Self {
         let timeline = Timeline::new(record);
         let load = LoadFigures::new(plan, record, &timeline);
-        let (gaps, violations): (Vec<_>, _) = violations
-            .into_iter()
-            .partition(|finding| finding.promise == <&str>::from(Promise::CompleteRecord));
+        let (gaps, violations): (Vec<_>, _) =
+            violations.into_iter().partition(Violation::is_inconclusive);
         let mut report = Self {
             mode: record.mode,
             chain_rule: plan.scenario.chain.rule,

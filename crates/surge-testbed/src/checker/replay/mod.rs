@@ -53,14 +53,25 @@ pub struct ReplaySummary {
 
 impl fmt::Display for ReplaySummary {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let gap_count = self
+            .violations
+            .iter()
+            .filter(|finding| finding.is_inconclusive())
+            .count();
         write!(
             formatter,
             "Replayed {} blocks, {} certificates and {} transactions: {} violations",
             self.block_count,
             self.certificate_count,
             self.transaction_count,
-            self.violations.len()
+            self.violations.len() - gap_count
         )?;
+        if gap_count > 0 {
+            write!(
+                formatter,
+                ", but the replay is incomplete and so inconclusive"
+            )?;
+        }
         self.violations.iter().try_for_each(|violation| {
             write!(
                 formatter,
