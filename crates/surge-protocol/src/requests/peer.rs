@@ -11,8 +11,8 @@ use crate::{PeerId, PeerInfo, Priority, token_bucket::TokenBucket};
 /// Share of the link, and its burst in seconds, for each service allowance of a peer.
 const SERVICE_LINK_SHARE: (u64, u64) = (8, 2);
 /// One write set segment, snapshot part or snapshot offer is computed for a peer per this many
-/// bytes of the link.
-const LINK_BYTES_PER_SEGMENT: u64 = 31_000;
+/// bytes of the link. That is about the size of a segment or a part, so one peer can fill the link.
+const LINK_BYTES_PER_SEGMENT: u64 = 10_000;
 
 /// The requests that a peer has not answered.
 #[derive(Debug, Default)]

@@ -90,9 +90,17 @@ impl WriteSetDownload {
         scheduler: &mut RequestScheduler,
         eb: EbReference,
         priority: Priority,
-        sources: PeerSet,
+        mut sources: PeerSet,
     ) {
         let now = effects.now;
+        // A peer that has sent a segment holds the EB, so its refusal only means that it was busy.
+        let received = self
+            .0
+            .iter()
+            .filter_map(|segment| segment.received.as_ref());
+        sources |= received
+            .filter_map(|segment| scheduler.mesh.find_peer(segment.sender))
+            .collect::<PeerSet>();
         let mut missing =
             Vec::from_iter(self.0.iter().filter(|segment| segment.received.is_none()));
         // Nodes that catch up together fetch in different orders, so that they can serve each other.

@@ -66,6 +66,10 @@ impl Diffusion {
             .segment_allowance
             .try_take(effects.now, 1);
         let snapshot = self.snapshots.snapshot.as_ref().filter(|_| is_allowed);
+        let priority = match self.scheduler.mesh[peer].has_stake {
+            true => JobPriority::Unreferenced,
+            false => JobPriority::History,
+        };
         let peer = self.scheduler.mesh[peer].id;
         match snapshot.and_then(|snapshot| {
             Some((snapshot.get_part(key)?.clone(), snapshot.dictionary.clone()))
@@ -75,7 +79,7 @@ impl Diffusion {
             Some((Part::Chunk(chunk), dictionary)) => {
                 effects.spawn(Job::new(
                     "encode_chunk",
-                    JobPriority::Unreferenced,
+                    priority,
                     cost::PROCESS_CHUNK,
                     move |_| {
                         SnapshotJobResult::PartEncoded(
