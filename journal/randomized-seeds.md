@@ -80,3 +80,26 @@ Outside probes found wrong answers that every seed had passed. The clients asked
 |---|---|
 | Most of the stake gets one forward clock step, signs future rounds, and confirms nothing until that time | Peers that share a step no longer confirm it |
 | A former spammer's own junk fills its share, so its clients wait for the bundle lifetime | The last burst no longer counts rows that enter there |
+
+## Chains, overloads and slow hosts
+
+Seeds 4578 and 8058 failed at `2b63fc7`. Both are stored as cases.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 4578 | A pool spammed while nothing was certified. When certification resumed, all that spam became overdue at once, and peers refused the pool's bundles until it expired. Three valid rows landed only in ranking blocks, after up to 98 s | The accounts of waste of `1d6cb55` |
+| 8058 | A false alarm: see [checker-evidence.md](checker-evidence.md) | Count from the admission |
+
+With the additional draws, a seed costs 1.6 to 2.3 core-seconds in the development profile, measured over
+three ranges of 400 to 500 seeds. That extrapolates to about 320 core-minutes for 10,000. Overloads use
+transactions of 15 kB and only byte budgets of up to 300 kB/s, to keep the signatures few.
+
+| Finding | Outcome |
+|---|---|
+| An overflow in `is_speculative` stopped a node | Fixed |
+| A slow disk wrote each queued signing record, with two syncs | Only the newest is written |
+| Nothing confirmed at 0.01 cores, or with syncs of 1 s and rounds of 5 s | Ticks alone take 0.016 cores, and a vote waits for up to eight syncs. The checker no longer counts such pools as voting; safety and recovery are still checked |
+| Seed 473: a pool crashed 0.2 s after another had restarted with an empty disk | The checker had counted the unsynced pool toward the quorum |
+| Seed 1089: a row was never sent again | Expired rows filled the clients' retry batches |
+| An overload on links of 3 Mb/s certified almost no EB: seeds 589, 1524, 1528, 1812, 1837 and 1918 | Open at `305baf7` |
+| Confirmation or convergence was late with 0.03 to 0.1 cores, or syncs of 1 s: seeds 1187, 1914, 2905, 3479 and 3933 | Open at `305baf7`. Six more such seeds pass there, after urgent messages were put before submissions |
