@@ -226,7 +226,11 @@ impl Mesh {
     }
 
     pub(super) fn record_timeout(&mut self, now: Timestamp, index: PeerIndex, timeout: Duration) {
-        if self[index].score.record_timeout(now, timeout) {
+        let peer = &mut self[index];
+        if peer.is_own_producer {
+            // Its pool would be cut off, and no other peer could take its role.
+            peer.score.mark_suspected(now);
+        } else if peer.score.record_timeout(now, timeout) {
             self.report_slow_peer(index);
         }
     }

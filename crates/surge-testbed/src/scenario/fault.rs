@@ -79,7 +79,7 @@ pub enum FaultKind {
     StalePosition,
     /// The targets fill the work limits of their ranking and endorser blocks.
     CostlyBlocks,
-    /// Like `Spam`, but the junk consists of signatures.
+    /// Like `Spam`, but the spam consists of signatures.
     CostlySpam,
     /// The targets take every inbound slot that they can, and send nothing.
     SilentPeers,

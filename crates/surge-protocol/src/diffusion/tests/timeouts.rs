@@ -23,7 +23,10 @@ fn create_scheduler(peer_count: usize) -> RequestScheduler {
 
 /// Sends each peer one request per second for a minute. Each answers after its delay.
 fn run_requests(delays_s: &[u64]) -> RequestScheduler {
-    let mut scheduler = create_scheduler(delays_s.len());
+    run_requests_on(create_scheduler(delays_s.len()), delays_s)
+}
+
+fn run_requests_on(mut scheduler: RequestScheduler, delays_s: &[u64]) -> RequestScheduler {
     for second in 100..160 {
         let now = Timestamp::from_secs(second);
         for (peer, delay_s) in delays_s.iter().enumerate() {
@@ -82,4 +85,14 @@ fn stall_of_the_node_itself_causes_no_timeout() {
     scheduler.handle_tick(now);
     scheduler.expire_requests(now);
     assert!(scheduler.finish_request(now, key, 0, 1).is_some());
+}
+
+#[test]
+fn relay_keeps_its_producer_despite_timeouts() {
+    let mut scheduler = create_scheduler(2);
+    scheduler.mesh[0].is_own_producer = true;
+    assert_eq!(
+        list_slow_peers(&mut run_requests_on(scheduler, &[99, 99])),
+        [1]
+    );
 }
