@@ -74,7 +74,26 @@ the gateway's spare uplink with the growth of the chain.
 At 9021205 the relay is ready after 95 s on 12 nodes, and after 190 s on 30. The uplink is not the only cause:
 on 30 nodes it takes 61 s even at 1 tx/s, and is down for most of that time. The relay has no stake, so it must
 wait for a free inbound slot at its only peer, and a pool may displace it. That probably also explains the 30 s
-for which it later stopped confirming, without any ban or replacement of a peer. The scenario still fails.
+for which it later stopped confirming, without any ban or replacement of a peer.
+
+Counting the relay's bytes gave the roofline. It needs a snapshot of 12 MB, and write sets of about 0.14 MB per second
+of chain, from a block that is a minute old. The gateway has 0.45 MB/s spare, so about 70 s is the least that spare
+capacity allows. These simulated runs have 400 s of surge:
+
+| Change | Convergence | Clients' p99 |
+|---|---|---|
+| None (seed 1) | 106 s | 20 s |
+| Ask a busy holder again at once; fetch nothing uncertified while far behind (seed 1) | No gain from either | 20 s |
+| Compute 125 segments or parts a second for a peer, not 41 (seeds 1, 2) | 77 s, 66 s | 20 s |
+| A *loan*: the gateway releases at a third of its highest rate, for at most 45 s, without that allowance (seeds 1-4) | 154-170 s | 31-35 s |
+| Both (seeds 1-3) | 126 s, 53 s, 135 s | 29-37 s |
+| Both, with one push per bundle during the loan (seeds 1-4) | 42 s, 37 s, 72 s, 38 s | 26-30 s |
+| The same at a sixth of the rate | 36 s, 29 s, 63 s, 32 s | 33-35 s |
+
+The allowance assumed 31 kB per reply, where they have about 11 kB. The loan alone did harm: the relay could not use
+the free link, and then starved while the gateway sent its backlog. Next, the gateway spent the free link on extra
+copies of its bundles. Two faults of membership remain. In seed 3 the relay waited 32 s for its connection, and in
+several runs it later lost its only peer for two to three minutes.
 
 ## Pruned peers
 
