@@ -16,6 +16,8 @@ pub enum Notification {
     BranchChanged(Arc<BranchView>),
     /// The node's own pending transactions changed.
     PendingChanged(PendingChange),
+    /// The lowest admissible fee changed. It starts at the minimum.
+    FeeFloorChanged(crate::mempool::FeeFloor),
     /// The node's problems changed. Also sent once at the start.
     ReadinessChanged(Readiness),
     /// The number of applied blocks that may lack bundles changed. It starts at 0.

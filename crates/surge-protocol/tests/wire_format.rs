@@ -192,6 +192,7 @@ fn peer_and_mempool_messages_match_the_schema() {
             },
             MempoolMessage::Claim(vec![u32::MAX]),
             MempoolMessage::Deny(vec![0]),
+            MempoolMessage::Waits(Default::default()),
         ],
         Message::from,
     );

@@ -7,6 +7,7 @@ use axum::response::{IntoResponse, Response};
 use parking_lot::Mutex;
 use surge_consensus::{AppliedBlock, ChainConfig, EpochContext, Genesis, Height, Timestamp};
 use surge_ledger::Slot;
+use surge_protocol::mempool::FeeFloor;
 use surge_protocol::{
     BranchView, ChainView, Notification, Problem, Readiness, SUSPENSION_THRESHOLD,
 };
@@ -62,6 +63,7 @@ pub struct ApiState {
     pub(super) indexer: Indexer,
     pub(super) block_totals: BlockTotals,
     pub(super) pending: PendingTransactions,
+    pub(super) fee_floor: Mutex<FeeFloor>,
     pub(super) reference_cache: ReferenceCache,
 
     last_tick_time: Mutex<Option<Timestamp>>,
@@ -99,6 +101,7 @@ impl ApiState {
             activity: Mutex::default(),
             indexer: Indexer::default(),
             block_totals: BlockTotals::default(),
+            fee_floor: Mutex::default(),
             reference_cache: ReferenceCache::default(),
 
             query_permits: std::array::from_fn(|_| Arc::new(Semaphore::new(QUERY_THREAD_COUNT))),
@@ -122,6 +125,7 @@ impl ApiState {
                 self.view.send_modify(|view| view.branch = branch)
             }
             Notification::PendingChanged(change) => self.pending.apply_change(change),
+            Notification::FeeFloorChanged(floor) => *self.fee_floor.lock() = floor,
             Notification::BackfillChanged { block_count } => self
                 .view
                 .send_modify(|view| view.backfill_block_count = block_count),

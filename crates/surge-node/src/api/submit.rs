@@ -1,5 +1,8 @@
 //! Verifies submitted transactions in batches, off the reactor, and passes them on in order.
+//!
+//! A 425 means that the node has no record of the transaction, so each one follows a lookup of its id.
 
+use std::cell::LazyCell;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -7,14 +10,18 @@ use std::time::{Duration, Instant};
 use axum::http::StatusCode;
 use bytes::Bytes;
 use surge_ledger::{
-    MAX_TRANSACTION_BYTES, TransactionId, VerifiedTransaction, verify_transactions,
+    MAX_TRANSACTION_BYTES, TransactionId, VerifiedTransaction, compute_transaction_id,
+    verify_transactions,
 };
-use surge_protocol::{ClientKey, SubmitError};
+use surge_protocol::{AdmissionStatus, ClientKey, SubmitError};
 use tokio::sync::{mpsc, oneshot};
 
 use super::ApiState;
 use super::access::ClientId;
+use super::chain::Chain;
 use super::error::{ApiError, ApiResult, check_count};
+use super::state::QueryClass;
+use super::types::TransactionStatus;
 
 /// Most transactions that wait for verification: about 0.2 s of work.
 const QUEUE_LENGTH: usize = 4_096;
@@ -31,10 +38,16 @@ pub struct Submission {
     pub reply: oneshot::Sender<Result<(), SubmitError>>,
 }
 
+enum Outcome {
+    Final(ApiResult<TransactionId>),
+    /// A 425 for a transaction whose id has not been looked up.
+    Refused(TransactionId, ApiError),
+}
+
 struct Request {
     client: ClientKey,
     bytes: Bytes,
-    reply: oneshot::Sender<ApiResult<TransactionId>>,
+    reply: oneshot::Sender<Outcome>,
 }
 
 #[derive(Clone)]
@@ -63,11 +76,7 @@ impl Submitter {
         client: ClientId,
         bytes: &[u8],
     ) -> ApiResult<TransactionId> {
-        wait_for_result(
-            self.enqueue_transaction(client, bytes, Instant::now())
-                .await,
-        )
-        .await
+        self.submit_batch(client, &[bytes]).await.swap_remove(0)
     }
 
     /// The state machine receives `transactions` in their order.
@@ -76,14 +85,48 @@ impl Submitter {
         client: ClientId,
         transactions: &[&[u8]],
     ) -> Vec<ApiResult<TransactionId>> {
-        let (received_at, mut receivers, mut results) = (Instant::now(), Vec::new(), Vec::new());
+        let (received_at, mut receivers, mut outcomes) = (Instant::now(), Vec::new(), Vec::new());
         for bytes in transactions {
             receivers.push(self.enqueue_transaction(client, bytes, received_at).await);
         }
         for receiver in receivers {
-            results.push(wait_for_result(receiver).await);
+            outcomes.push(
+                wait_for_outcome(receiver)
+                    .await
+                    .unwrap_or_else(|error| Outcome::Final(Err(error))),
+            );
         }
-        results
+        self.resolve_refusals(outcomes).await
+    }
+
+    /// Turns the refusal of each transaction that the node knows into another answer.
+    async fn resolve_refusals(&self, outcomes: Vec<Outcome>) -> Vec<ApiResult<TransactionId>> {
+        let ids = Vec::from_iter(outcomes.iter().filter_map(|outcome| match outcome {
+            Outcome::Refused(id, _) => Some(*id),
+            Outcome::Final(_) => None,
+        }));
+        let answers = match ids.is_empty() {
+            true => Ok(foldhash::HashMap::default()),
+            false => {
+                self.state
+                    .clone()
+                    .query_chain(QueryClass::Lookup, |chain| {
+                        ids.into_iter()
+                            .map(|id| Ok((id, find_record(chain, &id)?)))
+                            .collect()
+                    })
+                    .await
+            }
+        };
+        let results = outcomes.into_iter().map(|outcome| match outcome {
+Outcome::Final(result) => result,
+Outcome::Refused(id, error) => match answers.as_ref().map(|records| records[&id]) {
+Ok(RecordKind::None) => Err(error),
+Ok(RecordKind::Durable) => Ok(id),
+Ok(RecordKind::Revocable) => Err(ApiError::unavailable("the node is too busy to take responsibility for the transaction, which may already be pending or included")),
+Err(error) => Err(ApiError::unavailable(&error.message)),
+}});
+        results.collect()
     }
 
     async fn enqueue_transaction(
@@ -109,53 +152,108 @@ impl Submitter {
             .queue
             .send_timeout(request, QUEUE_TIMEOUT.saturating_sub(received_at.elapsed()))
             .await;
-        result.map(|()| receiver).map_err(|_| {
-            ApiError::new(
+        if let Err(error) = result {
+            let id = compute_transaction_id(bytes).map_err(ApiError::bad_request)?;
+            let refusal = ApiError::new(
                 StatusCode::TOO_EARLY,
                 format!("{QUEUE_LENGTH} transactions already wait for verification"),
             )
-            .with_retry_after(QUEUE_TIMEOUT)
-        })
+            .with_retry_after(QUEUE_TIMEOUT);
+            drop(error.into_inner().reply.send(Outcome::Refused(id, refusal)));
+        }
+        Ok(receiver)
     }
 }
 
-type ResultReceiver = oneshot::Receiver<ApiResult<TransactionId>>;
+/// What the node knows of a submitted transaction.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum RecordKind {
+    /// It is unknown or has expired.
+    None,
+    /// It is confirmed, or this node has admitted it.
+    Durable,
+    /// The node reports a status for it, but could forget it after a rollback.
+    Revocable,
+}
 
-async fn wait_for_result(receiver: ApiResult<ResultReceiver>) -> ApiResult<TransactionId> {
+fn find_record(chain: &Chain, id: &TransactionId) -> ApiResult<RecordKind> {
+    let admission = chain.store.get_admission(id)?;
+    if admission.is_some_and(|admission| admission.status == AdmissionStatus::Pending) {
+        return Ok(RecordKind::Durable);
+    }
+    Ok(match chain.get_transaction_status(id)? {
+        TransactionStatus::Unknown | TransactionStatus::Expired { .. } => RecordKind::None,
+        TransactionStatus::Confirmed { .. } | TransactionStatus::Failed { is_final: true, .. } => {
+            RecordKind::Durable
+        }
+        // The node cannot vouch for its absence from the chain, but has no record either.
+        TransactionStatus::Unavailable if chain.locate_confirmed(id)?.is_none() => RecordKind::None,
+        _ => RecordKind::Revocable,
+    })
+}
+
+type ResultReceiver = oneshot::Receiver<Outcome>;
+
+async fn wait_for_outcome(receiver: ApiResult<ResultReceiver>) -> ApiResult<Outcome> {
     // Not 503, which promises that the transaction left no trace.
     let message =
         "the node stopped before it answered, and may have stored the transaction; submit it again";
     receiver?
         .await
-        .map_err(|_| ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, message))?
+        .map_err(|_| ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, message))
 }
 
 /// A batch is whatever arrived while the previous one was verified, so an idle node adds no delay.
 async fn run_verifier(state: Arc<ApiState>, mut queue: mpsc::Receiver<Request>) {
     while let Some(first) = queue.recv().await {
         let requests = std::iter::once(first).chain(std::iter::from_fn(|| queue.try_recv().ok()));
-        let (encoded, replies): (Vec<_>, Vec<_>) = requests
-            .take(MAX_BATCH_COUNT)
-            .map(|request| (request.bytes, (request.client, request.reply)))
-            .unzip();
-        let Ok(results) = tokio::task::spawn_blocking(move || verify_transactions(&encoded)).await
-        else {
+        let (requests, task_state) = (requests.take(MAX_BATCH_COUNT).collect(), state.clone());
+        let task = tokio::task::spawn_blocking(move || {
+            let requests = refuse_underpaying(&task_state, requests);
+            let encodings = Vec::from_iter(requests.iter().map(|request| request.bytes.clone()));
+            verify_transactions(&encodings).into_iter().zip(requests)
+        });
+        let Ok(results) = task.await else {
             return;
         };
-        for (result, (client, reply)) in results.into_iter().zip(replies) {
+        for (result, Request { client, reply, .. }) in results {
             match result {
                 Ok(transaction) => forward_transaction(&state, client, transaction, reply).await,
-                Err(error) => drop(reply.send(Err(ApiError::bad_request(error)))),
+                Err(error) => drop(reply.send(Outcome::Final(Err(ApiError::bad_request(error))))),
             }
         }
     }
+}
+
+/// Refuses the unknown transactions that pay less than the fee floor, and returns the other `requests`.
+fn refuse_underpaying(state: &ApiState, requests: Vec<Request>) -> Vec<Request> {
+    let floor = state.fee_floor.lock().clone();
+    let chain = LazyCell::new(|| Chain::new(state, state.get_synced_view()?));
+    let is_unknown = |id| {
+        chain
+            .as_ref()
+            .is_ok_and(|chain| matches!(find_record(chain, &id), Ok(RecordKind::None)))
+    };
+    let (refused, others): (Vec<_>, _) = requests.into_iter().partition(|request| {
+        floor
+            .find_underpaying_id(&request.bytes)
+            .is_some_and(is_unknown)
+    });
+    for request in refused {
+        drop(
+            request
+                .reply
+                .send(Outcome::Final(Err(floor.record_refusal().into()))),
+        );
+    }
+    others
 }
 
 async fn forward_transaction(
     state: &Arc<ApiState>,
     client: ClientKey,
     transaction: Arc<VerifiedTransaction>,
-    response: oneshot::Sender<ApiResult<TransactionId>>,
+    response: oneshot::Sender<Outcome>,
 ) {
     let (id, (reply, receiver)) = (transaction.id(), oneshot::channel());
     let submission = Submission {
@@ -164,11 +262,16 @@ async fn forward_transaction(
         reply,
     };
     if state.submissions.send(submission).await.is_err() {
-        return drop(response.send(Err(ApiError::unavailable("the node is stopping"))));
+        return drop(response.send(Outcome::Final(Err(ApiError::unavailable(
+            "the node is stopping",
+        )))));
     }
     tokio::spawn(async move {
         if let Ok(result) = receiver.await {
-            drop(response.send(result.map(|()| id).map_err(ApiError::from)));
+            drop(response.send(match result.map_err(ApiError::from) {
+                Err(error) if error.status == StatusCode::TOO_EARLY => Outcome::Refused(id, error),
+                result => Outcome::Final(result.map(|()| id)),
+            }));
         }
     });
 }

@@ -66,3 +66,62 @@ async fn batch_keeps_its_order_and_isolates_an_invalid_transaction() {
             .collect::<Value>()
     );
 }
+
+#[tokio::test]
+async fn overload_refuses_no_transaction_that_the_node_knows() {
+    let mut fixture = Fixture::start().await;
+    let [confirmed, included, pending, expired] =
+        [0, 1, 2, 3].map(|index| fixture.network.create_payment(index));
+    fixture.include_transactions(&[&confirmed]);
+    fixture.confirm_blocks(1);
+    fixture.include_transactions(&[&included]);
+    fixture.admit_transaction(&pending).await;
+    fixture.expire_transaction(&expired);
+    for (transaction, expected) in [
+        (confirmed, 200),
+        (included, 503),
+        (pending, 200),
+        (expired, 425),
+    ] {
+        let response = tokio::spawn(send_request(fixture.begin_submission(transaction.bytes())));
+        let error = SubmitError::Overloaded {
+            retry_after: std::time::Duration::ZERO,
+        };
+        fixture
+            .submissions
+            .recv()
+            .await
+            .unwrap()
+            .reply
+            .send(Err(error))
+            .unwrap();
+        assert_eq!(response.await.unwrap().0, expected);
+    }
+}
+
+#[tokio::test]
+async fn fee_floor_refuses_an_unknown_transaction_before_its_signature_is_verified() {
+    let mut fixture = Fixture::start().await;
+    let [pending, cheap] = [0, 1].map(|index| fixture.network.create_payment(index));
+    let bid = fixture
+        .network
+        .sign_transaction(fixture.network.begin_payment(2).set_fee_percent(150));
+    let signature = fixture.network.wallet_key.sign(cheap.id().0.as_ref());
+    let mut forged = cheap.bytes().to_vec();
+    let offset = forged
+        .windows(64)
+        .position(|window| window == signature.0)
+        .unwrap();
+    forged[offset + 40] ^= 1;
+    assert_eq!(send_request(fixture.begin_submission(&forged)).await.0, 400);
+    fixture.admit_transaction(&pending).await;
+
+    let parameters = fixture.network.config.initial_parameters.clone();
+    fixture.notify(Notification::FeeFloorChanged(
+        surge_protocol::mempool::FeeFloor::above_minimum(parameters),
+    ));
+    assert_eq!(send_request(fixture.begin_submission(&forged)).await.0, 425);
+    assert!(fixture.submissions.is_empty());
+    fixture.admit_transaction(&pending).await;
+    fixture.admit_transaction(&bid).await;
+}

@@ -22,6 +22,14 @@ pub struct MempoolLimits {
     pub max_pool_bytes: u64,
     /// Highest rate at which the node releases bundles.
     pub release_bytes_per_s: u64,
+    /// Lowest estimate of the lane's capacity. A smaller load needs few EBs, so it measures nothing.
+    pub min_capacity_bytes_per_s: u64,
+    /// Longest time from the sealing of a bundle to its certificate, without a backlog.
+    pub certification_delay: Duration,
+    /// Time within which a bundle reaches every node, without congestion.
+    pub diffusion_timeout: Duration,
+    /// Most script work that EBs take per second.
+    pub script_work_per_s: Work,
     /// The load that ranking blocks alone can carry.
     pub body_bytes_per_s: u64,
     /// Most transactions that a producer puts into one EB. It bounds the time to forge and to
@@ -49,21 +57,36 @@ impl MempoolLimits {
                 / TYPICAL_TRANSACTION_BYTES)
                 .clamp(8_000, 32_000),
         };
+        // A tenth of the link remains for packet headers, blocks and votes.
+        let release_bytes_per_s = (base.link_bytes_per_s / 10 * 9)
+            .min(base.budget_rate_bytes_s)
+            .max(1);
+        let (lane, block_interval_ms) = (&config.lane, base.block_interval.as_millis() as u64);
+        let body_bytes_per_s = parameters.max_body_bytes * 1_000 / block_interval_ms;
+        let (max_eb_script_work, eb_interval_ms) = match config.chain_rule {
+            ChainRule::Cip164 => (parameters.get_work_limits().max_eb_ns, block_interval_ms),
+            ChainRule::Pipelined => (
+                lane.follow_up_interval_ms * 800_000,
+                lane.follow_up_interval_ms,
+            ),
+        };
         Self {
             max_tracked_bytes: base.memory_budget_bytes / 1_000 * 32,
             max_pool_bytes: base.memory_budget_bytes / 8,
-            // A tenth of the link remains for packet headers, blocks and votes.
-            release_bytes_per_s: (base.link_bytes_per_s / 10 * 9)
-                .min(base.budget_rate_bytes_s)
-                .max(1),
-            body_bytes_per_s: parameters.max_body_bytes * 1_000
-                / base.block_interval.as_millis() as u64,
+            release_bytes_per_s,
+            min_capacity_bytes_per_s: (2 * body_bytes_per_s).min(release_bytes_per_s / 4).max(1),
+            certification_delay: Duration::from_millis(lane.get_equivocation_wait_ms())
+                + 2 * base
+                    .block_interval
+                    .max(Duration::from_millis(2 * lane.header_diffusion_ms)),
+            diffusion_timeout: Duration::from_millis(
+                lane.vote_deadline_ms - lane.header_diffusion_ms,
+            ),
+            script_work_per_s: max_eb_script_work.saturating_mul(1_000) / eb_interval_ms,
+            body_bytes_per_s,
             max_eb_transactions: max_eb_transactions as usize,
             max_selection_work: max_eb_transactions * TYPICAL_SELECTION_WORK,
-            max_eb_script_work: match config.chain_rule {
-                ChainRule::Cip164 => parameters.get_work_limits().max_eb_ns,
-                ChainRule::Pipelined => config.lane.follow_up_interval_ms * 800_000,
-            },
+            max_eb_script_work,
             orphan_timeout: 12 * base.block_interval,
         }
     }

@@ -6,21 +6,16 @@ use surge_consensus::Timestamp;
 use surge_ledger::{Coin, ProtocolVersion, TransactionError, VerifiedTransaction, Work};
 
 use super::{
-    JobOutput, Mempool, MempoolJobResult,
+    Mempool,
     fees::{self, FeeLevel},
-    flow::MAX_WAIT,
     get_memory_limit,
     local::{Rank, Stage},
     pending::TrackedTransactions,
     scripts::Submitter,
     validation::{Ancestors, Purpose},
 };
-use crate::{ClientKey, Effects, Job, JobPriority, Output, SubmissionId, SubmitError, cost};
+use crate::{ClientKey, Effects, Output, SubmissionId, SubmitError};
 
-/// Time from the release of a transaction until an EB selects it, without a backlog.
-const SELECTION_DELAY: Duration = Duration::from_secs(6);
-/// Most submissions that wait for the disk.
-const MAX_UNANSWERED_SUBMISSIONS: usize = 65_536;
 pub(super) const OVERLOADED: SubmitError = SubmitError::Overloaded {
     retry_after: Duration::from_secs(5),
 };
@@ -34,7 +29,7 @@ impl Mempool {
         client: ClientKey,
         transaction: Arc<VerifiedTransaction>,
     ) {
-        if self.unanswered.len() >= MAX_UNANSWERED_SUBMISSIONS {
+        if self.answers.is_full() {
             let result = Err(OVERLOADED);
             return effects.emit(Output::SubmitResult { id, result });
         }
@@ -64,15 +59,8 @@ impl Mempool {
                 } else {
                     effects.readiness.create_refusal(error)
                 };
-                effects.spawn(Job::new(
-                    "find_submission",
-                    JobPriority::Unreferenced,
-                    cost::READ_RECORD,
-                    move |context| {
-                        let location = context.store.get_transaction_location(&transaction.id());
-                        MempoolJobResult(JobOutput::Submission(id, location.map(drop).ok_or(error)))
-                    },
-                ));
+                self.answers
+                    .push_lookup(effects, id, transaction.id(), error);
             }
             // Stake actions depend on the chain in other ways than through their inputs.
             Err(SubmitError::Invalid(error)) if transaction.has_stake_actions() => {
@@ -89,9 +77,7 @@ impl Mempool {
         id: SubmissionId,
         result: Result<(), SubmitError>,
     ) {
-        self.write_statuses(effects);
-        self.unanswered.push_back((self.status_ticket, id, result));
-        if self.status_ticket <= effects.written_ticket {
+        if self.answers.push_answer(effects, (id, result)) {
             self.handle_written(effects);
         }
     }
@@ -164,14 +150,12 @@ impl Mempool {
         })
     }
 
-    /// Ranks `transaction` no higher than its queued parents, so that it is released after them. All
-    /// levels up to the median share one rank, so that none of them starves.
+    /// Ranks `transaction` no higher than its queued parents, so that it is released after them.
     fn rank_at_level(&self, transaction: &VerifiedTransaction, level: FeeLevel) -> Rank {
-        if level <= self.flow.median_level() {
-            return Rank::default();
-        }
         let own_rank = Rank {
             level,
+            is_ranking_only: !transaction.is_endorsable(self.get_parameters().protocol_version),
+            has_scripts: transaction.has_plutus_scripts(),
             is_urgent: fees::is_urgent(
                 &self.get_parameters().ledger,
                 transaction,
@@ -211,45 +195,49 @@ impl Mempool {
             work,
             self.count_script_bytes(&transaction),
         );
-        let rank = match self.find_speculative_root(now, &transaction, &ancestors) {
-            None => self.rank_at_level(&transaction, level),
-            speculative_root => Rank {
-                speculative_root,
-                ..Rank::default()
-            },
-        };
-        let level = rank.speculative_root.map_or(level, |_| rank.level);
+        let mut rank = self.rank_at_level(&transaction, level);
+        rank.speculative_root = self.find_speculative_root(now, &transaction, &ancestors);
+        if rank.speculative_root.is_some() {
+            (rank.level, rank.is_urgent) = (FeeLevel::default(), false);
+        }
         let sizes = self.local.sizes();
-        // At its limit as an origin, the node releases only its share of what EBs select.
-        let share_divisor = match self.is_near_origin_limit && self.has_backlog() {
-            true => (self.backlog.unreferenced_bytes / sizes.in_flight_bytes.max(1)).max(1),
-            false => 1,
-        };
-        let wait = self.flow.predict_wait(
-            level,
-            sizes.count_bytes_ahead(level).saturating_mul(share_divisor),
-        );
-        if wait >= MAX_WAIT
-            || sizes.total_bytes + self.evicted.count_bytes()
-                >= get_memory_limit(effects.limits.mempool.max_tracked_bytes, rank.is_urgent)
+        let has_reserve = rank.is_urgent && rank.level > self.flow.median_level();
+        if sizes.total_bytes + self.expiries.evicted.count_bytes()
+            >= get_memory_limit(effects.limits.mempool.max_tracked_bytes, has_reserve)
             || self.exceeds_unpaid_limit(now, &transaction, rank, replaced_count > 0)
         {
             return Err(OVERLOADED);
         }
-        self.check_ttl(now, &transaction, wait)?;
+        // A cheap parent delays a child, but does not get it refused.
+        let level = rank.speculative_root.map_or(level, |_| rank.level);
+        let wait = self.flow.check_admission(Rank { level, ..rank }, sizes);
+        let verdict = wait
+            .ok_or(OVERLOADED)
+            .and_then(|wait| self.check_ttl(now, &transaction, wait));
+        // One that a bundle already carries is pending anyway, and needs no release.
+        let is_bundled = (verdict.is_err() || self.flow.has_backlog())
+            && (self.pool.index().iter_copies(id))
+                .any(|copy| copy.transaction.bytes() == transaction.bytes());
+        if !is_bundled {
+            verdict?;
+        }
         for conflicting_id in Vec::from_iter(self.local.iter_conflicts(&transaction)) {
             let reason = format!("it was replaced by transaction {id}, which pays a higher fee");
             self.expire_transaction(now, conflicting_id, &reason);
         }
         self.counters.replaced += replaced_count as u64;
         self.counters.admitted += 1;
+        self.flow.record_admission(level, transaction.size() as u64);
         if ancestors.is_empty() && !self.has_suspended_parent(&transaction) {
-            self.track_transaction(effects, transaction, rank, Stage::Queued);
+            self.track_transaction(effects, transaction.clone(), rank, Stage::Queued);
         } else {
             let mut ids = self.track_ancestors(effects, ancestors.into_values().collect());
             ids.push(id);
-            self.track_transaction(effects, transaction, rank, Stage::Suspended(now));
+            self.track_transaction(effects, transaction.clone(), rank, Stage::Suspended(now));
             self.revalidate_transactions(effects, ids);
+        }
+        if is_bundled {
+            self.local.mark_bundled(effects, &[transaction]);
         }
         Ok(())
     }
@@ -266,19 +254,18 @@ impl Mempool {
         let get_min_ttl =
             |delay| config.get_min_eb_ttl(parameters, config.get_slot(now + wait + delay));
         let ttl = transaction.ttl().unwrap_or(u64::MAX);
-        if ttl >= get_min_ttl(SELECTION_DELAY)
+        let certification_delay = self.flow.limits().certification_delay;
+        if ttl >= get_min_ttl(certification_delay)
             || parameters.protocol_version == ProtocolVersion::V1
             || !transaction.is_endorsable(parameters.protocol_version)
- // Junk raises the arrival rate, but does not switch the lane on.
+ // Spam raises the arrival rate, but does not switch the lane on.
 || self.views.branch.endorser_blocks.is_empty() && !self.pool.is_lane_stalled()
-            || self
-                .flow
-                .fits_bodies(fees::is_urgent(&parameters.ledger, transaction, self.count_script_bytes(transaction)))
+            || self.traffic.fits_bodies(self.flow.limits(), fees::is_urgent(&parameters.ledger, transaction, self.count_script_bytes(transaction)))
         {
             return Ok(());
         }
         // The client needs time to sign and submit again.
-        let min_ttl = get_min_ttl(2 * SELECTION_DELAY);
+        let min_ttl = get_min_ttl(2 * certification_delay);
         Err(SubmitError::TtlTooShort {
             ttl,
             min_ttl,
@@ -305,7 +292,7 @@ impl Mempool {
             transaction.fee(),
             fees::compute_replacement_fee(replaced_fee),
         );
-        let obstacle = if entries
+        let rejection_reason = if entries
             .any(|entry| matches!(entry.stage, Stage::Forwarded(_) | Stage::Bundled(_)))
         {
             "it has already been sent to the network".to_owned()
@@ -320,7 +307,7 @@ impl Mempool {
             return Ok(ids.len());
         };
         Err(SubmitError::Conflict(format!(
-            "pending transaction {conflicting_id} spends the same input: {obstacle}"
+            "pending transaction {conflicting_id} spends the same input: {rejection_reason}"
         )))
     }
 }

@@ -26,6 +26,8 @@ pub(super) struct AppliedBatch<'a> {
     pub diff: &'a LedgerDiff,
     /// `None` for a body.
     pub manifest: Option<&'a Manifest>,
+    /// Size of an EB's bundles, but at most that of its transactions. 0 for a body.
+    pub bundle_bytes: u64,
 }
 
 impl<'a> AppliedBatch<'a> {
@@ -34,6 +36,12 @@ impl<'a> AppliedBatch<'a> {
             id: BatchId::EndorserBlock(id),
             diff: &eb.diff,
             manifest: Some(&eb.manifest),
+            bundle_bytes: eb
+                .scope
+                .0
+                .bundle_bytes
+                .min(eb.scope.0.transaction_bytes)
+                .into(),
         }
     }
 
@@ -75,6 +83,7 @@ pub(super) fn iter_block_batches(
             id: BatchId::Body(block.hash),
             diff: &block.body_diff,
             manifest: None,
+            bundle_bytes: 0,
         };
         let committed = block.endorser_blocks.iter();
         committed

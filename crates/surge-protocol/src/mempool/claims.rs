@@ -12,19 +12,18 @@ use surge_consensus::{AppliedBlock, BlockHash, Timestamp};
 use surge_crypto::{Hash32, codec};
 use surge_ledger::{PoolId, TransactionId, VerifiedTransaction};
 
-use super::{MempoolMessage, SERVICE_INTERVAL};
+use super::{
+    MempoolMessage, SERVICE_INTERVAL,
+    local::{LocalTransactions, Stage},
+};
 use crate::{Effects, PeerId, Priority};
 
-/// Blocks between changes of the root. Claims that cross a change can miss each other.
+/// Blocks between changes of the root.
 const ROOT_INTERVAL_BLOCKS: u64 = 12;
-/// A claim is remembered for one to two of these periods; after that its bundle has arrived.
-const GENERATION_PERIOD: Duration = Duration::from_secs(6);
 /// Most keys in one message, and so sent per [`SERVICE_INTERVAL`]. It also bounds a generation.
 const MAX_KEYS_PER_MESSAGE: usize = 800;
 /// Longest wait for a denial, whatever delay the parent advertises.
 const MAX_CLAIM_WAIT: Duration = Duration::from_secs(2);
-/// Time after a denial for which a node expects more. Most traffic has no duplicates.
-const DENIAL_MEMORY: Duration = Duration::from_secs(10);
 /// Queueing delay that one hop adds to a claim and its denial on a loaded link.
 const HOP_QUEUE_DELAY: Duration = Duration::from_millis(50);
 
@@ -61,9 +60,12 @@ pub(super) struct ClaimTree {
     advertised_delay_ms: Option<u16>,
     /// The next hop, and the delay through it.
     parent: Option<(PeerId, u16)>,
-    /// The first claimant of each key, newest generation first.
-    generations: [HashMap<ClaimKey, Claimant>; 2],
-    next_rotation_time: Timestamp,
+    /// The first claimant of each key, and whether its claim went toward the current root. The newest
+    /// generation comes first.
+    generations: [HashMap<ClaimKey, (Claimant, bool)>; 2],
+    /// This node's claims in the previous tree. Those whose bundles are under way are repeated.
+    stale_claims: Vec<(ClaimKey, TransactionId)>,
+    rotation_time: Timestamp,
     unsent_keys: Vec<ClaimKey>,
     last_denial_time: Timestamp,
 }
@@ -95,6 +97,14 @@ impl ClaimTree {
         };
         self.root = Some(header.hash());
         self.advertised_delay_ms = None;
+        self.stale_claims.clear();
+        for (key, (claimant, is_current)) in self.generations.iter_mut().flatten() {
+            *is_current = false;
+            if let Claimant::Local(id) = claimant {
+                self.stale_claims.push((*key, *id));
+            }
+        }
+        self.stale_claims.sort_unstable();
         if own_pool == Some(header.issuer()) {
             self.advertise_route(effects, 0);
         }
@@ -127,13 +137,16 @@ impl ClaimTree {
         self.last_denial_time = now;
     }
 
-    /// Returns how long a denial takes to arrive, or zero if none is expected.
-    pub fn get_claim_wait(&self, now: Timestamp) -> Duration {
-        let parent = self
-            .parent
-            .filter(|_| now < self.last_denial_time + DENIAL_MEMORY);
+    /// Returns how long a denial takes to arrive, or zero if none is expected. Most traffic has no
+    /// duplicates, so only a recent denial predicts more.
+    pub fn get_claim_wait(&self, effects: &Effects, is_congested: bool) -> Duration {
+        let parent = self.parent.filter(|_| {
+            effects.now < self.last_denial_time + effects.limits.mempool.diffusion_timeout
+        });
         let delay_ms = parent.map_or(0, |(_, delay_ms)| delay_ms);
-        MAX_CLAIM_WAIT.min(Duration::from_millis(delay_ms.into()))
+        MAX_CLAIM_WAIT.min(Duration::from_millis(
+            u64::from(delay_ms) << u32::from(is_congested),
+        ))
     }
 
     pub fn handle_claims(&mut self, effects: &mut Effects, peer: PeerId, mut keys: Vec<ClaimKey>) {
@@ -168,7 +181,7 @@ impl ClaimTree {
                 .iter_mut()
                 .find_map(|claims| claims.get_mut(&key));
             // The key now belongs to the parent, so a repeated denial is not relayed again.
-            match claimant.map(|claimant| std::mem::replace(claimant, Claimant::Peer(peer))) {
+            match claimant.map(|(claimant, _)| std::mem::replace(claimant, Claimant::Peer(peer))) {
                 Some(Claimant::Local(id)) => denied_ids.push(id),
                 Some(Claimant::Peer(child))
                     if child != peer && self.neighbors.contains_key(&child) =>
@@ -184,28 +197,42 @@ impl ClaimTree {
         denied_ids
     }
 
-    /// Sends the new claims to the parent, and forgets old ones.
-    pub fn flush_claims(&mut self, effects: &mut Effects) {
-        let keys = std::mem::take(&mut self.unsent_keys);
-        if let Some((parent, _)) = self.parent.filter(|_| !keys.is_empty()) {
-            effects.send(parent, Priority::Vote, MempoolMessage::Claim(keys));
+    /// Sends the new claims to the parent, and forgets each after one to two times `retention`.
+    pub fn flush_claims(
+        &mut self,
+        effects: &mut Effects,
+        local: &LocalTransactions,
+        retention: Duration,
+    ) {
+        if self.advertised_delay_ms.is_some() {
+            for (key, id) in std::mem::take(&mut self.stale_claims) {
+                match local.get_stage(&id) {
+                    // The repeated claim may meet the original one, and a denial would withdraw the transaction.
+                    Some(Stage::Staged) => self.stale_claims.push((key, id)),
+                    Some(Stage::Bundled(_)) => drop(self.register_claim(key, Claimant::Local(id))),
+                    _ => {}
+                }
+            }
+            let keys = std::mem::take(&mut self.unsent_keys);
+            if let Some((parent, _)) = self.parent.filter(|_| !keys.is_empty()) {
+                effects.send(parent, Priority::Vote, MempoolMessage::Claim(keys));
+            }
         }
-        if effects.now >= self.next_rotation_time {
-            self.next_rotation_time = effects.now + GENERATION_PERIOD;
+        if effects.now >= self.rotation_time + retention {
+            self.rotation_time = effects.now;
             self.generations[1] = std::mem::take(&mut self.generations[0]);
         }
     }
 
     /// Returns whether `claimant` is the first to claim `key` here.
     fn register_claim(&mut self, key: ClaimKey, claimant: Claimant) -> bool {
-        if let Some(first) = self.generations.iter().find_map(|claims| claims.get(&key)) {
-            return *first == claimant;
-        }
-        if self.unsent_keys.len() < MAX_KEYS_PER_MESSAGE {
-            self.generations[0].insert(key, claimant);
+        let known = self.generations.iter().find_map(|claims| claims.get(&key));
+        let (first, is_current) = known.copied().unwrap_or((claimant, false));
+        if !is_current && self.unsent_keys.len() < MAX_KEYS_PER_MESSAGE {
+            self.generations[0].insert(key, (first, true));
             self.unsent_keys.push(key);
         }
-        true
+        first == claimant
     }
 
     fn select_parent(&mut self, effects: &mut Effects) {

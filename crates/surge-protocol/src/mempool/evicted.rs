@@ -7,16 +7,13 @@ use surge_consensus::Timestamp;
 use surge_ledger::TransactionId;
 
 use super::{
-    JobOutput, Mempool, MempoolJobResult,
+    JobOutput, MAX_BATCH_COUNT, Mempool, MempoolJobResult,
     expiry::Outcomes,
     lifecycle::RECHECK_INTERVAL,
     local::Stage,
     recovery::{DecodedAdmissions, read_admissions},
 };
 use crate::{AdmissionStatus, Effects, Job, JobPriority, cost};
-
-/// Most expiries read back per [`RECHECK_INTERVAL`], which bounds their memory and CPU time.
-const MAX_RELOAD_COUNT: usize = 1_000;
 
 /// The round-robin queue of the expiries whose transactions are only on disk.
 #[derive(Debug, Default)]
@@ -48,14 +45,14 @@ pub(super) struct ReloadedExpiries {
 impl Mempool {
     /// Starts to read back the evicted expiries that were examined least recently.
     pub(super) fn reload_expiries(&mut self, effects: &mut Effects) {
-        let evicted = &mut self.evicted;
+        let evicted = &mut self.expiries.evicted;
         if evicted.ids.is_empty() || evicted.is_reloading || effects.now < evicted.next_reload_time
         {
             return;
         }
         evicted.is_reloading = true;
         evicted.next_reload_time = effects.now + RECHECK_INTERVAL;
-        let count = evicted.ids.len().min(MAX_RELOAD_COUNT);
+        let count = evicted.ids.len().min(MAX_BATCH_COUNT);
         let ids = Vec::from_iter(evicted.ids.drain(..count));
         let check = self.create_finality_check();
         effects.spawn(Job::new(
@@ -78,7 +75,7 @@ impl Mempool {
 
     /// Examines the `reloaded` expiries, and evicts the undecided ones again.
     pub(super) fn recheck_expiries(&mut self, effects: &Effects, reloaded: ReloadedExpiries) {
-        self.evicted.is_reloading = false;
+        self.expiries.evicted.is_reloading = false;
         let mut outcomes = Outcomes::new();
         for ((admission, transaction), outcome) in
             reloaded.admissions.into_iter().zip(reloaded.outcomes)
@@ -86,7 +83,7 @@ impl Mempool {
             match self.local.get_entry(&admission.id) {
                 Some(entry) if entry.is_recorded => {}
                 // It is tracked as an ancestor, whose outcome is not written.
-                Some(_) => self.evicted.push_id(admission.id),
+                Some(_) => self.expiries.evicted.push_id(admission.id),
                 None => {
                     let rank = self.rank_transaction(&transaction);
                     self.local.insert_entry(

@@ -3,12 +3,15 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use foldhash::fast::RandomState;
+use indexmap::IndexSet;
 use surge_consensus::{AppliedBlock, ChainConfig, Timestamp};
 use surge_ledger::{OutputReference, ProtocolVersion, TransactionId, VerifiedTransaction};
 
 use super::{
-    JobOutput, Mempool, MempoolJobResult,
+    JobOutput, MAX_BATCH_COUNT, Mempool, MempoolJobResult,
     batches::AppliedBatch,
+    evicted::EvictedExpiries,
     lifecycle::RECHECK_INTERVAL,
     local::{Entry, Stage},
 };
@@ -16,6 +19,15 @@ use crate::{Admission, AdmissionStatus, Effects, Expiry, Job, JobPriority, Recor
 
 /// Span of confirmed history after which an expiry that is still not final is evicted to disk.
 const EXPIRED_RETENTION: Duration = Duration::from_secs(3_600);
+
+/// The expiries that are not final yet.
+#[derive(Debug, Default)]
+pub(super) struct UndecidedExpiries {
+    /// Tracked transactions that wait for the next check against the confirmed history.
+    pub unchecked_ids: IndexSet<TransactionId, RandomState>,
+    pub is_checking: bool,
+    pub evicted: EvictedExpiries,
+}
 
 impl Entry {
     pub fn create_record(&self, status: AdmissionStatus) -> Record {
@@ -149,7 +161,8 @@ impl Mempool {
             self.local
                 .set_stage(&id, Stage::Expired(now), now + RECHECK_INTERVAL);
             let entry = self.local.get_entry(&id);
-            self.unwritten
+            self.answers
+                .unwritten
                 .extend(entry.and_then(|entry| entry.create_expiry_record(root, reason, false)));
         }
     }
@@ -163,7 +176,7 @@ impl Mempool {
                 && time + EXPIRED_RETENTION <= confirmed_time
             {
                 self.local.remove_entry(&id);
-                self.evicted.push_id(id);
+                self.expiries.evicted.push_id(id);
             }
         }
     }
@@ -178,7 +191,7 @@ impl Mempool {
                 (None, Some(Stage::Expired(_))) => {
                     let entry = self.local.set_recorded(&id, true);
                     let reason = "it is not valid on the selected chain";
-                    self.unwritten.extend(
+                    self.answers.unwritten.extend(
                         entry.and_then(|entry| entry.create_expiry_record(id, reason, false)),
                     );
                 }
@@ -198,7 +211,8 @@ impl Mempool {
             .collect_descendants([root], |stage| !stage.is_selected())
         {
             let entry = self.local.remove_entry(&id);
-            self.unwritten
+            self.answers
+                .unwritten
                 .extend(entry.and_then(|entry| entry.create_expiry_record(root, &reason, true)));
         }
     }
@@ -227,13 +241,19 @@ impl Mempool {
         }
     }
 
-    /// Starts a search of the confirmed history for the outcomes of `ids`.
-    pub(super) fn check_finality(&mut self, effects: &mut Effects, ids: &[TransactionId]) {
+    /// Starts a search of the confirmed history for outcomes, unless one is running.
+    pub(super) fn check_finality(&mut self, effects: &mut Effects) {
+        if self.expiries.is_checking {
+            return;
+        }
+        let count = self.expiries.unchecked_ids.len().min(MAX_BATCH_COUNT);
+        let ids = Vec::from_iter(self.expiries.unchecked_ids.drain(..count));
         let entries = ids.iter().filter_map(|id| self.local.get_entry(id));
         let transactions = Vec::from_iter(entries.map(|entry| entry.transaction.clone()));
         if transactions.is_empty() {
             return;
         }
+        self.expiries.is_checking = true;
         let check = self.create_finality_check();
         let cost = cost::READ_RECORD * transactions.len() as u32;
         effects.spawn(Job::new(

@@ -1,6 +1,6 @@
 //! Ranks transactions by what they pay beyond the minimum fee.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use surge_ledger::{
     Coin, LedgerParameters, Output, OutputReference, Slot, VerifiedTransaction, Work,
@@ -9,11 +9,11 @@ use surge_ledger::{
 /// Surplus per byte below which a fee counts as the minimum. Wallets round their estimates up.
 const SURPLUS_UNIT: Coin = 16;
 /// Work that takes about the same share of a block's limits as one byte.
-const WORK_PER_BYTE: Work = 1_000;
+pub(super) const WORK_PER_BYTE: Work = 1_000;
 /// Multiple of the minimum fee from which a transaction is urgent.
 const URGENT_FEE_MULTIPLE: Coin = 3;
 
-/// The fee per byte beyond the minimum, rounded down to three significant bits. A transaction
+/// The fee per byte beyond the minimum, rounded down to five significant bits. A transaction
 /// counts with its size or with the equivalent of its work, whichever is greater.
 ///
 /// The whole fee per byte would rank by size: the constant part of the minimum fee makes a 250 B
@@ -41,6 +41,64 @@ impl FeeLevel {
     /// Returns the lowest surplus per byte that ranks above this level.
     pub fn get_outbidding_surplus(self) -> Coin {
         (self.0 + get_level_width(self.0)) * SURPLUS_UNIT
+    }
+}
+
+/// An amount of bytes or work for each fee level.
+#[derive(Debug, Default)]
+pub(super) struct FeeHistogram(BTreeMap<FeeLevel, u64>);
+
+impl FeeHistogram {
+    pub fn add_amount(&mut self, level: FeeLevel, amount: u64) {
+        self.update_amount(level, amount, u64::saturating_add);
+    }
+
+    /// Applies `operation` to the amount at `level` and `amount`.
+    pub fn update_amount(&mut self, level: FeeLevel, amount: u64, operation: fn(u64, u64) -> u64) {
+        let total = self.0.entry(level).or_default();
+        *total = operation(*total, amount);
+        if *total == 0 {
+            self.0.remove(&level);
+        }
+    }
+
+    /// Iterates over the levels with a positive amount, lowest first.
+    pub fn iter_levels(&self) -> impl Iterator<Item = FeeLevel> {
+        self.0.keys().copied()
+    }
+
+    pub fn sum_amounts(&self) -> u64 {
+        self.0.values().sum()
+    }
+
+    /// Returns the amount at `level` and above.
+    pub fn sum_from(&self, level: FeeLevel) -> u64 {
+        self.0.range(level..).map(|(_, amount)| amount).sum()
+    }
+
+    /// Returns the amount above `level`, and three quarters of that at `level`.
+    pub fn sum_ahead(&self, level: FeeLevel) -> u64 {
+        self.sum_from(level) - self.0.get(&level).map_or(0, |amount| amount / 4)
+    }
+
+    pub fn find_median(&self) -> FeeLevel {
+        let (total, mut lower_amount) = (self.sum_amounts(), 0);
+        let median = self.0.iter().find_map(|(level, amount)| {
+            lower_amount += amount;
+            (2 * lower_amount >= total).then_some(*level)
+        });
+        median.unwrap_or_default()
+    }
+
+    /// Scales the amounts down to a total of at most `max_total`.
+    pub fn limit_total(&mut self, max_total: u64) {
+        let total = self.sum_amounts();
+        if total > max_total {
+            self.0.retain(|_, amount| {
+                *amount = (u128::from(*amount) * u128::from(max_total) / u128::from(total)) as u64;
+                *amount > 0
+            });
+        }
     }
 }
 
@@ -94,7 +152,7 @@ impl Summary {
 }
 
 fn get_level_width(units: Coin) -> Coin {
-    1 << units.max(1).ilog2().saturating_sub(2)
+    1 << units.max(1).ilog2().saturating_sub(4)
 }
 
 /// Returns the size of the reference scripts in the outputs that `transaction` spends or reads, or

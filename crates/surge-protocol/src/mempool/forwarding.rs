@@ -8,22 +8,28 @@ use minicbor::{CborLen, Decode, Encode};
 use surge_consensus::{MAX_BUNDLE_BYTES, MAX_BUNDLE_TRANSACTIONS, Timestamp};
 use surge_crypto::ed25519;
 use surge_ledger::{
-    TransactionError, TransactionId, VerifiedTransaction, compute_transaction_id,
+    TransactionError, TransactionId, VerifiedTransaction, Work, compute_transaction_id,
     verify_transactions,
 };
 
 use super::{
-    JobOutput, Mempool, MempoolJobResult, MempoolMessage, batches::Views, local::Stage,
+    JobOutput, Mempool, MempoolJobResult, MempoolMessage,
+    batches::Views,
+    fees::WORK_PER_BYTE,
+    local::Stage,
     scripts::Submitter,
+    work_queue::{MAX_QUEUED_WORK, WorkQueue},
 };
 use crate::{Effects, Job, JobPriority, PeerId, Priority, cost};
 
-/// Wait for a bundle with a forwarded transaction, before another pool is tried.
-const FORWARD_TIMEOUT: Duration = Duration::from_secs(20);
 /// Period of retries. They are aligned to it, so that a chain of transactions is retried in order.
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
-/// Most batches of one peer that are being verified. Further ones are refused.
-const MAX_VERIFYING_BATCHES: usize = 32;
+
+/// A forwarded batch after its stateless checks.
+pub(super) type VerifiedBatch = (
+    PeerId,
+    Result<Vec<Arc<VerifiedTransaction>>, TransactionError>,
+);
 
 /// A transaction as its client encoded it.
 #[derive(Clone, Debug, Encode, Decode, CborLen)]
@@ -41,7 +47,6 @@ struct PeerState {
     unsent: Vec<EncodedTransaction>,
     /// Other pools are preferred until this time.
     backoff_time: Timestamp,
-    verifying_count: usize,
 }
 
 impl PeerState {
@@ -64,6 +69,8 @@ pub(super) struct Forwarder {
     targets: Vec<PeerId>,
     /// Bytes assigned by turn, which determine whose turn it is.
     assigned_bytes: usize,
+    /// The batches that peers have forwarded to this node.
+    unverified: WorkQueue<PeerId, (PeerId, Vec<Bytes>)>,
 }
 
 impl Forwarder {
@@ -72,7 +79,6 @@ impl Forwarder {
             identity,
             unsent: Vec::new(),
             backoff_time: Timestamp::default(),
-            verifying_count: 0,
         };
         self.peers.insert(peer, state);
     }
@@ -81,12 +87,20 @@ impl Forwarder {
         self.peers.remove(&peer);
     }
 
-    /// Chooses the pools for the next batches, and returns whether there is one.
-    pub fn select_targets(&mut self, now: Timestamp, views: &Views) -> bool {
+    fn has_pool_peer(&self, views: &Views) -> bool {
+        self.peers
+            .values()
+            .any(|state| views.find_pool(&state.identity).is_some())
+    }
+
+    /// Chooses the peers for the next batches, and returns whether there is one. A node without stake
+    /// that has no pool among its peers, such as a new producer behind its relays, uses any peer.
+    pub fn select_targets(&mut self, now: Timestamp, views: &Views, has_stake: bool) -> bool {
+        let needs_relay = !has_stake && !self.has_pool_peer(views);
         let pools = self
             .peers
             .iter()
-            .filter(|(_, state)| views.find_pool(&state.identity).is_some());
+            .filter(|(_, state)| needs_relay || views.find_pool(&state.identity).is_some());
         let earliest_time = pools
             .clone()
             .map(|(_, state)| state.backoff_time.max(now))
@@ -97,8 +111,11 @@ impl Forwarder {
     }
 
     /// Avoids a pool that neither bundled nor refused a transaction.
-    pub fn record_timeout(&mut self, now: Timestamp, peer: PeerId) {
-        self.extend_backoff(peer, now + 3 * FORWARD_TIMEOUT);
+    pub fn record_timeout(&mut self, effects: &Effects, peer: PeerId) {
+        self.extend_backoff(
+            peer,
+            effects.now + 6 * effects.limits.mempool.diffusion_timeout,
+        );
     }
 
     pub fn flush_batches(&mut self, effects: &mut Effects) {
@@ -114,9 +131,6 @@ impl Forwarder {
         peer: PeerId,
         batch: Vec<EncodedTransaction>,
     ) {
-        let Some(state) = self.peers.get_mut(&peer) else {
-            return;
-        };
         let (count, size) = (batch.len(), count_batch_bytes(&batch));
         if count > MAX_BUNDLE_TRANSACTIONS || size > MAX_BUNDLE_BYTES {
             let reason = format!(
@@ -125,24 +139,49 @@ impl Forwarder {
             return effects.report_violation(peer, reason);
         }
         let encodings: Vec<Bytes> = batch.into_iter().map(|transaction| transaction.0).collect();
-        if state.verifying_count == MAX_VERIFYING_BATCHES {
+        // Charging by size also bounds the memory of the queue.
+        let work = size as Work * WORK_PER_BYTE
+            + (count as Work + 1) * cost::VERIFY_TRANSACTION.as_nanos() as Work;
+        if !self.unverified.has_capacity(&peer, work) {
             let ids = encodings
                 .iter()
                 .flat_map(|bytes| compute_transaction_id(bytes))
                 .collect();
             return effects.send(peer, Priority::Committed, MempoolMessage::Refuse(ids));
         }
-        state.verifying_count += 1;
+        self.unverified.push_request(peer, (peer, encodings), work);
+        self.start_verification(effects);
+    }
+
+    pub fn finish_verification(&mut self, effects: &mut Effects) {
+        self.unverified.is_running = false;
+        self.start_verification(effects);
+        self.unverified.remove_idle_sources();
+    }
+
+    fn start_verification(&mut self, effects: &mut Effects) {
+        let (mut batches, mut job_work, mut count) = (Vec::new(), 0, 0);
+        while job_work < MAX_QUEUED_WORK / 16
+            && let Some((batch, work)) = self.unverified.pop_request()
+        {
+            job_work += work;
+            count += batch.1.len();
+            batches.push(batch);
+        }
+        if batches.is_empty() {
+            return;
+        }
+        self.unverified.is_running = true;
         let cost = cost::VERIFY_TRANSACTION * count as u32;
         effects.spawn(Job::new(
             "verify_forwarded",
             JobPriority::Unreferenced,
             cost,
             move |_| {
-                MempoolJobResult(JobOutput::Forwarded(
-                    peer,
-                    verify_transactions(&encodings).into_iter().collect(),
-                ))
+                let results = batches.into_iter().map(|(peer, encodings)| {
+                    (peer, verify_transactions(&encodings).into_iter().collect())
+                });
+                MempoolJobResult(JobOutput::Forwarded(results.collect()))
             },
         ));
     }
@@ -200,11 +239,15 @@ impl Mempool {
             self.local.set_stage(
                 &transaction.id(),
                 Stage::Forwarded(peer),
-                effects.now + FORWARD_TIMEOUT,
+                // It waits in that pool's queue, and then for the links.
+                effects.now + 2 * self.flow.get_retry_timeout(),
             );
         } else {
-            self.local
-                .set_stage(&transaction.id(), Stage::Held, get_retry_time(effects.now));
+            self.local.set_stage(
+                &transaction.id(),
+                Stage::Held,
+                super::get_next_multiple(effects.now, RETRY_INTERVAL),
+            );
         }
     }
 
@@ -215,7 +258,7 @@ impl Mempool {
         peer: PeerId,
         ids: &[TransactionId],
     ) {
-        let retry_time = get_retry_time(effects.now);
+        let retry_time = super::get_next_multiple(effects.now, RETRY_INTERVAL);
         self.forwarder
             .extend_backoff(peer, retry_time + RETRY_INTERVAL);
         for id in ids {
@@ -226,16 +269,10 @@ impl Mempool {
     }
 
     /// Admits a peer's transactions under the same rules as a client's.
-    pub(super) fn admit_forwarded(
-        &mut self,
-        effects: &mut Effects,
-        peer: PeerId,
-        result: Result<Vec<Arc<VerifiedTransaction>>, TransactionError>,
-    ) {
-        let Some(state) = self.forwarder.peers.get_mut(&peer) else {
+    pub(super) fn admit_forwarded(&mut self, effects: &mut Effects, (peer, result): VerifiedBatch) {
+        if !self.forwarder.peers.contains_key(&peer) {
             return;
-        };
-        state.verifying_count = state.verifying_count.saturating_sub(1);
+        }
         let transactions = match result {
             Ok(transactions) => transactions,
             Err(error) => {
@@ -243,14 +280,17 @@ impl Mempool {
                     .report_violation(peer, format!("forwarded an invalid transaction: {error}"));
             }
         };
-        let can_bundle = effects.readiness.may_report_chain() && self.can_bundle();
+        // A relay passes them on only to a pool, so no transaction can loop.
+        let can_admit = effects.readiness.may_report_chain()
+            && (self.bundler.can_bundle()
+                || !self.bundler.has_stake && self.forwarder.has_pool_peer(&self.views));
         let mut refused_ids = Vec::new();
         for transaction in transactions {
             let id = transaction.id();
-            if can_bundle && self.defer_admission(effects, Submitter::Peer(peer), &transaction) {
+            if can_admit && self.defer_admission(effects, Submitter::Peer(peer), &transaction) {
                 continue;
             }
-            if !can_bundle || self.admit_transaction(effects, transaction).is_err() {
+            if !can_admit || self.admit_transaction(effects, transaction).is_err() {
                 refused_ids.push(id);
             }
         }
@@ -262,8 +302,4 @@ impl Mempool {
             );
         }
     }
-}
-
-fn get_retry_time(now: Timestamp) -> Timestamp {
-    Timestamp((now.0 + 1).next_multiple_of(RETRY_INTERVAL.as_micros() as u64))
 }

@@ -17,19 +17,15 @@ use surge_consensus::Timestamp;
 use surge_ledger::{ProtocolVersion, TransactionError, TransactionId, VerifiedTransaction};
 
 use super::{
-    Mempool,
+    MAX_BATCH_COUNT, Mempool,
     batches::{AppliedBatch, Change, iter_block_batches},
-    local::{NO_DEADLINE, Rank, SELECTION_TIMEOUT, Stage},
+    local::{NO_DEADLINE, Rank, Stage},
     validation::Purpose,
 };
 use crate::{AdmissionStatus, Effects};
 
 /// Period at which an overdue, suspended or expired transaction is examined again.
 pub(super) const RECHECK_INTERVAL: Duration = Duration::from_secs(5);
-/// A bundle counts as lost once producers select bundles that arrived this much later.
-const REBUNDLE_LAG: Duration = Duration::from_secs(20);
-/// Most deadlines handled per service interval, which bounds the pause of the state machine.
-const MAX_DEADLINES_PER_SERVICE: usize = 2_000;
 
 /// Whether a transaction that no block or EB has can land.
 enum Validity {
@@ -62,7 +58,8 @@ impl Mempool {
 
     pub(super) fn record_pending(&mut self, id: &TransactionId) {
         let entry = self.local.set_recorded(id, true);
-        self.unwritten
+        self.answers
+            .unwritten
             .extend(entry.map(|entry| entry.create_record(AdmissionStatus::Pending)));
     }
 
@@ -117,6 +114,11 @@ impl Mempool {
         let ids = self.local.collect_ids(|entry| {
             !entry.stage.is_selected() && batch.contains(&entry.transaction.id())
         });
+        let entries = ids.iter().filter_map(|id| self.local.get_entry(id));
+        let own_bytes = entries.map(|entry| entry.transaction.size() as u64).sum();
+        if batch.manifest.is_some() {
+            self.flow.record_share(own_bytes, batch.bundle_bytes);
+        }
         for id in ids {
             let entry = self.local.get_entry(&id);
             if entry.is_some_and(|entry| !entry.is_pending()) {
@@ -143,7 +145,10 @@ impl Mempool {
             let is_pending = entry.is_pending();
             let (active_stage, deadline) = match entry.bundle_time {
                 // Producers may still hold that bundle.
-                Some(_) => (Stage::Bundled(now), now + SELECTION_TIMEOUT),
+                Some(_) => (
+                    Stage::Bundled(now),
+                    now + effects.limits.mempool.diffusion_timeout,
+                ),
                 None => (Stage::Queued, self.get_queue_deadline(&transaction)),
             };
             match self.check_validity(effects, &transaction, stage, &mut queue) {
@@ -260,19 +265,27 @@ impl Mempool {
     pub(super) fn handle_deadlines(&mut self, effects: &mut Effects) {
         let now = effects.now;
         self.revalidate_deferred(effects);
-        let mut unresolved_ids = Vec::new();
-        for _ in 0..MAX_DEADLINES_PER_SERVICE {
+
+        for _ in 0..MAX_BATCH_COUNT {
             let Some(entry) = self.local.peek_due(now) else {
                 break;
             };
             let (id, stage, bundle_time) = (entry.transaction.id(), entry.stage, entry.bundle_time);
             let ttl_time = self.get_queue_deadline(&entry.transaction);
+            // Congestion may have grown since the denial.
+            let awaits_copy = entry
+                .denial_time
+                .is_some_and(|time| now < time + self.flow.get_retry_timeout());
             self.local.set_stage(&id, stage, now + RECHECK_INTERVAL);
             match stage {
-                Stage::Forwarded(peer) => self.forwarder.record_timeout(now, peer),
+                Stage::Held if awaits_copy => continue,
+                Stage::Forwarded(peer) => self.forwarder.record_timeout(effects, peer),
                 Stage::Bundled(time) => {
                     let bundle_time = bundle_time.unwrap_or(time);
                     if self.is_selectable(now, time, bundle_time, ttl_time) {
+                        // Aligned deadlines return a parent to the queue before its children.
+                        let recheck_time = super::get_next_multiple(now, RECHECK_INTERVAL);
+                        self.local.set_stage(&id, stage, recheck_time);
                         continue;
                     }
                 }
@@ -280,7 +293,7 @@ impl Mempool {
             }
             self.revalidate_transactions(effects, vec![id]);
             match self.local.get_entry(&id) {
-                Some(entry) if !entry.is_pending() => unresolved_ids.push(id),
+                Some(entry) if !entry.is_pending() => drop(self.expiries.unchecked_ids.insert(id)),
                 Some(entry) if entry.stage.is_active() && stage.is_active() => {
                     self.counters.rebundled += u64::from(matches!(stage, Stage::Bundled(_)));
                     self.local.set_stage(&id, Stage::Queued, ttl_time);
@@ -288,7 +301,7 @@ impl Mempool {
                 _ => {}
             }
         }
-        self.check_finality(effects, &unresolved_ids);
+        self.check_finality(effects);
     }
 
     /// Returns whether producers may still select a transaction from the bundle that has it.
@@ -300,10 +313,13 @@ impl Mempool {
         ttl_time: Timestamp,
     ) -> bool {
         let lane = &self.config.lane;
-        let horizon = self.pool.selection_horizon();
+        let (horizon, timeout) = (
+            self.pool.selection_horizon(),
+            self.flow.limits().diffusion_timeout,
+        );
         // Producers that are behind receive bundles in different orders, and copies would only add load.
-        let is_skipped =
-            selectable_time + REBUNDLE_LAG < horizon && now < horizon + SELECTION_TIMEOUT;
+        let is_skipped = selectable_time + timeout + self.flow.get_retry_timeout() < horizon
+            && now < horizon + timeout;
         !is_skipped
             && now <= bundle_time + Duration::from_millis(lane.bundle_lifetime_ms)
             // An EB announced just before the TTL may arrive until its vote deadline.

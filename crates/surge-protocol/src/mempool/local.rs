@@ -4,7 +4,6 @@ use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
-    time::Duration,
 };
 
 use foldhash::{HashMap, fast::RandomState};
@@ -14,13 +13,11 @@ use surge_ledger::{Output, OutputReference, Slot, TransactionId, VerifiedTransac
 
 use super::{
     batches::BatchId,
-    fees::FeeLevel,
+    fees::{FeeHistogram, FeeLevel},
     pending::{Tracked, TrackedChange, TrackedTransactions, Visibility},
 };
-use crate::PeerId;
+use crate::{Effects, PeerId};
 
-/// Time after which a bundled transaction is overdue. A working lane selects it within 8 s.
-pub(super) const SELECTION_TIMEOUT: Duration = Duration::from_secs(12);
 pub(super) const NO_DEADLINE: Timestamp = Timestamp(u64::MAX);
 
 /// The state of a tracked transaction. The first five are *active*: the transaction is valid on the
@@ -68,12 +65,21 @@ impl Stage {
     }
 }
 
+/// The two orders in which the queue is served.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum QueueOrder {
+    Fee,
+    Age,
+}
+
 /// Determines when a transaction is released.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Rank {
-    /// The lowest level unless the transaction overtakes the network's backlog.
     pub level: FeeLevel,
     pub is_urgent: bool,
+    /// Whether no EB can carry it.
+    pub is_ranking_only: bool,
+    pub has_scripts: bool,
     /// The transaction, this one or an ancestor, that made this one speculative at its admission.
     pub speculative_root: Option<TransactionId>,
 }
@@ -90,7 +96,8 @@ pub(super) struct Entry {
     pub is_recorded: bool,
     sequence: u64,
     deadline: Timestamp,
-    was_denied: bool,
+    /// When its claim was first denied.
+    pub denial_time: Option<Timestamp>,
 }
 
 impl Entry {
@@ -125,34 +132,42 @@ pub(super) struct Sizes {
     pub expired_bytes: u64,
     /// Those that are pending and were admitted as speculative.
     pub speculative_bytes: u64,
-    /// Those that have left the queue and wait for a producer.
-    pub in_flight_bytes: u64,
-    queued_bytes_by_level: BTreeMap<FeeLevel, u64>,
+    /// The active ones, and what they need of ranking blocks and of the work limit for scripts.
+    pub unselected_bytes: FeeHistogram,
+    pub ranking_only_bytes: FeeHistogram,
+    pub script_work: FeeHistogram,
+    /// The active ones that wait for release.
+    pub queued_bytes: u64,
 }
 
 impl Sizes {
-    /// Returns the queued bytes that precede a new transaction at `level`.
-    pub fn count_bytes_ahead(&self, level: FeeLevel) -> u64 {
-        let levels = self.queued_bytes_by_level.range(level..);
-        levels.map(|(_, bytes)| bytes).sum()
-    }
-
-    pub fn count_queued_bytes(&self) -> u64 {
-        self.count_bytes_ahead(FeeLevel::default())
+    /// Returns the size of those that have left the queue and wait for a producer.
+    pub fn count_in_flight_bytes(&self) -> u64 {
+        self.unselected_bytes.sum_amounts() - self.queued_bytes
     }
 
     fn update_counters(&mut self, entry: &Entry, operation: fn(u64, u64) -> u64) {
-        let update = |bytes: &mut u64| *bytes = operation(*bytes, entry.transaction.size() as u64);
+        let (size, level) = (entry.transaction.size() as u64, entry.rank.level);
+        let update = |bytes: &mut u64| *bytes = operation(*bytes, size);
         match entry.stage {
             Stage::Selected(_) => return,
             Stage::Expired(_) => update(&mut self.expired_bytes),
-            Stage::Suspended(_) => {}
-            Stage::Queued => update(
-                self.queued_bytes_by_level
-                    .entry(entry.rank.level)
-                    .or_default(),
-            ),
-            _ => update(&mut self.in_flight_bytes),
+            Stage::Queued => update(&mut self.queued_bytes),
+            _ => {}
+        }
+        if entry.stage.is_active() {
+            self.unselected_bytes.update_amount(level, size, operation);
+            if entry.rank.is_ranking_only {
+                self.ranking_only_bytes
+                    .update_amount(level, size, operation);
+            }
+            if entry.rank.has_scripts {
+                self.script_work.update_amount(
+                    level,
+                    entry.transaction.get_script_work(),
+                    operation,
+                );
+            }
         }
         update(&mut self.total_bytes);
         if entry.rank.speculative_root.is_some() && !entry.stage.is_expired() {
@@ -166,7 +181,8 @@ impl Sizes {
 struct StageIndex {
     /// The active transaction that spends each input.
     spenders: HashMap<OutputReference, TransactionId>,
-    queue: BTreeMap<(Reverse<FeeLevel>, u64), TransactionId>,
+    queue_by_fee: BTreeMap<(Reverse<FeeLevel>, u64), TransactionId>,
+    queue_by_age: BTreeMap<u64, TransactionId>,
     deadlines: BTreeMap<(Timestamp, u64), TransactionId>,
     sizes: Sizes,
 }
@@ -179,7 +195,9 @@ impl StageIndex {
             self.deadlines.insert((entry.deadline, entry.sequence), id);
         }
         if entry.stage == Stage::Queued {
-            self.queue.insert((Reverse(rank.level), entry.sequence), id);
+            self.queue_by_fee
+                .insert((Reverse(rank.level), entry.sequence), id);
+            self.queue_by_age.insert(entry.sequence, id);
         }
         if entry.stage.is_active() {
             let inputs = entry.transaction.inputs().iter();
@@ -190,8 +208,9 @@ impl StageIndex {
     fn remove_entry(&mut self, entry: &Entry) {
         self.sizes.update_counters(entry, u64::saturating_sub);
         self.deadlines.remove(&(entry.deadline, entry.sequence));
-        self.queue
+        self.queue_by_fee
             .remove(&(Reverse(entry.rank.level), entry.sequence));
+        self.queue_by_age.remove(&entry.sequence);
         if entry.stage.is_active() {
             for input in entry.transaction.inputs() {
                 self.spenders.remove(input);
@@ -290,11 +309,14 @@ impl LocalTransactions {
         matches.iter().map(|entry| entry.transaction.id()).collect()
     }
 
-    /// Returns the oldest queued transaction of the highest fee level, or first its queued ancestors.
+    /// Returns the next queued transaction in `order`, or first its queued ancestors.
     /// A parent that returns from a lost EB can be queued behind its children, which no producer can
     /// select without it.
-    pub fn peek_queue(&self) -> Option<&Entry> {
-        let (_, id) = self.index.queue.first_key_value()?;
+    pub fn peek_queue(&self, order: QueueOrder) -> Option<&Entry> {
+        let id = match order {
+            QueueOrder::Fee => self.index.queue_by_fee.values().next()?,
+            QueueOrder::Age => self.index.queue_by_age.values().next()?,
+        };
         let ancestry = std::iter::successors(self.get_entry(id), |entry| {
             self.iter_parents(&entry.transaction)
                 .find(|parent| parent.stage == Stage::Queued)
@@ -340,7 +362,7 @@ impl LocalTransactions {
             is_recorded: true,
             sequence,
             deadline,
-            was_denied: false,
+            denial_time: None,
         };
         self.index.insert_entry(&entry);
         self.changes.extend([entry.to_change()]);
@@ -386,14 +408,17 @@ impl LocalTransactions {
     }
 
     /// Returns whether this is the first denial of the transaction's claim. Only that one delays it.
-    pub fn record_denial(&mut self, id: &TransactionId) -> bool {
-        self.entries
+    pub fn record_denial(&mut self, now: Timestamp, id: &TransactionId) -> bool {
+        let entry = self
+            .entries
             .get_mut(id)
-            .is_some_and(|entry| !std::mem::replace(&mut entry.was_denied, true))
+            .filter(|entry| entry.denial_time.is_none());
+        entry.map(|entry| entry.denial_time = Some(now)).is_some()
     }
 
     /// Notes that a bundle carries `transactions`, so that this node does not bundle them again.
-    pub fn mark_bundled(&mut self, now: Timestamp, transactions: &[Arc<VerifiedTransaction>]) {
+    pub fn mark_bundled(&mut self, effects: &Effects, transactions: &[Arc<VerifiedTransaction>]) {
+        let now = effects.now;
         for transaction in transactions {
             let id = transaction.id();
             // A copy with the same id and other witnesses may be invalid.
@@ -404,7 +429,11 @@ impl LocalTransactions {
             };
             if self.get_entry(&id).is_some_and(is_first_copy) {
                 self.set_bundle_time(&id, now);
-                self.set_stage(&id, Stage::Bundled(now), now + SELECTION_TIMEOUT);
+                self.set_stage(
+                    &id,
+                    Stage::Bundled(now),
+                    now + effects.limits.mempool.diffusion_timeout,
+                );
             }
         }
     }

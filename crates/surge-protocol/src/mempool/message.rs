@@ -2,9 +2,9 @@
 
 use minicbor::{CborLen, Decode, Encode};
 use surge_consensus::BlockHash;
-use surge_ledger::TransactionId;
+use surge_ledger::{ProtocolVersion, TransactionId};
 
-use super::{ClaimKey, EncodedTransaction};
+use super::{ClaimKey, EncodedTransaction, WaitReport};
 
 /// A message between the mempools of two peers.
 #[derive(Clone, Debug, Encode, Decode, CborLen)]
@@ -29,6 +29,16 @@ pub enum MempoolMessage {
     /// Another node claimed these transactions first.
     #[n(4)]
     Deny(#[n(0)] Vec<ClaimKey>),
+    /// How long bundles wait at the sender, until its next report.
+    #[n(5)]
+    Waits(#[n(0)] WaitReport),
 }
 
-impl crate::VersionedMessage for MempoolMessage {}
+impl crate::VersionedMessage for MempoolMessage {
+    fn get_min_version(&self) -> ProtocolVersion {
+        match self {
+            Self::Waits(_) => ProtocolVersion::V3,
+            _ => ProtocolVersion::V1,
+        }
+    }
+}

@@ -2,7 +2,11 @@
 
 use foldhash::HashSet;
 
-use super::{Mempool, fees::FeeLevel, flow::MAX_WAIT, local::Stage};
+use super::{
+    Mempool,
+    flow::MAX_WAIT,
+    local::{QueueOrder, Rank, Stage},
+};
 use crate::{Metric, metric::list_metrics};
 
 impl Mempool {
@@ -18,17 +22,18 @@ impl Mempool {
             stage => !stage.is_expired(),
         });
         let pending_count = pending.count();
-        let (backlog, rate) = (
-            self.flow.get_backlog(),
-            self.flow.limits().release_bytes_per_s,
-        );
-        let wait = self
-            .flow
-            .predict_wait(FeeLevel::default(), local.count_queued_bytes());
-        let queue_limit = MAX_WAIT.saturating_sub(backlog).as_secs() * rate;
+        let (flow, rank) = (&self.flow, Rank::default());
+        let wait = flow
+            .predict_own_wait(rank, local)
+            .max(flow.predict_resource_wait(rank, local));
+        let queue_limit = local.queued_bytes
+            + (MAX_WAIT.saturating_sub(wait).as_secs_f64() * flow.get_drain_rate(rank)) as u64;
         // Refusals begin and end within seconds, so the price rises well before the first.
-        let surplus =
-            self.flow.median_level().get_outbidding_surplus() * u64::from(wait >= MAX_WAIT / 4);
+        let level = flow
+            .find_refused_level(local)
+            .unwrap_or_default()
+            .max(flow.median_level());
+        let surplus = level.get_outbidding_surplus() * u64::from(wait >= MAX_WAIT / 4);
         let fee_per_byte = self.get_parameters().ledger.fee_per_byte + surplus;
         metrics.extend(list_metrics! {
             /// Admitted transactions that are neither included nor expired
@@ -36,25 +41,27 @@ impl Mempool {
             /// Fee per byte, beyond the constant fee, that avoids a long wait or a refusal
             mempool_fee_per_byte: fee_per_byte,
             /// Admitted transactions that wait for release
-            mempool_queued_bytes: local.count_queued_bytes(),
+            mempool_queued_bytes: local.queued_bytes,
             /// Queued bytes that may precede a newly admitted transaction
             mempool_queue_limit_bytes: queue_limit,
             /// Most bytes that the node releases per second
-            mempool_window_bytes: rate,
+            mempool_window_bytes: (flow.get_release_rate(QueueOrder::Fee, rank) + flow.get_release_rate(QueueOrder::Age, rank)) as u64,
+            /// Bundle bytes that the network certifies per second under a backlog
+            mempool_capacity_bytes: flow.get_capacity() as u64,
             /// Predicted wait for an EB at the minimum fee
             mempool_predicted_wait_milliseconds: wait.as_millis() as u64,
             /// Released transactions that no block has selected
-            mempool_in_flight_bytes: local.in_flight_bytes,
+            mempool_in_flight_bytes: local.count_in_flight_bytes(),
             /// Selectable bundles that no live EB references
-            mempool_loose_bytes: self.backlog.unreferenced_bytes,
-            /// 1 while bundles wait for the links or for a budget
-            mempool_congested: (!backlog.is_zero()).into(),
+            mempool_loose_bytes: flow.backlog().unselected_bytes,
+            /// 1 while bundles wait for links, workers or a budget
+            mempool_congested: flow.has_backlog().into(),
             /// 1 while the backlog is so long that the minimum fee is refused
-            mempool_saturated: (wait >= MAX_WAIT).into(),
+            mempool_saturated: flow.check_admission(rank, local).is_none().into(),
             /// Transactions admitted
             mempool_admitted_total: counters.admitted,
             /// Transactions refused for overload
-            mempool_refused_total: counters.refused,
+            mempool_refused_total: counters.refused + self.fee_floor.count_refusals(),
             /// Transactions replaced by a higher fee
             mempool_replaced_total: counters.replaced,
             /// Transactions that another node claimed first
@@ -62,7 +69,7 @@ impl Mempool {
             /// Transactions queued again because producers skipped their bundle
             mempool_rebundled_total: counters.rebundled,
             /// Transaction bytes in the bundles that this node sealed
-            mempool_bundled_bytes_total: counters.bundled_bytes,
+            mempool_bundled_bytes_total: self.bundler.bundled_bytes,
         });
     }
 }

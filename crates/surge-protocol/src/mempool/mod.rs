@@ -5,7 +5,8 @@
 //! 1. `admission` validates it and writes it to disk, within the limits of `speculation`. `local`
 //!    tracks it from then on. Its Plutus `scripts` run in a job beforehand.
 //! 2. `release` takes it from the fee queue when `flow` permits, and `claims` checks that no other
-//!    node is about to bundle it. A node without stake hands it to a pool in `forwarding`.
+//!    node is about to bundle it. The `bundler` seals it, or a node without stake hands it to a pool
+//!    in `forwarding`.
 //! 3. Its bundle reaches the `pool` of every node, from which a producer's `selection` reads.
 //! 4. `lifecycle` follows it through conflicts, commits and rollbacks, until it is confirmed or its
 //!    `expiry` is final. Clients read the result through `status`.
@@ -14,10 +15,15 @@
 //! bundle otherwise.
 
 mod admission;
+mod answers;
 mod batches;
+mod bundler;
+mod capacity;
 mod claims;
+mod congestion;
 mod evicted;
 mod expiry;
+mod fee_floor;
 mod fees;
 mod flow;
 mod forwarding;
@@ -33,43 +39,49 @@ mod scripts;
 mod selection;
 mod speculation;
 mod status;
+mod traffic;
 mod validation;
+mod work_queue;
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use surge_consensus::{ChainConfig, Parameters, Timestamp, VerifiedBundle};
+use surge_consensus::{AnnouncementId, ChainConfig, Parameters, Timestamp, VerifiedBundle};
 use surge_crypto::ed25519;
-use surge_ledger::{Slot, TransactionError, VerifiedTransaction};
+use surge_ledger::Slot;
 
 use self::{
-    batches::{Views, iter_block_batches},
+    answers::{Answer, AnswerQueue},
+    batches::{BatchId, Views, iter_block_batches},
+    bundler::Bundler,
     claims::ClaimTree,
-    evicted::{EvictedExpiries, ReloadedExpiries},
-    expiry::Outcomes,
-    flow::FlowControl,
-    forwarding::Forwarder,
-    local::{LocalTransactions, Stage},
-    pool::{Backlog, BundlePool},
+    evicted::ReloadedExpiries,
+    expiry::{Outcomes, UndecidedExpiries},
+    flow::{AdmissionController, Measurements},
+    forwarding::{Forwarder, VerifiedBatch},
+    local::{LocalTransactions, QueueOrder, Stage},
+    pool::BundlePool,
     recovery::{LoadedAdmissions, StoredAdmissions},
-    release::Staging,
+    traffic::TrafficMeter,
 };
 pub use self::{
     claims::ClaimKey,
+    congestion::{HostLoad, WaitReport},
+    fee_floor::FeeFloor,
     forwarding::EncodedTransaction,
     message::MempoolMessage,
     pending::{PendingChange, PendingQuery, PendingView},
     selection::MempoolSnapshot,
     status::{TransactionState, get_transaction_state},
 };
-use crate::{
-    Admission, BranchView, ChainView, Effects, Output, PeerId, PeerInfo, Record, SubmissionId,
-    SubmitError, WriteTicket,
-};
+use crate::{Admission, BranchView, ChainView, Effects, PeerId, PeerInfo};
 
 /// Period of releasing, sealing and sending claims.
 const SERVICE_INTERVAL: Duration = Duration::from_millis(100);
 /// Period at which the pool's backlog is measured.
 const BACKLOG_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Most transactions in one pass over deadlines, or in one job that reads the disk.
+const MAX_BATCH_COUNT: usize = 2_000;
 
 /// Returns the part of `max_bytes` that data may fill. The last eighth is reserved for urgent data.
 fn get_memory_limit(max_bytes: u64, is_urgent: bool) -> u64 {
@@ -80,18 +92,20 @@ fn get_memory_limit(max_bytes: u64, is_urgent: bool) -> u64 {
     }
 }
 
+/// Returns the first multiple of `period` after `now`.
+fn get_next_multiple(now: Timestamp, period: Duration) -> Timestamp {
+    Timestamp((now.0 + 1).next_multiple_of(period.as_micros() as u64))
+}
+
 /// The result of a job that the mempool spawned.
 #[derive(Clone, Debug)]
 pub struct MempoolJobResult(JobOutput);
 
 #[derive(Clone, Debug)]
 enum JobOutput {
-    /// The store was searched for a submitted transaction whose input is missing.
-    Submission(SubmissionId, Result<(), SubmitError>),
-    Forwarded(
-        PeerId,
-        Result<Vec<Arc<VerifiedTransaction>>, TransactionError>,
-    ),
+    /// The store was searched for submitted transactions whose inputs are missing.
+    Answers(Vec<Answer>),
+    Forwarded(Vec<VerifiedBatch>),
     /// The bundles of a lost EB were read back.
     Bundles(Vec<Arc<VerifiedBundle>>),
     Admissions(LoadedAdmissions),
@@ -111,42 +125,38 @@ struct Counters {
     replaced: u64,
     denied: u64,
     rebundled: u64,
-    bundled_bytes: u64,
 }
 
 /// The transactions that this node admitted, and the bundles from which it can forge.
 #[derive(Debug)]
 pub struct Mempool {
     config: Arc<ChainConfig>,
-    node_key: ed25519::SecretKey,
     views: Views,
     /// Those of a block forged now, which differ from the tip's until an epoch's first block.
     parameters: Arc<Parameters>,
-    /// Whether peers accept bundles that `node_key` signs.
-    has_stake: bool,
+    next_service_time: Timestamp,
+    next_backlog_time: Timestamp,
+    counters: Counters,
+
+    // The node's own transactions.
     local: LocalTransactions,
     stored: StoredAdmissions,
-    evicted: EvictedExpiries,
-    /// The changes of status that the current event has made.
-    unwritten: Vec<Record>,
+    expiries: UndecidedExpiries,
+    answers: AnswerQueue,
     publication: Option<status::Publication>,
-    /// The newest write of a status.
-    status_ticket: WriteTicket,
-    /// Submissions that are answered once a write is durable, in ticket order.
-    unanswered: VecDeque<(WriteTicket, SubmissionId, Result<(), SubmitError>)>,
     validator: validation::Validator,
-    flow: FlowControl,
-    backlog: Backlog,
-    next_backlog_time: Timestamp,
-    is_near_origin_limit: bool,
+    scripts: scripts::ScriptChecks,
+
+    // How many of them it admits and releases.
+    flow: AdmissionController,
+    fee_floor: FeeFloor,
+    traffic: TrafficMeter,
+
+    // Their way into bundles, and the bundles of all nodes.
     claims: ClaimTree,
     forwarder: Forwarder,
-    staging: Staging,
-    sealed: VecDeque<Arc<VerifiedBundle>>,
+    bundler: Bundler,
     pool: BundlePool,
-    scripts: scripts::ScriptChecks,
-    next_service_time: Timestamp,
-    counters: Counters,
 }
 
 impl Mempool {
@@ -160,27 +170,22 @@ impl Mempool {
     ) -> Self {
         let branch = Arc::new(BranchView::new(&chain.tip().ledger, Vec::new()));
         let mut mempool = Self {
-            node_key,
-            has_stake: false,
             local: LocalTransactions::default(),
             stored: StoredAdmissions::new(&admissions),
-            evicted: EvictedExpiries::default(),
-            unwritten: Vec::new(),
+            expiries: UndecidedExpiries::default(),
+            answers: AnswerQueue::default(),
             publication: None,
-            status_ticket: WriteTicket::default(),
-            unanswered: VecDeque::new(),
             validator: Default::default(),
-            flow: FlowControl::new(effects.limits),
-            backlog: Backlog::default(),
-            next_backlog_time: effects.now,
-            is_near_origin_limit: false,
+            flow: AdmissionController::new(effects.now, effects.limits.mempool),
+            fee_floor: FeeFloor::default(),
+            traffic: TrafficMeter::default(),
             claims: ClaimTree::default(),
             forwarder: Forwarder::default(),
-            staging: Staging::default(),
-            sealed: VecDeque::new(),
+            bundler: Bundler::new(node_key),
             pool: BundlePool::new(config.clone()),
             scripts: Default::default(),
             next_service_time: effects.now,
+            next_backlog_time: effects.now,
             counters: Counters::default(),
             parameters: chain.tip().praos.context().parameters.clone(),
             views: Views { chain, branch },
@@ -194,12 +199,20 @@ impl Mempool {
     pub fn add_peer(&mut self, effects: &mut Effects, peer: PeerId, info: &PeerInfo) {
         self.claims.add_peer(effects, peer, info.round_trip_time);
         self.forwarder.add_peer(peer, info.identity);
+        self.flow
+            .waits
+            .add_peer(effects, peer, info.protocol_version);
+    }
+
+    /// Sets which peers are pools or their relays. Only their reports of congestion count.
+    pub fn update_peer_stakes(&mut self, has_stake: impl Fn(PeerId) -> bool) {
+        self.flow.waits.update_peer_stakes(has_stake);
     }
 
     pub fn remove_peer(&mut self, effects: &mut Effects, peer: PeerId) {
         self.claims.remove_peer(effects, peer);
         self.forwarder.remove_peer(peer);
-        self.scripts.remove_peer(peer);
+        self.flow.waits.remove_peer(peer);
         let ids = self
             .local
             .collect_ids(|entry| entry.stage == Stage::Forwarded(peer));
@@ -214,6 +227,7 @@ impl Mempool {
                 self.claims.handle_route(effects, peer, root, delay_ms)
             }
             MempoolMessage::Claim(keys) => self.claims.handle_claims(effects, peer, keys),
+            MempoolMessage::Waits(report) => self.flow.waits.handle_report(peer, report),
             MempoolMessage::Deny(keys) => {
                 for id in self.claims.handle_denials(effects, peer, keys) {
                     self.hold_duplicate(effects, &id);
@@ -224,10 +238,18 @@ impl Mempool {
 
     pub fn handle_job_result(&mut self, effects: &mut Effects, result: MempoolJobResult) {
         match result.0 {
-            JobOutput::Submission(id, result) => {
-                return self.answer_submission(effects, id, result);
+            JobOutput::Answers(answers) => {
+                for (id, result) in answers {
+                    self.answer_submission(effects, id, result);
+                }
+                self.answers.start_next_lookup(effects);
             }
-            JobOutput::Forwarded(peer, result) => self.admit_forwarded(effects, peer, result),
+            JobOutput::Forwarded(batches) => {
+                for batch in batches {
+                    self.admit_forwarded(effects, batch);
+                }
+                self.forwarder.finish_verification(effects);
+            }
             JobOutput::Bundles(bundles) => {
                 self.pool.restore_bundles(effects, bundles, &self.views);
                 let suspended_ids = self.local.collect_ids(|entry| entry.stage.is_suspended());
@@ -238,54 +260,80 @@ impl Mempool {
             JobOutput::IndexChecked { is_complete: true } => self.close_history_gap(effects),
             JobOutput::IndexChecked { is_complete: false } => {}
             JobOutput::Scripts(results) => self.finish_script_job(effects, results),
-            JobOutput::Outcomes(outcomes, time) => self.finish_finality_check(outcomes, time),
+            JobOutput::Outcomes(outcomes, time) => {
+                self.expiries.is_checking = false;
+                self.finish_finality_check(outcomes, time);
+            }
         }
         self.publish_pending(effects, Vec::new());
     }
 
-    pub fn handle_tick(&mut self, effects: &mut Effects) {
+    pub fn handle_tick(&mut self, effects: &mut Effects, load: HostLoad) {
         if effects.now < self.next_service_time {
             return;
         }
         // Ticks jitter, so a whole interval from now would often skip the tick that is due.
         self.next_service_time = effects.now + (SERVICE_INTERVAL - crate::TICK_INTERVAL / 2);
         self.update_parameters(effects);
-        self.flow.advance_time(
-            effects.now,
-            effects.limits,
-            self.local.sizes().count_queued_bytes(),
-        );
+        self.traffic.advance_time(effects.now);
+        self.bundler.is_near_origin_limit = load.is_near_origin_limit;
         self.pool.check_bundles(effects.now, &self.views);
-        if self.next_backlog_time <= effects.now {
-            self.next_backlog_time = effects.now + BACKLOG_INTERVAL;
-            self.backlog = self.pool.measure_backlog(effects.now, &self.views);
-            // Producers keep within two thirds of the burst limit.
-            self.flow
-                .set_backlog(&self.backlog, self.parameters.budget_burst_bytes / 3 * 2);
-            tracing::debug!(pool = ?self.backlog, total = ?self.flow.get_backlog(), queued_bytes = self.local.sizes().count_queued_bytes(), "measured the backlog");
-        }
+        self.update_flow(effects, load);
         if effects.readiness.may_report_chain() {
             self.check_index(effects);
             self.handle_deadlines(effects);
             self.reload_expiries(effects);
             self.release_transactions(effects);
-            self.seal_bundles(effects);
         }
         self.handle_script_deadlines(effects);
-        self.claims.flush_claims(effects);
+        self.claims
+            .flush_claims(effects, &self.local, self.flow.get_retry_timeout());
         self.publish_pending(effects, Vec::new());
+    }
+
+    /// Passes the measurements to the controller, and publishes the fee floor that results.
+    fn update_flow(&mut self, effects: &mut Effects, load: HostLoad) {
+        let sizes = self.local.sizes();
+        if self.next_backlog_time <= effects.now {
+            self.next_backlog_time = effects.now + BACKLOG_INTERVAL;
+            let drain_wait = self.flow.compute_drain_wait(sizes, Default::default());
+            self.flow.waits.set_own_load(effects, load, drain_wait);
+            self.flow.set_backlog(self.pool.measure_backlog(
+                effects.now,
+                self.flow.median_level(),
+                !self.flow.get_certification_lag().is_zero(),
+            ));
+            self.flow.log_estimates(sizes);
+        }
+        let measurements = Measurements {
+            views: &self.views,
+            sizes,
+            selection_horizon: self.pool.selection_horizon(),
+            compression_ratio: self.bundler.compression.get_ratio(),
+            queue_ages: [QueueOrder::Fee, QueueOrder::Age].map(|order| {
+                (self.local.peek_queue(order)).map_or(Duration::ZERO, |entry| {
+                    effects
+                        .now
+                        .duration_since(self.config.get_slot_start(entry.admitted_slot))
+                })
+            }),
+            highest_rank: (self.local.peek_queue(QueueOrder::Fee))
+                .map(|entry| entry.rank)
+                .unwrap_or_default(),
+        };
+        self.flow
+            .update_estimates(effects.now, effects.limits.mempool, &measurements);
+        self.fee_floor.set_level(
+            effects,
+            &self.parameters,
+            self.flow.find_refused_level(sizes),
+        );
     }
 
     /// Answers the submissions whose admissions have become durable.
     pub fn handle_written(&mut self, effects: &mut Effects) {
         self.publish_pending(effects, Vec::new());
-        let written_ticket = effects.written_ticket;
-        while let Some((_, id, result)) = self
-            .unanswered
-            .pop_front_if(|(ticket, ..)| *ticket <= written_ticket)
-        {
-            effects.emit(Output::SubmitResult { id, result });
-        }
+        self.answers.send_due_answers(effects);
     }
 
     /// Returns whether a valid transaction that was admitted before `slot` is in no block yet.
@@ -321,6 +369,15 @@ impl Mempool {
         if self.views.chain.confirmed.height > previous.chain.tip().height {
             self.open_history_gap();
         }
+        for batch in iter_block_batches(&change.new.blocks).filter(|batch| batch.manifest.is_some())
+        {
+            self.flow
+                .drain_meter
+                .record_certificate(effects.now, batch.id);
+            self.flow
+                .drain_meter
+                .drain_batch(effects.now, batch, self.pool.selection_horizon());
+        }
         self.follow_change(effects, &change);
         for batch in iter_block_batches(&change.confirmed) {
             self.finalize_batch(batch);
@@ -343,32 +400,25 @@ impl Mempool {
         let age = effects
             .now
             .duration_since(self.config.get_slot_start(bundle.bundle.slot()));
-        self.flow.record_arrival(effects.now, &bundle.bundle);
+        self.traffic.record_arrival(effects.now, &bundle.bundle);
         // A bundle that is about to expire must not keep this node from bundling a transaction.
         if age < Duration::from_millis(self.config.lane.bundle_lifetime_ms / 2) {
-            self.local.mark_bundled(effects.now, &bundle.transactions);
+            let queued_bytes = self.local.sizes().queued_bytes;
+            self.local.mark_bundled(effects, &bundle.transactions);
+            self.flow
+                .charge_copies(queued_bytes - self.local.sizes().queued_bytes);
         }
         self.publish_pending(effects, Vec::new());
     }
 
-    /// Sets the size of the bundles that peers hold and this node has not downloaded.
-    pub fn set_download_backlog(&mut self, bytes: u64) {
-        self.flow.set_download_backlog(bytes);
-    }
-
-    /// Sets whether peers have little room left for this node's unreferenced bundles.
-    pub fn set_origin_limit(&mut self, is_near_limit: bool) {
-        self.is_near_origin_limit = is_near_limit;
-    }
-
     /// Returns whether the node's own transactions need over half of its uplink.
-    pub fn is_gateway(&self) -> bool {
-        self.flow.is_gateway()
+    pub fn is_gateway(&self, effects: &Effects) -> bool {
+        self.traffic.is_gateway(&effects.limits)
     }
 
     /// Returns the next bundle that this node has sealed.
     pub fn poll_bundle(&mut self) -> Option<Arc<VerifiedBundle>> {
-        self.sealed.pop_front()
+        self.bundler.poll_bundle()
     }
 
     /// Returns what a forging job selects from. The cost is one reference count per bundle.
@@ -378,7 +428,7 @@ impl Mempool {
             blocked: self.pool.blocked().clone(),
             branch: self.views.branch.clone(),
             limits: *self.flow.limits(),
-            is_load_low: self.flow.fits_bodies(false),
+            is_load_low: self.traffic.fits_bodies(self.flow.limits(), false),
             is_lane_stalled: self.pool.is_lane_stalled(),
             reserved_inputs: Default::default(),
             read_count: 0.into(),
@@ -386,7 +436,10 @@ impl Mempool {
     }
 
     /// Records that an EB reached its quorum, so that ranking blocks need not carry the load.
-    pub fn record_certificate(&mut self) {
+    pub fn record_certificate(&mut self, now: Timestamp, id: AnnouncementId) {
+        self.flow
+            .drain_meter
+            .record_certificate(now, BatchId::EndorserBlock(id));
         self.pool.record_certificate();
     }
 
@@ -407,8 +460,8 @@ impl Mempool {
 
     /// Updates what depends on the tip's stake distribution.
     fn update_role(&mut self, effects: &mut Effects) {
-        let own_pool = self.views.find_pool(&self.node_key.public_key());
-        self.has_stake = own_pool.is_some();
+        let own_pool = self.views.find_pool(&self.bundler.get_origin());
+        self.bundler.has_stake = own_pool.is_some();
         self.claims.set_tip(
             effects,
             self.views.chain.tip(),

@@ -11,12 +11,11 @@ use surge_ledger::{TransactionId, VerifiedTransaction};
 
 use super::{
     Mempool,
+    flow::MAX_WAIT,
     local::{Rank, Stage},
     validation::Ancestors,
 };
 
-/// Remaining lifetime below which a transaction may expire in the queue or in a gap between EBs.
-const SHORT_TTL: Duration = Duration::from_secs(30);
 /// Remaining lifetime below which a transaction is unlikely to be selected even at the highest fee.
 const SPECULATIVE_TTL: Duration = Duration::from_secs(5);
 
@@ -61,7 +60,8 @@ impl Mempool {
             || may_expire && self.local.sizes().expired_bytes >= max_bytes / 16 * 7
     }
 
+    /// Returns whether `transaction` may become speculative while it waits for an EB.
     fn has_short_ttl(&self, now: Timestamp, transaction: &VerifiedTransaction) -> bool {
-        self.get_queue_deadline(transaction) < now + SHORT_TTL
+        self.get_queue_deadline(transaction) < now + MAX_WAIT + SPECULATIVE_TTL
     }
 }

@@ -1,7 +1,7 @@
 //! What clients can read of a transaction's state: its status, and the pending outputs. The HTTP API
 //! and the simulator share this code.
 
-use std::{mem, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use foldhash::HashSet;
 use surge_consensus::Timestamp;
@@ -102,20 +102,13 @@ pub(super) struct Publication {
 }
 
 impl Mempool {
-    /// Writes the statuses that have changed, atomically. Answers to clients wait for this write.
-    pub(super) fn write_statuses(&mut self, effects: &mut Effects) {
-        if !self.unwritten.is_empty() {
-            self.status_ticket = effects.write_urgently(mem::take(&mut self.unwritten));
-        }
-    }
-
     /// Makes the current stages visible to queries.
     pub(super) fn publish_pending(
         &mut self,
         effects: &mut Effects,
         inclusion_latencies: Vec<Duration>,
     ) {
-        self.write_statuses(effects);
+        self.answers.write_statuses(effects);
         let (tracked, groups) = (self.local.take_changes(), self.pool.take_index_changes());
         let is_complete = !self.stored.is_loading();
         let is_current = self.publication.as_ref().is_some_and(|last| {

@@ -17,7 +17,7 @@ use crate::{
     endorsement::{Endorsement, EndorsementMessage},
     finality::{Finality, SigningRecord},
     health::{Health, OwnBlocks},
-    mempool::Mempool,
+    mempool::{HostLoad, Mempool},
     peers::PeerManager,
     production::{Producer, Sources},
     sync::Synchronizer,
@@ -200,12 +200,15 @@ impl Node {
         );
         self.endorsement.handle_tick(effects);
         self.votes.handle_tick(effects);
-        self.mempool.handle_tick(effects);
-        self.mempool
-            .set_download_backlog(self.diffusion.download_backlog_bytes());
-        self.mempool
-            .set_origin_limit(self.diffusion.is_near_origin_limit());
-        self.diffusion.set_gateway(self.mempool.is_gateway());
+        let load = HostLoad {
+            download_backlog_bytes: self.diffusion.download_backlog_bytes(),
+            job_wait: effects
+                .jobs
+                .get_delay(effects.now, crate::JobPriority::Unreferenced),
+            is_near_origin_limit: self.diffusion.is_near_origin_limit(),
+        };
+        self.mempool.handle_tick(effects, load);
+        self.diffusion.set_gateway(self.mempool.is_gateway(effects));
         self.diffusion.handle_tick(effects);
     }
 

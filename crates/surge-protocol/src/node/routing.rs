@@ -126,6 +126,8 @@ impl Node {
                     .update_peer_classes(|peer| self.peers.get_class(peer));
                 self.votes.add_peer(effects, peer, &info);
                 self.mempool.add_peer(effects, peer, &info);
+                self.mempool
+                    .update_peer_stakes(|peer| self.peers.get_weight(peer).stake > 0);
             }
             PeerEvent::Removed(peer) => {
                 self.clock.remove_peer(peer);
@@ -162,6 +164,8 @@ impl Node {
                 self.diffusion.set_chain(effects, view.clone());
                 self.diffusion
                     .update_peer_classes(|peer| self.peers.get_class(peer));
+                self.mempool
+                    .update_peer_stakes(|peer| self.peers.get_weight(peer).stake > 0);
                 self.sync.backfill.set_chain(effects, view.clone());
                 self.endorsement.set_chain(effects, view);
             }
@@ -241,7 +245,7 @@ impl Node {
         } = event;
         match subject {
             VoteSubject::EndorserBlock(id) => {
-                self.mempool.record_certificate();
+                self.mempool.record_certificate(effects.now, id);
                 self.endorsement
                     .handle_certificate(effects, id, certificate, signer_stake);
                 self.health.progress.record_certificate();

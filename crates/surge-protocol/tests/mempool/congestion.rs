@@ -1,8 +1,9 @@
 //! Release and admission under a backlog, short TTLs, and the work of validation.
 
-use std::ops::Range;
+use std::{ops::Range, time::Duration};
 
 use surge_consensus::{ChainRule, testing::TestNetwork};
+use surge_ledger::StakeAction;
 use surge_protocol::SubmitError;
 
 use crate::node::*;
@@ -35,34 +36,36 @@ fn a_load_that_fits_is_released_through_30_s_without_selection() {
 fn one_congestion_signal_leaves_no_standing_queue() {
     let network = create_slow_network();
     let mut node = TestNode::new(&network);
+    let mut max_queued_bytes = 0;
     for step in 0..300 {
         if step % 2 == 0 {
             node.submit_transaction(&network.create_payment(step))
                 .unwrap();
         }
-        if step == 50 {
-            node.mempool.set_download_backlog(u64::MAX);
-            node.mempool.set_download_backlog(0);
-        }
+        node.load.download_backlog_bytes =
+            5 * SLOW_BYTES_PER_S * u64::from((50..70).contains(&step));
         node.advance_step();
+        max_queued_bytes = max_queued_bytes.max(node.get_metric("mempool_queued_bytes"));
     }
-    node.advance_seconds(1);
+    assert!(max_queued_bytes > 2_500, "{max_queued_bytes} bytes queued");
     assert_eq!(node.get_metric("mempool_queued_bytes"), 0);
 }
 
 #[test]
-fn a_stalled_lane_admits_its_unused_budget_and_30_s_more_and_then_only_high_fees() {
+fn without_selection_a_minute_is_admitted_and_then_release_stops_except_for_urgent_fees() {
     let network = create_slow_network();
     let mut node = TestNode::new(&network);
-    let mut admitted_count = 0;
-    while count_admitted(&mut node, admitted_count..admitted_count + 8) == 8 {
-        admitted_count += 8;
+    let mut sealed_counts = Vec::new();
+    for second in 0..150 {
+        let admitted_count = count_admitted(&mut node, 8 * second..8 * second + 8);
+        assert!(admitted_count == 8 || second > 75, "second {second}");
+        assert!(admitted_count == 0 || second < 100, "second {second}");
         node.advance_seconds(1);
-        assert_eq!(node.get_metric("mempool_queued_bytes"), 0);
+        sealed_counts.push(node.sealed.len());
     }
-    let sealed_bytes: u32 = node.sealed.iter().map(|sealed| sealed.bundle.size()).sum();
-    let sealed_s = u64::from(sealed_bytes) / SLOW_BYTES_PER_S;
-    assert!((62..=63).contains(&sealed_s), "{sealed_s} s were admitted");
+    // The transactions of expired bundles have returned to the queue, and stay there.
+    assert!(node.get_metric("mempool_queued_bytes") > 10 * SLOW_BYTES_PER_S);
+    assert_eq!(sealed_counts[110], sealed_counts[149]);
     assert_eq!(node.get_metric("mempool_saturated"), 1);
     assert!(
         node.get_metric("mempool_fee_per_byte") > network.genesis.parameters.ledger.fee_per_byte
@@ -70,66 +73,157 @@ fn a_stalled_lane_admits_its_unused_budget_and_30_s_more_and_then_only_high_fees
 
     let liquidation = create_bid(&network, 3_000, 1_000);
     node.submit_transaction(&liquidation).unwrap();
-    node.advance_step();
+    node.advance_seconds(1);
+    assert_eq!(node.sealed.len(), sealed_counts[149] + 1);
     assert!(node.sealed.last().unwrap().bundle.is_urgent());
     assert_eq!(node.select_body(1_000)[0], liquidation.id());
 }
 
-#[test]
-fn a_link_backlog_slows_the_release_and_holds_no_transaction_beyond_four_times_its_wait() {
-    let mut node = TestNode::new(&create_slow_network());
+/// Returns a bid of the size of a payment.
+fn create_padded_bid(network: &TestNetwork, fund_index: usize, fee_percent: u64) -> Transaction {
+    network.sign_transaction(
+        network
+            .begin_payment(fund_index)
+            .set_fee_percent(fee_percent)
+            .pad_to(500),
+    )
+}
+
+/// Returns a node whose bundles wait for the links for just as long as it aims at.
+fn create_congested_node(network: &TestNetwork) -> TestNode {
+    let mut node = TestNode::new(network);
+    node.load.download_backlog_bytes = 3 * SLOW_BYTES_PER_S / 2;
     node.advance_step();
-    node.mempool.set_download_backlog(4 * SLOW_BYTES_PER_S);
-    assert_eq!(count_admitted(&mut node, 0..20), 20);
-    node.advance_seconds(3);
-    let sealed_count = node.get_sealed_ids().len();
-    assert!((2..10).contains(&sealed_count), "{sealed_count} sealed");
-    node.advance_seconds(10);
-    assert_eq!(node.get_metric("mempool_queued_bytes"), 0);
+    node
 }
 
 #[test]
-fn only_a_fee_above_the_selected_median_overtakes_an_overload() {
+fn rising_fees_bypass_neither_admission_nor_release() {
     let network = create_slow_network();
-    let mut node = TestNode::new(&network);
-    let selected = Vec::from_iter((0..20).map(|index| create_bid(&network, index, 150)));
-    let data = network.create_endorser_block(0, &selected);
-    data.bundles
-        .iter()
-        .for_each(|bundle| node.add_bundle(bundle.clone()));
-    node.announce_endorser_block(&data);
-    node.mempool.set_download_backlog(20 * SLOW_BYTES_PER_S);
+    let mut node = create_congested_node(&network);
+    let cheap_count = count_admitted(&mut node, 0..100);
+    let bids =
+        (0..100).map(|index| create_padded_bid(&network, 100 + index, 200 + 20 * index as u64));
+    let bid_count = bids
+        .filter(|bid| node.submit_transaction(bid).is_ok())
+        .count();
+    assert!(
+        (5..cheap_count).contains(&bid_count),
+        "{bid_count} after {cheap_count}"
+    );
     node.advance_seconds(4);
-    let [equal, higher] = [150, 200].map(|percent| create_bid(&network, percent as usize, percent));
-    assert!(matches!(
-        node.submit_transaction(&equal),
-        Err(SubmitError::Overloaded { .. })
-    ));
-    node.submit_transaction(&higher).unwrap();
-    node.advance_step();
-    assert_eq!(node.get_sealed_ids(), [higher.id()]);
-    assert!(node.sealed[0].bundle.is_urgent());
-
-    node.mempool.set_download_backlog(0);
-    assert_eq!(count_admitted(&mut node, 300..350), 50);
+    assert!(
+        node.get_sealed_ids().len() < 36,
+        "{} sealed",
+        node.get_sealed_ids().len()
+    );
 }
 
 #[test]
-fn unused_budget_does_not_offset_bundles_that_arrive_faster_than_its_rate() {
+fn the_oldest_transactions_keep_a_part_of_the_release_while_higher_fees_wait() {
+    let network = create_slow_network();
+    let mut node = create_congested_node(&network);
+    let cheap = create_payments(&network, 0..20);
+    let bids = Vec::from_iter((20..50).map(|index| create_padded_bid(&network, index, 200)));
+    for transaction in cheap.iter().chain(&bids) {
+        node.submit_transaction(transaction).unwrap();
+    }
+    node.advance_seconds(3);
+    let sealed_ids = node.get_sealed_ids();
+    let [cheap_count, bid_count] = [&cheap, &bids].map(|transactions| {
+        transactions
+            .iter()
+            .take_while(|transaction| sealed_ids.contains(&transaction.id()))
+            .count()
+    });
+    assert!(
+        cheap_count == bid_count && (3..cheap.len()).contains(&bid_count),
+        "{cheap_count} cheap, {bid_count} bids"
+    );
+}
+
+#[test]
+fn the_published_floor_refuses_only_fees_that_admission_refuses() {
     let network = create_slow_network();
     let mut node = TestNode::new(&network);
-    node.receive_transactions(&create_payments(&network, 100..450));
-    node.advance_seconds(1);
-    assert_eq!(count_admitted(&mut node, 0..1), 1);
-    node.receive_transactions(&create_payments(&network, 450..520));
-    node.advance_seconds(1);
-    assert_eq!(count_admitted(&mut node, 1..2), 0);
+    let [cheap, bid] =
+        [100, 200].map(|percent| create_bid(&network, 1_000 + percent as usize, percent));
+    assert_eq!(count_admitted(&mut node, 0..70), 70);
+    node.submit_transaction(&create_bid(&network, 70, 300))
+        .unwrap();
+    node.load.download_backlog_bytes = 2 * SLOW_BYTES_PER_S;
+    node.advance_step();
+    assert_eq!(
+        node.fee_floor.find_underpaying_id(cheap.bytes()),
+        Some(cheap.id())
+    );
+    assert_eq!(node.fee_floor.find_underpaying_id(bid.bytes()), None);
+    assert!(node.submit_transaction(&cheap).is_err());
+    node.submit_transaction(&bid).unwrap();
+    // Once another node has bundled it, it is pending here too.
+    node.receive_transactions(std::slice::from_ref(&cheap));
+    node.submit_transaction(&cheap).unwrap();
+
+    node.load.download_backlog_bytes = 0;
+    node.advance_seconds(20);
+    assert_eq!(node.fee_floor.find_underpaying_id(cheap.bytes()), None);
+    assert_eq!(node.get_sealed_ids().len(), 72);
 }
 
 #[test]
-fn a_gateway_queues_at_most_30_s_of_its_release_rate() {
+fn a_pause_of_the_lane_lowers_the_capacity_only_while_jobs_wait() {
+    for (job_wait_s, is_overloaded) in [(0, false), (3, true)] {
+        let network = create_slow_network();
+        let mut node = TestNode::new(&network);
+        node.load.job_wait = Duration::from_secs(job_wait_s);
+        for second in 0..25 {
+            node.receive_transactions(&create_payments(&network, 8 * second..8 * second + 8));
+            node.advance_seconds(1);
+        }
+        assert_eq!(
+            node.get_metric("mempool_capacity_bytes") < SLOW_BYTES_PER_S / 2,
+            is_overloaded
+        );
+        assert_eq!(count_admitted(&mut node, 1_000..1_001) == 0, is_overloaded);
+    }
+}
+
+#[test]
+fn a_gateway_queues_at_most_28_s_of_the_capacity() {
     let mut node = TestNode::new(&create_slow_network());
-    assert_eq!(count_admitted(&mut node, 0..400), 300);
+    assert_eq!(count_admitted(&mut node, 0..400), 280);
+}
+
+#[test]
+fn a_backlog_for_ranking_blocks_refuses_only_transactions_that_need_them() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let create_registration = |index: usize, fee_percent| {
+        let credential = network.wallet_address.payment_credential();
+        let action = StakeAction::Register {
+            credential,
+            deposit: Some(2_000_000),
+        };
+        network.sign_transaction(
+            network
+                .begin_payment(index)
+                .add_stake_action(action)
+                .set_fee_percent(fee_percent)
+                .pad_to(15_000),
+        )
+    };
+    for index in 0..70 {
+        node.receive_transactions(&[create_registration(index, 100)]);
+    }
+    node.advance_seconds(4);
+    let result = node.submit_transaction(&create_registration(70, 100));
+    assert!(
+        matches!(result, Err(SubmitError::Overloaded { .. })),
+        "{result:?}"
+    );
+    node.submit_transaction(&create_registration(71, 200))
+        .unwrap();
+    assert_eq!(count_admitted(&mut node, 100..200), 100);
 }
 
 #[test]

@@ -11,8 +11,8 @@ use surge_crypto::ed25519;
 use surge_ledger::{Slot, TransactionId, VerifiedTransaction};
 use surge_protocol::{
     mempool::{
-        Mempool, MempoolMessage, MempoolSnapshot, PendingView, TransactionState,
-        get_transaction_state,
+        FeeFloor, HostLoad, Mempool, MempoolMessage, MempoolSnapshot, PendingView,
+        TransactionState, get_transaction_state,
     },
     testing::MemoryStore,
     *,
@@ -81,6 +81,8 @@ pub struct TestNode {
     pub sent: Vec<(PeerId, MempoolMessage)>,
     pub answers: Vec<Result<(), SubmitError>>,
     pub pending: PendingView,
+    pub load: HostLoad,
+    pub fee_floor: FeeFloor,
     pub is_disk_paused: bool,
     /// Whether EBs leave transactions to ranking blocks, as a producer's do.
     pub reserves_for_bodies: bool,
@@ -127,6 +129,8 @@ impl TestNode {
             sealed: Vec::new(),
             sent: Vec::new(),
             answers: Vec::new(),
+            load: HostLoad::default(),
+            fee_floor: FeeFloor::default(),
             is_disk_paused: false,
             reserves_for_bodies: false,
             store: MemoryStore::default(),
@@ -189,6 +193,9 @@ impl TestNode {
                 Some(Output::Notify(Notification::PendingChanged(change))) => {
                     self.pending.apply_change(change)
                 }
+                Some(Output::Notify(Notification::FeeFloorChanged(floor))) => {
+                    self.fee_floor = floor
+                }
                 Some(output) => panic!("unexpected output {output:?}"),
                 None => return,
             }
@@ -228,7 +235,7 @@ impl TestNode {
 
     pub fn advance_step(&mut self) {
         self.effects.now += STEP;
-        self.mempool.handle_tick(&mut self.effects);
+        self.mempool.handle_tick(&mut self.effects, self.load);
         self.process_outputs();
     }
 

@@ -3,7 +3,7 @@
 use surge_consensus::testing::TestNetwork;
 use surge_protocol::{
     PeerId,
-    mempool::{EncodedTransaction, MempoolMessage},
+    mempool::{EncodedTransaction, MempoolMessage, WaitReport},
 };
 
 use crate::node::*;
@@ -139,7 +139,7 @@ fn a_pool_near_its_origin_limit_forwards_to_one_that_is_not() {
     let mut nodes = create_nodes(&network);
     nodes[..2]
         .iter_mut()
-        .for_each(|node| node.mempool.set_origin_limit(true));
+        .for_each(|node| node.load.is_near_origin_limit = true);
     let payment = network.create_payment(0);
     nodes[1].submit_transaction(&payment).unwrap();
     run_nodes(&mut nodes, 3);
@@ -163,4 +163,47 @@ fn malformed_messages_are_violations() {
             PeerId(RELAY as u64)
         );
     }
+}
+
+#[test]
+fn reported_waits_have_a_bounded_effect_and_only_with_stake_and_late_selection() {
+    let report = WaitReport {
+        link_wait_ms: u16::MAX,
+        job_wait_ms: u16::MAX,
+        drain_wait_ms: u16::MAX,
+    };
+    let cases: [(&[usize], bool, bool, bool); 3] = [
+        (&[0, 2], true, true, true),
+        (&[0, 2], false, true, false),
+        (&[0, 2], true, false, false),
+    ];
+    for (senders, has_stake, is_selection_late, is_throttled) in cases {
+        let mut node = create_nodes(&create_network()).remove(1);
+        node.mempool.update_peer_stakes(|_| has_stake);
+        let full_rate = node.get_metric("mempool_window_bytes");
+        for sender in senders {
+            deliver_message(&mut node, *sender, MempoolMessage::Waits(report));
+        }
+        node.advance_seconds(if is_selection_late { 10 } else { 1 });
+        assert_eq!(
+            node.get_metric("mempool_window_bytes") < full_rate,
+            is_throttled,
+            "{senders:?}, {has_stake}, {is_selection_late}"
+        );
+        // The node has a share of a sixth, and keeps a gain of over a quarter.
+        assert!(node.get_metric("mempool_window_bytes") > full_rate / 24);
+    }
+}
+
+#[test]
+fn a_transaction_whose_bundle_was_lost_is_bundled_by_another_pool() {
+    let network = create_network();
+    let mut nodes = create_nodes(&network);
+    let payment = network.create_payment(0);
+    nodes[0].submit_transaction(&payment).unwrap();
+    run_nodes(&mut nodes, 25);
+    nodes[0].add_body(&[]);
+    run_nodes(&mut nodes, 6);
+    assert_eq!(nodes[1].get_sealed_ids(), [payment.id()]);
+    assert_eq!(count_sealed(&nodes), 2);
 }

@@ -188,6 +188,7 @@ fn scripts_beyond_the_room_of_ebs_refuse_only_new_scripts() {
     let create_mint = |index| network.sign_transaction(begin_mint(&network, index, &script));
     let pending = create_mint(0);
     node.effects.limits.mempool.max_eb_script_work = 2 * pending.get_script_work();
+    node.effects.limits.mempool.script_work_per_s = pending.get_script_work() / 2;
     node.submit_transaction(&pending).unwrap();
     node.add_bundle(create_bundle(
         &network,

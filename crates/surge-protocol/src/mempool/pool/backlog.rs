@@ -1,80 +1,103 @@
-//! Measures how long the bundles of the pool must wait for the budgets.
+//! Measures what the bundles of the pool wait for.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
-use surge_consensus::{Timestamp, budget};
-use surge_ledger::Work;
+use surge_consensus::Timestamp;
 
-use super::{BundlePool, Mask, Views, iter_masked};
+use super::{BundlePool, Mask, examination::EXAMINATION_DELAY, iter_masked};
+use crate::mempool::fees::{FeeHistogram, FeeLevel};
 
-/// Producers have skipped a bundle once they select those that arrived this much later.
-const SKIP_MARGIN: Duration = Duration::from_secs(2);
+/// The demand for a resource that producers allot by fee.
+#[derive(Debug, Default)]
+pub(in crate::mempool) struct ResourceQueue {
+    /// By fee level: the amount, and the sum of each amount times its age in seconds.
+    levels: BTreeMap<FeeLevel, (f64, f64)>,
+}
 
-/// The bundles that wait for a commit.
-#[derive(Clone, Copy, Debug, Default)]
+impl ResourceQueue {
+    fn add_amount(&mut self, level: FeeLevel, amount: u64, age: Duration) {
+        let (total, age_sum) = self.levels.entry(level).or_default();
+        *total += amount as f64;
+        *age_sum += amount as f64 * age.as_secs_f64();
+    }
+
+    /// Returns the amount at `level` and above, and the rate at which it drains by Little's law.
+    ///
+    /// A few transactions can be old for other reasons, so the rate is at least an eighth of `max_rate`.
+    pub fn measure_queue(&self, level: FeeLevel, max_rate: u64) -> (f64, f64) {
+        let (amount, age_sum) = (self.levels.range(level..))
+            .fold((0.0, 0.0), |sums, (_, entry)| {
+                (sums.0 + entry.0, sums.1 + entry.1)
+            });
+        let max_rate = max_rate.max(1) as f64;
+        let rate = match age_sum > 0.0 {
+            true => amount * amount / (2.0 * age_sum),
+            false => max_rate,
+        };
+        (amount, rate.clamp(max_rate / 8.0, max_rate))
+    }
+}
+
+/// The valid transactions that no EB has selected.
+#[derive(Debug, Default)]
 pub(in crate::mempool) struct Backlog {
-    /// Time until the byte and work budgets can pay for all of them.
-    pub budget_wait: Duration,
-    pub total_bytes: u64,
-    /// Size of those that wait for an EB, and the longest such wait.
-    pub unreferenced_bytes: u64,
-    pub max_age: Duration,
+    /// Bundle bytes that wait for an EB, and those of them that overtake the others.
+    pub unselected_bytes: u64,
+    pub priority_bytes: u64,
+    /// Bytes that only ranking blocks can carry.
+    pub bodies: ResourceQueue,
     /// Work of the checked scripts that EBs had no room for.
-    pub deferred_script_work: Work,
+    pub scripts: ResourceQueue,
+    /// Bytes that compete with an urgent transaction for ranking blocks while the lane is stalled.
+    pub uncommitted: FeeHistogram,
 }
 
 impl BundlePool {
-    /// Measures the bundles that no block has committed and no producer has skipped.
-    pub fn measure_backlog(&self, now: Timestamp, views: &Views) -> Backlog {
-        let (mut bytes, mut work) = (0_u64, 0_u64);
+    /// Measures the backlog. Bundles above `median_level` may have priority.
+    pub fn measure_backlog(
+        &self,
+        now: Timestamp,
+        median_level: FeeLevel,
+        is_lane_late: bool,
+    ) -> Backlog {
         let mut backlog = Backlog::default();
         for entry in self.entries.values() {
-            let is_skipped = entry.arrival_time + SKIP_MARGIN < self.selection_horizon;
-            if is_skipped && entry.summary.script_work > 0 {
-                let deferred = iter_masked(
-                    &entry.bundle.transactions,
-                    entry.get_open_mask() & !entry.unchecked,
-                );
-                backlog.deferred_script_work += deferred
-                    .map(|(_, transaction)| transaction.get_script_work())
-                    .sum::<Work>();
-            }
-            let open = if is_skipped {
-                0
-            } else {
-                entry.get_open_mask() & !entry.unchecked
+            let (bundle, level) = (&entry.bundle, entry.summary.min_level);
+            let valid = !(entry.obsolete | entry.unchecked | entry.blocked | entry.rejected);
+            let open = entry.unselected & valid;
+            let count_bytes = |mask: Mask| {
+                u64::from(bundle.bundle.size()) * u64::from(mask.count_ones())
+                    / bundle.transactions.len() as u64
             };
-            let mask = open | entry.uncommitted & !entry.unselected;
-            if mask == 0 {
+            // Producers have skipped a bundle once they select much later ones, unless they lack room.
+            if is_lane_late && entry.summary.script_work == 0
+                || self.selection_horizon <= entry.arrival_time + EXAMINATION_DELAY
+            {
+                let bytes = count_bytes(open & !entry.ranking_only);
+                backlog.unselected_bytes += bytes;
+                if bundle.bundle.is_urgent() && level > median_level {
+                    backlog.priority_bytes += bytes;
+                }
+            }
+            // Until its examination, spam could claim all of a small resource.
+            let age = now.duration_since(entry.arrival_time);
+            if age <= EXAMINATION_DELAY {
                 continue;
             }
-            let get_share = |total: u64, mask: Mask| {
-                total / entry.bundle.transactions.len() as u64 * u64::from(mask.count_ones())
-            };
-            let size = entry.bundle.bundle.size().into();
-            bytes += get_share(size, mask);
-            backlog.unreferenced_bytes += get_share(size, open);
-            work = work.saturating_add(get_share(entry.summary.stateless_work, mask));
-            if open != 0 && !entry.summary.has_urgent {
-                backlog.max_age = backlog.max_age.max(now.duration_since(entry.arrival_time));
+            backlog
+                .uncommitted
+                .add_amount(level, count_bytes(entry.uncommitted & valid));
+            if open & entry.ranking_only != 0 {
+                let transactions = iter_masked(&bundle.transactions, open & entry.ranking_only);
+                let bytes = transactions.map(|(_, transaction)| transaction.size() as u64);
+                backlog.bodies.add_amount(level, bytes.sum(), age);
+            }
+            if open != 0 && entry.summary.script_work > 0 {
+                let transactions = iter_masked(&bundle.transactions, open);
+                let work = transactions.map(|(_, transaction)| transaction.get_script_work());
+                backlog.scripts.add_amount(level, work.sum(), age);
             }
         }
-        let (config, parameters) = (&self.config, &views.get_context().parameters);
-        let (slot, committed) = (config.get_slot(now), views.chain.tip().last_committed_eb);
-        let byte_level = committed.map(|eb| (eb.slot, eb.budget_level));
-        let work_level = committed.and_then(|eb| Some((eb.slot, eb.work_level?)));
-        let excess_bytes = bytes.saturating_sub(budget::get_available_bytes(
-            config, parameters, byte_level, slot,
-        ));
-        let excess_work = budget::get_available_work(config, parameters, work_level, slot)
-            .map_or(0, |available| work.saturating_sub(available));
-        let compute_wait = |excess: u64, rate: u64| {
-            Duration::from_millis(excess.saturating_mul(1_000) / rate.max(1))
-        };
-        backlog.total_bytes = bytes;
-        backlog.budget_wait = compute_wait(excess_bytes, parameters.budget_rate_bytes_s).max(
-            compute_wait(excess_work, parameters.get_work_limits().budget_rate_ns_s),
-        );
         backlog
     }
 }

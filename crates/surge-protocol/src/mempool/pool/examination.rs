@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// Time in the pool after which a working lane has selected a valid transaction.
-const EXAMINATION_DELAY: Duration = Duration::from_secs(3);
+pub(super) const EXAMINATION_DELAY: Duration = Duration::from_secs(3);
 /// Work per second on the state machine's thread. It covers a link full of inputs.
 const WORK_PER_S: Work = 200_000_000;
 

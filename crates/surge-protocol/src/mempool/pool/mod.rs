@@ -17,7 +17,7 @@ use surge_crypto::ed25519;
 use surge_ledger::{VerifiedTransaction, restore_transaction};
 
 pub(super) use self::{
-    backlog::Backlog,
+    backlog::{Backlog, ResourceQueue},
     entry::{Candidate, Mask, get_selection_mask, iter_masked},
     examination::{BlockedTransactions, find_missing_dependency},
 };
@@ -29,7 +29,7 @@ use super::{
     JobOutput, MempoolJobResult,
     batches::{AppliedBatch, Change, Views, iter_block_batches},
     fees::Summary,
-    flow::FlowControl,
+    flow::AdmissionController,
     pending::{BundleIndex, Group, GroupChange, Source},
 };
 use crate::{Effects, Job, JobPriority, cost, store::restore_bundle};
@@ -211,7 +211,7 @@ impl BundlePool {
         effects: &mut Effects,
         change: &Change,
         views: &Views,
-        flow: &mut FlowControl,
+        flow: &mut AdmissionController,
     ) {
         let encodings = change
             .old

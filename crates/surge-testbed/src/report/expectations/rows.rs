@@ -33,6 +33,8 @@ pub struct RowExpectations {
     pub min_fee_multiplier: Option<f64>,
     /// Selects this share of each window's rows by their last fee, and all ties.
     pub highest_fee_fraction: Option<f64>,
+    /// Ranks the fees within each period of this length, for a load whose fees rise.
+    pub fee_window_s: Option<NonZeroU32>,
     /// Applies the thresholds to each period of this length by itself.
     pub window_s: Option<NonZeroU32>,
     pub max_latency_p50_s: Option<f64>,
@@ -74,7 +76,13 @@ impl RowExpectations {
         };
         let mut misses = Vec::new();
         for (start_s, rows) in &rows.chunk_by(get_window_start_s) {
-            let rows = self.select_revisions(&plan.workload, &rows.collect_vec());
+            let fee_window_s = f64::from(self.fee_window_s.map_or(u32::MAX, u32::from));
+            let fee_windows = rows.chunk_by(|row| {
+                ((convert_to_load_time_s(row.scheduled_ms) - start_s) / fee_window_s) as u32
+            });
+            let rows = (fee_windows.into_iter())
+                .flat_map(|(_, rows)| self.select_revisions(&plan.workload, &rows.collect_vec()))
+                .collect_vec();
             let window_misses = self.check_thresholds(&rows, timeline).into_iter();
             misses.extend(window_misses.map(|miss| format!("from {start_s} s: {miss}")));
         }

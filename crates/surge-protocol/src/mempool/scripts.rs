@@ -2,9 +2,7 @@
 //!
 //! A result holds on every state, so revalidation and forging run no script, and the ledger's cache
 //! spares block validation a second run. A client's failing script costs only its entry node. Work
-//! that no block pays for lowers its source's share of the workers.
-
-mod queues;
+//! that no block pays for lowers its source's share of the worker.
 
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -13,39 +11,92 @@ use std::{
 };
 
 use foldhash::HashMap;
-use surge_consensus::Timestamp;
+use surge_consensus::{BundleHash, Timestamp};
+use surge_crypto::ed25519;
 use surge_ledger::{
     LedgerBatch, PlutusError, TransactionError, TransactionId, VerifiedTransaction, Work,
 };
 
-pub(super) use self::queues::Submitter;
-use self::queues::{BundledRequest, FairQueues, Request, Source};
-use super::{JobOutput, Mempool, MempoolJobResult, MempoolMessage, admission::OVERLOADED};
-use crate::{Effects, Job, JobPriority, PeerId, Priority, SubmitError};
+use super::{
+    JobOutput, Mempool, MempoolJobResult, MempoolMessage, admission::OVERLOADED,
+    fees::WORK_PER_BYTE, flow::MAX_WAIT, work_queue::WorkQueue,
+};
+use crate::{ClientKey, Effects, Job, JobPriority, PeerId, Priority, SubmissionId, SubmitError};
 
 /// A job takes no further transaction once it has this much work, so that votes do not wait long.
 const MAX_JOB_WORK: Work = 10_000_000;
 /// A transaction that declares more fails its check at once, under the default parameters.
 const MAX_ESTIMATED_WORK: Work = 50_000_000;
-/// Work counts this many times if its script fails, or if no block selects it within the timeout.
+/// Work counts this many times if its script fails, or if no block selects it within twice [`MAX_WAIT`].
 const UNPAID_WORK_FACTOR: Work = 16;
-const PAYMENT_TIMEOUT: Duration = Duration::from_secs(30);
-/// Time for which a passed check is remembered. A repeated check finds the ledger's cached result.
-const RESULT_RETENTION: Duration = Duration::from_secs(150);
 /// Delay before a bundled transaction with a missing input is checked again. It doubles each time.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(125);
 const MAX_RETRY_DOUBLINGS: u32 = 6;
 
-/// Script backlog from which further scripts are refused, or twice that for those with priority.
-const MAX_DEFERRED_EB_COUNT: u64 = 8;
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Source {
+    Client(ClientKey),
+    Peer(PeerId),
+    Origin(ed25519::PublicKey),
+}
+
+/// Who awaits the admission of a transaction.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Submitter {
+    Client(ClientKey, SubmissionId),
+    Peer(PeerId),
+}
+
+impl From<Submitter> for Source {
+    fn from(submitter: Submitter) -> Self {
+        match submitter {
+            Submitter::Client(client, _) => Self::Client(client),
+            Submitter::Peer(peer) => Self::Peer(peer),
+        }
+    }
+}
+
+/// Each kind has its own queue and job, so that clients cannot starve origins.
+#[derive(Clone, Copy, Debug)]
+enum QueueKind {
+    Admissions,
+    Bundles,
+}
+
+#[derive(Clone, Debug)]
+enum Request {
+    Admission(Submitter, Arc<VerifiedTransaction>),
+    Bundled(BundledRequest),
+}
+
+impl Request {
+    fn get_source(&self) -> Source {
+        match self {
+            Self::Admission(submitter, _) => (*submitter).into(),
+            Self::Bundled(request) => Source::Origin(request.origin),
+        }
+    }
+}
+
+/// Locates a transaction in the pool.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct BundledRequest {
+    origin: ed25519::PublicKey,
+    hash: BundleHash,
+    index: usize,
+    attempt_count: u32,
+}
 
 /// The id does not cover the `is_valid` flag.
 type CheckKey = (TransactionId, bool);
 
 #[derive(Debug, Default)]
 pub(super) struct ScriptChecks {
-    queues: FairQueues,
-    retries: BTreeSet<(Timestamp, Source, BundledRequest)>,
+    /// By [`QueueKind`].
+    queues: [WorkQueue<Source, Request>; 2],
+    /// The transactions of the queued and running admissions.
+    unadmitted: HashMap<(Source, TransactionId), Arc<VerifiedTransaction>>,
+    retries: BTreeSet<(Timestamp, BundledRequest)>,
     passed: foldhash::HashSet<CheckKey>,
     /// When each key of `passed` is forgotten.
     expiries: VecDeque<(Timestamp, CheckKey)>,
@@ -55,7 +106,7 @@ pub(super) struct ScriptChecks {
 /// The results of one job.
 #[derive(Clone, Debug)]
 pub(super) struct CheckResults {
-    source: Source,
+    kind: QueueKind,
     results: Vec<(
         Request,
         Arc<VerifiedTransaction>,
@@ -107,39 +158,39 @@ impl ScriptChecks {
         transaction.has_plutus_scripts() && !self.passed.contains(&get_check_key(transaction))
     }
 
-    pub fn remove_peer(&mut self, peer: PeerId) {
-        self.queues.remove_source(Source::Peer(peer));
+    fn charge_unpaid_work(&mut self, source: Source, work: Work) {
+        let kind = match source {
+            Source::Origin(_) => QueueKind::Bundles,
+            _ => QueueKind::Admissions,
+        };
+        self.queues[kind as usize].charge_work(source, UNPAID_WORK_FACTOR * work);
     }
 
+    /// Remembers a passed check for `retention`. A repeated check finds the ledger's cached result.
     fn record_result(
         &mut self,
         now: Timestamp,
+        retention: Duration,
         source: Source,
         transaction: &VerifiedTransaction,
         result: &Result<(), TransactionError>,
     ) {
         let (key, work) = (get_check_key(transaction), estimate_work(transaction));
-        let is_unpaid = result.as_ref().is_err_and(is_flag_mismatch);
-        self.queues.add_usage(
-            source,
-            work * if is_unpaid { UNPAID_WORK_FACTOR } else { 1 },
-        );
+        if result.as_ref().is_err_and(is_flag_mismatch) {
+            self.charge_unpaid_work(source, work);
+        }
         if result.is_ok() && self.is_unchecked(transaction) {
             self.passed.insert(key);
-            self.expiries.push_back((now + RESULT_RETENTION, key));
-            self.payment_deadlines.push_back((
-                now + PAYMENT_TIMEOUT,
-                source,
-                transaction.id(),
-                work,
-            ));
+            self.expiries.push_back((now + retention, key));
+            self.payment_deadlines
+                .push_back((now + 2 * MAX_WAIT, source, transaction.id(), work));
         }
     }
 
-    fn schedule_retry(&mut self, now: Timestamp, source: Source, mut request: BundledRequest) {
+    fn schedule_retry(&mut self, now: Timestamp, mut request: BundledRequest) {
         let delay = MIN_RETRY_DELAY * (1 << request.attempt_count.min(MAX_RETRY_DOUBLINGS));
         request.attempt_count += 1;
-        self.retries.insert((now + delay, source, request));
+        self.retries.insert((now + delay, request));
     }
 }
 
@@ -152,7 +203,7 @@ impl Mempool {
         submitter: Submitter,
         transaction: &Arc<VerifiedTransaction>,
     ) -> bool {
-        // A pending transaction must not be refused, even after the result of its check is forgotten.
+        // A known transaction must not be refused, even after the result of its check is forgotten.
         if self
             .local
             .get_entry(&transaction.id())
@@ -165,16 +216,26 @@ impl Mempool {
             .iter_dependencies()
             .map(|input| &input.transaction_id);
         if !self.scripts.is_unchecked(transaction)
-            && parent_ids.all(|id| self.scripts.queues.get_unadmitted(source, id).is_none())
+            && parent_ids.all(|id| !self.scripts.unadmitted.contains_key(&(source, *id)))
+            || self.views.find_batch(&transaction.id()).is_some()
         {
             return false;
         }
-        if !self.exceeds_script_backlog(transaction)
-            && self
-                .scripts
-                .queues
-                .push_request(source, Request::Admission(submitter, transaction.clone()))
-        {
+        let wait = self
+            .flow
+            .check_admission(self.rank_transaction(transaction), self.local.sizes());
+        // Charging by size also bounds the memory of the queue.
+        let work = estimate_work(transaction).max(transaction.size() as Work * WORK_PER_BYTE);
+        let queue = &mut self.scripts.queues[QueueKind::Admissions as usize];
+        if wait.is_some() && queue.has_capacity(&source, work) {
+            queue.push_request(
+                source,
+                Request::Admission(submitter, transaction.clone()),
+                work,
+            );
+            self.scripts
+                .unadmitted
+                .insert((source, transaction.id()), transaction.clone());
             self.start_script_jobs(effects);
         } else {
             self.counters.refused += 1;
@@ -183,22 +244,12 @@ impl Mempool {
         true
     }
 
-    /// Returns how many EBs the scripts would fill that earlier EBs had no room for.
-    pub(super) fn count_deferred_ebs(&self) -> u64 {
-        self.backlog.deferred_script_work / self.flow.limits().max_eb_script_work.max(1)
-    }
-
-    /// Returns whether `transaction` is new and its scripts would wait too long for an EB. Other
-    /// transactions never wait for scripts.
-    fn exceeds_script_backlog(&self, transaction: &VerifiedTransaction) -> bool {
-        let has_priority = self.rank_transaction(transaction).level > Default::default();
-        self.scripts.is_unchecked(transaction)
-            && self.count_deferred_ebs() >= MAX_DEFERRED_EB_COUNT << u32::from(has_priority)
-    }
-
     pub(super) fn handle_script_deadlines(&mut self, effects: &mut Effects) {
         let (now, scripts) = (effects.now, &mut self.scripts);
-        scripts.queues.decay_usage(now);
+        scripts
+            .queues
+            .iter_mut()
+            .for_each(WorkQueue::remove_idle_sources);
         while let Some((_, key)) = scripts.expiries.pop_front_if(|(time, _)| *time <= now) {
             scripts.passed.remove(&key);
         }
@@ -207,45 +258,54 @@ impl Mempool {
             .pop_front_if(|(time, ..)| *time <= now)
         {
             if self.views.find_batch(&id).is_none() {
-                scripts.queues.add_usage(source, UNPAID_WORK_FACTOR * work);
+                scripts.charge_unpaid_work(source, work);
             }
         }
-        while let Some(&(time, source, request)) = scripts.retries.first()
+        while let Some(&(time, request)) = self.scripts.retries.first()
             && time <= now
         {
-            scripts.retries.pop_first();
-            scripts
-                .queues
-                .push_request(source, Request::Bundled(request));
+            self.scripts.retries.pop_first();
+            self.queue_bundled(request);
         }
         self.start_script_jobs(effects);
     }
 
-    /// Queues the transactions of new bundles, and starts as many jobs as are permitted.
+    fn queue_bundled(&mut self, request: BundledRequest) {
+        if let Some((transaction, _)) =
+            self.pool
+                .get_bundled(request.hash, request.index, &self.views)
+        {
+            self.scripts.queues[QueueKind::Bundles as usize].push_request(
+                Source::Origin(request.origin),
+                Request::Bundled(request),
+                estimate_work(&transaction),
+            );
+        }
+    }
+
+    /// Queues the transactions of new bundles, and starts a job for each queue that has none.
     pub(super) fn start_script_jobs(&mut self, effects: &mut Effects) {
         for (origin, hash, index) in self.pool.take_new_unchecked() {
-            let request = BundledRequest {
+            self.queue_bundled(BundledRequest {
+                origin,
                 hash,
                 index,
                 attempt_count: 0,
-            };
-            self.scripts
-                .queues
-                .push_request(Source::Origin(origin), Request::Bundled(request));
+            });
         }
-        while let Some(source) = self.scripts.queues.select_source() {
+        for kind in [QueueKind::Admissions, QueueKind::Bundles] {
             let (mut checks, mut work) = (Vec::new(), 0);
             while work < MAX_JOB_WORK
-                && let Some(request) = self.scripts.queues.pop_request(source)
+                && let Some((request, _)) = self.scripts.queues[kind as usize].pop_request()
             {
-                if let Some(check) = self.prepare_check(effects, source, request) {
+                if let Some(check) = self.prepare_check(effects, request) {
                     work += estimate_work(&check.transaction);
                     checks.push(check);
                 }
             }
             if !checks.is_empty() {
-                self.scripts.queues.set_running(source, true);
-                effects.spawn(create_job(source, checks, work));
+                self.scripts.queues[kind as usize].is_running = true;
+                effects.spawn(create_job(kind, checks, work));
             }
         }
     }
@@ -253,14 +313,16 @@ impl Mempool {
     pub(super) fn finish_script_job(
         &mut self,
         effects: &mut Effects,
-        CheckResults { source, results }: CheckResults,
+        CheckResults { kind, results }: CheckResults,
     ) {
+        let retention = Duration::from_millis(self.config.lane.bundle_lifetime_ms);
         for (request, transaction, result) in results {
+            let source = request.get_source();
             self.scripts
-                .record_result(effects.now, source, &transaction, &result);
+                .record_result(effects.now, retention, source, &transaction, &result);
             match (request, result) {
                 (Request::Admission(submitter, _), result) => {
-                    self.scripts.queues.remove_unadmitted(source, &transaction);
+                    self.scripts.unadmitted.remove(&(source, transaction.id()));
                     if self.has_input_arrived(&result)
                         && self.defer_admission(effects, submitter, &transaction)
                     {
@@ -278,11 +340,11 @@ impl Mempool {
                 }
                 (Request::Bundled(_), Err(error)) if is_flag_mismatch(&error) => {}
                 (Request::Bundled(request), Err(_)) => {
-                    self.scripts.schedule_retry(effects.now, source, request)
+                    self.scripts.schedule_retry(effects.now, request)
                 }
             }
         }
-        self.scripts.queues.set_running(source, false);
+        self.scripts.queues[kind as usize].is_running = false;
         self.start_script_jobs(effects);
     }
 
@@ -323,22 +385,17 @@ impl Mempool {
         }
     }
 
-    fn prepare_check(
-        &mut self,
-        effects: &Effects,
-        source: Source,
-        request: Request,
-    ) -> Option<Check> {
+    fn prepare_check(&mut self, effects: &Effects, request: Request) -> Option<Check> {
         let transaction = match &request {
             Request::Admission(_, transaction) => transaction.clone(),
-            Request::Bundled(request) => self.find_bundled(effects.now, source, *request)?,
+            Request::Bundled(request) => self.find_bundled(effects.now, *request)?,
         };
         let mut pending_parents = HashMap::default();
         for id in transaction
             .iter_dependencies()
             .map(|input| &input.transaction_id)
         {
-            let parent = (self.scripts.queues.get_unadmitted(source, id))
+            let parent = (self.scripts.unadmitted.get(&(request.get_source(), *id)))
                 .or_else(|| self.local.get_entry(id).map(|entry| &entry.transaction))
                 .or_else(|| Some(self.pool.index().iter_copies(*id).next()?.transaction));
             pending_parents.extend(parent.map(|parent| (*id, parent.clone())));
@@ -359,7 +416,6 @@ impl Mempool {
     fn find_bundled(
         &mut self,
         now: Timestamp,
-        source: Source,
         request: BundledRequest,
     ) -> Option<Arc<VerifiedTransaction>> {
         let (transaction, is_selectable) =
@@ -370,13 +426,13 @@ impl Mempool {
             return None;
         }
         if !is_selectable {
-            self.scripts.schedule_retry(now, source, request);
+            self.scripts.schedule_retry(now, request);
         }
         is_selectable.then_some(transaction)
     }
 }
 
-fn create_job(source: Source, checks: Vec<Check>, work: Work) -> Job {
+fn create_job(kind: QueueKind, checks: Vec<Check>, work: Work) -> Job {
     Job::new(
         "run_scripts",
         JobPriority::Script,
@@ -387,7 +443,7 @@ fn create_job(source: Source, checks: Vec<Check>, work: Work) -> Job {
                 (check.request, check.transaction, result)
             };
             let results = checks.into_iter().map(run_check).collect();
-            MempoolJobResult(JobOutput::Scripts(CheckResults { source, results }))
+            MempoolJobResult(JobOutput::Scripts(CheckResults { kind, results }))
         },
     )
 }

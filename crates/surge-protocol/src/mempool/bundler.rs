@@ -1,0 +1,149 @@
+//! Collects released transactions, and seals them into signed bundles.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use surge_consensus::{
+    BUNDLE_OVERHEAD_BYTES, Bundle, ChainConfig, MAX_BUNDLE_BYTES, MAX_BUNDLE_TRANSACTIONS,
+    TRANSACTION_FRAMING_BYTES, Timestamp, VerifiedBundle,
+};
+use surge_crypto::ed25519;
+use surge_ledger::{ProtocolVersion, VerifiedTransaction};
+
+use super::{
+    capacity::MovingRatio,
+    local::{LocalTransactions, Stage},
+};
+use crate::Effects;
+
+/// Transactions of different classes are sealed separately, because EBs select them at different times.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum BundleClass {
+    Urgent,
+    Ordinary,
+    DeferredScripts,
+}
+
+#[derive(Debug)]
+pub(super) struct StagedTransaction {
+    pub transaction: Arc<VerifiedTransaction>,
+    /// When a denial of its claim would have arrived.
+    pub ready_time: Timestamp,
+    /// Least time between the previous bundle and a partial one with this transaction.
+    pub seal_interval: Duration,
+}
+
+/// The content of the next bundles of one class.
+#[derive(Debug, Default)]
+struct Staging {
+    transactions: VecDeque<StagedTransaction>,
+    last_seal_time: Timestamp,
+}
+
+impl Staging {
+    /// Takes the transactions of a bundle that is full or due.
+    fn take_sealable(&mut self, now: Timestamp) -> Option<Vec<Arc<VerifiedTransaction>>> {
+        let (mut bundle_bytes, mut count, mut is_due) = (BUNDLE_OVERHEAD_BYTES, 0, false);
+        for next in self
+            .transactions
+            .iter()
+            .take_while(|next| next.ready_time <= now)
+        {
+            bundle_bytes += next.transaction.size() + TRANSACTION_FRAMING_BYTES;
+            if bundle_bytes > MAX_BUNDLE_BYTES || count == MAX_BUNDLE_TRANSACTIONS {
+                is_due = true;
+                break;
+            }
+            is_due |= self.last_seal_time + next.seal_interval <= now;
+            count += 1;
+        }
+        is_due.then(|| {
+            self.last_seal_time = now;
+            let staged = self.transactions.drain(..count);
+            staged.map(|staged| staged.transaction).collect()
+        })
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Bundler {
+    node_key: ed25519::SecretKey,
+    /// Whether peers accept bundles that `node_key` signs.
+    pub has_stake: bool,
+    pub is_near_origin_limit: bool,
+    /// By [`BundleClass`].
+    staging: [Staging; 3],
+    sealed: VecDeque<Arc<VerifiedBundle>>,
+    /// Transaction bytes per bundle byte.
+    pub compression: MovingRatio,
+    pub bundled_bytes: u64,
+}
+
+impl Bundler {
+    pub fn new(node_key: ed25519::SecretKey) -> Self {
+        Self {
+            node_key,
+            has_stake: false,
+            is_near_origin_limit: false,
+            staging: Default::default(),
+            sealed: VecDeque::new(),
+            compression: MovingRatio::default(),
+            bundled_bytes: 0,
+        }
+    }
+
+    /// Returns whether peers will fetch further ordinary bundles of this node.
+    pub fn can_bundle(&self) -> bool {
+        self.has_stake && !self.is_near_origin_limit
+    }
+
+    pub fn get_origin(&self) -> ed25519::PublicKey {
+        self.node_key.public_key()
+    }
+
+    pub fn stage_transaction(&mut self, class: BundleClass, staged: StagedTransaction) {
+        self.staging[class as usize].transactions.push_back(staged);
+    }
+
+    pub fn poll_bundle(&mut self) -> Option<Arc<VerifiedBundle>> {
+        self.sealed.pop_front()
+    }
+
+    /// Seals every bundle that is full or due, without the transactions that have left [`Stage::Staged`].
+    pub fn seal_bundles(
+        &mut self,
+        effects: &Effects,
+        config: &ChainConfig,
+        version: ProtocolVersion,
+        local: &mut LocalTransactions,
+    ) {
+        for (class_index, staging) in self.staging.iter_mut().enumerate() {
+            (staging.transactions)
+                .retain(|staged| local.get_stage(&staged.transaction.id()) == Some(Stage::Staged));
+            while let Some(transactions) = staging.take_sealable(effects.now) {
+                let encodings = Vec::from_iter(
+                    transactions
+                        .iter()
+                        .map(|transaction| transaction.bytes().clone()),
+                );
+                let transaction_bytes: u64 = encodings.iter().map(|bytes| bytes.len() as u64).sum();
+                let bundle = Bundle::sign_for_version(
+                    config,
+                    version,
+                    &self.node_key,
+                    config.get_slot(effects.now),
+                    class_index == BundleClass::Urgent as usize,
+                    encodings,
+                );
+                self.bundled_bytes += transaction_bytes;
+                let window_bytes = effects.limits.mempool.release_bytes_per_s as f64;
+                self.compression
+                    .add_sample(transaction_bytes, bundle.size().into(), window_bytes);
+                local.mark_bundled(effects, &transactions);
+                self.sealed.push_back(Arc::new(VerifiedBundle {
+                    bundle,
+                    transactions,
+                }));
+            }
+        }
+    }
+}

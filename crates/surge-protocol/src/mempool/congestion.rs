@@ -1,0 +1,136 @@
+//! How long bundles wait for links and CPUs, at this node and at its peers.
+//!
+//! A node never downloads or verifies its own bundles, so only its peers can tell it their wait.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use minicbor::{CborLen, Decode, Encode};
+use surge_ledger::ProtocolVersion;
+
+use super::MempoolMessage;
+use crate::{Effects, PeerId, Priority};
+
+/// Time for which a bundle waits for a link or a worker without congestion.
+const NORMAL_WAIT: Duration = Duration::from_millis(750);
+
+/// What other components have measured of this node's load.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct HostLoad {
+    /// Size of the bundles that peers hold and this node has not downloaded.
+    pub download_backlog_bytes: u64,
+    /// Time for which bundles and EBs wait for a worker.
+    pub job_wait: Duration,
+    /// Whether peers have little room left for this node's unreferenced bundles.
+    pub is_near_origin_limit: bool,
+}
+
+/// The time for which bundles wait at one node, beyond the normal time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode, CborLen)]
+pub struct WaitReport {
+    #[n(0)]
+    pub link_wait_ms: u16,
+    #[n(1)]
+    pub job_wait_ms: u16,
+    /// The wait behind the transactions that the node has admitted.
+    #[n(2)]
+    pub drain_wait_ms: u16,
+}
+
+#[derive(Debug, Default)]
+struct PeerState {
+    report: WaitReport,
+    has_stake: bool,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct WaitReports {
+    own: WaitReport,
+    /// Cached, because each submission reads it.
+    median_drain_wait: Duration,
+    /// The peers whose version sends reports.
+    peers: BTreeMap<PeerId, PeerState>,
+}
+
+impl WaitReports {
+    pub fn add_peer(&mut self, effects: &mut Effects, peer: PeerId, version: ProtocolVersion) {
+        if version >= ProtocolVersion::V3 {
+            self.peers.insert(peer, PeerState::default());
+            if self.own != WaitReport::default() {
+                effects.send(peer, Priority::Vote, MempoolMessage::Waits(self.own));
+            }
+        }
+    }
+
+    pub fn remove_peer(&mut self, peer: PeerId) {
+        self.peers.remove(&peer);
+    }
+
+    pub fn update_peer_stakes(&mut self, has_stake: impl Fn(PeerId) -> bool) {
+        for (peer, state) in &mut self.peers {
+            state.has_stake = has_stake(*peer);
+        }
+    }
+
+    pub fn handle_report(&mut self, peer: PeerId, report: WaitReport) {
+        if let Some(state) = self.peers.get_mut(&peer) {
+            state.report = report;
+        }
+    }
+
+    /// Sets this node's waits, and reports a change to its peers.
+    pub fn set_own_load(&mut self, effects: &mut Effects, load: HostLoad, drain_wait: Duration) {
+        let link_wait = Duration::from_millis(
+            load.download_backlog_bytes.saturating_mul(1_000)
+                / effects.limits.mempool.release_bytes_per_s,
+        );
+        let convert_wait = |wait: Duration| u16::try_from(wait.as_millis()).unwrap_or(u16::MAX);
+        let report = WaitReport {
+            link_wait_ms: convert_wait(link_wait.saturating_sub(NORMAL_WAIT)),
+            job_wait_ms: convert_wait(load.job_wait.saturating_sub(NORMAL_WAIT)),
+            drain_wait_ms: convert_wait(drain_wait),
+        };
+        if std::mem::replace(&mut self.own, report) != report {
+            for peer in self.peers.keys() {
+                effects.send(*peer, Priority::Vote, MempoolMessage::Waits(report));
+            }
+        }
+        self.median_drain_wait = self.compute_percentile(50, |report| report.drain_wait_ms);
+    }
+
+    /// Returns the mean wait for links and workers. A peer may lie, so it counts with at most this
+    /// node's own wait or `selection_lag`, which the node has observed.
+    pub fn get_mean_wait(&self, selection_lag: Duration) -> Duration {
+        let get_wait_ms = |report: WaitReport| report.link_wait_ms.max(report.job_wait_ms);
+        let own_wait = Duration::from_millis(get_wait_ms(self.own).into());
+        let waits = self.iter_reports().map(|report| {
+            Duration::from_millis(get_wait_ms(report).into()).min(own_wait.max(selection_lag))
+        });
+        waits.sum::<Duration>() / self.iter_reports().count() as u32
+    }
+
+    pub fn get_median_drain_wait(&self) -> Duration {
+        self.median_drain_wait
+    }
+
+    /// Returns the wait for workers at the slowest node that a quorum needs.
+    pub fn get_quorum_job_wait(&self) -> Duration {
+        self.compute_percentile(80, |report| report.job_wait_ms)
+    }
+
+    /// Iterates over the reports of this node and of its peers with stake.
+    fn iter_reports(&self) -> impl Iterator<Item = WaitReport> {
+        (self.peers.values())
+            .filter_map(|state| state.has_stake.then_some(state.report))
+            .chain([self.own])
+    }
+
+    fn compute_percentile(
+        &self,
+        percent: usize,
+        get_wait_ms: impl Fn(WaitReport) -> u16,
+    ) -> Duration {
+        let mut waits_ms = Vec::from_iter(self.iter_reports().map(get_wait_ms));
+        waits_ms.sort_unstable();
+        Duration::from_millis(waits_ms[waits_ms.len() * percent / 100].into())
+    }
+}
