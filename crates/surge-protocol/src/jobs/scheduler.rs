@@ -129,9 +129,9 @@ impl JobScheduler {
         }
     }
 
-    /// Returns the estimated cost that a ledger job can complete in `duration`, at the measured speed.
-    pub fn get_affordable_cost(&self, duration: Duration) -> Duration {
-        duration.div_f64(1.0 + self.overrun_ratio)
+    /// Returns how many times longer than their estimates ledger jobs have recently taken, or else 1.
+    pub fn get_slowdown(&self) -> f64 {
+        1.0 + self.overrun_ratio
     }
 
     /// Returns the age of the oldest queued job of `priority` or a higher one.

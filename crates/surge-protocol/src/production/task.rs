@@ -183,7 +183,7 @@ impl Producer {
             tip: sources.chain.view().tip().clone(),
             slot,
             mempool: sources.mempool.get_snapshot(),
-            max_selection_cost: effects.jobs.get_affordable_cost(selection_time),
+            max_selection_cost: selection_time.div_f64(effects.jobs.get_slowdown()),
         }
     }
 }

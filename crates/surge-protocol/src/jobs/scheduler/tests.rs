@@ -134,22 +134,20 @@ fn a_source_has_one_running_job() {
 }
 
 #[test]
-fn affordable_cost_follows_the_measured_speed_and_ignores_one_suspension() {
+fn slowdown_follows_the_measured_speed_and_ignores_one_suspension() {
     let mut scheduler = JobScheduler::default();
-    let mut measure_cost_ms = |job_count, run_time_ms| {
+    let mut measure_slowdown = |job_count, run_time_ms| {
         for _ in 0..job_count {
             scheduler.add_job(START, create_job("validate", Uncertified, 20));
             let worker = scheduler.start_job(START).unwrap().worker;
             scheduler.finish_job(START + Duration::from_millis(run_time_ms), worker);
         }
-        scheduler
-            .get_affordable_cost(Duration::from_secs(1))
-            .as_millis()
+        scheduler.get_slowdown().round()
     };
-    assert_eq!(measure_cost_ms(5, 10), 1_000);
-    assert_eq!(measure_cost_ms(1, 60_000), 500);
-    assert_eq!(measure_cost_ms(30, 200), 100);
-    assert!(measure_cost_ms(30, 20) > 990);
+    assert_eq!(measure_slowdown(5, 10), 1.0);
+    assert_eq!(measure_slowdown(1, 60_000), 2.0);
+    assert_eq!(measure_slowdown(30, 200), 10.0);
+    assert_eq!(measure_slowdown(30, 20), 1.0);
 }
 
 #[test]

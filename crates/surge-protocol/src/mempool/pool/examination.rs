@@ -66,6 +66,8 @@ pub(super) struct Examiner {
     /// Blocked transactions whose output may exist now.
     released: VecDeque<Waiter>,
     budget: TokenBucket,
+    /// Multiplies all work, so that a slow machine gives it no more of the thread than a fast one.
+    slowdown: f64,
 }
 
 impl Examiner {
@@ -75,6 +77,7 @@ impl Examiner {
             arrivals: VecDeque::new(),
             released: VecDeque::new(),
             budget: TokenBucket::new(WORK_PER_S, WORK_PER_S / 10),
+            slowdown: 1.0,
         }
     }
 
@@ -125,7 +128,8 @@ impl Examiner {
         (index, transaction): (usize, &VerifiedTransaction),
     ) {
         entry.rejected &= !(1 << index);
-        self.budget.take(now, transaction.get_application_work());
+        let work = transaction.get_application_work() as f64 * self.slowdown;
+        self.budget.take(now, work as Work);
         // Resuming at the previous dependency keeps the cost linear when parents land one by one.
         let missing = (self.unblock_transaction(entry, index))
             .and_then(|start_index| find_missing_dependency(batch, transaction, start_index));
@@ -154,6 +158,11 @@ impl Examiner {
 }
 
 impl BundlePool {
+    /// Sets the node's [`JobScheduler::get_slowdown`](crate::JobScheduler::get_slowdown).
+    pub fn set_slowdown(&mut self, slowdown: f64) {
+        self.examiner.slowdown = slowdown;
+    }
+
     /// Examines released transactions and then new bundles, until the budget is exhausted.
     pub(super) fn examine_queued(&mut self, now: Timestamp, views: &Views) {
         let mut batch = None;
