@@ -277,6 +277,7 @@ impl Mempool {
         self.update_parameters(effects);
         self.traffic.advance_time(effects.now);
         self.bundler.is_near_origin_limit = load.is_near_origin_limit;
+        self.pool.set_slowdown(effects.jobs.get_slowdown());
         self.pool.check_bundles(effects.now, &self.views);
         self.update_flow(effects, load);
         if effects.readiness.may_report_chain() {
@@ -292,11 +293,17 @@ impl Mempool {
     }
 
     /// Passes the measurements to the controller, and publishes the fee floor that results.
-    fn update_flow(&mut self, effects: &mut Effects, load: HostLoad) {
+    fn update_flow(&mut self, effects: &mut Effects, mut load: HostLoad) {
         let sizes = self.local.sizes();
         if self.next_backlog_time <= effects.now {
             self.next_backlog_time = effects.now + BACKLOG_INTERVAL;
             let drain_wait = self.flow.compute_drain_wait(sizes, Default::default());
+            // Bundles also wait for the CPU after their verification, because a slow pool selects smaller EBs.
+            let selection_cost = effects
+                .limits
+                .mempool
+                .estimate_selection_cost(self.flow.backlog().unselected_bytes);
+            load.job_wait += selection_cost.mul_f64(effects.jobs.get_slowdown() - 1.0);
             self.flow.waits.set_own_load(effects, load, drain_wait);
             self.flow.set_backlog(self.pool.measure_backlog(
                 effects.now,
