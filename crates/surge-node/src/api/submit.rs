@@ -2,6 +2,8 @@
 //!
 //! A 425 means that the node has no record of the transaction, so each one follows a lookup of its id.
 
+mod batching;
+
 use std::cell::LazyCell;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
@@ -16,6 +18,7 @@ use surge_ledger::{
 use surge_protocol::{AdmissionStatus, ClientKey, SubmitError};
 use tokio::sync::{mpsc, oneshot};
 
+use self::batching::{Batcher, UnansweredToken};
 use super::ApiState;
 use super::access::ClientId;
 use super::chain::Chain;
@@ -25,7 +28,6 @@ use super::types::TransactionStatus;
 
 /// Most transactions that wait for verification: about 0.2 s of work.
 const QUEUE_LENGTH: usize = 4_096;
-const MAX_BATCH_COUNT: usize = 128;
 /// Time for which a submission waits for space in the queue before it is refused.
 const QUEUE_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -203,11 +205,12 @@ async fn wait_for_outcome(receiver: ApiResult<ResultReceiver>) -> ApiResult<Outc
         .map_err(|_| ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, message))
 }
 
-/// A batch is whatever arrived while the previous one was verified, so an idle node adds no delay.
+/// Overlapping submissions share one batch per tick, and so one signature check, one sync and one
+/// wake-up of each thread. A single client never waits.
 async fn run_verifier(state: Arc<ApiState>, mut queue: mpsc::Receiver<Request>) {
-    while let Some(first) = queue.recv().await {
-        let requests = std::iter::once(first).chain(std::iter::from_fn(|| queue.try_recv().ok()));
-        let (requests, task_state) = (requests.take(MAX_BATCH_COUNT).collect(), state.clone());
+    let mut batcher = Batcher::new();
+    while let Some(requests) = batcher.receive_batch(&mut queue).await {
+        let task_state = state.clone();
         let task = tokio::task::spawn_blocking(move || {
             let requests = refuse_underpaying(&task_state, requests);
             let encodings = Vec::from_iter(requests.iter().map(|request| request.bytes.clone()));
@@ -216,9 +219,13 @@ async fn run_verifier(state: Arc<ApiState>, mut queue: mpsc::Receiver<Request>) 
         let Ok(results) = task.await else {
             return;
         };
+        batcher.record_overlap(!queue.is_empty());
         for (result, Request { client, reply, .. }) in results {
             match result {
-                Ok(transaction) => forward_transaction(&state, client, transaction, reply).await,
+                Ok(transaction) => {
+                    forward_transaction(&state, client, transaction, reply, batcher.create_token())
+                        .await
+                }
                 Err(error) => drop(reply.send(Outcome::Final(Err(ApiError::bad_request(error))))),
             }
         }
@@ -254,6 +261,7 @@ async fn forward_transaction(
     client: ClientKey,
     transaction: Arc<VerifiedTransaction>,
     response: oneshot::Sender<Outcome>,
+    token: UnansweredToken,
 ) {
     let (id, (reply, receiver)) = (transaction.id(), oneshot::channel());
     let submission = Submission {
@@ -268,6 +276,7 @@ async fn forward_transaction(
     }
     tokio::spawn(async move {
         if let Ok(result) = receiver.await {
+            drop(token);
             drop(response.send(match result.map_err(ApiError::from) {
                 Err(error) if error.status == StatusCode::TOO_EARLY => Outcome::Refused(id, error),
                 result => Outcome::Final(result.map(|()| id)),

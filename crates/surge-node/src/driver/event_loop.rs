@@ -19,8 +19,7 @@ use surge_protocol::{
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use super::{
-    Shared, batching::SubmissionBatcher, disk::WriteRequest, pending_writes::PendingWrites,
-    signature_log::SignedMessage,
+    Shared, disk::WriteRequest, pending_writes::PendingWrites, signature_log::SignedMessage,
 };
 use crate::{
     api::{ApiState, Submission},
@@ -72,7 +71,6 @@ pub struct EventLoop<'a> {
     signatures: Sender<SignedMessage>,
     /// The writes of the current input, which go to the disk thread together to share a sync.
     writes: Vec<WriteRequest>,
-    batcher: SubmissionBatcher<(Submission, OwnedSemaphorePermit)>,
     workers: Vec<Sender<Job>>,
     queue: InputQueue<QueuedInput>,
     /// Goes to the disk thread with the next write.
@@ -107,7 +105,6 @@ impl<'a> EventLoop<'a> {
             disk,
             signatures,
             writes: Vec::new(),
-            batcher: SubmissionBatcher::new(),
             workers,
             queue: InputQueue::default(),
             signing_record: None,
@@ -137,8 +134,6 @@ impl<'a> EventLoop<'a> {
                     uplink_queue_bytes: metrics.uplink_queue_bytes.get() as u64,
                 });
                 self.api.handle_tick(now);
-                let submissions = self.batcher.handle_tick();
-                self.handle_submissions(submissions);
                 self.flush_outputs();
                 if Instant::now() >= next_metrics_update {
                     next_metrics_update = Instant::now() + METRICS_INTERVAL;
@@ -198,12 +193,7 @@ impl<'a> EventLoop<'a> {
             match input {
                 QueuedInput::Event(event) => self.handle_event(event),
                 QueuedInput::Network(event) => self.handle_network_event(event),
-                QueuedInput::Submissions(batch) => {
-                    let batch = self
-                        .batcher
-                        .add_submissions(batch, !self.replies.is_empty());
-                    self.handle_submissions(batch);
-                }
+                QueuedInput::Submissions(batch) => self.handle_submissions(batch),
             }
         }
     }

@@ -9,7 +9,6 @@
 //! | `signature-log` | [`signature_log`]: writes of signed messages |
 //! | `api` | HTTP, and [`tasks`] |
 
-mod batching;
 mod disk;
 mod event_loop;
 mod pending_writes;
@@ -94,7 +93,7 @@ pub fn run_node(config_file: &Path, hooks: DriverHooks) -> Result<(), NodeError>
                     .min(MAX_API_THREAD_COUNT),
             )
             .on_thread_start(|| {
-                surge_storage::lower_thread_priority(WorkerPool::Bulk.get_nice_value())
+                surge_storage::lower_thread_priority(WorkerPool::Ledger.get_nice_value())
             })
             .thread_name("api")
             .enable_all()
@@ -156,7 +155,7 @@ impl Shared {
         requests: &mpsc::Receiver<Vec<disk::WriteRequest>>,
     ) -> Result<Exit, NodeError> {
         // On a busy core, later and larger groups then need fewer syncs.
-        surge_storage::lower_thread_priority(WorkerPool::Bulk.get_nice_value());
+        surge_storage::lower_thread_priority(WorkerPool::Ledger.get_nice_value());
         let deliver_event = |event| self.send_event(event);
         let result = DiskWriter::new(
             &self.database,

@@ -10,6 +10,7 @@ use surge_node::api::ApiError;
 use surge_protocol::{
     ClientKey, Event, InputQueue, Job, JobResult, Node, NodeSettings, Notification, Output, Record,
     StateMachine, SubmissionId, SubmitError, TICK_INTERVAL, WorkerPool, WriteTicket,
+    mempool::FeeFloor,
 };
 
 use super::{
@@ -56,6 +57,7 @@ pub struct Process {
     signature_sync: Range<Timestamp>,
     next_tick_time: Timestamp,
     inputs: InputQueue<Event>,
+    fee_floor: FeeFloor,
 }
 
 impl Process {
@@ -67,9 +69,9 @@ impl Process {
             threads: Threads {
                 event_loop: cpu.add_thread(0),
                 network: cpu.add_thread(0),
-                disk: cpu.add_thread(WorkerPool::Bulk.get_nice_value()),
+                disk: cpu.add_thread(WorkerPool::Ledger.get_nice_value()),
                 store: cpu.add_thread(10),
-                api: cpu.add_thread(WorkerPool::Bulk.get_nice_value()),
+                api: cpu.add_thread(WorkerPool::Ledger.get_nice_value()),
                 workers: WorkerPool::WORKERS
                     .map(|pool| cpu.add_thread(pool.get_nice_value()))
                     .into(),
@@ -80,6 +82,7 @@ impl Process {
             signature_sync: now..now,
             next_tick_time: now,
             inputs: InputQueue::default(),
+            fee_floor: FeeFloor::default(),
         }
     }
 
@@ -357,6 +360,7 @@ impl Host<'_> {
             }
             Output::SubmitResult { id, result } => self.answer_submission(id, result),
             Output::Restart => process.tasks.push(self.now, Task::Restart),
+            Output::Notify(Notification::FeeFloorChanged(floor)) => process.fee_floor = floor,
             Output::Notify(notification) => self.handle_notification(notification),
         }
     }
@@ -415,7 +419,11 @@ impl Host<'_> {
         for (result, id) in verify_transactions(transactions).into_iter().zip(ids) {
             match (result, &mut self.process) {
                 (Ok(transaction), Some(process)) => {
-                    let work = Duration::from_nanos(transaction.get_verification_work());
+                    // The API refuses a fee below the floor without verification.
+                    let work = match process.fee_floor.find_underpaying_id(transaction.bytes()) {
+                        Some(_) => Duration::ZERO,
+                        None => Duration::from_nanos(transaction.get_verification_work()),
+                    };
                     let task = Some(Task::QueueSubmission(id, transaction));
                     process.cpu.add_task(
                         self.now,
