@@ -76,9 +76,9 @@ impl FeeHistogram {
         self.0.range(level..).map(|(_, amount)| amount).sum()
     }
 
-    /// Returns the amount above `level`, and three quarters of that at `level`.
+    /// Returns the amount above `level`, and seven eighths of that at `level`.
     pub fn sum_ahead(&self, level: FeeLevel) -> u64 {
-        self.sum_from(level) - self.0.get(&level).map_or(0, |amount| amount / 4)
+        self.sum_from(level) - self.0.get(&level).map_or(0, |amount| amount / 8)
     }
 
     pub fn find_median(&self) -> FeeLevel {

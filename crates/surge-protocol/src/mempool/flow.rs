@@ -23,7 +23,7 @@ use super::{
 };
 use crate::limits::MempoolLimits;
 
-/// Predicted wait at which an overload of equal fees settles. Even the highest fee is refused at
+/// Predicted wait up to which a burst is admitted at any fee. Even the highest fee is refused at
 /// twice this. The rest of the minute that users accept is for certification and a gap between blocks.
 pub(super) const MAX_WAIT: Duration = Duration::from_secs(20);
 /// Wait of bundles in the network that keeps its bottleneck busy.
@@ -220,14 +220,15 @@ impl AdmissionController {
         if self.count_backlog_bytes()
             <= self.limits.min_capacity_bytes_per_s * normal_delay.as_secs()
         {
-            (self.drain_horizon, self.drain_time) = (now, now);
+            (self.drain_horizon, self.drain_time, self.unsaturated_time) = (now, now, now);
         } else if drain.certified_bytes > 0 {
             self.drain_time = now;
         }
         let is_saturated = now.duration_since(self.unsaturated_time) > normal_delay / 2;
-        let state = if self.get_certification_lag().is_zero() && !is_saturated {
+        let is_late = !self.get_certification_lag().is_zero();
+        let state = if !is_late && !is_saturated {
             LaneState::Idle
-        } else if self.waits.get_quorum_job_wait() > TARGET_WAIT
+        } else if is_late && self.waits.get_quorum_job_wait() > TARGET_WAIT
             || self.drain_time + MAX_OUTAGE < now
         {
             LaneState::Exhausted
@@ -254,7 +255,9 @@ impl AdmissionController {
                     interval
                 };
                 self.outage_credit = self.outage_credit.saturating_sub(decay);
-                self.burst_tolerance = self.burst_tolerance.saturating_sub(decay).max(MAX_WAIT / 2);
+                self.burst_tolerance =
+                    (self.burst_tolerance.saturating_sub(decay.max(interval / 3)))
+                        .max(MAX_WAIT / 4);
             }
         }
         self.estimator

@@ -148,11 +148,12 @@ fn the_published_floor_refuses_only_fees_that_admission_refuses() {
     let mut node = TestNode::new(&network);
     let [cheap, bid] =
         [100, 200].map(|percent| create_bid(&network, 1_000 + percent as usize, percent));
-    assert_eq!(count_admitted(&mut node, 0..70), 70);
+    assert_eq!(count_admitted(&mut node, 0..50), 50);
     node.submit_transaction(&create_bid(&network, 70, 300))
         .unwrap();
     node.load.download_backlog_bytes = 2 * SLOW_BYTES_PER_S;
-    node.advance_step();
+    node.receive_transactions(&create_payments(&network, 500..550));
+    node.advance_seconds(1);
     assert_eq!(
         node.fee_floor.find_underpaying_id(cheap.bytes()),
         Some(cheap.id())
@@ -167,7 +168,7 @@ fn the_published_floor_refuses_only_fees_that_admission_refuses() {
     node.load.download_backlog_bytes = 0;
     node.advance_seconds(20);
     assert_eq!(node.fee_floor.find_underpaying_id(cheap.bytes()), None);
-    assert_eq!(node.get_sealed_ids().len(), 72);
+    assert_eq!(node.get_sealed_ids().len(), 52);
 }
 
 #[test]
