@@ -89,6 +89,7 @@ capacity allows. These simulated runs have 400 s of surge:
 | Both (seeds 1-3) | 126 s, 53 s, 135 s | 29-37 s |
 | Both, with one push per bundle during the loan (seeds 1-4) | 42 s, 37 s, 72 s, 38 s | 26-30 s |
 | The same at a sixth of the rate | 36 s, 29 s, 63 s, 32 s | 33-35 s |
+| **Kept:** a third, lent only beyond a fifth of the uplink, so that peers with other sources cause no loan (seeds 1, 2, 5-7) | Caught up after 38-42 s. Seed 4 first waited 37 s for its connection | |
 
 The allowance assumed 31 kB per reply, where they have about 11 kB. The loan alone did harm: the relay could not use
 the free link, and then starved while the gateway sent its backlog. Next, the gateway spent the free link on extra

@@ -84,6 +84,10 @@ impl crate::VersionedMessage for DiffusionMessage {
 }
 
 impl crate::requests::Reply for DiffusionMessage {
+    fn is_catch_up_data(&self) -> bool {
+        matches!(self, Self::Segment { .. } | Self::Snapshot(_))
+    }
+
     fn estimate_size(&self) -> u64 {
         match self {
             // The encoded length of a bundle would compress it.

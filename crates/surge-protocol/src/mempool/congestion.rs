@@ -22,6 +22,8 @@ pub struct HostLoad {
     pub job_wait: Duration,
     /// Whether peers have little room left for this node's unreferenced bundles.
     pub is_near_origin_limit: bool,
+    /// Whether a peer that catches up needs most of the uplink.
+    pub is_lending_uplink: bool,
 }
 
 /// The time for which bundles wait at one node, beyond the normal time.

@@ -59,6 +59,8 @@ pub(super) struct AdmissionController {
     limits: MempoolLimits,
     now: Timestamp,
     pub waits: WaitReports,
+    /// Limits release to a third of its highest rate.
+    pub is_lending_uplink: bool,
     pub drain_meter: DrainMeter,
     estimator: CapacityEstimator,
     backlog: Backlog,
@@ -99,6 +101,7 @@ impl AdmissionController {
             limits,
             now,
             waits: WaitReports::default(),
+            is_lending_uplink: false,
             drain_meter: DrainMeter::default(),
             estimator: CapacityEstimator::new(&limits),
             backlog: Backlog::default(),
@@ -387,7 +390,8 @@ impl AdmissionController {
         } else {
             Rank::default()
         };
-        let max_rate = self.limits.release_bytes_per_s as f64 * self.compression_ratio;
+        let divisor = if self.is_lending_uplink { 3.0 } else { 1.0 };
+        let max_rate = self.limits.release_bytes_per_s as f64 * self.compression_ratio / divisor;
         (weight * self.share * self.get_capacity() * self.get_gain(rank)).min(max_rate / 2.0)
     }
 

@@ -278,6 +278,7 @@ impl Mempool {
         self.traffic.advance_time(effects.now);
         self.bundler.is_near_origin_limit = load.is_near_origin_limit;
         self.pool.set_slowdown(effects.jobs.get_slowdown());
+        self.flow.is_lending_uplink = load.is_lending_uplink;
         self.pool.check_bundles(effects.now, &self.views);
         self.update_flow(effects, load);
         if effects.readiness.may_report_chain() {

@@ -205,6 +205,7 @@ impl Node {
             job_wait: effects
                 .jobs
                 .get_delay(effects.now, crate::JobPriority::Unreferenced),
+            is_lending_uplink: self.diffusion.is_lending_uplink(effects),
             is_near_origin_limit: self.diffusion.is_near_origin_limit(),
         };
         self.mempool.handle_tick(effects, load);

@@ -8,7 +8,7 @@ use std::{
 use rand::seq::SliceRandom;
 use surge_consensus::Timestamp;
 
-use super::{MIN_TIMEOUT, Peer, PeerIndex, PeerSet, create_allowance};
+use super::{MIN_TIMEOUT, Peer, PeerIndex, PeerSet, create_allowance, loan::UplinkLoan};
 use crate::{
     Effects, Message, PeerId, PeerInfo, Priority, TICK_INTERVAL, token_bucket::TokenBucket,
 };
@@ -30,6 +30,9 @@ const MAX_QUEUE_DELAY: Duration = Duration::from_millis(1_300);
 pub(crate) trait Reply: Into<Message> {
     /// Returns about the encoded size, which must be cheap even for a request that is then refused.
     fn estimate_size(&self) -> u64;
+
+    /// Returns whether only a peer that is far behind asks for this.
+    fn is_catch_up_data(&self) -> bool;
 }
 
 #[derive(Debug)]
@@ -39,6 +42,7 @@ pub(crate) struct Mesh {
     members: PeerSet,
     link_bytes_per_s: u64,
     unearned_allowance: TokenBucket,
+    pub loan: UplinkLoan,
     producer_allowance: TokenBucket,
     /// Estimated bytes that wait for the uplink, above and at [`Priority::History`].
     uplink_queue_bytes: u64,
@@ -57,6 +61,7 @@ impl Mesh {
             link_bytes_per_s,
             unearned_allowance: create_allowance(link_bytes_per_s, UNEARNED_LINK_SHARE),
             producer_allowance: create_allowance(link_bytes_per_s, PRODUCER_LINK_SHARE),
+            loan: UplinkLoan::default(),
             uplink_queue_bytes: 0,
             history_queue_bytes: 0,
             slow_peers: Vec::new(),
@@ -175,6 +180,10 @@ impl Mesh {
     ) -> bool {
         let bytes = message.estimate_size();
         let priority = self.admit_request(effects.now, index, priority, bytes);
+        if priority.is_some() && message.is_catch_up_data() {
+            let transfer_time = self.get_transfer_time(bytes);
+            self.loan.record_reply(effects.now, transfer_time);
+        }
         self.refusal_count += u64::from(priority.is_none());
         priority
             .map(|priority| self.send_data(effects, index, priority, message))

@@ -7,6 +7,7 @@
 //! because this node or the whole network is then slow, and further requests would only add load.
 
 mod keys;
+mod loan;
 mod mesh;
 mod peer;
 mod peer_set;

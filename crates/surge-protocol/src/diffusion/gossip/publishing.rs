@@ -98,7 +98,12 @@ impl Publisher {
         self.origin = Some(*bundle.origin());
         let allowance = &mut self.push_allowance;
         let mut copy_count = 0;
-        while copy_count == 0 || copy_count < MAX_PUSH_COUNT && allowance.has_tokens(effects.now) {
+        let max_count = if mesh.loan.is_active(effects.now) {
+            1
+        } else {
+            MAX_PUSH_COUNT
+        };
+        while copy_count == 0 || copy_count < max_count && allowance.has_tokens(effects.now) {
             allowance.take(effects.now, bundle.size().into());
             copy_count += 1;
         }

@@ -14,6 +14,11 @@ use crate::{Effects, Job, JobPriority, PeerId, Priority, cost};
 const MAX_SNAPSHOT_AGE: Duration = Duration::from_secs(90);
 
 impl Diffusion {
+    /// Returns whether the node's own bundles must leave most of the uplink to peers that catch up.
+    pub fn is_lending_uplink(&self, effects: &Effects) -> bool {
+        self.scheduler.mesh.loan.is_active(effects.now)
+    }
+
     pub(super) fn offer_snapshot(
         &mut self,
         effects: &mut Effects,
