@@ -125,7 +125,13 @@ fn honest_clients_keep_their_latency_while_a_fifth_of_the_stake_spams_and_sends_
     assert_eq!(run.report.load.refused_count, 0);
     let p99_s = run.report.load.latency_s.p99.unwrap();
     assert!(p99_s <= 40.0, "{p99_s}");
-    // Links that spam keeps full carry about two bytes per byte of this load.
-    let wire_ratio = run.report.resources.wire_bytes_per_payload_byte.unwrap();
-    assert!(wire_ratio <= 1.9, "{wire_ratio}");
+    // The load has 15.8 MB. The attackers may add a fifth of the spare link (2 MB), their first
+    // seconds (1 MB), speculative EBs (1.5 MB) and what two peers may push unrequested (2.4 MB).
+    let mut samples = run.simulation.record.nodes[0].samples.iter();
+    let sample = samples.rfind(|sample| sample.at_ms <= run.plan.load_end_ms());
+    let received_bytes = sample.unwrap().received_bytes_by_kind["bundle"];
+    assert!(
+        (15_000_000..=22_700_000).contains(&received_bytes),
+        "{received_bytes}"
+    );
 }
