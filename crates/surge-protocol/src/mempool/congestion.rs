@@ -5,9 +5,9 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use minicbor::{CborLen, Decode, Encode};
-use surge_ledger::ProtocolVersion;
+use surge_ledger::{Coin, ProtocolVersion};
 
-use super::MempoolMessage;
+use super::{MempoolMessage, fees::FeeLevel};
 use crate::{Effects, PeerId, Priority};
 
 /// Time for which a bundle waits for a link or a worker without congestion.
@@ -36,6 +36,9 @@ pub struct WaitReport {
     /// The wait behind the transactions that the node has admitted.
     #[n(2)]
     pub drain_wait_ms: u16,
+    /// The lowest surplus per byte for which it has room, or 0 if it has room for any.
+    #[n(3)]
+    pub floor_surplus: Coin,
 }
 
 #[derive(Debug, Default)]
@@ -47,8 +50,9 @@ struct PeerState {
 #[derive(Debug, Default)]
 pub(super) struct WaitReports {
     own: WaitReport,
-    /// Cached, because each submission reads it.
+    /// Cached, because each submission reads them.
     median_drain_wait: Duration,
+    median_floor_surplus: Coin,
     /// The peers whose version sends reports.
     peers: BTreeMap<PeerId, PeerState>,
 }
@@ -80,7 +84,13 @@ impl WaitReports {
     }
 
     /// Sets this node's waits, and reports a change to its peers.
-    pub fn set_own_load(&mut self, effects: &mut Effects, load: HostLoad, drain_wait: Duration) {
+    pub fn set_own_load(
+        &mut self,
+        effects: &mut Effects,
+        load: HostLoad,
+        drain_wait: Duration,
+        outbid_level: Option<FeeLevel>,
+    ) {
         let link_wait = Duration::from_millis(
             load.download_backlog_bytes.saturating_mul(1_000)
                 / effects.limits.mempool.release_bytes_per_s,
@@ -90,13 +100,17 @@ impl WaitReports {
             link_wait_ms: convert_wait(link_wait.saturating_sub(NORMAL_WAIT)),
             job_wait_ms: convert_wait(load.job_wait.saturating_sub(NORMAL_WAIT)),
             drain_wait_ms: convert_wait(drain_wait),
+            floor_surplus: outbid_level.map_or(0, FeeLevel::get_outbidding_surplus),
         };
         if std::mem::replace(&mut self.own, report) != report {
             for peer in self.peers.keys() {
                 effects.send(*peer, Priority::Vote, MempoolMessage::Waits(report));
             }
         }
-        self.median_drain_wait = self.compute_percentile(50, |report| report.drain_wait_ms);
+        self.median_drain_wait = Duration::from_millis(
+            self.compute_percentile(50, |report| report.drain_wait_ms.into()),
+        );
+        self.median_floor_surplus = self.compute_percentile(50, |report| report.floor_surplus);
     }
 
     /// Returns the mean wait for links and workers. A peer may lie, so it counts with at most this
@@ -110,13 +124,18 @@ impl WaitReports {
         waits.sum::<Duration>() / self.iter_reports().count() as u32
     }
 
+    /// Returns whether `level` is above the lowest one that the median node has room for.
+    pub fn exceeds_median_floor(&self, level: FeeLevel) -> bool {
+        level.get_surplus() > self.median_floor_surplus
+    }
+
     pub fn get_median_drain_wait(&self) -> Duration {
         self.median_drain_wait
     }
 
     /// Returns the wait for workers at the slowest node that a quorum needs.
     pub fn get_quorum_job_wait(&self) -> Duration {
-        self.compute_percentile(80, |report| report.job_wait_ms)
+        Duration::from_millis(self.compute_percentile(80, |report| report.job_wait_ms.into()))
     }
 
     /// Iterates over the reports of this node and of its peers with stake.
@@ -126,13 +145,9 @@ impl WaitReports {
             .chain([self.own])
     }
 
-    fn compute_percentile(
-        &self,
-        percent: usize,
-        get_wait_ms: impl Fn(WaitReport) -> u16,
-    ) -> Duration {
-        let mut waits_ms = Vec::from_iter(self.iter_reports().map(get_wait_ms));
-        waits_ms.sort_unstable();
-        Duration::from_millis(waits_ms[waits_ms.len() * percent / 100].into())
+    fn compute_percentile(&self, percent: usize, get_value: impl Fn(WaitReport) -> u64) -> u64 {
+        let mut values = Vec::from_iter(self.iter_reports().map(get_value));
+        values.sort_unstable();
+        values[values.len() * percent / 100]
     }
 }

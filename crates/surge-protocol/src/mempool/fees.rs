@@ -38,6 +38,11 @@ impl FeeLevel {
         Self(units - units % get_level_width(units))
     }
 
+    /// Returns the lowest surplus per byte of this level.
+    pub fn get_surplus(self) -> Coin {
+        self.0 * SURPLUS_UNIT
+    }
+
     /// Returns the lowest surplus per byte that ranks above this level.
     pub fn get_outbidding_surplus(self) -> Coin {
         (self.0 + get_level_width(self.0)) * SURPLUS_UNIT

@@ -16,12 +16,12 @@ use surge_consensus::Timestamp;
 use super::{
     batches::Views,
     capacity::{CapacityEstimator, DrainMeter, LaneState, MovingRatio},
-    congestion::WaitReports,
+    congestion::{HostLoad, WaitReports},
     fees::{FeeHistogram, FeeLevel},
     local::{QueueOrder, Rank, Sizes},
     pool::{Backlog, ResourceQueue},
 };
-use crate::limits::MempoolLimits;
+use crate::{Effects, limits::MempoolLimits};
 
 /// Predicted wait up to which a burst is admitted at any fee. Even the highest fee is refused at
 /// twice this. The rest of the minute that users accept is for certification and a gap between blocks.
@@ -73,12 +73,16 @@ pub(super) struct AdmissionController {
     outage_credit: Duration,
     /// The wait up to which any fee is admitted. It shrinks once a saturation outlasts a burst.
     burst_tolerance: Duration,
+    /// The mean wait that the age of the queue implies. It exceeds the prediction while a share falls.
+    observed_wait: Duration,
     /// Wait of bundles for links and workers, and for certification. Both fall gradually, or else
     /// one low sample would release the queues of all nodes at once.
     transport_wait: Duration,
     lane_wait: Duration,
     /// When the gain was last above [`GAIN_TOLERANCE`].
     unsaturated_time: Timestamp,
+    /// When the release was last not limited by the node's share.
+    unlimited_time: Timestamp,
     /// The node's transaction bytes, per bundle byte that EBs select.
     selected_share: MovingRatio,
     share: f64,
@@ -110,9 +114,11 @@ impl AdmissionController {
             drain_time: now,
             outage_credit: Duration::ZERO,
             burst_tolerance: MAX_WAIT,
+            observed_wait: Duration::ZERO,
             transport_wait: Duration::ZERO,
             lane_wait: Duration::ZERO,
             unsaturated_time: now,
+            unlimited_time: now,
             selected_share: MovingRatio::default(),
             share: 1.0,
             in_flight_bytes: 0,
@@ -173,7 +179,12 @@ impl AdmissionController {
         self.update_capacity(interval, measurements);
         self.update_waits(interval, measurements);
 
-        // A node whose load has just risen has bytes in flight before it has any in an EB.
+        // A node whose load has just risen has bytes in flight before it has any in an EB. Later,
+        // many bytes in flight only mean that its bundles spread slowly.
+        if measurements.sizes.queued_bytes == 0 || !self.is_saturated() {
+            self.unlimited_time = now;
+        }
+        let is_load_new = now < self.unlimited_time + limits.certification_delay;
         let in_flight_bytes = measurements.sizes.count_in_flight_bytes();
         self.in_flight_bytes = in_flight_bytes;
         let network_bytes = self.count_backlog_bytes().max(in_flight_bytes).max(1);
@@ -187,13 +198,20 @@ impl AdmissionController {
                 .max(1) as f64;
         // The first term slowly returns a small share to an equal one.
         self.share = ((equal_share + 7.0 * self.selected_share.get_ratio()) / 8.0)
-            .max(in_flight_bytes as f64 / network_bytes as f64 / 2.0)
+            .max(in_flight_bytes as f64 / network_bytes as f64 / 2.0 * f64::from(is_load_new))
             .max(equal_share / 2.0);
-        self.release_weights = compute_release_weights(
-            measurements
-                .queue_ages
-                .map(|age| age.saturating_sub(self.outage_credit)),
-        );
+        let ages = measurements
+            .queue_ages
+            .map(|age| age.saturating_sub(self.outage_credit));
+        // A transaction that is queued again is old too, but leaves at once unless the network is saturated.
+        self.observed_wait = (ages[QueueOrder::Age as usize] * 2 / 3).min(MAX_WAIT * 3 / 2)
+            * self.is_saturated().into();
+        let relative_wait = (self
+            .compute_drain_wait(measurements.sizes, Rank::default())
+            .min(MAX_OUTAGE)
+            + limits.certification_delay)
+            .div_duration_f64(self.waits.get_median_drain_wait() + limits.certification_delay);
+        self.release_weights = compute_release_weights(ages, relative_wait);
         let period = limits.certification_delay / 2;
         self.admitted_fees.limit_total(
             (self.admitted_fees.sum_amounts() as f64 * period.div_duration_f64(period + interval))
@@ -432,7 +450,7 @@ impl AdmissionController {
     }
 
     /// Returns the wait behind all of the node's transactions.
-    pub fn compute_drain_wait(&self, sizes: &Sizes, rank: Rank) -> Duration {
+    fn compute_drain_wait(&self, sizes: &Sizes, rank: Rank) -> Duration {
         let own_bytes = sizes.unselected_bytes.sum_amounts() as f64;
         self.compute_excess(
             own_bytes / self.get_drain_rate(rank)
@@ -447,15 +465,41 @@ impl AdmissionController {
             true => Duration::ZERO,
             false => self.predict_own_wait(rank, sizes),
         };
-        // The fees that outbid this one must leave part of the rate. That rate falls slowly with the wait,
-        // because each dip in it raises the floor above fees that were admitted a moment before.
-        let relative_wait = own_wait.div_duration_f64(2 * MAX_WAIT);
-        let max_bytes = self.get_drain_rate(rank)
-            * (1.0 - relative_wait * relative_wait)
-            * (self.limits.certification_delay / 2).as_secs_f64();
-        let has_room = own_wait < self.burst_tolerance
-            || (self.admitted_fees.sum_ahead(rank.level) as f64) < max_bytes;
+        // A busy node must not refuse a fee that most others admit. Its share grows with its wait.
+        let tolerance = if self.waits.exceeds_median_floor(rank.level) {
+            MAX_WAIT * 3 / 2
+        } else {
+            self.burst_tolerance
+        };
+        let has_room = own_wait < tolerance || !self.is_outbid(rank, own_wait);
         (has_room && resource_wait < MAX_WAIT).then(|| own_wait.max(resource_wait))
+    }
+
+    /// Returns whether recent admissions ahead of `rank` use all of the node's rate. That rate falls slowly
+    /// with `own_wait`, because each dip in it refuses fees that were admitted a moment before.
+    fn is_outbid(&self, rank: Rank, own_wait: Duration) -> bool {
+        let relative_wait = own_wait.div_duration_f64(2 * MAX_WAIT);
+        let max_rate = self.get_drain_rate(rank) * (1.0 - relative_wait * relative_wait);
+        self.admitted_fees.sum_ahead(rank.level) as f64
+            >= max_rate * (self.limits.certification_delay / 2).as_secs_f64()
+    }
+
+    /// Reports the node's waits to its peers.
+    pub fn report_load(&mut self, effects: &mut Effects, load: HostLoad, sizes: &Sizes) {
+        let own_wait = self.predict_own_wait(Rank::default(), sizes);
+        let outbid_levels = (self.admitted_fees.iter_levels()).take_while(|&level| {
+            self.is_outbid(
+                Rank {
+                    level,
+                    ..Rank::default()
+                },
+                own_wait,
+            )
+        });
+        let outbid_level = outbid_levels.last();
+        let drain_wait = self.compute_drain_wait(sizes, Rank::default());
+        self.waits
+            .set_own_load(effects, load, drain_wait, outbid_level);
     }
 
     /// Returns the wait of a new transaction of `rank` behind the node's others.
@@ -466,6 +510,7 @@ impl AdmissionController {
         ((wait + self.waits.get_median_drain_wait()) / 2)
             .max(min_wait)
             .min(wait)
+            .max(self.observed_wait)
     }
 
     /// Returns its wait behind all nodes' bundles, for the scarcest resource that it needs.
@@ -536,12 +581,14 @@ impl AdmissionController {
     }
 }
 
-/// Returns the weights of release by fee and by age, from the ages of the next transactions.
-fn compute_release_weights(ages: [Duration; 2]) -> [f64; 2] {
+/// Returns the weights of release by fee and by age, from the ages of the next transactions and the
+/// ratio of this node's wait to that of its peers.
+fn compute_release_weights(ages: [Duration; 2], relative_wait: f64) -> [f64; 2] {
     let [fee_age, oldest_age] = ages.map(|age| age.div_duration_f64(MAX_WAIT));
     let age_fraction = (oldest_age / 2.0).clamp(0.5, 2.0 / 3.0);
     // Nodes measure different waits. One that is losing the share at which it admitted its queue presses harder.
     let lateness = (fee_age + oldest_age) / 1.6;
-    let total = (lateness * lateness * lateness).clamp(1.0, 2.0 * GAIN_TOLERANCE);
+    let total = ((lateness * lateness * lateness).max(1.0) * relative_wait)
+        .clamp(0.5, 2.0 * GAIN_TOLERANCE);
     [total * (1.0 - age_fraction), total * age_fraction]
 }

@@ -298,14 +298,13 @@ impl Mempool {
         let sizes = self.local.sizes();
         if self.next_backlog_time <= effects.now {
             self.next_backlog_time = effects.now + BACKLOG_INTERVAL;
-            let drain_wait = self.flow.compute_drain_wait(sizes, Default::default());
             // Bundles also wait for the CPU after their verification, because a slow pool selects smaller EBs.
             let selection_cost = effects
                 .limits
                 .mempool
                 .estimate_selection_cost(self.flow.backlog().unselected_bytes);
             load.job_wait += selection_cost.mul_f64(effects.jobs.get_slowdown() - 1.0);
-            self.flow.waits.set_own_load(effects, load, drain_wait);
+            self.flow.report_load(effects, load, sizes);
             self.flow.set_backlog(self.pool.measure_backlog(
                 effects.now,
                 self.flow.median_level(),
@@ -370,6 +369,8 @@ impl Mempool {
     ) {
         let previous = std::mem::replace(&mut self.views, Views { chain, branch });
         self.validator.transitioned_ledger = None;
+        // The controller adds the backlog to the live branch, so both must be of the same moment.
+        self.next_backlog_time = effects.now;
         self.update_parameters(effects);
         let change = self.views.compute_change(&previous);
         self.pool

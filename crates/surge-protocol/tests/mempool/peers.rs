@@ -170,7 +170,7 @@ fn reported_waits_have_a_bounded_effect_and_only_with_stake_and_late_selection()
     let report = WaitReport {
         link_wait_ms: u16::MAX,
         job_wait_ms: u16::MAX,
-        drain_wait_ms: u16::MAX,
+        ..WaitReport::default()
     };
     let cases: [(&[usize], bool, bool, bool); 3] = [
         (&[0, 2], true, true, true),
