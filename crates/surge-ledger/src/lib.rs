@@ -50,7 +50,9 @@ pub use genesis::{GenesisOutput, GenesisPool, LedgerGenesis};
 pub use output::{Datum, EncodedOutput, Output};
 pub use pallas_primitives::Metadatum;
 pub use parameters::{LedgerParameters, TEST_NETWORK_ID};
-pub use plutus::{PlutusError, RedeemerPointer, RedeemerTag, ScriptFailure, evaluate_transaction};
+pub use plutus::{
+    PlutusError, RedeemerPointer, RedeemerTag, ScriptFailure, ScriptRun, evaluate_transaction,
+};
 pub use protocol_version::ProtocolVersion;
 pub use script::{NativeScript, Script, ScriptExpression};
 pub use stake::{

@@ -8,8 +8,8 @@ use super::redeemer::Redeemer;
 use super::{PlutusFields, check_script_data_hash, compute_script_data_hash};
 use crate::rules::ResolvedTransaction;
 use crate::{
-    Coin, CostModel, Credential, Datum, EncodedOutput, ExecutionParameters, Language, Output,
-    OutputReference, PlutusError, RedeemerPointer, RedeemerTag, Script, Slot, StakeAction,
+    Coin, CostModel, Credential, Datum, EncodedOutput, ExUnits, ExecutionParameters, Language,
+    Output, OutputReference, PlutusError, RedeemerPointer, RedeemerTag, Script, Slot, StakeAction,
     TransactionError, UnsupportedFeature, VerifiedTransaction, address, value,
 };
 
@@ -102,6 +102,20 @@ fn list_purposes<'a>(resolved: &'a ResolvedTransaction<'_>) -> [Vec<Purpose<'a>>
     ]
 }
 
+/// Iterates in ascending order of pointer over the purposes that a script authorizes, with its hash.
+fn iter_script_purposes<'a>(
+    resolved: &'a ResolvedTransaction<'_>,
+) -> impl Iterator<Item = (RedeemerPointer, Purpose<'a>, Hash28)> {
+    let purposes =
+        (list_purposes(resolved).into_iter()).flat_map(|purposes| purposes.into_iter().zip(0..));
+    purposes.filter_map(|(purpose, index)| match purpose.get_tag_and_authorizer() {
+        (tag, Some(Credential::Script(hash))) => {
+            Some((RedeemerPointer { tag, index }, purpose, hash))
+        }
+        _ => None,
+    })
+}
+
 /// Returns the invocations in ascending order of pointer, one for each redeemer.
 pub(crate) fn list_invocations<'a>(
     resolved: &'a ResolvedTransaction<'_>,
@@ -115,19 +129,12 @@ pub(crate) fn list_invocations<'a>(
     {
         return Ok(invocations);
     }
-    for (purpose, index) in list_purposes(resolved)
-        .into_iter()
-        .flat_map(|purposes| purposes.into_iter().zip(0..))
-    {
-        let (tag, Some(Credential::Script(hash))) = purpose.get_tag_and_authorizer() else {
-            continue;
-        };
+    for (pointer, purpose, hash) in iter_script_purposes(resolved) {
         let Some((language, script)) =
             find_plutus_script(resolved.transaction, reference_scripts, hash)?
         else {
             continue;
         };
-        let pointer = RedeemerPointer { tag, index };
         let datum = find_datum(fields, purpose, language)?;
         let redeemer = fields
             .and_then(|fields| fields.redeemers.get(&pointer))
@@ -152,6 +159,45 @@ pub(crate) fn list_invocations<'a>(
     }) {
         Some(pointer) => Err(PlutusError::ExtraneousRedeemer(*pointer).into()),
         None => Ok(invocations),
+    }
+}
+
+/// A redeemer, and the script that receives it.
+#[derive(Clone, Copy, Debug)]
+pub struct ScriptRun<'a> {
+    pub pointer: RedeemerPointer,
+    pub script_hash: Hash28,
+    /// The exact CBOR of its data.
+    pub redeemer: &'a [u8],
+    pub units: ExUnits,
+}
+
+impl VerifiedTransaction {
+    /// Returns the redeemers in ascending order of pointer. It runs no script.
+    pub fn list_script_runs<E>(
+        &self,
+        resolve_input: impl FnMut(&OutputReference) -> Result<Output, E>,
+    ) -> Result<Vec<ScriptRun<'_>>, E> {
+        let Some(fields) = self.plutus() else {
+            return Ok(Vec::new());
+        };
+        let spent = self.body_inputs().iter().map(resolve_input);
+        let resolved = ResolvedTransaction {
+            transaction: self,
+            spent: spent.collect::<Result<_, _>>()?,
+            referenced: Vec::new(),
+            collateral: Vec::new(),
+        };
+        let runs = iter_script_purposes(&resolved).filter_map(|(pointer, _, script_hash)| {
+            let redeemer = fields.redeemers.get(&pointer)?;
+            Some(ScriptRun {
+                pointer,
+                script_hash,
+                redeemer: &redeemer.data,
+                units: redeemer.units,
+            })
+        });
+        Ok(runs.collect())
     }
 }
 

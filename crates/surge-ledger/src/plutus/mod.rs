@@ -17,6 +17,7 @@ pub use error::{PlutusError, ScriptFailure};
 pub(crate) use execution::check_validity_flag;
 pub use execution::evaluate_transaction;
 pub(crate) use fields::PlutusFields;
+pub use invocation::ScriptRun;
 pub(crate) use invocation::{Invocation, check_invocations, list_invocations};
 pub use redeemer::{RedeemerPointer, RedeemerTag};
 pub(crate) use script_data_hash::{check_script_data_hash, compute_script_data_hash};

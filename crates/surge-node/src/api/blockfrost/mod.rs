@@ -1,6 +1,6 @@
 //! The part of Blockfrost's API that SDKs, wallets and exchanges use.
 //!
-//! A transaction appears here once a block includes it. Only `/v1` tells whether it is confirmed.
+//! Outside `/mempool`, a transaction appears once a block includes it. Only `/v1` tells whether it is confirmed.
 
 mod accounts;
 mod addresses;
@@ -9,8 +9,10 @@ mod blocks;
 mod evaluation;
 mod format;
 mod json;
+mod mempool;
 mod network;
 mod ogmios;
+mod redeemers;
 mod scripts;
 mod transactions;
 
@@ -28,6 +30,7 @@ pub fn create_router() -> OpenApiRouter<RouterState> {
         .routes(routes!(network::describe_health))
         .routes(routes!(network::describe_clock))
         .routes(routes!(network::describe_genesis))
+        .routes(routes!(network::list_eras))
         .routes(routes!(network::describe_epoch))
         .routes(routes!(network::describe_parameters))
         .routes(routes!(blocks::describe_block))
@@ -41,6 +44,11 @@ pub fn create_router() -> OpenApiRouter<RouterState> {
         .routes(routes!(transactions::list_metadata))
         .routes(routes!(transactions::list_metadata_cbor))
         .routes(routes!(transactions::list_withdrawals))
+        .routes(routes!(redeemers::list_transaction_redeemers))
+        .routes(routes!(redeemers::list_script_redeemers))
+        .routes(routes!(mempool::list_mempool))
+        .routes(routes!(mempool::list_address_mempool))
+        .routes(routes!(mempool::describe_pending_transaction))
         .routes(routes!(addresses::describe_address))
         .routes(routes!(addresses::list_address_outputs))
         .routes(routes!(addresses::list_asset_outputs))

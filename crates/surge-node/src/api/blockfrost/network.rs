@@ -74,6 +74,28 @@ pub async fn describe_genesis(State(state): SharedState) -> Json<Value> {
     }))
 }
 
+/// Returns the one era, whose `end` is the first epoch after `safe_zone`. Times are seconds since
+/// `system_start`. Unlike Blockfrost's, `slot_length` can be a fraction.
+#[utoipa::path(get, path = "/api/v0/network/eras", tag = "blockfrost", responses((status = 200, body = Vec<Object>)))]
+pub async fn list_eras(State(state): SharedState) -> ApiResult<Json<Value>> {
+    let (context, consensus) = (state.get_epoch_context()?, &state.config.consensus);
+    let execution = context.parameters.ledger.execution.as_ref();
+    let safe_zone = execution.map_or(consensus.epoch_length_slots, |execution| {
+        execution.forecast_slots
+    });
+    let end_epoch = state.config.get_epoch(state.get_current_slot() + safe_zone) + 1;
+    let end_slot = end_epoch * consensus.epoch_length_slots;
+    Ok(Json(json!([{
+        "start": {"time": 0, "slot": 0, "epoch": 0},
+        "end": {"time": end_slot * consensus.slot_length_ms / 1_000, "slot": end_slot, "epoch": end_epoch},
+        "parameters": {
+            "epoch_length": consensus.epoch_length_slots,
+            "slot_length": consensus.slot_length_ms as f64 / 1_000.0,
+            "safe_zone": safe_zone,
+        },
+    }])))
+}
+
 /// Returns the height of the first block from `slot` on, or the height after the tip.
 fn find_first_height(chain: &Chain, slot: Slot) -> ApiResult<Height> {
     let (mut low, mut high) = (1, chain.view.tip().height + 1);

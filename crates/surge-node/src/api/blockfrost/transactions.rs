@@ -74,52 +74,56 @@ fn compute_charges(chain: &Chain, transaction: &VerifiedTransaction) -> ApiResul
     })
 }
 
+/// Returns the fields that do not depend on a block.
+pub fn summarize_transaction(chain: &Chain, transaction: &VerifiedTransaction) -> ApiResult<Value> {
+    use StakeAction::*;
+    let contents = transaction.decode_contents();
+    let (fee, deposit) = compute_charges(chain, transaction)?;
+    let count_actions = |is_counted: fn(&&StakeAction) -> bool| {
+        transaction
+            .stake_actions()
+            .iter()
+            .filter(is_counted)
+            .count()
+    };
+    Ok(json!({
+        "hash": transaction.id(),
+        "output_amount": sum_amounts(transaction.decode_outputs()),
+        "fees": fee.to_string(),
+        "deposit": deposit.to_string(),
+        "treasury_donation": "0",
+        "size": transaction.size(),
+        "invalid_before": transaction.valid_from().map(|slot| slot.to_string()),
+        "invalid_hereafter": transaction.ttl().map(|slot| slot.to_string()),
+        "utxo_count": transaction.inputs().len() + transaction.encoded_outputs().len(),
+        "withdrawal_count": iter_withdrawals(transaction).count(),
+        "mir_cert_count": 0,
+        "delegation_count": count_actions(|action| matches!(action, Delegate { .. })),
+        "stake_cert_count": count_actions(|action| matches!(action, Register { .. } | Deregister { .. })),
+        "pool_update_count": count_actions(|action| matches!(action, RegisterPool { .. })),
+        "pool_retire_count": count_actions(|action| matches!(action, RetirePool { .. })),
+        "asset_mint_or_burn_count": contents.mints.len(),
+        "redeemer_count": contents.redeemer_count,
+        "valid_contract": transaction.is_valid(),
+    }))
+}
+
 /// Returns a transaction that a block includes.
 #[utoipa::path(get, path = "/api/v0/txs/{id}", tag = "blockfrost", params(TransactionPath), responses((status = 200, body = Object)))]
 pub async fn describe_transaction(
     State(state): SharedState,
     Path(path): Path<TransactionPath>,
 ) -> ApiResult<Response> {
-    use StakeAction::*;
     let describe = move |chain: &Chain| {
         let (transaction, location) = chain.get_transaction(&path.id)?;
-        let (record, contents) = (
-            chain.get_block(location.height)?,
-            transaction.decode_contents(),
-        );
-        let (fee, deposit) = compute_charges(chain, &transaction)?;
-        let count_actions = |is_counted: fn(&&StakeAction) -> bool| {
-            transaction
-                .stake_actions()
-                .iter()
-                .filter(is_counted)
-                .count()
-        };
-        Ok(json!({
-            "hash": path.id,
-            "block": record.block.hash,
-            "block_height": location.height,
-            "block_time": get_slot_time(&chain.state.config, record.slot()),
-            "slot": record.slot(),
-            "index": location.index,
-            "output_amount": sum_amounts(transaction.decode_outputs()),
-            "fees": fee.to_string(),
-            "deposit": deposit.to_string(),
-            "treasury_donation": "0",
-            "size": transaction.size(),
-            "invalid_before": transaction.valid_from().map(|slot| slot.to_string()),
-            "invalid_hereafter": transaction.ttl().map(|slot| slot.to_string()),
-            "utxo_count": transaction.inputs().len() + transaction.encoded_outputs().len(),
-            "withdrawal_count": iter_withdrawals(&transaction).count(),
-            "mir_cert_count": 0,
-            "delegation_count": count_actions(|action| matches!(action, Delegate { .. })),
-            "stake_cert_count": count_actions(|action| matches!(action, Register { .. } | Deregister { .. })),
-            "pool_update_count": count_actions(|action| matches!(action, RegisterPool { .. })),
-            "pool_retire_count": count_actions(|action| matches!(action, RetirePool { .. })),
-            "asset_mint_or_burn_count": contents.mints.len(),
-            "redeemer_count": contents.redeemer_count,
-            "valid_contract": transaction.is_valid(),
-        }))
+        let record = chain.get_block(location.height)?;
+        let mut summary = summarize_transaction(chain, &transaction)?;
+        summary["block"] = json!(record.block.hash);
+        summary["block_height"] = location.height.into();
+        summary["block_time"] = get_slot_time(&chain.state.config, record.slot()).into();
+        summary["slot"] = record.slot().into();
+        summary["index"] = location.index.into();
+        Ok(summary)
     };
     state.query_json(QueryClass::Lookup, describe).await
 }
@@ -232,7 +236,7 @@ pub async fn list_transaction_outputs(
     state.query_json(QueryClass::Bulk, describe).await
 }
 
-fn describe_inputs(chain: &Chain, transaction: &VerifiedTransaction) -> ApiResult<Vec<Value>> {
+pub fn describe_inputs(chain: &Chain, transaction: &VerifiedTransaction) -> ApiResult<Vec<Value>> {
     let collateral = transaction.decode_contents().collateral;
     let spent = transaction
         .inputs()
