@@ -21,6 +21,10 @@ await testDashboard(async ({ page, waitForText, submitForm, expectLookup, saveSc
     await page.locator("dd[data-key=Block]").waitFor({ state: report.block_hash ? "visible" : "detached" });
   }
   await waitForText("#result", "its TTL has passed. It can never land.");
+  await setResponse(statusPath, { status: "pending", stage: "certified", tracked: false, suspended: false });
+  await waitForText("#result", /Certified.*This is not final.*only seen it in a bundle/s);
+  await setResponse(statusPath, { status: "pending", stage: "bundled", tracked: true, suspended: true, conflict: { input: "ef#1", transaction_id: "12" } });
+  await waitForText("dd[data-key=Suspended]", "Transaction 12 spends ef#1");
 
   await setResponse(statusPath, { status: "confirmed", ...inclusion });
   await setError(contentsPath, 410, "this node has pruned the transactions");

@@ -38,6 +38,12 @@ impl Activity {
         self.selection_times_ms.get(hash).copied()
     }
 
+    pub fn is_certified(&self, id: AnnouncementId) -> bool {
+        (self.endorser_blocks.iter()).any(|eb| {
+            eb.announcement_id == id && eb.certified_at_ms.or(eb.committed_at_ms).is_some()
+        })
+    }
+
     pub fn handle_notification(&mut self, now_ms: u64, notification: &Notification) {
         match *notification {
             Notification::BlockAdopted(ref header) => {

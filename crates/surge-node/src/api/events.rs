@@ -24,6 +24,8 @@ use crate::get_time;
 const BATCH_DURATION: Duration = Duration::from_millis(5);
 /// Most events of one client that are in memory.
 const MAX_BATCH_COUNT: usize = 64;
+/// nginx otherwise holds events back until its buffer is full.
+pub const NO_BUFFERING_HEADER: (&str, &str) = ("x-accel-buffering", "no");
 
 impl CursorSource for Chain<'_> {
     type Error = ApiError;
@@ -202,7 +204,6 @@ pub async fn stream_events<F: EventFormat>(
         Some((stream::iter(events), subscription))
     });
     let events = Sse::new(batches.flatten().map(Ok::<_, Infallible>));
-    // nginx otherwise holds events back until its buffer is full.
-    let headers = [("x-accel-buffering", "no")];
+    let headers = [NO_BUFFERING_HEADER];
     Ok((headers, events.keep_alive(KeepAlive::default())).into_response())
 }

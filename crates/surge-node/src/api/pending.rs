@@ -9,6 +9,7 @@ use surge_protocol::ChainView;
 use surge_protocol::mempool::{PendingChange, PendingQuery, PendingView};
 
 use super::ApiState;
+use super::pending_feed::PendingSubscriptions;
 use super::types::Latency;
 
 const LATENCY_SAMPLE_COUNT: usize = 50_000;
@@ -19,6 +20,7 @@ pub struct PendingTransactions {
     /// Changes that arrived during a query, which the state machine must not wait for.
     unapplied: Mutex<Vec<PendingChange>>,
     latencies_ms: Mutex<VecDeque<u32>>,
+    pub subscriptions: PendingSubscriptions,
 }
 
 impl ApiState {
@@ -42,6 +44,7 @@ impl PendingTransactions {
             view: RwLock::new(PendingView::new(chain)),
             unapplied: Mutex::default(),
             latencies_ms: Mutex::default(),
+            subscriptions: PendingSubscriptions::default(),
         }
     }
 
@@ -55,6 +58,7 @@ impl PendingTransactions {
         if let Some(mut view) = self.view.try_write() {
             self.update_view(&mut view);
         }
+        self.subscriptions.notify_change();
     }
 
     /// Returns the view with every change so far. The caller must not hold another guard of it.

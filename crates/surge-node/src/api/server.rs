@@ -19,7 +19,7 @@ use super::base_url::extract_options;
 use super::connections::{Connection, ConnectionTable, MAX_CLOSING_COUNT};
 use super::limits::ClientQuotas;
 use super::submit::Submitter;
-use super::{ApiConfig, ApiState, history, outputs, routes};
+use super::{ApiConfig, ApiState, history, outputs, pending_feed, routes};
 
 /// Most open connections. One with an unanswered request takes 27 kB.
 const MAX_CONNECTION_COUNT: u64 = 4_096;
@@ -58,6 +58,7 @@ pub async fn serve(
     tasks.spawn(verifier);
     tasks.spawn(history::maintain_history(state.clone()));
     tasks.spawn(outputs::maintain_indexes(state.clone()));
+    tasks.spawn(pending_feed::serve_subscribers(state.clone()));
     tasks.spawn(async move {
         loop {
             tokio::select! {

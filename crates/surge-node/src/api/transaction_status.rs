@@ -1,15 +1,46 @@
 //! The status of a transaction on the selected chain, including whether its scripts failed.
 
+use std::cell::LazyCell;
+
 use surge_ledger::TransactionId;
-use surge_protocol::mempool::{TransactionState, get_transaction_state};
+use surge_protocol::mempool::{
+    PendingDetail, PendingStage, TransactionState, get_transaction_state,
+};
 use surge_protocol::{Expiry, TransactionLocation};
 use surge_storage::BlockRecord;
 
 use super::chain::Chain;
 use super::error::ApiResult;
-use super::types::{Inclusion, TransactionStatus};
+use super::types::{Inclusion, PendingReport, Stage, TransactionReport, TransactionStatus};
 
 impl Chain<'_> {
+    /// Returns one report per element of `ids`.
+    pub fn report_transactions(&self, ids: &[TransactionId]) -> ApiResult<Vec<TransactionReport>> {
+        let statuses = ids.iter().map(|id| self.get_transaction_status(id));
+        let statuses = statuses.collect::<ApiResult<Vec<_>>>()?;
+        let view = LazyCell::new(|| self.state.pending.read_view());
+        let mut query = None;
+        let mut describe = |id| {
+            (query.get_or_insert_with(|| self.state.begin_pending_query(&view)))
+                .describe_transaction(id)
+        };
+        let reports = ids.iter().zip(statuses).map(|(&id, status)| {
+            let detail = match status {
+                TransactionStatus::Pending => Some(describe(id).unwrap_or_default()),
+                TransactionStatus::Unknown => describe(id),
+                _ => None,
+            };
+            let is_tracked = status == TransactionStatus::Pending;
+            TransactionReport {
+                id,
+                status: detail.map_or(status, |_| TransactionStatus::Pending),
+                pending: detail.map(|detail| self.report_pending(detail, is_tracked)),
+            }
+        });
+        Ok(reports.collect())
+    }
+
+    /// Returns the status by the chain and the store, which lack the bundles of other nodes.
     pub fn get_transaction_status(&self, id: &TransactionId) -> ApiResult<TransactionStatus> {
         let state = get_transaction_state(
             &self.view,
@@ -19,9 +50,6 @@ impl Chain<'_> {
             || Ok(self.store.get_admission(id)?),
         )?;
         Ok(match state.restrict_to(&self.readiness) {
-            TransactionState::Unknown if self.is_pending_elsewhere(id) => {
-                TransactionStatus::Pending
-            }
             TransactionState::Unknown => TransactionStatus::Unknown,
             TransactionState::Unavailable => TransactionStatus::Unavailable,
             TransactionState::Pending => TransactionStatus::Pending,
@@ -35,16 +63,20 @@ impl Chain<'_> {
         })
     }
 
-    fn is_pending_elsewhere(&self, id: &TransactionId) -> bool {
-        // The pending view may already have the next block.
-        self.state.find_pending(*id).is_some()
-            || self
-                .state
-                .pending
-                .read_view()
-                .chain()
-                .find_transaction(id)
-                .is_some()
+    fn report_pending(&self, detail: PendingDetail, is_tracked: bool) -> PendingReport {
+        PendingReport {
+            stage: match detail.stage {
+                PendingStage::Queued => Stage::Queued,
+                PendingStage::Bundled => Stage::Bundled,
+                PendingStage::Announced(id) if self.state.activity.lock().is_certified(id) => {
+                    Stage::Certified
+                }
+                PendingStage::Announced(_) => Stage::Announced,
+            },
+            tracked: is_tracked,
+            suspended: detail.is_suspended,
+            conflict: detail.conflict.map(Into::into),
+        }
     }
 
     /// Returns the ids of the failed transactions of a block, if `record` lists them.

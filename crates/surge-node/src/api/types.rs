@@ -8,8 +8,11 @@ use surge_consensus::{
 };
 use surge_crypto::{Hash32, bls};
 use surge_ledger::{PoolId, ProtocolVersion, TransactionId};
+use surge_protocol::mempool::Conflict;
 use utoipa::ToSchema;
 
+pub use super::feed_filter::FeedOutput;
+pub use super::pending_feed::PendingEvent;
 use super::quantity::{self, Quantity};
 
 /// Maximum number of transactions in a [`SubmitBatchRequest`].
@@ -144,7 +147,7 @@ pub struct Inclusion {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "status", rename_all = "snake_case")]
 pub enum TransactionStatus {
-    /// The node has stored the transaction, and no block of its chain includes it.
+    /// The node tracks the transaction or has it in a bundle, and no block of its chain includes it.
     Pending,
     /// A block applies the transaction in full. A rollback can still undo that.
     Included(Inclusion),
@@ -179,6 +182,56 @@ pub struct TransactionReport {
     pub id: TransactionId,
     #[serde(flatten)]
     pub status: TransactionStatus,
+    /// Present if `status` is `pending`.
+    #[serde(flatten)]
+    pub pending: Option<PendingReport>,
+}
+
+/// How far a pending transaction has come. It can return to an earlier stage.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Stage {
+    /// No bundle has it yet.
+    Queued,
+    /// In a bundle, from which producers select.
+    Bundled,
+    /// In a valid endorser block that has no certificate yet.
+    Announced,
+    /// In an endorser block with a certificate. This is not final: no block may ever commit it.
+    Certified,
+}
+
+/// The details of the status `pending`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PendingReport {
+    pub stage: Stage,
+    /// Whether this node has it on disk, bundles it again if needed, and reports its expiry.
+    /// Otherwise the node has only seen it in a bundle.
+    pub tracked: bool,
+    /// Whether it or an ancestor conflicts with another pending transaction, or lacks an input.
+    pub suspended: bool,
+    /// The conflict that suspends it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub conflict: Option<ConflictReport>,
+}
+
+/// Another transaction spends an output that a transaction or its ancestor needs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ConflictReport {
+    /// The output, as `id#index`.
+    pub input: String,
+    /// The other transaction.
+    #[schema(value_type = String)]
+    pub transaction_id: TransactionId,
+}
+
+impl From<Conflict> for ConflictReport {
+    fn from(conflict: Conflict) -> Self {
+        Self {
+            input: conflict.input.to_string(),
+            transaction_id: conflict.spender,
+        }
+    }
 }
 
 /// Asks for one `TransactionReport` per id, in the same order.
@@ -309,6 +362,8 @@ pub struct UnspentOutput {
     #[serde(with = "quantity::map")]
     #[schema(value_type = BTreeMap<String, Quantity>)]
     pub assets: BTreeMap<String, u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub inline_datum: Option<String>,
     /// The output's exact encoding.
     #[schema(value_type = String)]
     pub cbor: HexBytes,

@@ -15,13 +15,16 @@ impl EventReader {
         .await
     }
 
-    pub async fn send(request: RequestBuilder, last_id: &str) -> Self {
-        let request = request.header("Last-Event-ID", last_id);
-        let mut reader = Self {
+    pub async fn new(request: RequestBuilder) -> Self {
+        Self {
             response: request.send().await.unwrap(),
             buffer: String::new(),
             last_id: String::new(),
-        };
+        }
+    }
+
+    pub async fn send(request: RequestBuilder, last_id: &str) -> Self {
+        let mut reader = Self::new(request.header("Last-Event-ID", last_id)).await;
         assert_eq!(reader.read_event().await["type"], "sync");
         reader
     }
@@ -36,7 +39,9 @@ impl EventReader {
             .drain(..self.buffer.find("\n\n").unwrap() + 2)
             .collect();
         let get_field = |prefix| text.lines().find_map(|line| line.strip_prefix(prefix));
-        self.last_id = get_field("id: ").unwrap().into();
+        if self.response.url().path() != "/v1/feed/pending" {
+            self.last_id = get_field("id: ").unwrap().into();
+        }
         let event: Value = serde_json::from_str(get_field("data: ")?).unwrap();
         assert_eq!(event["type"], get_field("event: ").unwrap());
         Some(event)

@@ -9,6 +9,7 @@ mod feed;
 mod history;
 mod origin;
 mod outputs;
+mod pending_feed;
 mod pruning;
 mod queries;
 mod snapshot_import;

@@ -11,7 +11,7 @@ async fn status_follows_admission_inclusion_rollback_and_confirmation() {
     fixture.admit_transaction(&payment).await;
     assert_eq!(
         fixture.get_json(&path).await,
-        json!({"id": id, "status": "pending"})
+        json!({"id": id, "status": "pending", "stage": "queued", "tracked": true, "suspended": false})
     );
     assert_eq!(
         fixture.get_status_code(&format!("/api/v0/txs/{id}")).await,

@@ -69,7 +69,10 @@ pub use self::{
     fee_floor::FeeFloor,
     forwarding::EncodedTransaction,
     message::MempoolMessage,
-    pending::{PendingChange, PendingQuery, PendingView},
+    pending::{
+        Conflict, FeedEvent, FeedTransaction, PendingChange, PendingDetail, PendingFeed,
+        PendingQuery, PendingStage, PendingView, Retraction,
+    },
     selection::MempoolSnapshot,
     status::{TransactionState, get_transaction_state},
 };

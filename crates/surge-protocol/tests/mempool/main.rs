@@ -3,6 +3,7 @@
 mod admission;
 mod congestion;
 mod dependencies;
+mod feed;
 mod model;
 mod node;
 mod peers;

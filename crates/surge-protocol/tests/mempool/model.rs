@@ -9,7 +9,7 @@ use surge_consensus::testing::TestNetwork;
 use surge_ledger::{LedgerState, OutputReference, TransactionBuilder, TransactionId};
 use surge_protocol::{Expiry, SubmitError, mempool::TransactionState};
 
-use crate::node::*;
+use crate::{feed::Subscriber, node::*};
 
 const FUND_COUNT: usize = 8;
 const TRANSACTION_COUNT: usize = 40;
@@ -69,6 +69,18 @@ struct Model {
 }
 
 impl Model {
+    fn new(network: &TestNetwork, seed: u64) -> Self {
+        println!("seed {seed}");
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        Self {
+            node: TestNode::new(network),
+            transactions: create_transactions(network, &mut rng),
+            rng,
+            admitted_ids: BTreeSet::new(),
+            final_ids: BTreeSet::new(),
+        }
+    }
+
     fn collect_matching(&self, is_match: fn(TransactionState) -> bool) -> Vec<Transaction> {
         let matching = self
             .transactions
@@ -214,6 +226,44 @@ impl Model {
         }
     }
 
+    /// Checks that `subscriber` has the live branch and all listed transactions, and no invalid one.
+    fn check_feed(&mut self, subscriber: &mut Subscriber) {
+        subscriber.read_events(&mut self.node);
+        let branch = &self.node.branch;
+        let selected_ids = Vec::from_iter(
+            (branch.endorser_blocks.iter())
+                .flat_map(|(_, eb)| eb.diff.transaction_ids())
+                .copied(),
+        );
+        for id in self.node.list_pending().iter().chain(&selected_ids) {
+            assert!(subscriber.pending.contains_key(id), "{id} is missing");
+        }
+        for id in subscriber
+            .pending
+            .keys()
+            .filter(|id| !selected_ids.contains(id))
+        {
+            let (mut ids, mut ancestry) = (vec![*id], Vec::new());
+            for transaction in self.transactions.iter().rev() {
+                let id = &transaction.id();
+                if ids.contains(id)
+                    && subscriber.pending.contains_key(id)
+                    && !selected_ids.contains(id)
+                {
+                    ids.extend(
+                        transaction
+                            .inputs()
+                            .iter()
+                            .map(|input| input.transaction_id),
+                    );
+                    ancestry.insert(0, transaction.clone());
+                }
+            }
+            let applicable = filter_applicable(&branch.ledger, ancestry.iter().cloned());
+            assert_eq!(applicable.len(), ancestry.len(), "{id} is invalid");
+        }
+    }
+
     /// Checks that no admitted transaction stays expired or unlisted although it is valid.
     fn check_revival(&mut self) {
         self.node.advance_seconds(6);
@@ -234,15 +284,7 @@ impl Model {
 fn submission_status_and_pending_outputs_agree_with_the_model() {
     let network = create_network();
     for seed in 0..200 {
-        println!("seed {seed}");
-        let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let mut model = Model {
-            node: TestNode::new(&network),
-            transactions: create_transactions(&network, &mut rng),
-            rng,
-            admitted_ids: BTreeSet::new(),
-            final_ids: BTreeSet::new(),
-        };
+        let mut model = Model::new(&network, seed);
         for step in 1..=STEP_COUNT {
             model.apply_random_event();
             model.check_statuses();
@@ -255,6 +297,23 @@ fn submission_status_and_pending_outputs_agree_with_the_model() {
                 node.publish_views();
                 node.set_problems([]);
                 node.process_outputs();
+            }
+        }
+    }
+}
+
+#[test]
+fn the_feed_agrees_with_the_model_however_many_changes_an_update_spans() {
+    let network = create_network();
+    for seed in 0..200 {
+        let mut model = Model::new(&network, seed);
+        let mut subscribers = [1, 5].map(|period| (period, Subscriber::new(&model.node)));
+        for step in 1..=STEP_COUNT {
+            model.apply_random_event();
+            for (period, subscriber) in &mut subscribers {
+                if step % *period == 0 {
+                    model.check_feed(subscriber);
+                }
             }
         }
     }

@@ -33,6 +33,10 @@ enum Subject {
     /// A block, by height or hash.
     Block { height_or_hash: String },
     /// The status of a transaction.
+    ///
+    /// A pending one also has a `stage` (queued, bundled, announced or certified; none is final), and
+    /// a `conflict` if another transaction suspends it. If `tracked` is false, the node has only
+    /// seen it in a bundle and will not report its expiry.
     Transaction {
         #[arg(value_parser = parse_transaction_id)]
         id: TransactionId,

@@ -5,9 +5,15 @@ import { createElement, createLink, createTable, findElement, formatCount, linkB
 
 const PAGE_SIZE = 20;
 const STATUS_NOTES = {
-  pending: "This node has admitted it, and no block includes it yet.",
+  pending: "No block includes it yet.",
   included: "A rollback can still undo this.",
   confirmed: "This is final.",
+};
+const STAGE_NOTES = {
+  queued: "Queued: no bundle has it yet.",
+  bundled: "Bundled: producers can select it.",
+  announced: "Announced: an endorser block has it, and awaits votes.",
+  certified: "Certified: its endorser block has a quorum. This is not final, because no block may ever commit it.",
 };
 
 // The responses for the current query, by path.
@@ -103,6 +109,16 @@ function getStatusNote({ status, reason, final }) {
   return STATUS_NOTES[status];
 }
 
+function describePending({ stage, tracked, suspended, conflict }) {
+  const describeCause = () =>
+    conflict ? createElement("span", {}, "Transaction ", linkId(conflict.transaction_id), " spends ", createCode(conflict.input), ", which it or an ancestor needs.") : "It or an ancestor lacks an input.";
+  return {
+    Stage: STAGE_NOTES[stage],
+    Tracked: tracked ? "Yes: this node has it on disk, and reports its expiry." : "No: this node has only seen it in a bundle, and will not report its expiry.",
+    Suspended: suspended ? describeCause() : null,
+  };
+}
+
 async function describeTransaction(id) {
   const report = await fetchJson(`v1/transactions/${id}`);
   const describeNotation = (notation) => [createElement("details", {}, createElement("summary", {}, "CBOR and metadata"), createElement("pre", {}, notation))];
@@ -118,6 +134,7 @@ async function describeTransaction(id) {
     createElement("h2", {}, "Transaction"),
     createFields({
       Status: createStatus(report.status, getStatusNote(report)),
+      ...(report.stage && describePending(report)),
       Id: createCode(id),
       Block: report.block_hash && createElement("span", {}, linkBlock(report.block_height), `, at depth ${formatCount(report.depth)}`),
     }),

@@ -14,7 +14,7 @@ use surge_consensus::Height;
 use surge_crypto::Hash28;
 use surge_protocol::TransactionLocation;
 use surge_storage::{HistoryIndex, IndexedBlock, Posting, Totals};
-pub use terms::{Term, compute_totals};
+pub use terms::{Term, compute_totals, hash_transaction_terms};
 
 use super::access::Client;
 use super::chain::Chain;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use surge_crypto::{Hash28, Hash32, codec};
 use surge_ledger::{
-    Address, AssetId, Credential, Datum, OutputKey, OutputReference, StakeAction,
+    Address, AssetId, Credential, Datum, Output, OutputKey, OutputReference, StakeAction,
     VerifiedTransaction,
 };
 use surge_storage::{IndexedBlock, Posting, PostingAmount, Totals};
@@ -122,18 +122,7 @@ pub fn index_block(
         }
         for (reference, output) in transaction.iter_outputs() {
             let output = output.to_output();
-            terms.extend(Term::iter_for_address(output.address()));
-            terms.extend(
-                output
-                    .value()
-                    .assets
-                    .into_keys()
-                    .flat_map(Term::list_for_asset),
-            );
-            terms.extend(output.reference_script_hash().map(Term::Script));
-            if let Some(datum @ Datum::Inline(_)) = output.datum() {
-                terms.extend([Term::Datum(datum.hash())]);
-            }
+            terms.add_output(&output);
             created.insert(reference, output.address());
         }
         terms.add_contents(transaction);
@@ -156,12 +145,47 @@ pub fn index_block(
     })
 }
 
+/// Returns the hashes of the terms under which [`index_block`] would index `transaction`.
+pub fn hash_transaction_terms(
+    transaction: &VerifiedTransaction,
+    spent_addresses: &[Address],
+) -> Vec<Hash28> {
+    let mut terms = TransactionTerms::default();
+    terms.extend(
+        spent_addresses
+            .iter()
+            .cloned()
+            .flat_map(Term::iter_for_address),
+    );
+    for output in transaction.encoded_outputs() {
+        terms.add_output(&output.to_output());
+    }
+    terms.add_contents(transaction);
+    let distinct = foldhash::HashSet::from_iter(terms.0.iter().map(|(term, _)| term));
+    distinct.into_iter().map(Term::compute_hash).collect()
+}
+
 #[derive(Default)]
 struct TransactionTerms(Vec<(Term, Option<Box<PostingAmount>>)>);
 
 impl TransactionTerms {
     fn extend(&mut self, terms: impl IntoIterator<Item = Term>) {
         self.0.extend(terms.into_iter().map(|term| (term, None)));
+    }
+
+    fn add_output(&mut self, output: &Output) {
+        self.extend(Term::iter_for_address(output.address()));
+        self.extend(
+            output
+                .value()
+                .assets
+                .into_keys()
+                .flat_map(Term::list_for_asset),
+        );
+        self.extend(output.reference_script_hash().map(Term::Script));
+        if let Some(datum @ Datum::Inline(_)) = output.datum() {
+            self.extend([Term::Datum(datum.hash())]);
+        }
     }
 
     fn add_amount(&mut self, term: Term, quantity: i64, asset_name: Vec<u8>) {

@@ -16,6 +16,7 @@ use crate::api::outputs::{ListedOutput, OutputSource, list_outputs};
 use crate::api::owner::{parse_account, parse_owner};
 use crate::api::paths::AddressPath;
 use crate::api::routes::SharedState;
+use crate::api::scripts::get_inline_datum;
 use crate::api::state::QueryClass;
 use crate::api::types::{
     Account, CommitteeReport, CommitteeSeat, Fees, HexBytes, Pool, UnspentOutput,
@@ -42,6 +43,7 @@ impl From<ListedOutput> for UnspentOutput {
             assets: assets
                 .map(|(asset, quantity)| (asset.to_string(), quantity))
                 .collect(),
+            inline_datum: get_inline_datum(&output).map(hex::encode),
             cbor: HexBytes(output.bytes().to_vec()),
             pending: is_pending,
         }
@@ -51,7 +53,7 @@ impl From<ListedOutput> for UnspentOutput {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct OutputQuery {
-    /// Also applies this node's pending transactions and the uncommitted endorser blocks.
+    /// Also applies the network's pending transactions and the uncommitted endorser blocks.
     #[serde(default)]
     pending: bool,
     /// Lists the outputs as of this height or hash, from the confirmed block to the tip.

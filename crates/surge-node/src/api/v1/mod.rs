@@ -6,6 +6,7 @@ mod events;
 mod feed;
 mod ledger;
 pub(super) mod node;
+mod pending_feed;
 mod transactions;
 
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -17,6 +18,10 @@ pub fn create_router() -> OpenApiRouter<RouterState> {
         .routes(routes!(node::get_status))
         .routes(routes!(events::get_events))
         .routes(routes!(feed::get_feed, feed::post_feed))
+        .routes(routes!(
+            pending_feed::get_pending_feed,
+            pending_feed::post_pending_feed
+        ))
         .routes(routes!(node::get_peers))
         .routes(routes!(node::get_activity))
         .routes(routes!(blocks::get_block))

@@ -1,7 +1,7 @@
 //! Submission and status of transactions.
 
 use axum::extract::{Path, State};
-use axum::response::{IntoResponse, Response};
+use axum::response::Response;
 use axum::{Extension, Json};
 use surge_ledger::compute_transaction_id;
 
@@ -63,19 +63,16 @@ pub async fn get_transaction_status(
     State(state): SharedState,
     Path(TransactionPath { id }): Path<TransactionPath>,
 ) -> ApiResult<Json<TransactionReport>> {
-    match state
-        .query_chain(QueryClass::Lookup, move |chain| {
-            chain.get_transaction_status(&id)
-        })
-        .await?
-    {
+    let query = move |chain: &Chain| Ok(chain.report_transactions(&[id])?.remove(0));
+    let report = state.query_chain(QueryClass::Lookup, query).await?;
+    match report.status {
         TransactionStatus::Unknown => Err(ApiError::not_found(format!(
             "transaction {id} is not on the chain, and this node has not admitted it"
         ))),
         TransactionStatus::Unavailable => Err(ApiError::unavailable(format!(
             "transaction {id} may be in a block whose data this node lacks; ask another node"
         ))),
-        status => Ok(Json(TransactionReport { id, status })),
+        _ => Ok(Json(report)),
     }
 }
 
@@ -94,16 +91,8 @@ pub async fn get_batch_status(
         MAX_STATUS_BATCH_COUNT,
     )?;
     client.charge_requests((request.ids.len().saturating_sub(1) / IDS_PER_REQUEST) as u32)?;
-    let create_reports = move |chain: &Chain| {
-        let reports = request.ids.into_iter().map(|id| {
-            Ok(TransactionReport {
-                id,
-                status: chain.get_transaction_status(&id)?,
-            })
-        });
-        Ok(Json(reports.collect::<ApiResult<Vec<_>>>()?).into_response())
-    };
-    state.query_chain(QueryClass::Bulk, create_reports).await
+    let query = move |chain: &Chain| chain.report_transactions(&request.ids);
+    state.query_json(QueryClass::Bulk, query).await
 }
 
 /// Returns a transaction that a block includes, with its metadata, in CBOR diagnostic notation.

@@ -11,7 +11,7 @@ use std::{
 };
 
 use foldhash::fast::RandomState;
-use surge_consensus::VerifiedBundle;
+use surge_consensus::{Timestamp, VerifiedBundle};
 use surge_ledger::{OutputReference, TransactionId, VerifiedTransaction};
 
 use crate::mempool::pool::{Mask, iter_masked};
@@ -19,7 +19,8 @@ use crate::mempool::pool::{Mask, iter_masked};
 /// Where the transactions of a [`Group`] come from.
 #[derive(Clone, Debug)]
 pub(in crate::mempool) enum Source {
-    Bundle(Arc<VerifiedBundle>),
+    /// With its arrival time.
+    Bundle(Arc<VerifiedBundle>, Timestamp),
     RolledBack(Arc<VerifiedTransaction>),
 }
 
@@ -42,12 +43,14 @@ pub(in crate::mempool) struct Bundled<'a> {
     /// Whether an EB of the live branch has this copy.
     pub is_selected: bool,
     pub has_unchecked_scripts: bool,
+    /// That of its bundle.
+    pub arrival_time: Option<Timestamp>,
 }
 
 impl Group {
     fn get_transactions(&self) -> &[Arc<VerifiedTransaction>] {
         match &self.source {
-            Source::Bundle(bundle) => &bundle.transactions,
+            Source::Bundle(bundle, _) => &bundle.transactions,
             Source::RolledBack(transaction) => slice::from_ref(transaction),
         }
     }
@@ -57,7 +60,15 @@ impl Group {
             transaction: &self.get_transactions()[index],
             is_selected: self.unselected >> index & 1 == 0,
             has_unchecked_scripts: self.unchecked >> index & 1 == 1,
+            arrival_time: match self.source {
+                Source::Bundle(_, time) => Some(time),
+                Source::RolledBack(_) => None,
+            },
         }
+    }
+
+    pub fn iter_ids(&self, mask: Mask) -> impl Iterator<Item = TransactionId> {
+        iter_masked(self.get_transactions(), mask).map(|(_, transaction)| transaction.id())
     }
 }
 
@@ -160,6 +171,10 @@ impl BundleIndex {
         self.by_input
             .replace_group(sequence, old.as_ref(), new.as_ref());
         self.groups.extend(new.map(|group| (sequence, group)));
+    }
+
+    pub fn groups(&self) -> &BTreeMap<u64, Group> {
+        &self.groups
     }
 
     pub fn iter_copies(&self, id: TransactionId) -> impl Iterator<Item = Bundled<'_>> {

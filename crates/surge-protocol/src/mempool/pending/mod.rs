@@ -1,6 +1,8 @@
 //! The pending transactions of the whole network as one node knows them: the EBs of the live branch,
 //! the transactions that the node tracks, and the bundles that it has received.
 
+mod detail;
+mod feed;
 mod index;
 mod query;
 mod resolver;
@@ -8,9 +10,14 @@ mod resolver;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use foldhash::HashMap;
+use surge_consensus::Timestamp;
 use surge_ledger::{Output, OutputReference, TransactionId, VerifiedTransaction};
 
-pub use self::query::PendingQuery;
+pub use self::{
+    detail::{Conflict, PendingDetail, PendingStage},
+    feed::{FeedEvent, FeedTransaction, PendingFeed, Retraction},
+    query::PendingQuery,
+};
 pub(super) use self::{
     index::{BundleIndex, Group, GroupChange, Source},
     resolver::{Resolver, TrackedTransactions, Verdict, WorkExhausted},
@@ -140,9 +147,29 @@ impl PendingView {
     fn get_tracked(&self, id: &TransactionId) -> Option<&Tracked> {
         self.tracked.get(self.sequences.get(id)?)
     }
+
+    /// Iterates over the copies of transaction `id` whose Plutus scripts have passed, each with the
+    /// arrival time of its bundle.
+    fn iter_checked_copies(
+        &self,
+        id: TransactionId,
+    ) -> impl Iterator<Item = (&Arc<VerifiedTransaction>, Option<Timestamp>)> {
+        let tracked = self.get_tracked(&id).filter(|tracked| tracked.is_visible());
+        let bundled = (self.bundles.iter_copies(id))
+            .filter(|copy| !copy.has_unchecked_scripts)
+            .map(|copy| (copy.transaction, copy.arrival_time));
+        (tracked
+            .map(|tracked| (&tracked.transaction, None))
+            .into_iter())
+        .chain(bundled)
+    }
 }
 
 impl Tracked {
+    fn is_visible(&self) -> bool {
+        self.visibility != Visibility::Hidden
+    }
+
     fn get_claimed_inputs(&self) -> &[OutputReference] {
         match self.visibility {
             Visibility::Listed => self.transaction.inputs(),
@@ -159,7 +186,7 @@ impl TrackedTransactions for PendingView {
     fn get_output(&self, reference: &OutputReference) -> Option<Output> {
         let parent = self
             .get_tracked(&reference.transaction_id)
-            .filter(|parent| parent.visibility != Visibility::Hidden)?;
+            .filter(|parent| parent.is_visible())?;
         parent.transaction.get_output(reference.index)
     }
 }

@@ -4,37 +4,46 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use surge_consensus::ChainConfig;
-use surge_ledger::{Lane, Output, OutputReference, Slot, TransactionId, VerifiedTransaction, Work};
+use surge_ledger::{
+    Lane, LedgerBatch, Output, OutputReference, Slot, TransactionId, VerifiedTransaction, Work,
+};
 
-use super::{PendingView, Resolver, Verdict, Visibility};
+use super::{Conflict, PendingView, Resolver, Verdict, Visibility};
 
 /// Reads a view, and validates only the bundled transactions that its answers depend on.
 ///
 /// A transaction outside the live branch is *listed* if it is valid together with the branch and
 /// with all other listed ones. Of two that conflict, a tracked one prevails, or else the first one read.
 pub struct PendingQuery<'a> {
-    view: &'a PendingView,
+    pub(super) view: &'a PendingView,
     resolver: Resolver<'a>,
     /// Parallel to `resolver.verdicts`.
     is_listed: Vec<bool>,
     /// The listed, untracked transaction that spends each input.
     spenders: HashMap<OutputReference, TransactionId>,
+    /// The conflict that suspends each transaction for which one has been searched.
+    pub(super) conflicts: HashMap<TransactionId, Option<Conflict>>,
 }
 
 impl PendingView {
-    pub fn begin_query(&self, config: &ChainConfig, slot: Slot) -> PendingQuery<'_> {
+    /// Returns an empty batch on the live branch.
+    pub(super) fn begin_batch(&self, config: &ChainConfig, slot: Slot) -> LedgerBatch {
         let parameters = self.chain().tip().praos.get_parameters(config, slot);
         let context =
             config.create_batch_context(parameters, slot, config.get_epoch(slot), Lane::Ranking);
-        let batch = self
-            .branch()
+        self.branch()
             .ledger
-            .begin_batch(&parameters.ledger, context);
+            .begin_batch(&parameters.ledger, context)
+    }
+
+    pub fn begin_query(&self, config: &ChainConfig, slot: Slot) -> PendingQuery<'_> {
+        let batch = self.begin_batch(config, slot);
         PendingQuery {
             view: self,
             resolver: Resolver::new(batch, &self.views, self, &self.bundles, Work::MAX),
             is_listed: Vec::new(),
             spenders: HashMap::default(),
+            conflicts: HashMap::default(),
         }
     }
 
@@ -65,7 +74,7 @@ impl<'a> PendingQuery<'a> {
         let view = self.view;
         (view
             .get_tracked(&id)
-            .filter(|tracked| tracked.visibility != Visibility::Hidden)
+            .filter(|tracked| tracked.is_visible())
             .map(|tracked| &tracked.transaction))
         .or_else(|| {
             Some(
@@ -113,7 +122,19 @@ impl<'a> PendingQuery<'a> {
             .collect()
     }
 
-    fn find_listed(&mut self, id: TransactionId) -> Option<&'a Arc<VerifiedTransaction>> {
+    /// Returns whether a transaction outside the live branch is pending, listed or not.
+    pub(super) fn is_spendable(&mut self, id: TransactionId) -> bool {
+        if let Some(tracked) = self.view.get_tracked(&id) {
+            return tracked.is_visible();
+        }
+        self.resolve_transaction(id);
+        self.resolver.get_verdict(&id) == Some(Verdict::Valid)
+    }
+
+    pub(super) fn find_listed(
+        &mut self,
+        id: TransactionId,
+    ) -> Option<&'a Arc<VerifiedTransaction>> {
         if let Some(tracked) = self.view.get_tracked(&id) {
             return (tracked.visibility == Visibility::Listed).then_some(&tracked.transaction);
         }

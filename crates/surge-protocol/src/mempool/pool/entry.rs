@@ -93,7 +93,7 @@ impl PoolEntry {
 
     pub fn to_group_change(&self) -> GroupChange {
         let group = (self.uncommitted != 0).then(|| Group {
-            source: Source::Bundle(self.bundle.clone()),
+            source: Source::Bundle(self.bundle.clone(), self.arrival_time),
             uncommitted: self.uncommitted,
             unselected: self.unselected,
             unchecked: self.unchecked,

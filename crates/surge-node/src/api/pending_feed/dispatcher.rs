@@ -1,0 +1,150 @@
+//! Computes the pending feed once, and routes each event to the subscribers whose filter matches.
+
+use std::sync::{Arc, Weak};
+use std::time::Instant;
+
+use foldhash::HashMap;
+use surge_crypto::Hash28;
+use surge_ledger::TransactionId;
+use surge_protocol::mempool::{FeedEvent, PendingFeed};
+
+use super::events::{RESET_REASON, SharedEvent};
+use super::queue::EventQueue;
+use crate::api::ApiState;
+use crate::api::feed_filter::Filter;
+use crate::api::history::hash_transaction_terms;
+use crate::api::types::BlockPoint;
+
+pub struct Subscriber {
+    pub filter: Filter,
+    /// The response owns it.
+    pub queue: Weak<EventQueue>,
+}
+
+/// Subscribers by search term, so that the cost of an event follows the number of its receivers.
+#[derive(Default)]
+struct SubscriberTable {
+    subscribers: HashMap<u64, Subscriber>,
+    by_term: HashMap<Hash28, Vec<u64>>,
+    next_id: u64,
+}
+
+impl SubscriberTable {
+    fn insert_subscribers(&mut self, subscribers: impl IntoIterator<Item = Subscriber>) {
+        for subscriber in subscribers {
+            self.next_id += 1;
+            for term in subscriber.filter.terms() {
+                self.by_term.entry(*term).or_default().push(self.next_id);
+            }
+            self.subscribers.insert(self.next_id, subscriber);
+        }
+    }
+
+    /// Returns the queues of those that match one of `terms`, or all without `terms`.
+    fn select_queues(&self, terms: Option<&[Hash28]>) -> Vec<Arc<EventQueue>> {
+        let mut ids: Vec<_> = match terms {
+            Some(terms) => (terms.iter().filter_map(|term| self.by_term.get(term)))
+                .flatten()
+                .collect(),
+            None => self.subscribers.keys().collect(),
+        };
+        ids.sort_unstable();
+        ids.dedup();
+        Vec::from_iter((ids.into_iter()).filter_map(|id| self.subscribers[id].queue.upgrade()))
+    }
+
+    /// Wakes the readers, and removes those that have disconnected or are too slow.
+    fn flush_queues(&mut self, now: Instant) {
+        let closed = self.subscribers.extract_if(|_, subscriber| {
+            (subscriber.queue.upgrade()).is_none_or(|queue| !queue.flush_events(now))
+        });
+        for (id, subscriber) in closed {
+            for term in subscriber.filter.terms() {
+                let ids = self.by_term.entry(*term).or_default();
+                ids.retain(|other| *other != id);
+                if ids.is_empty() {
+                    self.by_term.remove(term);
+                }
+            }
+        }
+    }
+
+    fn close_queues(&mut self, reason: &str) {
+        for queue in std::mem::take(self).select_queues(None) {
+            queue.close_queue(reason);
+        }
+    }
+}
+
+/// Exists only while the node has subscribers.
+#[derive(Default)]
+pub struct Dispatcher {
+    feed: Option<PendingFeed>,
+    /// Those of each transaction that `feed` reports as pending.
+    terms: HashMap<TransactionId, Vec<Hash28>>,
+    table: SubscriberTable,
+    /// Subscribers that await their initial events.
+    joining: SubscriberTable,
+}
+
+impl Dispatcher {
+    pub fn has_subscribers(&self) -> bool {
+        self.table.subscribers.len() + self.joining.subscribers.len() > 0
+    }
+
+    /// Sends the changes since the last call to the subscribers, and the whole state to `joining`.
+    pub fn dispatch_events(&mut self, state: &ApiState, joining: Vec<Subscriber>) {
+        self.joining.insert_subscribers(joining);
+        if let Err(error) = super::check_availability(state) {
+            return self.close_queues(&error.message);
+        }
+        let view = state.pending.read_view();
+        let feed = self.feed.get_or_insert_with(|| PendingFeed::new(&view));
+        let events = feed.collect_events(&view, &state.config, state.get_current_slot());
+        let (tip, is_complete) = (BlockPoint::from(&**view.chain().tip()), view.is_complete());
+        drop(view);
+        let now = Instant::now();
+        let send_event = |queues: Vec<Arc<EventQueue>>, event, is_initial| {
+            if !queues.is_empty() {
+                let event = Arc::new(SharedEvent::new(event, tip));
+                (queues.iter()).for_each(|queue| queue.push_event(now, event.clone(), is_initial));
+            }
+        };
+        for event in events {
+            if let FeedEvent::Reset = event {
+                self.terms.clear();
+                self.table.close_queues(RESET_REASON);
+            }
+            let terms = event.subject().map(|pending| {
+                let transaction = &pending.transaction;
+                let hash_terms = || hash_transaction_terms(transaction, &pending.spent_addresses);
+                &self
+                    .terms
+                    .entry(transaction.id())
+                    .or_insert_with(hash_terms)[..]
+            });
+            let queues = self.table.select_queues(terms);
+            if let FeedEvent::Included(pending, _) | FeedEvent::Retraction(pending, _) = &event {
+                self.terms.remove(&pending.transaction.id());
+            }
+            send_event(queues, event, false);
+        }
+        if is_complete && !self.joining.subscribers.is_empty() {
+            self.table.flush_queues(now);
+            for event in feed.list_initial_events() {
+                let terms =
+                    (event.subject()).map(|pending| &self.terms[&pending.transaction.id()][..]);
+                send_event(self.joining.select_queues(terms), event, true);
+            }
+            let joined = std::mem::take(&mut self.joining).subscribers;
+            self.table.insert_subscribers(joined.into_values());
+        }
+        self.joining.flush_queues(now);
+        self.table.flush_queues(now);
+    }
+
+    fn close_queues(&mut self, reason: &str) {
+        self.table.close_queues(reason);
+        self.joining.close_queues(reason);
+    }
+}
