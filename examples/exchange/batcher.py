@@ -1,52 +1,92 @@
-"""Settles a market's orders, and recovers from lost races and failed gateways.
+"""Settles a market's orders as soon as they are pending anywhere in the network.
 
-The batcher keeps no record of its transactions. Each pass reads the open orders and the pool from a
-gateway's pending state. If a settlement loses a race or vanishes with its gateway, its orders and
-those of its descendants are open again, and the next pass settles them. If an earlier settlement
-lands after all, the later one conflicts with it, so no order is paid twice.
+The batcher keeps no record of its transactions: the pending feed gives it the open orders and the
+pool's newest output. An order with a pending cancellation is not open. If a settlement loses a race,
+the feed retracts it and its descendants, so their orders are open again. If it lands after all, the
+later settlement conflicts with it, so no order is paid twice.
 """
 
 import logging
-from collections import deque
+import time
+from collections import Counter, deque
 
 import pycardano as cardano
 import requests
 from blockfrost.utils import ApiError
-from gateway import Gateway, Wallet
-from market import Market
+from feed import FeedGateway
+from gateway import Wallet
+from market import Market, Order
 from pool import Pool, PoolNotFoundError
+
+# Bounds the wait for an event after a submission or a refusal.
+RETRY_DELAY_S = 1
 
 logger = logging.getLogger(__name__)
 
 
 class Batcher:
-    def __init__(self, wallet: Wallet, pool: Pool, gateway_urls: list[str]) -> None:
+    def __init__(
+        self, wallet: Wallet, pool: Pool, gateway_urls: list[str], max_order_count: int = 20
+    ) -> None:
         self.wallet = wallet
         self.pool = pool
-        # The first is in use. Only it knows the pending settlements, so it changes only on failure.
+        # The first is in use. Only it has the unbundled settlements, so it changes only on failure.
         self.gateway_urls = deque(gateway_urls)
+        self.max_order_count = max_order_count
+        self.gateway: FeedGateway | None = None
+        self.refusal_counts: Counter[cardano.TransactionInput] = Counter()
 
-    def settle_open_orders(self) -> list[str]:
-        """Runs one pass, and returns the ids that it submitted. Call it about once a second."""
-        transaction_ids = []
+    def settle_next_batch(self, timeout_s: float) -> str | None:
+        """Waits up to `timeout_s` for open orders, and returns the id of their settlement.
+
+        Also returns None after a refusal or a gateway's failure. Call it in a loop.
+        """
         try:
-            self._connect_gateway()
-            self.pool.market.gateway.check_readiness()
-            for order in filter(self.pool.is_affordable, self.pool.market.list_open_orders()):
-                try:
-                    transaction_ids.append(self.pool.settle_order(self.wallet, order))
-                except (cardano.PyCardanoException, PoolNotFoundError) as error:
-                    logger.warning(
-                        "order %s is not settled: %s", order.output.input.transaction_id, error
-                    )
+            gateway = self.gateway or self._connect_gateway()
+            deadline = time.monotonic() + timeout_s
+            gateway.apply_events(timeout_s=0)
+            while not (orders := self._select_orders()):
+                if (remaining_s := deadline - time.monotonic()) <= 0:
+                    return None
+                gateway.apply_events(remaining_s)
+            return self._submit_settlement(gateway, orders)
         except (requests.RequestException, ApiError) as error:
             logger.warning("gateway %s failed: %s", self.gateway_urls[0], error)
+            if self.gateway:
+                self.gateway.close_feed()
+            self.gateway = None
             self.gateway_urls.rotate(-1)
-        return transaction_ids
+            time.sleep(RETRY_DELAY_S / len(self.gateway_urls))
+            return None
 
-    def _connect_gateway(self) -> None:
-        market, url = self.pool.market, self.gateway_urls[0]
-        if market.gateway.url != url:
-            self.pool = Pool(
-                Market(Gateway(url), market.issuer, market.token_name), self.pool.datum
-            )
+    def _connect_gateway(self) -> FeedGateway:
+        market = self.pool.market
+        addresses = [market.validator.address, self.pool.validator.address, self.wallet.address]
+        self.gateway = FeedGateway(self.gateway_urls[0], addresses)
+        self.pool = Pool(Market(self.gateway, market.issuer, market.token_name), self.pool.datum)
+        return self.gateway
+
+    def _select_orders(self) -> list[Order]:
+        """Orders of a refused settlement come last and alone, so that none can block the others."""
+        orders = list(filter(self.pool.is_affordable, self.pool.market.list_open_orders()))
+        counts = self.refusal_counts
+        for closed in counts.keys() - {order.output.input for order in orders}:
+            del counts[closed]
+        orders.sort(key=lambda order: counts[order.output.input])
+        untried = [order for order in orders if not counts[order.output.input]]
+        return untried[: self.max_order_count] or orders[:1]
+
+    def _submit_settlement(self, gateway: FeedGateway, orders: list[Order]) -> str | None:
+        try:
+            transaction_id = self.pool.settle_orders(self.wallet, orders)
+        except (cardano.PyCardanoException, PoolNotFoundError) as error:
+            logger.warning("%d orders are not settled: %s", len(orders), error)
+            self.refusal_counts.update(order.output.input for order in orders)
+            gateway.apply_events(RETRY_DELAY_S)
+            return None
+        # The next settlement spends this one's outputs.
+        deadline = time.monotonic() + RETRY_DELAY_S
+        while (remaining_s := deadline - time.monotonic()) > 0:
+            if transaction_id in gateway.apply_events(remaining_s):
+                break
+        return transaction_id

@@ -30,7 +30,7 @@ class Wallet:
 class Gateway:
     def __init__(self, url: str) -> None:
         self.url = url
-        # Under /pending, the SDK sees the outputs of this node's pending transactions.
+        # Under /pending, the SDK sees the outputs of the network's pending transactions.
         self.context = cardano.BlockFrostChainContext("surge", base_url=f"{url}/pending/api")
 
     def get_json(self, path: str, **parameters: str | int) -> Any:
@@ -38,11 +38,8 @@ class Gateway:
         response.raise_for_status()
         return response.json()
 
-    def check_readiness(self) -> None:
-        requests.get(f"{self.url}/ready", timeout=REQUEST_TIMEOUT_S).raise_for_status()
-
     def list_spendable_outputs(self, address: cardano.Address) -> list[cardano.UTxO]:
-        """Returns the outputs that `address` has once this node's pending transactions land."""
+        """Returns the outputs that `address` has once the pending transactions land."""
         return self.context.utxos(address)
 
     def begin_transaction(self, wallet: Wallet) -> cardano.TransactionBuilder:
@@ -80,7 +77,8 @@ class Gateway:
         """Yields each final block that touches `addresses`, and reconnects after a failure."""
         while True:
             try:
-                for event in self._read_feed(addresses, from_height):
+                path = f"/v1/feed?confirmed=true&from_height={from_height}"
+                for event in self.read_events(path, addresses):
                     if event["type"] == "confirmation":
                         from_height = event["height"] + 1
                         yield event
@@ -89,9 +87,9 @@ class Gateway:
                     raise
             time.sleep(POLL_INTERVAL_S)
 
-    def _read_feed(self, addresses: list[str], from_height: int) -> Iterator[Any]:
-        url = f"{self.url}/v1/feed?confirmed=true&from_height={from_height}"
-        body = {"addresses": addresses}
+    def read_events(self, path: str, addresses: list[str]) -> Iterator[Any]:
+        """Yields the server-sent events of the feed at `path`."""
+        url, body = self.url + path, {"addresses": addresses}
         with requests.post(url, json=body, stream=True, timeout=REQUEST_TIMEOUT_S) as response:
             response.raise_for_status()
             for line in response.iter_lines(chunk_size=None):

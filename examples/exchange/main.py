@@ -10,6 +10,7 @@ from deposits import DepositLedger
 from gateway import Gateway, Wallet
 from lending import Lending
 from market import Market
+from oracle import Oracle
 from pool import open_pool
 
 ADA = 1_000_000
@@ -17,26 +18,34 @@ ADA = 1_000_000
 
 def run_exchange(gateway_urls: list[str], faucet: Wallet) -> None:
     gateway = Gateway(gateway_urls[0])
-    owner, batcher, trader, oracle = (Wallet() for _ in range(4))
+    owner, batcher, trader, publisher = (Wallet() for _ in range(4))
     deposit_address = Wallet().address
     market = Market(gateway, owner.key_hash, b"SURGE")
     ledger = DepositLedger(gateway, ":memory:")
     ledger.open_account(str(deposit_address))
 
-    # No step waits for a block: each spends outputs that are still pending.
-    for wallet in (owner, batcher, trader, oracle):
+    market.register_account(faucet)
+    # No further step waits for a block: each spends outputs that are still pending.
+    for wallet in (owner, batcher, trader, publisher):
         gateway.pay_value(faucet, wallet.address, cardano.Value(1_000 * ADA))
     print("minted 1000 tokens:", market.mint_tokens(owner, trader.address, 1_000))
     orders = [market.place_order(trader, 100, price_lovelace=25 * ADA) for _ in range(4)]
     print("placed 4 orders and cancelled 1:", market.cancel_order(trader, orders.pop()))
     pool = open_pool(market, owner, batcher.key_hash, 500 * ADA, max_lovelace_per_token=250_000)
-    settlement_ids = Batcher(batcher, pool, gateway_urls).settle_open_orders()
-    print(f"settled {len(settlement_ids)} orders in a chain:", *settlement_ids, sep="\n  ")
-    lending = Lending(market, oracle)
+    service = Batcher(batcher, pool, gateway_urls, max_order_count=2)
+    settlement_ids = list(iter(lambda: service.settle_next_batch(timeout_s=1), None))
+    print(
+        f"settled the orders in a chain of {len(settlement_ids)} batches:",
+        *settlement_ids,
+        sep="\n  ",
+    )
+    oracle = Oracle(gateway, publisher, market.token_name)
+    lending = Lending(market, oracle.policy.hash())
     position = lending.open_position(trader, Wallet(), 100, debt_lovelace=15 * ADA)
-    price = lending.publish_price(lovelace_per_token=200_000)
+    price = oracle.publish_price(lovelace_per_token=200_000)
     liquidation_id = lending.liquidate_position(batcher, position, price)
     print("liquidated a position at the oracle's price:", liquidation_id)
+    oracle.publish_price(lovelace_per_token=190_000)
     deposit = cardano.Value(50 * ADA, market.create_tokens(200))
     deposit_id = gateway.pay_value(trader, deposit_address, deposit)
     print("waiting for the confirmation of deposit", deposit_id, flush=True)

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 import pycardano as cardano
 from gateway import Gateway, Wallet
-from validators import DEPOSIT_LOVELACE, Validator
+from validators import DEPOSIT_LOVELACE, Validator, list_datum_outputs
 
 
 @dataclass
@@ -33,6 +33,14 @@ class Market:
         self.validator = Validator(gateway, "order")
         self.token_name = token_name
 
+    def register_account(self, payer: Wallet) -> None:
+        """Registers the account from which settlements withdraw zero, once per chain."""
+        if not self.gateway.get_json(f"/api/v0/accounts/{self.validator.account}")["active"]:
+            builder = self.gateway.begin_transaction(payer)
+            credential = cardano.StakeCredential(cardano.script_hash(self.validator.script))
+            builder.certificates = [cardano.StakeRegistration(credential)]
+            self.gateway.wait_for_confirmation(self.gateway.submit_transaction(builder, payer))
+
     def create_tokens(self, quantity: int) -> cardano.MultiAsset:
         assets = cardano.Asset({cardano.AssetName(self.token_name): quantity})
         return cardano.MultiAsset({self.policy.hash(): assets})
@@ -56,7 +64,8 @@ class Market:
 
     def list_open_orders(self) -> list[Order]:
         """Returns the orders that hold only this market's token."""
-        orders = (Order(*entry) for entry in self.validator.list_outputs(OrderDatum))
+        entries = list_datum_outputs(self.gateway, self.validator.address, OrderDatum)
+        orders = (Order(*entry) for entry in entries)
         return [
             order
             for order in orders

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import pycardano as cardano
 from gateway import Wallet
 from market import Market, Order
-from validators import Validator, create_payment
+from validators import Validator, create_payment, list_datum_outputs
 
 
 @dataclass
@@ -30,7 +30,7 @@ class Pool:
 
     def find_output(self) -> cardano.UTxO:
         """Returns the largest output with the pool's datum. Any other also belongs to the owner."""
-        entries = self.validator.list_outputs(PoolDatum)
+        entries = list_datum_outputs(self.market.gateway, self.validator.address, PoolDatum)
         outputs = [output for output, datum in entries if datum == self.datum]
         if not outputs:
             raise PoolNotFoundError(f"{self.market.gateway.url} lists no output of the pool")
@@ -40,14 +40,21 @@ class Pool:
         quantity = self.market.count_tokens(order.output)
         return order.datum.price_lovelace <= quantity * self.datum.max_lovelace_per_token
 
-    def settle_order(self, batcher: Wallet, order: Order) -> str:
-        """Buys `order` with the pool's output, which may be pending. `batcher` pays the fee."""
-        previous, order_value = self.find_output(), order.output.output.amount
-        lovelace = order.datum.price_lovelace + order_value.coin
+    def settle_orders(self, batcher: Wallet, orders: list[Order]) -> str:
+        """Buys `orders` with the pool's output, which may be pending. `batcher` pays the fee."""
+        previous, order_validator = self.find_output(), self.market.validator
         builder = self.validator.begin_spend(batcher, previous)
-        self.market.validator.add_input(builder, order.output)
-        builder.add_output(create_payment(order.output, order.datum.trader, lovelace))
-        value = previous.output.amount + order_value - lovelace
+        # The withdrawal runs the check of the whole batch.
+        builder.withdrawals = cardano.Withdrawals({bytes(order_validator.account): 0})
+        builder.add_withdrawal_script(order_validator.script, cardano.Redeemer(0))
+        value = previous.output.amount
+        # That check expects the payments in the ledger's order of the inputs.
+        for order in sorted(orders, key=lambda order: order.output.input.to_cbor()):
+            order_value = order.output.output.amount
+            lovelace = order.datum.price_lovelace + order_value.coin
+            order_validator.add_input(builder, order.output)
+            builder.add_output(create_payment(order.output, order.datum.trader, lovelace))
+            value = value + order_value - lovelace
         builder.add_output(
             cardano.TransactionOutput(self.validator.address, value, datum=self.datum)
         )

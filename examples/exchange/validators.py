@@ -34,6 +34,19 @@ def create_output(
     return cardano.UTxO(cardano.TransactionInput.from_primitive([transaction_id, 0]), output)
 
 
+def list_datum_outputs(
+    gateway: Gateway, address: cardano.Address, datum_type: type[Datum]
+) -> list[tuple[cardano.UTxO, Datum]]:
+    """Returns the locked outputs, also pending ones. Anyone can lock one with a malformed datum."""
+    outputs = []
+    for locked in gateway.list_spendable_outputs(address):
+        if isinstance(locked.output.datum, cardano.RawCBOR):
+            # pycardano raises many unrelated exception types for unexpected Plutus data.
+            with contextlib.suppress(Exception):
+                outputs.append((locked, datum_type.from_cbor(locked.output.datum.cbor)))
+    return outputs
+
+
 class Validator:
     def __init__(self, gateway: Gateway, name: str) -> None:
         validators = json.loads(BLUEPRINT_PATH.read_bytes())["validators"]
@@ -45,16 +58,9 @@ class Validator:
         self.address = cardano.Address(
             cardano.script_hash(self.script), network=cardano.Network.TESTNET
         )
-
-    def list_outputs(self, datum_type: type[Datum]) -> list[tuple[cardano.UTxO, Datum]]:
-        """Returns the locked outputs, also pending ones. Anyone can lock one with a malformed datum."""
-        outputs = []
-        for locked in self.gateway.list_spendable_outputs(self.address):
-            if isinstance(locked.output.datum, cardano.RawCBOR):
-                # pycardano raises many unrelated exception types for unexpected Plutus data.
-                with contextlib.suppress(Exception):
-                    outputs.append((locked, datum_type.from_cbor(locked.output.datum.cbor)))
-        return outputs
+        self.account = cardano.Address(
+            staking_part=self.address.payment_part, network=self.address.network
+        )
 
     def lock_tokens(
         self,

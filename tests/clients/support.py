@@ -39,9 +39,10 @@ def create_exchange(faucet, url):
     owner, batcher, trader = (Wallet() for _ in range(3))
     for wallet in (owner, batcher, trader):
         payment_id = gateway.pay_value(faucet, wallet.address, pycardano.Value(500 * ADA))
+    market = Market(gateway, owner.key_hash, b"TOKEN")
+    market.register_account(owner)
     # The next test may spend from the faucet on another node.
     gateway.wait_for_confirmation(payment_id)
-    market = Market(gateway, owner.key_hash, b"TOKEN")
     market.mint_tokens(owner, trader.address, 100)
     pool = open_pool(market, owner, batcher.key_hash, 200 * ADA, ADA)
     return SimpleNamespace(market=market, pool=pool, owner=owner, batcher=batcher, trader=trader)

@@ -7,7 +7,7 @@ import pycardano as cardano
 from batcher import Batcher
 from gateway import Gateway
 from market import Market, OrderDatum
-from support import ADA, create_exchange, wait_until
+from support import ADA, TIMEOUT_S, create_exchange, wait_until
 
 
 def place_confirmed_orders(exchange):
@@ -23,12 +23,23 @@ def settle_until_landed(batcher, url, order_count):
     expected = cardano.Value((200 - 5 * order_count) * ADA, tokens)
 
     def has_landed():
-        batcher.settle_open_orders()
+        batcher.settle_next_batch(timeout_s=0)
         return expected in [
             pool.output.amount for pool in context.utxos(batcher.pool.validator.address)
         ]
 
     wait_until(has_landed)
+
+
+def test_an_order_at_another_gateway_wakes_the_batcher(devnet):
+    exchange = create_exchange(devnet.faucet, devnet.urls[0])
+    batcher = Batcher(exchange.batcher, exchange.pool, [devnet.urls[2]])
+    assert batcher.settle_next_batch(timeout_s=0) is None
+    feed = batcher.gateway
+    exchange.market.place_order(exchange.trader, 10, 5 * ADA)
+    wait_until(lambda: batcher.settle_next_batch(TIMEOUT_S))
+    assert feed is batcher.gateway
+    assert batcher.pool.market.count_tokens(batcher.pool.find_output()) == 10
 
 
 def test_settles_the_other_orders_after_a_lost_race(devnet, monkeypatch):
@@ -42,12 +53,12 @@ def test_settles_the_other_orders_after_a_lost_race(devnet, monkeypatch):
     other_market = Market(Gateway(devnet.urls[2]), market.issuer, market.token_name)
     first_order = next(filter(exchange.pool.is_affordable, market.list_open_orders()))
 
-    def submit_after_cancellation(transaction):
+    def submit_after_cancellation(context, transaction):
         monkeypatch.undo()
         market.gateway.wait_for_confirmation(other_market.cancel_order(trader, first_order))
-        return market.gateway.context.submit_tx(transaction)
+        return context.submit_tx(transaction)
 
-    monkeypatch.setattr(market.gateway.context, "submit_tx", submit_after_cancellation)
+    monkeypatch.setattr(cardano.BlockFrostChainContext, "submit_tx", submit_after_cancellation)
     settle_until_landed(Batcher(exchange.batcher, exchange.pool, devnet.urls), devnet.urls[2], 2)
     assert [order.datum.price_lovelace for order in market.list_open_orders()] == [2 * ADA]
 
@@ -56,15 +67,15 @@ def test_continues_on_another_gateway_after_a_crash(private_devnet, monkeypatch)
     urls = private_devnet.urls
     exchange = create_exchange(private_devnet.faucet, urls[2])
     place_confirmed_orders(exchange)
-    context = exchange.market.gateway.context
 
-    def submit_and_crash(transaction):
+    def submit_and_crash(context, transaction):
         monkeypatch.undo()
         transaction_id = context.submit_tx(transaction)
         os.kill(private_devnet.nodes[2]["pid"], signal.SIGKILL)
         return transaction_id
 
-    monkeypatch.setattr(context, "submit_tx", submit_and_crash)
+    monkeypatch.setattr(cardano.BlockFrostChainContext, "submit_tx", submit_and_crash)
     batcher = Batcher(exchange.batcher, exchange.pool, [urls[2], urls[0]])
     settle_until_landed(batcher, urls[0], 3)
+    assert batcher.settle_next_batch(timeout_s=1) is None
     assert batcher.pool.market.list_open_orders() == []

@@ -8,11 +8,12 @@ from types import SimpleNamespace
 import jsonschema
 import pycardano as cardano
 import pytest
+import requests
 import yaml
 from gateway import Gateway, Wallet
 from pycardano.cip.cip14 import encode_asset
 from pycardano.crypto import bech32
-from support import ACCEPTING_SCRIPT, ADA, run_script
+from support import ACCEPTING_SCRIPT, ADA, run_script, wait_until
 
 pytestmark = pytest.mark.xdist_group("reads")
 
@@ -21,6 +22,36 @@ CIP68_REFERENCE_NAME, CIP68_USER_NAME = bytes.fromhex("000643b041"), bytes.fromh
 # Constructor 0 with the fields {"name": "Ticket"} and 1.
 CIP68_DATUM = cardano.RawCBOR(bytes.fromhex("d87982a1446e616d65465469636b657401"))
 HASHED_DATUM = 42
+
+
+def record_script_responses(gateway, wallet):
+    """Mints under a Plutus script, and returns the responses of the mempool and redeemer routes."""
+    values, responses = (
+        {"address": wallet.address, "hash": cardano.script_hash(ACCEPTING_SCRIPT)},
+        {},
+    )
+
+    def record_routes(*routes):
+        for route in routes:
+            response = requests.get(f"{gateway.url}/api/v0{route.format(**values)}", timeout=30)
+            responses[f"/api/v0{route}"] = response.ok and response.json()
+        return all(responses.values())
+
+    # A block can include the mint before the requests.
+    def record_pending_mint():
+        builder = gateway.begin_transaction(wallet)
+        builder.mint = cardano.MultiAsset.from_primitive({bytes(values["hash"]): {b"": 1}})
+        builder.add_minting_script(ACCEPTING_SCRIPT, cardano.Redeemer(0))
+        builder.add_output(
+            cardano.TransactionOutput(Wallet().address, cardano.Value(2 * ADA, builder.mint))
+        )
+        values["id"] = gateway.submit_transaction(builder, wallet)
+        return record_routes("/mempool", "/mempool/addresses/{address}", "/mempool/{id}")
+
+    wait_until(record_pending_mint)
+    gateway.wait_for_confirmation(values["id"])
+    wait_until(lambda: record_routes("/txs/{id}/redeemers", "/scripts/{hash}/redeemers"))
+    return responses
 
 
 @pytest.fixture(scope="module")
@@ -58,7 +89,9 @@ def sample(devnet):
         cardano.StakeDelegation(credential, cardano.PoolKeyHash(pool_id)),
     ]
     transaction = builder.build_and_sign([faucet.key, owner.key, staker.key], faucet.address)
-    report = gateway.wait_for_confirmation(gateway.context.submit_tx(transaction))
+    transaction_id = gateway.context.submit_tx(transaction)
+    script_responses = record_script_responses(gateway, faucet)
+    report = gateway.wait_for_confirmation(transaction_id)
     block = gateway.get_json(f"/v1/blocks/{report['block_hash']}")
     account = cardano.Address(staking_part=staker.key_hash, network=address.network)
     facts = {
@@ -85,7 +118,9 @@ def sample(devnet):
         "datumHash": str(cardano.datum_hash(HASHED_DATUM)),
         "ledgerParameters": gateway.get_json("/v1/parameters")["ledger"],
     }
-    return SimpleNamespace(gateway=gateway, outputs=outputs, facts=facts)
+    return SimpleNamespace(
+        gateway=gateway, outputs=outputs, facts=facts, script_responses=script_responses
+    )
 
 
 @pytest.mark.parametrize("script", ["lucid_reads.js", "mesh_reads.js"])
@@ -123,6 +158,8 @@ def test_every_response_matches_the_schema_of_blockfrost(sample):
     # The one deliberate difference: a slot is shorter than a second.
     genesis_fields = document["components"]["schemas"]["genesis_content"]["properties"]
     genesis_fields["slot_length"]["type"] = "number"
+    era_fields = document["components"]["schemas"]["network-eras"]["items"]["properties"]
+    era_fields["parameters"]["properties"]["slot_length"]["type"] = "number"
     operations = {re.sub("{.*?}", "*", path): item for path, item in document["paths"].items()}
     facts, unit = sample.facts, sample.facts["amounts"][0]["unit"]
     paths = sample.gateway.get_json("/openapi.json")["paths"]
@@ -141,7 +178,7 @@ def test_every_response_matches_the_schema_of_blockfrost(sample):
         )
         operation = operations[re.sub("{.*?}", "*", route.removeprefix("/api/v0"))]["get"]
         schema = operation["responses"]["200"]["content"]["application/json"]["schema"]
-        body = sample.gateway.get_json(path)
+        body = sample.script_responses.get(route) or sample.gateway.get_json(path)
         assert body or route.endswith("withdrawals"), f"{path} is empty"
         validator = jsonschema.Draft202012Validator(schema | {"components": document["components"]})
         assert [error.message for error in validator.iter_errors(body)] == [], path

@@ -36,7 +36,7 @@ pub type Transaction {
   fee: Int,
   mint: Data,
   certificates: Data,
-  withdrawals: Data,
+  withdrawals: Pairs<Credential, Int>,
   validity: Interval,
   signers: List<ByteArray>,
 }
@@ -100,12 +100,19 @@ pub fn has_payment(
   key_hash: ByteArray,
   lovelace: Int,
 ) -> Bool {
-  let is_payment = fn(output: Output) {
-    and {
-      output.datum == InlineDatum(reference),
-      output.address == Address(Key(key_hash), None),
-      get_quantity(output, "", "") >= lovelace,
-    }
+  let is_match = fn(output: Output) {
+    output.datum == InlineDatum(reference) && is_payment(
+      output,
+      key_hash,
+      lovelace,
+    )
   }
-  find_element(transaction.outputs, is_payment) != None
+  find_element(transaction.outputs, is_match) != None
+}
+
+pub fn is_payment(output: Output, key_hash: ByteArray, lovelace: Int) -> Bool {
+  and {
+    output.address == Address(Key(key_hash), None),
+    get_quantity(output, "", "") >= lovelace,
+  }
 }
