@@ -116,10 +116,26 @@ impl ChainConfig {
         slot.saturating_add(margin_slots.min(window_slots))
     }
 
+    /// Returns whether a pool votes 2Δ after it received an announcement whose anchor has
+    /// `parameters`. A chain whose Δ exceeds L_hdr keeps CIP-164's wait, which is then as short.
+    pub fn is_wait_from_receipt(&self, parameters: &Parameters) -> bool {
+        self.chain_rule == ChainRule::Pipelined
+            && parameters.protocol_version >= ProtocolVersion::V3
+            && self.get_delta_ms() <= self.lane.header_diffusion_ms
+    }
+
+    /// Returns the least age at which a pool votes for an announcement whose anchor has `parameters`.
+    pub fn get_min_vote_age_ms(&self, parameters: &Parameters) -> u64 {
+        match self.is_wait_from_receipt(parameters) {
+            true => self.get_delta_ms().saturating_mul(2),
+            false => self.lane.get_equivocation_wait_ms(),
+        }
+    }
+
     /// Returns the least age of an announcement that a block under `parameters` commits.
     pub fn get_min_commit_age_ms(&self, parameters: &Parameters) -> u64 {
         match self.is_execution_deferred(parameters) {
-            true => self.lane.get_equivocation_wait_ms(),
+            true => self.get_min_vote_age_ms(parameters),
             false => self.lane.min_commit_age_ms,
         }
     }
@@ -170,6 +186,10 @@ impl ChainConfig {
     /// Returns the digest that a key signs for `content`, bound to `domain` and to this chain.
     pub(crate) fn compute_signing_digest(&self, domain: &str, content: &[u8]) -> Hash32 {
         Hash32::digest_parts(domain, &[self.genesis_hash.as_ref(), content])
+    }
+
+    fn get_delta_ms(&self) -> u64 {
+        (self.consensus.delta_slots).saturating_mul(self.consensus.slot_length_ms)
     }
 
     fn count_elapsed_ms(&self, time: Timestamp) -> u64 {

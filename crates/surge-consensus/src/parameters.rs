@@ -122,7 +122,7 @@ pub struct LaneTiming {
 }
 
 impl LaneTiming {
-    /// Returns CIP-164's 3 × L_hdr: the time from an announcement's slot until voting on it begins.
+    /// Returns CIP-164's 3 × L_hdr: the age of an announcement by which voting on it has begun.
     pub fn get_equivocation_wait_ms(&self) -> u64 {
         self.header_diffusion_ms.saturating_mul(3)
     }

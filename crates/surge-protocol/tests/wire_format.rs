@@ -221,6 +221,8 @@ fn chain_and_endorsement_messages_match_the_schema() {
         vec![
             EndorsementMessage::GetAncestry(follow_up.announcement().id()),
             EndorsementMessage::FollowUp(follow_up),
+            EndorsementMessage::Probe(u64::MAX),
+            EndorsementMessage::ProbeReply(0),
         ],
         Message::from,
     );

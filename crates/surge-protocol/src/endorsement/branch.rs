@@ -76,11 +76,10 @@ impl Endorsement {
             .flatten()
             .take_while(|entry| entry.is_viable(&self.config, tip, now));
         self.live_branch = viable.map(|entry| entry.id).collect();
-        let equivocation_wait = Duration::from_millis(self.config.lane.get_equivocation_wait_ms());
         for id in &self.live_branch {
             self.graph.entries.entry(*id).and_modify(|entry| {
-                let voting_period =
-                    entry.time + equivocation_wait..=entry.get_vote_deadline(&self.config);
+                let voting_period = entry.time + entry.wait_rule.get_min_age()
+                    ..=entry.get_vote_deadline(&self.config);
                 entry.was_votable |= voting_period.contains(&now);
             });
         }

@@ -1,9 +1,11 @@
 //! Detects producers that sign two different messages for one position.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use surge_consensus::{AnnouncementId, Header, Timestamp};
 use surge_ledger::{PoolId, Slot};
+
+use crate::{Effects, Message, PeerId, Priority};
 
 /// Two announcements prove equivocation, so no more are relayed for one election and index.
 const MAX_ANNOUNCEMENTS_PER_INDEX: usize = 2;
@@ -12,9 +14,10 @@ const MAX_ANNOUNCEMENTS_PER_INDEX: usize = 2;
 #[derive(Debug, Default)]
 struct Election {
     /// Index 0 holds the headers, with or without an announcement.
-    ids_by_index: BTreeMap<u16, Vec<AnnouncementId>>,
+    messages_by_index: BTreeMap<u16, BTreeMap<AnnouncementId, Box<Message>>>,
     /// When the node first held two messages for one index.
     detection_time: Option<Timestamp>,
+    informed_peers: BTreeSet<PeerId>,
 }
 
 #[derive(Debug, Default)]
@@ -27,10 +30,10 @@ pub(super) struct EquivocationDetector {
 impl EquivocationDetector {
     /// Returns whether another announcement for this election and index would add evidence.
     pub fn has_capacity(&self, anchor: &Header, index: u16) -> bool {
-        let ids = self
+        let messages = self
             .get_election(anchor)
-            .and_then(|election| election.ids_by_index.get(&index));
-        ids.is_none_or(|ids| ids.len() < MAX_ANNOUNCEMENTS_PER_INDEX)
+            .and_then(|election| election.messages_by_index.get(&index));
+        messages.is_none_or(|messages| messages.len() < MAX_ANNOUNCEMENTS_PER_INDEX)
     }
 
     pub fn has_equivocated(&self, anchor: &Header) -> bool {
@@ -47,20 +50,40 @@ impl EquivocationDetector {
         now: Timestamp,
         anchor: &Header,
         index: u16,
-        id: AnnouncementId,
+        (id, message): (AnnouncementId, Message),
     ) {
         let election = self
             .elections
             .entry((anchor.slot, anchor.issuer()))
             .or_default();
-        let ids = election.ids_by_index.entry(index).or_default();
-        if ids.len() < MAX_ANNOUNCEMENTS_PER_INDEX && !ids.contains(&id) {
-            ids.push(id);
+        let messages = election.messages_by_index.entry(index).or_default();
+        if messages.len() < MAX_ANNOUNCEMENTS_PER_INDEX {
+            messages.insert(id, message.into());
         }
-        if ids.len() > 1 && election.detection_time.is_none() {
+        if messages.len() > 1 && election.detection_time.is_none() {
             election.detection_time = Some(now);
             *self.counts.entry(anchor.issuer()).or_default() += 1;
             tracing::warn!(pool = %anchor.issuer(), slot = anchor.slot, index, "detected an equivocation");
+        }
+    }
+
+    /// Sends the proof of an equivocation, once, to a peer that has relayed the message `id` of that
+    /// election. The peer may have missed the flood, because it was disconnected or lacked the anchor.
+    pub fn return_evidence(
+        &mut self,
+        effects: &mut Effects,
+        peer: PeerId,
+        anchor: &Header,
+        id: AnnouncementId,
+    ) {
+        if let Some(election) = self.elections.get_mut(&(anchor.slot, anchor.issuer()))
+            && let Some(proof) =
+                (election.messages_by_index.values()).find(|messages| messages.len() > 1)
+            && election.informed_peers.insert(peer)
+        {
+            for (_, message) in proof.iter().filter(|&(&other_id, _)| other_id != id) {
+                effects.send(peer, Priority::Control, Message::clone(message));
+            }
         }
     }
 

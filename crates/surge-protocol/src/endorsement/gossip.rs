@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use minicbor::{CborLen, Decode, Encode};
 use rand::seq::IteratorRandom;
-use surge_consensus::{Anchor, AnnouncementId, FollowUp};
+use surge_consensus::{Anchor, AnnouncementId, FollowUp, Header, Timestamp};
+use surge_ledger::ProtocolVersion;
 
-use super::{Endorsement, graph::PendingEb};
+use super::{Endorsement, graph::PendingEb, probe::Probe};
 use crate::{Effects, PeerId, Priority};
 
 /// Upper bound on the follow-ups that answer one [`EndorsementMessage::GetAncestry`].
@@ -22,17 +23,63 @@ pub enum EndorsementMessage {
     /// Asks for the follow-ups in the ancestry of an announcement, newest first.
     #[n(1)]
     GetAncestry(#[n(0)] AnnouncementId),
+    /// Asks for a `ProbeReply` with this nonce.
+    #[n(2)]
+    Probe(#[n(0)] u64),
+    #[n(3)]
+    ProbeReply(#[n(0)] u64),
 }
 
-impl crate::VersionedMessage for EndorsementMessage {}
+impl crate::VersionedMessage for EndorsementMessage {
+    fn get_min_version(&self) -> ProtocolVersion {
+        match self {
+            Self::FollowUp(_) | Self::GetAncestry(_) => ProtocolVersion::V1,
+            Self::Probe(_) | Self::ProbeReply(_) => ProtocolVersion::V3,
+        }
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct PeerState {
+    pub connection_time: Timestamp,
+    pub probe: Option<Probe>,
+    /// When the peer's next request may be served.
+    next_serve_time: Timestamp,
+}
 
 impl Endorsement {
     pub fn add_peer(&mut self, effects: &mut Effects, peer: PeerId) {
-        self.peers.insert(peer, effects.now);
+        let state = PeerState {
+            connection_time: effects.now,
+            probe: None,
+            next_serve_time: effects.now,
+        };
+        self.peers.insert(peer, state);
     }
 
     pub fn remove_peer(&mut self, peer: PeerId) {
         self.peers.remove(&peer);
+    }
+
+    /// Processes any message but a follow-up, which needs its anchor from the chain.
+    pub fn handle_message(
+        &mut self,
+        effects: &mut Effects,
+        peer: PeerId,
+        message: EndorsementMessage,
+    ) {
+        match message {
+            EndorsementMessage::FollowUp(_) => {}
+            EndorsementMessage::GetAncestry(id) => self.serve_ancestry(effects, peer, id),
+            EndorsementMessage::Probe(nonce) => effects.send(
+                peer,
+                Priority::Control,
+                EndorsementMessage::ProbeReply(nonce),
+            ),
+            EndorsementMessage::ProbeReply(nonce) => {
+                self.handle_probe_reply(effects.now, peer, nonce)
+            }
+        }
     }
 
     /// Accepts a follow-up of `anchor` from a peer, or from this node if `source` is `None`.
@@ -43,17 +90,40 @@ impl Endorsement {
         source: Option<PeerId>,
         follow_up: FollowUp,
     ) {
-        let announcement = follow_up.announcement();
-        if self.graph.entries.contains_key(&announcement.id()) {
-            return;
+        let (header, id) = (anchor.header.clone(), follow_up.announcement().id());
+        if !self.graph.entries.contains_key(&id) {
+            self.insert_follow_up(effects, anchor, source, follow_up);
         }
+        if let Some(peer) = source {
+            self.equivocations
+                .return_evidence(effects, peer, &header, id);
+        }
+    }
+
+    /// Answers a flooded header, which may be a duplicate or unverified, with what conflicts with it.
+    pub fn answer_header(&mut self, effects: &mut Effects, peer: PeerId, header: &Header) {
+        let id = AnnouncementId(header.hash().0);
+        self.equivocations
+            .return_evidence(effects, peer, header, id);
+    }
+
+    fn insert_follow_up(
+        &mut self,
+        effects: &mut Effects,
+        anchor: Anchor,
+        source: Option<PeerId>,
+        follow_up: FollowUp,
+    ) {
+        let announcement = follow_up.announcement();
         let entry = PendingEb::new(
             &self.config,
             announcement.clone(),
             anchor,
             Some(follow_up.clone()),
+            effects.now,
         );
-        let clock_tolerance = Duration::from_millis(self.config.lane.header_diffusion_ms);
+        // It may be timely at a node whose clock is L_hdr ahead.
+        let clock_tolerance = 2 * Duration::from_millis(self.config.lane.header_diffusion_ms);
         let is_floodable = self.is_floodable(effects, &entry);
         if entry.time > effects.now + clock_tolerance
             || !is_floodable && !self.is_requested_ancestor(&entry)
@@ -80,7 +150,10 @@ impl Endorsement {
             effects.now,
             &entry.anchor.header,
             announcement.index,
-            entry.id,
+            (
+                entry.id,
+                EndorsementMessage::FollowUp(follow_up.clone()).into(),
+            ),
         );
         self.insert_entry(effects, entry, source);
     }
@@ -95,15 +168,15 @@ impl Endorsement {
         }
     }
 
-    pub fn serve_ancestry(&mut self, effects: &mut Effects, peer: PeerId, id: AnnouncementId) {
-        let Some(next_serve_time) = self
+    fn serve_ancestry(&mut self, effects: &mut Effects, peer: PeerId, id: AnnouncementId) {
+        let Some(state) = self
             .peers
             .get_mut(&peer)
-            .filter(|time| **time <= effects.now)
+            .filter(|state| state.next_serve_time <= effects.now)
         else {
             return;
         };
-        *next_serve_time = effects.now + REQUEST_INTERVAL / 2;
+        state.next_serve_time = effects.now + REQUEST_INTERVAL / 2;
         // The requester has the announcements in headers, and asks again for what precedes one.
         let follow_ups = self
             .graph

@@ -8,7 +8,11 @@ use surge_consensus::{
 };
 use surge_ledger::Slot;
 
-use super::{traffic::LinkQueue, voting::VoteState};
+use super::{
+    traffic::LinkQueue,
+    voting::VoteState,
+    wait::{EquivocationWait, WaitRule},
+};
 use crate::{ChainView, JobId, WriteTicket};
 
 /// How long after the vote deadline a producer still expects a certificate.
@@ -53,6 +57,8 @@ pub(super) struct PendingEb {
     pub conflicting_block: Option<Header>,
     pub certificate: Option<Certificate>,
     pub vote: VoteState,
+    pub wait_rule: WaitRule,
+    pub wait: EquivocationWait,
     /// The data of the branch up to this EB. Empty until the EB is validated.
     pub link_queue: LinkQueue,
     /// Whether the EB exceeds a budget, even if the node had already abstained.
@@ -71,16 +77,19 @@ impl PendingEb {
         announcement: Announcement,
         anchor: Anchor,
         follow_up: Option<FollowUp>,
+        receipt_time: Timestamp,
     ) -> Self {
         let record = CommittedEb::new(config, &anchor.header, &announcement);
         let CommittedEb { id, slot, .. } = record;
+        let time = config.get_slot_start(slot);
+        let wait_rule = WaitRule::new(config, &anchor.context.parameters);
         Self {
             id,
             record,
             announcement,
             anchor,
             slot,
-            time: config.get_slot_start(slot),
+            time,
             follow_up,
             validation: Validation::Waiting,
             validation_job: JobId::default(),
@@ -88,6 +97,8 @@ impl PendingEb {
             conflicting_block: None,
             certificate: None,
             vote: VoteState::Undecided,
+            wait_rule,
+            wait: EquivocationWait::new(wait_rule, time, receipt_time),
             link_queue: LinkQueue::default(),
             exceeds_budget: false,
             was_votable: false,

@@ -10,10 +10,12 @@ mod gossip;
 mod graph;
 mod metrics;
 mod plan;
+mod probe;
 mod replacement;
 mod traffic;
 mod validation;
 mod voting;
+mod wait;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -34,6 +36,7 @@ pub(crate) use self::{
 };
 use self::{
     equivocation::EquivocationDetector,
+    gossip::PeerState,
     graph::{AnnouncementGraph, PendingEb, Validation},
     traffic::TrafficModel,
     voting::Abstention,
@@ -41,6 +44,7 @@ use self::{
 pub use self::{gossip::EndorsementMessage, validation::EndorsementJobResult};
 use crate::{
     BranchView, ChainView, Effects, Notification, PeerId,
+    chain::ChainMessage,
     diffusion::{Diffusion, EbDemand},
     limits::EndorsementLimits,
     votes::Route,
@@ -85,8 +89,10 @@ pub(crate) struct Endorsement {
     /// The ids of the last [`EndorsementEvent::BranchChanged`]; `None` after the chain has changed.
     reported_branch: Option<Vec<AnnouncementId>>,
     missing_ancestor: Option<AnnouncementId>,
-    /// When each peer's next request may be served.
-    peers: BTreeMap<PeerId, Timestamp>,
+    peers: BTreeMap<PeerId, PeerState>,
+    /// The peer whose reply last advanced an equivocation wait.
+    fastest_peer: Option<PeerId>,
+    next_probe_time: Timestamp,
     next_request_time: Timestamp,
     next_refresh_time: Timestamp,
     is_dirty: bool,
@@ -121,6 +127,8 @@ impl Endorsement {
             reported_branch: None,
             missing_ancestor: None,
             peers: BTreeMap::new(),
+            fastest_peer: None,
+            next_probe_time: Timestamp::default(),
             next_request_time: Timestamp::default(),
             next_refresh_time: Timestamp::default(),
             is_dirty: true,
@@ -164,8 +172,12 @@ impl Endorsement {
     pub fn handle_header(&mut self, effects: &mut Effects, anchor: Anchor, source: Option<PeerId>) {
         let id = AnnouncementId(anchor.header.hash().0);
         let has_capacity = self.equivocations.has_capacity(&anchor.header, 0);
+        let message = ChainMessage::Header(anchor.header.clone()).into();
         self.equivocations
-            .record_message(effects.now, &anchor.header, 0, id);
+            .record_message(effects.now, &anchor.header, 0, (id, message));
+        if let Some(peer) = source {
+            self.answer_header(effects, peer, &anchor.header);
+        }
         if has_capacity {
             self.insert_header_announcement(effects, anchor, source);
         }
@@ -182,7 +194,7 @@ impl Endorsement {
         {
             self.insert_entry(
                 effects,
-                PendingEb::new(&self.config, announcement, anchor, None),
+                PendingEb::new(&self.config, announcement, anchor, None, effects.now),
                 source,
             );
         }
@@ -231,6 +243,7 @@ impl Endorsement {
             self.is_dirty = true;
         }
         self.request_missing_ancestor(effects);
+        self.send_probe(effects);
         self.decide_votes(effects);
     }
 
@@ -273,7 +286,7 @@ impl Endorsement {
             entry.validation = Validation::Invalid;
             self.invalid_count += 1;
         }
-        let is_late = voting::is_late(
+        let arrival_result = voting::check_arrival(
             &self.config.lane,
             entry.time,
             self.signing_floor,
@@ -281,10 +294,9 @@ impl Endorsement {
         );
         let voting_ends = entry.get_quorum_deadline(&self.config);
         let committee = entry.anchor.context.committee.clone();
-        let equivocation_wait = Duration::from_millis(self.config.lane.get_equivocation_wait_ms());
         let route = Route {
             upstream: source,
-            ends: entry.time + equivocation_wait + self.limits.aggregation_timeout,
+            ends: entry.time + entry.wait_rule.get_max_age() + self.limits.aggregation_timeout,
         };
         // Nodes of version 1 do not pass votes upstream.
         let has_route = entry.anchor.context.parameters.protocol_version >= ProtocolVersion::V2;
@@ -303,8 +315,8 @@ impl Endorsement {
         });
         self.verify_replacement(effects, &mut entry);
         self.graph.entries.insert(id, entry);
-        if is_late {
-            self.record_decision(id, Some(Abstention::LateAnnouncement));
+        if let Err(reason) = arrival_result {
+            self.record_decision(id, Some(reason));
         }
         self.announced_count += 1;
         self.is_dirty = true;

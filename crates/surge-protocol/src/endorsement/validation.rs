@@ -212,8 +212,7 @@ impl Endorsement {
         entry: &PendingEb,
     ) -> Option<Vec<&PendingEb>> {
         // Evidence that a node has this early reaches every voter before it may vote.
-        let header_deadline =
-            entry.time + Duration::from_millis(self.config.lane.header_diffusion_ms);
+        let header_deadline = entry.time + entry.wait_rule.get_min_age() / 3;
         let detection_time = self.equivocations.get_detection_time(&entry.anchor.header);
         // Its producer may withhold the certificate until a block commits it.
         let may_be_certified = entry.was_votable && entry.validated().is_none();

@@ -44,6 +44,8 @@ impl VoteState {
 pub(super) enum Abstention {
     /// The announcement arrived more than L_hdr after its slot.
     LateAnnouncement,
+    /// It arrived more than L_hdr before its slot, so nodes with slower clocks may not relay it.
+    EarlyAnnouncement,
     Equivocation,
     InvalidEb,
     /// The EB is not on the live branch, or it or an ancestor can no longer be committed.
@@ -62,6 +64,8 @@ pub(super) enum Abstention {
     /// The EB has a zero withdrawal, and the node does not hold the anchor's state.
     MissingAnchorState,
     NotSynced,
+    /// No peer answered the probes of the equivocation wait.
+    UnansweredProbe,
     DeadlinePassed,
 }
 
@@ -85,6 +89,7 @@ struct Conditions {
     is_on_live_branch: bool,
     has_ancestor_over_budget: bool,
     is_validated_and_stored: bool,
+    has_wait_ended: bool,
 }
 
 impl Conditions {
@@ -99,6 +104,7 @@ impl Conditions {
                 Abstention::AncestorOverBudget,
             ),
             (self.is_validated_and_stored, Abstention::NotValidated),
+            (self.has_wait_ended, Abstention::UnansweredProbe),
         ];
         conditions
             .into_iter()
@@ -106,16 +112,22 @@ impl Conditions {
     }
 }
 
-/// Returns whether an announcement that arrives at `now` can never get this node's vote: it is more
-/// than L_hdr late, or the node may have voted in its slot before a restart.
-pub(super) fn is_late(
+/// Refuses the vote for an announcement that arrives at `now`, if that is more than L_hdr from its
+/// slot, or if the node may have voted in that slot before a restart.
+pub(super) fn check_arrival(
     timing: &LaneTiming,
     slot_start: Timestamp,
     signing_floor: Timestamp,
     now: Timestamp,
-) -> bool {
-    slot_start <= signing_floor
-        || now > slot_start + Duration::from_millis(timing.header_diffusion_ms)
+) -> Result<(), Abstention> {
+    let header_diffusion = Duration::from_millis(timing.header_diffusion_ms);
+    if slot_start <= signing_floor || now > slot_start + header_diffusion {
+        Err(Abstention::LateAnnouncement)
+    } else if now + header_diffusion < slot_start {
+        Err(Abstention::EarlyAnnouncement)
+    } else {
+        Ok(())
+    }
 }
 
 /// Checks what the validity of `data` does not imply: that nodes of every version can decode it, and
@@ -145,7 +157,7 @@ pub(super) fn check_content(
         })
 }
 
-/// Decides the vote on an announcement that was not late.
+/// Decides the vote on an announcement that passed [`check_arrival`].
 fn decide_vote(
     timing: &LaneTiming,
     slot_start: Timestamp,
@@ -153,11 +165,10 @@ fn decide_vote(
     conditions: Conditions,
 ) -> VoteState {
     let age = now.duration_since(slot_start);
-    let equivocation_wait = Duration::from_millis(timing.get_equivocation_wait_ms());
     let unmet_condition = conditions.find_unmet();
     if age > Duration::from_millis(timing.vote_deadline_ms) {
         VoteState::Abstained(unmet_condition.unwrap_or(Abstention::DeadlinePassed))
-    } else if age >= equivocation_wait && unmet_condition.is_none() {
+    } else if unmet_condition.is_none() {
         VoteState::Voted
     } else {
         VoteState::Undecided
@@ -222,6 +233,7 @@ impl Endorsement {
                 && entry
                     .data_ticket
                     .is_some_and(|ticket| ticket <= effects.written_ticket),
+            has_wait_ended: entry.wait.has_ended(effects.now),
         }
     }
 }

@@ -11,7 +11,7 @@ use crate::{
     ChainPoint, ClientKey, Effects, Event, HistorySource, JobResult, Message, Metric, NodeSettings,
     Notification, Output, PeerId, Problem, ProtocolLimits, RecoveredState, SUSPENSION_THRESHOLD,
     StateMachine, SubmissionId, SubmitError,
-    chain::{Chain, RequiredBlock},
+    chain::{Chain, ChainMessage, RequiredBlock},
     clock::Clock,
     diffusion::{Demand, Diffusion},
     endorsement::{Endorsement, EndorsementMessage},
@@ -220,12 +220,17 @@ impl Node {
             Message::Peers(message) => self.peers.handle_message(effects, peer, message),
             _ if !self.peers.is_active(peer) => {}
             Message::Clock(message) => self.clock.handle_message(effects, peer, message),
-            Message::Chain(message) => self.chain.handle_message(effects, peer, message),
+            Message::Chain(message) => {
+                if let ChainMessage::Header(header) = &message {
+                    self.endorsement.answer_header(effects, peer, header);
+                }
+                self.chain.handle_message(effects, peer, message)
+            }
             Message::Endorsement(EndorsementMessage::FollowUp(follow_up)) => {
                 self.route_follow_up(Some(peer), follow_up)
             }
-            Message::Endorsement(EndorsementMessage::GetAncestry(id)) => {
-                self.endorsement.serve_ancestry(effects, peer, id)
+            Message::Endorsement(message) => {
+                self.endorsement.handle_message(effects, peer, message)
             }
             Message::Diffusion(message) => self.diffusion.handle_message(effects, peer, message),
             Message::Votes(message) => self.votes.handle_message(effects, peer, message),

@@ -44,6 +44,9 @@ pub struct Harness {
     /// Changes or drops each message of the scripted peer's data server.
     pub edit_reply: fn(Message) -> Option<Message>,
     pub sent_segment_count: usize,
+    pub answers_probes: bool,
+    /// The endorsement messages that the node sent and the scripted peer did not answer.
+    pub endorsement_messages: Vec<(PeerId, EndorsementMessage)>,
     pub peer: PeerId,
     /// Serves the scripted peer's data.
     server: Diffusion,
@@ -114,6 +117,8 @@ impl Harness {
             disk: MemoryStore::default(),
             header_response: None,
             sent_segment_count: 0,
+            answers_probes: true,
+            endorsement_messages: Vec::new(),
             edit_reply: Some,
             peer: PeerId(0),
             votes: Vec::new(),
@@ -234,6 +239,17 @@ impl Harness {
                 inputs: Vec::new(),
             });
         }
+    }
+
+    /// Creates an EB whose bundles the node has already received, so that it validates it at once.
+    pub fn diffuse_endorser_block(&mut self, fund_indexes: std::ops::Range<usize>) -> Arc<EbData> {
+        let data = self.create_endorser_block(fund_indexes);
+        for bundle in &data.bundles {
+            self.server
+                .publish_bundle(&mut self.server_effects, bundle.clone());
+        }
+        self.run_for_ms(500);
+        data
     }
 
     pub fn serve_endorser_block(&mut self, data: &Arc<EbData>) {
@@ -462,6 +478,17 @@ impl Harness {
                     }),
                 ..
             } => self.voted_links.push(link),
+            Output::Send {
+                message: Message::Endorsement(message),
+                peer,
+                ..
+            } => match message {
+                EndorsementMessage::Probe(nonce) if self.answers_probes => {
+                    let message = EndorsementMessage::ProbeReply(nonce).into();
+                    return Some(Event::Message { peer, message });
+                }
+                _ => self.endorsement_messages.push((peer, message)),
+            },
             Output::WriteSigningRecord(record) => self.signing_record = record,
             Output::Notify(Notification::ReadinessChanged(readiness)) => self.readiness = readiness,
             Output::Notify(Notification::ChainChanged(view)) => self.view = view,

@@ -5,6 +5,7 @@ mod announcements;
 mod catch_up;
 mod confirmation;
 mod equivocation;
+mod equivocation_wait;
 mod harness;
 mod health;
 mod malformed;

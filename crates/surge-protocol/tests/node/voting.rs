@@ -8,7 +8,6 @@ use surge_protocol::{ChainPoint, Object, diffusion::DiffusionMessage};
 
 use crate::harness::{Harness, get_announcement_id};
 
-const CHAIN_RULES: [ChainRule; 2] = [ChainRule::Cip164, ChainRule::Pipelined];
 const PAST_DEADLINE_MS: u64 = 12_000;
 
 fn count_abstentions(harness: &Harness, reason: &str) -> u64 {
@@ -32,22 +31,6 @@ fn create_corrupt_block(harness: &Harness, corrupt: fn(&mut Vec<u8>)) -> Arc<EbD
         bundle,
         transactions: vec![payment],
     })])
-}
-
-#[test]
-fn valid_eb_earns_one_vote_after_the_equivocation_wait() {
-    for chain_rule in CHAIN_RULES {
-        let mut harness = Harness::new(chain_rule);
-        let block = harness.forge_announcement(&harness.create_endorser_block(0..20), None);
-        harness.send_block(&block);
-        harness.run_for_ms(PAST_DEADLINE_MS);
-        assert_eq!(harness.list_voted_ids(), [get_announcement_id(&block)]);
-        assert!(
-            harness.votes[0].1
-                >= harness.network.config.get_slot_start(block.header.slot)
-                    + Duration::from_secs(3)
-        );
-    }
 }
 
 #[test]
@@ -97,10 +80,22 @@ fn eb_with_an_invalid_transaction_earns_no_vote() {
 
 #[test]
 fn no_vote_follows_a_second_header_of_the_same_election() {
-    for (delay_ms, expected_vote_count) in [(0, 0), (1_000, 0), (2_700, 0), (5_000, 1)] {
-        let mut harness = Harness::new(ChainRule::Pipelined);
+    let cases = [
+        (2, 0, 0),
+        (2, 1_000, 0),
+        (2, 2_700, 0),
+        (2, 5_000, 1),
+        (3, 0, 0),
+        (3, 1_000, 0),
+        (3, 1_100, 1),
+    ];
+    for (version, delay_ms, expected_vote_count) in cases {
+        let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
+            genesis.parameters.protocol_version = surge_ledger::ProtocolVersion(version)
+        });
         let [first, second] = [0..10, 10..20]
-            .map(|funds| harness.forge_announcement(&harness.create_endorser_block(funds), None));
+            .map(|funds| harness.diffuse_endorser_block(funds))
+            .map(|data| harness.forge_announcement(&data, None));
         harness.send_block(&first);
         harness.run_for_ms(delay_ms);
         harness.send_block(&second);

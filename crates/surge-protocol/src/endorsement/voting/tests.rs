@@ -1,18 +1,23 @@
 //! Exhaustive model check of the EB voting rules, on the production rule functions.
 //!
 //! A Byzantine producer signs two announcements for one election. It delivers either of them, and
-//! either EB, to either honest pool at any time. A pool may restart with an empty disk at any time.
-//! Every property concerns at most two honest votes, so two pools suffice. Time advances in steps
-//! of L_hdr.
+//! either EB, to either honest pool at any time, also before the slot. A pool may restart with an
+//! empty disk at any time, and loses the messages in transit to it. The second pool's clock may be
+//! behind. Every property concerns at most two honest votes, so two pools suffice. Time advances in
+//! steps of the network's delay bound.
 
 use std::time::Duration;
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 use surge_consensus::{ChainRule, LaneTiming, Timestamp};
 
-use super::{Abstention, Conditions, VoteState, decide_vote, is_late};
+use super::{Abstention, Conditions, VoteState, check_arrival, decide_vote};
+use crate::endorsement::wait::{EquivocationWait, RoundTrip, WaitRule};
 
-const SLOT_START: Timestamp = Timestamp(1);
+const SLOT_START: Timestamp = Timestamp(10_000_000);
+const HEADER_DIFFUSION: Duration = Duration::from_secs(1);
+/// The default Δ is between half of L_hdr and L_hdr.
+const SHORT_DELTA: Duration = Duration::from_millis(500);
 
 /// Two quorums share an honest pool, so this implies at most one certificate per election.
 const SINGLE_VOTE: &str = "no pool votes for both announcements";
@@ -23,28 +28,52 @@ const PROGRESS: &str = "both pools vote for one announcement";
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Rule {
     TimelyAnnouncement,
-    EquivocationWait,
+    SigningFloor,
     NoEquivocation,
     ValidatedAndStored,
+    Probes,
+    /// A node that holds both announcements answers either with the other.
+    ReturnedEvidence,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Network {
+    /// An announcement that one pool receives is processed by the other within one step.
+    Connected,
+    /// The same between the pools, but each one's own output and input may be queued for any time.
+    Queued,
+    Partitioned,
+}
+
+/// The transit of an announcement to a pool.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Transit {
+    #[default]
+    NotSent,
+    ArrivesNextStep,
+    Arrived,
 }
 
 /// What a pool loses in a restart. Arrays are indexed by announcement.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Pool {
     signing_floor: Timestamp,
-    /// `None` until the announcement arrives.
+    /// `None` until the announcement is processed.
     decisions: [Option<VoteState>; 2],
+    /// `None` once the wait cannot matter, which the model treats as its end.
+    waits: [Option<EquivocationWait>; 2],
     is_stored: [bool; 2],
+    is_relay_queued: [bool; 2],
+    transits: [Transit; 2],
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct State {
-    now: Timestamp,
-    /// Whether an announcement that one pool receives reaches the other within L_hdr.
-    is_connected: bool,
+    /// Indexed by pool.
+    clocks: [Timestamp; 2],
     pools: [Pool; 2],
-    /// When each announcement first reached a pool.
-    first_receipts: [Option<Timestamp>; 2],
+    /// Whether the other nodes have each announcement. They flood it only once.
+    is_flooded: [bool; 2],
     /// Indexed by pool, then by announcement.
     has_voted: [[bool; 2]; 2],
     has_vote_without_data: bool,
@@ -52,54 +81,140 @@ struct State {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Action {
-    ReceiveAnnouncement { pool: usize, eb: usize },
-    ValidateEb { pool: usize, eb: usize },
-    Restart { pool: usize },
-    DecideVotesAndAdvanceTime,
+    ReceiveAnnouncement {
+        pool: usize,
+        eb: usize,
+    },
+    ValidateEb {
+        pool: usize,
+        eb: usize,
+    },
+    DecideVote {
+        pool: usize,
+        eb: usize,
+    },
+    /// A round trip that takes no time, which ends a wait sooner than any other.
+    Probe {
+        pool: usize,
+    },
+    /// The queued relays leave without a probe.
+    Relay {
+        pool: usize,
+    },
+    Restart {
+        pool: usize,
+    },
+    AdvanceTime,
 }
 
+#[derive(Clone, Debug)]
 struct VotingModel {
     timing: LaneTiming,
+    wait_rule: WaitRule,
+    time_step: Duration,
+    network: Network,
     removed_rule: Option<Rule>,
 }
 
+/// Every (pool, announcement) pair.
+const INDEX_PAIRS: [(usize, usize); 4] = [(0, 0), (0, 1), (1, 0), (1, 1)];
+
 impl VotingModel {
-    fn new(chain_rule: ChainRule, removed_rule: Option<Rule>) -> Self {
+    fn new(wait_rule: WaitRule, time_step: Duration, network: Network) -> Self {
+        // A later deadline adds only steps like the last one.
+        let vote_deadline = wait_rule.get_min_age() + HEADER_DIFFUSION + time_step;
         Self {
-            timing: LaneTiming::new(chain_rule),
-            removed_rule,
+            timing: LaneTiming {
+                vote_deadline_ms: vote_deadline.as_millis() as u64,
+                ..LaneTiming::new(ChainRule::Pipelined)
+            },
+            wait_rule,
+            time_step,
+            network,
+            removed_rule: None,
         }
+    }
+
+    fn from_receipt(delta: Duration, network: Network) -> Self {
+        Self::new(WaitRule::FromReceipt { delta }, delta, network)
+    }
+
+    fn from_slot(network: Network) -> Self {
+        Self::new(
+            WaitRule::FromSlot(3 * HEADER_DIFFUSION),
+            HEADER_DIFFUSION,
+            network,
+        )
     }
 
     fn is_removed(&self, rule: Rule) -> bool {
         self.removed_rule == Some(rule)
     }
 
-    fn get_time_step(&self) -> Duration {
-        Duration::from_millis(self.timing.header_diffusion_ms)
+    fn receive_announcement(&self, state: &mut State, pool_index: usize, eb: usize) {
+        let (pool, now) = (&mut state.pools[pool_index], state.clocks[pool_index]);
+        if pool.decisions[eb].is_some() {
+            return;
+        }
+        let arrival_time = match self.is_removed(Rule::TimelyAnnouncement) {
+            true => SLOT_START,
+            false => now,
+        };
+        let result = check_arrival(&self.timing, SLOT_START, pool.signing_floor, arrival_time);
+        pool.decisions[eb] =
+            Some(result.map_or_else(VoteState::Abstained, |()| VoteState::Undecided));
+        pool.waits[eb] = Some(EquivocationWait::new(self.wait_rule, SLOT_START, now));
+        pool.is_relay_queued[eb] = true;
+        // Missing data only prevents votes, so the largest model leaves it to the others.
+        pool.is_stored[eb] = self.network == Network::Queued;
     }
 
-    fn receive_announcement(&self, state: &mut State, pool_index: usize, eb: usize) {
-        state.first_receipts[eb].get_or_insert(state.now);
-        let pool = &mut state.pools[pool_index];
-        let receipt_time = if self.is_removed(Rule::TimelyAnnouncement) {
-            SLOT_START
-        } else {
-            state.now
+    fn relay_announcements(&self, state: &mut State, pool_index: usize) {
+        for eb in 0..2 {
+            if !std::mem::take(&mut state.pools[pool_index].is_relay_queued[eb])
+                || self.network == Network::Partitioned
+            {
+                continue;
+            }
+            let mut send = |receiver: usize, eb: usize| {
+                let transit = &mut state.pools[receiver].transits[eb];
+                *transit = Transit::ArrivesNextStep.max(*transit);
+            };
+            if !std::mem::replace(&mut state.is_flooded[eb], true) {
+                send(1 - pool_index, eb);
+            }
+            if state.is_flooded[1 - eb] && !self.is_removed(Rule::ReturnedEvidence) {
+                send(pool_index, 1 - eb);
+            }
+        }
+    }
+
+    fn drain_queues(&self, state: &mut State, pool_index: usize) {
+        for eb in 0..2 {
+            if state.pools[pool_index].transits[eb] == Transit::Arrived {
+                self.receive_announcement(state, pool_index, eb);
+            }
+        }
+        self.relay_announcements(state, pool_index);
+    }
+
+    fn run_probe(&self, state: &mut State, pool_index: usize) {
+        let now = state.clocks[pool_index];
+        let round_trip = RoundTrip {
+            connection_time: Timestamp::default(),
+            send_time: now + Duration::from_micros(1),
+            reply_time: now,
         };
-        let decision = if is_late(&self.timing, SLOT_START, pool.signing_floor, receipt_time) {
-            VoteState::Abstained(Abstention::LateAnnouncement)
-        } else {
-            VoteState::Undecided
-        };
-        pool.decisions[eb].get_or_insert(decision);
+        for wait in state.pools[pool_index].waits.iter_mut().flatten() {
+            wait.record_round_trip(round_trip);
+        }
+        if !self.is_removed(Rule::Probes) {
+            self.drain_queues(state, pool_index);
+        }
     }
 
     fn update_decision(&self, state: &mut State, pool_index: usize, eb: usize) {
-        let pool = &mut state.pools[pool_index];
-        if pool.decisions[eb] != Some(VoteState::Undecided) {
-            return;
-        }
+        let (pool, now) = (&mut state.pools[pool_index], state.clocks[pool_index]);
         let conditions = Conditions {
             may_sign: true,
             has_equivocated: pool.decisions[1 - eb].is_some()
@@ -109,13 +224,8 @@ impl VotingModel {
             has_ancestor_over_budget: false,
             is_validated_and_stored: pool.is_stored[eb]
                 || self.is_removed(Rule::ValidatedAndStored),
+            has_wait_ended: pool.waits[eb].is_none_or(|wait| wait.has_ended(now)),
         };
-        let skipped_step_count = if self.is_removed(Rule::EquivocationWait) {
-            3
-        } else {
-            0
-        };
-        let now = state.now + skipped_step_count * self.get_time_step();
         let decision = decide_vote(&self.timing, SLOT_START, now, conditions);
         pool.decisions[eb] = Some(decision);
         if decision == VoteState::Voted {
@@ -123,20 +233,34 @@ impl VotingModel {
             state.has_vote_without_data |= !pool.is_stored[eb];
         }
     }
+
+    fn finds_violation(self, property: &'static str) -> bool {
+        let builder = (self.checker()).finish_when(HasDiscoveries::AnyOf([property].into()));
+        builder.spawn_bfs().join().discovery(property).is_some()
+    }
 }
 
-/// Every (pool, announcement) pair.
-const INDEX_PAIRS: [(usize, usize); 4] = [(0, 0), (0, 1), (1, 0), (1, 1)];
+/// Erases what can no longer affect a vote, so that equivalent states are equal.
+fn normalize_pool(pool: &mut Pool) {
+    for eb in 0..2 {
+        let is_undecided = pool.decisions[eb] == Some(VoteState::Undecided);
+        pool.is_stored[eb] &= is_undecided;
+        pool.waits[eb].take_if(|_| !is_undecided || pool.decisions[1 - eb].is_some());
+        if pool.decisions[eb].is_some() {
+            pool.transits[eb] = Transit::NotSent;
+        }
+    }
+}
 
 impl Model for VotingModel {
     type State = State;
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        [true, false]
-            .map(|is_connected| State {
-                now: SLOT_START,
-                is_connected,
+        let start = SLOT_START - HEADER_DIFFUSION;
+        [Duration::ZERO, self.time_step]
+            .map(|skew| State {
+                clocks: [start, start - skew],
                 ..State::default()
             })
             .into()
@@ -146,13 +270,22 @@ impl Model for VotingModel {
         for (pool, eb) in INDEX_PAIRS {
             match state.pools[pool].decisions[eb] {
                 None => actions.push(Action::ReceiveAnnouncement { pool, eb }),
-                Some(VoteState::Undecided) => actions.push(Action::ValidateEb { pool, eb }),
+                Some(VoteState::Undecided) => actions.extend([
+                    Action::ValidateEb { pool, eb },
+                    Action::DecideVote { pool, eb },
+                ]),
                 Some(_) => {}
             }
         }
-        actions.extend([0, 1].map(|pool| Action::Restart { pool }));
-        if state.now <= SLOT_START + Duration::from_millis(self.timing.vote_deadline_ms) {
-            actions.push(Action::DecideVotesAndAdvanceTime);
+        for pool in 0..2 {
+            actions.extend([
+                Action::Probe { pool },
+                Action::Relay { pool },
+                Action::Restart { pool },
+            ]);
+        }
+        if state.clocks[1] <= SLOT_START + Duration::from_millis(self.timing.vote_deadline_ms) {
+            actions.push(Action::AdvanceTime);
         }
     }
 
@@ -163,27 +296,30 @@ impl Model for VotingModel {
                 self.receive_announcement(&mut state, pool, eb)
             }
             Action::ValidateEb { pool, eb } => state.pools[pool].is_stored[eb] = true,
+            Action::DecideVote { pool, eb } => self.update_decision(&mut state, pool, eb),
+            Action::Probe { pool } => self.run_probe(&mut state, pool),
+            Action::Relay { pool } => self.relay_announcements(&mut state, pool),
             Action::Restart { pool } => {
                 state.pools[pool] = Pool::default();
-                // The earliest, and so the most permissive, time of a restart in this model.
-                state.pools[pool].signing_floor = SLOT_START;
+                // All floors before the slot are equivalent, and so are all others.
+                if state.clocks[pool] >= SLOT_START && !self.is_removed(Rule::SigningFloor) {
+                    state.pools[pool].signing_floor = SLOT_START;
+                }
             }
-            Action::DecideVotesAndAdvanceTime => {
+            Action::AdvanceTime => {
+                state.clocks = state.clocks.map(|time| time + self.time_step);
                 for (pool, eb) in INDEX_PAIRS {
-                    if state.is_connected
-                        && state.first_receipts[eb].is_some_and(|time| time < state.now)
-                    {
-                        self.receive_announcement(&mut state, pool, eb);
+                    let transit = &mut state.pools[pool].transits[eb];
+                    if *transit == Transit::ArrivesNextStep {
+                        *transit = Transit::Arrived;
                     }
                 }
-                for (pool, eb) in INDEX_PAIRS {
-                    self.update_decision(&mut state, pool, eb);
-                }
-                state.now += self.get_time_step();
-                // Receipts of all past steps are equivalent.
-                state.first_receipts = state.first_receipts.map(|time| time.and(Some(SLOT_START)));
             }
         }
+        if self.network != Network::Queued {
+            (0..2).for_each(|pool| self.drain_queues(&mut state, pool));
+        }
+        state.pools.iter_mut().for_each(normalize_pool);
         Some(state)
     }
 
@@ -192,10 +328,10 @@ impl Model for VotingModel {
             Property::<Self>::always(SINGLE_VOTE, |_, state| {
                 !state.has_voted.contains(&[true, true])
             }),
-            Property::<Self>::always(NO_SPLIT, |_, state| {
+            Property::<Self>::always(NO_SPLIT, |model, state| {
                 let [first, second] = state.has_voted;
                 let is_split = (first[0] && second[1]) || (first[1] && second[0]);
-                !(state.is_connected && is_split)
+                model.network == Network::Partitioned || !is_split
             }),
             Property::<Self>::always(AVAILABILITY, |_, state| !state.has_vote_without_data),
             Property::<Self>::sometimes(PROGRESS, |_, state| state.has_voted == [[true, false]; 2]),
@@ -203,33 +339,62 @@ impl Model for VotingModel {
     }
 }
 
+fn assert_properties(model: VotingModel) {
+    let checker = model.clone().checker().spawn_bfs().join();
+    println!("{model:?}: {} states", checker.unique_state_count());
+    checker.assert_properties();
+}
+
 #[test]
-fn equivocation_never_earns_two_votes_from_one_pool() {
-    for chain_rule in [ChainRule::Cip164, ChainRule::Pipelined] {
-        let checker = VotingModel::new(chain_rule, None)
-            .checker()
-            .spawn_bfs()
-            .join();
-        println!("{chain_rule}: {} states", checker.unique_state_count());
-        checker.assert_properties();
+fn wait_from_the_slot_keeps_every_property() {
+    for network in [Network::Connected, Network::Partitioned] {
+        assert_properties(VotingModel::from_slot(network));
     }
 }
 
 #[test]
+fn wait_from_the_receipt_keeps_every_property_however_long_a_voter_queues_messages() {
+    for delta in [SHORT_DELTA, HEADER_DIFFUSION] {
+        for network in [Network::Connected, Network::Queued, Network::Partitioned] {
+            assert_properties(VotingModel::from_receipt(delta, network));
+        }
+    }
+}
+
+#[test]
+fn flat_wait_of_one_second_splits_the_vote() {
+    let rule = WaitRule::FromSlot(Duration::from_secs(1));
+    assert!(VotingModel::new(rule, SHORT_DELTA, Network::Connected).finds_violation(NO_SPLIT));
+}
+
+#[test]
+fn wait_from_the_slot_splits_the_vote_of_pools_that_queue_messages() {
+    assert!(VotingModel::from_slot(Network::Queued).finds_violation(NO_SPLIT));
+}
+
+#[test]
 fn removing_any_rule_violates_a_property() {
-    for (rule, property) in [
-        (Rule::TimelyAnnouncement, NO_SPLIT),
-        (Rule::EquivocationWait, NO_SPLIT),
-        (Rule::NoEquivocation, SINGLE_VOTE),
-        (Rule::ValidatedAndStored, AVAILABILITY),
+    let from_slot = VotingModel::from_slot(Network::Connected);
+    let connected = VotingModel::from_receipt(SHORT_DELTA, Network::Connected);
+    let queued = VotingModel::from_receipt(HEADER_DIFFUSION, Network::Queued);
+    for (model, rule, property) in [
+        (&from_slot, Rule::TimelyAnnouncement, NO_SPLIT),
+        (&queued, Rule::Probes, NO_SPLIT),
+        (&connected, Rule::ReturnedEvidence, NO_SPLIT),
+        (&connected, Rule::NoEquivocation, SINGLE_VOTE),
+        (
+            &VotingModel::from_receipt(Duration::from_millis(250), Network::Partitioned),
+            Rule::SigningFloor,
+            SINGLE_VOTE,
+        ),
+        (&connected, Rule::ValidatedAndStored, AVAILABILITY),
     ] {
-        let builder = VotingModel::new(ChainRule::Cip164, Some(rule)).checker();
-        let checker = builder
-            .finish_when(HasDiscoveries::AnyOf([property].into()))
-            .spawn_bfs()
-            .join();
+        let model = VotingModel {
+            removed_rule: Some(rule),
+            ..model.clone()
+        };
         assert!(
-            checker.discovery(property).is_some(),
+            model.finds_violation(property),
             "no violation without {rule:?}"
         );
     }
@@ -238,11 +403,13 @@ fn removing_any_rule_violates_a_property() {
 #[test]
 fn timely_announcement_is_late_if_the_clock_stepped_back_behind_the_signing_floor() {
     let timing = LaneTiming::new(ChainRule::Pipelined);
-    assert!(!is_late(&timing, SLOT_START, Timestamp(0), SLOT_START));
-    assert!(is_late(
-        &timing,
-        SLOT_START,
-        SLOT_START + Duration::from_secs(4),
-        SLOT_START
-    ));
+    assert_eq!(
+        check_arrival(&timing, SLOT_START, Timestamp(0), SLOT_START),
+        Ok(())
+    );
+    let signing_floor = SLOT_START + Duration::from_secs(4);
+    assert_eq!(
+        check_arrival(&timing, SLOT_START, signing_floor, SLOT_START),
+        Err(Abstention::LateAnnouncement)
+    );
 }

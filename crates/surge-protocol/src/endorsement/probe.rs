@@ -1,0 +1,77 @@
+//! Probes: round trips that show that this node's own queues do not shorten an equivocation wait.
+
+use std::time::Duration;
+
+use rand::{Rng, seq::IteratorRandom};
+use surge_consensus::Timestamp;
+
+use super::{Endorsement, EndorsementMessage, voting::VoteState, wait::RoundTrip};
+use crate::{Effects, PeerId, Priority, VersionedMessage};
+
+/// After this long without a reply, a further peer gets a probe.
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+/// An unanswered [`EndorsementMessage::Probe`].
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Probe {
+    /// Random, so that a peer cannot reply before it has received the probe.
+    nonce: u64,
+    send_time: Timestamp,
+}
+
+impl Endorsement {
+    /// Probes the peer that was the first to reply last time, or else a random one.
+    pub(super) fn send_probe(&mut self, effects: &mut Effects) {
+        let now = effects.now;
+        if now < self.next_probe_time {
+            return;
+        }
+        let waits: Vec<_> = (self.graph.entries.values())
+            .filter(|entry| entry.vote == VoteState::Undecided)
+            .map(|entry| entry.wait)
+            .collect();
+        let min_version = EndorsementMessage::Probe(0).get_min_version();
+        let candidates: Vec<_> = (self.peers.iter())
+            .filter(|&(&peer, state)| {
+                state.probe.is_none()
+                    && (waits.iter()).any(|wait| wait.needs_probe(state.connection_time, now))
+                    && effects.get_peer_version(peer) >= min_version
+            })
+            .map(|(&peer, _)| peer)
+            .collect();
+        let peer = (self.fastest_peer.filter(|peer| candidates.contains(peer)))
+            .or_else(|| candidates.into_iter().choose(&mut effects.rng));
+        if let Some(peer) = peer
+            && let Some(state) = self.peers.get_mut(&peer)
+        {
+            let nonce = effects.rng.random();
+            state.probe = Some(Probe {
+                nonce,
+                send_time: now,
+            });
+            self.next_probe_time = now + RETRY_INTERVAL;
+            effects.send(peer, Priority::Control, EndorsementMessage::Probe(nonce));
+        }
+    }
+
+    pub(super) fn handle_probe_reply(&mut self, now: Timestamp, peer: PeerId, nonce: u64) {
+        let Some(state) = self.peers.get_mut(&peer) else {
+            return;
+        };
+        let Some(Probe { send_time, .. }) = state.probe.take_if(|probe| probe.nonce == nonce)
+        else {
+            return;
+        };
+        let round_trip = RoundTrip {
+            connection_time: state.connection_time,
+            send_time,
+            reply_time: now,
+        };
+        for entry in self.graph.entries.values_mut() {
+            if entry.wait.needs_probe(state.connection_time, send_time) {
+                entry.wait.record_round_trip(round_trip);
+                self.fastest_peer = Some(peer);
+            }
+        }
+    }
+}

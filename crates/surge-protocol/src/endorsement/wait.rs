@@ -1,0 +1,122 @@
+//! The equivocation wait: the time in which a voter would receive a conflicting announcement.
+//!
+//! `docs/security.md` has the argument, and `voting/tests.rs` checks it.
+
+use std::time::Duration;
+
+use surge_consensus::{ChainConfig, Parameters, Timestamp};
+
+/// How long a voter waits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum WaitRule {
+    /// CIP-164's rule: this long from the announcement's slot.
+    FromSlot(Duration),
+    /// 2 × `delta` from the receipt of the announcement. Two probes must also show that `delta`
+    /// passed between its relay and the arrival of the last message that the node has processed.
+    FromReceipt { delta: Duration },
+}
+
+impl WaitRule {
+    /// Returns the rule for an announcement whose anchor has `parameters`.
+    pub fn new(config: &ChainConfig, parameters: &Parameters) -> Self {
+        let wait = Duration::from_millis(config.get_min_vote_age_ms(parameters));
+        match config.is_wait_from_receipt(parameters) {
+            true => Self::FromReceipt { delta: wait / 2 },
+            false => Self::FromSlot(wait),
+        }
+    }
+
+    /// Returns the age of an announcement before which no honest pool votes.
+    pub fn get_min_age(self) -> Duration {
+        match self {
+            Self::FromSlot(wait) => wait,
+            Self::FromReceipt { delta } => 2 * delta,
+        }
+    }
+
+    /// Returns the age at which the wait for an honest announcement has ended at every pool.
+    pub fn get_max_age(self) -> Duration {
+        match self {
+            Self::FromSlot(wait) => wait,
+            Self::FromReceipt { delta } => 3 * delta,
+        }
+    }
+}
+
+/// A probe that a peer has answered. Every control message that the node queued before `send_time`
+/// has left it, and it has processed those that had arrived by then.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct RoundTrip {
+    /// When the peer connected. Messages of an earlier connection may have been lost with it.
+    pub connection_time: Timestamp,
+    pub send_time: Timestamp,
+    pub reply_time: Timestamp,
+}
+
+/// The progress of the wait for one announcement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum EquivocationWait {
+    /// The announcement may still be queued in this node.
+    Relaying {
+        receipt_time: Timestamp,
+        delta: Duration,
+        end_time: Timestamp,
+    },
+    /// A conflicting announcement that was relayed earlier arrives by `arrival_deadline`.
+    Listening {
+        receipt_time: Timestamp,
+        arrival_deadline: Timestamp,
+        end_time: Timestamp,
+    },
+    /// The wait ends at this time.
+    Until(Timestamp),
+}
+
+impl EquivocationWait {
+    pub fn new(rule: WaitRule, slot_start: Timestamp, receipt_time: Timestamp) -> Self {
+        match rule {
+            WaitRule::FromSlot(wait) => Self::Until(slot_start + wait),
+            WaitRule::FromReceipt { delta } => Self::Relaying {
+                receipt_time,
+                delta,
+                end_time: receipt_time.max(slot_start) + rule.get_min_age(),
+            },
+        }
+    }
+
+    /// Returns whether a probe that is sent at `now`, to a peer that connected at `connection_time`,
+    /// would advance the wait.
+    pub fn needs_probe(self, connection_time: Timestamp, now: Timestamp) -> bool {
+        match self {
+            Self::Relaying { receipt_time, .. } => (connection_time..now).contains(&receipt_time),
+            Self::Listening {
+                receipt_time,
+                arrival_deadline,
+                ..
+            } => connection_time <= receipt_time && arrival_deadline < now,
+            Self::Until(_) => false,
+        }
+    }
+
+    pub fn record_round_trip(&mut self, round_trip: RoundTrip) {
+        if !self.needs_probe(round_trip.connection_time, round_trip.send_time) {
+            return;
+        }
+        *self = match *self {
+            Self::Relaying {
+                receipt_time,
+                delta,
+                end_time,
+            } => Self::Listening {
+                receipt_time,
+                arrival_deadline: round_trip.reply_time + delta,
+                end_time,
+            },
+            Self::Listening { end_time, .. } | Self::Until(end_time) => Self::Until(end_time),
+        };
+    }
+
+    pub fn has_ended(self, now: Timestamp) -> bool {
+        matches!(self, Self::Until(end_time) if end_time <= now)
+    }
+}
