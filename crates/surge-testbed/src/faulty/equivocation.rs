@@ -15,8 +15,8 @@ use super::{Behavior, Context, chunk_server::ChunkServer};
 
 /// The second version of the node's newest draft.
 #[derive(Clone)]
-struct Variant {
-    message: Message,
+pub struct Variant {
+    pub message: Message,
     objects: Vec<ObjectKey>,
     /// Time by which the variant follows the original.
     delay: Duration,
@@ -24,7 +24,7 @@ struct Variant {
 
 #[derive(Default)]
 pub struct Equivocation {
-    variant: Option<Variant>,
+    pub variant: Option<Variant>,
     scheduled_variants: BTreeMap<(Timestamp, PeerId), Variant>,
     server: ChunkServer,
 }
@@ -46,8 +46,7 @@ impl Behavior for Equivocation {
             && has_same_position(message, &variant.message)
             && context.peer_salts.range(..peer).count() % 2 == 1
         {
-            self.scheduled_variants
-                .insert((context.now + variant.delay, *peer), variant.clone());
+            self.schedule_variant(context.now + variant.delay, *peer, variant.clone());
             self.send_due_variants(context);
             return None;
         }
@@ -56,6 +55,10 @@ impl Behavior for Equivocation {
 }
 
 impl Equivocation {
+    pub fn schedule_variant(&mut self, time: Timestamp, peer: PeerId, variant: Variant) {
+        self.scheduled_variants.insert((time, peer), variant);
+    }
+
     fn send_due_variants(&mut self, context: &mut Context) {
         let now = context.now;
         for ((_, peer), variant) in self
@@ -172,7 +175,7 @@ impl Equivocation {
 }
 
 /// Whether two messages are announcements for one election and index.
-fn has_same_position(left: &Message, right: &Message) -> bool {
+pub fn has_same_position(left: &Message, right: &Message) -> bool {
     match (left, right) {
         (
             Message::Chain(ChainMessage::Header(left)),

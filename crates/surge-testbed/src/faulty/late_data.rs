@@ -2,20 +2,15 @@
 //!
 //! A producer adds up to as much unseen data to an EB as one link delivers by the vote deadline.
 //! Every colluder derives that data at once and serves it, so mostly their neighbours get it in
-//! time. The colluders add their votes in private, and reveal a certificate only in the block that
-//! commits it. EBs that miss the quorum still occupy the links of those who lack the certified ones.
+//! time. EBs that miss the quorum still occupy the links of those who lack the certified ones.
 
 use std::{ops::RangeInclusive, time::Duration};
 
-use indexmap::{IndexMap, IndexSet};
+use indexmap::IndexMap;
 use rand::Rng;
-use surge_consensus::{
-    AnnouncementId, Bundle, BundleHash, EbReference, NodeKeys, Timestamp, Vote, VoteSubject,
-};
+use surge_consensus::{Bundle, BundleHash, EbReference, NodeKeys, Timestamp};
 use surge_ledger::{PoolId, Slot, Work};
-use surge_protocol::{
-    Event, Message, Notification, Output, diffusion::DiffusionMessage, votes::VoteMessage,
-};
+use surge_protocol::{Event, Message, Notification, Output, diffusion::DiffusionMessage};
 
 use super::{
     Behavior, Context, get_draft,
@@ -34,19 +29,14 @@ pub struct LateData {
     bundles: IndexMap<BundleHash, Bundle>,
     /// Until then, the previous EB with unseen data occupies the links.
     next_attack_time: Timestamp,
-    /// The announcements of the colluders.
-    private_ebs: IndexSet<AnnouncementId>,
 }
 
 impl LateData {
     pub fn new(fault: &FaultRecord) -> Self {
-        let pools = super::derive_target_keys(fault)
-            .filter_map(|keys| Some((keys.pool.as_ref()?.pool_id, keys)));
         Self {
-            colluders: pools.collect(),
+            colluders: super::derive_colluders(fault),
             bundles: IndexMap::new(),
             next_attack_time: Timestamp::default(),
-            private_ebs: IndexSet::new(),
         }
     }
 
@@ -72,27 +62,6 @@ impl LateData {
         );
         self.bundles
             .drain(..self.bundles.len().saturating_sub(MAX_BUNDLE_COUNT));
-        Some(())
-    }
-
-    /// Gives the node the votes of all colluders, as if a peer had sent them.
-    fn deliver_votes(&self, context: &mut Context, id: AnnouncementId) -> Option<()> {
-        let (subject, &peer) = (
-            VoteSubject::EndorserBlock(id),
-            context.peer_salts.keys().next()?,
-        );
-        let committee = &context.view.as_ref()?.tip().praos.context().committee;
-        for keys in self.colluders.values().flat_map(|keys| &keys.pool) {
-            let signature = subject.sign(&context.config.genesis_hash, &keys.voting_keys[0]);
-            let vote = Vote {
-                seat: committee.find_seat(&keys.pool_id)?,
-                signature,
-            };
-            let message = VoteMessage::OwnVote { subject, vote }.into();
-            context
-                .injected_events
-                .push(Event::Message { peer, message });
-        }
         Some(())
     }
 }
@@ -133,42 +102,10 @@ impl Behavior for LateData {
                 }
             }
             Output::Notify(Notification::EbAnnounced {
-                id,
-                issuer,
-                slot,
-                eb,
+                issuer, slot, eb, ..
             }) if self.colluders.contains_key(&issuer) => {
                 self.derive_bundles(context, issuer, slot, eb);
-                self.private_ebs.insert(id);
             }
-            Output::Notify(Notification::EbValidated { id, .. })
-                if self.private_ebs.contains(&id) =>
-            {
-                self.deliver_votes(context, id);
-            }
-            Output::Notify(Notification::EbCertified { id, .. })
-                if self.private_ebs.contains(&id) =>
-            {
-                context.count_action("withheld_certificate")
-            }
-            Output::Send {
-                message:
-                    Message::Votes(
-                        VoteMessage::OwnVote {
-                            subject: VoteSubject::EndorserBlock(id),
-                            ..
-                        }
-                        | VoteMessage::Votes {
-                            subject: VoteSubject::EndorserBlock(id),
-                            ..
-                        }
-                        | VoteMessage::Certificate {
-                            subject: VoteSubject::EndorserBlock(id),
-                            ..
-                        },
-                    ),
-                ..
-            } if self.private_ebs.contains(&id) => return None,
             _ => {}
         }
         Some(output)

@@ -12,6 +12,8 @@ mod costly_blocks;
 mod equivocation;
 mod inbound_slots;
 mod late_data;
+mod late_equivocation;
+mod private_certificates;
 mod spam;
 mod stale_position;
 mod unseen;
@@ -20,13 +22,16 @@ mod withholding;
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
+use indexmap::IndexMap;
 use surge_consensus::{ChainConfig, NodeKeys, Timestamp};
+use surge_ledger::PoolId;
 use surge_protocol::{Event, JobResult, Metric, Node, Output, StateMachine, production::Draft};
 
 pub(crate) use self::unseen::list_genesis_outputs;
 use self::{
     context::Context,
     inbound_slots::{InboundSlots, SlotUse},
+    private_certificates::PrivateCertificates,
     unseen::Content,
     unseen_body::UnseenBodies,
 };
@@ -100,6 +105,12 @@ fn derive_target_keys(fault: &FaultRecord) -> impl Iterator<Item = NodeKeys> {
         .map(|&node| derive_pool(&fault.seed.to_le_bytes(), node, 1).keys)
 }
 
+fn derive_colluders(fault: &FaultRecord) -> IndexMap<PoolId, NodeKeys> {
+    derive_target_keys(fault)
+        .filter_map(|keys| Some((keys.pool.as_ref()?.pool_id, keys)))
+        .collect()
+}
+
 fn create_behavior(fault: &FaultRecord) -> Option<Box<dyn Behavior>> {
     Some(match fault.kind {
         FaultKind::Equivocate => Box::new(equivocation::Equivocation::default()),
@@ -124,7 +135,14 @@ fn create_behavior(fault: &FaultRecord) -> Option<Box<dyn Behavior>> {
         }),
         FaultKind::CostlyBlocks => Box::new(costly_blocks::CostlyBlocks::new()),
         FaultKind::CostlySpam => Box::new(spam::Spam::with_needless_signatures()),
-        FaultKind::LateData => Box::new(late_data::LateData::new(fault)),
+        FaultKind::LateData => Box::new(PrivateCertificates::new(
+            fault,
+            late_data::LateData::new(fault),
+        )),
+        FaultKind::LateEquivocation => Box::new(PrivateCertificates::new(
+            fault,
+            late_equivocation::LateEquivocation::default(),
+        )),
         FaultKind::StalePosition => Box::new(stale_position::StalePosition::default()),
         FaultKind::SilentPeers => Box::new(InboundSlots::new(SlotUse::Silent)),
         FaultKind::LyingPeers => Box::new(InboundSlots::new(SlotUse::Lying)),

@@ -50,6 +50,8 @@ pub struct NetworkPlan {
     /// The scenario's faults, in the same order, with their targets and scheduled times.
     pub faults: Vec<FaultRecord>,
     pub workload: Arc<Workload>,
+    /// The equivocation wait of epoch 0.
+    pub min_vote_age_ms: u64,
     genesis: Genesis,
 }
 
@@ -79,7 +81,7 @@ impl NetworkPlan {
             },
         );
         scenario.chain.apply_overrides(&mut genesis);
-        genesis.build_config().context("invalid [chain] table")?;
+        let config = genesis.build_config().context("invalid [chain] table")?;
         let load = complete_load(scenario, &genesis, &nodes, &faults)?;
         let workload = Workload::new(&load, scenario.seed, node_count)?;
         anyhow::ensure!(
@@ -92,6 +94,7 @@ impl NetworkPlan {
             nodes,
             faults,
             workload: Arc::new(workload),
+            min_vote_age_ms: config.get_min_vote_age_ms(&genesis.parameters),
             genesis,
         })
     }

@@ -69,7 +69,7 @@ pub(super) fn compute_stages(
         (
             "certificate",
             certified - announced,
-            3.0 * lane.header_diffusion_ms as f64 + crossing_ms,
+            plan.min_vote_age_ms as f64 + crossing_ms,
         ),
         (
             "commit",

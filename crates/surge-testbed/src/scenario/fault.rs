@@ -51,6 +51,9 @@ pub enum FaultKind {
     CorruptDisk,
     /// The targets send different announcements for one election to different peers.
     Equivocate,
+    /// The targets show a second announcement to a minority at the last moment, and withhold the
+    /// certificates of their endorser blocks.
+    LateEquivocation,
     /// The targets cast no vote.
     WithholdVotes,
     /// The targets forge private forks, and release checkpoint certificates when they revert most.

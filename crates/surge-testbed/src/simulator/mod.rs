@@ -235,6 +235,12 @@ impl<'a> Simulator<'a> {
             .filter_map(|block| self.api.blocks.remove(&block.point.hash))
             .collect();
         let (mut metrics, mut violations) = (MetricTotals::default(), Vec::new());
+        // Any other fault may separate honest pools, and then their votes can split.
+        let mut faults = self.world.plan.scenario.faults.iter();
+        if faults.all(|fault| fault.kind == crate::scenario::FaultKind::LateEquivocation) {
+            let audits = self.hosts.iter().flat_map(|host| &host.audit);
+            violations.extend(audit::find_split_votes(audits));
+        }
         for host in &mut self.hosts {
             host.accumulate_metrics(true);
             metrics.merge(&host.metrics);

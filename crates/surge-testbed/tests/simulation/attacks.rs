@@ -56,6 +56,16 @@ fn surge_lands_while_colluders_commit_late_data() {
     run.assert_all_landed();
 }
 
+/// `Run::new` fails on a split vote.
+#[test]
+fn late_equivocation_with_withheld_certificates_splits_no_vote() {
+    let fault = describe_fault("late_equivocation", 12..15, 0..180);
+    let run = Run::new(&(describe_surge(15, 180) + &fault));
+    run.assert_counted("equivocations_total", None);
+    run.assert_counted("faulty_actions_total", Some("withheld_certificate"));
+    run.assert_all_landed();
+}
+
 #[test]
 fn eb_with_a_stale_position_gets_no_votes_and_stalls_nothing() {
     let run = Run::new(&(describe_surge(5, 120) + &describe_fault("stale_position", 4..5, 0..120)));

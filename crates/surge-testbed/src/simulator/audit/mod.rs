@@ -34,9 +34,33 @@ pub struct SigningAudit {
     /// The digests of all signed messages that have been durable.
     durable_digests: HashSet<Hash32>,
     vote_duties: HashMap<AnnouncementId, Duty>,
+    voted_ids: Vec<AnnouncementId>,
     /// The source round of the last checkpoint vote on the current disk.
     source_round: Round,
     readiness: readiness::ReadinessAudit,
+}
+
+/// Returns one violation for each position at which pools voted for different announcements.
+pub fn find_split_votes<'a>(audits: impl Iterator<Item = &'a SigningAudit>) -> Vec<Violation> {
+    let mut counts: BTreeMap<Duty, BTreeMap<AnnouncementId, usize>> = BTreeMap::new();
+    for audit in audits {
+        for id in &audit.voted_ids {
+            *counts
+                .entry(audit.vote_duties[id])
+                .or_default()
+                .entry(*id)
+                .or_default() += 1;
+        }
+    }
+    let splits = counts.into_iter().filter(|(_, counts)| counts.len() > 1);
+    let violations = splits.map(|(duty, counts)| Violation {
+        promise: "no_split_vote",
+        evidence: format!(
+            "honest pools split their votes {:?} for {duty:?}",
+            counts.values()
+        ),
+    });
+    violations.collect()
 }
 
 impl SigningAudit {
@@ -48,6 +72,7 @@ impl SigningAudit {
             digests_by_duty: BTreeMap::new(),
             durable_digests: HashSet::new(),
             vote_duties: HashMap::new(),
+            voted_ids: Vec::new(),
             source_round: 0,
             readiness: Default::default(),
         }
@@ -67,6 +92,9 @@ impl SigningAudit {
         } = notification
         {
             self.vote_duties.insert(id, Duty::EbVote { issuer, slot });
+        }
+        if let &Notification::EbVoted { id } = notification {
+            self.voted_ids.push(id);
         }
     }
 
