@@ -30,12 +30,14 @@ impl Behavior for ConflictingBlocks {
                 .as_ref()
                 .map(|view| view.tip())
                 .filter(|tip| tip.hash == header.parent_hash)
-            && let Some(transaction) = self.find_conflict(context, header.slot, body.commits())
+            // The newest certified EB stays pending, so that the block conflicts with it.
+            && let commits = &body.commits()[..body.commits().len().saturating_sub(1)]
+            && let Some(transaction) = self.find_conflict(context, header.slot, commits)
         {
-            let last_commit = body.commits().last().map(|commit| commit.announcement.id());
+            let last_commit = commits.last().map(|commit| commit.announcement.id());
             header.eb_tip = last_commit.or(tip.last_committed_eb.map(|eb| eb.id));
             (header.proposal, *data) = (None, None);
-            *body = BlockBody::new(body.commits().to_vec(), vec![transaction]);
+            *body = BlockBody::new(commits.to_vec(), vec![transaction]);
             context.count_action("conflicting_block");
         }
         Some(event)
