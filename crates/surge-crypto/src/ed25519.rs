@@ -1,15 +1,18 @@
 //! Ed25519 signatures under the ZIP-215 validity rules, with which batch verification and single
 //! verification accept exactly the same signatures.
 
+mod batch;
+
 use std::sync::LazyLock;
 
 use curve25519_dalek::Scalar;
 use curve25519_dalek::constants::EIGHT_TORSION;
 use curve25519_dalek::edwards::{CompressedEdwardsY, EdwardsPoint};
-use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes, batch};
+use ed25519_zebra::{SigningKey, VerificationKey};
 use sha2::{Digest, Sha512};
 use zeroize::Zeroizing;
 
+pub use self::batch::verify_batch;
 use crate::macros::{define_byte_array, impl_secret_formats};
 use crate::{CryptoError, Hash28};
 
@@ -79,11 +82,7 @@ impl PublicKey {
     pub fn verify_strict(&self, message: &[u8], signature: &Signature) -> Result<(), CryptoError> {
         self.check_points(signature)?;
         let (commitment, response) = signature.split_halves();
-        let hasher = Sha512::new()
-            .chain_update(commitment)
-            .chain_update(self.0)
-            .chain_update(message);
-        let challenge = Scalar::from_bytes_mod_order_wide(&hasher.finalize().into());
+        let challenge = self.compute_challenge(message, signature);
         let key = CompressedEdwardsY(self.0).decompress();
         key.zip(Scalar::from_canonical_bytes(*response).into_option())
             .map(|(key, response)| {
@@ -92,6 +91,14 @@ impl PublicKey {
             .filter(|point| point.compress().0 == *commitment)
             .map(drop)
             .ok_or(CryptoError::InvalidSignature)
+    }
+
+    fn compute_challenge(&self, message: &[u8], signature: &Signature) -> Scalar {
+        let hasher = Sha512::new()
+            .chain_update(signature.split_halves().0)
+            .chain_update(self.0)
+            .chain_update(message);
+        Scalar::from_bytes_mod_order_wide(&hasher.finalize().into())
     }
 
     /// The key hash that addresses and pool ids contain.
@@ -122,22 +129,4 @@ fn is_weak_point(encoding: &[u8; 32]) -> bool {
 /// Returns whether the y coordinate in `encoding` is at least 2^255 - 19.
 pub(crate) fn is_unreduced_point(encoding: &[u8; 32]) -> bool {
     encoding[0] >= 0xed && encoding[1..31] == [0xff; 30] && encoding[31] & 0x7f == 0x7f
-}
-
-/// Checks that every (key, message, signature) is valid, at about half the cost of checking each.
-/// An error does not identify the invalid items.
-pub fn verify_batch<'a>(
-    items: impl IntoIterator<Item = (&'a PublicKey, &'a [u8], &'a Signature)>,
-) -> Result<(), CryptoError> {
-    let mut verifier = batch::Verifier::new();
-    for (key, message, signature) in items {
-        verifier.queue((
-            VerificationKeyBytes::from(key.0),
-            ed25519_zebra::Signature::from(signature.0),
-            message,
-        ));
-    }
-    verifier
-        .verify(rand::rng())
-        .map_err(|_| CryptoError::InvalidSignature)
 }
