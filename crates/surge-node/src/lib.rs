@@ -10,6 +10,7 @@ mod driver;
 mod error;
 mod files;
 mod network;
+mod reactor;
 mod signing_record;
 
 pub use clock::get_time;

@@ -35,7 +35,7 @@ use surge_protocol::{Event, Node, ProtocolLimits, StateMachine, WorkerPool, vote
 use surge_storage::{Database, StorageError};
 use tokio::{
     net::TcpListener,
-    runtime::{self, Runtime},
+    runtime::Runtime,
     signal::unix::{SignalKind, signal},
     sync::watch,
 };
@@ -56,9 +56,6 @@ use crate::{
 
 /// Time for which a stopping node waits for the queries in progress.
 const API_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// Threads that serve HTTP connections. Queries and verification run on further threads.
-const MAX_API_THREAD_COUNT: usize = 2;
 
 /// Turns a new [`Node`] into the state machine that the driver runs.
 pub type NodeWrapper =
@@ -86,18 +83,7 @@ impl Default for DriverHooks {
 pub fn run_node(config_file: &Path, hooks: DriverHooks) -> Result<(), NodeError> {
     loop {
         let config = NodeConfig::load(config_file)?;
-        let runtime = runtime::Builder::new_multi_thread()
-            .worker_threads(
-                thread::available_parallelism()
-                    .map_or(1, usize::from)
-                    .min(MAX_API_THREAD_COUNT),
-            )
-            .on_thread_start(|| {
-                surge_storage::lower_thread_priority(WorkerPool::Ledger.get_nice_value())
-            })
-            .thread_name("api")
-            .enable_all()
-            .build()?;
+        let runtime = crate::reactor::build_runtime()?;
         let result = Instance::start(config_file, &config, &hooks, &runtime)
             .and_then(|instance| instance.run(&config));
         runtime.shutdown_timeout(API_SHUTDOWN_TIMEOUT);

@@ -19,7 +19,9 @@ use crate::{LinkEmulation, metrics::Metrics};
 
 /// The thread wakes at most this often. A wakeup costs more CPU than a packet, and messages that
 /// are queued in the meantime share a packet.
-const MIN_WAKE_INTERVAL: Duration = Duration::from_millis(5);
+const MIN_WAKE_INTERVAL: Duration = Duration::from_millis(10);
+/// On a fast link the interval shrinks, so that about this many datagrams wait in the kernel's buffer.
+const DATAGRAMS_PER_WAKEUP: u64 = 32;
 /// Replaces that interval for [`BLOCK_RELAY_DURATION`] after the node has sent part of a block body,
 /// because a body waits for several wakeups at each of its hops.
 const BLOCK_RELAY_WAKE_INTERVAL: Duration = Duration::from_millis(1);
@@ -134,7 +136,9 @@ impl SocketLoop<'_> {
             if !self.handle_commands(now, commands) {
                 return self.shut_down();
             }
+            let previous_count = self.received.datagrams.get();
             let is_drained = self.receive_datagrams(now);
+            let received_count = self.received.datagrams.get() - previous_count;
             self.transport.advance(now);
             let events: Vec<_> = iter::from_fn(|| self.transport.poll_event()).collect();
             if !events.is_empty() {
@@ -160,7 +164,7 @@ impl SocketLoop<'_> {
             let wake_interval = if now < self.block_relay_deadline {
                 BLOCK_RELAY_WAKE_INTERVAL
             } else {
-                MIN_WAKE_INTERVAL
+                MIN_WAKE_INTERVAL / (1 + received_count / DATAGRAMS_PER_WAKEUP) as u32
             };
             thread::sleep(wake_interval.saturating_sub(now.elapsed()));
             if is_drained

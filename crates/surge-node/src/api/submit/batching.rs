@@ -49,6 +49,9 @@ impl Batcher {
             sleep_until(self.last_batch_time + TICK_INTERVAL).await;
             self.is_batching = !queue.is_empty();
         }
+        if self.is_batching {
+            crate::reactor::coalesce_wakeups(2 * TICK_INTERVAL);
+        }
         self.last_batch_time = Instant::now();
         let others = iter::from_fn(|| queue.try_recv().ok());
         Some(

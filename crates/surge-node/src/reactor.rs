@@ -1,0 +1,36 @@
+//! The one thread that serves HTTP connections. Queries and verification run on further threads.
+
+use std::{
+    cell::Cell,
+    io, thread,
+    time::{Duration, Instant},
+};
+
+use surge_protocol::WorkerPool;
+use tokio::runtime::{Builder, Runtime};
+
+/// A wakeup costs more CPU than a request, so a busy reactor sleeps this long whenever it is idle.
+const COALESCING_DELAY: Duration = Duration::from_millis(4);
+
+thread_local! {
+    static COALESCING_DEADLINE: Cell<Option<Instant>> = const { Cell::new(None) };
+}
+
+pub fn build_runtime() -> io::Result<Runtime> {
+    Builder::new_multi_thread()
+        .worker_threads(1)
+        .on_thread_start(|| surge_storage::lower_thread_priority(WorkerPool::Bulk.get_nice_value()))
+        .on_thread_park(|| {
+            if COALESCING_DEADLINE.get() > Some(Instant::now()) {
+                thread::sleep(COALESCING_DELAY);
+            }
+        })
+        .thread_name("api")
+        .enable_all()
+        .build()
+}
+
+/// Makes the calling task's reactor handle several requests per wakeup for `duration`.
+pub fn coalesce_wakeups(duration: Duration) {
+    COALESCING_DEADLINE.set(Some(Instant::now() + duration));
+}
