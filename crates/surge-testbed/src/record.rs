@@ -68,6 +68,18 @@ pub struct RunRecord {
 }
 
 impl RunRecord {
+    /// Iterates over the rows that are not superseded.
+    pub fn iter_counted_rows(&self) -> impl Iterator<Item = &RowRecord> + Clone {
+        self.rows.iter().filter(|row| !row.is_superseded)
+    }
+
+    /// Whether no Byzantine fault targets an entry node of `row`.
+    pub fn has_honest_entry_nodes(&self, row: &RowRecord) -> bool {
+        row.submissions.iter().all(|submission| {
+            submission.is_resend || is_honest(&self.faults, submission.entry_node.into())
+        })
+    }
+
     /// Whether a stall of the clients' process overlaps `period`.
     pub fn has_driver_stall(&self, period: Range<RunTime>) -> bool {
         self.driver_stalls
@@ -94,6 +106,9 @@ pub struct RowRecord {
     pub effects: RowEffects,
     /// Whether the client waited for the admission of a parent before it built the row.
     pub was_deferred: bool,
+    /// Whether it is a settlement or a late cancellation whose orders other rows have spent. Like
+    /// the losing transaction of a double spend, it is in no count or latency.
+    pub is_superseded: bool,
     /// When the last query was sent that a node answered with `pending`, or zero.
     pub last_pending_ms: RunTime,
     /// For each revision, one per entry node: copies of one transaction, or conflicting

@@ -6,6 +6,7 @@ use anyhow::Result;
 use surge_testbed::{
     bench::run_remote_bench,
     hosts::{self, Deployment, FaultTimes, LoadOptions},
+    network::NetworkPlan,
     report::write_report,
 };
 
@@ -32,11 +33,17 @@ pub enum HostsCommand {
     },
     /// Runs the nodes that `genesis` wrote, until SIGINT or SIGTERM.
     Start(HostDirectory),
+    /// Lists each fault's index, kind, seconds after --start-time and nodes, for injection from outside.
+    Faults(DeploymentOptions),
     /// Sends the whole load from this machine, checks the promises and writes the report.
     /// It replaces `load` and `merge`.
     Bench {
         #[command(flatten)]
         run: RunOptions,
+        /// Lists when faults were injected from outside, as lines of INDEX=START..END in Unix seconds.
+        /// It may be empty at first, and is read again when the load has drained.
+        #[arg(long, value_name = "FILE")]
+        fault_times_file: Option<PathBuf>,
         #[command(flatten)]
         output: Output,
     },
@@ -111,6 +118,17 @@ pub struct RunOptions {
     start_time: u64,
 }
 
+fn print_faults(plan: &NetworkPlan) {
+    for (index, fault) in plan.faults.iter().enumerate() {
+        let [start_s, end_s] =
+            [fault.start_ms, fault.end_ms].map(|time_ms| f64::from(time_ms) / 1_000.0);
+        println!(
+            "{index} {} {start_s}..{end_s} {:?}",
+            fault.kind, fault.nodes
+        );
+    }
+}
+
 impl HostsCommand {
     pub fn run(self) -> Result<ExitCode> {
         match self {
@@ -127,12 +145,18 @@ impl HostsCommand {
                 );
             }
             Self::Start(host) => block_on(hosts::run_nodes(&host.dir))?,
-            Self::Bench { run, output } => {
+            Self::Faults(deployment) => print_faults(&deployment.load()?.plan),
+            Self::Bench {
+                run,
+                fault_times_file,
+                output,
+            } => {
                 let deployment = run.deployment.load()?;
                 let report = block_on(run_remote_bench(
                     &deployment.plan,
                     run.start_time,
                     &deployment.resolve_endpoints()?,
+                    fault_times_file.as_deref(),
                     &output.directory,
                     create_progress_printer(),
                 ))?;

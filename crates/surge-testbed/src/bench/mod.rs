@@ -8,12 +8,13 @@ use std::{fs, path::Path};
 use anyhow::{Context, Result, ensure};
 
 use crate::{
-    checker::{ReplaySummary, check_history, check_live_chain},
+    checker::{Promise, ReplaySummary, check_history, check_live_chain},
     client::{Client, Progress, is_honest},
     driver::{HttpDriver, LoadSource, NodeApi, RunClock, get_unix_time_s},
+    hosts::apply_fault_times,
     network::{LOAD_START_MS, NetworkPlan},
     process::{self, Endpoint, FaultInjector, NetworkLayout, NodeFiles, NodeProcess},
-    record::{Mode, RunRecord, Violation},
+    record::{FaultRecord, Mode, RunRecord, Violation},
     report::{Report, write_report},
 };
 pub use sizing::create_builtin_scenario;
@@ -56,7 +57,7 @@ pub async fn run_bench(
 
     let injector = FaultInjector::new(&plan.faults, &endpoints, &mut nodes);
     let result = tokio::select! {
-        result = run_and_check(plan, clock, &endpoints, injector, on_progress) => result,
+        result = run_and_check(plan, clock, &endpoints, injector, None, on_progress) => result,
         () = shutdown => Err(process::Interrupted.into()),
     };
     process::stop_nodes(&mut nodes).await?;
@@ -72,10 +73,12 @@ pub async fn run_bench(
 }
 
 /// Like [`run_bench`], but `surge hosts start` runs the nodes at `endpoints` and injects their faults.
+/// Once the load has drained, it reads from `fault_times_file` when faults from outside took place.
 pub async fn run_remote_bench(
     plan: &NetworkPlan,
     start_time_s: u64,
     endpoints: &[Endpoint],
+    fault_times_file: Option<&Path>,
     output_directory: &Path,
     on_progress: impl FnMut(Progress),
 ) -> Result<Report> {
@@ -86,8 +89,19 @@ pub async fn run_remote_bench(
         clock.now()
     );
     let _lock = process::lock_directory(output_directory)?;
+    if let Some(path) = fault_times_file {
+        read_fault_times(plan, clock, path)?;
+    }
     let injector = FaultInjector::new(&plan.faults, endpoints, &mut []);
-    let (record, violations) = run_and_check(plan, clock, endpoints, injector, on_progress).await?;
+    let (record, violations) = run_and_check(
+        plan,
+        clock,
+        endpoints,
+        injector,
+        fault_times_file,
+        on_progress,
+    )
+    .await?;
     write_report(plan, &record, violations, output_directory)
 }
 
@@ -96,6 +110,7 @@ async fn run_and_check(
     clock: RunClock,
     endpoints: &[Endpoint],
     mut injector: FaultInjector<'_>,
+    fault_times_file: Option<&Path>,
     on_progress: impl FnMut(Progress),
 ) -> Result<(RunRecord, Vec<Violation>)> {
     let mut apis = NodeApi::connect_all(endpoints.iter().map(Endpoint::api_url))?;
@@ -112,12 +127,33 @@ async fn run_and_check(
     };
     let driver = HttpDriver::start(Client::new(plan), clock, load, apis.clone(), 0..apis.len())?;
     let (mut record, mut violations) = run_load(driver, &mut injector, on_progress).await?;
+    match fault_times_file.map(|path| read_fault_times(plan, clock, path)) {
+        Some(Ok(faults)) => record.faults = faults,
+        // The record of a long run is worth more than these times.
+        Some(Err(error)) => violations.push(Violation {
+            promise: Promise::CompleteRecord.into(),
+            evidence: format!("{error:#}"),
+        }),
+        None => {}
+    }
     let replay = replay_chain(plan, &record, apis).await?;
     record.replayed_blocks = replay.blocks;
     violations.extend(check_history(plan, &record));
     violations.extend(stalled_clients::check_answer_times(&record));
     violations.extend(replay.violations);
     Ok((record, violations))
+}
+
+/// Returns the faults of `plan` with the times in the file at `path`.
+fn read_fault_times(plan: &NetworkPlan, clock: RunClock, path: &Path) -> Result<Vec<FaultRecord>> {
+    let read_faults = || {
+        let times: Vec<_> = fs::read_to_string(path)?
+            .split_whitespace()
+            .map(str::parse)
+            .collect::<Result<_>>()?;
+        apply_fault_times(plan.faults.clone(), &times, clock)
+    };
+    read_faults().with_context(|| format!("cannot read the fault times in {}", path.display()))
 }
 
 /// Runs until the load has drained, or until a node crashes.

@@ -22,11 +22,12 @@ pub fn create_builtin_scenario(override_settings: impl FnOnce(&mut Scenario)) ->
         .map_or(u64::MAX, |limits| limits.total_memory);
     let max_node_count = system.available_memory().min(memory_limit) / NODE_MEMORY_BYTES;
     let node_count = count_cores().min(max_node_count as usize).clamp(4, 20);
-    let tx_per_s = (count_cores() * 500).min(2_000);
+    let scale = count_cores().min(4) as f64 / 4.0;
     let text = format!(
         include_str!("builtin.toml.in"),
         node_count = node_count,
-        tx_per_s = tx_per_s
+        tx_per_s = 1_820.0 * scale,
+        urgent_tx_per_s = 30.0 * scale
     );
     Scenario::parse(&text, override_settings)
 }

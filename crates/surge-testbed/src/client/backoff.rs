@@ -52,6 +52,7 @@ impl Client {
         if self.uses_backoff()
             && record.get_revision() < MAX_REVISION
             && !record.kind.is_setup()
+            && !(self.is_racing(record) && record.kind.spends_pool_output())
             && (has_answer(Answer::Overloaded) || record.iter_attempts().next().is_none())
             && !has_answer(Answer::NoResponse)
         {

@@ -5,7 +5,7 @@ use surge_ledger::TransactionId;
 
 use super::{Client, NodeView, SubmissionKey};
 use crate::{
-    record::{ChainBlock, Landing, Position, RowRecord},
+    record::{BlockPoint, ChainBlock, Landing, Position, RowRecord, RunTime},
     workload::{RowFeedback, RowState},
 };
 
@@ -104,6 +104,19 @@ impl Client {
             )
         })?;
         Some((index, &node.view))
+    }
+
+    /// Returns an available node that no fault targets and that has the block at `point`. The choice varies with `now`.
+    pub fn select_block_source(&self, point: &BlockPoint, now: RunTime) -> Option<usize> {
+        super::iter_failover_order(now as usize, self.nodes.len()).find(|&index| {
+            let node = &self.nodes[index];
+            node.is_available(now)
+                && node.view.get_depth(point).is_some()
+                && self
+                    .faults
+                    .iter()
+                    .all(|fault| !fault.nodes.contains(&index))
+        })
     }
 
     pub(super) fn follow_winning_chain(&mut self) {

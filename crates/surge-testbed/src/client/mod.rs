@@ -6,6 +6,7 @@
 //! - `backoff`: how long a retry waits, and when a refused row is replaced with a higher fee.
 //! - `pending`: how a row is followed until it settles, and when it is resent.
 //! - `pipeline`: when the rows that a batcher builds ahead are sent.
+//! - `exchange`: which feed each batcher follows, and which rows lost a race for an order.
 //! - `prepared`: what differs when several hosts hold a load that was signed in advance.
 //! - `chain`: which chain wins, and where each transaction lands on it.
 //! - `status`: which statuses are queried, and when the run has drained.
@@ -14,6 +15,7 @@
 
 mod backoff;
 mod chain;
+mod exchange;
 mod health;
 mod node;
 mod outcome;
@@ -52,6 +54,7 @@ use crate::{
 };
 pub use chain::BlockContents;
 use chain::ObservedBlock;
+pub use exchange::OrderHistory;
 pub use health::Health;
 pub use node::NodeView;
 use node::ObservedNode;
@@ -89,6 +92,10 @@ pub struct Client {
     pub active_entry_nodes: Option<BTreeSet<usize>>,
     rows: Vec<RowRecord>,
     rows_by_transaction: HashMap<TransactionId, u32>,
+    /// With an exchange, the index in `rows` by [`RowRecord::row_index`].
+    record_indexes: Vec<u32>,
+    /// By market, the node whose pending feed the batcher follows.
+    feed_nodes: BTreeMap<u16, usize>,
     nodes: Vec<ObservedNode>,
     faults: Vec<FaultRecord>,
     slot_length_ms: u64,
@@ -134,6 +141,8 @@ impl Client {
         Self {
             rows: Vec::new(),
             rows_by_transaction: HashMap::default(),
+            record_indexes: Vec::new(),
+            feed_nodes: BTreeMap::new(),
             nodes: (0..plan.nodes.len()).map(create_node).collect(),
             faults: plan.faults.clone(),
             slot_length_ms: plan.slot_length_ms(),
@@ -231,6 +240,7 @@ impl Client {
     pub fn finish(mut self, mode: Mode, start_time_s: u64, now: RunTime) -> RunRecord {
         self.detect_stall(now);
         self.follow_winning_chain();
+        self.mark_superseded_rows();
         RunRecord {
             mode,
             start_time_s,

@@ -9,12 +9,14 @@ use crate::record::{
     Submission,
 };
 
-/// What became of a row. Everything but `Landed` is a miss.
+/// What became of a row. Everything but `Landed` and `Superseded` is a miss.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Outcome {
     /// The winning chain applies one of the row's transactions.
     Landed,
+    /// See [`RowRecord::is_superseded`].
+    Superseded,
     /// No node admitted any of its first revision, even if a replacement landed.
     Refused,
     /// A node reports one of them as expired.
@@ -32,7 +34,9 @@ impl Outcome {
             .submissions
             .iter()
             .flat_map(|submission| &submission.attempts);
-        if was_revision_refused(row, 0) {
+        if row.is_superseded {
+            Self::Superseded
+        } else if was_revision_refused(row, 0) {
             Self::Refused
         } else if row.find_landing().is_some() {
             Self::Landed

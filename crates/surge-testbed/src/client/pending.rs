@@ -146,7 +146,8 @@ impl Client {
         let state = if record.submissions.iter().any(Submission::is_admitted) {
             RowState::Expired
         } else {
-            self.refused_count += usize::from(record.get_revision() == 0);
+            self.refused_count +=
+                usize::from(record.get_revision() == 0 && !self.is_racing(record));
             RowState::Refused
         };
         self.add_feedback(key.row, RowFeedback::StateChanged(state));

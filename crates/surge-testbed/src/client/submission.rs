@@ -101,6 +101,7 @@ pub fn create_row(item: &LoadItem) -> RowRecord {
         effects: item.effects.clone(),
         last_pending_ms: 0,
         was_deferred: item.submissions.is_empty(),
+        is_superseded: false,
         submissions: submissions.collect(),
     }
 }
@@ -138,15 +139,16 @@ impl Client {
     }
 
     /// Appends `record`, or joins it to its awaited row. Returns the index of the row and of the first new submission.
-    fn add_row(&mut self, record: RowRecord) -> (u32, u16) {
-        if !self.awaited_rows.remove(&record.row_index) {
+    fn add_row(&mut self, mut record: RowRecord) -> (u32, u16) {
+        let index = self.locate_row(&mut record);
+        if !self.awaited_rows.remove(&index) {
             let (row, scheduled_ms) = (self.rows.len() as u32, record.scheduled_ms);
             self.awaited_rows.extend(record.was_deferred.then_some(row));
             self.rows.push(record);
             self.schedule_poll(row, scheduled_ms);
             return (row, 0);
         }
-        let awaited = &mut self.rows[record.row_index as usize];
+        let awaited = &mut self.rows[index as usize];
         let first_submission = awaited.submissions.len() as u16;
         let revision = awaited.get_revision() + u8::from(first_submission > 0);
         let submissions = record.submissions.into_iter();
@@ -158,7 +160,7 @@ impl Client {
                 ..submission
             }));
         awaited.effects = record.effects;
-        (record.row_index, first_submission)
+        (index, first_submission)
     }
 
     pub(super) fn queue_probe_submission(&mut self, node: u16, key: SubmissionKey, bytes: Bytes) {
@@ -293,6 +295,11 @@ impl Client {
             Answer::Admitted | Answer::Unrecorded => return,
             Answer::Unavailable | Answer::NoResponse => true,
             Answer::Invalid if self.rows[key.row as usize].kind == RowKind::Failing => false,
+            // A batcher builds another settlement. A trader only allows for a failover of its order.
+            Answer::Invalid if self.is_racing(&self.rows[key.row as usize]) => {
+                self.rows[key.row as usize].kind == RowKind::Cancel
+                    && attempt.answered_ms < attempt.sent_ms + AVOIDANCE_MS
+            }
             Answer::Invalid => {
                 let row = &self.rows[key.row as usize];
                 let expiry_ms =
@@ -314,7 +321,7 @@ impl Client {
     /// prefers its own nodes, because requests to others share the link with peer traffic. Copies
     /// and conflicting transactions for the nodes of other hosts must still go there. If no node is
     /// ready, any synced node may still admit.
-    fn select_node(&self, entry_node: usize, now: RunTime) -> Option<usize> {
+    pub(super) fn select_node(&self, entry_node: usize, now: RunTime) -> Option<usize> {
         let iter_nodes = || iter_failover_order(entry_node, self.nodes.len());
         let find_local_node = || iter_nodes().find(|&node| self.is_node_serving(node, now));
         let active_nodes = self.active_entry_nodes.as_ref();

@@ -35,9 +35,11 @@ fn create_item(row: u8) -> LoadItem {
 
 impl Fixture {
     fn new() -> Self {
-        let text = format!(
-            "network.node_count = {FIXTURE_NODE_COUNT}\nload.phases = [{{ duration_s = 10, tx_per_s = 1 }}]"
-        );
+        Self::with_load("load.phases = [{ duration_s = 10, tx_per_s = 1 }]")
+    }
+
+    fn with_load(load: &str) -> Self {
+        let text = format!("network.node_count = {FIXTURE_NODE_COUNT}\n{load}");
         let plan = NetworkPlan::new(&Scenario::parse(&text, |_| ()).unwrap()).unwrap();
         let mut fixture = Self {
             client: Client::new(&plan),
@@ -448,7 +450,11 @@ fn prepared_backlog_has_a_bounded_number_of_requests() {
 #[test]
 fn time_to_settlement_runs_from_the_order() {
     let mut fixture = Fixture::new();
-    fixture.submit_row(0, Answer::Admitted);
+    fixture.client.start_row(LoadItem {
+        kind: RowKind::Order,
+        ..create_item(0)
+    });
+    fixture.answer_requests(Answer::Admitted);
     fixture.advance_time(3_000);
     let mut settlement = create_item(1);
     settlement.offset_ms = 3_000;
@@ -458,9 +464,67 @@ fn time_to_settlement_runs_from_the_order() {
     fixture.advance_time(4_000);
     fixture.add_block(&[0], 1, &[0, 1]);
     assert_eq!(
-        fixture.create_report().load.order_to_settlement_s.max,
+        fixture.create_report().trades.order_to_settlement_s.max,
         Some(7.0)
     );
+}
+
+#[test]
+fn only_the_loser_of_a_close_race_is_no_miss() {
+    use RowKind::{Cancel, Order, Settle};
+    let mut fixture = Fixture::with_load(
+        "load.exchange = {}
+        load.phases = [{ start_s = 20, duration_s = 10, tx_per_s = 1, mix = { order = 1 } }]
+        periods = [{ name = 'first', start_s = 0, end_s = 1 }]",
+    );
+    // The indexes of settlements follow those of all scheduled rows.
+    for (row, offset_ms, kind, orders, answer) in [
+        (0, 0, Order, &[][..], Answer::Admitted),
+        (100, 0, Settle, &[0], Answer::Admitted),
+        (1, 0, Order, &[], Answer::Admitted),
+        (2, 1_000, Order, &[], Answer::Admitted),
+        (3, 1_000, Cancel, &[0], Answer::Admitted),
+        (4, 1_000, Cancel, &[1], Answer::Admitted),
+        (101, 6_000, Settle, &[0, 1], Answer::Overloaded),
+        (102, 6_000, Settle, &[0, 1], Answer::Admitted),
+    ] {
+        let mut item = LoadItem {
+            offset_ms,
+            kind,
+            ..create_item(row)
+        };
+        match kind {
+            Cancel => item.effects.cancelled_row = Some(orders[0]),
+            _ => item.effects.settled_rows = orders.into(),
+        }
+        fixture.client.start_row(item);
+        fixture.answer_requests(answer);
+    }
+    fixture.advance_time(9_000);
+    fixture.add_block(&[0], 1, &[0, 1, 2, 102]);
+    let Report {
+        trades,
+        load,
+        periods,
+        ..
+    } = fixture.create_report();
+    assert_eq!(
+        (
+            trades.superseded_settlement_count,
+            trades.superseded_cancellation_count
+        ),
+        (1, 1)
+    );
+    assert_eq!(
+        (load.submitted_count, load.landed_count, load.refused_count),
+        (6, 4, 1)
+    );
+    assert_eq!(trades.landed_early_cancellation_fraction, Some(0.0));
+    assert_eq!(
+        (trades.missed_order_count, trades.order_to_settlement_s.max),
+        (1, None)
+    );
+    assert_eq!(periods[0].trades.order_to_settlement_s.max, Some(9.0));
 }
 
 #[test]

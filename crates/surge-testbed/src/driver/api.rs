@@ -8,16 +8,17 @@ use std::{
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt, TryStreamExt};
+use itertools::Itertools;
 use reqwest::{
     RequestBuilder, Response,
     header::{AUTHORIZATION, CONTENT_TYPE, HeaderMap, RETRY_AFTER},
 };
 use serde::de::DeserializeOwned;
 use surge_consensus::BlockHash;
-use surge_ledger::TransactionId;
+use surge_ledger::{Address, TransactionId};
 use surge_node::api::types::{
-    Block, ChainEvent, HexBytes, NodeStatus, StatusBatchRequest, SubmitBatchRequest, SubmitOutcome,
-    TransactionReport,
+    Block, ChainEvent, HexBytes, NodeStatus, PendingEvent, StatusBatchRequest, SubmitBatchRequest,
+    SubmitOutcome, TransactionReport,
 };
 
 use crate::{
@@ -207,9 +208,26 @@ impl NodeApi {
 
     /// Opens the event stream, which first replays the node's whole chain.
     pub async fn stream_events(&self) -> Result<impl Stream<Item = Result<ChainEvent>> + use<>> {
-        let response = self
-            .send_request(self.create_get("/v1/events?from_height=1"))
-            .await?;
+        self.stream_json("/v1/events?from_height=1").await
+    }
+
+    /// Opens the feed of the pending transactions that pay to or spend from `addresses`.
+    pub async fn stream_pending_events(
+        &self,
+        addresses: &[Address],
+    ) -> Result<impl Stream<Item = Result<PendingEvent>> + use<>> {
+        self.stream_json(&format!(
+            "/v1/feed/pending?addresses={}",
+            addresses.iter().join(",")
+        ))
+        .await
+    }
+
+    async fn stream_json<T: DeserializeOwned>(
+        &self,
+        path: &str,
+    ) -> Result<impl Stream<Item = Result<T>> + use<T>> {
+        let response = self.send_request(self.create_get(path)).await?;
         let events = sse_stream::SseStream::from_bytes_stream(response.bytes_stream());
         let payloads = events.try_filter_map(|event| std::future::ready(Ok(event.data)));
         Ok(payloads.map(|data| Ok(serde_json::from_str(&data?)?)))

@@ -10,7 +10,7 @@ use super::{Input, RunClock};
 use crate::{
     network::{LOAD_START_MS, get_load_start},
     record::{RunTime, convert_to_run_time},
-    workload::{LoadItem, MAX_DEFERRAL_MS, RowFeedback, Workload},
+    workload::{LoadItem, MarketEvent, RowFeedback, Workload},
 };
 
 /// Rows are built at most this long before they are due, so that feedback reaches the generator
@@ -20,8 +20,13 @@ const LOOKAHEAD_MS: RunTime = 20;
 /// The rate at which one thread signs rows and has time to spare.
 const ROWS_PER_THREAD_S: usize = 5_000;
 
-/// The clients' feedback, with the indexes of its rows.
-pub(super) type FeedbackBatch = Vec<(u32, RowFeedback)>;
+/// News for the generator.
+pub(super) enum Feedback {
+    /// From the clients, with the index of each row.
+    Rows(Vec<(u32, RowFeedback)>),
+    /// From the pending feed of a market.
+    Feed(u16, MarketEvent),
+}
 
 /// The rows that one driver sends.
 pub enum LoadSource {
@@ -40,7 +45,7 @@ impl LoadSource {
         self,
         clock: RunClock,
         inputs: mpsc::Sender<Input>,
-    ) -> Result<std::sync::mpsc::Sender<FeedbackBatch>> {
+    ) -> Result<std::sync::mpsc::Sender<Feedback>> {
         let (sender, feedback) = std::sync::mpsc::channel();
         // Each further thread takes time from nodes on the same machine.
         let thread_count = match &self {
@@ -63,7 +68,7 @@ impl LoadSource {
         self,
         clock: RunClock,
         inputs: &mpsc::Sender<Input>,
-        feedback: std::sync::mpsc::Receiver<FeedbackBatch>,
+        feedback: std::sync::mpsc::Receiver<Feedback>,
     ) -> Result<()> {
         match self {
             Self::Prepared(items) => {
@@ -74,8 +79,17 @@ impl LoadSource {
                 let mut generator = workload.generate(&config, get_load_start(&config));
                 let mut generate_window = |start_ms: RunTime| {
                     thread::sleep(clock.get_remaining(LOAD_START_MS + start_ms));
-                    for (row_index, feedback) in feedback.try_iter().flatten() {
-                        generator.apply_feedback(row_index, feedback);
+                    for feedback in feedback.try_iter() {
+                        match feedback {
+                            Feedback::Rows(rows) => {
+                                for (row_index, feedback) in rows {
+                                    generator.apply_feedback(row_index, feedback);
+                                }
+                            }
+                            Feedback::Feed(market, event) => {
+                                generator.apply_feed_event(market, event)
+                            }
+                        }
                     }
                     generator.generate_until((start_ms + LOOKAHEAD_MS).into())
                 };
@@ -91,7 +105,9 @@ impl LoadSource {
                     inputs,
                     iter_windows(0..end_ms).flat_map(&mut generate_window),
                 )?;
-                for item in iter_windows(end_ms..end_ms + MAX_DEFERRAL_MS).flat_map(generate_window)
+                // Deferred rows, replacements and settlements follow until the run ends.
+                for item in
+                    iter_windows(end_ms..RunTime::MAX - LOAD_START_MS).flat_map(generate_window)
                 {
                     inputs.blocking_send(Input::Row(item))?;
                 }

@@ -5,18 +5,23 @@
 mod api;
 mod clock;
 mod cpu;
+mod feed;
 mod generator;
 mod metrics;
 mod observer;
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use anyhow::Result;
 use futures_util::{StreamExt, stream};
+use itertools::Itertools;
 use surge_consensus::BlockHash;
 use tokio::{
     sync::mpsc,
-    task::{JoinHandle, JoinSet},
+    task::{AbortHandle, JoinHandle, JoinSet},
     time::{Instant, Interval, MissedTickBehavior, sleep_until},
 };
 
@@ -29,6 +34,7 @@ use crate::{
 pub use api::NodeApi;
 pub use clock::{RunClock, get_unix_time_s};
 pub use cpu::CpuMonitor;
+use generator::Feedback;
 pub use generator::LoadSource;
 use observer::Observer;
 
@@ -39,8 +45,9 @@ const INPUT_QUEUE_LENGTH: usize = 16_384;
 const MIN_REQUEST_INTERVAL: Duration = Duration::from_micros(125);
 /// Requests are merged into batches once more than this many wait.
 const MAX_UNMERGED_REQUEST_COUNT: usize = 128;
-/// Upper bound on the final status queries in flight.
-const FINAL_QUERY_CONCURRENCY: usize = 4;
+/// The final status queries in flight are one per this many nodes, whose links may limit them.
+const NODES_PER_FINAL_QUERY: usize = 8;
+const MIN_FINAL_QUERY_CONCURRENCY: usize = 4;
 /// Ticks for which the driver waits for the blocks that the final statuses name.
 const MAX_CHAIN_WAIT_TICK_COUNT: usize = 60;
 
@@ -76,12 +83,15 @@ pub struct HttpDriver {
     apis: Vec<NodeApi>,
     sender: mpsc::Sender<Input>,
     inputs: mpsc::Receiver<Input>,
-    feedback: std::sync::mpsc::Sender<generator::FeedbackBatch>,
+    feedback: std::sync::mpsc::Sender<Feedback>,
     next_send_time: Instant,
     generator: GeneratorState,
     ticks: Interval,
     block_fetch: Option<JoinHandle<Result<()>>>,
     _observers: JoinSet<Result<()>>,
+    feeds: JoinSet<()>,
+    /// The task in `feeds` of each market.
+    feed_tasks: BTreeMap<u16, AbortHandle>,
 }
 
 impl HttpDriver {
@@ -126,6 +136,8 @@ impl HttpDriver {
             ticks,
             block_fetch: None,
             _observers: observers,
+            feeds: JoinSet::new(),
+            feed_tasks: BTreeMap::new(),
         })
     }
 
@@ -158,8 +170,23 @@ impl HttpDriver {
     pub fn handle_tick(&mut self) {
         self.client.handle_tick(self.clock.now());
         self.send_requests();
+        self.update_subscriptions();
         self.fetch_missing_blocks();
         self.cpu.add_sample();
+    }
+
+    fn update_subscriptions(&mut self) {
+        for (market, node, addresses) in self.client.take_subscription_changes(self.clock.now()) {
+            let task = self.feeds.spawn(feed::follow_feed(
+                self.apis[node].clone(),
+                market,
+                addresses,
+                self.feedback.clone(),
+            ));
+            if let Some(previous) = self.feed_tasks.insert(market, task) {
+                previous.abort();
+            }
+        }
     }
 
     /// Whether the whole load was sent and the client has drained.
@@ -175,16 +202,18 @@ impl HttpDriver {
         }
         let now = self.clock.now();
         self.client.start_final_queries(now);
-        let mut requests = Vec::new();
-        while let Some(query) = self.client.poll_status_query(now) {
-            requests.push(self.send_status_query(query));
-        }
-        let requests =
-            stream::iter(requests).for_each_concurrent(FINAL_QUERY_CONCURRENCY, |request| async {
-                if let Err(error) = request.await {
-                    tracing::warn!("a final status query failed: {error:#}");
-                }
-            });
+        // Sorting by a hash spreads the concurrent queries over the nodes.
+        let queries = std::iter::from_fn(|| self.client.poll_status_query(now))
+            .sorted_by_key(|query| query.ids[0]);
+        let requests = queries
+            .map(|query| self.send_status_query(query))
+            .collect_vec();
+        let concurrency = MIN_FINAL_QUERY_CONCURRENCY.max(self.apis.len() / NODES_PER_FINAL_QUERY);
+        let requests = stream::iter(requests).for_each_concurrent(concurrency, |request| async {
+            if let Err(error) = request.await {
+                tracing::warn!("a final status query failed: {error:#}");
+            }
+        });
         let requests = tokio::spawn(requests);
         while !requests.is_finished() {
             self.run_until_tick().await;
@@ -259,11 +288,11 @@ impl HttpDriver {
         let feedback: Vec<_> = std::iter::from_fn(|| self.client.poll_feedback()).collect();
         if !feedback.is_empty() {
             // Sending fails only when the generator has finished.
-            let _ = self.feedback.send(feedback);
+            let _ = self.feedback.send(Feedback::Rows(feedback));
         }
     }
 
-    /// Fetches the id lists of the winning chain's new blocks, once each and from one node.
+    /// Fetches the id lists of the winning chain's new blocks, once each. The nodes take turns.
     fn fetch_missing_blocks(&mut self) {
         let is_idle = self
             .block_fetch
@@ -272,13 +301,19 @@ impl HttpDriver {
         let Some((node, view)) = self.client.find_leading_node().filter(|_| is_idle) else {
             return;
         };
-        let hashes = view.chain.iter().map(|point| point.hash);
-        let missing: Vec<_> = hashes
-            .filter(|hash| !self.client.has_block_contents(hash))
-            .collect();
-        let (api, sender) = (self.apis[node].clone(), self.sender.clone());
+        let missing = (view.chain.iter())
+            .filter(|point| !self.client.has_block_contents(&point.hash))
+            .map(|point| {
+                let source = self
+                    .client
+                    .select_block_source(point, self.clock.now())
+                    .unwrap_or(node);
+                (point.hash, self.apis[source].clone())
+            })
+            .collect_vec();
+        let sender = self.sender.clone();
         self.block_fetch = Some(tokio::spawn(async move {
-            for hash in missing {
+            for (hash, api) in missing {
                 sender
                     .send(Input::BlockContents(
                         hash,

@@ -14,7 +14,7 @@ use crate::{
     record::{NodeEvent, NodeEventKind, convert_to_run_time},
 };
 
-const RECONNECT_INTERVAL: Duration = Duration::from_millis(200);
+pub(super) const RECONNECT_INTERVAL: Duration = Duration::from_millis(200);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]

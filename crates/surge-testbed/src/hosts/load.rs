@@ -56,6 +56,10 @@ pub async fn run_load(
     options: &LoadOptions,
     mut on_progress: impl FnMut(Progress),
 ) -> Result<()> {
+    anyhow::ensure!(
+        !deployment.plan.workload.has_exchange(),
+        "load.exchange reacts to pending feeds, so it cannot be signed in advance; send it with `surge hosts bench`"
+    );
     let state_directory = options.directory.join(STATE_DIRECTORY);
     let _lock = process::lock_directory(&state_directory)?;
     let state_file = state_directory.join(STATE_FILE);

@@ -117,7 +117,7 @@ pub fn merge_records(
     Ok((record, violations))
 }
 
-fn apply_fault_times(
+pub(crate) fn apply_fault_times(
     mut faults: Vec<FaultRecord>,
     fault_times: &[FaultTimes],
     clock: RunClock,
@@ -126,7 +126,7 @@ fn apply_fault_times(
     for times in fault_times {
         let fault = faults.get_mut(times.index).with_context(|| {
             format!(
-                "--fault-times names fault {}, but the scenario has {fault_count}",
+                "the fault times name fault {}, but the scenario has {fault_count}",
                 times.index
             )
         })?;

@@ -26,6 +26,7 @@ use crate::{
 };
 pub use host_list::HostList;
 pub use load::{LoadOptions, run_load};
+pub(crate) use merge::apply_fault_times;
 pub use merge::{FaultTimes, merge_records};
 use nodes::FaultSchedule;
 pub use nodes::run_nodes;

@@ -239,6 +239,9 @@ fn complete_load(
         .flat_map(|fault| fault.nodes.clone())
         .chain(private_nodes)
         .collect();
+    load.byzantine_nodes = (0..nodes.len())
+        .filter(|&node| !is_honest(faults, node))
+        .collect();
     Ok(load)
 }
 

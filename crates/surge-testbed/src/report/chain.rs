@@ -62,6 +62,8 @@ pub struct BlockFigures {
     pub body_bytes: u32,
     /// Its sample of `block_adoption_s`.
     pub adoption_ms: Option<RunTime>,
+    /// Whether that sample also counts for `delta_s`.
+    pub is_honest: bool,
 }
 
 /// One fault and the recovery from it.
@@ -111,15 +113,11 @@ impl ChainFigures {
                 .max()
                 .unwrap_or(0)
         };
-        let is_honest_block = |block: &&ChainBlock| {
-            let replayed = record.replayed_blocks.get(block.point.height as usize - 1);
-            replayed.is_none_or(|replayed| plan.is_honest_pool(replayed.issuer))
-        };
         let get_adoption_delay =
             |block: &ChainBlock| analysis.compute_adoption_delay_ms(&block.point);
         let delta_s: Percentiles = loaded_blocks
             .clone()
-            .filter(is_honest_block)
+            .filter(|block| analysis.is_honest_block(&block.point))
             .map(get_adoption_delay)
             .collect();
         let forged_count = record.sum_honest_counter(Counter::ForgedBlocks);
@@ -127,9 +125,7 @@ impl ChainFigures {
             block_count: record.chain.len(),
             block_adoption_s: loaded_blocks.clone().map(get_adoption_delay).collect(),
             delta_s,
-            block_rate_times_delta: delta_s
-                .p95
-                .map(|delta_s| delta_s * 1_000.0 / plan.block_interval_ms() as f64),
+            block_rate_times_delta: multiply_by_block_rate(plan, delta_s),
             execution_lag_s: loaded_blocks
                 .flat_map(|block| analysis.iter_execution_lags_ms(block.point))
                 .collect(),
@@ -166,7 +162,17 @@ impl ChainFigures {
     }
 }
 
+/// Returns Δ, the p95 of `delta_s`, divided by the mean block interval.
+pub(super) fn multiply_by_block_rate(plan: &NetworkPlan, delta_s: Percentiles) -> Option<f64> {
+    Some(delta_s.p95? * 1_000.0 / plan.block_interval_ms() as f64)
+}
+
 impl Analysis<'_> {
+    fn is_honest_block(&self, point: &BlockPoint) -> bool {
+        let replayed = self.record.replayed_blocks.get(point.height as usize - 1);
+        replayed.is_none_or(|replayed| self.plan.is_honest_pool(replayed.issuer))
+    }
+
     fn describe_blocks(&self) -> Vec<BlockFigures> {
         let body_transactions = self.record.rows.iter().filter_map(|row| {
             row.submissions.iter().find_map(|submission| {
@@ -179,6 +185,7 @@ impl Analysis<'_> {
             forged_s: convert_to_load_time_s(self.plan.get_slot_start_ms(point.slot)),
             body_bytes: body_sizes.get(&point.height).copied().unwrap_or(0),
             adoption_ms: self.compute_adoption_delay_ms(point),
+            is_honest: self.is_honest_block(point),
         };
         self.record.chain.iter().map(describe_block).collect()
     }

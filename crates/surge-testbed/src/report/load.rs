@@ -12,7 +12,6 @@ use crate::{
     network::{LOAD_START_MS, NetworkPlan},
     record::{Answer, Attempt, ReportedStatus, RowRecord, RunRecord, RunTime, Submission},
     scenario::FaultKind,
-    workload::RowEffects,
 };
 
 /// Length of a [`LoadInterval`].
@@ -65,10 +64,6 @@ pub struct LoadFigures {
     pub healthy_node_row_count: usize,
     pub healthy_node_latency_s: Percentiles,
     pub latency_by_kind_s: ByKind<Percentiles>,
-    /// From an order's scheduled time until its settlement has landed, for the orders that one spends.
-    pub order_to_settlement_s: Percentiles,
-    /// From a price's scheduled time until a liquidation that reads it has landed.
-    pub price_to_liquidation_s: Percentiles,
     pub confirmation_latency_s: Percentiles,
     /// From the scheduled time to the first request. Large values mean a slow load generator.
     pub send_delay_s: Percentiles,
@@ -103,8 +98,8 @@ struct LandedRow {
 
 impl LoadFigures {
     pub(super) fn new(plan: &NetworkPlan, record: &RunRecord, timeline: &Timeline) -> Self {
-        let rows = &record.rows;
-        let outcome_counts = rows.iter().map(Outcome::of_row).counts();
+        let rows = &record.iter_counted_rows().collect_vec();
+        let outcome_counts = rows.iter().copied().map(Outcome::of_row).counts();
         let count_rows = |outcome| outcome_counts.get(&outcome).copied().unwrap_or(0);
         let latencies: Vec<_> = rows
             .iter()
@@ -139,6 +134,7 @@ impl LoadFigures {
         let send_delay_s: Percentiles = rows
             .iter()
             .filter(|row| !row.was_deferred)
+            .copied()
             .map(get_send_delay_ms)
             .collect();
         let healthy_latencies = rows
@@ -146,7 +142,7 @@ impl LoadFigures {
             .zip(&latencies)
             .filter_map(|(row, &latency)| is_healthy_row(record, row).then_some(latency))
             .collect_vec();
-        let replaced_rows = rows.iter().filter(|row| row.get_revision() > 0);
+        let replaced_rows = rows.iter().copied().filter(|row| row.get_revision() > 0);
         Self {
             submitted_count: rows.len(),
             landed_count: count_rows(Outcome::Landed),
@@ -180,12 +176,6 @@ impl LoadFigures {
                 .collect(),
             landed_bytes: landed.iter().map(|row| u64::from(row.size_bytes)).sum(),
             unspent_output_growth: landed.iter().map(|row| i64::from(row.output_growth)).sum(),
-            order_to_settlement_s: compute_response_times(rows, &latencies, |effects| {
-                &effects.settled_rows
-            }),
-            price_to_liquidation_s: compute_response_times(rows, &latencies, |effects| {
-                effects.price_row.as_slice()
-            }),
             offered_tx_per_s: compute_rate(rows.len()),
             landed_tx_per_s: compute_rate(
                 landed
@@ -257,7 +247,7 @@ fn is_unanswered(record: &RunRecord, attempt: &Attempt) -> bool {
 }
 
 fn count_rows_with_attempt(
-    rows: &[RowRecord],
+    rows: &[&RowRecord],
     is_selected: impl Fn(&Submission, &Attempt) -> bool,
 ) -> usize {
     let has_attempt = |submission: &Submission| {
@@ -269,20 +259,6 @@ fn count_rows_with_attempt(
     rows.iter()
         .filter(|row| row.submissions.iter().any(has_attempt))
         .count()
-}
-
-/// Returns the times from the scheduled time of each cause of a row until that row has landed.
-fn compute_response_times(
-    rows: &[RowRecord],
-    latencies: &[Option<RunTime>],
-    get_causes: fn(&RowEffects) -> &[u32],
-) -> Percentiles {
-    let times = rows.iter().zip(latencies).flat_map(|(row, &latency_ms)| {
-        get_causes(&row.effects).iter().map(move |&cause| {
-            Some(row.scheduled_ms + latency_ms? - rows[cause as usize].scheduled_ms)
-        })
-    });
-    times.collect()
 }
 
 fn find_landing(plan: &NetworkPlan, record: &RunRecord, row: &RowRecord) -> Option<LandedRow> {
@@ -328,7 +304,9 @@ fn compute_intervals(
 ) -> Vec<LoadInterval> {
     let get_index = |time_ms: RunTime| time_ms.saturating_sub(LOAD_START_MS) / INTERVAL_MS;
     let compute_rate = |count: usize| count as f64 / convert_to_seconds(INTERVAL_MS);
-    let indexes = record.rows.iter().map(|row| get_index(row.scheduled_ms));
+    let indexes = record
+        .iter_counted_rows()
+        .map(|row| get_index(row.scheduled_ms));
     let mut latencies_by_index = indexes.zip(latencies.iter().copied()).into_group_map();
     let landed_counts = landed.iter().counts_by(|row| get_index(row.forged_ms));
     let create_interval = |index| {

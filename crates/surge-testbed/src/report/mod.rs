@@ -7,12 +7,14 @@ mod expectations;
 mod html;
 mod load;
 mod metrics;
+mod periods;
 mod plot;
 mod recovery;
 mod resources;
 mod stages;
 mod statistics;
 mod summary;
+mod trades;
 mod transactions;
 
 use std::{collections::BTreeMap, fs, path::Path};
@@ -30,9 +32,11 @@ use crate::{
 pub use chain::{BlockFigures, ChainFigures, FaultFigures};
 pub use expectations::Expectations;
 pub use load::{LoadFigures, LoadInterval};
+pub use periods::{Period, PeriodFigures};
 pub use resources::{LinkInterval, ResourceFigures};
 pub use stages::Stage;
 pub use statistics::Percentiles;
+pub use trades::TradeFigures;
 
 /// Values by message kind or row kind.
 pub type ByKind<T> = BTreeMap<String, T>;
@@ -55,6 +59,9 @@ pub struct Report {
     /// Nodes whose host left no complete record. The checks cover them until their record ends.
     pub truncated_nodes: Vec<usize>,
     pub stages: Vec<Stage>,
+    pub periods: Vec<PeriodFigures>,
+    #[serde(flatten)]
+    pub trades: TradeFigures,
     #[serde(flatten)]
     pub chain: ChainFigures,
     #[serde(flatten)]
@@ -70,6 +77,7 @@ impl Report {
         let load = LoadFigures::new(plan, record, &timeline);
         let (gaps, violations): (Vec<_>, _) =
             violations.into_iter().partition(Violation::is_inconclusive);
+        let chain = ChainFigures::new(plan, record, &timeline);
         let mut report = Self {
             mode: record.mode,
             chain_rule: plan.scenario.chain.rule,
@@ -86,7 +94,14 @@ impl Report {
                 .positions(|node| node.truncated_at_ms.is_some())
                 .collect(),
             stages: stages::compute_stages(plan, record, &timeline),
-            chain: ChainFigures::new(plan, record, &timeline),
+            periods: plan
+                .scenario
+                .periods
+                .iter()
+                .map(|period| PeriodFigures::new(period, plan, record, &timeline, &chain))
+                .collect(),
+            trades: TradeFigures::new(record, &timeline, |_| true),
+            chain,
             resources: ResourceFigures::new(plan, record, load.landed_bytes),
             load,
         };

@@ -4,7 +4,7 @@ use std::{cmp::Reverse, fmt};
 
 use itertools::Itertools;
 
-use super::{FaultFigures, Percentiles, Report};
+use super::{FaultFigures, Percentiles, PeriodFigures, Report, TradeFigures};
 use crate::{record::Mode, workload::RowKind};
 
 /// The terminal and the page show this many violations; `report.json` has them all.
@@ -64,6 +64,10 @@ impl Report {
             self.list_load_lines(),
             self.list_chain_lines(),
             self.list_resource_lines(),
+            self.periods
+                .iter()
+                .flat_map(|figures| self.list_period_lines(figures))
+                .collect(),
         ]
         .concat()
     }
@@ -152,21 +156,7 @@ impl Report {
             );
             lines.push(("Lost records", gaps));
         }
-        if load
-            .latency_by_kind_s
-            .contains_key(&RowKind::Settle.to_string())
-        {
-            lines.push(("Order settled", load.order_to_settlement_s.to_string()));
-        }
-        if load
-            .latency_by_kind_s
-            .contains_key(&RowKind::Price.to_string())
-        {
-            lines.push((
-                "Liquidated",
-                format!("{}, from the price update", load.price_to_liquidation_s),
-            ));
-        }
+        lines.extend(self.list_trade_lines(&self.trades));
         lines.push(("Confirmation", load.confirmation_latency_s.to_string()));
         let [p50, p99] = [load.answer_latency_s.p50, load.answer_latency_s.p99]
             .map(|seconds| format_number(seconds.map(|seconds| seconds * 1_000.0), 0, " ms"));
@@ -180,6 +170,73 @@ impl Report {
             });
             lines.push(("Stages (floor)", stages.join(", ")));
         }
+        lines
+    }
+
+    fn list_trade_lines(&self, trades: &TradeFigures) -> Vec<Line> {
+        let has_kind = |kind: RowKind| self.load.latency_by_kind_s.contains_key(&kind.to_string());
+        let mut lines = Vec::new();
+        if has_kind(RowKind::Settle) {
+            lines.extend(
+                has_kind(RowKind::Transfer)
+                    .then(|| ("Payment", trades.payment_latency_s.to_string())),
+            );
+            let orders = format!(
+                "{}; of {} orders, {} were cancelled and {} missed",
+                trades.order_to_settlement_s,
+                trades.order_count,
+                trades.cancelled_order_count,
+                trades.missed_order_count
+            );
+            lines.push(("Order settled", orders));
+        }
+        if trades.superseded_settlement_count + trades.superseded_cancellation_count > 0 {
+            let races = format!(
+                "{} settlements and {} late cancellations lost; {} of {} early cancellations landed",
+                trades.superseded_settlement_count,
+                trades.superseded_cancellation_count,
+                format_percent(trades.landed_early_cancellation_fraction),
+                trades.early_cancellation_count
+            );
+            lines.push(("Races", races));
+        }
+        if has_kind(RowKind::Price) {
+            let liquidations = format!(
+                "{}, from the price update; {} landed",
+                trades.price_to_liquidation_s,
+                format_percent(trades.landed_liquidation_fraction)
+            );
+            lines.push(("Liquidated", liquidations));
+        }
+        lines
+    }
+
+    fn list_period_lines(&self, figures: &PeriodFigures) -> Vec<Line> {
+        let period = &figures.period;
+        let scope = if period.honest_nodes_only {
+            " at honest nodes"
+        } else {
+            ""
+        };
+        let title = format!(
+            "{}, from {} s to {} s: {} submitted{scope}, {} missed",
+            period.name,
+            period.start_s,
+            period.end_s,
+            figures.submitted_count,
+            figures.missed_count
+        );
+        let delta = format!(
+            "{}; block rate × Δ is {}",
+            format_percentile(figures.delta_s.p95),
+            format_number(figures.block_rate_times_delta, 3, "")
+        );
+        let mut lines = vec![
+            ("PERIOD", title),
+            ("Latency", figures.latency_s.to_string()),
+            ("Δ", delta),
+        ];
+        lines.extend(self.list_trade_lines(&figures.trades));
         lines
     }
 

@@ -9,7 +9,10 @@ use std::{fmt::Display, fs, ops::RangeInclusive, path::Path};
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
-use crate::{report::Expectations, workload::LoadConfig};
+use crate::{
+    report::{Expectations, Period},
+    workload::LoadConfig,
+};
 pub use chain::ChainSettings;
 pub use fault::{Fault, FaultKind};
 
@@ -40,6 +43,8 @@ pub struct Scenario {
     pub faults: Vec<Fault>,
     #[serde(default)]
     pub expect: Expectations,
+    #[serde(default)]
+    pub periods: Vec<Period>,
 }
 
 /// The nodes, their stake and their links.
@@ -143,6 +148,13 @@ impl Scenario {
             check_range("drain_timeout_s", timeout_s, 0.0..=MAX_DURATION_S)?;
         }
         self.network.validate()?;
+        for period in &self.periods {
+            check_range(
+                &format!("end_s of the period {}", period.name),
+                period.end_s,
+                period.start_s..=MAX_DURATION_S,
+            )?;
+        }
         for (index, fault) in self.faults.iter().enumerate() {
             fault
                 .validate(index, &self.network)

@@ -12,6 +12,7 @@ use super::{
     audit::SigningAudit,
     disk::Disk,
     event_queue::{EventQueue, NEVER},
+    feed::FeedServer,
     metrics::MetricTotals,
     process::Process,
     transport::{IDLE_TIMEOUT, Packet, Transport},
@@ -64,6 +65,7 @@ pub struct Host<'a> {
     /// `None` for a relay or a Byzantine pool.
     pub audit: Option<SigningAudit>,
     pub observations: Vec<(Timestamp, Observation)>,
+    pub feed: FeedServer,
     /// The metrics of the processes that have ended.
     pub metrics: MetricTotals,
     packets: EventQueue<Packet>,
@@ -97,6 +99,7 @@ impl<'a> Host<'a> {
             is_paused: false,
             audit: honest_pool.map(|keys| SigningAudit::new(index, keys.pool_id)),
             observations: Vec::new(),
+            feed: FeedServer::default(),
             metrics: MetricTotals::default(),
             packets: EventQueue::default(),
             fault_steps: schedule_faults(world, index),
@@ -124,7 +127,8 @@ impl<'a> Host<'a> {
             }
             self.transport.transmit_until(self.now);
             if self.now == end_time {
-                return;
+                let config = &self.world.config;
+                return self.feed.publish_events(config, config.get_slot(self.now));
             } else if let Some(step) = self.fault_steps.pop_due(self.now) {
                 self.run_fault_step(step);
             } else if let Some(packet) = self.packets.pop_due(self.now) {

@@ -13,6 +13,7 @@ mod cpu;
 mod disk;
 mod disk_writer;
 mod event_queue;
+mod feed;
 mod host;
 mod metrics;
 mod process;
@@ -181,6 +182,12 @@ impl<'a> Simulator<'a> {
         }
         let run_time = self.world.get_run_time(self.now);
         self.api.client.handle_tick(run_time);
+        for (market, node, addresses) in self.api.client.take_subscription_changes(run_time) {
+            for host in &mut self.hosts {
+                host.feed.remove_subscription(market);
+            }
+            self.hosts[node].feed.add_subscription(market, addresses);
+        }
         self.api.answer_queries(self.now, &self.hosts);
         self.api.client.get_progress(run_time)
     }
@@ -190,6 +197,13 @@ impl<'a> Simulator<'a> {
         run_hosts(&mut self.hosts, end_time);
         self.now = end_time;
         self.api.collect_observations(end_time, &mut self.hosts);
+        for (market, event) in self
+            .hosts
+            .iter_mut()
+            .flat_map(|host| host.feed.events.drain(..))
+        {
+            self.load.apply_feed_event(market, event);
+        }
     }
 
     /// Schedules the clients' retries, and the rows that are due before `end_time`.

@@ -155,6 +155,7 @@ impl Host<'_> {
 
     /// Ends the process as a power loss does: only a random prefix of its unsynced writes survives.
     pub(super) fn kill_process(&mut self) {
+        self.feed.reset_state();
         self.accumulate_metrics(false);
         let Some(process) = self.process.take() else {
             return;
@@ -385,6 +386,7 @@ impl Host<'_> {
             Notification::ChainChanged(view) => {
                 let tip = view.tip();
                 tracing::debug!(tip.height, tip.slot, %tip.hash, view.confirmed.height, "the chain changed");
+                self.feed.handle_chain(&view);
                 self.observations
                     .push((self.now, Observation::ChainChanged(view)));
             }
@@ -397,6 +399,9 @@ impl Host<'_> {
             Notification::BlockAdopted(header) => self
                 .observations
                 .push((self.now, Observation::BlockAdopted(header.hash()))),
+            Notification::PendingChanged(change) if self.world.plan.workload.has_exchange() => {
+                self.feed.add_change(change)
+            }
             Notification::BranchChanged(_)
             | Notification::PendingChanged(_)
             | Notification::BlockForged(_) => {}

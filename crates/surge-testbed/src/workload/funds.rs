@@ -14,7 +14,7 @@ use surge_ledger::{
 };
 
 use super::{
-    LoadConfig, MAX_REVISION,
+    ExchangeConfig, LoadConfig, MAX_REVISION,
     row::{Row, RowKind},
     row_groups::RowGroups,
 };
@@ -56,6 +56,8 @@ pub(super) struct Funds {
     pub collateral: BTreeMap<Hash28, OutputReference>,
     /// The coin of a payment, order or position. It can pay the largest fee of the load.
     pub unit_coin: Coin,
+    /// The coin with which a batcher of `[load.exchange]` opens its pool. It can buy every order.
+    pub pool_coin: Coin,
     pub token: AssetId,
 }
 
@@ -64,7 +66,14 @@ impl Funds {
         let parameters = LedgerParameters::default();
         let max_fee_percent = rows
             .iter()
-            .map(|row| u64::from(row.compute_fee_percent(MAX_REVISION)))
+            .map(|row| row.compute_fee_percent(MAX_REVISION))
+            .chain(
+                config
+                    .exchange
+                    .as_ref()
+                    .map(ExchangeConfig::get_settlement_fee_percent),
+            )
+            .map(u64::from)
             .max()
             .unwrap_or(0);
         let max_size = rows
@@ -99,13 +108,18 @@ impl Funds {
             .filter(|row| row.kind.spends_pool_output())
             .map(|row| unit_coin + fill_coin * row.count_settled_orders() as u64)
             .sum();
-        let pool_value = Value::from_coin(unit_coin + settlement_coin);
+        let order_count = rows.iter().filter(|row| row.kind == RowKind::Order).count() as u64;
+        let pool_coin = MIN_OUTPUT_COIN + ORDER_PRICE * order_count;
+        // A batcher of the exchange may settle each order by itself.
+        let exchange_coin =
+            (pool_coin + unit_coin * order_count) * u64::from(config.exchange.is_some());
+        let pool_value = Value::from_coin(unit_coin + settlement_coin + exchange_coin);
         let setup_counts = rows
             .iter()
             .filter(|row| row.kind.is_setup())
             .counts_by(|row| u32::from(row.market));
-        let operator_value =
-            Value::from_coin(2 * (unit_coin + REFERENCE_SCRIPT_COIN)).with_asset(token.clone(), 1);
+        let operator_value = Value::from_coin(2 * unit_coin + 3 * REFERENCE_SCRIPT_COIN)
+            .with_asset(token.clone(), 1);
         let pool_counts = market_counts.keys().map(|&market| (market, 1)).collect();
 
         let wallet_output_counts = count_wallet_outputs(rows, groups);
@@ -157,9 +171,20 @@ impl Funds {
             genesis_outputs: outputs,
             wallet_output_counts,
             unit_coin,
+            pool_coin,
             token,
         };
-        if config.use_validators {
+        if config.exchange.is_some() {
+            rows.iter()
+                .filter(|row| row.kind == RowKind::Order)
+                .for_each(|row| {
+                    funds.add_collateral(&Row {
+                        kind: RowKind::Settle,
+                        ..*row
+                    })
+                });
+        }
+        if config.runs_validators() {
             rows.iter()
                 .filter(|row| matches!(row.kind, RowKind::Cancel | RowKind::Settle))
                 .for_each(|row| funds.add_collateral(row));

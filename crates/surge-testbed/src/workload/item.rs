@@ -38,4 +38,22 @@ pub struct RowEffects {
     pub settled_rows: Box<[u32]>,
     /// For a liquidation, the row of the oracle price that it reads.
     pub price_row: Option<u32>,
+    /// For a cancellation, the row of its order.
+    pub cancelled_row: Option<u32>,
+}
+
+impl RowEffects {
+    /// Iterates over the rows of the orders that it settles or cancels.
+    pub fn iter_spent_orders(&self) -> impl Iterator<Item = u32> {
+        self.settled_rows.iter().copied().chain(self.cancelled_row)
+    }
+
+    /// Iterates over every reference to another row.
+    pub fn iter_rows_mut(&mut self) -> impl Iterator<Item = &mut u32> {
+        self.parent_rows
+            .iter_mut()
+            .chain(&mut self.settled_rows)
+            .chain(&mut self.price_row)
+            .chain(&mut self.cancelled_row)
+    }
 }

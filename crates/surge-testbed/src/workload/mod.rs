@@ -3,6 +3,7 @@
 //! Everything derives from the seed, so each host of a distributed run computes the same
 //! transactions and signs only its own.
 
+mod exchange;
 mod funds;
 mod generator;
 mod item;
@@ -23,15 +24,17 @@ use rayon::prelude::*;
 use serde::Deserialize;
 use surge_consensus::{ChainConfig, Timestamp};
 use surge_crypto::ed25519;
-use surge_ledger::{ExecutionParameters, GenesisOutput, costly::CostlyScript};
+use surge_ledger::{Address, ExecutionParameters, GenesisOutput, costly::CostlyScript};
 
 use self::{
+    exchange::Exchange,
     funds::Funds,
     row::{Row, RowTable},
     row_groups::RowGroups,
 };
 pub use self::{
-    generator::{LoadGenerator, MAX_DEFERRAL_MS, MAX_REVISION, RowFeedback, RowState},
+    exchange::ExchangeConfig,
+    generator::{LoadGenerator, MAX_DEFERRAL_MS, MAX_REVISION, MarketEvent, RowFeedback, RowState},
     item::{LoadItem, LoadSubmission, RowEffects},
     phase::Phase,
     row::RowKind,
@@ -67,6 +70,8 @@ pub struct LoadConfig {
     pub impatient_clients: bool,
     /// Whether cancellations, settlements and liquidations run the example exchange's validators.
     pub use_validators: bool,
+    /// Adds batchers, cancellations and oracles, and implies `use_validators`.
+    pub exchange: Option<ExchangeConfig>,
     pub trace: Option<PathBuf>,
     pub phases: Vec<Phase>,
     #[serde(skip)]
@@ -77,6 +82,9 @@ pub struct LoadConfig {
     /// Nodes that are not among the default entry nodes.
     #[serde(skip)]
     pub unused_nodes: Vec<usize>,
+    /// Nodes that no batcher or oracle has as its home.
+    #[serde(skip)]
+    pub byzantine_nodes: Vec<usize>,
 }
 
 impl Default for LoadConfig {
@@ -90,12 +98,20 @@ impl Default for LoadConfig {
             resend_after_s: None,
             impatient_clients: false,
             use_validators: false,
+            exchange: None,
             trace: None,
             phases: Vec::new(),
             upgrade: Upgrade::default(),
             leading_outputs: Vec::new(),
             unused_nodes: Vec::new(),
+            byzantine_nodes: Vec::new(),
         }
+    }
+}
+
+impl LoadConfig {
+    fn runs_validators(&self) -> bool {
+        self.use_validators || self.exchange.is_some()
     }
 }
 
@@ -106,6 +122,7 @@ pub struct Workload {
     groups: RowGroups,
     funds: Funds,
     upgrade: Upgrade,
+    exchange: Option<Exchange>,
     uses_validators: bool,
     /// Whether the first transaction of each batcher registers its account.
     uses_accounts: bool,
@@ -131,10 +148,14 @@ impl Workload {
                 row.kind
             );
         }
-        if config.use_validators {
+        if config.use_validators && config.exchange.is_none() {
             validators::insert_setup_rows(&mut table)?;
         }
         config.upgrade.insert_rows(&mut table, node_count);
+        let exchange = (config.exchange.as_ref())
+            .map(|exchange| Exchange::insert_rows(&mut table, exchange, config, seed, node_count))
+            .transpose()
+            .context("load.exchange")?;
         let groups = RowGroups::new(node_count);
         Ok(Self {
             funds: Funds::new(&table.rows, groups, seed, config),
@@ -142,7 +163,8 @@ impl Workload {
             uses_accounts: table.rows.iter().any(|row| row.kind.needs_account()),
             table,
             upgrade: config.upgrade.clone(),
-            uses_validators: config.use_validators,
+            exchange,
+            uses_validators: config.runs_validators(),
             has_impatient_clients: config.impatient_clients,
         })
     }
@@ -168,18 +190,53 @@ impl Workload {
         self.table.rows.iter().any(|row| row.kind.needs_plutus())
     }
 
+    /// Whether the load reacts to pending feeds, so that it cannot be signed in advance.
+    pub fn has_exchange(&self) -> bool {
+        self.exchange.is_some()
+    }
+
+    /// Iterates over the markets of `[load.exchange]`, each with the home node of its batcher.
+    pub fn iter_batcher_nodes(&self) -> impl Iterator<Item = (u16, usize)> {
+        let entry_sets = self
+            .exchange
+            .iter()
+            .flat_map(|exchange| &exchange.batcher_entry_sets);
+        entry_sets
+            .map(|(&market, &index)| (market, self.table.entry_sets[index as usize][0].into()))
+    }
+
+    /// Returns the filter of the feed of `market`: the addresses of its orders, pool and oracle.
+    pub fn list_market_addresses(&self, market: u16) -> Vec<Address> {
+        let batcher = self.funds.batchers[&market.into()].key_hash;
+        let oracle = self.funds.operators.get(&market.into());
+        [&validators::ORDER_VALIDATOR, &validators::POOL_VALIDATOR]
+            .into_iter()
+            .map(|validator| validator.get_market_address(batcher))
+            .chain(oracle.map(|oracle| oracle.address.clone()))
+            .collect()
+    }
+
+    /// Indexes from [`Self::row_count`] on belong to the settlements of `[load.exchange]`.
+    fn get_row(&self, row_index: u32) -> &Row {
+        match &self.exchange {
+            Some(exchange) if row_index as usize >= self.row_count() => &exchange.settlement,
+            _ => &self.table.rows[row_index as usize],
+        }
+    }
+
+    /// The number of scheduled rows.
     pub fn row_count(&self) -> usize {
         self.table.rows.len()
     }
 
     /// Returns the time to live of the row at `row_index`.
     pub fn get_ttl(&self, row_index: u32) -> Duration {
-        Duration::from_secs(self.table.rows[row_index as usize].ttl_s.into())
+        Duration::from_secs(self.get_row(row_index).ttl_s.into())
     }
 
     /// Returns the fee of a revision of the row at `row_index`, in percent of the minimum fee.
     pub fn get_fee_percent(&self, row_index: u32, revision: u8) -> u32 {
-        self.table.rows[row_index as usize].compute_fee_percent(revision)
+        self.get_row(row_index).compute_fee_percent(revision)
     }
 
     /// Returns the number of rows in the busiest second.

@@ -61,6 +61,7 @@ pub(super) fn expand_phases(config: &LoadConfig, seed: u64, node_count: usize) -
         traders: Zipf::new(config.trader_count.into(), config.trader_zipf_exponent)?,
         markets: Zipf::new(config.market_count.into(), config.market_zipf_exponent)?,
         node_count,
+        has_exchange: config.exchange.is_some(),
         default_nodes: (0..node_count as u16)
             .filter(|&node| !config.unused_nodes.contains(&node.into()))
             .collect(),
@@ -87,6 +88,8 @@ struct Expander {
     traders: Zipf<f64>,
     markets: Zipf<f64>,
     node_count: usize,
+    /// Whether batchers follow feeds, so that an order can enter at its trader's node.
+    has_exchange: bool,
     default_nodes: Vec<u16>,
 }
 
@@ -142,6 +145,7 @@ impl Expander {
             };
             update_order_book(order_books.entry(row.market).or_default(), &mut row);
             let home = match row.kind {
+                RowKind::Order if self.has_exchange => row.trader as usize,
                 kind if kind.spends_pool_output()
                     || matches!(kind, RowKind::Order | RowKind::Cancel) =>
                 {

@@ -3,21 +3,24 @@
 use std::{collections::BTreeMap, sync::LazyLock};
 
 use anyhow::{Result, ensure};
+use surge_crypto::Hash28;
 use surge_ledger::{Address, Credential, Language, Script, TEST_NETWORK_ID};
 
 use super::row::{Row, RowKind, RowTable};
 
 const BLUEPRINT: &str = include_str!("../../../../examples/exchange/contracts/plutus.json");
 /// Time in which the deployment and a position must land, before a row uses them.
-const SETUP_LEAD_MS: u32 = 20_000;
+pub(super) const SETUP_LEAD_MS: u32 = 20_000;
 const PRICE_INTERVAL_MS: u32 = 1_000;
 /// Least time from a price until a liquidation that reads it.
-const REACTION_TIME_MS: u32 = 100;
+pub(super) const REACTION_TIME_MS: u32 = 100;
 
 pub(super) static ORDER_VALIDATOR: LazyLock<Validator> =
     LazyLock::new(|| Validator::from_blueprint("order", 0));
 pub(super) static POSITION_VALIDATOR: LazyLock<Validator> =
     LazyLock::new(|| Validator::from_blueprint("position", 1));
+pub(super) static POOL_VALIDATOR: LazyLock<Validator> =
+    LazyLock::new(|| Validator::from_blueprint("pool", 2));
 
 pub(super) struct Validator {
     bytes: Vec<u8>,
@@ -44,6 +47,15 @@ impl Validator {
         }
     }
 
+    /// Returns its address in one market, whose stake part is the key hash of that market's batcher.
+    pub fn get_market_address(&self, batcher: Hash28) -> Address {
+        Address::new(
+            TEST_NETWORK_ID,
+            self.address.payment_credential(),
+            Some(Credential::Key(batcher)),
+        )
+    }
+
     pub fn get_script(&self) -> Script<'_> {
         Script::from_plutus(Language::V3, &self.bytes)
     }
@@ -66,12 +78,7 @@ pub(super) fn insert_setup_rows(table: &mut RowTable) -> Result<()> {
             RowKind::Cancel | RowKind::Settle | RowKind::Liquidation
         )
     }) {
-        ensure!(
-            row.offset_ms >= SETUP_LEAD_MS,
-            "a {} row is at {} ms, but load.use_validators needs the first {SETUP_LEAD_MS} ms to deploy the validators",
-            row.kind,
-            row.offset_ms
-        );
+        check_setup_lead(row, "load.use_validators")?;
         deployment.get_or_insert(derive_row(row, RowKind::Deployment, 0));
         if row.kind == RowKind::Liquidation {
             row.entry_set = *oracle_entry_sets.entry(row.market).or_insert(row.entry_set);
@@ -103,7 +110,13 @@ pub(super) fn insert_setup_rows(table: &mut RowTable) -> Result<()> {
     Ok(())
 }
 
-/// Returns whether the sender of `liquidation` has had time to see `price`.
-pub(super) fn is_price_visible(price: &Row, liquidation: &Row) -> bool {
-    price.offset_ms + REACTION_TIME_MS <= liquidation.offset_ms
+/// Fails if `row` is due before the validators, which the scenario's `key` asks for, are deployed.
+pub(super) fn check_setup_lead(row: &Row, key: &str) -> Result<()> {
+    ensure!(
+        row.offset_ms >= SETUP_LEAD_MS,
+        "a row of the kind {} is at {} ms, but {key} needs the first {SETUP_LEAD_MS} ms to deploy the validators",
+        row.kind,
+        row.offset_ms
+    );
+    Ok(())
 }

@@ -3,6 +3,7 @@
 mod attacks;
 mod checkpoints;
 mod determinism;
+mod exchange;
 mod faults;
 mod regressions;
 mod run;

@@ -92,6 +92,7 @@ fn create_record() -> RunRecord {
         rows: vec![RowRecord {
             row_index: 0,
             was_deferred: false,
+            is_superseded: false,
             last_pending_ms: 0,
             scheduled_ms: 20_000,
             kind: RowKind::Transfer,

@@ -7,9 +7,9 @@ use serde::Deserialize;
 
 use super::{Threshold, list_thresholds};
 use crate::{
-    client::{TARGET_LATENCY_MS, Timeline, is_honest, was_revision_refused},
+    client::{TARGET_LATENCY_MS, Timeline, was_revision_refused},
     network::NetworkPlan,
-    record::{RowRecord, RunRecord, Submission},
+    record::{RowRecord, RunRecord},
     report::{
         Percentiles,
         load::is_healthy_row,
@@ -62,8 +62,7 @@ impl RowExpectations {
         timeline: &Timeline,
     ) -> Vec<String> {
         let mut rows = record
-            .rows
-            .iter()
+            .iter_counted_rows()
             .filter(|row| self.is_selected(&plan.workload, record, row))
             .peekable();
         if rows.peek().is_none() {
@@ -91,9 +90,6 @@ impl RowExpectations {
 
     fn is_selected(&self, workload: &Workload, record: &RunRecord, row: &RowRecord) -> bool {
         let period_s = self.start_s..self.end_s.unwrap_or(f64::INFINITY);
-        let has_honest_node = |submission: &Submission| {
-            submission.is_resend || is_honest(&record.faults, submission.entry_node.into())
-        };
         period_s.contains(&convert_to_load_time_s(row.scheduled_ms))
             && self
                 .kinds
@@ -105,7 +101,7 @@ impl RowExpectations {
             })
             && !(self.admitted_only && was_revision_refused(row, row.get_revision()))
             && (!self.healthy_nodes_only || is_healthy_row(record, row))
-            && (!self.honest_nodes_only || row.submissions.iter().all(has_honest_node))
+            && (!self.honest_nodes_only || record.has_honest_entry_nodes(row))
     }
 
     fn select_revisions<'a>(

@@ -1,21 +1,25 @@
 //! Builds the parts of transactions that the validators of the example exchange check.
 
+use itertools::Itertools;
 use minicbor::{bytes::ByteSlice, data::Tagged};
-use surge_crypto::{Hash28, codec};
+use surge_crypto::codec;
 use surge_ledger::{
     Address, AssetId, Coin, Datum, ExUnits, NativeScript, Output, OutputReference, RedeemerPointer,
-    RedeemerTag, TransactionBuilder, Value,
+    RedeemerTag, RewardAddress, StakeAction, TEST_NETWORK_ID, TransactionBuilder, Value,
 };
 
 use super::{
     LoadGenerator,
+    batcher::Role,
     holdings::{ExpectedOutput, OutputQueue},
     transactions::Draft,
 };
 use crate::workload::{
     funds::{MIN_OUTPUT_COIN, ORDER_PRICE, REFERENCE_SCRIPT_COIN},
     row::Row,
-    validators::{ORDER_VALIDATOR, POSITION_VALIDATOR, Validator, is_price_visible},
+    validators::{
+        ORDER_VALIDATOR, POOL_VALIDATOR, POSITION_VALIDATOR, REACTION_TIME_MS, Validator,
+    },
 };
 
 const DEBT: Coin = MIN_OUTPUT_COIN;
@@ -23,21 +27,40 @@ const MIN_COLLATERAL_PERCENT: u64 = 150;
 /// Puts a position of one token below its collateral ratio.
 const TOKEN_PRICE: Coin = DEBT * 140 / 100;
 
+/// The price of a resting order, which is above what any pool may pay.
+const RESTING_PRICE: Coin = 2 * ORDER_PRICE;
+
 // A test keeps these budgets close to what evaluation returns.
 const CANCEL_UNITS: ExUnits = ExUnits {
-    memory: 26_000,
-    steps: 9_000_000,
+    memory: 45_000,
+    steps: 18_000_000,
 };
 const LIQUIDATION_UNITS: ExUnits = ExUnits {
     memory: 220_000,
     steps: 80_000_000,
 };
 
-/// Returns the budget for one of `order_count` orders. Its validator searches the inputs and outputs.
+/// Returns the budget for one of `order_count` orders. Its validator searches the inputs.
 fn compute_fill_units(order_count: u64) -> ExUnits {
     ExUnits {
-        memory: 100_000 + 11_500 * order_count,
-        steps: 36_000_000 + 6_400_000 * order_count,
+        memory: 50_000 + 4_000 * order_count,
+        steps: 20_000_000 + 2_700_000 * order_count,
+    }
+}
+
+/// Returns the budget for the withdrawal, whose validator checks the payments for `order_count` orders.
+fn compute_batch_units(order_count: u64) -> ExUnits {
+    ExUnits {
+        memory: 60_000 + 80_000 * order_count,
+        steps: 30_000_000 + 30_000_000 * order_count,
+    }
+}
+
+/// Returns the budget for the pool, whose validator searches the inputs and outputs.
+fn compute_pool_units(order_count: u64) -> ExUnits {
+    ExUnits {
+        memory: 400_000 + 20_000 * order_count,
+        steps: 130_000_000 + 10_000_000 * order_count,
     }
 }
 
@@ -54,11 +77,6 @@ type Record<Fields> = Tagged<121, Fields>;
 pub(super) fn create_datum_output(address: &Address, value: &Value, datum: &[u8]) -> Output {
     Output::with_attachments(address, value, Some(Datum::Inline(datum)), None)
         .expect("the datum is valid Plutus data")
-}
-
-pub(super) fn create_order_output(trader: Hash28, value: &Value) -> Output {
-    let datum = codec::encode(&Record::new((trader, ORDER_PRICE)));
-    create_datum_output(&ORDER_VALIDATOR.address, value, &datum)
 }
 
 /// Returns a payment that counts only for the input `spent`.
@@ -85,19 +103,45 @@ fn add_redeemer(
 }
 
 impl LoadGenerator<'_> {
+    /// Returns whether the current row is an order whose price no batcher pays.
+    pub(super) fn is_resting_order(&self) -> bool {
+        (self.workload.exchange.as_ref())
+            .is_some_and(|exchange| exchange.resting_orders.contains(&(self.row_index as u32)))
+    }
+
+    pub(super) fn create_order_output(&self, row: &Row, value: &Value) -> Output {
+        let funds = &self.workload.funds;
+        let price = if self.is_resting_order() {
+            RESTING_PRICE
+        } else {
+            ORDER_PRICE
+        };
+        let datum = codec::encode(&Record::new((funds.get_signer(row).key_hash, price)));
+        let address =
+            ORDER_VALIDATOR.get_market_address(funds.batchers[&row.market.into()].key_hash);
+        create_datum_output(&address, value, &datum)
+    }
+
+    /// Publishes the validators, and registers the account from which settlements withdraw.
     pub(super) fn build_deployment(&mut self, row: &Row) -> Draft {
         let (address, value) = (
             &self.workload.funds.get_signer(row).address,
             Value::from_coin(REFERENCE_SCRIPT_COIN),
         );
-        let builder = [&ORDER_VALIDATOR, &POSITION_VALIDATOR]
+        let builder = [&ORDER_VALIDATOR, &POSITION_VALIDATOR, &POOL_VALIDATOR]
             .into_iter()
             .map(|validator| {
                 Output::with_script(address, &value, None, Some(validator.get_script()))
                     .expect("the validator is well formed")
             })
-            .fold(TransactionBuilder::new(), TransactionBuilder::add_output);
-        let (draft, outputs) = self.fund_from_operator(row, builder);
+            .fold(TransactionBuilder::new(), TransactionBuilder::add_output)
+            .add_stake_action(StakeAction::Register {
+                credential: ORDER_VALIDATOR.address.payment_credential(),
+                deposit: None,
+            })
+            .add_deposit(self.config.initial_parameters.ledger.key_deposit);
+        let (mut draft, outputs) = self.fund_from_operator(row, builder);
+        draft.effects.has_stake_action = true;
         self.reference_scripts = outputs;
         draft
     }
@@ -146,6 +190,8 @@ impl LoadGenerator<'_> {
             .add_script(policy)
             .add_output(output);
         let (draft, mut outputs) = self.fund_from_operator(row, builder);
+        self.markets
+            .register_transaction(row.market, &outputs[0], Role::Price);
         self.holdings
             .get_market(row.market)
             .loans
@@ -157,11 +203,17 @@ impl LoadGenerator<'_> {
     /// Returns the position that the liquidation `row` spends, and the price that it reads.
     pub(super) fn select_loan(&mut self, row: &Row) -> [ExpectedOutput; 2] {
         let rows = &self.workload.table.rows;
+        // A liquidator of the exchange is scheduled with its price, and waits for its feed.
+        let reaction_ms = if self.workload.has_exchange() {
+            0
+        } else {
+            REACTION_TIME_MS
+        };
         let loans = &mut self.holdings.get_market(row.market).loans;
         let is_visible = |price: &&ExpectedOutput| {
             price
                 .row_index
-                .is_some_and(|index| is_price_visible(&rows[index as usize], row))
+                .is_some_and(|index| rows[index as usize].offset_ms + reaction_ms <= row.offset_ms)
         };
         let price = loans.prices.iter().rfind(is_visible).cloned();
         [
@@ -197,7 +249,7 @@ impl LoadGenerator<'_> {
         add_redeemer(builder, order, std::slice::from_ref(order), CANCEL_UNITS)
     }
 
-    /// `inputs` has one order of each of `traders`, and then the pool output.
+    /// `inputs` has one order of each of `traders`, and then the batcher's own outputs.
     pub(super) fn begin_validated_settlement(
         &self,
         row: &Row,
@@ -207,10 +259,23 @@ impl LoadGenerator<'_> {
         let funds = &self.workload.funds;
         let units = compute_fill_units(traders.len() as u64);
         let collateral = funds.collateral[&funds.get_signer(row).key_hash];
-        let builder = self.begin_validated_spend(&ORDER_VALIDATOR, collateral);
+        let address = RewardAddress {
+            network_id: TEST_NETWORK_ID,
+            credential: ORDER_VALIDATOR.address.payment_credential(),
+        };
+        let pointer = RedeemerPointer {
+            tag: RedeemerTag::Withdrawal,
+            index: 0,
+        };
+        let builder = self
+            .begin_validated_spend(&ORDER_VALIDATOR, collateral)
+            .add_stake_action(StakeAction::Withdraw { address, amount: 0 })
+            .set_redeemer(pointer, &[0], compute_batch_units(traders.len() as u64));
+        // The validator expects the payments in the order of the inputs.
         traders
             .iter()
             .zip(inputs)
+            .sorted_by_key(|(_, order)| order.reference)
             .fold(builder, |builder, (trader, order)| {
                 let payment = create_payment(
                     order.reference,
@@ -219,6 +284,42 @@ impl LoadGenerator<'_> {
                 );
                 add_redeemer(builder.add_output(payment), order, inputs, units)
             })
+    }
+
+    /// Adds the pool output after it has bought `token_count` tokens. Without `previous`, it opens the pool.
+    pub(super) fn add_pool_purchase(
+        &self,
+        mut builder: TransactionBuilder,
+        row: &Row,
+        previous: Option<&ExpectedOutput>,
+        inputs: &[ExpectedOutput],
+        token_count: u64,
+    ) -> TransactionBuilder {
+        let funds = &self.workload.funds;
+        let (batcher, token) = (funds.get_signer(row).key_hash, &funds.token);
+        let mut value = Value::from_coin(funds.pool_coin);
+        if let Some(pool) = previous {
+            let script = &self.reference_scripts[POOL_VALIDATOR.output_index];
+            builder = builder
+                .add_reference_input(script.reference, &script.output)
+                .add_required_signer(batcher);
+            builder = add_redeemer(builder, pool, inputs, compute_pool_units(token_count));
+            value = pool.output.value();
+        }
+        let value = Value::from_coin(value.coin - ORDER_PRICE * token_count)
+            .with_asset(token.clone(), value.get_quantity(token) + token_count);
+        let datum = Record::new((
+            batcher,
+            batcher,
+            token.policy,
+            <&ByteSlice>::from(&token.name[..]),
+            ORDER_PRICE,
+        ));
+        builder.add_output(create_datum_output(
+            &POOL_VALIDATOR.get_market_address(batcher),
+            &value,
+            &codec::encode(&datum),
+        ))
     }
 
     fn begin_validated_spend(

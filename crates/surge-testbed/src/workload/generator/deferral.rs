@@ -26,10 +26,10 @@ pub(super) struct DeferredRows {
 impl LoadGenerator<'_> {
     /// Defers the current row if it needs an output that no node has admitted, and returns whether it did.
     pub(super) fn defer_if_blocked(&mut self, row: &Row) -> bool {
-        let parent = self
-            .waits_for_admission
-            .then(|| self.find_unadmitted_parent(row))
-            .flatten();
+        let parent = self.find_unseen_parent(row).or_else(|| {
+            self.waits_for_admission
+                .then(|| self.find_unadmitted_parent(row))?
+        });
         if let Some(parent) = parent {
             self.deferred
                 .blocked
@@ -38,6 +38,25 @@ impl LoadGenerator<'_> {
                 .push(self.row_index as u32);
         }
         parent.is_some()
+    }
+
+    /// In an exchange, returns the order or price to which `row` reacts, unless its sender has seen it.
+    fn find_unseen_parent(&mut self, row: &Row) -> Option<u32> {
+        let exchange = self.workload.exchange.as_ref()?;
+        match row.kind {
+            RowKind::Cancel => {
+                let order = exchange.cancelled_orders[&(self.row_index as u32)];
+                let state = self.holdings.states.get_state(order);
+                (state == RowState::Sent || state.has_failed()).then_some(order)
+            }
+            RowKind::Liquidation => {
+                let [_, price] = self.select_loan(row);
+                price
+                    .row_index
+                    .filter(|&price| self.markets.is_price_unknown(row.market, price))
+            }
+            _ => None,
+        }
     }
 
     fn find_unadmitted_parent(&mut self, row: &Row) -> Option<u32> {
@@ -50,6 +69,7 @@ impl LoadGenerator<'_> {
             })
             .flatten();
         let parents = match row.kind {
+            RowKind::Cancel if self.workload.has_exchange() => return None,
             RowKind::Cancel if own_order.is_some() => [own_order, None],
             kind if kind.spends_pool_output() => {
                 [self.holdings.find_blocking_settlement(row.market), None]
@@ -72,8 +92,8 @@ impl LoadGenerator<'_> {
             .find(|&parent| self.holdings.states.get_state(parent) == RowState::Sent)
     }
 
-    /// Schedules the rows that `feedback` unblocks or requests.
-    pub(super) fn schedule_deferred_rows(&mut self, row_index: u32, feedback: RowFeedback) {
+    /// Schedules the rows that wait for `row_index`.
+    pub(super) fn release_blocked_rows(&mut self, row_index: u32) {
         let children = self
             .deferred
             .blocked
@@ -81,6 +101,11 @@ impl LoadGenerator<'_> {
             .into_iter()
             .flatten();
         self.deferred.due.extend(children.map(|child| (0, child)));
+    }
+
+    /// Schedules the rows that `feedback` unblocks or requests.
+    pub(super) fn schedule_deferred_rows(&mut self, row_index: u32, feedback: RowFeedback) {
+        self.release_blocked_rows(row_index);
         if feedback == RowFeedback::ReplacementRequested {
             let delay_ms = REPLACEMENT_DELAY_MS << self.holdings.states.get_revision(row_index);
             let jitter_ms = u64::from(row_index) % delay_ms;

@@ -367,7 +367,7 @@ fn get_market<'a>(
     })
 }
 
-fn iter_genesis_outputs(
+pub(super) fn iter_genesis_outputs(
     workload: &Workload,
     account: &Account,
 ) -> impl Iterator<Item = ExpectedOutput> {

@@ -1,8 +1,10 @@
 //! Turns rows into signed transactions, in order of time.
 
+mod batcher;
 mod contracts;
 mod deferral;
 mod holdings;
+mod markets;
 mod order_book;
 mod row_states;
 mod transactions;
@@ -14,11 +16,13 @@ use surge_consensus::{ChainConfig, Timestamp};
 use self::{
     deferral::DeferredRows,
     holdings::{ExpectedOutput, Holdings},
+    markets::Markets,
     row_states::RowStates,
     transactions::Draft,
 };
 pub use self::{
     deferral::{MAX_DEFERRAL_MS, MAX_REVISION},
+    markets::MarketEvent,
     row_states::{RowFeedback, RowState},
 };
 use super::{LoadItem, LoadSubmission, Workload, row::Row};
@@ -48,6 +52,7 @@ fn list_recipients(workload: &Workload, is_selected: impl Fn(&Row) -> bool) -> V
 }
 
 struct UnsignedRow {
+    row: Row,
     row_index: usize,
     offset_ms: u64,
     /// Empty if the row is deferred.
@@ -73,6 +78,7 @@ pub struct LoadGenerator<'a> {
     /// The leading bytes of every id so far. Only feedback makes two rows spend the same inputs.
     id_prefixes: Option<HashSet<[u8; 8]>>,
     holdings: Holdings<'a>,
+    markets: Markets,
     /// The outputs of the deployment.
     reference_scripts: Vec<ExpectedOutput>,
 }
@@ -99,6 +105,7 @@ impl<'a> LoadGenerator<'a> {
             deferred: DeferredRows::default(),
             recipients,
             holdings: Holdings::new(workload, config.chain_rule),
+            markets: Markets::new(workload),
             reference_scripts: Vec::new(),
         }
     }
@@ -111,11 +118,12 @@ impl<'a> LoadGenerator<'a> {
         self
     }
 
-    /// Returns the deferred rows that are due, and then the remaining rows with an offset below
+    /// Returns the deferred rows and settlements that are due, and then the remaining rows with an offset below
     /// `end_ms`. Signs them in parallel.
     pub fn generate_until(&mut self, end_ms: u64) -> Vec<LoadItem> {
         let workload = self.workload;
         let mut rows: Vec<_> = std::iter::from_fn(|| self.build_next_deferred_row()).collect();
+        rows.extend(self.build_due_settlements());
         rows.extend(std::iter::from_fn(|| self.build_next_row(end_ms)));
         self.now_ms = end_ms;
         rows.into_par_iter()
@@ -126,8 +134,12 @@ impl<'a> LoadGenerator<'a> {
 
     /// Makes later rows spend only outputs that exist or are pending, as a wallet would.
     pub fn apply_feedback(&mut self, row_index: u32, feedback: RowFeedback) {
-        self.schedule_deferred_rows(row_index, feedback);
-        self.holdings.apply_feedback(row_index, feedback);
+        self.markets
+            .apply_feedback(self.now_ms, row_index, feedback);
+        if (row_index as usize) < self.workload.row_count() {
+            self.schedule_deferred_rows(row_index, feedback);
+            self.holdings.apply_feedback(row_index, feedback);
+        }
     }
 
     fn build_next_row(&mut self, end_ms: u64) -> Option<UnsignedRow> {
@@ -159,6 +171,7 @@ impl<'a> LoadGenerator<'a> {
             _ => Vec::new(),
         };
         UnsignedRow {
+            row: *row,
             row_index,
             offset_ms,
             drafts,
@@ -179,7 +192,7 @@ impl Iterator for LoadGenerator<'_> {
 
 impl UnsignedRow {
     fn sign(self, workload: &Workload) -> LoadItem {
-        let row = &workload.table.rows[self.row_index];
+        let row = &self.row;
         let keys = workload.list_signing_keys(row);
         let effects = self
             .drafts

@@ -12,7 +12,8 @@ use surge_ledger::{
 
 use super::{
     LoadGenerator,
-    contracts::{create_datum_output, create_order_output},
+    batcher::{OpenOrder, Role},
+    contracts::create_datum_output,
     holdings::ExpectedOutput,
     order_book::Order,
 };
@@ -85,7 +86,7 @@ impl LoadGenerator<'_> {
         let funds = &self.workload.funds;
         let value = Value::from_coin(funds.unit_coin).with_asset(funds.token.clone(), 1);
         let order = if self.workload.uses_validators {
-            create_order_output(funds.get_signer(row).key_hash, &value)
+            self.create_order_output(row, &value)
         } else {
             let script_hash = self.create_order_script(row.trader, row.market).hash();
             let address = Address::new(TEST_NETWORK_ID, Credential::Script(script_hash), None);
@@ -94,22 +95,43 @@ impl LoadGenerator<'_> {
         };
         let (draft, mut outputs) =
             self.fund_from_wallet(row, Vec::new(), TransactionBuilder::new().add_output(order));
-        self.holdings.open_order(Order::new(
-            self.row_index as u32,
-            row.trader,
-            outputs.remove(0),
-        ));
+        let (row_index, output) = (self.row_index as u32, outputs.remove(0));
+        if let Some(order) = self.markets.cancelled_orders.get_mut(&row_index) {
+            *order = Some(output.clone());
+        }
+        if !self.workload.has_exchange() {
+            self.holdings
+                .open_order(Order::new(row_index, row.trader, output));
+        } else if !self.is_resting_order() {
+            let role = Role::Order(OpenOrder {
+                trader: row.trader,
+                output: output.clone(),
+            });
+            self.markets.register_transaction(row.market, &output, role);
+        }
         draft
     }
 
     fn build_cancellation(&mut self, row: &Row) -> Option<Draft> {
-        let (_, order) = self.holdings.take_own_order(self.row_index)?;
+        let order = match &self.workload.exchange {
+            Some(exchange) => self.markets.cancelled_orders
+                [&exchange.cancelled_orders[&(self.row_index as u32)]]
+                .clone()?,
+            None => self.holdings.take_own_order(self.row_index)?.1,
+        };
+        let order_row = order.row_index?;
         let builder = if self.workload.uses_validators {
             self.begin_validated_cancellation(row, &order)
         } else {
             TransactionBuilder::new().add_script(self.create_order_script(row.trader, row.market))
         };
-        let (draft, outputs) = self.balance_transaction(row, &[order], builder);
+        let (mut draft, outputs) = self.balance_transaction(row, &[order], builder);
+        draft.effects.cancelled_row = Some(order_row);
+        self.markets.register_transaction(
+            row.market,
+            &outputs[0],
+            Role::Cancellation { order_row },
+        );
         self.holdings
             .get_wallet(row.trader, row)
             .receipts

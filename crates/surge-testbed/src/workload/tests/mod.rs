@@ -1,3 +1,5 @@
+mod exchange;
+
 use std::{collections::BTreeSet, sync::Arc};
 
 use surge_consensus::{ChainRule, Genesis, generate_pool};
@@ -45,6 +47,33 @@ fn begin_lane_batch(workload: &Workload, lane: Lane) -> (Arc<ChainConfig>, Ledge
         .ledger
         .begin_batch(&genesis.parameters.ledger, context);
     (config, batch)
+}
+
+/// Runs the scripts of `transaction`, which must need most of its execution units, and applies it.
+fn check_and_apply(
+    config: &ChainConfig,
+    batch: &mut LedgerBatch,
+    transaction: &surge_ledger::VerifiedTransaction,
+) {
+    if transaction.has_plutus_scripts() {
+        let (parameters, schedule) = (
+            &config.initial_parameters.ledger,
+            config.get_slot_schedule(),
+        );
+        let units = evaluate_transaction(
+            transaction.bytes(),
+            |input| batch.get_output(input),
+            parameters,
+            schedule,
+        )
+        .unwrap();
+        let steps: u64 = units.iter().map(|(_, units)| units.steps).sum();
+        assert!(transaction.get_execution_units().steps < 2 * steps);
+    }
+    batch
+        .check_with_scripts(transaction, |input| batch.get_output(input))
+        .unwrap();
+    batch.apply(transaction).unwrap();
 }
 
 /// Applies the load, except the rows for which `get_failure` returns a state. The generator learns
@@ -256,26 +285,15 @@ fn validators_accept_the_load_and_need_most_of_its_execution_units() {
         max_size_bytes = 1400
         mix = { order = 8, cancel = 1, settle = 1, liquidation = 1 }";
     let workload = Workload::new(&toml::from_str(load).unwrap(), 1, 100).unwrap();
-    let (config, mut batch) = begin_genesis_batch(&workload);
+    let (config, mut batch) = begin_lane_batch(&workload, Lane::Ranking);
     let mut validated_kinds = BTreeSet::new();
     for item in workload.generate_shard(&config, Timestamp(0), |_| true) {
         let bytes = &item.submissions[0].bytes;
         let transaction = verify_transaction(bytes).unwrap();
         if transaction.has_plutus_scripts() {
             validated_kinds.insert(item.kind);
-            let (parameters, schedule) = (
-                &config.initial_parameters.ledger,
-                config.get_slot_schedule(),
-            );
-            let units =
-                evaluate_transaction(bytes, |input| batch.get_output(input), parameters, schedule);
-            let steps: u64 = units.unwrap().iter().map(|(_, units)| units.steps).sum();
-            assert!(transaction.get_execution_units().steps < 2 * steps);
         }
-        batch
-            .check_with_scripts(&transaction, |input| batch.get_output(input))
-            .unwrap();
-        batch.apply(&transaction).unwrap();
+        check_and_apply(&config, &mut batch, &transaction);
         if item.kind == RowKind::Liquidation {
             let price = workload.table.rows[item.effects.price_row.unwrap() as usize];
             assert!((100..1_100).contains(&(item.offset_ms - u64::from(price.offset_ms))));
