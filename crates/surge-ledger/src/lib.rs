@@ -60,8 +60,9 @@ pub use stake::{
     PoolKeyRegistration, PoolParameters, PoolStake, PoolStatus, PoolUpdate, Pots, StakeAction,
 };
 pub use state::{
-    AddressDictionary, BatchContext, CreatedOutput, IndexedSet, Lane, LedgerBatch, LedgerDiff,
-    LedgerState, LedgerSummary, OutputChunk, OutputKey, OutputSet, OutputTable, TransactionIdSet,
+    AddressDictionary, BatchContext, BloomFilter, CreatedOutput, FilterKey, IndexedSet, Lane,
+    LedgerBatch, LedgerDiff, LedgerState, LedgerSummary, OutputChunk, OutputKey, OutputSet,
+    OutputTable, TransactionIdSet,
 };
 pub use surge_plutus::{CostModel, ExUnits, Language};
 pub use transaction::{

@@ -15,9 +15,6 @@ use surge_ledger::{Coin, Slot, TransactionId, restore_transaction};
 
 pub use self::history_gap::{BlockData, HistoryGap, SnapshotImport};
 
-/// Most transactions that one write indexes, which takes about 20 ms.
-const CONFIRM_STEP_TRANSACTION_COUNT: usize = 4_096;
-
 /// Returns the least time between the start of a sync and that of the next one, which a write asks
 /// for. A write to an idle disk is synced at once, and a busy disk groups the writes of this interval.
 pub const fn get_sync_interval(is_urgent: bool) -> Duration {
@@ -131,12 +128,6 @@ pub enum Record {
         id: AnnouncementId,
         eb: Arc<ValidatedEb>,
     },
-    /// Indexes the first `transaction_count` transactions of the next confirmed block, so that its
-    /// [`Record::Confirm`] has less to do. Nothing becomes visible until that record.
-    PrepareConfirm {
-        block: Arc<AppliedBlock>,
-        transaction_count: usize,
-    },
     /// The next confirmed block. The store indexes it and its transactions, applies its diffs to
     /// the stored ledger state, and deletes the admissions of its transactions. Its body,
     /// manifests and bundles were written earlier.
@@ -177,33 +168,6 @@ impl Record {
                 eb: applied.eb.clone(),
             });
         ebs.chain(block.header.clone().map(Self::Header)).collect()
-    }
-
-    /// Returns how many transactions this step of [`Self::split_confirmation`] indexes.
-    pub fn count_indexed_transactions(&self) -> usize {
-        match self {
-            Self::PrepareConfirm { .. } => CONFIRM_STEP_TRANSACTION_COUNT,
-            Self::Confirm(block) => {
-                let counts = block.diffs().map(|diff| diff.transaction_ids().len());
-                let last_index = counts.sum::<usize>().checked_sub(1);
-                last_index.map_or(0, |index| index % CONFIRM_STEP_TRANSACTION_COUNT + 1)
-            }
-            _ => 0,
-        }
-    }
-
-    /// Returns the records that confirm `block`, in steps that each occupy the disk only briefly.
-    pub fn split_confirmation(block: Arc<AppliedBlock>) -> Vec<Self> {
-        let total_count = block.diffs().map(|diff| diff.transaction_ids().len()).sum();
-        let steps =
-            (CONFIRM_STEP_TRANSACTION_COUNT..total_count).step_by(CONFIRM_STEP_TRANSACTION_COUNT);
-        steps
-            .map(|transaction_count| Self::PrepareConfirm {
-                block: block.clone(),
-                transaction_count,
-            })
-            .chain([Self::Confirm(block.clone())])
-            .collect()
     }
 }
 

@@ -11,18 +11,25 @@ use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
 use surge_consensus::{ChainConfig, Height};
 
-use crate::directory::{get_history_path, remove_directory};
+use crate::committed_ebs::CONFIRMED_DIRECTORY_NAME;
+use crate::directory::{create_directory, get_history_path, remove_directory};
 use crate::error::{Result, StorageError};
 use crate::frame::{read_frame, write_frame};
 use crate::migration::get_snapshot_path;
-use crate::outputs::{Entry, OutputFiles, Progress};
+use crate::outputs::{Manifest, OutputFiles, Progress};
 use crate::reader::require;
 use crate::recovery::Opener;
+use crate::runs::{Entry, RunList};
 use crate::schema::Tables;
 use crate::{Database, HistoryIndex};
 
-/// Most entries of the UTxO set in a frame. An entry has at most 64 kB.
+/// Most entries of a run in a frame. An entry has at most 64 kB.
 const ENTRIES_PER_FRAME: usize = 1_024;
+const FILE_PART_BYTES: u64 = if cfg!(test) { 1 << 10 } else { 1 << 20 };
+/// The number of each of [`Tables::all`] in a [`Frame::Entry`].
+const KEYSPACE_NUMBERS: [usize; 7] = [0, 1, 3, 4, 5, 6, 7];
+/// The transaction index of formats 2 and 3, which their migration does not read.
+const IGNORED_KEYSPACE_NUMBERS: [usize; 2] = [2, 8];
 
 /// The frames that follow the [`Format`].
 #[derive(Encode, Decode)]
@@ -30,17 +37,24 @@ enum Frame {
     /// The next bytes of the UTxO snapshot. Only format 2 has it.
     #[n(0)]
     SnapshotPart(#[n(0)] ByteVec),
-    /// An index into [`Tables::iter_with_merged`], a key and its value.
+    /// The number of a keyspace, a key and its value.
     #[n(1)]
     Entry(#[n(0)] usize, #[n(1)] ByteVec, #[n(2)] ByteVec),
     #[n(2)]
     End,
-    /// The UTxO set. Frames with lists of its entries follow, up to an empty one.
+    /// The UTxO set of format 3. Frames with lists of its entries follow, up to an empty one.
     #[n(3)]
     Outputs(#[n(0)] Progress),
     /// A key of the history index and its value.
     #[n(4)]
     HistoryEntry(#[n(0)] ByteVec, #[n(1)] ByteVec),
+    /// Like [`Self::Outputs`], with whether the set has its index. The entries of the transaction
+    /// index follow those of the set in the same form.
+    #[n(5)]
+    Runs(#[n(0)] Progress, #[n(1)] bool),
+    /// The name and the next bytes of the file of a confirmed EB.
+    #[n(6)]
+    EbFilePart(#[n(0)] String, #[n(1)] ByteVec),
 }
 
 impl Database {
@@ -53,28 +67,41 @@ impl Database {
         get_history: impl FnOnce() -> Result<Option<Arc<HistoryIndex>>>,
     ) -> Result<()> {
         // Only the writer deletes deltas, so under its lock the tables have all that the runs lack.
-        let (version, scan) = self.run_writer(|writer, _, _| {
-            let tables = &writer.tables;
-            let scan = tables.engine.start_detached_scan(tables.iter_with_merged());
-            Ok((writer.outputs.get_version(), scan))
+        let (version, eb_files, scan) = self.run_writer(|writer, _, _| {
+            let (tables, version) = (&writer.tables, writer.outputs.get_version());
+            let eb_files = writer
+                .committed_ebs
+                .open_confirmed_files(version.progress.height)?;
+            Ok((
+                version,
+                eb_files,
+                tables.engine.start_detached_scan(tables.all()),
+            ))
         })?;
         write_frame(&mut sink, &self.opener.directory.format)?;
-        write_frame(&mut sink, &Frame::Outputs(version.progress))?;
-        for entries in &version
-            .table
-            .scan_prefix(&[], false)
-            .chunks(ENTRIES_PER_FRAME)
-        {
-            let entries: Vec<Entry> = self.corruption.observe(entries.collect())?;
-            write_frame(&mut sink, &entries)?;
+        write_frame(
+            &mut sink,
+            &Frame::Runs(version.progress, version.table.has_index),
+        )?;
+        for runs in [version.table.runs, version.locations] {
+            self.write_runs(&mut sink, &runs)?;
         }
-        write_frame(&mut sink, &Vec::<Entry>::new())?;
-        drop(version.table);
+        for (name, file) in eb_files {
+            for _ in 0..file.metadata()?.len().div_ceil(FILE_PART_BYTES) {
+                let mut bytes = Vec::new();
+                (&file).take(FILE_PART_BYTES).read_to_end(&mut bytes)?;
+                write_frame(&mut sink, &Frame::EbFilePart(name.clone(), bytes.into()))?;
+            }
+        }
         for entry in scan {
             let (index, key, value) = entry?;
             write_frame(
                 &mut sink,
-                &Frame::Entry(index, key.to_vec().into(), value.to_vec().into()),
+                &Frame::Entry(
+                    KEYSPACE_NUMBERS[index],
+                    key.to_vec().into(),
+                    value.to_vec().into(),
+                ),
             )?;
         }
         // This scan starts after that of the store, so it covers every block that the store has pruned.
@@ -88,6 +115,14 @@ impl Database {
         }
         write_frame(&mut sink, &Frame::End)?;
         Ok(sink.flush()?)
+    }
+
+    fn write_runs(&self, sink: &mut impl Write, runs: &RunList) -> Result<()> {
+        for entries in &runs.scan_prefix(&[], false).chunks(ENTRIES_PER_FRAME) {
+            let entries: Vec<Entry> = self.corruption.observe(entries.collect())?;
+            write_frame(sink, &entries)?;
+        }
+        write_frame(sink, &Vec::<Entry>::new())
     }
 }
 
@@ -126,22 +161,28 @@ fn copy_frames(source: &mut impl Read, store_path: &Path, files: &OutputFiles) -
     let (tables, mut history) = (Tables::open(store_path)?, None);
     loop {
         match read_frame(source)? {
-            // It needs no sync, because its migration ends before the store gets its name.
-            Frame::SnapshotPart(bytes) => File::options()
-                .create(true)
-                .append(true)
-                .open(get_snapshot_path(store_path))?
-                .write_all(&bytes)?,
-            Frame::Outputs(progress) => {
-                let lists = std::iter::repeat_with(|| read_frame::<Vec<Entry>>(source));
-                let lists = lists.take_while(|list| !list.as_ref().is_ok_and(Vec::is_empty));
-                files.commit_version(&files.import_entries(progress, lists.flatten_ok())?)?;
+            Frame::SnapshotPart(bytes) => append_to_file(&get_snapshot_path(store_path), &bytes)?,
+            Frame::EbFilePart(name, bytes) => {
+                let name = require(Path::new(&name).file_name(), "the name of an EB file")?;
+                let directory = create_directory(store_path, CONFIRMED_DIRECTORY_NAME)?;
+                append_to_file(&directory.join(name), &bytes)?;
             }
-            Frame::Entry(index, key, value) => {
-                let keyspace = require(
-                    tables.iter_with_merged().nth(index),
-                    format_args!("keyspace {index}"),
-                )?;
+            Frame::Outputs(progress) => files.commit_manifest(&Manifest {
+                progress,
+                output_runs: copy_runs(source, files)?,
+                location_runs: None,
+                has_index: None,
+            })?,
+            Frame::Runs(progress, has_index) => files.commit_manifest(&Manifest {
+                progress,
+                output_runs: copy_runs(source, files)?,
+                location_runs: Some(copy_runs(source, files)?),
+                has_index: Some(has_index),
+            })?,
+            Frame::Entry(number, ..) if IGNORED_KEYSPACE_NUMBERS.contains(&number) => {}
+            Frame::Entry(number, key, value) => {
+                let index = KEYSPACE_NUMBERS.iter().position(|known| *known == number);
+                let keyspace = tables.all()[require(index, format_args!("keyspace {number}"))?];
                 tables.engine.insert_entry(keyspace, &key, &value)?;
             }
             Frame::HistoryEntry(key, value) => {
@@ -154,4 +195,18 @@ fn copy_frames(source: &mut impl Read, store_path: &Path, files: &OutputFiles) -
     }
     history.iter().try_for_each(HistoryIndex::sync)?;
     Ok(tables.engine.persist(PersistMode::SyncAll)?)
+}
+
+/// Reads a result of [`Database::write_runs`], and returns the numbers of its new runs.
+fn copy_runs(source: &mut impl Read, files: &OutputFiles) -> Result<Vec<u64>> {
+    let lists = std::iter::repeat_with(|| read_frame::<Vec<Entry>>(source));
+    let lists = lists.take_while(|list| !list.as_ref().is_ok_and(Vec::is_empty));
+    let runs = files.directory.import_entries(lists.flatten_ok())?;
+    Ok(runs.list_numbers())
+}
+
+/// The file needs no sync, because its content reaches the runs before the store gets its name.
+fn append_to_file(path: &Path, bytes: &[u8]) -> Result<()> {
+    let mut file = File::options().create(true).append(true).open(path)?;
+    Ok(file.write_all(bytes)?)
 }

@@ -117,7 +117,7 @@ impl Database {
     /// Makes every earlier write durable.
     pub fn sync(&self) -> Result<()> {
         self.run_writer(|writer, replica, unsynced| {
-            writer.outputs.check_tasks()?;
+            writer.outputs.poll_tasks()?;
             writer.sync(replica)?;
             self.unsynced_expiries.lock().clear();
             for record in unsynced.drain(..).flatten() {
@@ -126,7 +126,10 @@ impl Database {
                         writer.outputs.add_block(&block);
                         writer
                             .committed_ebs
-                            .queue_change(FileChange::RemoveConfirmed(block.height));
+                            .queue_change(FileChange::RemoveObsolete {
+                                confirmed_height: block.height,
+                                flushed_height: writer.outputs.get_version().progress.height,
+                            });
                     }
                     Record::IndexSnapshotBlock(_) => writer.outputs.request_update(),
                     // Only now, so that the file cannot survive a crash that loses its bundles.

@@ -8,9 +8,10 @@ use minicbor::{Decode, Encode};
 use surge_crypto::{Hash32, codec};
 
 use crate::error::{Result, StorageError};
+use crate::reader::require;
 
 const FORMAT_FILE_NAME: &str = "format";
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 4;
 /// The oldest version that a start migrates.
 const MIN_FORMAT_VERSION: u32 = 2;
 
@@ -143,6 +144,20 @@ pub fn get_history_path(parent: &Path) -> PathBuf {
     parent.join("history")
 }
 
+/// Durably creates the directory `name` in `parent` unless it exists, and returns its path.
+pub fn create_directory(parent: &Path, name: &str) -> io::Result<PathBuf> {
+    let path = parent.join(name);
+    fs::create_dir_all(&path)?;
+    sync_parent(&path)?;
+    Ok(path)
+}
+
+/// Opens a file whose absence means that the store is corrupt.
+pub fn open_required_file(path: &Path) -> Result<File> {
+    let file = path.try_exists()?.then(|| File::open(path));
+    Ok(require(file, path.display())??)
+}
+
 /// Removes the directory `path` if it exists.
 pub fn remove_directory(path: &Path) -> io::Result<()> {
     if path.try_exists()? {
@@ -160,16 +175,17 @@ pub fn sync_parent(path: &Path) -> io::Result<()> {
 }
 
 /// Replaces the file at `path` atomically and durably.
-pub fn replace_file(
+pub fn replace_file<T>(
     path: &Path,
-    write_content: impl FnOnce(&mut BufWriter<File>) -> Result<()>,
-) -> Result<()> {
+    write_content: impl FnOnce(&mut BufWriter<File>) -> Result<T>,
+) -> Result<T> {
     // A fixed name, so that the next attempt overwrites what a crash leaves behind.
     let temporary_path = tempfile::TempPath::try_from_path(path.with_extension("tmp"))?;
     let mut file = BufWriter::with_capacity(128 << 10, File::create(&temporary_path)?);
-    write_content(&mut file)?;
+    let result = write_content(&mut file)?;
     file.flush()?;
     file.get_ref().sync_all()?;
     temporary_path.persist(path).map_err(io::Error::from)?;
-    Ok(sync_parent(path)?)
+    sync_parent(path)?;
+    Ok(result)
 }

@@ -34,4 +34,4 @@ pub fn read_frame<T: for<'b> Decode<'b, ()>>(source: &mut impl Read) -> Result<T
 }
 
 /// Bounds the allocation for a damaged length. The largest value is one block's change of the UTxO set.
-const MAX_FRAME_BYTES: u64 = 256 << 20;
+pub const MAX_FRAME_BYTES: u64 = 256 << 20;

@@ -6,8 +6,9 @@
 //! |---|---|
 //! | `format` | The format version and the genesis hash |
 //! | `store/tables` | An LSM tree with every [`Record`](surge_protocol::Record) and the indexes |
-//! | `store/outputs` | The UTxO set of a recent confirmed block and its indexes; `tables` has the changes since |
+//! | `store/outputs` | The UTxO set of a recent confirmed block and the transaction index; `tables` has the changes since |
 //! | `store/committed` | The effects of the EBs that unconfirmed blocks commit, which shorten a restart |
+//! | `store/confirmed` | Those of the confirmed blocks that `outputs` does not have yet |
 //! | `replica` | A second copy of what no peer can supply: admissions and the signing record |
 //!
 //! One write is one atomic batch, so a block and its effects become visible together. Objects are
@@ -31,6 +32,7 @@ mod prune;
 mod reader;
 mod recovery;
 mod replica;
+mod runs;
 mod schema;
 mod spenders;
 mod worker;

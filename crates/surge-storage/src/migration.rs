@@ -1,8 +1,11 @@
-//! Converts the UTxO set of format 2, a snapshot file and the deltas since, to runs.
+//! Converts a store of disk format 2 or 3.
 //!
-//! Nothing of format 2 changes until the runs are durable and match the state hash, so after a
-//! failure the older program still starts, and this one repeats the migration. The format file is
-//! then replaced, and the snapshot is deleted last.
+//! Both have the transaction index in the LSM tree, and deltas of another encoding. The UTxO set of
+//! format 2 is a snapshot file; the runs of format 3 stay as they are.
+//!
+//! Nothing that the older program reads changes until the new runs are durable and match the state
+//! hash. So after a failure that program still starts, and this one repeats the migration. The format
+//! file is replaced next, then the manifest, and the old data is deleted last.
 
 use std::fs::{self, File};
 use std::io::BufReader;
@@ -10,7 +13,7 @@ use std::iter;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use fjall::PersistMode;
+use fjall::{Keyspace, PersistMode};
 use itertools::Itertools;
 use surge_consensus::{ChainSummary, Height};
 use surge_crypto::codec;
@@ -19,102 +22,178 @@ use surge_ledger::{Output, OutputReference, OutputSet};
 use crate::directory::sync_parent;
 use crate::error::{Result, StorageError};
 use crate::frame::read_frame;
-use crate::outputs::{OutputFiles, Progress, get_position};
-use crate::reader::Reader;
+use crate::locations::{read_location, write_locations};
+use crate::outputs::{OutputFiles, Progress, Version, apply_updates, get_position};
+use crate::reader::{Reader, require};
 use crate::recovery::{Opener, get_summary_height, restore_block};
-use crate::schema::Prefix;
+use crate::runs::{RunBuilder, RunDirectory, RunList};
+use crate::schema::{Prefix, Tables, create_options};
 
 /// Bytes of runs, with their indexes, for each byte of the snapshot and the deltas.
-const EXPANSION_FACTOR: u64 = 4;
+const OUTPUT_EXPANSION_FACTOR: u64 = 4;
+/// Bytes of runs for each byte of the lists of transaction ids.
+const LOCATION_EXPANSION_FACTOR: u64 = 2;
 /// Space for the journals of the store and the replica.
 const RESERVED_BYTES: u64 = 128 << 20;
+const OLD_KEYSPACE_NAMES: [&str; 2] = ["transactions", "merged_transactions"];
+
+/// Spent references and created outputs.
+type OldDelta = (Vec<OutputReference>, Vec<(OutputReference, Output)>);
 
 pub fn get_snapshot_path(store_path: &Path) -> PathBuf {
     store_path.join("utxo")
 }
 
-/// Fails if the store has a snapshot file, and no space to convert it and `delta_bytes` of deltas.
-/// It deletes the runs of an interrupted migration first.
-pub fn prepare_migration(store_path: &Path, delta_bytes: u64) -> Result<()> {
-    let path = get_snapshot_path(store_path);
-    if !path.try_exists()? {
-        return Ok(());
+/// Returns whether the store needs a migration. Fails if the space does not suffice for its snapshot
+/// file and `additional_bytes`. It first deletes the runs of an interrupted conversion of that file.
+pub fn prepare_migration(store_path: &Path, additional_bytes: u64) -> Result<bool> {
+    let (path, mut required_bytes) = (get_snapshot_path(store_path), RESERVED_BYTES);
+    if path.try_exists()? {
+        OutputFiles::remove_all(store_path)?;
+        required_bytes += path.metadata()?.len() * OUTPUT_EXPANSION_FACTOR;
+    } else if !OutputFiles::has_format_3_manifest(store_path)? {
+        return Ok(false);
     }
-    OutputFiles::remove_all(store_path)?;
-    let required_bytes = (path.metadata()?.len() + delta_bytes) * EXPANSION_FACTOR + RESERVED_BYTES;
+    required_bytes += additional_bytes;
     match fs4::available_space(store_path)? {
         free_bytes if free_bytes < required_bytes => Err(StorageError::InsufficientSpace {
             required_mib: required_bytes.div_ceil(1 << 20),
             free_mib: free_bytes >> 20,
         }),
-        _ => Ok(()),
+        _ => Ok(true),
     }
 }
 
 impl Opener {
-    /// Does nothing if the store has no snapshot file. `summary` is that of the confirmed block.
-    pub fn migrate_outputs(
-        &self,
-        store_path: &Path,
-        reader: &Reader,
-        summary: &ChainSummary,
-    ) -> Result<()> {
-        let path = get_snapshot_path(store_path);
-        if !path.try_exists()? {
-            return Ok(());
+    /// Does nothing to a store of the current format. `summary` is that of the confirmed block.
+    pub fn migrate_store(&self, reader: &Reader, summary: &ChainSummary) -> Result<()> {
+        let tables = &reader.tables;
+        if prepare_migration(&tables.store_path, 0)? {
+            tracing::info!("migrating the store to disk format 4");
+            let path = get_snapshot_path(&tables.store_path);
+            let snapshot_path = path.try_exists()?.then_some(path.as_path());
+            let result = self.convert_store(reader, summary, snapshot_path);
+            match (&result, snapshot_path) {
+                (Ok(()), Some(path)) => {
+                    fs::remove_file(path)?;
+                    File::open(&tables.store_path)?.sync_all()?;
+                }
+                // The program of format 3 deletes surplus runs by itself.
+                (Err(_), Some(_)) => OutputFiles::remove_all(&tables.store_path)?,
+                (_, None) => {}
+            }
+            result?;
         }
-        tracing::info!("migrating the UTxO set from disk format 2");
-        finish_snapshot_import(&path, get_summary_height(summary))?;
-        let deltas = reader.scan_prefix(&reader.tables.ledger, Prefix::Delta.to_key());
-        let delta_sizes = deltas.map(|part| part.size().map(u64::from));
-        prepare_migration(store_path, delta_sizes.sum::<fjall::Result<_>>()?)?;
-        if let Err(error) = self.convert_outputs(store_path, reader, summary) {
-            OutputFiles::remove_all(store_path)?;
-            return Err(error);
-        }
-        self.directory.write_format()?;
-        fs::remove_file(&path)?;
-        Ok(File::open(store_path)?.sync_all()?)
+        remove_old_keyspaces(tables)
     }
 
-    fn convert_outputs(
+    fn convert_store(
         &self,
-        store_path: &Path,
         reader: &Reader,
         summary: &ChainSummary,
+        snapshot_path: Option<&Path>,
     ) -> Result<()> {
-        let mut previous = None;
-        // An output of genesis or of the history gap has no location.
-        let find_position = |reference: &OutputReference| {
-            let id = reference.transaction_id;
-            let location = match previous {
-                Some((previous_id, location)) if previous_id == id => location,
-                _ => {
-                    previous
-                        .insert((id, reader.get_transaction_location(&id)?))
-                        .1
+        let (tables, height) = (&reader.tables, get_summary_height(summary));
+        let open_files = || OutputFiles::new(&tables.store_path, reader.corruption.clone());
+        match snapshot_path {
+            Some(path) => finish_snapshot_import(path, height)?,
+            // This frees the space of an interrupted migration.
+            None => drop(open_files()?.recover_version(height)?),
+        }
+        let delta_bytes = sum_value_bytes(reader, &tables.ledger, Prefix::Delta)?;
+        let id_bytes = sum_value_bytes(reader, &tables.objects, Prefix::TransactionIds)?;
+        prepare_migration(
+            &tables.store_path,
+            delta_bytes * OUTPUT_EXPANSION_FACTOR + id_bytes * LOCATION_EXPANSION_FACTOR,
+        )?;
+
+        let files = open_files()?;
+        let snapshot = snapshot_path.map(File::open).transpose()?;
+        let mut snapshot = snapshot.map(BufReader::new);
+        let mut version = match &mut snapshot {
+            None => files.recover_version(height)?,
+            Some(file) => {
+                let gap_start = reader.get_history_gap()?.first_height();
+                Version {
+                    progress: Progress {
+                        height: read_frame(file)?,
+                        unpositioned_heights: gap_start.unwrap_or(height + 1)..height + 1,
+                    },
+                    table: files.create_empty_table(true),
+                    locations: RunList::default(),
                 }
-            };
-            Ok(location.map_or(get_position(0, 0), |location| {
-                get_position(location.height, location.index)
-            }))
+            }
         };
-        let height = get_summary_height(summary);
-        let gap_start = reader.get_history_gap()?.first_height();
-        let progress = Progress {
-            height,
-            unpositioned_heights: gap_start.unwrap_or(height + 1)..height + 1,
-        };
-        let files = OutputFiles::new(store_path, reader.corruption.clone())?;
-        let updates = iter_updates(&get_snapshot_path(store_path), reader, height)?;
-        let version = files.import_updates(progress, updates, find_position)?;
+        version.locations = index_transactions(reader, &files.directory, height)?;
+        // The frames of a snapshot may come from successive blocks, so some updates are repeated.
+        let frames = iter::from_fn(|| read_frame::<Option<_>>(snapshot.as_mut()?).transpose());
+        let deltas = (version.progress.height + 1..=height).map(|at| read_old_delta(reader, at));
+        let deltas = frames.map_ok(|outputs| (Vec::new(), outputs)).chain(deltas);
+        apply_old_deltas(&mut version, &files.directory, deltas)?;
+        version.progress.height = height;
+
         let outputs = OutputSet::hash_table(Arc::new(version.table.clone()));
         let block = restore_block(&self.config, summary.clone(), outputs)?;
-        files.commit_version(&version)?;
-        let (tables, hash) = (&reader.tables, codec::encode(block.ledger.utxo_hash()));
+        let hash = codec::encode(block.ledger.utxo_hash());
         tables.ledger.insert(Prefix::UtxoHash.to_key(), hash)?;
-        Ok(tables.engine.persist(PersistMode::SyncData)?)
+        tables.engine.persist(PersistMode::SyncData)?;
+        self.directory.write_format()?;
+        files.commit_manifest(&(&version).into())
     }
+}
+
+fn sum_value_bytes(reader: &Reader, keyspace: &Keyspace, prefix: Prefix) -> Result<u64> {
+    let entries = reader.scan_prefix(keyspace, prefix.to_key());
+    let sizes = entries.map(|entry| entry.size().map(u64::from));
+    Ok(sizes.sum::<fjall::Result<_>>()?)
+}
+
+/// Builds the transaction index from the lists of ids, which pruning never deletes.
+fn index_transactions(
+    reader: &Reader,
+    directory: &RunDirectory,
+    confirmed_height: Height,
+) -> Result<RunList> {
+    let (mut builder, gap) = (RunBuilder::new(directory), reader.get_history_gap()?);
+    for height in (0..=confirmed_height).filter(|height| !gap.contains(*height)) {
+        let name = format_args!("the list of transactions of block {height}");
+        let ids = require(reader.get_transaction_ids(height)?, name)?;
+        write_locations(&mut builder, height, &ids)?;
+    }
+    builder.write_runs()
+}
+
+fn apply_old_deltas(
+    version: &mut Version,
+    directory: &RunDirectory,
+    deltas: impl Iterator<Item = Result<OldDelta>>,
+) -> Result<()> {
+    let updates = deltas.map_ok(|(spent, created)| {
+        let insertions = created
+            .into_iter()
+            .map(|(reference, output)| (reference, Some(output)));
+        insertions.chain(spent.into_iter().map(|reference| (reference, None)))
+    });
+    // An output of genesis or of the history gap has no location.
+    let find_position = |reference: &OutputReference| {
+        let location = read_location(&version.locations, &reference.transaction_id)?;
+        Ok(location.map_or(get_position(0, 0), |location| {
+            get_position(location.height, location.index)
+        }))
+    };
+    let updates = updates.flatten_ok();
+    apply_updates(&mut version.table, directory, updates, find_position)
+}
+
+fn read_old_delta(reader: &Reader, height: Height) -> Result<OldDelta> {
+    let mut delta = None::<OldDelta>;
+    for part in reader.scan_prefix(&reader.tables.ledger, Prefix::Delta.join_number(height)) {
+        let (spent, created): OldDelta = codec::decode(&part.value()?)?;
+        let delta = delta.get_or_insert_default();
+        delta.0.extend(spent);
+        delta.1.extend(created);
+    }
+    require(delta, format_args!("the UTxO delta of height {height}"))
 }
 
 /// Installs the snapshot of an interrupted import if its batch is durable, and deletes it otherwise.
@@ -129,23 +208,11 @@ fn finish_snapshot_import(path: &Path, confirmed_height: Height) -> Result<()> {
     Ok(sync_parent(path)?)
 }
 
-/// Iterates over the outputs of the snapshot, and then over what each later block creates and
-/// spends. The frames of a snapshot may come from successive blocks, so some updates are repeated.
-fn iter_updates<'a>(
-    path: &Path,
-    reader: &'a Reader,
-    confirmed_height: Height,
-) -> Result<impl Iterator<Item = Result<(OutputReference, Option<Output>)>> + use<'a>> {
-    let mut file = BufReader::new(File::open(path)?);
-    let snapshot_height: Height = read_frame(&mut file)?;
-    let frames = iter::from_fn(move || read_frame::<Option<_>>(&mut file).transpose());
-    let deltas = (snapshot_height + 1..=confirmed_height).map(|height| reader.read_delta(height));
-    let parts = frames.map_ok(|outputs| (Vec::new(), outputs)).chain(deltas);
-    let updates = parts.map_ok(|(spent, created)| {
-        let insertions = created
-            .into_iter()
-            .map(|(reference, output)| (reference, Some(output)));
-        insertions.chain(spent.into_iter().map(|reference| (reference, None)))
-    });
-    Ok(updates.flatten_ok())
+fn remove_old_keyspaces(Tables { engine, .. }: &Tables) -> Result<()> {
+    for name in OLD_KEYSPACE_NAMES {
+        if engine.keyspace_exists(name) {
+            engine.delete_keyspace(engine.keyspace(name, create_options)?)?;
+        }
+    }
+    Ok(())
 }

@@ -112,15 +112,17 @@ impl Reader {
         &self,
         id: &TransactionId,
     ) -> Result<Option<TransactionLocation>> {
-        let Some(location) = self.find_location(id)? else {
+        let location = self.tables.locations.find_location(id);
+        let Some(location) = self.corruption.observe(location)? else {
             return Ok(None);
         };
-        // `Record::PrepareConfirm` writes locations ahead of their block.
+        // The index may be ahead of the snapshot.
         let block = self.get_bytes(
             &self.tables.chain,
             Prefix::Block.join_number(location.height),
         )?;
-        Ok(block.map(|_| location))
+        let is_visible = block.is_some() && !self.get_history_gap()?.contains(location.height);
+        Ok(is_visible.then_some(location))
     }
 
     /// Returns the admission of a transaction that is not confirmed.

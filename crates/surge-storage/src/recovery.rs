@@ -14,9 +14,8 @@ use crate::committed_ebs::CommittedEbFiles;
 use crate::directory::Directory;
 use crate::error::{Result, StorageError};
 use crate::indexing::index_block;
-use crate::locations::LocationIndex;
 use crate::migration::prepare_migration;
-use crate::outputs::{OutputFiles, OutputStore, get_position};
+use crate::outputs::{OutputFiles, OutputStore, Version, get_position};
 use crate::reader::{CorruptionFlag, Reader, require};
 use crate::replica::Replica;
 use crate::schema::{MARKER_PREFIX, Prefix, Tables, get_header_key, get_marker_key};
@@ -67,7 +66,7 @@ impl Opener {
     pub fn reopen(&self, checks_keys: bool) -> Result<(Writer, Replica)> {
         let mut replica = Replica::open(&self.directory.replica)?;
         let (writer, _) = self.open_store(&replica)?;
-        for keyspace in writer.tables.iter_with_merged().filter(|_| checks_keys) {
+        for keyspace in writer.tables.all().into_iter().filter(|_| checks_keys) {
             keyspace.len()?;
         }
         let scan_result = replica.tables.live.len().and(replica.tables.expired.len());
@@ -118,7 +117,12 @@ impl Opener {
             store_summary(&mut batch, &tables, genesis, &mut 0);
             batch.commit()?;
             let files = OutputFiles::new(path, self.create_corruption_flag())?;
-            files.commit_version(&files.import_block(genesis, 0..0, |_| Ok(get_position(0, 0)))?)
+            let version = Version {
+                progress: Default::default(),
+                table: files.import_outputs(genesis, false, |_| Ok(get_position(0, 0)))?,
+                locations: Default::default(),
+            };
+            files.commit_manifest(&(&version).into())
         })
     }
 
@@ -158,10 +162,10 @@ impl Opener {
             .next_back()
             .map_or(0, |index| index + 1);
         check_markers(&reader, confirmed_height)?;
-        self.migrate_outputs(store_path, &reader, &summary)?;
+        self.migrate_store(&reader, &summary)?;
         // The first reader does not see what the migration wrote.
         let reader = Reader::new(tables.clone(), corruption.clone());
-        let outputs = OutputStore::open(store_path, &reader, confirmed_height)?;
+        let outputs = OutputStore::open(&reader, confirmed_height)?;
         let hash = reader.get_value(&tables.ledger, Prefix::UtxoHash.to_key())?;
         let table = Arc::new(outputs.get_version().table);
         let output_set = OutputSet::from_table(table, require(hash, "the hash of the UTxO set")?);
@@ -175,8 +179,6 @@ impl Opener {
         let writer = Writer {
             confirmed_height,
             history_gap: state.history_gap.clone(),
-            prepared_transaction_count: 0,
-            locations: LocationIndex::load(&reader)?,
             first_delta_height: find_first_delta(&reader)?.unwrap_or(confirmed_height + 1),
             next_snapshot_index,
             leases: reader

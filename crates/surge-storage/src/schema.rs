@@ -1,6 +1,6 @@
 //! The keyspaces, their keys and their values. Values are CBOR; integers in keys are big-endian.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use fjall::compaction::Leveled;
@@ -13,6 +13,7 @@ use surge_protocol::{ConfirmedBlock, SignedKind};
 
 use crate::engine::{Engine, LEVEL_0_TABLE_COUNT, MEMTABLE_BYTES};
 use crate::error::Result;
+use crate::locations::LocationIndex;
 
 /// Size of the store's block cache. Most misses cost only a read from the kernel's page cache.
 const CACHE_BYTES: u64 = 4 << 20;
@@ -126,8 +127,7 @@ pub enum Prefix {
     BackfillHeights = 17,
     /// `chain`: the skipped blocks whose transactions are not indexed.
     HistoryGap = 18,
-    /// `chain`: the sorted runs of the transaction index.
-    LocationCatalog = 19,
+    // Stores that were migrated from disk format 3 have an unused record with prefix 19.
     /// `chain`: the next height whose body pruning deletes.
     BodyPruneCursor = 20,
     /// `ledger`: the hash of the UTxO set at the confirmed block.
@@ -193,13 +193,6 @@ fn create_spender_options() -> KeyspaceCreateOptions {
         .compaction_strategy(create_compaction(16 << 20))
 }
 
-/// Each lookup probes every unmerged generation. There are about five, so their filters are pinned.
-fn create_generation_options() -> KeyspaceCreateOptions {
-    create_options()
-        .filter_block_partitioning_policy(PartitioningPolicy::all(false))
-        .filter_block_pinning_policy(PinningPolicy::all(true))
-}
-
 /// Compaction does not rewrite the large values of such a keyspace.
 pub fn create_blob_options() -> KeyspaceCreateOptions {
     create_options().with_kv_separation(Some(KvSeparationOptions::default()))
@@ -222,17 +215,15 @@ impl LocalTables {
     }
 }
 
-/// The keyspaces of the store.
+/// The keyspaces of the store, and its transaction index.
 pub struct Tables {
+    pub store_path: PathBuf,
     pub engine: Engine,
     /// Bodies, manifests and bundles by their encoded key, and other large, immutable values.
     pub objects: Keyspace,
     /// The index of confirmed blocks.
     pub chain: Keyspace,
-    /// Generation and transaction id to location.
-    pub transactions: Keyspace,
-    /// Slice and transaction id to location, for older generations.
-    pub merged_transactions: Keyspace,
+    pub locations: LocationIndex,
     /// Height range, shard and height to the inputs that the block spends.
     pub spenders: Keyspace,
     /// The state at the confirmed block.
@@ -249,8 +240,8 @@ impl Tables {
         Ok(Self {
             objects: engine.keyspace("objects", create_blob_options)?,
             chain: engine.keyspace("chain", create_options)?,
-            transactions: engine.keyspace("transactions", create_generation_options)?,
-            merged_transactions: engine.keyspace("merged_transactions", create_options)?,
+            locations: LocationIndex::default(),
+            store_path: store_path.into(),
             spenders: engine.keyspace("spenders", create_spender_options)?,
             ledger: engine.keyspace("ledger", create_blob_options)?,
             unconfirmed: engine.keyspace("unconfirmed", create_options)?,
@@ -259,36 +250,20 @@ impl Tables {
         })
     }
 
-    /// Iterates over every keyspace, in the order in which a backup holds them.
-    pub fn iter_with_merged(&self) -> impl Iterator<Item = &Keyspace> {
-        self.all().into_iter().chain([&self.merged_transactions])
-    }
-
-    /// Returns every keyspace that is written through the journal.
+    /// Returns every keyspace.
     ///
     /// The engine silently truncates a damaged journal, and flushes each keyspace separately, so
     /// one keyspace can lose batches that another keeps. Every confirmation therefore replaces a
     /// marker key in each keyspace, and a lost batch leaves an old marker behind.
-    pub fn all(&self) -> [&Keyspace; 8] {
-        let Self {
-            objects,
-            chain,
-            transactions,
-            spenders,
-            ledger,
-            unconfirmed,
-            local,
-            ..
-        } = self;
+    pub fn all(&self) -> [&Keyspace; 7] {
         [
-            objects,
-            chain,
-            transactions,
-            spenders,
-            ledger,
-            unconfirmed,
-            &local.live,
-            &local.expired,
+            &self.objects,
+            &self.chain,
+            &self.spenders,
+            &self.ledger,
+            &self.unconfirmed,
+            &self.local.live,
+            &self.local.expired,
         ]
     }
 }

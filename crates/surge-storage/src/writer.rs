@@ -3,7 +3,6 @@
 mod snapshot_import;
 
 use std::collections::{HashMap, HashSet};
-use std::mem;
 use std::sync::Arc;
 
 use fjall::{OwnedWriteBatch, PersistMode};
@@ -18,7 +17,6 @@ use surge_protocol::{
 use crate::committed_ebs::CommittedEbFiles;
 use crate::error::{Result, StorageError};
 use crate::indexing::{index_block, iter_ids};
-use crate::locations::LocationIndex;
 use crate::outputs::{OutputStore, store_delta};
 use crate::reader::{CorruptionFlag, Reader};
 use crate::replica::{LocalChange, Replica};
@@ -30,11 +28,8 @@ pub struct Writer {
     pub corruption: Arc<CorruptionFlag>,
     pub outputs: OutputStore,
     pub committed_ebs: CommittedEbFiles,
-    pub locations: LocationIndex,
     pub confirmed_height: Height,
     pub history_gap: HistoryGap,
-    /// The transactions of the next block that [`Record::PrepareConfirm`] has indexed.
-    pub prepared_transaction_count: usize,
     /// The smallest height whose UTxO delta may be stored.
     pub first_delta_height: Height,
     /// The smallest snapshot index that is not stored yet.
@@ -93,7 +88,6 @@ impl Writer {
             StorageError::Io(std::io::Error::other(format!("replica: {error}")))
         })?;
         self.local_changes.clear();
-        self.locations.start_merge_if_due(self.create_reader());
         Ok(())
     }
 }
@@ -142,24 +136,6 @@ impl<'a> BatchBuilder<'a> {
                 object,
                 expiry_slot,
             } => self.add_object(object, *expiry_slot),
-            Record::PrepareConfirm {
-                block,
-                transaction_count,
-            } => {
-                if block.height == self.writer.confirmed_height + 1 {
-                    let start = mem::replace(
-                        &mut self.writer.prepared_transaction_count,
-                        *transaction_count,
-                    );
-                    self.writer.locations.index_transactions(
-                        &mut self.batch,
-                        tables,
-                        block.height,
-                        iter_ids(block),
-                        start..*transaction_count,
-                    );
-                }
-            }
             Record::Confirm(block) => self.confirm_block(block)?,
             Record::SnapshotImport(import) => self.import_snapshot(import)?,
             Record::IndexSnapshotBlock(data) => self.index_skipped_block(data)?,
@@ -275,14 +251,7 @@ impl<'a> BatchBuilder<'a> {
         }
         self.writer.confirmed_height = block.height;
         self.confirmed_blocks.push(block);
-        let start = mem::take(&mut self.writer.prepared_transaction_count);
-        self.writer.locations.index_transactions(
-            &mut self.batch,
-            &self.reader.tables,
-            block.height,
-            iter_ids(block),
-            start..usize::MAX,
-        );
+        self.reader.tables.locations.add_block(block);
         index_block(&mut self.batch, &self.reader.tables, block);
         self.store_state(block)?;
         self.end_leases(block);
@@ -306,7 +275,7 @@ impl<'a> BatchBuilder<'a> {
             block,
             &mut writer.next_snapshot_index,
         );
-        store_delta(&mut self.batch, tables, block);
+        store_delta(&mut self.batch, tables, &writer.committed_ebs, block)?;
         let table_height = writer.outputs.get_version().progress.height;
         while writer.first_delta_height <= table_height {
             let prefix = Prefix::Delta.join_number(writer.first_delta_height);

@@ -42,6 +42,10 @@ impl CompressedOutputs {
         self.ends.len()
     }
 
+    pub fn byte_count(&self) -> usize {
+        self.bytes.len()
+    }
+
     pub fn get(&self, index: usize) -> CreatedOutput<'_> {
         CreatedOutput { list: self, index }
     }
@@ -123,7 +127,7 @@ impl<'a> CreatedOutput<'a> {
     }
 
     /// Returns the output's CBOR.
-    pub(super) fn decompress(self) -> Cow<'a, [u8]> {
+    pub fn decompress(self) -> Cow<'a, [u8]> {
         let CompressedOutputs { ends, bytes } = self.list;
         let mut record = &bytes[get_range(ends, self.index)];
         if let [FINAL_LITERAL, literal @ ..] = record {

@@ -8,7 +8,7 @@ use minicbor::{Decode, Encode};
 use surge_crypto::LatticeHash;
 
 use super::compressed_outputs::{CompressedOutputs, CreatedOutput};
-use super::filter::ReferenceFilter;
+use super::filter::{BloomFilter, FilterKey};
 use super::indexed_set::{IndexedSet, release_capacity};
 use super::output_key::{KeyIndex, OutputKey};
 use super::output_list::get_range;
@@ -53,7 +53,7 @@ pub struct LedgerDiff {
     #[n(8)]
     pub(super) totals: OutputTotals,
     #[cbor(skip)]
-    filter: OnceLock<ReferenceFilter>,
+    filter: OnceLock<BloomFilter>,
     #[cbor(skip)]
     key_index: OnceLock<KeyIndex>,
     /// For an endorser-lane diff, the hash of the UTxO set on which it was validated.
@@ -81,6 +81,26 @@ impl LedgerDiff {
         entries.filter_map(|(id, _)| self.transaction_ids.get_index_of(id))
     }
 
+    /// Every input, even if the diff created its output.
+    pub fn inputs(&self) -> &[OutputReference] {
+        &self.inputs
+    }
+
+    /// The net change of the lovelace in outputs, by stake credential.
+    pub fn stake_changes(&self) -> &BTreeMap<Credential, i64> {
+        &self.totals.stake
+    }
+
+    /// Returns the size of the ids, inputs and outputs, without their hash tables.
+    pub fn estimate_memory_bytes(&self) -> usize {
+        let sizes = [
+            size_of_val(&*self.transaction_ids),
+            size_of_val(&*self.inputs),
+            self.outputs.byte_count(),
+        ];
+        sizes.iter().sum()
+    }
+
     /// The sum of the transactions' fees.
     pub fn fees(&self) -> Coin {
         self.fees
@@ -99,6 +119,7 @@ impl LedgerDiff {
     /// The outputs that the diff adds to the UTxO set, in order of creation.
     pub fn created(&self) -> impl Iterator<Item = (OutputReference, CreatedOutput<'_>)> {
         self.iter_outputs()
+            .map(|(_, reference, output)| (reference, output))
             .filter(|(reference, _)| !self.inputs.contains(reference))
     }
 
@@ -163,7 +184,7 @@ impl LedgerDiff {
         let removals = self.inputs.iter().map(|reference| (*reference, None));
         removals.chain(
             self.iter_outputs()
-                .map(|(reference, output)| (reference, Some(output))),
+                .map(|(_, reference, output)| (reference, Some(output))),
         )
     }
 
@@ -172,17 +193,21 @@ impl LedgerDiff {
     }
 
     /// Returns a filter of every reference on which this sealed diff has an effect.
-    pub(super) fn get_filter(&self) -> &ReferenceFilter {
+    pub(super) fn get_filter(&self) -> &BloomFilter {
         self.filter.get_or_init(|| {
-            let references = self.iter_updates().map(|(reference, _)| reference);
-            ReferenceFilter::new(self.count_updates(), references)
+            let mut filter = BloomFilter::new(self.count_updates());
+            filter.extend(
+                self.iter_updates()
+                    .map(|(reference, _)| FilterKey::new(&reference)),
+            );
+            filter
         })
     }
 
     /// The diff must be sealed.
     pub(super) fn get_key_index(&self) -> &KeyIndex {
         self.key_index
-            .get_or_init(|| KeyIndex::new(self.iter_outputs().map(|(_, output)| output)))
+            .get_or_init(|| KeyIndex::new(self.iter_outputs().map(|(.., output)| output)))
     }
 
     /// Returns those of [`Self::created`] that have `key`.
@@ -257,7 +282,10 @@ impl LedgerDiff {
         release_capacity(&mut self.spender_indexes);
     }
 
-    fn iter_outputs(&self) -> impl Iterator<Item = (OutputReference, CreatedOutput<'_>)> {
+    /// Every output, even if the diff spends it, after the index of its transaction.
+    pub fn iter_outputs(
+        &self,
+    ) -> impl Iterator<Item = (usize, OutputReference, CreatedOutput<'_>)> {
         self.transaction_ids
             .iter()
             .enumerate()
@@ -267,6 +295,7 @@ impl LedgerDiff {
                     self.get_first_output_index(id),
                     indexes.map(|index| self.outputs.get(index)),
                 )
+                .map(move |(reference, output)| (index, reference, output))
             })
     }
 

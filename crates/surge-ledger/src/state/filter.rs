@@ -1,4 +1,4 @@
-//! A Bloom filter over output references, which lets a lookup skip a layer with one memory access.
+//! A Bloom filter, which lets a lookup skip a layer or a file with one memory access.
 #![expect(
     clippy::arithmetic_side_effects,
     clippy::indexing_slicing,
@@ -9,28 +9,32 @@ use std::hash::BuildHasher;
 use std::sync::LazyLock;
 
 use foldhash::quality::RandomState;
+use minicbor::{Decode, Encode};
 
 use crate::OutputReference;
 
-/// About 0.5% of absent references pass a filter of this density.
-const REFERENCES_PER_WORD: usize = 4;
-const BITS_PER_REFERENCE: u32 = 4;
+/// About 0.5% of absent keys pass a filter of this density.
+const KEYS_PER_WORD: usize = 4;
+const BITS_PER_KEY: u32 = 4;
 
 /// One hasher serves every filter, so that a lookup hashes once for all layers.
 pub(super) static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::default);
 
-/// The word and the bits that stand for one reference in any filter.
+/// The word and the bits that stand for one key in any filter.
 #[derive(Clone, Copy)]
-pub(super) struct FilterKey {
+pub struct FilterKey {
     position: u64,
     mask: u64,
 }
 
 impl FilterKey {
-    pub fn new(reference: &OutputReference) -> Self {
-        let hash = HASHER.hash_one(reference);
-        let mask =
-            (0..BITS_PER_REFERENCE).fold(0, |mask, index| mask | 1 << (hash >> (6 * index) & 63));
+    pub(super) fn new(reference: &OutputReference) -> Self {
+        Self::from_hash(HASHER.hash_one(reference))
+    }
+
+    /// Stores keep filters, so this mapping must not change.
+    pub fn from_hash(hash: u64) -> Self {
+        let mask = (0..BITS_PER_KEY).fold(0, |mask, index| mask | 1 << (hash >> (6 * index) & 63));
         Self {
             position: hash >> 32,
             mask,
@@ -42,19 +46,23 @@ impl FilterKey {
     }
 }
 
-/// The default filter is empty.
-#[derive(Clone, Debug, Default)]
-pub(super) struct ReferenceFilter(Box<[u64]>);
+#[derive(Clone, Debug, Encode, Decode)]
+#[cbor(transparent)]
+pub struct BloomFilter(Vec<u64>);
 
-impl ReferenceFilter {
-    /// Creates a filter of `references`, sized for `max_count` of them.
-    pub fn new(max_count: usize, references: impl Iterator<Item = OutputReference>) -> Self {
-        let word_count = max_count / REFERENCES_PER_WORD + 1;
-        let mut words = vec![0; word_count];
-        for key in references.map(|reference| FilterKey::new(&reference)) {
-            words[key.get_word_index(word_count)] |= key.mask;
+impl Extend<FilterKey> for BloomFilter {
+    fn extend<I: IntoIterator<Item = FilterKey>>(&mut self, keys: I) {
+        let word_count = self.0.len();
+        for key in keys {
+            self.0[key.get_word_index(word_count)] |= key.mask;
         }
-        Self(words.into())
+    }
+}
+
+impl BloomFilter {
+    /// Creates an empty filter that is sized for `max_key_count` keys.
+    pub fn new(max_key_count: usize) -> Self {
+        Self(vec![0; max_key_count / KEYS_PER_WORD + 1])
     }
 
     pub fn may_contain(&self, key: FilterKey) -> bool {

@@ -25,6 +25,7 @@ pub use chunk::OutputChunk;
 pub use compressed_outputs::CreatedOutput;
 pub use dictionary::AddressDictionary;
 pub use diff::{LedgerDiff, TransactionIdSet};
+pub use filter::{BloomFilter, FilterKey};
 pub use indexed_set::IndexedSet;
 pub use output_key::OutputKey;
 pub use summary::{LedgerSummary, OutputSet};

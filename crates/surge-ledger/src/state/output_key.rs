@@ -43,6 +43,16 @@ impl OutputKey {
         !matches!(self, Self::Address(address) if encode_qualifier(address.bytes()) != qualifier)
     }
 
+    /// Returns bytes that the CBOR of every output with this key contains.
+    pub fn get_substring(&self) -> Vec<u8> {
+        match self {
+            Self::Address(address) => address.bytes().into(),
+            Self::Payment(credential) | Self::Stake(credential) => credential.hash().0.into(),
+            Self::Asset(asset) => asset.policy.0.into(),
+            Self::ReferenceScript(_) => Vec::new(),
+        }
+    }
+
     pub fn matches_output(&self, output: &Output) -> bool {
         let (expected, mut is_match) = (self.to_prefix(), false);
         output.visit_index_entries(|prefix, qualifier| {
@@ -161,8 +171,13 @@ impl LedgerState {
     }
 
     /// Indexes the state's layers now, so that the next [`Self::iter_references`] need not.
+    /// It does nothing on a table that has never been queried.
     pub fn index_layers(&self) {
-        for diff in self.utxo.get_view().diffs {
+        let view = self.utxo.get_view();
+        if view.base.table.is_some_and(|table| !table.has_index()) {
+            return;
+        }
+        for diff in view.diffs {
             diff.get_key_index();
         }
     }

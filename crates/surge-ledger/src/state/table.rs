@@ -27,6 +27,10 @@ pub trait OutputTable: Send + Sync {
         is_reversed: bool,
     ) -> Box<dyn Iterator<Item = OutputReference> + Send>;
 
+    /// Returns whether [`Self::iter_references`] avoids reading every output. A store builds the
+    /// index for that after its first query.
+    fn has_index(&self) -> bool;
+
     /// Returns the lovelace in all outputs whose address has the stake `credential`.
     fn get_stake(&self, credential: &Credential) -> Coin;
 }

@@ -86,6 +86,7 @@ impl<'a> DiskWriter<'a> {
                     let mut queued =
                         Vec::from_iter([first].into_iter().chain(requests.try_iter()).flatten());
                     merge_signing_records(&mut queued);
+                    merge_admissions(&mut queued);
                     queued
                         .into_iter()
                         .try_for_each(|request| self.write_records(request))?;
@@ -106,10 +107,7 @@ impl<'a> DiskWriter<'a> {
         let is_confirmation = request.records.iter().any(|record| {
             matches!(
                 record,
-                Record::PrepareConfirm { .. }
-                    | Record::Confirm(_)
-                    | Record::SnapshotImport(_)
-                    | Record::IndexSnapshotBlock(_)
+                Record::Confirm(_) | Record::SnapshotImport(_) | Record::IndexSnapshotBlock(_)
             )
         });
         if is_confirmation && self.group.as_ref().is_some_and(|group| group.is_urgent) {
@@ -199,4 +197,21 @@ fn merge_signing_records(requests: &mut [WriteRequest]) {
     if let Some(first) = records.next() {
         records.for_each(|later| *first = later.take());
     }
+}
+
+/// Joins consecutive requests that have only admissions, so that they share one batch.
+fn merge_admissions(requests: &mut Vec<WriteRequest>) {
+    let has_only_admissions = |request: &WriteRequest| {
+        let is_admission = |record: &Record| matches!(record, Record::Admission(_));
+        request.signing_record.is_none() && request.records.iter().all(is_admission)
+    };
+    requests.dedup_by(|later, earlier| {
+        let is_joined = has_only_admissions(later) && has_only_admissions(earlier);
+        if is_joined {
+            earlier.records.append(&mut later.records);
+            earlier.ticket = later.ticket;
+            earlier.is_urgent |= later.is_urgent;
+        }
+        is_joined
+    });
 }

@@ -46,10 +46,7 @@ impl Confirmation {
             .take_while(|block| block.height <= height);
         let newest_block = blocks.clone().last()?.clone();
         let diffs = blocks.clone().flat_map(|block| block.diffs());
-        let mut remaining_steps: VecDeque<_> = blocks
-            .cloned()
-            .flat_map(Record::split_confirmation)
-            .collect();
+        let mut remaining_steps: VecDeque<_> = blocks.cloned().map(Record::Confirm).collect();
         Some(Self {
             newest_block,
             transaction_count: diffs.map(|diff| diff.transaction_ids().len()).sum(),

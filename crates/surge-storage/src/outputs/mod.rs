@@ -1,28 +1,27 @@
-//! The UTxO set on disk, with its indexes, as a list of immutable sorted runs.
+//! The UTxO set on disk, as a list of [runs](crate::runs).
 //!
-//! A confirmation stores only its block's delta. A background task turns the durable deltas into a
-//! run, and makes the block's ledger state read from the new list. Older states keep their own list,
-//! so they need neither a lock nor a snapshot. A restart reads the index of each run, and the deltas
-//! that no run has yet.
+//! A confirmation stores only its block's delta. A background task turns the durable deltas of several
+//! blocks into runs of outputs and of transaction locations, and makes the last block's ledger state
+//! read from the new list. Older states keep their own list. A restart reads the index of each run,
+//! and the deltas that no run has yet.
 
+mod change;
 mod delta;
-mod entry;
 mod files;
-mod run;
+mod keys;
 mod table;
 mod tasks;
 #[cfg(test)]
 mod tests;
 
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use surge_consensus::{AppliedBlock, Height};
 
+pub use self::change::apply_updates;
 pub use self::delta::store_delta;
-pub use self::entry::{Entry, get_position};
-pub use self::files::{OutputFiles, Progress, Version};
+pub use self::files::{Manifest, OutputFiles, Progress, Version};
+pub use self::keys::get_position;
 use self::tasks::SharedState;
 use crate::error::Result;
 use crate::reader::Reader;
@@ -30,7 +29,6 @@ use crate::worker::Worker;
 
 /// The writer's handle. Dropping it cancels the tasks and waits for them.
 pub struct OutputStore {
-    store_path: PathBuf,
     shared: Arc<SharedState>,
     /// Owns the merging worker. `None` while a replacement is staged.
     updater: Option<Worker<()>>,
@@ -38,17 +36,20 @@ pub struct OutputStore {
 
 impl OutputStore {
     /// Opens the UTxO set, and brings it to `confirmed_height`, which must be durable.
-    pub fn open(store_path: &Path, reader: &Reader, confirmed_height: Height) -> Result<Self> {
-        let files = OutputFiles::new(store_path, reader.corruption.clone())?;
+    pub fn open(reader: &Reader, confirmed_height: Height) -> Result<Self> {
+        let files = OutputFiles::new(&reader.tables.store_path, reader.corruption.clone())?;
         let version = files.recover_version(confirmed_height)?;
-        let shared = Arc::new(SharedState::new(files, reader.tables.clone(), version));
-        while shared.apply_deltas(confirmed_height)? {}
+        let shared = Arc::new(SharedState::recover(
+            files,
+            reader,
+            version,
+            confirmed_height,
+        )?);
         let merger = spawn_task("utxo-merge", &shared, SharedState::merge_runs)?;
         let updater = spawn_task("utxo-update", &shared, move |shared| {
-            shared.update_table(|| merger.try_send(()))
+            shared.update_runs(|| merger.try_send(()))
         })?;
         Ok(Self {
-            store_path: store_path.into(),
             shared,
             updater: Some(updater),
         })
@@ -60,7 +61,7 @@ impl OutputStore {
 
     /// Reports that `block` is durably confirmed.
     pub fn add_block(&self, block: &AppliedBlock) {
-        self.shared.add_state(block.height, block.ledger.clone());
+        self.shared.add_block(block);
         self.request_update();
     }
 
@@ -71,8 +72,19 @@ impl OutputStore {
         }
     }
 
-    /// Fails if a task has failed.
-    pub fn check_tasks(&self) -> Result<()> {
+    /// Makes the runs advance to `height`, which must be durably confirmed.
+    #[cfg(test)]
+    pub fn request_flush(&self, height: Height) {
+        let flush_height = &self.shared.flush_height;
+        flush_height.store(height, std::sync::atomic::Ordering::Relaxed);
+        self.request_update();
+    }
+
+    /// Starts the work that queries have requested, and fails if a task has failed.
+    pub fn poll_tasks(&self) -> Result<()> {
+        if self.shared.is_index_due() {
+            self.request_update();
+        }
         self.shared.error.lock().take().map_or(Ok(()), Err)
     }
 
@@ -82,6 +94,7 @@ impl OutputStore {
         let Version {
             mut progress,
             table,
+            locations,
         } = self.get_version();
         let start = progress
             .unpositioned_heights
@@ -96,12 +109,21 @@ impl OutputStore {
             )
         };
         let files = &self.shared.files;
-        files.stage_version(&files.import_block(block, start..block.height + 1, find_position)?)
+        files.directory.set_cancelled(false);
+        let version = Version {
+            progress: Progress {
+                height: block.height,
+                unpositioned_heights: start..block.height + 1,
+            },
+            table: files.import_outputs(block, table.has_index, find_position)?,
+            locations,
+        };
+        files.stage_manifest(&(&version).into())
     }
 
     /// Switches to the staged set of `block`, whose confirmation must be durable.
     pub fn commit_replacement(&mut self, reader: &Reader, block: &AppliedBlock) -> Result<()> {
-        *self = Self::open(&self.store_path, reader, block.height)?;
+        *self = Self::open(reader, block.height)?;
         block
             .ledger
             .attach_table(Arc::new(self.get_version().table));
@@ -110,7 +132,7 @@ impl OutputStore {
     }
 
     fn stop_tasks(&mut self) {
-        self.shared.is_stopping.store(true, Ordering::Relaxed);
+        self.shared.files.directory.set_cancelled(true);
         self.updater = None;
     }
 }

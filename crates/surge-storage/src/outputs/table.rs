@@ -1,91 +1,137 @@
 //! Reads the UTxO set of one block from a list of runs.
 
-use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use itertools::Itertools;
+use parking_lot::Mutex;
+use quick_cache::sync::Cache;
+use quick_cache::{OptionsBuilder, Weighter};
 use surge_ledger::{
     Coin, Credential, Output, OutputKey, OutputReference, OutputTable, TransactionId,
 };
 
-use super::entry::{
-    Entry, Position, combine_entries, get_index_prefix, get_output_key, get_stake_key,
-};
-use super::run::Run;
+use super::keys::{OUTPUT_TAG, Position, get_index_prefix, get_output_key, get_stake_key};
 use crate::error::Result;
 use crate::reader::CorruptionFlag;
+use crate::runs::{Entry, RunList};
 
-/// Appended to a prefix, it exceeds every key that starts with that prefix.
-const KEY_SUFFIX_BOUND: [u8; 43] = [u8::MAX; 43];
+/// A node looks an input up several times between the arrival of its transaction and the vote on its
+/// EB. This holds the inputs of about 30,000 transactions.
+const CACHE_BYTES: u64 = 16 << 20;
+/// The memory that a cached output takes besides its CBOR.
+const CACHE_ENTRY_OVERHEAD_BYTES: u64 = 160;
+
+/// The number of a run and a reference in it. A run never changes, so no entry becomes stale.
+type CacheKey = (u64, OutputReference);
+
+#[derive(Clone)]
+struct OutputWeighter;
+
+impl Weighter<CacheKey, Output> for OutputWeighter {
+    fn weight(&self, _: &CacheKey, output: &Output) -> u64 {
+        output.bytes().len() as u64 + CACHE_ENTRY_OVERHEAD_BYTES
+    }
+}
+
+/// What the tables of one open directory share.
+pub(super) struct TableContext {
+    pub corruption: Arc<CorruptionFlag>,
+    /// Whether a query has found that its table has no index.
+    pub is_index_requested: AtomicBool,
+    /// Held during a query without the index, which bounds the CPU and the memory of such queries.
+    scan_lock: Mutex<()>,
+    cache: Cache<CacheKey, Output, OutputWeighter>,
+}
+
+impl TableContext {
+    pub fn new(corruption: Arc<CorruptionFlag>) -> Self {
+        // An output that was read twice is about to be spent, so frequency predicts nothing.
+        let options = OptionsBuilder::new()
+            .weight_capacity(CACHE_BYTES)
+            .estimated_items_capacity((CACHE_BYTES / 256) as usize)
+            .shards(8)
+            .hot_allocation(0.1)
+            .ghost_allocation(0.0)
+            .build()
+            .expect("the options are constants");
+        Self {
+            corruption,
+            is_index_requested: AtomicBool::default(),
+            scan_lock: Mutex::default(),
+            cache: Cache::with_options(
+                options,
+                OutputWeighter,
+                Default::default(),
+                Default::default(),
+            ),
+        }
+    }
+}
 
 #[derive(Clone)]
 pub struct Table {
-    /// Oldest first.
-    pub(super) runs: Vec<Arc<Run>>,
-    pub(super) corruption: Arc<CorruptionFlag>,
+    pub runs: RunList,
+    /// Whether the runs have the index entries of their outputs.
+    pub has_index: bool,
+    pub(super) context: Arc<TableContext>,
 }
 
 impl Table {
-    /// Iterates in key order, or its reverse, over the combined entries whose keys have `prefix`.
-    pub fn scan_prefix(
-        &self,
-        prefix: &[u8],
-        is_reversed: bool,
-    ) -> impl Iterator<Item = Result<Entry>> + Send + use<> {
-        self.scan_range(
-            prefix.into()..[prefix, &KEY_SUFFIX_BOUND].concat(),
-            is_reversed,
-        )
-    }
-
+    /// Bypasses the cache.
     pub(super) fn find_output(
         &self,
         reference: &OutputReference,
     ) -> Result<Option<(Position, Output)>> {
         let key = get_output_key(reference);
-        let newest = self.iter_entries(&key).next().transpose()?;
-        let Some(entry) = newest.filter(|entry| !entry.value.is_empty()) else {
-            return Ok(None);
-        };
-        let (position, bytes) = entry.split_value()?;
-        Ok(Some((*position, Output::from_stored_bytes(bytes))))
+        let newest = self.runs.iter_entries(&key).next().transpose()?;
+        newest.map_or(Ok(None), decode_output)
     }
 
-    /// Iterates over the entries with `key`, newest first.
-    fn iter_entries(&self, key: &[u8]) -> impl Iterator<Item = Result<Entry>> {
-        self.runs
-            .iter()
-            .rev()
-            .filter_map(|run| run.get_entry(key).transpose())
+    fn find_cached_output(&self, reference: &OutputReference) -> Result<Option<Output>> {
+        let (key, cache) = (get_output_key(reference), &self.context.cache);
+        for run in self.runs.iter_candidates(&key) {
+            let cache_key = (run.number, *reference);
+            if let Some(output) = cache.get(&cache_key) {
+                return Ok(Some(output));
+            }
+            if let Some(entry) = run.get_entry(&key)? {
+                let output = decode_output(entry)?.map(|(_, output)| output);
+                return Ok(output.inspect(|output| cache.insert(cache_key, output.clone())));
+            }
+        }
+        Ok(None)
     }
 
-    fn scan_range(
+    /// Calls `visit_output` with the CBOR of each output whose transaction id has `id_prefix`.
+    pub(super) fn visit_outputs(
         &self,
-        keys: Range<Vec<u8>>,
-        is_reversed: bool,
-    ) -> impl Iterator<Item = Result<Entry>> + Send + use<> {
-        let scan_run = move |(age, run): (usize, Arc<Run>)| {
-            run.scan_range(keys.clone(), is_reversed)
-                .map(move |entry| (entry, age))
-        };
-        let is_before = move |left: &(Result<Entry>, usize), right: &(Result<Entry>, usize)| match (
-            &left.0, &right.0,
-        ) {
-            (Ok(first), Ok(second)) => match first.key.cmp(&second.key) {
-                std::cmp::Ordering::Equal => left.1 < right.1,
-                order => order.is_lt() != is_reversed,
-            },
-            // An error precedes every entry, so none is returned that the failed run might hide.
-            (first, _) => first.is_err(),
-        };
-        let scans = self
-            .runs
-            .clone()
-            .into_iter()
-            .rev()
-            .enumerate()
-            .map(scan_run);
-        combine_entries(scans.kmerge_by(is_before).map(|(entry, _)| entry))
+        id_prefix: &[u8],
+        mut visit_output: impl FnMut(&OutputReference, &Position, &[u8]) -> Result<()>,
+    ) -> Result<()> {
+        let prefix = [&[OUTPUT_TAG], id_prefix].concat();
+        let (mut scan, mut entry) = (self.runs.scan_prefix(&prefix, false), Entry::default());
+        while scan.read_entry(&mut entry)? {
+            let (position, bytes) = entry.split_value()?;
+            visit_output(&entry.decode_reference()?, position, bytes)?;
+        }
+        Ok(())
+    }
+
+    /// Reads every output to find those that have `key`, and returns them in chain order.
+    fn scan_references(&self, key: &OutputKey) -> Result<Vec<(Position, OutputReference)>> {
+        let _guard = self.context.scan_lock.lock();
+        let finder = memchr::memmem::Finder::new(&key.get_substring()).into_owned();
+        let mut matches = Vec::new();
+        self.visit_outputs(&[], |reference, position, bytes| {
+            if finder.find(bytes).is_some() && key.matches_output(&Output::from_stored_bytes(bytes))
+            {
+                matches.push((*position, *reference));
+            }
+            Ok(())
+        })?;
+        matches.sort_unstable();
+        Ok(matches)
     }
 
     /// Applies `decode_entry` to each of `entries`, and panics at the first error.
@@ -94,9 +140,18 @@ impl Table {
         entries: I,
         decode_entry: F,
     ) -> impl Iterator<Item = T> + use<T, I, F> {
-        let corruption = self.corruption.clone();
+        let corruption = self.context.corruption.clone();
         entries.map(move |entry| expect_read(&corruption, entry.and_then(&decode_entry)))
     }
+}
+
+/// Returns `None` for a removal.
+fn decode_output(entry: Entry) -> Result<Option<(Position, Output)>> {
+    if entry.value.is_empty() {
+        return Ok(None);
+    }
+    let (position, bytes) = entry.split_value()?;
+    Ok(Some((*position, Output::from_stored_bytes(bytes))))
 }
 
 /// Panics after a failed read, as [`OutputTable`] requires. The next start replaces the store only
@@ -109,7 +164,7 @@ pub(super) fn expect_read<T>(corruption: &CorruptionFlag, result: Result<T>) -> 
 
 impl OutputTable for Table {
     fn get_output(&self, reference: &OutputReference) -> Option<Output> {
-        expect_read(&self.corruption, self.find_output(reference)).map(|(_, output)| output)
+        expect_read(&self.context.corruption, self.find_cached_output(reference))
     }
 
     fn iter_outputs(
@@ -117,9 +172,9 @@ impl OutputTable for Table {
         start: OutputReference,
         last_id: TransactionId,
     ) -> Box<dyn Iterator<Item = (OutputReference, Vec<u8>)> + Send> {
-        let mut end = get_output_key(&last_id.get_output_reference(u16::MAX));
-        end.push(0);
-        let entries = self.scan_range(get_output_key(&start)..end, false);
+        let last = get_output_key(&last_id.get_output_reference(u16::MAX));
+        let keys = get_output_key(&start).into()..[&last[..], &[0]].concat();
+        let entries = self.runs.scan_range(keys, false);
         Box::new(self.expect_entries(entries, |entry| {
             Ok((entry.decode_reference()?, entry.split_value()?.1.into()))
         }))
@@ -130,19 +185,29 @@ impl OutputTable for Table {
         key: &OutputKey,
         is_reversed: bool,
     ) -> Box<dyn Iterator<Item = OutputReference> + Send> {
-        let (entries, key) = (
-            self.scan_prefix(&get_index_prefix(key), is_reversed),
-            key.clone(),
-        );
+        let context = &self.context;
+        if !self.has_index {
+            context.is_index_requested.store(true, Ordering::Relaxed);
+            let mut matches = expect_read(&context.corruption, self.scan_references(key));
+            if is_reversed {
+                matches.reverse();
+            }
+            return Box::new(matches.into_iter().map(|(_, reference)| reference));
+        }
+        let entries = self.runs.scan_prefix(&get_index_prefix(key), is_reversed);
+        let key = key.clone();
         let entries = entries.filter_ok(move |entry| key.allows_qualifier(&entry.value[1..]));
         Box::new(self.expect_entries(entries, |entry| entry.decode_reference()))
     }
 
+    fn has_index(&self) -> bool {
+        self.has_index
+    }
+
     fn get_stake(&self, credential: &Credential) -> Coin {
         let key = get_stake_key(*credential);
-        let stake = self
-            .iter_entries(&key)
+        let stake = (self.runs.iter_entries(&key))
             .fold_ok(0, |sum: Coin, entry| sum.wrapping_add_signed(entry.weight));
-        expect_read(&self.corruption, stake)
+        expect_read(&self.context.corruption, stake)
     }
 }

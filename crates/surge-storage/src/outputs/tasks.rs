@@ -1,21 +1,25 @@
 //! The two background tasks: one turns deltas into runs, and one merges runs.
 
-use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use surge_consensus::Height;
+use surge_consensus::{AppliedBlock, Height};
 use surge_ledger::LedgerState;
 
-use super::delta::TableChange;
-use super::files::{OutputFiles, Version};
+use super::change::TableChange;
+use super::delta::Delta;
+use super::files::{OutputFiles, Progress, Version};
 use crate::error::{Result, StorageError};
+use crate::locations::write_locations;
 use crate::reader::Reader;
+use crate::runs::{RunBuilder, RunList};
 use crate::schema::Tables;
 
-/// Fewest runs that a merge reads. More would save rewrites, and add probes to each lookup.
-const MIN_MERGED_RUN_COUNT: usize = 4;
+/// Confirmed deltas stay in memory, as layers of the ledger, until they reach this size.
+const MAX_UNFLUSHED_BYTES: usize = 8 << 20;
+/// The same for their count, because each layer adds a probe to a lookup.
+const MAX_UNFLUSHED_BLOCK_COUNT: usize = if cfg!(test) { 4 } else { 16 };
 
 /// What the writer and the tasks share.
 pub struct SharedState {
@@ -26,105 +30,166 @@ pub struct SharedState {
     commit_lock: Mutex<()>,
     /// The states of the durably confirmed blocks from that of `version` on, oldest first.
     states: Mutex<Vec<(Height, LedgerState)>>,
-    pub is_stopping: AtomicBool,
+    /// The deltas of those blocks, but for that of `version`.
+    deltas: Mutex<Vec<Delta>>,
+    /// The deltas up to this height are flushed however small they are.
+    pub flush_height: AtomicU64,
     /// The error of a task, until the writer takes it.
     pub error: Mutex<Option<StorageError>>,
 }
 
 impl SharedState {
-    pub fn new(files: OutputFiles, tables: Arc<Tables>, version: Version) -> Self {
-        Self {
+    /// Brings `version` to `confirmed_height` with the stored deltas.
+    pub fn recover(
+        files: OutputFiles,
+        reader: &Reader,
+        version: Version,
+        confirmed_height: Height,
+    ) -> Result<Self> {
+        let (tables, progress) = (reader.tables.clone(), version.progress.clone());
+        for height in progress.unpositioned_heights {
+            if let Some(ids) = reader.get_transaction_ids(height)? {
+                tables.locations.add_ids(height, &ids);
+            }
+        }
+        publish_locations(&tables, &version);
+        let shared = Self {
             files,
             tables,
             version: Mutex::new(version),
             commit_lock: Mutex::default(),
             states: Mutex::default(),
-            is_stopping: AtomicBool::default(),
+            deltas: Mutex::default(),
+            flush_height: AtomicU64::new(confirmed_height),
             error: Mutex::default(),
+        };
+        for height in progress.height + 1..=confirmed_height {
+            shared.deltas.lock().push(reader.read_delta(height)?);
+            shared.flush_deltas()?;
         }
+        Ok(shared)
     }
 
     pub fn get_version(&self) -> Version {
         self.version.lock().clone()
     }
 
-    pub fn add_state(&self, height: Height, state: LedgerState) {
-        self.states.lock().push((height, state));
+    /// Adds the next block, or one that [`Self::recover`] has applied.
+    pub fn add_block(&self, block: &AppliedBlock) {
+        let state = (block.height, block.ledger.clone());
+        self.states.lock().push(state);
+        if block.height > self.version.lock().progress.height {
+            self.deltas.lock().push(block.into());
+        }
     }
 
-    /// Follows the confirmed chain, and in between corrects provisional positions.
-    pub fn update_table(&self, request_merge: impl Fn()) -> Result<()> {
+    pub fn is_index_due(&self) -> bool {
+        let is_requested = &self.files.context.is_index_requested;
+        is_requested.load(Ordering::Relaxed) && !self.version.lock().table.has_index
+    }
+
+    /// Follows the confirmed chain, and in between builds the index and adds skipped blocks.
+    pub fn update_runs(&self, request_merge: impl Fn()) -> Result<()> {
         loop {
-            let height = self.states.lock().iter().map(|(height, _)| *height).max();
-            if !self.apply_deltas(height.unwrap_or(0))? && !self.correct_positions()? {
+            // Also before the first change, because an import leaves many runs.
+            request_merge();
+            if !(self.flush_deltas()? || self.build_index()? || self.add_skipped_block()?) {
                 return Ok(());
             }
-            request_merge();
         }
     }
 
-    /// Adds one run with deltas up to `max_height`. Returns false if the table has them all.
-    pub fn apply_deltas(&self, max_height: Height) -> Result<bool> {
-        let Version {
-            mut progress,
-            table,
-        } = self.get_version();
-        if progress.height >= max_height {
-            return Ok(false);
-        }
-        let mut change = TableChange::new(&table);
-        while progress.height < max_height && !change.buffer.is_full() {
-            progress.height += 1;
-            change.apply_delta(&self.create_reader(), progress.height)?;
-        }
-        self.append_change(change, progress).map(|()| true)
-    }
-
-    /// Corrects the outputs of one block. Returns false if the next block is not indexed yet.
-    fn correct_positions(&self) -> Result<bool> {
-        let Version {
-            mut progress,
-            table,
-        } = self.get_version();
-        let Some(height) = progress.unpositioned_heights.next() else {
+    /// Writes the oldest deltas to runs. Returns false if there are too few.
+    fn flush_deltas(&self) -> Result<bool> {
+        let (mut deltas, mut byte_count) = (self.deltas.lock().clone(), 0);
+        let is_last = |(delta, count): &(&Delta, usize)| {
+            byte_count += delta.estimate_memory_bytes();
+            byte_count >= MAX_UNFLUSHED_BYTES
+                || *count == MAX_UNFLUSHED_BLOCK_COUNT
+                || delta.height == self.flush_height.load(Ordering::Relaxed)
+        };
+        let Some((&Delta { height, .. }, count)) = deltas.iter().zip(1..).find(is_last) else {
             return Ok(false);
         };
-        let Some(ids) = self.create_reader().get_transaction_ids(height)? else {
-            return Ok(false);
-        };
-        let mut change = TableChange::new(&table);
-        change.set_positions(height, &ids)?;
-        self.append_change(change, progress).map(|()| true)
+        deltas.truncate(count);
+        self.append_runs(false, |progress, change, locations| {
+            progress.height = height;
+            change.apply_deltas(&deltas)?;
+            deltas.iter().try_for_each(|delta| {
+                let ids = delta.diffs.iter().flat_map(|diff| diff.transaction_ids());
+                write_locations(locations, delta.height, ids)
+            })
+        })?;
+        self.deltas.lock().drain(..count);
+        Ok(true)
     }
 
-    fn append_change(&self, change: TableChange, progress: super::Progress) -> Result<()> {
-        self.check_running()?;
-        let run = self.files.create_run(change.buffer.into_sorted_entries())?;
+    /// Returns false unless a query has requested the index and the table lacks it.
+    fn build_index(&self) -> Result<bool> {
+        let is_due = self.is_index_due();
+        if is_due {
+            self.append_runs(true, |_, change, _| change.build_index())?;
+            tracing::info!("built the index of the UTxO set");
+        }
+        Ok(is_due)
+    }
+
+    /// Adds the locations of the next block that a snapshot has skipped, and corrects the positions
+    /// of its outputs. Returns false if its transactions are not known yet.
+    fn add_skipped_block(&self) -> Result<bool> {
+        let Some(height) = self.get_version().progress.unpositioned_heights.next() else {
+            return Ok(false);
+        };
+        let reader = Reader::new(self.tables.clone(), self.files.context.corruption.clone());
+        let Some(ids) = reader.get_transaction_ids(height)? else {
+            return Ok(false);
+        };
+        drop(reader);
+        self.append_runs(false, |progress, change, locations| {
+            progress.unpositioned_heights.next();
+            change.set_positions(height, &ids)?;
+            write_locations(locations, height, &ids)
+        })?;
+        Ok(true)
+    }
+
+    /// Commits the outputs, the locations and the progress that `add_entries` produces. With
+    /// `adds_index`, those complete the index of the table.
+    fn append_runs(
+        &self,
+        adds_index: bool,
+        add_entries: impl FnOnce(&mut Progress, &mut TableChange, &mut RunBuilder) -> Result<()>,
+    ) -> Result<()> {
+        let (mut base, directory) = (self.get_version(), &self.files.directory);
+        directory.check_cancellation()?;
+        let mut change = TableChange::new(&base.table, directory);
+        let mut locations = RunBuilder::new(directory);
+        add_entries(&mut base.progress, &mut change, &mut locations)?;
+        let (output_runs, location_runs) = (change.write_runs()?, locations.write_runs()?);
         self.change_version(|version| {
-            version.progress = progress;
-            version.table.runs.extend(run);
+            version.progress = base.progress;
+            version.table.has_index |= adds_index;
+            version.table.runs.0.extend(output_runs.0);
+            version.locations.0.extend(location_runs.0);
         })
     }
 
     /// Merges runs until no merge is due. Meanwhile, other runs are only appended.
     pub fn merge_runs(&self) -> Result<()> {
-        loop {
-            let mut inputs = self.get_version().table;
-            let sizes = Vec::from_iter(inputs.runs.iter().map(|run| run.byte_count()));
-            let Some(indexes) = select_merge(&sizes, self.files.get_free_bytes()? / 2) else {
-                return Ok(());
-            };
-            inputs.runs.drain(..indexes.start);
-            let entries = inputs.scan_prefix(&[], false);
-            let run = self
-                .files
-                .create_run(entries.map(|entry| self.check_running().and(entry)))?;
-            self.change_version(|version| drop(version.table.runs.splice(indexes, run)))?;
-            inputs
-                .runs
-                .iter()
-                .try_for_each(|run| self.files.remove_run(run))?;
-        }
+        while self.merge_list(|version| &mut version.table.runs)?
+            | self.merge_list(|version| &mut version.locations)?
+        {}
+        Ok(())
+    }
+
+    /// Runs one merge in the list that `select_list` returns. Returns false if none is due.
+    fn merge_list(&self, select_list: fn(&mut Version) -> &mut RunList) -> Result<bool> {
+        let runs = select_list(&mut self.version.lock()).clone();
+        let Some(merge) = self.files.directory.merge_runs(&runs)? else {
+            return Ok(false);
+        };
+        self.change_version(|version| merge.replace_inputs(select_list(version)))?;
+        merge.remove_inputs().map(|()| true)
     }
 
     /// Stores the changed version, and makes the ledger state of its block read from it.
@@ -132,7 +197,8 @@ impl SharedState {
         let _guard = self.commit_lock.lock();
         let mut version = self.get_version();
         apply_change(&mut version);
-        self.files.commit_version(&version)?;
+        self.files.commit_manifest(&(&version).into())?;
+        publish_locations(&self.tables, &version);
         let table_height = version.progress.height;
         let states = self.states.lock().clone();
         for (_, state) in states.iter().filter(|(height, _)| *height == table_height) {
@@ -141,29 +207,14 @@ impl SharedState {
         self.states
             .lock()
             .retain(|(height, _)| *height >= table_height);
-        *self.version.lock() = version;
+        // Released after the lock, because closing a large deleted file is slow.
+        let _previous = std::mem::replace(&mut *self.version.lock(), version);
         Ok(())
-    }
-
-    fn check_running(&self) -> Result<()> {
-        match self.is_stopping.load(Ordering::Relaxed) {
-            true => Err(StorageError::Closed),
-            false => Ok(()),
-        }
-    }
-
-    fn create_reader(&self) -> Reader {
-        Reader::new(
-            self.tables.clone(),
-            self.version.lock().table.corruption.clone(),
-        )
     }
 }
 
-/// Returns the longest suffix of runs with these `sizes` that has at most `max_bytes`, and whose
-/// oldest run is at most half of it. So an entry is rewritten only when its run doubles.
-pub(super) fn select_merge(sizes: &[u64], max_bytes: u64) -> Option<Range<usize>> {
-    let is_due =
-        |start: &usize| (2 * sizes[*start]..=max_bytes).contains(&sizes[*start..].iter().sum());
-    Some((0..=sizes.len().checked_sub(MIN_MERGED_RUN_COUNT)?).find(is_due)?..sizes.len())
+fn publish_locations(tables: &Tables, version: &Version) {
+    let is_covered = |height| version.progress.has_locations(height);
+    let runs = version.locations.clone();
+    tables.locations.set_runs(runs, is_covered);
 }

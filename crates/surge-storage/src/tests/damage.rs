@@ -36,7 +36,12 @@ fn check_store(
     let reader = database.read()?;
     // This reads every block of the UTxO set, and fails instead of panicking.
     database.run_writer(|writer, _, _| {
-        let mut entries = writer.outputs.get_version().table.scan_prefix(&[], false);
+        let mut entries = writer
+            .outputs
+            .get_version()
+            .table
+            .runs
+            .scan_prefix(&[], false);
         entries.try_for_each(|entry| entry.map(drop))
     })?;
     assert!(state.confirmed.ledger.verify_outputs());

@@ -1,4 +1,4 @@
-//! The indexes of transactions and spends over a long history. In tests, a generation has 8 entries.
+//! The indexes of transactions and spends over a long history.
 
 use super::*;
 use crate::restore_backup;
@@ -22,12 +22,9 @@ fn create_block(fixture: &Fixture, history: &mut History) -> Arc<AppliedBlock> {
     fixture.network.extend_chain(&fixture.tip, content)
 }
 
-fn wait_for_merge(database: &Database) {
-    let result = database.run_writer(|writer, _, _| {
-        writer.locations.join_merge_task();
-        Ok(())
-    });
-    result.unwrap();
+fn list_location_runs(database: &Database) -> Vec<u64> {
+    let version = database.run_writer(|writer, _, _| Ok(writer.outputs.get_version()));
+    version.unwrap().locations.list_numbers()
 }
 
 fn check_locations(reader: &crate::Reader, history: &[(Arc<VerifiedTransaction>, u64)]) {
@@ -45,24 +42,17 @@ fn locations_survive_merges_restarts_and_a_backup() {
     let (mut fixture, mut history) = (Fixture::new(), History::new());
     for height in 1..=150 {
         let block = create_block(&fixture, &mut history);
-        if height % 13 == 0 {
-            // The restart discards the running merge step, and these ids are indexed twice.
-            fixture.write_durably(&[Record::PrepareConfirm {
-                block: block.clone(),
-                transaction_count: 6,
-            }]);
-            fixture.restart();
-        }
         let old_reader = fixture.database.read().unwrap();
         fixture.confirm_block(block);
-        wait_for_merge(&fixture.database);
-        check_locations(&old_reader, &history[..history.len() - 7]);
+        let (old_history, new_history) = history.split_at(history.len() - 7);
+        check_locations(&old_reader, old_history);
+        let id = new_history[0].0.id();
+        assert_eq!(old_reader.get_transaction_location(&id).unwrap(), None);
+        drop(old_reader);
+        if height % 13 == 0 {
+            fixture.restart();
+        }
     }
-    let reader = fixture.database.read().unwrap();
-    let merged = &reader.tables.merged_transactions;
-    let tiers = merged.iter().map(|entry| entry.key().unwrap()[4]);
-    assert_eq!(tiers.max(), Some(3));
-    assert!(merged.len().unwrap() < history.len() * 5 / 4);
 
     let (mut backup, directory) = (Vec::new(), TempDir::new().unwrap());
     fixture
@@ -75,11 +65,8 @@ fn locations_survive_merges_restarts_and_a_backup() {
     for _ in 0..12 {
         fixture.confirm_block(create_block(&fixture, &mut history));
         fixture.flush_tables();
-        wait_for_merge(&fixture.database);
         check_locations(&fixture.database.read().unwrap(), &history);
     }
-    let reader = fixture.database.read().unwrap();
-    assert!(reader.tables.merged_transactions.len().unwrap() > history.len() * 3 / 4);
 }
 
 #[test]
@@ -99,58 +86,55 @@ fn spender_is_found_from_any_earlier_height() {
     }
 }
 
+/// Gives each block a run of its own, and waits until merges have replaced most of them.
 fn confirm_and_merge(fixture: &mut Fixture, history: &mut History, block_count: usize) {
     for _ in 0..block_count {
         fixture.confirm_block(create_block(fixture, history));
-        fixture.flush_tables();
-        wait_for_merge(&fixture.database);
+        fixture.wait_for_outputs();
+    }
+    while list_location_runs(&fixture.database).len() > 8 {
+        std::thread::sleep(std::time::Duration::from_millis(1));
     }
 }
 
 #[test]
-fn reader_keeps_the_slices_that_later_merges_delete() {
+fn reader_finds_locations_whose_runs_later_merges_delete() {
     let (mut fixture, mut history) = (Fixture::new(), History::new());
-    confirm_and_merge(&mut fixture, &mut history, 8);
+    confirm_and_merge(&mut fixture, &mut history, 3);
     let (reader, old_history) = (fixture.database.read().unwrap(), history.clone());
-    let count_entries = || {
-        let keyspaces = reader.tables.iter_with_merged();
-        Vec::from_iter(keyspaces.map(|keyspace| reader.scan_prefix(keyspace, []).count()))
-    };
-    let expected_counts = count_entries();
+    let old_run = list_location_runs(&fixture.database)[0];
     confirm_and_merge(&mut fixture, &mut history, 20);
+    assert!(!list_location_runs(&fixture.database).contains(&old_run));
     check_locations(&reader, &old_history);
-    assert_eq!(count_entries(), expected_counts);
 }
 
 #[test]
-fn damaged_merged_tables_never_report_a_transaction_as_absent() {
-    fn list_tables(path: &Path) -> impl Iterator<Item = std::path::PathBuf> {
-        let entries = std::fs::read_dir(path.join("tables")).unwrap();
-        entries.map(|entry| entry.unwrap().path())
-    }
-    let damages: [fn(&Path); 4] = [
-        |path| list_tables(path).for_each(|table| std::fs::remove_file(table).unwrap()),
-        |path| {
-            for table in list_tables(path) {
-                let mut bytes = std::fs::read(&table).unwrap();
-                bytes[100] ^= 1;
-                std::fs::write(table, bytes).unwrap();
-            }
+fn damaged_run_never_reports_a_transaction_as_absent() {
+    let damages: [fn(&Path, Vec<u8>); 3] = [
+        |path, _| std::fs::remove_file(path).unwrap(),
+        |path, bytes| std::fs::write(path, &bytes[..bytes.len() / 2]).unwrap(),
+        |path, mut bytes| {
+            bytes[100] ^= 1;
+            std::fs::write(path, bytes).unwrap();
         },
-        |path| std::fs::remove_file(path.join("current")).unwrap(),
-        |path| std::fs::remove_dir_all(path).unwrap(),
     ];
-    for (index, damage_keyspace) in damages.into_iter().enumerate() {
+    for (index, damage_file) in damages.into_iter().enumerate() {
         let (mut fixture, mut history) = (Fixture::new(), History::new());
-        confirm_and_merge(&mut fixture, &mut history, 10);
-        let reader = fixture.database.read().unwrap();
-        let path = reader.tables.merged_transactions.path().to_owned();
-        drop(reader);
+        confirm_and_merge(&mut fixture, &mut history, 2);
+        let name = format!(
+            "store/outputs/{}.run",
+            list_location_runs(&fixture.database)[0]
+        );
+        let path = fixture.directory.path().join(name);
         fixture.database.close();
-        damage_keyspace(&path);
-        let is_rebuilt = fixture.restart().confirmed.height == 0;
-        let reader = fixture.database.read().unwrap();
-        let result = reader.get_transaction_location(&history[0].0.id());
-        assert!(is_rebuilt || result.is_err(), "damage {index}: {result:?}");
+        damage_file(&path, std::fs::read(&path).unwrap());
+        if fixture.restart().confirmed.height > 0 {
+            let reader = fixture.database.read().unwrap();
+            for (transaction, _) in &history {
+                let result = reader.get_transaction_location(&transaction.id());
+                assert!(!matches!(result, Ok(None)), "damage {index}");
+            }
+        }
+        assert_eq!(fixture.restart().confirmed.height, 0, "damage {index}");
     }
 }

@@ -192,11 +192,7 @@ fn backup_holds_no_snapshot_and_survives_pruning_and_compaction() {
         fixture.database.prune_history(0).unwrap();
         assert!(fixture.database.get_object(&key).is_none());
         fixture.wait_for_outputs();
-        let tables = fixture.database.run_writer(|writer, _, _| {
-            writer.locations.join_merge_task();
-            Ok(writer.tables.clone())
-        });
-        let tables = tables.unwrap();
+        let tables = fixture.database.read().unwrap().tables.clone();
         assert_eq!(
             tables.engine.supervisor.snapshot_tracker.open_snapshots(),
             0

@@ -1,6 +1,7 @@
 //! The fixture of the store's tests.
 
 mod damage;
+mod eb_files;
 mod indexes;
 mod maintenance;
 mod outputs;
@@ -118,7 +119,8 @@ impl Fixture {
     fn wait_for_outputs(&self) {
         let gap = self.database.read().unwrap().get_history_gap().unwrap();
         let is_complete = |writer: &mut crate::writer::Writer, _: &_, _: &mut _| {
-            writer.outputs.check_tasks()?;
+            writer.outputs.poll_tasks()?;
+            writer.outputs.request_flush(writer.confirmed_height);
             let progress = writer.outputs.get_version().progress;
             Ok(progress.height == writer.confirmed_height
                 && progress.unpositioned_heights.min() == gap.first_height())

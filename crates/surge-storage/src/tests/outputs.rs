@@ -204,6 +204,39 @@ fn every_state_keeps_its_outputs_through_confirmations_merges_and_restarts() {
 }
 
 #[test]
+fn first_query_is_answered_by_a_scan_and_starts_the_index() {
+    let has_index = |model: &Model| {
+        let get_version =
+            |writer: &mut crate::writer::Writer, _: &_, _: &mut _| Ok(writer.outputs.get_version());
+        model
+            .fixture
+            .database
+            .run_writer(get_version)
+            .unwrap()
+            .table
+            .has_index
+    };
+    let confirm_blocks = |model: &mut Model| {
+        for _ in 0..10 {
+            let block = model.extend_chain(&model.fixture.tip.clone());
+            model.fixture.confirm_block(block);
+        }
+        model.fixture.tip = model.fixture.restart().confirmed;
+    };
+    let mut model = Model::new();
+    confirm_blocks(&mut model);
+    assert!(!has_index(&model));
+    model.check_state(&model.fixture.tip.ledger, &model.unspent);
+    while !has_index(&model) {
+        model.fixture.database.sync().unwrap();
+    }
+    model.check_state(&model.fixture.tip.ledger, &model.unspent);
+    confirm_blocks(&mut model);
+    assert!(has_index(&model));
+    model.check_state(&model.fixture.tip.ledger, &model.unspent);
+}
+
+#[test]
 fn confirmed_state_releases_its_layers() {
     let mut fixture = Fixture::new();
     fixture.confirm_transactions(0, &fixture.create_payments(0..1));
@@ -244,7 +277,7 @@ fn damaged_output_is_never_reported_as_absent() {
 
 #[test]
 fn import_of_repeated_updates_spans_runs_and_yields_the_final_set() {
-    use crate::outputs::{OutputFiles, Progress};
+    use crate::outputs::{OutputFiles, apply_updates};
 
     let fixture = Fixture::new();
     let funds = &fixture.network.funds;
@@ -256,16 +289,10 @@ fn import_of_repeated_updates_spans_runs_and_yields_the_final_set() {
             outputs
                 .map(|(reference, output)| Ok((*reference, is_insertion.then(|| output.clone()))))
         });
-        let version = files
-            .unwrap()
-            .import_updates(Progress::default(), updates, |_| Ok([0; 8]));
-        Vec::from_iter(
-            version
-                .unwrap()
-                .table
-                .scan_prefix(&[], false)
-                .map(Result::unwrap),
-        )
+        let files = files.unwrap();
+        let mut table = files.create_empty_table(true);
+        apply_updates(&mut table, &files.directory, updates, |_| Ok([0; 8])).unwrap();
+        Vec::from_iter(table.runs.scan_prefix(&[], false).map(Result::unwrap))
     };
     let actual = import_updates(&[
         (500..3_000, true),

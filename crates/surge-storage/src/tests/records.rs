@@ -223,40 +223,6 @@ fn confirmation_cannot_skip_a_height() {
 }
 
 #[test]
-fn prepared_transactions_appear_only_with_their_block() {
-    for restarts_between_steps in [false, true] {
-        let mut fixture = Fixture::new();
-        let payments = fixture.create_payments(0..4);
-        let content = BlockContent {
-            transactions: payments[..3].to_vec(),
-            ..Default::default()
-        };
-        let block = fixture.network.extend_chain(&fixture.tip, content);
-        for transaction_count in [1, 2] {
-            fixture.write_durably(&[Record::PrepareConfirm {
-                block: block.clone(),
-                transaction_count,
-            }]);
-            if restarts_between_steps {
-                assert_eq!(fixture.restart().confirmed.height, 0);
-            }
-            assert_eq!(
-                fixture.database.get_transaction_location(&payments[0].id()),
-                None
-            );
-        }
-        fixture.confirm_block(block);
-        fixture.confirm_transactions(0, &payments[3..]);
-        for (payment, (height, index)) in payments.iter().zip([(1, 0), (1, 1), (1, 2), (2, 0)]) {
-            assert_eq!(
-                fixture.database.get_transaction_location(&payment.id()),
-                Some(TransactionLocation { height, index })
-            );
-        }
-    }
-}
-
-#[test]
 fn one_write_confirms_several_blocks() {
     let mut fixture = Fixture::new();
     let data = fixture

@@ -74,13 +74,7 @@ impl BatchBuilder<'_> {
         }
         store_block_record(&mut self.batch, tables, &record);
         store_transaction_ids(&mut self.batch, tables, height, ids.iter());
-        self.writer.locations.index_transactions(
-            &mut self.batch,
-            tables,
-            height,
-            ids.iter(),
-            0..ids.len(),
-        );
+        tables.locations.add_ids(height, &ids);
         let spends = transactions
             .iter()
             .enumerate()

@@ -15,7 +15,7 @@ pub const TRANSFER_BYTE: Duration = Duration::from_nanos(25);
 pub const SYNC: Duration = Duration::from_micros(300);
 const WRITE_BYTE: Duration = Duration::from_nanos(10);
 const WRITE_RECORD: Duration = Duration::from_micros(20);
-const INDEX_TRANSACTION: Duration = Duration::from_micros(8);
+const INDEX_TRANSACTION: Duration = Duration::from_micros(1);
 /// UTxO runs, merges and compaction cost this many times the write that causes them.
 pub const STORE_MAINTENANCE_FACTOR: u32 = 2;
 
@@ -37,8 +37,9 @@ pub fn estimate_write_cost(record: &Record) -> Duration {
                 object: Object::Bundle(bundle),
                 ..
             } => WRITE_BYTE * bundle.size(),
-            Record::PrepareConfirm { .. } | Record::Confirm(_) => {
-                INDEX_TRANSACTION * record.count_indexed_transactions() as u32
+            Record::Confirm(block) => {
+                let counts = block.diffs().map(|diff| diff.transaction_ids().len());
+                INDEX_TRANSACTION * counts.sum::<usize>() as u32
             }
             _ => Duration::ZERO,
         }

@@ -76,7 +76,6 @@ impl Disk {
             Record::CommittedEb { height, id, eb } => {
                 self.committed_ebs.insert((height, id), eb);
             }
-            Record::PrepareConfirm { .. } => {}
             Record::Confirm(block) => self.confirm_block(block),
             Record::SnapshotImport(import) => self.import_snapshot(&import),
             Record::IndexSnapshotBlock(data) => self.index_skipped_block(&data),

@@ -123,11 +123,7 @@ impl Stores {
 fn transactions_become_visible_with_their_block() {
     let mut stores = Stores::new();
     let [parent, block] = stores.blocks.clone();
-    let preparation = Record::PrepareConfirm {
-        block: block.clone(),
-        transaction_count: 2,
-    };
-    stores.write_records([Record::Confirm(parent), preparation]);
+    stores.write_records([Record::Confirm(parent)]);
     let get_count = |store: &dyn Store| Some(store.get_confirmed_block(2)?.transaction_count);
     stores.assert_indexed(false);
     stores.assert_reads(get_count, None);
