@@ -188,7 +188,6 @@ impl Mempool {
         ancestors: Ancestors,
     ) -> Result<(), SubmitError> {
         let (now, id) = (effects.now, transaction.id());
-        self.suspend_contested(now, &transaction);
         let replaced_count = self.count_replaced(&transaction)?;
         let level = FeeLevel::new(
             &self.get_parameters().ledger,
@@ -272,30 +271,6 @@ impl Mempool {
             min_ttl,
             min_lifetime: config.get_slot_start(min_ttl).duration_since(now),
         })
-    }
-
-    /// Suspends the bundled transactions that `transaction` conflicts with, if a received bundle has
-    /// another rival of theirs. A batcher can then rebuild its chain before any EB decides.
-    fn suspend_contested(&mut self, now: Timestamp, transaction: &VerifiedTransaction) {
-        let is_contested = |id: &_| {
-            self.local.get_entry(id).is_some_and(|entry| {
-                (entry.transaction.inputs().iter())
-                    .filter(|input| !transaction.inputs().contains(input))
-                    .flat_map(|input| self.pool.index().iter_spenders(*input))
-                    .any(|copy| copy.transaction.id() != *id)
-            })
-        };
-        let contested = self.local.iter_conflicts(transaction).filter(is_contested);
-        for id in self
-            .local
-            .collect_descendants(contested, Stage::is_unselected)
-        {
-            self.local.set_stage(
-                &id,
-                Stage::Suspended(now),
-                now + super::lifecycle::RECHECK_INTERVAL,
-            );
-        }
     }
 
     /// Counts the active transactions that conflict with `transaction`, and their descendants.

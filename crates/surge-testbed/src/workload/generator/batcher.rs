@@ -214,13 +214,6 @@ impl Batcher {
                 Role::Order(_) | Role::Price => {}
             }
         }
-        // It assumes that a cancellation wins its race.
-        children.retain(|_, (_, rows, tip)| {
-            tip.change
-                .row_index
-                .is_some_and(|row| self.entries[&row].has_landed)
-                || !rows.iter().any(|row| spent_rows.contains(row))
-        });
         let mut tip = &self.root;
         while let Some(&(_, order_rows, next_tip)) = children.get(&tip.change.row_index) {
             spent_rows.extend(order_rows);
