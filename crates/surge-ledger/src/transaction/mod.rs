@@ -210,6 +210,14 @@ impl VerifiedTransaction {
             .is_some_and(|plutus| !plutus.redeemers.is_empty())
     }
 
+    /// Returns the input whose validator is the only Plutus script that the transaction runs.
+    pub fn find_lone_script_input(&self) -> Option<&OutputReference> {
+        let redeemers = &self.plutus()?.redeemers;
+        let (pointer, _) = redeemers.first_key_value()?;
+        let input = self.inputs.get(usize::try_from(pointer.index).ok()?);
+        input.filter(|_| redeemers.len() == 1 && pointer.tag == crate::RedeemerTag::Spend)
+    }
+
     pub(crate) fn plutus(&self) -> Option<&PlutusFields> {
         self.extras.as_ref()?.plutus.as_deref()
     }

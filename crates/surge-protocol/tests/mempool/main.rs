@@ -2,6 +2,7 @@
 
 mod admission;
 mod congestion;
+mod contests;
 mod dependencies;
 mod feed;
 mod model;

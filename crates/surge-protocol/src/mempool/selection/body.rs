@@ -77,9 +77,12 @@ impl MempoolSnapshot {
             for (transaction, level) in
                 self.select_reserved(config, context, slot, pending, &candidates)
             {
-                snapshot
-                    .reserved_inputs
-                    .extend(transaction.inputs().iter().map(|input| (*input, level)));
+                snapshot.reserved_inputs.extend(
+                    transaction
+                        .inputs()
+                        .iter()
+                        .map(|input| (*input, (level, transaction.id()))),
+                );
             }
         }
         snapshot

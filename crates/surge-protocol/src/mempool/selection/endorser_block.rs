@@ -5,12 +5,13 @@ use std::{cmp::Reverse, collections::BTreeSet};
 use foldhash::HashSet;
 use surge_consensus::{
     BundleHash, ChainConfig, EbData, EpochContext, MAX_MANIFEST_BYTES, ManifestEntry, Parameters,
-    budget,
+    Timestamp, budget,
 };
 use surge_ledger::{Lane, Slot, VerifiedTransaction, Work};
 
 use super::{
     MempoolSnapshot, begin_batch,
+    contests::Contests,
     selector::{Position, Selector},
 };
 use crate::{
@@ -22,6 +23,9 @@ use crate::{
 const MAX_ENTRY_BYTES: u64 = 64;
 /// The same for the first entry, which also brings a whole hash and the array headers.
 const MAX_FIRST_ENTRY_BYTES: u64 = MAX_ENTRY_BYTES + 48;
+
+/// Bounds the search for conflicts, relative to the most transactions in an EB.
+const CONTESTED_INPUTS_PER_TRANSACTION: usize = 4;
 
 impl MempoolSnapshot {
     /// Returns an EB that is valid on `pending.ledger` and is within both budgets, with its
@@ -48,11 +52,20 @@ impl MempoolSnapshot {
                 && context.permits_format(bundle)
         });
         let mut batch = begin_batch(config, context, &pending.ledger, slot, Lane::Endorser);
-        batch.set_work_limit(available_work.min(context.parameters.get_work_limits().max_eb_ns));
+        let max_work = available_work.min(context.parameters.get_work_limits().max_eb_ns);
+        batch.set_work_limit(max_work);
+        let contests = Contests::new(
+            &candidates,
+            CONTESTED_INPUTS_PER_TRANSACTION * self.limits.max_eb_transactions,
+        );
         candidates.sort_by_cached_key(|candidate| Reverse(compute_priority(candidate)));
         let mut builder = ManifestBuilder {
             parameters: &context.parameters,
             selector: Selector::new(self, &candidates, batch),
+            contests,
+            outbid: Vec::new(),
+            pending,
+            now: config.get_slot_start(slot),
             paid,
             available_bytes,
             min_ttl: config.get_min_eb_ttl(&context.parameters, slot),
@@ -67,7 +80,12 @@ impl MempoolSnapshot {
                 break;
             }
             builder.add_candidate(index);
+            // A rival beyond the end of a full EB must not keep them out of it.
+            if builder.is_nearly_full(max_work, max_selection_work) {
+                builder.add_outbid();
+            }
         }
+        builder.add_outbid();
         let work = builder.selector.batch.applied_work();
         Some((builder.build_data()?, work))
     }
@@ -108,6 +126,11 @@ impl Sizes {
 struct ManifestBuilder<'a> {
     selector: Selector<'a>,
     parameters: &'a Parameters,
+    pending: &'a BranchView,
+    now: Timestamp,
+    contests: Contests,
+    /// Transactions that are tried last, in case their rivals were not selected.
+    outbid: Vec<Position>,
     paid: &'a HashSet<BundleHash>,
     available_bytes: u64,
     min_ttl: Slot,
@@ -129,6 +152,42 @@ impl ManifestBuilder<'_> {
             || self.selector.is_full()
     }
 
+    /// Returns whether the EB has used three quarters of any limit.
+    fn is_nearly_full(&self, max_work: Work, max_selection_work: Work) -> bool {
+        let (selector, limits, sizes) =
+            (&self.selector, &self.selector.snapshot.limits, self.sizes);
+        let usages = [
+            (
+                self.selected.len() as u64,
+                limits.max_eb_transactions as u64,
+            ),
+            (
+                selector.get_selected_work(),
+                limits.max_selection_work.min(max_selection_work),
+            ),
+            (selector.batch.applied_work(), max_work),
+            (
+                limits.max_eb_script_work - self.remaining_script_work,
+                limits.max_eb_script_work,
+            ),
+            (sizes.get_charge(), self.available_bytes),
+            (sizes.manifest_bytes, MAX_MANIFEST_BYTES as u64),
+            (sizes.bundle_bytes, self.parameters.max_eb_bytes),
+        ];
+        usages.iter().any(|&(used, limit)| used >= limit / 4 * 3)
+    }
+
+    /// Tries the outbid transactions by descending fee, each with the descendants that waited for it.
+    fn add_outbid(&mut self) {
+        let selector = &self.selector;
+        self.outbid
+            .sort_by_key(|&position| (selector.get_transaction(position).fee(), Reverse(position)));
+        while let Some(position) = self.outbid.pop() {
+            self.try_transaction(position);
+            self.outbid.append(&mut self.selector.released);
+        }
+    }
+
     /// Selects what it can of one bundle, then the transactions of earlier bundles that waited for those.
     fn add_candidate(&mut self, candidate_index: usize) {
         if !self.selector.has_ready(candidate_index) || !self.has_space(candidate_index) {
@@ -139,7 +198,10 @@ impl ManifestBuilder<'_> {
         let ready = self.selector.read_ready(candidate_index);
         let mut queue = BTreeSet::from_iter(ready.map(|(position, _)| get_key(position)));
         while let Some((is_earlier, position)) = queue.pop_first() {
-            if !self.try_transaction(position) && !is_earlier {
+            let id = self.selector.get_transaction(position).id();
+            if self.contests.get_outbidder(&id).is_some() {
+                self.outbid.push(position);
+            } else if !self.try_transaction(position) && !is_earlier {
                 queue.retain(|(is_earlier, _)| *is_earlier);
             }
             let released = self.selector.released.drain(..);
@@ -158,7 +220,10 @@ impl ManifestBuilder<'_> {
             return false;
         }
         let transaction = self.selector.get_transaction(position);
-        if !self.is_excluded(transaction) && self.selector.try_select(position) {
+        if !self.is_excluded(transaction)
+            && !self.awaits_rival(position)
+            && self.selector.try_select(position)
+        {
             self.sizes = sizes;
             self.remaining_script_work = self
                 .remaining_script_work
@@ -180,7 +245,9 @@ impl ManifestBuilder<'_> {
         let reserved_inputs = &self.selector.snapshot.reserved_inputs;
         let rival_levels = transaction
             .iter_dependencies()
-            .filter_map(|input| reserved_inputs.get(input));
+            .filter_map(|input| reserved_inputs.get(input))
+            .filter(|(_, rival)| self.contests.get_outbidder(rival) != Some(transaction.id()))
+            .map(|(level, _)| level);
         transaction.ttl().is_some_and(|ttl| ttl < self.min_ttl)
             || self.remaining_script_work == 0 && transaction.has_plutus_scripts()
             || rival_levels.max().is_some_and(|rival_level| {
@@ -189,6 +256,18 @@ impl ManifestBuilder<'_> {
                     .max_level
                     <= *rival_level
             })
+    }
+
+    /// Returns whether a rival may still outbid the transaction at `position`. An urgent one never waits.
+    fn awaits_rival(&self, position: Position) -> bool {
+        let (selector, transaction) = (&self.selector, self.selector.get_transaction(position));
+        let age = self
+            .now
+            .duration_since(selector.candidates[position.candidate_index].arrival_time);
+        self.contests.is_open(transaction, age, self.pending)
+            && !selector
+                .compute_summary(&self.parameters.ledger, transaction)
+                .has_urgent
     }
 
     /// Returns the EB's sizes after selecting the transaction at `position`.

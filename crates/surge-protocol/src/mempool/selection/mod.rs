@@ -1,6 +1,7 @@
 //! Chooses the transactions of a ranking block or an EB. Runs in a forging job, on a snapshot.
 
 mod body;
+mod contests;
 mod endorser_block;
 mod selector;
 
@@ -8,7 +9,7 @@ use std::{cell::Cell, collections::VecDeque, sync::Arc};
 
 use foldhash::HashMap;
 use surge_consensus::{BundleHash, ChainConfig, EpochContext, ValidatedEb};
-use surge_ledger::{Lane, LedgerBatch, LedgerState, OutputReference, Slot};
+use surge_ledger::{Lane, LedgerBatch, LedgerState, OutputReference, Slot, TransactionId};
 
 use self::selector::Selector;
 use super::{
@@ -32,8 +33,8 @@ pub struct MempoolSnapshot {
     /// Whether bundles arrive no faster than ranking blocks can carry them.
     pub(super) is_load_low: bool,
     pub(super) is_lane_stalled: bool,
-    /// The inputs of the transactions that EBs leave to ranking blocks, with their fee levels.
-    pub(super) reserved_inputs: HashMap<OutputReference, FeeLevel>,
+    /// The inputs of the transactions that EBs leave to ranking blocks, with their fee levels and ids.
+    pub(super) reserved_inputs: HashMap<OutputReference, (FeeLevel, TransactionId)>,
     pub(super) read_count: Cell<usize>,
 }
 
