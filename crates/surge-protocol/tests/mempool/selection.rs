@@ -266,6 +266,17 @@ fn an_eb_omits_an_urgent_transaction_for_the_next_body_and_its_cheaper_conflict(
 }
 
 #[test]
+fn an_eb_takes_an_urgent_transaction_whose_child_no_body_would_carry() {
+    let network = create_network();
+    let (mut node, mut expected_ids) = create_node_in_surge(&network);
+    let order = create_bid(&network, 0, 1_000);
+    let chain = [order.clone(), network.create_child(&order)];
+    expected_ids.extend(collect_ids(&chain));
+    node.receive_transactions(&chain);
+    assert_eq!(node.select_all(), expected_ids);
+}
+
+#[test]
 fn an_eb_takes_the_urgent_transactions_beyond_one_body_not_counting_landed_ones() {
     let network = create_network();
     let (mut node, _) = create_node_in_surge(&network);

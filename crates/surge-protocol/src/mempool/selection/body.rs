@@ -113,11 +113,11 @@ impl MempoolSnapshot {
         });
         let mut reserved = builder.selected;
         // A chain that starts in a body is confined to bodies, which it can outgrow.
-        if !self.is_lane_stalled {
-            let chained_ids = match self.is_load_low {
-                true => collect_backlog_ancestors(&reserved, &builder.selector),
-                false => collect_chained_ids(&reserved),
-            };
+        if !self.is_lane_stalled && !reserved.is_empty() {
+            let mut chained_ids = collect_backlog_ancestors(&reserved, &builder.selector);
+            if !self.is_load_low {
+                chained_ids.extend(collect_chained_ids(&reserved));
+            }
             reserved.retain(|(transaction, _)| !chained_ids.contains(&transaction.id()));
         }
         reserved
