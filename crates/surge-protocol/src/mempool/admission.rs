@@ -196,6 +196,7 @@ impl Mempool {
             self.count_script_bytes(&transaction),
         );
         let mut rank = self.rank_at_level(&transaction, level);
+        self.check_reservations(effects, &transaction, rank)?;
         rank.speculative_root = self.find_speculative_root(now, &transaction, &ancestors);
         if rank.speculative_root.is_some() {
             (rank.level, rank.is_urgent) = (FeeLevel::default(), false);

@@ -2,8 +2,8 @@
 //!
 //! A transaction passes through the modules in this order:
 //!
-//! 1. `admission` validates it and writes it to disk, within the limits of `speculation`. `local`
-//!    tracks it from then on. Its Plutus `scripts` run in a job beforehand.
+//! 1. `admission` validates it and writes it to disk, within the limits of `speculation` and
+//!    `reservation`. `local` tracks it from then on. Its Plutus `scripts` run in a job beforehand.
 //! 2. `release` takes it from the fee queue when `flow` permits, and `claims` checks that no other
 //!    node is about to bundle it. The `bundler` seals it, or a node without stake hands it to a pool
 //!    in `forwarding`.
@@ -35,6 +35,7 @@ mod pending;
 mod pool;
 mod recovery;
 mod release;
+mod reservation;
 mod scripts;
 mod selection;
 mod speculation;

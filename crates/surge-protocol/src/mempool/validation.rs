@@ -30,12 +30,13 @@ pub(super) type Ancestors = IndexMap<TransactionId, Arc<VerifiedTransaction>, Ra
 pub(super) enum Purpose {
     Admission,
     Revalidation,
+    Reservation,
 }
 
 #[derive(Debug)]
 pub(super) struct Validator {
     /// By [`Purpose`].
-    budgets: [TokenBucket; 2],
+    budgets: [TokenBucket; 3],
     /// Tracked transactions that keep their stage until the budget permits their revalidation.
     pub deferred_ids: IndexSet<TransactionId, RandomState>,
     /// The live branch after a due epoch transition, which is too slow to repeat per submission.
@@ -45,7 +46,8 @@ pub(super) struct Validator {
 impl Default for Validator {
     fn default() -> Self {
         Self {
-            budgets: [WORK_PER_S, WORK_PER_S / 2].map(|rate| TokenBucket::new(rate, WORK_BURST)),
+            budgets: [WORK_PER_S, WORK_PER_S / 2, WORK_PER_S / 4]
+                .map(|rate| TokenBucket::new(rate, WORK_BURST)),
             deferred_ids: IndexSet::default(),
             transitioned_ledger: None,
         }
@@ -117,6 +119,21 @@ impl Mempool {
         transaction: &VerifiedTransaction,
         purpose: Purpose,
     ) -> Result<Vec<(Arc<VerifiedTransaction>, Verdict)>, WorkExhausted> {
+        let parent_ids = transaction
+            .iter_dependencies()
+            .map(|reference| reference.transaction_id);
+        self.resolve_untracked(effects, transaction, parent_ids, purpose)
+    }
+
+    /// Returns those of `ids` and of their ancestors that only the pool has, parents first. Their
+    /// verdicts hold on the state on which `transaction` is checked.
+    pub(super) fn resolve_untracked(
+        &mut self,
+        effects: &Effects,
+        transaction: &VerifiedTransaction,
+        ids: impl IntoIterator<Item = TransactionId>,
+        purpose: Purpose,
+    ) -> Result<Vec<(Arc<VerifiedTransaction>, Verdict)>, WorkExhausted> {
         let max_work = match self.validator.has_budget(effects.now, purpose) {
             true => WORK_BURST,
             false => ORDINARY_WORK,
@@ -124,8 +141,9 @@ impl Mempool {
         let batch = self.begin_validation(effects, transaction);
         let mut resolver =
             Resolver::new(batch, &self.views, &self.local, self.pool.index(), max_work);
-        let result = (transaction.iter_dependencies())
-            .try_for_each(|reference| resolver.resolve_transaction(reference.transaction_id));
+        let result = ids
+            .into_iter()
+            .try_for_each(|id| resolver.resolve_transaction(id));
         self.validator
             .charge_work(effects.now, purpose, max_work - resolver.remaining_work);
         let verdicts = resolver.verdicts.into_values();

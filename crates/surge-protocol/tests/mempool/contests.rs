@@ -5,6 +5,8 @@ use surge_ledger::{
     TEST_NETWORK_ID, TransactionBuilder, TransactionId, Value,
 };
 
+use surge_protocol::SubmitError;
+
 use crate::node::*;
 
 /// `(program 1.1.0 (lam context (con unit ())))`.
@@ -66,6 +68,14 @@ impl Race {
         self.node.advance_step();
         self.node.advance_seconds(delay_s);
         transaction
+    }
+
+    fn submit_cancellation(&mut self, fee_percent: u64) -> Result<(), SubmitError> {
+        let cancellation = self
+            .node
+            .network
+            .sign_transaction(self.begin_spend(1, fee_percent));
+        self.node.submit_transaction(&cancellation)
     }
 
     fn select_spends(&self) -> Vec<TransactionId> {
@@ -150,5 +160,45 @@ fn an_urgent_spend_excludes_a_settlement_from_an_eb_only_if_it_pays_more() {
         let ids = race.select_spends();
         assert!(!ids.contains(&urgent.id()));
         assert_eq!(ids.contains(&settlement.id()), is_settled);
+    }
+}
+
+#[test]
+fn a_bundled_spend_reserves_its_input_for_five_seconds_without_renewal() {
+    let mut race = Race::new();
+    for fee_percent in 200..204 {
+        race.receive_spend(race.begin_spend(2, fee_percent), 1);
+        assert!(matches!(
+            race.submit_cancellation(100),
+            Err(SubmitError::Conflict(_))
+        ));
+    }
+    race.receive_spend(race.begin_spend(2, 250), 1);
+    race.submit_cancellation(100).unwrap();
+}
+
+#[test]
+fn a_reservation_refuses_neither_an_urgent_nor_a_bundled_transaction() {
+    for fee_percent in [100, 400] {
+        let mut race = Race::new();
+        race.receive_spend(race.begin_spend(2, 200), 0);
+        race.receive_spend(race.begin_spend(1, 100), 0);
+        race.submit_cancellation(fee_percent).unwrap();
+    }
+}
+
+#[test]
+fn a_spend_that_no_eb_can_select_reserves_nothing() {
+    for has_short_ttl in [false, true] {
+        let mut race = Race::new();
+        let (builder, config) = (race.begin_spend(2, 200), &race.node.network.config);
+        let slot = config.get_slot(config.start_time + std::time::Duration::from_secs(20));
+        let builder = if has_short_ttl {
+            builder.set_ttl(slot)
+        } else {
+            builder.set_valid_from(slot)
+        };
+        race.receive_spend(builder, 0);
+        race.submit_cancellation(100).unwrap();
     }
 }
