@@ -111,12 +111,29 @@ impl PeerManager {
     /// Returns whether a peer with `stake` on `host` gets an inbound slot, and frees one if needed.
     fn acquire_inbound_slot(&mut self, effects: &mut Effects, host: IpAddr, stake: Coin) -> bool {
         let slot_count = (self.target_peer_count * 5).div_ceil(6);
-        if self.iter_active(None).count() < slot_count {
+        // Pools alone can fill every slot, so the first nodes without stake get further ones.
+        let reserved_count = slot_count / 5;
+        let stakeless = self
+            .iter_active(None)
+            .filter(|(_, connection)| connection.stake == 0);
+        let reserved_peers = Vec::from_iter(stakeless.map(|(peer, _)| peer).take(reserved_count));
+        let peer_count = self.iter_active(None).count();
+        let has_slot = match stake {
+            0 => peer_count < slot_count || reserved_peers.len() < reserved_count,
+            _ => peer_count < slot_count + reserved_peers.len(),
+        };
+        let active = self
+            .connections
+            .keys()
+            .filter(|&&peer| self.is_active(peer));
+        if has_slot && active.count() < super::MAX_PEERS {
             return true;
         }
-        // The oldest fifth is exempt, so that nodes without stake can follow the chain.
-        let least_staked = (self.iter_active(None).skip(slot_count / 5))
-            .filter(|(_, connection)| outweighs_stake(stake, connection.stake))
+        // The oldest fifth is exempt too, so that the smallest pools find a slot.
+        let least_staked = (self.iter_active(None).skip(reserved_count))
+            .filter(|(peer, connection)| {
+                outweighs_stake(stake, connection.stake) && !reserved_peers.contains(peer)
+            })
             .min_by_key(|(peer, connection)| (connection.stake, Reverse(*peer)));
         let evicted = least_staked
             .map(|(peer, _)| peer)

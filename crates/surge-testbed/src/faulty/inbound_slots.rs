@@ -1,19 +1,20 @@
 //! Takes an inbound slot at every node whose address it learns, and gives those nodes nothing.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     net::SocketAddr,
     time::Duration,
 };
 
 use rand::Rng;
-use surge_consensus::{BlockHash, Timestamp};
+use surge_consensus::{BlockHash, EbHash, Timestamp};
 use surge_crypto::Hash32;
+use surge_ledger::WriteSetForm;
 use surge_protocol::{
     ChainPoint, Event, Message, Output, PeerId, Priority,
     chain::ChainMessage,
     clock::ClockMessage,
-    diffusion::{BundleOffer, DiffusionMessage},
+    diffusion::{BundleOffer, DiffusionMessage, SegmentKey},
     peers::PeerMessage,
 };
 
@@ -31,7 +32,8 @@ pub enum SlotUse {
     Silent,
     /// Claims a longer chain, another time, and bundles that do not exist.
     Lying,
-    /// Requests the same bundles from all peers, at the byte budget's rate in total.
+    /// Requests the same bundles from all peers, at the byte budget's rate in total. From a peer
+    /// that reports a gateway's queue it requests write sets, as if it were catching up.
     Downloading,
 }
 
@@ -40,6 +42,9 @@ pub struct InboundSlots {
     addresses: BTreeSet<SocketAddr>,
     /// The wrapped node does not know these connections.
     connections: BTreeMap<PeerId, SocketAddr>,
+    gateways: BTreeSet<PeerId>,
+    /// The EBs of the last two headers, of which every peer has stored the older.
+    recent_ebs: VecDeque<EbHash>,
     next_round_time: Timestamp,
     /// The time by which the requested bundles have arrived.
     download_end_time: Timestamp,
@@ -51,6 +56,8 @@ impl InboundSlots {
             slot_use,
             addresses: BTreeSet::new(),
             connections: BTreeMap::new(),
+            gateways: BTreeSet::new(),
+            recent_ebs: VecDeque::new(),
             next_round_time: Timestamp::default(),
             download_end_time: Timestamp::default(),
         }
@@ -77,6 +84,25 @@ impl InboundSlots {
         }
     }
 
+    fn request_segments(&mut self, context: &mut Context) -> Option<()> {
+        self.gateways
+            .retain(|peer| self.connections.contains_key(peer));
+        let key = SegmentKey {
+            eb: *self.recent_ebs.front()?,
+            index: 0,
+        };
+        for &peer in &self.gateways {
+            let message = DiffusionMessage::GetSegment {
+                key,
+                form: WriteSetForm::Full,
+                priority: Priority::Committed,
+            };
+            context.send_message(peer, Priority::Control, message);
+            context.count_action("useless_segment_request");
+        }
+        Some(())
+    }
+
     fn handle_message(&mut self, context: &mut Context, peer: PeerId, message: Message) {
         match (message, self.slot_use) {
             (
@@ -100,6 +126,15 @@ impl InboundSlots {
                 }
             }
             (Message::Peers(PeerMessage::Leave), _) => disconnect_peer(context, peer),
+            (Message::Chain(ChainMessage::Header(header)), SlotUse::Downloading) => {
+                if let Some(proposal) = &header.proposal
+                    && !self.recent_ebs.contains(&proposal.eb.hash)
+                {
+                    self.recent_ebs
+                        .drain(..self.recent_ebs.len().saturating_sub(1));
+                    self.recent_ebs.push_back(proposal.eb.hash);
+                }
+            }
             (Message::Chain(ChainMessage::GetTip), SlotUse::Lying) => send_false_tip(context, peer),
             (Message::Clock(ClockMessage::Query), SlotUse::Lying) => {
                 context.send_message(
@@ -107,6 +142,15 @@ impl InboundSlots {
                     Priority::Control,
                     ClockMessage::Report(context.now + FALSE_CLOCK_OFFSET),
                 );
+            }
+            (
+                Message::Diffusion(DiffusionMessage::Inventory {
+                    queue_delay_ms: 1_000..,
+                    ..
+                }),
+                SlotUse::Downloading,
+            ) => {
+                self.gateways.insert(peer);
             }
             (
                 Message::Diffusion(DiffusionMessage::Inventory { offers, .. }),
@@ -145,6 +189,7 @@ impl Behavior for InboundSlots {
     fn filter_event(&mut self, context: &mut Context, event: Event) -> Option<Event> {
         match event {
             Event::Tick { .. } if context.now >= self.next_round_time => self.run_round(context),
+            Event::Tick { .. } => _ = self.request_segments(context),
             Event::PeerConnected { peer, info } if info.is_outbound => {
                 self.connections.insert(peer, info.address);
                 context.send_message(peer, Priority::Control, PeerMessage::Join(None));

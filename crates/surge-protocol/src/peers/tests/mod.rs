@@ -318,3 +318,14 @@ fn peer_that_is_replaced_again_is_refused_for_longer() {
         assert_eq!(are_refused, [true, false]);
     }
 }
+
+#[test]
+fn two_nodes_without_stake_get_and_keep_slots_at_a_node_that_pools_have_filled() {
+    let stakes = Vec::from_iter((0..20).map(|node| Coin::from(node < 15)));
+    let mut network = Network::with_stakes(&stakes, |_, _| {});
+    let nodes = (1..=10).chain(15..18).chain(11..15);
+    let peers =
+        Vec::from_iter(nodes.map(|node| request_join(&mut network, get_address(node), node, 0)));
+    let active = network.nodes[0].0.iter_active(None).map(|(peer, _)| peer);
+    assert_eq!(Vec::from_iter(active), peers[..12]);
+}
