@@ -8,9 +8,13 @@ use std::{ops::RangeInclusive, time::Duration};
 
 use indexmap::IndexMap;
 use rand::Rng;
-use surge_consensus::{Bundle, BundleHash, EbReference, NodeKeys, Timestamp};
+use surge_consensus::{
+    Bundle, BundleHash, EbHash, MAX_BUNDLE_BYTES, Manifest, NodeKeys, Timestamp,
+};
 use surge_ledger::{PoolId, Slot, Work};
-use surge_protocol::{Event, Message, Notification, Output, diffusion::DiffusionMessage};
+use surge_protocol::{
+    Event, Message, Notification, Object, Output, Record, diffusion::DiffusionMessage,
+};
 
 use super::{
     Behavior, Context, get_draft,
@@ -29,6 +33,8 @@ pub struct LateData {
     bundles: IndexMap<BundleHash, Bundle>,
     /// Until then, the previous EB with unseen data occupies the links.
     next_attack_time: Timestamp,
+    /// The issuer, slot and size of each EB of the colluders.
+    announcements: IndexMap<EbHash, (PoolId, Slot, u64)>,
 }
 
 impl LateData {
@@ -37,24 +43,24 @@ impl LateData {
             colluders: super::derive_colluders(fault),
             bundles: IndexMap::new(),
             next_attack_time: Timestamp::default(),
+            announcements: IndexMap::new(),
         }
     }
 
-    fn derive_bundles(
-        &mut self,
-        context: &Context,
-        issuer: PoolId,
-        slot: Slot,
-        eb: EbReference,
-    ) -> Option<()> {
-        let limits = (eb.referenced_bytes() * 11 / 10, Work::MAX);
-        let (bundles, _) = unseen::build_bundles(
-            context,
-            &Content::Padding,
-            &self.colluders[&issuer].node_key,
-            slot,
-            limits,
-        )?;
+    /// Derives the unseen bundles of `manifest`, if it has any. Signing them for every announcement
+    /// would exhaust a host that honest processes share.
+    fn derive_bundles(&mut self, context: &Context, manifest: &Manifest) -> Option<()> {
+        let (issuer, slot, referenced_bytes) = self.announcements.swap_remove(&manifest.hash())?;
+        let build_bundles = |max_bytes| {
+            let (key, limits) = (&self.colluders[&issuer].node_key, (max_bytes, Work::MAX));
+            Some(unseen::build_bundles(context, &Content::Padding, key, slot, limits)?.0)
+        };
+        let first_hash = build_bundles(MAX_BUNDLE_BYTES as u64)?[0].bundle.hash();
+        manifest
+            .entries()
+            .iter()
+            .find(|entry| entry.bundle == first_hash)?;
+        let bundles = build_bundles(referenced_bytes * 11 / 10)?;
         self.bundles.extend(
             bundles
                 .iter()
@@ -104,7 +110,19 @@ impl Behavior for LateData {
             Output::Notify(Notification::EbAnnounced {
                 issuer, slot, eb, ..
             }) if self.colluders.contains_key(&issuer) => {
-                self.derive_bundles(context, issuer, slot, eb);
+                self.announcements
+                    .insert(eb.hash, (issuer, slot, eb.referenced_bytes()));
+            }
+            Output::Write { ref records, .. } => {
+                for record in records {
+                    if let Record::Object {
+                        object: Object::Manifest(manifest),
+                        ..
+                    } = record
+                    {
+                        self.derive_bundles(context, manifest);
+                    }
+                }
             }
             _ => {}
         }
