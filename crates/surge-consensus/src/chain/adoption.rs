@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use surge_ledger::Coin;
+
 use super::commit::{CommitSequence, check_eb_order};
 use crate::{
     Anchor, BlockBody, BlockError, ChainConfig, CommittedEb, EpochContext, Header, VerifiedCommit,
@@ -44,16 +46,20 @@ impl AdoptedBlock {
 }
 
 /// Checks `body` against the verified header of `block`, whose parent has `parent_anchors`.
+///
+/// `verified_stakes[i]` is the signers' stake if the caller has verified exactly the certificate of
+/// commit `i` for that announcement's id. Every other certificate is verified here.
 pub fn adopt_block(
     config: &ChainConfig,
     parent_anchors: &[Anchor],
     block: Anchor,
     body: BlockBody,
+    verified_stakes: &[Option<Coin>],
 ) -> Result<AdoptedBlock, BlockError> {
     let Anchor { header, context } = block.clone();
     ensure!(body.matches(&header), BlockError::BodyMismatch);
     let commits = CommitSequence::new(config, parent_anchors, &context.parameters, header.slot)
-        .verify_commits(body.commits())?;
+        .verify_commits(body.commits(), verified_stakes)?;
     Ok(AdoptedBlock {
         header,
         context,

@@ -71,7 +71,7 @@ pub fn apply_block(
         header: header.clone(),
         context: parent.praos.apply_header(config, header)?.context,
     };
-    let block = adopt_block(config, parent.anchors(), anchor, body.clone())?;
+    let block = adopt_block(config, parent.anchors(), anchor, body.clone(), &[])?;
     execute_block(config, parent, &block, inputs)
 }
 

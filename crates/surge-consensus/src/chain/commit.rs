@@ -32,7 +32,7 @@ pub fn verify_commits(
     slot: Slot,
     commits: &[EbCommit],
 ) -> Result<Vec<VerifiedCommit>, BlockError> {
-    CommitSequence::from_parent(config, parent, slot).verify_commits(commits)
+    CommitSequence::from_parent(config, parent, slot).verify_commits(commits, &[])
 }
 
 /// Returns how many leading `announcements` a child of `parent` at `slot` may commit, given that
@@ -130,23 +130,32 @@ impl<'a> CommitSequence<'a> {
     pub fn verify_commits(
         &mut self,
         commits: &[EbCommit],
+        verified_stakes: &[Option<Coin>],
     ) -> Result<Vec<VerifiedCommit>, BlockError> {
         let results = commits.iter().enumerate().map(|(index, commit)| {
-            self.verify_commit(commit)
+            self.verify_commit(commit, verified_stakes.get(index).copied().flatten())
                 .map_err(|error| BlockError::Commit { index, error })
         });
         results.collect()
     }
 
-    fn verify_commit(&mut self, commit: &EbCommit) -> Result<VerifiedCommit, CommitError> {
+    fn verify_commit(
+        &mut self,
+        commit: &EbCommit,
+        verified_stake: Option<Coin>,
+    ) -> Result<VerifiedCommit, CommitError> {
         let (anchor, committed) = self.append_announcement(&commit.announcement)?;
         let CommittedEb { id, slot, .. } = committed;
         let context = anchor.context.clone();
         let subject = VoteSubject::EndorserBlock(id);
-        let signer_stake =
-            commit
-                .certificate
-                .verify(&self.config.genesis_hash, &subject, &context.committee)?;
+        let signer_stake = match verified_stake {
+            Some(stake) => stake,
+            None => commit.certificate.verify(
+                &self.config.genesis_hash,
+                &subject,
+                &context.committee,
+            )?,
+        };
         Ok(VerifiedCommit {
             id,
             slot,

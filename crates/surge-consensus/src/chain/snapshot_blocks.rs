@@ -16,7 +16,7 @@ pub fn verify_snapshot_blocks(
 ) -> Result<Vec<SnapshotBlock>, BlockError> {
     let mut anchors: Arc<[Anchor]> = base.anchors.clone();
     let verify_block = |(anchor, body)| {
-        let block = adopt_block(config, &anchors, anchor, body)?;
+        let block = adopt_block(config, &anchors, anchor, body, &[])?;
         anchors = block.anchors.clone();
         Ok(block)
     };

@@ -173,7 +173,7 @@ fn a_body_above_the_work_limit_is_void() {
         let mut anchor = block.anchors()[0].clone();
         let parameters = Arc::make_mut(&mut Arc::make_mut(&mut anchor.context).parameters);
         parameters.work.as_mut().unwrap().max_body_ns = max_body_ns;
-        let adopted = adopt_block(&network.config, &[], anchor, block.body.clone()).unwrap();
+        let adopted = adopt_block(&network.config, &[], anchor, block.body.clone(), &[]).unwrap();
         let executed = execute_block(&network.config, &network.genesis_block, &adopted, &[]);
         assert_eq!(executed.unwrap().is_void(), is_void);
     }

@@ -8,7 +8,10 @@ use surge_consensus::{
 };
 
 use super::{Chain, ChainJobResult, ChainPoint, tree::BlockTree};
-use crate::{Effects, Job, JobPriority, Notification, Priority, cost, diffusion::Diffusion};
+use crate::{
+    Effects, Job, JobPriority, Notification, Priority, cost, diffusion::Diffusion,
+    endorsement::Endorsement,
+};
 
 /// Blocks of one fork whose data is fetched ahead of validation.
 pub(super) const MAX_PREFETCH_BLOCK_COUNT: usize = 32;
@@ -93,6 +96,7 @@ impl Chain {
         &mut self,
         effects: &mut Effects,
         diffusion: &Diffusion,
+        endorsement: &Endorsement,
         candidates: &[Candidate],
     ) -> Vec<(Header, Priority)> {
         let mut demand = Vec::new();
@@ -114,7 +118,7 @@ impl Chain {
                 );
             } else if self.tree.get_checked(&hash).is_none()
                 && !self.busy_blocks.contains(&hash)
-                && let Some(job) = self.create_check_job(effects, header, body)
+                && let Some(job) = self.create_check_job(effects, endorsement, header, body)
             {
                 self.busy_blocks.insert(hash);
                 effects.spawn(job);
@@ -148,7 +152,13 @@ impl Chain {
     }
 
     /// Returns `None` if the parent is not adopted, or the unexecuted bodies fill their memory.
-    fn create_check_job(&self, effects: &Effects, header: &Header, body: BlockBody) -> Option<Job> {
+    fn create_check_job(
+        &self,
+        effects: &Effects,
+        endorsement: &Endorsement,
+        header: &Header,
+        body: BlockBody,
+    ) -> Option<Job> {
         let anchors = self.tree.get_adopted_anchors(&header.parent_hash)?.to_vec();
         let unexecuted = self.tree.iter_unexecuted(&header.parent_hash);
         let unexecuted_bytes: u64 = unexecuted.map(|block| u64::from(block.body.size())).sum();
@@ -157,9 +167,15 @@ impl Chain {
         }
         let (config, hash) = (self.config.clone(), header.hash());
         let anchor = self.get_anchor(&hash)?;
-        let cost = cost::VERIFY_CERTIFICATE * body.commits().len() as u32;
+        let stakes = Vec::from_iter(
+            body.commits()
+                .iter()
+                .map(|commit| endorsement.get_verified_stake(commit)),
+        );
+        let cost =
+            cost::VERIFY_CERTIFICATE * stakes.iter().filter(|stake| stake.is_none()).count() as u32;
         let job = Job::new("adopt_block", JobPriority::Block, cost, move |_| {
-            let result = adopt_block(&config, &anchors, anchor, body).map_err(Box::new);
+            let result = adopt_block(&config, &anchors, anchor, body, &stakes).map_err(Box::new);
             ChainJobResult::BodyChecked { hash, result }
         });
         Some(job.with_key(&[hash.as_ref()]))

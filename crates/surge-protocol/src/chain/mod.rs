@@ -366,7 +366,7 @@ impl Chain {
             .chain(self.list_nominee_targets())
             .chain(self.header_sync.iter_horizon_blocks());
         let candidates = adoption::list_candidates(&self.tree, targets, snapshot_height);
-        let bodies = self.advance_adoption(effects, diffusion, &candidates);
+        let bodies = self.advance_adoption(effects, diffusion, endorsement, &candidates);
         Some(Demand {
             bodies,
             endorser_blocks: self.advance_execution(effects, diffusion, endorsement, &candidates),

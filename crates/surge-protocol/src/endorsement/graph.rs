@@ -6,7 +6,7 @@ use surge_consensus::{
     Anchor, Announcement, AnnouncementId, AppliedBlock, Certificate, ChainConfig, ChainRule,
     CommittedEb, EbData, FollowUp, Header, Timestamp, ValidatedEb, check_eb_order,
 };
-use surge_ledger::Slot;
+use surge_ledger::{Coin, Slot};
 
 use super::{
     traffic::LinkQueue,
@@ -56,6 +56,8 @@ pub(super) struct PendingEb {
     /// The ranking block whose own transactions spend an input of the EB.
     pub conflicting_block: Option<Header>,
     pub certificate: Option<Certificate>,
+    /// The stake that signed `certificate`.
+    pub signer_stake: Coin,
     pub vote: VoteState,
     pub wait_rule: WaitRule,
     pub wait: EquivocationWait,
@@ -96,6 +98,7 @@ impl PendingEb {
             data_ticket: None,
             conflicting_block: None,
             certificate: None,
+            signer_stake: 0,
             vote: VoteState::Undecided,
             wait_rule,
             wait: EquivocationWait::new(wait_rule, time, receipt_time),

@@ -25,8 +25,8 @@ use std::{
 };
 
 use surge_consensus::{
-    Anchor, Announcement, AnnouncementId, Bundle, Certificate, ChainConfig, Committee, Timestamp,
-    ValidatedEb,
+    Anchor, Announcement, AnnouncementId, Bundle, Certificate, ChainConfig, Committee, EbCommit,
+    Timestamp, ValidatedEb,
 };
 use surge_ledger::{Coin, PoolId, ProtocolVersion, WriteSetSegment};
 
@@ -156,6 +156,12 @@ impl Endorsement {
             .validated()
     }
 
+    /// Returns the signers' stake if the node has verified exactly the certificate of `commit`.
+    pub fn get_verified_stake(&self, commit: &EbCommit) -> Option<Coin> {
+        let entry = self.graph.entries.get(&commit.announcement.id())?;
+        (entry.certificate.as_ref() == Some(&commit.certificate)).then_some(entry.signer_stake)
+    }
+
     /// Returns whether a validated EB is known only by its write set.
     pub fn lacks_bundles(&self, id: &AnnouncementId) -> bool {
         self.graph
@@ -223,7 +229,7 @@ impl Endorsement {
         else {
             return;
         };
-        entry.certificate = Some(certificate);
+        (entry.certificate, entry.signer_stake) = (Some(certificate), signer_stake);
         let total_stake = entry.anchor.context.committee.total_stake();
         effects.notify(Notification::EbCertified {
             id,

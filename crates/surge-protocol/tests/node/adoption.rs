@@ -4,6 +4,7 @@ use surge_consensus::{testing::*, *};
 use surge_ledger::ProtocolVersion;
 use surge_protocol::ChainPoint;
 use surge_protocol::chain::ChainMessage;
+use surge_protocol::votes::VoteMessage;
 
 use crate::harness::Harness;
 
@@ -43,6 +44,31 @@ fn forge_commit(
         ..BlockContent::default()
     };
     harness.forge_block(&tip, content)
+}
+
+#[test]
+fn verified_certificate_vouches_only_for_an_identical_one() {
+    let forged: CreateCertificate = |network, committee, subject| Certificate {
+        signature: network
+            .create_certificate(committee, subject, 0..1)
+            .signature,
+        ..EXACT_QUORUM(network, committee, subject)
+    };
+    for (create_certificate, is_valid) in [(EXACT_QUORUM, true), (forged, false)] {
+        let mut harness = Harness::new(ChainRule::Pipelined);
+        let block = forge_commit(&mut harness, 0..5, create_certificate);
+        let subject = VoteSubject::EndorserBlock(block.body.commits()[0].announcement.id());
+        let committee = harness.get_tip().praos.context().committee.clone();
+        let certificate = EXACT_QUORUM(&harness.network, &committee, subject);
+        harness.send_message(VoteMessage::Certificate {
+            subject,
+            certificate,
+        });
+        assert_eq!(harness.get_metric("ebs_certified_total", None), 1);
+        harness.send_block(&block);
+        harness.run_for_ms(3_000);
+        assert_eq!(harness.get_tip().hash == block.header.hash(), is_valid);
+    }
 }
 
 #[test]
