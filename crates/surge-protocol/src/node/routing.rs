@@ -1,6 +1,7 @@
 //! Delivers the events of each component to the others.
 
 use surge_consensus::{CheckpointCertificate, FollowUp, VoteSubject};
+use surge_ledger::ProtocolVersion;
 
 use super::Node;
 use crate::{
@@ -151,7 +152,10 @@ impl Node {
                 {
                     self.own_blocks.check_header(effects.now, &anchor.header);
                 }
-
+                // Older nodes do not pass checkpoint votes upstream.
+                if anchor.context.parameters.protocol_version >= ProtocolVersion::V3 {
+                    self.votes.record_flood(&anchor.header, source);
+                }
                 self.endorsement.handle_header(effects, anchor, source)
             }
             ChainEvent::ViewChanged(view) => {

@@ -20,7 +20,7 @@ const IDLE_REQUEST_INTERVAL: Duration = Duration::from_secs(2);
 /// After voting ends, the time between certificate requests doubles up to this value.
 const MAX_REQUEST_INTERVAL: Duration = Duration::from_secs(4);
 
-/// One hop toward the announcer. Each node passes verified votes to the peer that first sent it the
+/// One hop toward a producer. Each node passes verified votes to the peer that first sent it a header or
 /// announcement, so they climb a tree of shortest paths, and only its root verifies them all.
 #[derive(Clone, Copy, Debug)]
 pub struct Route {

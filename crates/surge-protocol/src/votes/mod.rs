@@ -7,8 +7,8 @@
 //! 4. A node that reaches the quorum aggregates a certificate and floods it. A node with a
 //!    certificate drops the votes and answers every request with the certificate.
 //!
-//! The votes on an announcement first take a faster and cheaper [`Route`], and steps 1 and 2 begin only
-//! if that yields no certificate.
+//! Votes first take a faster and cheaper [`Route`], and steps 1 and 2 begin only if that yields no
+//! certificate.
 //!
 //! Messages about a subject that is not open are dropped without verification. A node that opens a
 //! subject late recovers by asking.
@@ -26,7 +26,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use surge_consensus::{
-    Bitmap, Certificate, ChainConfig, Committee, PoolKeys, Timestamp, Vote, VoteSubject,
+    Bitmap, BlockHash, Certificate, ChainConfig, Committee, Header, PoolKeys, Round, Timestamp,
+    Vote, VoteSubject,
 };
 use surge_crypto::codec;
 use surge_ledger::Coin;
@@ -46,6 +47,12 @@ const MAX_OPEN_SUBJECTS: usize = 1_024;
 
 /// Period at which expired subjects are closed and the reply limit of each peer is renewed.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Headers whose floods are remembered as routes for checkpoint votes.
+const MAX_FLOOD_COUNT: usize = 8;
+
+/// A checkpoint's route ends within this fraction of its round, which leaves the rest for polling.
+const ROUTE_ROUND_DIVISOR: u32 = 6;
 
 /// What [`VotePool`] reports to the node.
 #[derive(Clone, Debug)]
@@ -75,6 +82,8 @@ pub struct VotePool {
     expiry_times: BTreeMap<VoteSubject, Timestamp>,
     collectors: BTreeMap<VoteSubject, Collector>,
     certificates: BTreeMap<VoteSubject, Certificate>,
+    /// The peer that first sent each of the newest headers, by the start of its slot.
+    flood_sources: BTreeMap<(Timestamp, BlockHash), Option<PeerId>>,
     /// Own votes that are not yet durable, in ticket order.
     unwritten_votes: Vec<(WriteTicket, VoteSubject, Vote)>,
     events: VecDeque<VoteEvent>,
@@ -91,6 +100,7 @@ impl VotePool {
             expiry_times: BTreeMap::new(),
             collectors: BTreeMap::new(),
             certificates: BTreeMap::new(),
+            flood_sources: BTreeMap::new(),
             unwritten_votes: Vec::new(),
             events: VecDeque::new(),
             next_sweep_time: Timestamp::default(),
@@ -139,9 +149,38 @@ impl VotePool {
         self.collectors
             .insert(subject, Collector::new(context, effects.now, voting_ends));
         self.expiry_times.insert(subject, expires);
+        if let VoteSubject::Checkpoint(link) = subject
+            && let Some(route) = self.find_checkpoint_route(effects, link.target.round)
+        {
+            self.set_route(&subject, route);
+        }
         if self.expiry_times.len() > MAX_OPEN_SUBJECTS {
             self.evict_subject();
         }
+    }
+
+    /// Records the peer that first sent `header`, or `None` if this node forged it.
+    pub fn record_flood(&mut self, header: &Header, source: Option<PeerId>) {
+        let key = (self.config.get_slot_start(header.slot), header.hash());
+        self.flood_sources.insert(key, source);
+        if self.flood_sources.len() > MAX_FLOOD_COUNT {
+            self.flood_sources.pop_first();
+        }
+    }
+
+    /// A checkpoint has no announcer, so its votes go to the producer of the newest header that
+    /// every node had when `round` began.
+    fn find_checkpoint_route(&self, effects: &Effects, round: Round) -> Option<Route> {
+        let (limits, round_start) = (&effects.limits, self.config.get_round_start(round));
+        let (_, &upstream) = (self.flood_sources.iter())
+            .rfind(|&(&(slot_start, _), _)| slot_start + limits.base.delta <= round_start)?;
+        let timeout = (limits.endorsement.aggregation_timeout)
+            .min(limits.base.checkpoint_round / ROUTE_ROUND_DIVISOR);
+        Some(Route {
+            upstream,
+            ends: round_start + timeout,
+        })
+        .filter(|route| effects.now < route.ends)
     }
 
     /// Sends the votes on an open subject along `route` until that ends.

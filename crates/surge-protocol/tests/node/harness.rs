@@ -400,7 +400,14 @@ impl Harness {
                 ticket, records, ..
             } => {
                 for record in &records {
-                    if let Record::Signed { slot, .. } = record {
+                    if let Record::Signed { slot, bytes, .. } = record {
+                        if let Ok(votes::VoteMessage::OwnVote {
+                            subject: VoteSubject::Checkpoint(link),
+                            ..
+                        }) = surge_crypto::codec::decode(bytes)
+                        {
+                            self.voted_links.push(link);
+                        }
                         self.last_signed_slot = self.last_signed_slot.max(Some(*slot));
                     }
                 }
@@ -470,14 +477,6 @@ impl Harness {
                 let message = SyncMessage::Outcomes { target, outcomes }.into();
                 return Some(Event::Message { peer, message });
             }
-            Output::Send {
-                message:
-                    Message::Votes(votes::VoteMessage::OwnVote {
-                        subject: VoteSubject::Checkpoint(link),
-                        ..
-                    }),
-                ..
-            } => self.voted_links.push(link),
             Output::Send {
                 message: Message::Endorsement(message),
                 peer,

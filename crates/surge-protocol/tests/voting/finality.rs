@@ -133,3 +133,31 @@ fn certificate_from_a_peer_takes_effect_only_when_verified_and_durable() {
     assert_eq!(network.nodes[0].banned_peers, [1].into());
     assert_eq!(network.nodes[0].finality.justified(), valid.link.target);
 }
+
+#[test]
+fn checkpoint_votes_follow_the_flood_of_a_header_and_survive_the_loss_of_its_producer() {
+    let fixture = TestNetwork::new(ChainRule::Pipelined, &[1_000; 40]);
+    let count_received_votes = |has_flood: bool, root_partition| {
+        let mut network = Network::new(&fixture, 2);
+        network.connect_mesh();
+        let header = network.chain[1].header.clone().unwrap();
+        for (index, upstream) in network.find_upstreams().into_iter().filter(|_| has_flood) {
+            network.nodes[index].votes.record_flood(&header, upstream);
+        }
+        network.nodes[0].partition = root_partition;
+        network.run_for(Duration::from_secs(64));
+        let nodes = &network.nodes[1..];
+        assert!(
+            nodes
+                .iter()
+                .all(|node| node.finality.justified().round == 12)
+        );
+        nodes
+            .iter()
+            .map(|node| node.get_metric("votes_received_total"))
+            .sum::<u64>()
+    };
+    let routed_count = count_received_votes(true, 0);
+    assert!(routed_count * 3 < count_received_votes(false, 0));
+    assert!(routed_count * 3 < count_received_votes(true, 1));
+}
