@@ -11,7 +11,7 @@ use surge_consensus::{
 use surge_crypto::{Hash32, ed25519};
 use surge_ledger::{Address, OutputReference, TransactionBuilder, TransactionId, Value};
 use surge_protocol::{
-    Event, Message, Notification, Output, Priority,
+    Event, Message, Notification, Output, Priority, Record,
     diffusion::{BundleOffer, DiffusionMessage, ShortId},
     endorsement::EndorsementMessage,
     votes::VoteMessage,
@@ -35,7 +35,7 @@ pub struct Spam {
     /// Their signatures replace the padding of spam transactions.
     needless_keys: Vec<ed25519::SecretKey>,
     spam_bundles: IndexMap<ShortId, Bundle>,
-    /// The first votes that the node sent.
+    /// The first votes that the node signed.
     old_votes: Vec<(VoteSubject, Vote)>,
     /// The node's blocks, oldest first.
     anchors: VecDeque<Header>,
@@ -75,12 +75,13 @@ impl Behavior for Spam {
             Output::Notify(Notification::BlockForged(header)) => {
                 self.anchors.push_back(header.clone())
             }
-            &Output::Send {
-                message: Message::Votes(VoteMessage::OwnVote { subject, vote }),
-                ..
-            } if self.old_votes.len() < MAX_RETAINED_COUNT => {
-                self.old_votes.push((subject, vote));
-                self.old_votes.dedup();
+            Output::Write { records, .. } if self.old_votes.len() < MAX_RETAINED_COUNT => {
+                if let [Record::Signed { bytes, .. }] = records.as_slice()
+                    && let Ok(VoteMessage::OwnVote { subject, vote }) =
+                        surge_crypto::codec::decode(bytes)
+                {
+                    self.old_votes.push((subject, vote));
+                }
             }
             _ => {}
         }

@@ -4,9 +4,9 @@ mod readiness;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 
-use surge_consensus::{AnnouncementId, BlockHash, FollowUp, Round, VoteSubject};
+use surge_consensus::{AnnouncementId, BlockHash, FollowUp, Round, Vote, VoteSubject};
 use surge_crypto::{Hash32, codec};
 use surge_ledger::{PoolId, Slot};
 use surge_protocol::{
@@ -15,6 +15,8 @@ use surge_protocol::{
 };
 
 use crate::record::Violation;
+
+const MAX_RELAYED_VOTE_COUNT: usize = 256;
 
 /// Something for which a pool may sign at most one message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,6 +37,8 @@ pub struct SigningAudit {
     durable_digests: HashSet<Hash32>,
     vote_duties: HashMap<AnnouncementId, Duty>,
     voted_ids: Vec<AnnouncementId>,
+    /// The newest votes that the node has passed on. Its own is not marked among them.
+    relayed_votes: VecDeque<Vote>,
     /// The source round of the last checkpoint vote on the current disk.
     source_round: Round,
     readiness: readiness::ReadinessAudit,
@@ -73,6 +77,7 @@ impl SigningAudit {
             durable_digests: HashSet::new(),
             vote_duties: HashMap::new(),
             voted_ids: Vec::new(),
+            relayed_votes: VecDeque::new(),
             source_round: 0,
             readiness: Default::default(),
         }
@@ -104,7 +109,13 @@ impl SigningAudit {
             return;
         };
         let digest = Hash32::digest(bytes);
-        self.durable_digests.insert(digest);
+        if self.durable_digests.insert(digest)
+            && let Ok(VoteMessage::OwnVote { vote, .. }) = codec::decode(bytes)
+            && self.relayed_votes.contains(&vote)
+        {
+            let evidence = format!("sent the vote {digest} before it was on disk");
+            self.report_violation("durable_before_sent", evidence);
+        }
         let Some(duty) = self.decode_duty(*kind, *slot, bytes) else {
             return self.report_violation(
                 "signs_once",
@@ -134,6 +145,12 @@ impl SigningAudit {
             }
             Message::Votes(vote @ VoteMessage::OwnVote { .. }) => {
                 Hash32::digest(&codec::encode(vote))
+            }
+            Message::Votes(VoteMessage::Votes { votes, .. }) => {
+                votes
+                    .iter()
+                    .for_each(|&vote| self.relayed_votes.push_front(vote));
+                return self.relayed_votes.truncate(MAX_RELAYED_VOTE_COUNT);
             }
             _ => return,
         };

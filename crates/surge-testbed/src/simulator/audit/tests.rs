@@ -81,3 +81,33 @@ fn detects_a_vote_that_is_sent_before_it_is_durable() {
     audit.check_message(&create_vote(5, 6).into());
     assert_eq!(list_promises(&audit), ["durable_before_sent"]);
 }
+
+#[test]
+fn detects_a_vote_that_is_routed_before_it_is_durable() {
+    let mut audit = SigningAudit::new(0, PoolId::default());
+    let VoteMessage::OwnVote { subject, vote } = create_vote(0, 1) else {
+        unreachable!()
+    };
+    audit.check_message(
+        &VoteMessage::Votes {
+            subject,
+            votes: vec![vote],
+        }
+        .into(),
+    );
+    store_vote(&mut audit, 0, 1);
+    assert_eq!(list_promises(&audit), ["durable_before_sent"]);
+}
+
+#[test]
+fn detects_votes_of_two_pools_for_different_announcements_of_one_position() {
+    let audits = [(1, b"a"), (1, b"a"), (2, b"b"), (2, b"c")].map(|(slot, content)| {
+        let (id, issuer) = (AnnouncementId(Hash32::digest(content)), PoolId::default());
+        let mut audit = SigningAudit::new(0, issuer);
+        audit.vote_duties.insert(id, Duty::EbVote { issuer, slot });
+        audit.handle_notification(&Notification::EbVoted { id });
+        audit
+    });
+    assert_eq!(find_split_votes(audits[..3].iter()), []);
+    assert_eq!(find_split_votes(audits.iter()).len(), 1);
+}
