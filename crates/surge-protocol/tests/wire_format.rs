@@ -10,8 +10,8 @@ use surge_protocol::ChainPoint;
 use surge_protocol::chain::ChainMessage;
 use surge_protocol::clock::ClockMessage;
 use surge_protocol::diffusion::{
-    BundleOffer, ChunkMessage, DiffusionMessage, PartKey, SegmentKey, SnapshotDescriptor,
-    SnapshotMessage,
+    BodyOutline, BundleOffer, ChunkMessage, DiffusionMessage, PartKey, SegmentKey,
+    SnapshotDescriptor, SnapshotMessage,
 };
 use surge_protocol::endorsement::EndorsementMessage;
 use surge_protocol::finality::FinalityMessage;
@@ -241,6 +241,12 @@ fn diffusion_messages_and_their_objects_match_the_schema() {
         "body",
         BlockBody::new(vec![commit], bundle.transactions().to_vec()).bytes(),
     );
+    let outline = BodyOutline::sign(
+        &surge_crypto::ed25519::SecretKey::from_seed(&[1; 32]),
+        BlockHash::default(),
+        &BlockBody::new(Vec::new(), vec![bundle.transactions()[0].clone(); 10]),
+        std::slice::from_ref(&bundle),
+    );
     let (hash, priority) = (bundle.hash(), Priority::History);
     check_variants(
         vec![
@@ -296,6 +302,7 @@ fn diffusion_messages_and_their_objects_match_the_schema() {
                 bytes: manifest.bytes().clone(),
             },
             ChunkMessage::Unavailable,
+            ChunkMessage::Outline(Box::new(outline.unwrap())),
         ],
         |message| DiffusionMessage::Chunks(ObjectKey::Manifest(manifest.hash()), message).into(),
     );

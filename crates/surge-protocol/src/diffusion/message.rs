@@ -6,7 +6,7 @@ use surge_consensus::{Bundle, BundleHash};
 use surge_crypto::Hash32;
 use surge_ledger::{ProtocolVersion, WriteSetForm};
 
-use super::{BundleOffer, SegmentKey, ShortId, SnapshotMessage};
+use super::{BodyOutline, BundleOffer, SegmentKey, ShortId, SnapshotMessage};
 use crate::{ObjectKey, Priority};
 
 /// A message about bundles, bodies or manifests.
@@ -78,6 +78,7 @@ impl crate::VersionedMessage for DiffusionMessage {
         match self {
             Self::Bundle(bundle) => bundle.get_min_version(),
             Self::SubscribeToStripes(_) => ProtocolVersion::V2,
+            Self::Chunks(_, ChunkMessage::Outline(_)) => ProtocolVersion::V3,
             _ => ProtocolVersion::V1,
         }
     }
@@ -129,6 +130,9 @@ pub enum ChunkMessage {
     /// Withdraws all offers: the sender no longer caches the object, or is too busy to send it.
     #[n(5)]
     Unavailable,
+    /// Follows the header of a body. An offer of the chunks that the sender has restored follows it.
+    #[n(6)]
+    Outline(#[n(0)] Box<BodyOutline>),
 }
 
 impl DiffusionMessage {
@@ -151,6 +155,7 @@ impl DiffusionMessage {
             Self::GetBundles { .. } | Self::BundlesUnavailable(_) => "bundle_request",
             Self::Chunks(ObjectKey::Body(_), ChunkMessage::Data { .. }) => "body",
             Self::Chunks(_, ChunkMessage::Data { .. }) => "manifest",
+            Self::Chunks(_, ChunkMessage::Outline(_)) => "body_outline",
             Self::GetSegment { .. } | Self::Segment { .. } => "write_set",
             Self::Snapshot(_) => "snapshot",
             Self::Chunks(..) | Self::SubscribeToStripes(_) => "chunk_inventory",

@@ -23,6 +23,8 @@ impl Diffusion {
             write_sets_total: self.downloader.write_set_count,
             /// Bundles received for blocks that were already applied
             backfill_bytes_total: self.scheduler.history_bytes,
+            /// Chunks of bodies that were restored from an outline and cached bundles
+            restored_chunks_total: self.downloader.chunks.restored_chunk_count,
             /// Bundles in memory
             cached_bundles: self.downloader.cache.count_bundles() as u64,
             /// Charge for bundles that no EB references

@@ -34,6 +34,7 @@ use surge_consensus::{
 use surge_crypto::Hash32;
 use surge_ledger::{Slot, WriteSetSegment};
 
+pub use self::chunks::BodyOutline;
 pub use self::downloader::{Demand, EbDemand};
 pub use self::message::{ChunkMessage, DiffusionMessage};
 pub use self::snapshots::{
@@ -189,9 +190,8 @@ impl Diffusion {
             self.maintain_at = effects.now + MAINTENANCE_INTERVAL;
             self.run_maintenance(effects);
         }
-        self.downloader
-            .chunks
-            .handle_tick(effects, &mut self.scheduler);
+        let Downloader { chunks, cache, .. } = &mut self.downloader;
+        chunks.handle_tick(effects, &mut self.scheduler, cache);
         self.downloader.request_bodies(effects, &mut self.scheduler);
         self.request_parts(effects);
         self.request_bundles(effects);
@@ -204,14 +204,26 @@ impl Diffusion {
         self.snapshots
             .set_demand(demand.snapshot.take(), &self.view.confirmed);
         self.downloader
-            .set_demand(effects, &mut self.scheduler, demand);
+            .set_demand(effects, &mut self.scheduler, &self.view, demand);
     }
 
     /// Stores and pushes the body of a block that this node has forged.
-    pub fn publish_body(&mut self, effects: &mut Effects, header: &Header, body: BlockBody) {
+    pub fn publish_body(
+        &mut self,
+        effects: &mut Effects,
+        header: &Header,
+        body: BlockBody,
+        outline: Option<BodyOutline>,
+    ) {
         let pool_count = self.count_pools();
-        self.downloader
-            .publish_body(effects, &mut self.scheduler.mesh, pool_count, header, body);
+        self.downloader.publish_body(
+            effects,
+            &mut self.scheduler.mesh,
+            pool_count,
+            header,
+            body,
+            outline,
+        );
     }
 
     /// Stores and pushes the manifest of an EB that this node has announced in `slot`.

@@ -5,7 +5,9 @@ use std::time::Duration;
 use surge_consensus::Timestamp;
 use surge_ledger::WriteSetForm;
 
-use super::{Diffusion, DiffusionJobResult, DiffusionMessage, server::PeerRequest};
+use super::{
+    Diffusion, DiffusionJobResult, DiffusionMessage, chunks::OutlineContext, server::PeerRequest,
+};
 use crate::requests::{PACKET_OVERHEAD_BYTES, PeerSet, RequestKey};
 use crate::{Effects, Message, PeerId, Priority};
 
@@ -96,9 +98,15 @@ impl Diffusion {
             DiffusionMessage::Snapshot(message) => {
                 self.handle_snapshot_message(effects, peer, message)
             }
-            DiffusionMessage::Chunks(key, message) => downloader
-                .chunks
-                .handle_message(effects, scheduler, peer, key, message),
+            DiffusionMessage::Chunks(key, message) => {
+                let context = OutlineContext {
+                    view: &self.view,
+                    cache: &downloader.cache,
+                };
+                downloader
+                    .chunks
+                    .handle_message(effects, scheduler, context, peer, key, message)
+            }
         }
         self.route_failed_requests(now);
     }

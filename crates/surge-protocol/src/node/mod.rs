@@ -5,6 +5,7 @@ mod routing;
 use std::sync::Arc;
 
 use surge_consensus::{ChainConfig, NodeKeys, PoolKeys, Timestamp};
+use surge_crypto::ed25519;
 use surge_ledger::VerifiedTransaction;
 
 use crate::{
@@ -29,6 +30,7 @@ pub struct Node {
     config: Arc<ChainConfig>,
     settings: NodeSettings,
     effects: Effects,
+    node_key: ed25519::SecretKey,
     /// `None` for a relay.
     pool_keys: Option<PoolKeys>,
     clock: Clock,
@@ -120,7 +122,7 @@ impl Node {
             peers: PeerManager::new(
                 &mut effects,
                 &settings,
-                keys.node_key,
+                keys.node_key.clone(),
                 config.genesis_hash,
                 view.confirmed.praos.context().stake.clone(),
                 &recovered.peer_addresses,
@@ -133,6 +135,7 @@ impl Node {
             producer: Producer::new(config.clone(), signing_floor),
             config,
             settings,
+            node_key: keys.node_key,
             pool_keys: keys.pool,
             effects,
             chain,

@@ -7,7 +7,7 @@ use super::Node;
 use crate::{
     Notification, PeerId, ProtocolLimits,
     chain::ChainEvent,
-    diffusion::{Demand, DiffusionEvent},
+    diffusion::{BodyOutline, Demand, DiffusionEvent},
     endorsement::EndorsementEvent,
     peers::PeerEvent,
     production::Product,
@@ -46,13 +46,16 @@ impl Node {
             Product::Block {
                 header,
                 body,
+                body_bundles,
                 data,
                 lacks_parent_state,
             } => {
                 tracing::info!(height = header.height, slot = header.slot, hash = %header.hash(), "forged a block");
                 self.own_blocks.record_forged(&header);
                 self.chain.publish_header(effects, header.clone());
-                self.diffusion.publish_body(effects, &header, body);
+                let outline =
+                    BodyOutline::sign(&self.node_key, header.hash(), &body, &body_bundles);
+                self.diffusion.publish_body(effects, &header, body, outline);
                 if let Some(data) = data {
                     self.diffusion
                         .publish_endorser_block(effects, header.slot, data);

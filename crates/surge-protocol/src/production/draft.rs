@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use surge_consensus::{
-    Announcement, AnnouncementId, AppliedBlock, BlockBody, ChainConfig, ChainRule, EbData,
+    Announcement, AnnouncementId, AppliedBlock, BlockBody, Bundle, ChainConfig, ChainRule, EbData,
     EbProposal, EpochContext, Header, HeaderDraft, LeaderProof, budget,
 };
 use surge_ledger::{Lane, LedgerState, Slot, Work};
@@ -16,10 +16,16 @@ use crate::{
 
 /// An unsigned block or follow-up.
 #[derive(Clone, Debug)]
+#[allow(
+    clippy::large_enum_variant,
+    reason = "a job result boxes the whole draft"
+)]
 pub enum Draft {
     Block {
         header: HeaderDraft,
         body: BlockBody,
+        /// The bundles from which the transactions of `body` were selected.
+        body_bundles: Vec<Bundle>,
         leader_proof: LeaderProof,
         data: Option<Arc<EbData>>,
     },
@@ -45,7 +51,13 @@ pub(super) struct Drafter {
 impl Drafter {
     /// Drafts a block that has only the planned commits, which takes no selection.
     pub fn draft_commits(&self, plan: &BlockPlan, leader_proof: LeaderProof) -> Draft {
-        self.assemble_block(plan.eb_tip, plan.create_body(), None, leader_proof)
+        self.assemble_block(
+            plan.eb_tip,
+            plan.create_body(),
+            Vec::new(),
+            None,
+            leader_proof,
+        )
     }
 
     pub fn draft_block(
@@ -58,18 +70,19 @@ impl Drafter {
         let ledger = plan.commits.iter().fold(parent_ledger, |ledger, (_, eb)| {
             ledger.assume_diff(&eb.diff)
         });
-        let mut body = plan.create_body();
+        let (mut body, mut body_bundles) = (plan.create_body(), Vec::new());
         let announced = plan.announcement.and_then(|announcement| {
-            let ledger = self.fill_body(&mut body, ledger, &announcement);
+            let ledger = self.fill_body(&mut body, &mut body_bundles, ledger, &announcement);
             may_announce.then(|| self.propose_endorser_block(&ledger, announcement))?
         });
-        self.assemble_block(plan.eb_tip, body, announced, leader_proof)
+        self.assemble_block(plan.eb_tip, body, body_bundles, announced, leader_proof)
     }
 
     fn assemble_block(
         &self,
         eb_tip: Option<AnnouncementId>,
         body: BlockBody,
+        body_bundles: Vec<Bundle>,
         announced: Option<(EbProposal, Arc<EbData>)>,
         leader_proof: LeaderProof,
     ) -> Draft {
@@ -85,6 +98,7 @@ impl Drafter {
         Draft::Block {
             header,
             body,
+            body_bundles,
             leader_proof,
             data,
         }
@@ -106,10 +120,11 @@ impl Drafter {
         })
     }
 
-    /// Adds transactions to `body`, and returns `ledger` after them.
+    /// Adds transactions to `body` and their bundles to `bundles`, and returns `ledger` after them.
     fn fill_body(
         &self,
         body: &mut BlockBody,
+        bundles: &mut Vec<Bundle>,
         ledger: LedgerState,
         plan: &AnnouncementPlan,
     ) -> LedgerState {
@@ -130,12 +145,30 @@ impl Drafter {
         let mut transactions = self
             .mempool
             .select_body(config, context, *slot, &ledger, &pending, max_bytes);
-        let batch_context =
-            config.create_batch_context(&context.parameters, *slot, context.epoch, Lane::Ranking);
-        let mut batch = ledger.begin_batch(&context.parameters.ledger, batch_context);
-        batch.set_work_limit(context.parameters.get_work_limits().max_body_ns);
-        batch.assume_scripts_checked();
-        transactions.retain(|transaction| batch.apply(transaction).is_ok());
+        let begin_batch = || {
+            let batch_context = config.create_batch_context(
+                &context.parameters,
+                *slot,
+                context.epoch,
+                Lane::Ranking,
+            );
+            let mut batch = ledger.begin_batch(&context.parameters.ledger, batch_context);
+            batch.set_work_limit(context.parameters.get_work_limits().max_body_ns);
+            batch.assume_scripts_checked();
+            batch
+        };
+        let sources = self.mempool.find_sources(&transactions);
+        let (sorted, mut batch) = (sources.sort_by_age(&transactions), begin_batch());
+        if sorted
+            .iter()
+            .all(|transaction| batch.apply(transaction).is_ok())
+        {
+            transactions = sorted;
+        } else {
+            batch = begin_batch();
+            transactions.retain(|transaction| batch.apply(transaction).is_ok());
+        }
+        *bundles = sources.bundles;
         let encodings = transactions
             .iter()
             .map(|transaction| transaction.bytes().clone())

@@ -15,7 +15,8 @@ use std::{
 
 use bytes::Bytes;
 use surge_consensus::{
-    BlockBody, BlockHash, ChainConfig, EbData, FollowUp, Header, Height, PoolKeys, Timestamp,
+    BlockBody, BlockHash, Bundle, ChainConfig, EbData, FollowUp, Header, Height, PoolKeys,
+    Timestamp,
 };
 use surge_crypto::codec;
 use surge_ledger::Slot;
@@ -43,6 +44,7 @@ pub(crate) enum Product {
     Block {
         header: Header,
         body: BlockBody,
+        body_bundles: Vec<Bundle>,
         data: Option<Arc<EbData>>,
         /// Whether the body is empty because the parent was not executed.
         lacks_parent_state: bool,
@@ -288,6 +290,7 @@ impl Producer {
             Draft::Block {
                 header,
                 body,
+                body_bundles,
                 leader_proof,
                 data,
             } => Header::sign(&self.config, header, &body, leader_proof, keys)
@@ -298,6 +301,7 @@ impl Producer {
                         Product::Block {
                             header,
                             body,
+                            body_bundles,
                             data,
                             lacks_parent_state,
                         },

@@ -104,6 +104,7 @@ impl Producer {
             task.draft = Some(Draft::Block {
                 header,
                 body: BlockBody::default(),
+                body_bundles: Vec::new(),
                 leader_proof,
                 data: None,
             });

@@ -207,8 +207,12 @@ impl Harness {
     pub fn serve_block(&mut self, block: &ForgedBlock) {
         self.served_headers
             .insert(block.header.hash(), block.header.clone());
-        self.server
-            .publish_body(&mut self.server_effects, &block.header, block.body.clone());
+        self.server.publish_body(
+            &mut self.server_effects,
+            &block.header,
+            block.body.clone(),
+            None,
+        );
     }
 
     /// Lets the peer serve the headers, bodies and snapshots of `blocks`, which start at height 1.

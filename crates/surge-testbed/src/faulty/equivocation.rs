@@ -81,6 +81,7 @@ impl Equivocation {
                 body,
                 leader_proof,
                 data,
+                ..
             } => {
                 let proposal = self.vary_proposal(
                     context,

@@ -115,7 +115,9 @@ impl Behavior for DataWithholding {
             }
             DiffusionMessage::Bundle(_)
             | DiffusionMessage::Segment { .. }
-            | DiffusionMessage::Chunks(_, ChunkMessage::Data { .. }) => true,
+            | DiffusionMessage::Chunks(_, ChunkMessage::Data { .. } | ChunkMessage::Outline(_)) => {
+                true
+            }
             _ => false,
         };
         if is_data && context.peer_salts.keys().next() != Some(peer) {

@@ -1,6 +1,7 @@
 //! Whole networks in virtual time. Every run also passes the checker and the signing audit.
 
 mod attacks;
+mod block_relay;
 mod checkpoints;
 mod determinism;
 mod exchange;

@@ -4,16 +4,17 @@ use std::time::Duration;
 
 use rand::seq::IteratorRandom;
 use surge_consensus::{Header, Timestamp};
-use surge_ledger::Slot;
+use surge_ledger::{ProtocolVersion, Slot};
 
 use super::{
+    BodyOutline, OutlineContext,
     jobs::create_decode_job,
     transfer::{CHUNK_BYTES, Transfer},
 };
-use crate::requests::{Mesh, RequestScheduler};
+use crate::requests::{Mesh, PeerIndex, PeerSet, RequestScheduler};
 use crate::{
     Effects, Object, ObjectKey, Priority,
-    diffusion::{ChunkMessage, writer::ObjectWriter},
+    diffusion::{ChunkMessage, cache::BundleCache, writer::ObjectWriter},
     token_bucket::TokenBucket,
 };
 
@@ -68,10 +69,9 @@ impl Entry {
 
     /// Returns the priority at which to request chunks, if any are needed.
     pub fn get_fetch_priority(&self) -> Option<Priority> {
-        let is_incomplete = matches!(self.state, State::ReadingDisk | State::Fetching { .. });
         self.demand
             .as_ref()
-            .filter(|_| is_incomplete)
+            .filter(|_| self.is_incomplete())
             .map(|demand| demand.priority)
     }
 
@@ -151,6 +151,73 @@ impl Entry {
             Some(effects.now + mesh.get_transfer_time(copy_count as u64 * CHUNK_BYTES));
     }
 
+    /// Keeps `outline`, and sends it to every peer that has not sent one.
+    pub fn flood_outline(&mut self, effects: &mut Effects, mesh: &Mesh, outline: BodyOutline) {
+        let mut peers = Vec::from_iter((mesh.members() & !self.transfer.outline_senders).iter());
+        peers.sort_by_key(|&peer| mesh[peer].round_trip_time);
+        for peer in peers.into_iter().rev() {
+            let message = ChunkMessage::Outline(Box::new(outline.clone()));
+            self.transfer.send_control(effects, mesh, peer, message);
+        }
+        self.transfer.outline = Some(outline);
+    }
+
+    /// Floods and resolves the first authentic outline of a new body. Returns the number of restored chunks.
+    ///
+    /// Any other outline is no violation, because the issuer's node key may differ between two epochs.
+    pub(super) fn receive_outline(
+        &mut self,
+        effects: &mut Effects,
+        mesh: &mut Mesh,
+        context: OutlineContext,
+        peer: PeerIndex,
+        outline: BodyOutline,
+    ) -> u64 {
+        let is_repeated = self.transfer.outline_senders.contains(peer);
+        self.transfer.outline_senders.insert(peer);
+        let demand = (self.demand.as_ref()).filter(|demand| demand.priority == Priority::Block);
+        let header = demand.and_then(|demand| demand.header.as_ref());
+        let stake = &context.view.tip().praos.context().stake;
+        if is_repeated
+            || self.transfer.outline.is_some()
+            || !header.is_some_and(|header| outline.is_authentic(stake, header))
+        {
+            return 0;
+        }
+        self.flood_outline(effects, mesh, outline);
+        let older_peers = (mesh.members().iter())
+            .filter(|&peer| mesh[peer].protocol_version < ProtocolVersion::V3);
+        let push_targets = older_peers.collect();
+        let restored_count = self.restore_chunks(effects, mesh, context.cache, push_targets);
+        tracing::debug!(key = ?self.transfer.key, restored_count, needed_count = self.transfer.count_needed_chunks(|_| true), "received an outline");
+        restored_count
+    }
+
+    /// Restores chunks from the outline, pushes them to the subscribers among `push_targets`, and offers
+    /// them to all other peers, which then stop pushing them. Returns the number of restored chunks.
+    pub(super) fn restore_chunks(
+        &mut self,
+        effects: &mut Effects,
+        mesh: &mut Mesh,
+        cache: &BundleCache,
+        push_targets: PeerSet,
+    ) -> u64 {
+        if !self.is_incomplete() {
+            return 0;
+        }
+        let restored = self.transfer.restore_chunks(cache);
+        if !restored.is_empty() {
+            for &index in restored.iter().chain(&self.transfer.recover_chunks()) {
+                self.transfer
+                    .push_to_subscribers(effects, mesh, push_targets, index, 0);
+            }
+            self.transfer.offer_at = Some(effects.now);
+            self.send_due_messages(effects, mesh);
+            self.decode_if_complete(effects, mesh);
+        }
+        restored.len() as u64
+    }
+
     /// Passes on a chunk that has just been accepted, and decodes the object if that completes it.
     pub fn relay_chunk(
         &mut self,
@@ -159,7 +226,7 @@ impl Entry {
         index: u16,
         push_hop_count: u8,
     ) {
-        if !matches!(self.state, State::ReadingDisk | State::Fetching { .. }) {
+        if !self.is_incomplete() {
             return;
         }
         let priority = self.get_fetch_priority();
@@ -173,7 +240,17 @@ impl Entry {
         if priority != Some(Priority::History) {
             self.transfer.offer_at.get_or_insert(effects.now);
         }
+        self.decode_if_complete(effects, mesh);
+    }
+
+    fn is_incomplete(&self) -> bool {
+        matches!(self.state, State::ReadingDisk | State::Fetching { .. })
+    }
+
+    fn decode_if_complete(&mut self, effects: &mut Effects, mesh: &mut Mesh) {
         if let Some(chunks) = self.transfer.collect_data_chunks() {
+            tracing::debug!(key = ?self.transfer.key, chunk_count = chunks.len(), "completed an object");
+            let is_new_body = self.get_fetch_priority() == Some(Priority::Block);
             self.state = State::Decoding;
             self.send_due_messages(effects, mesh);
             effects.spawn(create_decode_job(self.transfer.key, chunks));

@@ -7,6 +7,7 @@
 mod early;
 mod entry;
 mod jobs;
+mod outline;
 mod push;
 mod transfer;
 
@@ -14,6 +15,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use surge_consensus::{BODY_CHUNK_BYTES, EbHash, Header, Timestamp};
 
+pub use self::outline::BodyOutline;
 use self::{
     early::EarlyMessages,
     entry::{Entry, State},
@@ -22,10 +24,11 @@ use self::{
 };
 pub(super) use self::{entry::ObjectDemand, push::subscribe_to_stripes};
 use super::{
-    ChunkMessage, DiffusionMessage, server::FAILED_READ_CHARGE_BYTES, writer::ObjectWriter,
+    ChunkMessage, DiffusionMessage, cache::BundleCache, server::FAILED_READ_CHARGE_BYTES,
+    writer::ObjectWriter,
 };
 use crate::requests::{Mesh, PeerIndex, RequestKey, RequestScheduler, create_allowance};
-use crate::{Effects, Object, ObjectKey, PeerId, Priority, token_bucket::TokenBucket};
+use crate::{ChainView, Effects, Object, ObjectKey, PeerId, Priority, token_bucket::TokenBucket};
 
 /// Time for which an object stays in memory after it was last demanded or served, and a
 /// message about an unknown object after its arrival.
@@ -35,12 +38,20 @@ const MAX_UNDEMANDED_OBJECTS: usize = 128;
 /// Share of the downlink, and its burst in seconds, with which manifests may overtake bundles.
 const MANIFEST_LINK_SHARE: (u64, u64) = (10, 2);
 
+/// The state with which a [`BodyOutline`] is verified and resolved.
+#[derive(Clone, Copy)]
+pub(super) struct OutlineContext<'a> {
+    pub view: &'a ChainView,
+    pub cache: &'a BundleCache,
+}
+
 /// Fetches, caches and serves bodies and manifests.
 #[derive(Debug)]
 pub(super) struct ChunkExchange {
     entries: BTreeMap<ObjectKey, Entry>,
     early_messages: EarlyMessages,
     manifest_allowance: TokenBucket,
+    pub restored_chunk_count: u64,
 }
 
 impl ChunkExchange {
@@ -49,6 +60,7 @@ impl ChunkExchange {
             entries: BTreeMap::new(),
             early_messages: EarlyMessages::default(),
             manifest_allowance: create_allowance(link_bytes_per_s, MANIFEST_LINK_SHARE),
+            restored_chunk_count: 0,
         }
     }
 
@@ -63,6 +75,7 @@ impl ChunkExchange {
         &mut self,
         effects: &mut Effects,
         scheduler: &mut RequestScheduler,
+        context: OutlineContext,
         mut demands: BTreeMap<ObjectKey, ObjectDemand>,
     ) {
         for (key, entry) in &mut self.entries {
@@ -87,7 +100,7 @@ impl ChunkExchange {
             effects.spawn(job);
             entry.demand = Some(demand);
             for (peer, message) in self.early_messages.take_messages(key) {
-                self.receive_message(effects, scheduler, peer, key, message);
+                self.receive_message(effects, scheduler, context, peer, key, message);
             }
             self.request_unpaced(effects, scheduler, key);
         }
@@ -123,6 +136,7 @@ impl ChunkExchange {
         &mut self,
         effects: &mut Effects,
         scheduler: &mut RequestScheduler,
+        context: OutlineContext,
         peer: PeerIndex,
         key: ObjectKey,
         message: ChunkMessage,
@@ -154,14 +168,23 @@ impl ChunkExchange {
                         bytes.len() as u64,
                     );
                 }
-                self.receive_message(effects, scheduler, peer, key, message);
+                self.receive_message(effects, scheduler, context, peer, key, message);
                 self.request_unpaced(effects, scheduler, key);
             }
         }
     }
 
-    pub fn handle_tick(&mut self, effects: &mut Effects, scheduler: &mut RequestScheduler) {
+    pub fn handle_tick(
+        &mut self,
+        effects: &mut Effects,
+        scheduler: &mut RequestScheduler,
+        cache: &BundleCache,
+    ) {
         for entry in self.entries.values_mut() {
+            // Peers probably also lack a bundle that has arrived later than the outline.
+            let push_targets = scheduler.mesh.members();
+            self.restored_chunk_count +=
+                entry.restore_chunks(effects, &mut scheduler.mesh, cache, push_targets);
             entry.send_due_messages(effects, &mut scheduler.mesh);
             entry.request_unpaced(effects, scheduler, &mut self.manifest_allowance);
         }
@@ -275,6 +298,7 @@ impl ChunkExchange {
         &mut self,
         effects: &mut Effects,
         scheduler: &mut RequestScheduler,
+        context: OutlineContext,
         peer: PeerIndex,
         key: ObjectKey,
         message: ChunkMessage,
@@ -300,6 +324,10 @@ impl ChunkExchange {
                 }
             }
             ChunkMessage::Offer(indexes) => entry.transfer.record_offer(peer, &indexes),
+            ChunkMessage::Outline(outline) => {
+                self.restored_chunk_count +=
+                    entry.receive_outline(effects, mesh, context, peer, *outline);
+            }
             ChunkMessage::Unavailable => {
                 scheduler.fail_requests(
                     peer,
@@ -315,7 +343,12 @@ impl ChunkExchange {
                 let size = bytes.len() as u64;
                 match entry.transfer.accept_chunk(peer, index, bytes) {
                     ChunkVerdict::New => entry.relay_chunk(effects, mesh, index, push_hop_count),
-                    ChunkVerdict::Useless => mesh.record_waste(now, peer, size),
+                    ChunkVerdict::Useless => {
+                        mesh.record_waste(now, peer, size);
+                        entry
+                            .transfer
+                            .continue_push(effects, mesh, index, push_hop_count);
+                    }
                     ChunkVerdict::Corrupt => {
                         effects.report_violation(
                             mesh[peer].id,

@@ -8,8 +8,8 @@ use std::cmp::Reverse;
 
 use surge_ledger::ProtocolVersion;
 
-use super::transfer::Transfer;
-use crate::requests::{Mesh, Peer, PeerIndex};
+use super::transfer::{Restoration, Transfer};
+use crate::requests::{Mesh, Peer, PeerIndex, PeerSet};
 use crate::{Effects, ObjectKey, Priority, diffusion::DiffusionMessage};
 
 /// Most hops beyond the producer's peers over which a chunk is pushed to random peers.
@@ -48,6 +48,14 @@ impl Transfer {
         }
         // Every chunk leaves once before any leaves twice.
         copies.sort_unstable();
+        if let Some(outline) = &self.outline {
+            // Peers restore the older half of the body, and parity replaces any chunk that they lack.
+            copies.sort_by_cached_key(|&(round, index, _)| {
+                let is_restorable = usize::from(index) < self.chunks.len() / 2
+                    && outline.covers_chunk(self.body_bytes, index.into());
+                (is_restorable, round, Reverse(index))
+            });
+        }
         for &(_, index, peer) in &copies {
             self.push_copy(
                 effects,
@@ -75,11 +83,49 @@ impl Transfer {
                 self.push_copy(effects, mesh, peer, index, remaining_count);
             }
         }
-        for peer in (mesh.members() & !self.chunks[usize::from(index)].informed).iter() {
-            if is_new_body
-                && mesh[peer].served_stripes >> (index % STRIPE_COUNT) & 1 == 1
+        if is_new_body {
+            self.push_to_subscribers(effects, mesh, mesh.members(), index, remaining_count);
+        }
+    }
+
+    /// Passes on the random push of a chunk that this node had already restored. Near peers have
+    /// probably done the same, but other regions may lack its bundles.
+    pub fn continue_push(
+        &mut self,
+        effects: &mut Effects,
+        mesh: &mut Mesh,
+        index: u16,
+        push_hop_count: u8,
+    ) {
+        if let Some(chunk) = self.chunks.get_mut(usize::from(index))
+            && self.outline.is_some()
+            && chunk.sender.is_none()
+            && push_hop_count > 0
+            && !std::mem::replace(&mut chunk.is_push_continued, true)
+        {
+            let candidates = mesh.members() & !chunk.holders;
+            let targets = mesh.shuffle_push_targets(effects, candidates, Peer::relays_chunks);
+            let sample = targets.into_iter().take(FAR_SAMPLE_COUNT);
+            if let Some(peer) = sample.max_by_key(|&peer| mesh[peer].round_trip_time) {
+                let remaining_count = push_hop_count.min(MAX_PUSH_HOP_COUNT) - 1;
+                self.push_copy(effects, mesh, peer, index, remaining_count);
+            }
+        }
+    }
+
+    /// Pushes a chunk to those of `peers` that have subscribed to its stripe and lack it.
+    pub fn push_to_subscribers(
+        &mut self,
+        effects: &mut Effects,
+        mesh: &mut Mesh,
+        peers: PeerSet,
+        index: u16,
+        push_hop_count: u8,
+    ) {
+        for peer in (peers & !self.chunks[usize::from(index)].informed).iter() {
+            if mesh[peer].served_stripes >> (index % STRIPE_COUNT) & 1 == 1
                 && let Some(message) =
-                    self.prepare_chunk(effects, mesh, peer, index, remaining_count)
+                    self.prepare_chunk(effects, mesh, peer, index, push_hop_count)
                 && !mesh.try_send_reply(effects, peer, Priority::Block, message)
             {
                 self.chunks[usize::from(index)].informed.remove(peer);
@@ -138,10 +184,18 @@ impl Transfer {
 
     /// Scores the peers by their part in this complete body, and subscribes at the best ones.
     pub fn update_subscriptions(&self, effects: &mut Effects, mesh: &mut Mesh) {
-        if self.is_flooded() {
+        if self.is_flooded() || self.chunks.iter().all(|chunk| chunk.sender.is_none()) {
             return;
         }
-        let used_stripes = u16::MAX >> usize::from(STRIPE_COUNT).saturating_sub(self.chunks.len());
+        // A partly restored body needs too few chunks for every parent to deliver one.
+        let used_stripes = match self
+            .chunks
+            .iter()
+            .any(|chunk| chunk.restoration == Restoration::Succeeded)
+        {
+            true => 0,
+            false => u16::MAX >> usize::from(STRIPE_COUNT).saturating_sub(self.chunks.len()),
+        };
         for index in mesh.members().iter() {
             // The limit keeps one lucky position next to a producer from outweighing many blocks.
             let delivered = self

@@ -10,7 +10,7 @@ use surge_crypto::Hash32;
 use crate::requests::{Mesh, PeerIndex, PeerSet, Request, RequestKey, RequestScheduler};
 use crate::{
     Effects, ObjectKey, Priority,
-    diffusion::{ChunkMessage, DiffusionMessage},
+    diffusion::{BodyOutline, ChunkMessage, DiffusionMessage, cache::BundleCache},
 };
 
 pub(super) const CHUNK_BYTES: u64 = BODY_CHUNK_BYTES as u64;
@@ -21,11 +21,24 @@ pub(super) const MAX_REQUESTED_CHUNKS: usize = 16;
 pub(super) struct Chunk {
     hash: Hash32,
     pub bytes: Option<Bytes>,
-    holders: PeerSet,
+    pub holders: PeerSet,
     /// Peers that need no offer, because they have the chunk or have received one.
     pub informed: PeerSet,
     /// The peer whose copy arrived first.
     pub sender: Option<PeerIndex>,
+    pub restoration: Restoration,
+    /// Whether this node has continued a random push of the chunk after restoring it.
+    pub is_push_continued: bool,
+}
+
+/// The outcome of restoring a chunk from an outline.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Restoration {
+    #[default]
+    Untried,
+    Succeeded,
+    /// The result did not match the chunk's hash: the outline is wrong, or two bundles share a short id.
+    Failed,
 }
 
 /// The result of [`Transfer::accept_chunk`].
@@ -42,7 +55,10 @@ pub(super) struct Transfer {
     pub chunks: Vec<Chunk>,
     parity_count: usize,
     /// The size that the header of a body declares.
-    body_bytes: u32,
+    pub body_bytes: u32,
+    pub outline: Option<BodyOutline>,
+    /// Peers that have sent an outline, authentic or not.
+    pub outline_senders: PeerSet,
     /// Peers that know the chunk hashes of a manifest.
     peers_with_hashes: PeerSet,
     /// When to offer the chunks that have arrived since the last offer.
@@ -56,6 +72,8 @@ impl Transfer {
             chunks: Vec::new(),
             parity_count: 0,
             body_bytes: 0,
+            outline: None,
+            outline_senders: PeerSet::default(),
             peers_with_hashes: PeerSet::default(),
             offer_at: None,
         }
@@ -100,6 +118,30 @@ impl Transfer {
             .iter()
             .map(|chunk| chunk.bytes.clone())
             .collect()
+    }
+
+    /// Restores the missing data chunks whose transactions are all in `cache`, and returns their indexes.
+    pub fn restore_chunks(&mut self, cache: &BundleCache) -> Vec<u16> {
+        let Some(outline) = &self.outline else {
+            return Vec::new();
+        };
+        let find_bundle = |id| Some(&cache.get_by_id(id)?.bundle);
+        let (data_count, mut indexes) = (self.chunks.len() - self.parity_count, Vec::new());
+        for (index, chunk) in (0..=u16::MAX).zip(&mut self.chunks[..data_count]) {
+            if chunk.bytes.is_none()
+                && chunk.restoration == Restoration::Untried
+                && let Some(bytes) =
+                    outline.restore_chunk(self.body_bytes, index.into(), find_bundle)
+            {
+                if Hash32::digest(&bytes) == chunk.hash {
+                    (chunk.bytes, chunk.restoration) = (Some(bytes), Restoration::Succeeded);
+                    indexes.push(index);
+                } else {
+                    chunk.restoration = Restoration::Failed;
+                }
+            }
+        }
+        indexes
     }
 
     /// Computes the missing chunks of a body if enough have arrived, and returns
@@ -271,7 +313,7 @@ impl Transfer {
     }
 
     /// Returns how many of the missing chunks that satisfy `predicate` the parity cannot replace.
-    fn count_needed_chunks(&self, predicate: impl Fn(&Chunk) -> bool) -> usize {
+    pub fn count_needed_chunks(&self, predicate: impl Fn(&Chunk) -> bool) -> usize {
         let missing = self
             .chunks
             .iter()

@@ -9,9 +9,12 @@ use super::{
     Downloader,
     assembly::{Assembly, AssemblyState},
 };
-use crate::diffusion::{DiffusionEvent, SnapshotDemand, chunks::ObjectDemand};
+use crate::diffusion::{
+    BodyOutline, DiffusionEvent, SnapshotDemand,
+    chunks::{ObjectDemand, OutlineContext},
+};
 use crate::requests::{Mesh, RequestScheduler};
-use crate::{Effects, Object, ObjectKey, Priority};
+use crate::{ChainView, Effects, Object, ObjectKey, Priority};
 
 /// The objects that the node needs, most urgent first. The order ranks this node's downlink; each
 /// priority ranks the uplink of the peer that is asked.
@@ -36,6 +39,7 @@ impl Downloader {
         &mut self,
         effects: &mut Effects,
         scheduler: &mut RequestScheduler,
+        view: &ChainView,
         demand: Demand,
     ) {
         let mut objects = BTreeMap::new();
@@ -94,7 +98,11 @@ impl Downloader {
                 assembly
             });
         }
-        self.chunks.set_demand(effects, scheduler, objects);
+        let context = OutlineContext {
+            view,
+            cache: &self.cache,
+        };
+        self.chunks.set_demand(effects, scheduler, context, objects);
         self.use_complete_objects(effects);
     }
 
@@ -106,12 +114,16 @@ impl Downloader {
         pool_count: usize,
         header: &Header,
         body: BlockBody,
+        outline: Option<BodyOutline>,
     ) {
         let entry = self.chunks.insert_own_object(
             effects.now,
             Object::Body(header.hash(), body),
             Some(header),
         );
+        if let Some(outline) = outline {
+            entry.flood_outline(effects, mesh, outline);
+        }
         entry.push_object(effects, mesh, pool_count);
         entry.store_object(&mut self.writer, header.slot);
         self.report_object(effects, ObjectKey::Body(header.hash()));

@@ -35,9 +35,12 @@ fn publish_edited_block(
     let mut keys = fixture.get_pool_keys(fixture.find_issuer(&block.header));
     block.header = Header::sign_fields(&fixture.config, fields, &mut keys).unwrap();
     let producer = &mut network.nodes[0];
-    producer
-        .diffusion
-        .publish_body(&mut producer.effects, &block.header, block.body.clone());
+    producer.diffusion.publish_body(
+        &mut producer.effects,
+        &block.header,
+        block.body.clone(),
+        None,
+    );
     network.run_for_ms(50);
     for node in &mut network.nodes[1..] {
         node.set_demand(Demand {
@@ -48,7 +51,7 @@ fn publish_edited_block(
     block
 }
 
-fn assert_delivered(network: &Network, block: &ForgedBlock) {
+pub fn assert_delivered(network: &Network, block: &ForgedBlock) {
     let hash = block.header.hash();
     for node in &network.nodes[1..] {
         assert_eq!(

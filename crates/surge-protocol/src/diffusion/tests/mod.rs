@@ -2,6 +2,7 @@ mod bodies;
 mod bundles;
 mod endorser_blocks;
 mod network;
+mod outlines;
 mod sharing;
 mod timeouts;
 mod waste;

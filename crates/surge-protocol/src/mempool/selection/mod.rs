@@ -4,6 +4,7 @@ mod body;
 mod contests;
 mod endorser_block;
 mod selector;
+mod sources;
 
 use std::{cell::Cell, collections::VecDeque, sync::Arc};
 
