@@ -153,9 +153,7 @@ impl Entry {
 
     /// Keeps `outline`, and sends it to every peer that has not sent one.
     pub fn flood_outline(&mut self, effects: &mut Effects, mesh: &Mesh, outline: BodyOutline) {
-        let mut peers = Vec::from_iter((mesh.members() & !self.transfer.outline_senders).iter());
-        peers.sort_by_key(|&peer| mesh[peer].round_trip_time);
-        for peer in peers.into_iter().rev() {
+        for peer in (mesh.members() & !self.transfer.outline_senders).iter() {
             let message = ChunkMessage::Outline(Box::new(outline.clone()));
             self.transfer.send_control(effects, mesh, peer, message);
         }
