@@ -89,9 +89,8 @@ def sample(devnet):
         cardano.StakeDelegation(credential, cardano.PoolKeyHash(pool_id)),
     ]
     transaction = builder.build_and_sign([faucet.key, owner.key, staker.key], faucet.address)
-    transaction_id = gateway.context.submit_tx(transaction)
+    report = gateway.wait_for_confirmation(gateway.context.submit_tx(transaction))
     script_responses = record_script_responses(gateway, faucet)
-    report = gateway.wait_for_confirmation(transaction_id)
     block = gateway.get_json(f"/v1/blocks/{report['block_hash']}")
     account = cardano.Address(staking_part=staker.key_hash, network=address.network)
     facts = {

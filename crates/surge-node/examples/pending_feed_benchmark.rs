@@ -34,6 +34,7 @@ async fn follow_feed(request: reqwest::RequestBuilder, deadline: Instant) -> Res
     let (start, mut measurement) = (Instant::now(), Measurement::default());
     let mut response = request.send().await?.error_for_status()?;
     let (mut buffer, mut pending_ids) = (String::new(), foldhash::HashSet::default());
+    let mut seen_ids = foldhash::HashSet::default();
     while let Ok(chunk) = timeout_at(deadline, response.chunk()).await {
         let now_ms = get_time().0 / 1_000;
         buffer += str::from_utf8(&chunk?.ok_or("the stream has ended")?)?;
@@ -43,7 +44,9 @@ async fn follow_feed(request: reqwest::RequestBuilder, deadline: Instant) -> Res
                 PendingEvent::Pending {
                     id, arrived_at_ms, ..
                 } => {
-                    let arrived_at_ms = measurement.start_duration.and(arrived_at_ms);
+                    // An initial or a repeated event is not the report of an arrival.
+                    let is_arrival = seen_ids.insert(id) && measurement.start_duration.is_some();
+                    let arrived_at_ms = arrived_at_ms.filter(|_| is_arrival);
                     measurement
                         .latencies_ms
                         .extend(arrived_at_ms.map(|time_ms| now_ms.saturating_sub(time_ms)));
@@ -71,7 +74,7 @@ async fn follow_feed(request: reqwest::RequestBuilder, deadline: Instant) -> Res
     Ok(measurement)
 }
 
-#[tokio::main(flavor = "current_thread")]
+#[tokio::main]
 async fn main() -> Result<()> {
     let (config_file, subscriber_count, duration_s) = (std::env::args().skip(1).collect_tuple())
         .ok_or("expected NODE_CONFIG_FILE SUBSCRIBER_COUNT DURATION_S")?;

@@ -216,3 +216,16 @@ fn a_replacement_and_a_passed_ttl_are_retractions() {
         ]
     );
 }
+
+#[test]
+fn a_bundled_transaction_is_reported_only_if_its_script_passes() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let mut subscriber = Subscriber::new(&node);
+    let [valid, failing] = crate::scripts::create_mints(&network);
+    node.receive_transactions(&[network.create_child(&failing), failing, valid.clone()]);
+    assert_eq!(
+        subscriber.read_events(&mut node),
+        [summarize("pending", &valid, None)]
+    );
+}

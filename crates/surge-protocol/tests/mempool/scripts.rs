@@ -30,7 +30,7 @@ fn begin_mint(
 }
 
 /// Returns a transaction whose script succeeds, and one whose script fails.
-fn create_mints(network: &TestNetwork) -> [Transaction; 2] {
+pub fn create_mints(network: &TestNetwork) -> [Transaction; 2] {
     [
         (0, CostlyScript::create_succeeding(UNITS)),
         (1, CostlyScript::create_failing(UNITS)),
