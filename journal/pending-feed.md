@@ -1,0 +1,38 @@
+# The pending feed
+
+## Problem
+
+A batcher that waits for blocks settles an order in 25 s at p99, and one that builds on pending orders in
+16 s. The second had to poll `?pending=true`, whose cost grows with the backlog, and it learned of a
+cancellation at another node only when a block had decided the race.
+
+## Options
+
+Only the last was built; the others were rejected by calculation.
+
+| Option | Why not |
+|---|---|
+| The state machine emits an event per transaction | It does not validate other nodes' bundles at arrival. Every node would pay for that, with or without subscribers |
+| Each subscriber repeats a query after each change | 1,000 subscribers × 20,000 pending transactions per change |
+| A log of changes with ids, from which a client resumes | Nodes receive bundles in different orders, so an id means nothing on another node, and failover is the usual reason to resume |
+| One task compares the pending view with what it has reported, and routes by search term | Chosen. It has no queue from the state machine, and exists only while there is a subscriber |
+
+## Design
+
+- A query lists one side of a conflict. The feed reports both, because a batcher needs the cancellation that races it.
+- A new connection gets the whole matching state. The same code serves a start, a failover and a slow client.
+- A rollback sends a `baseline`. Undoing `included` events instead would keep every unconfirmed transaction in
+  memory, without a bound while confirmation stalls.
+- Events carry all outputs, not only the matching ones, so each is encoded once for all subscribers.
+- Of a spent output, only the address is kept. Rivals that spend the same large outputs would otherwise hold 6 MB each.
+
+The model test found two faults in the first version. A child that spent both an output and an input of its
+parent was reported, because each input existed by itself. And after a rollback, a child could precede its parent.
+
+## The example's oracle
+
+It spent its previous price, so with a price every 2 s, 1 of 90 liquidations landed. Now each price is a new output
+that expires after 60 s. On a devnet of 3 nodes, 40 of 40 landed at the same rate, and the oracle held 30 outputs. The cost is
+that a liquidator may choose among the prices of the last minute; a shorter lifetime would not fit the TTL that an
+endorser block needs. In the same run, the example's batcher had a settlement admitted 0.24-0.47 s after
+another node had admitted the order.
