@@ -67,7 +67,12 @@ impl Endorsement {
                 slot: entry.slot,
                 priority,
             });
-            let job_priority = priority.min(Priority::Uncertified).into();
+            let job_priority = match priority {
+                Priority::Certified => JobPriority::Certified,
+                // Only a withheld certificate can still commit it.
+                _ if entry.has_missed_quorum(&self.config, effects.now) => JobPriority::History,
+                _ => JobPriority::Uncertified,
+            };
             effects
                 .jobs
                 .raise_priority(entry.validation_job, job_priority);
@@ -268,7 +273,7 @@ impl Endorsement {
         let (id, slot, proposal) = (entry.id, entry.slot, entry.announcement.proposal.clone());
         let base_height = entry.anchor.header.height.max(self.view.confirmed.height);
         let cost = Duration::from_nanos(data.estimate_application_work());
-        Job::new("validate_eb", JobPriority::Uncertified, cost, move |_| {
+        Job::new("validate_eb", JobPriority::History, cost, move |_| {
             let result = proposal
                 .check_valid_until(&context.parameters, &data)
                 .and_then(|()| {

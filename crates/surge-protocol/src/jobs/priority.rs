@@ -14,8 +14,12 @@ pub enum JobPriority {
     Vote,
     /// Executing blocks, and selecting this pool's EB.
     Committed,
+    /// Validating a certified EB, and verifying its bundles.
     Certified,
+    /// Validating an EB that may get this pool's vote.
     Uncertified,
+    /// Bundles of uncertified EBs. Faster producers can reference any amount, so they are bulk work.
+    Referenced,
     /// Bundles that no EB references yet, admission, and serving peers.
     Unreferenced,
     /// Scripts of transactions that no block or EB has selected yet.
@@ -31,7 +35,7 @@ impl From<Priority> for JobPriority {
             Priority::Vote => Self::Vote,
             Priority::Committed => Self::Committed,
             Priority::Certified => Self::Certified,
-            Priority::Uncertified => Self::Uncertified,
+            Priority::Uncertified => Self::Referenced,
             Priority::Unreferenced => Self::Unreferenced,
             Priority::History => Self::History,
         }
@@ -44,7 +48,9 @@ impl JobPriority {
             Self::Block => WorkerPool::Block,
             Self::Vote => WorkerPool::Vote,
             Self::Committed | Self::Certified | Self::Uncertified => WorkerPool::Ledger,
-            Self::Unreferenced | Self::Script | Self::History => WorkerPool::Bulk,
+            Self::Referenced | Self::Unreferenced | Self::Script | Self::History => {
+                WorkerPool::Bulk
+            }
         }
     }
 }
@@ -70,12 +76,15 @@ impl WorkerPool {
         Self::Bulk,
     ];
 
+    /// That of the API and the disk. They outrank bulk jobs, because a late answer causes retries.
+    pub const CLIENT_NICE_VALUE: i32 = 5;
+
     /// Returns the nice value of the pool's threads, relative to the state machine's.
     pub fn get_nice_value(self) -> i32 {
         match self {
             Self::Block | Self::Vote => 0,
-            Self::Ledger => 4,
-            Self::Bulk => 8,
+            Self::Ledger => 1,
+            Self::Bulk => 7,
         }
     }
 }

@@ -69,9 +69,9 @@ impl Process {
             threads: Threads {
                 event_loop: cpu.add_thread(0),
                 network: cpu.add_thread(0),
-                disk: cpu.add_thread(WorkerPool::Ledger.get_nice_value()),
+                disk: cpu.add_thread(WorkerPool::CLIENT_NICE_VALUE),
                 store: cpu.add_thread(10),
-                api: cpu.add_thread(WorkerPool::Ledger.get_nice_value()),
+                api: cpu.add_thread(WorkerPool::CLIENT_NICE_VALUE),
                 workers: WorkerPool::WORKERS
                     .map(|pool| cpu.add_thread(pool.get_nice_value()))
                     .into(),
