@@ -141,7 +141,7 @@ impl Shared {
         requests: &mpsc::Receiver<Vec<disk::WriteRequest>>,
     ) -> Result<Exit, NodeError> {
         // On a busy core, later and larger groups then need fewer syncs.
-        surge_storage::lower_thread_priority(WorkerPool::CLIENT_NICE_VALUE);
+        surge_storage::lower_thread_priority(WorkerPool::DISK_NICE_VALUE);
         let deliver_event = |event| self.send_event(event);
         let result = DiskWriter::new(
             &self.database,

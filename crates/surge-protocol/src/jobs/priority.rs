@@ -76,8 +76,8 @@ impl WorkerPool {
         Self::Bulk,
     ];
 
-    /// That of the API and the disk. They outrank bulk jobs, because a late answer causes retries.
-    pub const CLIENT_NICE_VALUE: i32 = 5;
+    /// That of the disk thread. It outranks bulk jobs, because a late answer causes retries.
+    pub const DISK_NICE_VALUE: i32 = 5;
 
     /// Returns the nice value of the pool's threads, relative to the state machine's.
     pub fn get_nice_value(self) -> i32 {

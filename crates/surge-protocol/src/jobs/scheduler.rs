@@ -22,6 +22,7 @@ struct RunningJob {
     source: Option<JobSource>,
     cost: Duration,
     start_time: Timestamp,
+    is_verification: bool,
 }
 
 /// The queued and running jobs of one node.
@@ -110,6 +111,7 @@ impl JobScheduler {
             source: job.source,
             cost: job.cost,
             start_time: now,
+            is_verification: job.is_verification(),
         });
         Some(job)
     }
@@ -120,13 +122,20 @@ impl JobScheduler {
         };
         self.is_dirty = true;
         self.queues[job.priority as usize].record_finish(job.source);
-        if job.priority.get_pool() == WorkerPool::Ledger {
-            // A short job mostly measures the latency of a wake-up, and one outlier a suspension.
-            let overrun = now.duration_since(job.start_time).saturating_sub(job.cost);
-            let ratio = overrun.div_duration_f64(job.cost.max(MAX_BATCH_COST));
-            let ratio = ratio.min(4.0 * (1.0 + self.overrun_ratio));
-            self.overrun_ratio += (ratio - self.overrun_ratio) / 4.0;
-        }
+        let run_time = now.duration_since(job.start_time);
+        // A short job mostly measures the latency of a wake-up.
+        let ratio = run_time
+            .saturating_sub(job.cost)
+            .div_duration_f64(job.cost.max(MAX_BATCH_COST));
+        let sample = match job.priority.get_pool() {
+            WorkerPool::Ledger => ratio,
+            // Verification reveals a shortage before the first EB does, at a quarter of the thread weight.
+            _ if job.is_verification => self.overrun_ratio.max(ratio / 4.0),
+            _ => return,
+        };
+        // One outlier at most doubles the slowdown.
+        let sample = sample.min(4.0 * self.get_slowdown());
+        self.overrun_ratio += (sample - self.overrun_ratio) / 4.0;
     }
 
     /// Returns how many times longer than their estimates ledger jobs have recently taken, or else 1.

@@ -69,9 +69,10 @@ impl Process {
             threads: Threads {
                 event_loop: cpu.add_thread(0),
                 network: cpu.add_thread(0),
-                disk: cpu.add_thread(WorkerPool::CLIENT_NICE_VALUE),
+                disk: cpu.add_thread(WorkerPool::DISK_NICE_VALUE),
                 store: cpu.add_thread(10),
-                api: cpu.add_thread(WorkerPool::CLIENT_NICE_VALUE),
+                // It has the weight of three threads.
+                api: cpu.add_thread(WorkerPool::Bulk.get_nice_value() - 5),
                 workers: WorkerPool::WORKERS
                     .map(|pool| cpu.add_thread(pool.get_nice_value()))
                     .into(),
@@ -97,6 +98,13 @@ impl Process {
             .min(self.tasks.get_next_time())
             .min(self.cpu.get_next_time())
             .min(self.disk_writer.get_next_time())
+    }
+
+    /// The API refuses such a transaction without verification, and without the state machine's thread.
+    fn is_below_fee_floor(&self, transaction: &VerifiedTransaction) -> bool {
+        self.fee_floor
+            .find_underpaying_id(transaction.bytes())
+            .is_some()
     }
 
     fn start_write_group(&mut self, now: Timestamp) {
@@ -289,7 +297,12 @@ impl Host<'_> {
         let Some(mut process) = self.process.take() else {
             return;
         };
-        let mut cpu_time = cost::estimate_event_cost(&event);
+        let mut cpu_time = match &event {
+            Event::Submit { transaction, .. } if process.is_below_fee_floor(transaction) => {
+                Duration::ZERO
+            }
+            event => cost::estimate_event_cost(event),
+        };
         process.machine.handle_event(clock_time, event);
         while let Some(output) = process.machine.poll_output() {
             if matches!(output, Output::Send { .. }) {
@@ -424,10 +437,9 @@ impl Host<'_> {
         for (result, id) in verify_transactions(transactions).into_iter().zip(ids) {
             match (result, &mut self.process) {
                 (Ok(transaction), Some(process)) => {
-                    // The API refuses a fee below the floor without verification.
-                    let work = match process.fee_floor.find_underpaying_id(transaction.bytes()) {
-                        Some(_) => Duration::ZERO,
-                        None => Duration::from_nanos(transaction.get_verification_work()),
+                    let work = match process.is_below_fee_floor(&transaction) {
+                        true => Duration::ZERO,
+                        false => Duration::from_nanos(transaction.get_verification_work()),
                     };
                     let task = Some(Task::QueueSubmission(id, transaction));
                     process.cpu.add_task(
