@@ -9,3 +9,4 @@ mod faults;
 mod regressions;
 mod run;
 mod scale_failures;
+mod slow_hosts;

@@ -1,0 +1,64 @@
+//! Small forms of `scenarios/slow`.
+
+use crate::run::{Run, describe_fault, describe_surge};
+
+const TX_PER_S: f64 = 100.0;
+
+/// Large transactions load the CPU, and are cheap to sign.
+fn describe_heavy_surge(duration_s: u32) -> String {
+    describe_surge(8, duration_s)
+        .replace("tx_per_s = 4", &format!("tx_per_s = {TX_PER_S}"))
+        .replace("trader_count = 100", "trader_count = 10000")
+}
+
+#[test]
+fn half_of_the_needed_cpu_lands_two_fifths_of_the_load() {
+    let baseline = Run::new(&describe_heavy_surge(30));
+    let core_count = baseline.report.resources.cpu_cores_per_node.unwrap() / 2.0;
+    for slow_nodes in [0..8, 5..8] {
+        let fault = describe_fault("slow_cpu", slow_nodes, 0..120);
+        let run = Run::new(&format!(
+            "{}{fault}core_count = {core_count}",
+            describe_heavy_surge(120)
+        ));
+        let report = &run.report;
+        let landed_count: usize = (run.iter_blocks(20..120))
+            .flat_map(|block| &block.endorser_blocks)
+            .map(|applied| applied.eb.diff.transaction_ids().len())
+            .sum();
+        eprintln!("DBG {core_count} {landed_count} {report}");
+        assert!(
+            landed_count as f64 >= 0.4 * TX_PER_S * 100.0,
+            "{landed_count} landed: {report}"
+        );
+        assert!(report.load.refused_count > 0, "{report}");
+        assert!(
+            report.load.admitted_latency_s.p99.unwrap() <= 60.0,
+            "{report}"
+        );
+        assert!(
+            report.chain.block_rate_times_delta.unwrap() <= 0.25,
+            "{report}"
+        );
+        assert!(report.chain.execution_lag_s.p99.unwrap() <= 5.0, "{report}");
+        assert!(run.count_confirmations(7, 60..120) > 0);
+    }
+}
+
+#[test]
+fn a_block_waits_for_one_sync_of_a_slow_disk() {
+    let [fast, slow] = [0, 300].map(|sync_ms| {
+        let fault = describe_fault("slow_disk", 0..5, 0..60);
+        let run = Run::new(&format!(
+            "{}{fault}sync_ms = {sync_ms}",
+            describe_surge(5, 60)
+        ));
+        run.assert_all_landed();
+        assert!(run.iter_ebs(10..60).count() > 0);
+        run.report.chain.delta_s.p50.unwrap()
+    });
+    assert!(
+        (0.25..0.45).contains(&(slow - fast)),
+        "Δ rose from {fast} s to {slow} s"
+    );
+}
