@@ -19,7 +19,7 @@ thread_local! {
 pub fn build_runtime() -> io::Result<Runtime> {
     Builder::new_multi_thread()
         .worker_threads(1)
-        .on_thread_start(|| surge_storage::lower_thread_priority(WorkerPool::Bulk.get_nice_value()))
+        .on_thread_start(|| surge_storage::lower_thread_priority(WorkerPool::API_NICE_VALUE))
         .on_thread_park(|| {
             if COALESCING_DEADLINE.get() > Some(Instant::now()) {
                 thread::sleep(COALESCING_DELAY);

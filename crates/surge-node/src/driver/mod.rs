@@ -31,7 +31,7 @@ use std::{
 };
 
 use surge_consensus::{ChainConfig, Genesis, NodeKeys};
-use surge_protocol::{Event, Node, ProtocolLimits, StateMachine, WorkerPool, votes::VoteCache};
+use surge_protocol::{Event, Node, ProtocolLimits, StateMachine, votes::VoteCache};
 use surge_storage::{Database, StorageError};
 use tokio::{
     net::TcpListener,
@@ -140,8 +140,6 @@ impl Shared {
         &self,
         requests: &mpsc::Receiver<Vec<disk::WriteRequest>>,
     ) -> Result<Exit, NodeError> {
-        // On a busy core, later and larger groups then need fewer syncs.
-        surge_storage::lower_thread_priority(WorkerPool::DISK_NICE_VALUE);
         let deliver_event = |event| self.send_event(event);
         let result = DiskWriter::new(
             &self.database,

@@ -24,4 +24,6 @@ pub const PROCESS_CHUNK: Duration = Duration::from_millis(1);
 pub const VERIFY_CERTIFICATE: Duration = Duration::from_millis(2);
 /// One vote in a batch. A batch also costs [`VERIFY_CERTIFICATE`].
 pub const VERIFY_VOTE: Duration = Duration::from_micros(150);
+/// Finding that the store lacks a record.
+pub const LOOK_UP_KEY: Duration = Duration::from_micros(25);
 pub const READ_RECORD: Duration = Duration::from_micros(100);

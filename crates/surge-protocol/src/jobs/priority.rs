@@ -76,8 +76,8 @@ impl WorkerPool {
         Self::Bulk,
     ];
 
-    /// That of the disk thread. It outranks bulk jobs, because a late answer causes retries.
-    pub const DISK_NICE_VALUE: i32 = 5;
+    /// That of the API's threads. They outrank bulk jobs, because a late answer causes retries.
+    pub const API_NICE_VALUE: i32 = 4;
 
     /// Returns the nice value of the pool's threads, relative to the state machine's.
     pub fn get_nice_value(self) -> i32 {

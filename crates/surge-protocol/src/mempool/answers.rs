@@ -35,7 +35,12 @@ impl AnswerQueue {
     /// Writes the statuses that have changed, atomically.
     pub fn write_statuses(&mut self, effects: &mut Effects) {
         if !self.unwritten.is_empty() {
-            self.status_ticket = effects.write_urgently(mem::take(&mut self.unwritten));
+            let records = mem::take(&mut self.unwritten);
+            // A sync per tick would take a fifth of a slow CPU, so its clients wait for the periodic one.
+            self.status_ticket = match effects.jobs.get_slowdown() < 4.0 {
+                true => effects.write_urgently(records),
+                false => effects.write(records),
+            };
         }
     }
 

@@ -69,10 +69,9 @@ impl Process {
             threads: Threads {
                 event_loop: cpu.add_thread(0),
                 network: cpu.add_thread(0),
-                disk: cpu.add_thread(WorkerPool::DISK_NICE_VALUE),
+                disk: cpu.add_thread(0),
                 store: cpu.add_thread(10),
-                // It has the weight of three threads.
-                api: cpu.add_thread(WorkerPool::Bulk.get_nice_value() - 5),
+                api: cpu.add_thread(WorkerPool::API_NICE_VALUE),
                 workers: WorkerPool::WORKERS
                     .map(|pool| cpu.add_thread(pool.get_nice_value()))
                     .into(),

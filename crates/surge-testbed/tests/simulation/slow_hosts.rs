@@ -26,7 +26,6 @@ fn half_of_the_needed_cpu_lands_two_fifths_of_the_load() {
             .flat_map(|block| &block.endorser_blocks)
             .map(|applied| applied.eb.diff.transaction_ids().len())
             .sum();
-        eprintln!("DBG {core_count} {landed_count} {report}");
         assert!(
             landed_count as f64 >= 0.4 * TX_PER_S * 100.0,
             "{landed_count} landed: {report}"

@@ -349,7 +349,7 @@ fn create_disk_check_job(eb: EbReference, priority: JobPriority, hashes: Vec<Bun
     Job::new(
         "read_bundles",
         priority,
-        (cost::READ_RECORD + cost::RESTORE_BUNDLE) * hashes.len() as u32,
+        cost::LOOK_UP_KEY * hashes.len() as u32,
         move |context| {
             let bundles = hashes
                 .into_iter()
