@@ -375,3 +375,19 @@ fn withheld_data_does_not_delay_the_adoption_of_a_long_fork() {
     harness.run_for_ms(10_000);
     assert_eq!(get_advertised_tip(&harness).hash, fork[50].hash);
 }
+
+#[test]
+fn execution_waits_for_a_running_validation_instead_of_repeating_it() {
+    let mut harness = Harness::new(ChainRule::Pipelined);
+    harness.held_validations = Some(Vec::new());
+    let commit = forge_commit(&mut harness, 0..10, EXACT_QUORUM);
+    harness.send_block(&commit);
+    harness.run_for_ms(1_000);
+    assert_eq!(harness.get_tip().hash, commit.header.parent_hash);
+
+    let [job] = harness.held_validations.take().unwrap().try_into().unwrap();
+    let result = harness.disk.run_job(job);
+    harness.handle_event(surge_protocol::Event::JobFinished(result));
+    assert_eq!(harness.get_tip().hash, commit.header.hash());
+    assert!(!harness.job_names.contains(&"validate_eb"));
+}

@@ -29,6 +29,8 @@ pub struct Harness {
     /// The chain messages that the node sent and the scripted peer did not answer.
     pub chain_messages: Vec<(PeerId, ChainMessage)>,
     pub job_names: Vec<&'static str>,
+    /// If set, it receives the `validate_eb` jobs, which then do not run.
+    pub held_validations: Option<Vec<surge_protocol::Job>>,
     pub readiness: Readiness,
     pub signing_record: SigningRecord,
     last_signed_slot: Option<Slot>,
@@ -124,6 +126,7 @@ impl Harness {
             votes: Vec::new(),
             chain_messages: Vec::new(),
             job_names: Vec::new(),
+            held_validations: None,
             last_signed_slot: None,
             readiness: Readiness::default(),
             signing_record: SigningRecord::default(),
@@ -391,6 +394,9 @@ impl Harness {
 
     fn handle_node_output(&mut self, output: Output) -> Option<Event> {
         match output {
+            Output::Job(job) if job.name == "validate_eb" && self.held_validations.is_some() => {
+                self.held_validations.as_mut()?.push(job)
+            }
             Output::Job(job) => {
                 let worker = job.worker;
                 for part in job.split() {
