@@ -69,15 +69,17 @@ impl Endorsement {
             });
             let job_priority = match priority {
                 Priority::Certified => JobPriority::Certified,
-                // Only a withheld certificate can still commit it.
-                _ if entry.has_missed_quorum(&self.config, effects.now) => JobPriority::History,
                 _ => JobPriority::Uncertified,
             };
             effects
                 .jobs
                 .raise_priority(entry.validation_job, job_priority);
+            // Only a withheld certificate can still commit such an EB, and execution then validates it.
+            let is_deferred =
+                effects.jobs.is_cpu_scarce() && entry.has_missed_quorum(&self.config, effects.now);
             // The unexecuted blocks may commit this EB, and their execution then applies it.
             if !is_tip_executed
+                || is_deferred
                 || !matches!(entry.validation, Validation::Waiting)
                 || entry.is_verifying_replacement
             {
@@ -273,7 +275,7 @@ impl Endorsement {
         let (id, slot, proposal) = (entry.id, entry.slot, entry.announcement.proposal.clone());
         let base_height = entry.anchor.header.height.max(self.view.confirmed.height);
         let cost = Duration::from_nanos(data.estimate_application_work());
-        Job::new("validate_eb", JobPriority::History, cost, move |_| {
+        Job::new("validate_eb", JobPriority::Uncertified, cost, move |_| {
             let result = proposal
                 .check_valid_until(&context.parameters, &data)
                 .and_then(|()| {

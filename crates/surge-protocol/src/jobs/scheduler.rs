@@ -143,6 +143,11 @@ impl JobScheduler {
         1.0 + self.overrun_ratio
     }
 
+    /// Returns whether the node should omit work that only saves latency.
+    pub fn is_cpu_scarce(&self) -> bool {
+        self.get_slowdown() >= 4.0
+    }
+
     /// Returns the age of the oldest queued job of `priority` or a higher one.
     pub fn get_delay(&self, now: Timestamp, priority: JobPriority) -> Duration {
         let queues = self.queues[..=priority as usize].iter();

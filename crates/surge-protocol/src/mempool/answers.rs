@@ -37,9 +37,9 @@ impl AnswerQueue {
         if !self.unwritten.is_empty() {
             let records = mem::take(&mut self.unwritten);
             // A sync per tick would take a fifth of a slow CPU, so its clients wait for the periodic one.
-            self.status_ticket = match effects.jobs.get_slowdown() < 4.0 {
-                true => effects.write_urgently(records),
-                false => effects.write(records),
+            self.status_ticket = match effects.jobs.is_cpu_scarce() {
+                false => effects.write_urgently(records),
+                true => effects.write(records),
             };
         }
     }

@@ -56,6 +56,10 @@ pub struct Process {
     /// The start and end of the newest sync of the signature log.
     signature_sync: Range<Timestamp>,
     next_tick_time: Timestamp,
+    /// Set while a tick occupies the state machine.
+    tick_start_time: Option<Timestamp>,
+    /// Until then, waiting inputs precede the next tick.
+    input_deadline: Timestamp,
     inputs: InputQueue<Event>,
     fee_floor: FeeFloor,
 }
@@ -81,6 +85,8 @@ impl Process {
             has_new_signing_record: false,
             signature_sync: now..now,
             next_tick_time: now,
+            tick_start_time: None,
+            input_deadline: now,
             inputs: InputQueue::default(),
             fee_floor: FeeFloor::default(),
         }
@@ -197,7 +203,15 @@ impl Host<'_> {
     fn poll_event(&mut self) -> Option<Event> {
         let elapsed_us = self.read_clock().0 % TICK_INTERVAL.as_micros() as u64;
         let process = self.process.as_mut()?;
-        if process.next_tick_time <= self.now {
+        if let Some(start_time) = process.tick_start_time.take() {
+            process.input_deadline =
+                self.now + (3 * self.now.duration_since(start_time)).min(8 * TICK_INTERVAL);
+        }
+        let has_inputs =
+            !process.inputs.is_empty() || self.transport.get_next_event_time() <= self.now;
+        if process.next_tick_time <= self.now && !(has_inputs && self.now < process.input_deadline)
+        {
+            process.tick_start_time = Some(self.now);
             process.next_tick_time = self.now + TICK_INTERVAL - Duration::from_micros(elapsed_us);
             let counters = &self.transport.counters;
             let total_bytes = counters.sent_ip_bytes + counters.received_ip_bytes;
