@@ -23,14 +23,7 @@ fn half_of_the_needed_cpu_lands_a_fifth_of_the_load() {
             describe_heavy_surge(120)
         ));
         let report = &run.report;
-        let landed_count: usize = (run.iter_blocks(20..120))
-            .flat_map(|block| &block.endorser_blocks)
-            .map(|applied| applied.eb.diff.transaction_ids().len())
-            .sum();
-        assert!(
-            landed_count as f64 >= 0.2 * TX_PER_S * 100.0,
-            "{landed_count} landed: {report}"
-        );
+        assert!(report.load.landed_tx_per_s >= 0.2 * TX_PER_S, "{report}");
         assert!(report.load.refused_count > 0, "{report}");
         assert!(report.chain.execution_lag_s.p99.unwrap() <= 5.0, "{report}");
         assert!(run.count_confirmations(11, 60..120) > 0);
