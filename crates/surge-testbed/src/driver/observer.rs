@@ -11,11 +11,13 @@ use super::{Input, NodeApi, RunClock, metrics};
 use crate::{
     client::{METRICS_INTERVAL, SAMPLE_INTERVAL},
     network::LOAD_START_MS,
-    record::{NodeEvent, NodeEventKind, convert_to_run_time},
+    record::{NodeEvent, NodeEventKind, RunTime, convert_to_run_time},
 };
 
 pub(super) const RECONNECT_INTERVAL: Duration = Duration::from_millis(200);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// Time between the samples of consecutive nodes. Parsing hundreds at once would delay the load.
+const SAMPLE_STAGGER_MS: RunTime = 15;
 
 #[derive(Clone)]
 pub(super) struct Observer {
@@ -108,9 +110,10 @@ impl Observer {
     /// Samples the counters at multiples of the sample interval from the start of the load.
     pub async fn watch_counters(self) -> Result<()> {
         let interval_ms = convert_to_run_time(SAMPLE_INTERVAL);
+        let stagger_ms = self.node as RunTime * SAMPLE_STAGGER_MS % interval_ms;
         let mut sample_ms = LOAD_START_MS % interval_ms;
         loop {
-            let remaining = self.clock.get_remaining(sample_ms);
+            let remaining = self.clock.get_remaining(sample_ms + stagger_ms);
             if !remaining.is_zero() {
                 sleep(remaining).await;
                 if let Ok(scrape) = metrics::fetch_metrics(&self.api).await {
