@@ -29,6 +29,22 @@ Only the last was built; the others were rejected by calculation.
 The model test found two faults in the first version. A child that spent both an output and an input of its
 parent was reported, because each input existed by itself. And after a rollback, a child could precede its parent.
 
+## Latency
+
+The target is a p99 of 100 ms from a bundle's entry into the mempool until a subscriber has read the event.
+`pending_feed_benchmark` ran on commit `580511d` with 1,000 subscribers that divide 40,000 traders, and 4 that follow all.
+
+| Surge of about 2,000 tx/s | Machine of 8 cores | p50 | p99 | Maximum |
+|---|---|---:|---:|---:|
+| 10% double spends | 5 nodes; one and the subscribers share 4 cores | 8 ms | 134 ms | 602 ms |
+| With validators, whose run is included | The same | 11 ms | 109 ms | 1,105 ms |
+| 10% double spends; repeated reports counted too | 8 nodes, none pinned | 9 ms | 257 ms | |
+
+Both miss the target. With the subscribers, the node used about 0.3 cores and 60 MiB more than its peers.
+The guess that children wait for a parent's bundle was wrong: on a busy machine, excluding that wait moved the p99
+from 297 to 291 ms. Not profiled: an update with a large block routes over 10,000 `included` events, and wakes
+every subscriber, before it examines the next bundle.
+
 ## The example's oracle
 
 It spent its previous price, so with a price every 2 s, 1 of 90 liquidations landed. Now each price is a new output
