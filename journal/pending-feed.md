@@ -32,18 +32,22 @@ parent was reported, because each input existed by itself. And after a rollback,
 ## Latency
 
 The target is a p99 of 100 ms from a bundle's entry into the mempool until a subscriber has read the event.
-`pending_feed_benchmark` ran on commit `580511d` with 1,000 subscribers that divide 40,000 traders, and 4 that follow all.
+`pending_feed_benchmark` ran for 65-95 s with 1,000 subscribers that divide 40,000 traders, and 4 that follow all.
+Five nodes shared an AMD EPYC VM of 8 cores, of which the measured node and its subscribers had 4.
 
-| Surge of about 2,000 tx/s | Machine of 8 cores | p50 | p99 | Maximum |
-|---|---|---:|---:|---:|
-| 10% double spends | 5 nodes; one and the subscribers share 4 cores | 8 ms | 134 ms | 602 ms |
-| With validators, whose run is included | The same | 11 ms | 109 ms | 1,105 ms |
-| 10% double spends; repeated reports counted too | 8 nodes, none pinned | 9 ms | 257 ms | |
+| Commit | Surge of about 2,000 tx/s | p50 | p99 | p99 without the wait for a parent's bundle | Maximum |
+|---|---|---:|---:|---:|---:|
+| `580511d` | `traffic/conflicts` | 8 ms | 134 ms | | 602 ms |
+| `580511d` | `traffic/market-crash` with validators | 11 ms | 109 ms | | 1,105 ms |
+| `1b775bd` | `traffic/conflicts` | | 136 ms | 82 ms | |
+| `1b775bd` | `exchange/cancel-10-percent` | | 157 ms | 143 ms | At least 16.7 s |
 
-Both miss the target. With the subscribers, the node used about 0.3 cores and 60 MiB more than its peers.
-The guess that children wait for a parent's bundle was wrong: on a busy machine, excluding that wait moved the p99
-from 297 to 291 ms. Not profiled: an update with a large block routes over 10,000 `included` events, and wakes
-every subscriber, before it examines the next bundle.
+All miss the target. With 8 nodes that saturated the machine, and repeated reports counted too, p99 was 213-257 ms;
+there, the node with subscribers used about 0.3 cores and 60 MiB more than its peers.
+
+A child is invalid until its parent's bundle arrives, and a transaction with scripts until they have run. The figures
+include both waits. A further suspect has not been profiled: an update with a large block routes over 10,000 `included`
+events, and wakes every subscriber, before it examines the next bundle.
 
 ## The example's oracle
 

@@ -3,6 +3,9 @@
 //! Usage: `pending_feed_benchmark NODE_CONFIG_FILE SUBSCRIBER_COUNT DURATION_S`, on the machine of a
 //! node that `surge bench` runs. The subscribers divide the addresses of the genesis among them, and
 //! a few more follow all of them. Exits with 1 if the 99th percentile misses its target.
+//!
+//! A child whose bundle overtakes its parent's is invalid until that arrives.
+//! `p99_after_parents_ms` excludes that wait.
 
 use std::error::Error;
 use std::path::Path;
@@ -11,6 +14,7 @@ use std::time::Duration;
 use itertools::Itertools;
 use serde_json::json;
 use surge_consensus::Genesis;
+use surge_ledger::TransactionId;
 use surge_node::api::types::PendingEvent;
 use surge_node::{NodeConfig, get_time, read_json};
 use tokio::task::JoinSet;
@@ -25,7 +29,8 @@ type Result<T> = std::result::Result<T, Box<dyn Error + Send + Sync>>;
 struct Measurement {
     /// From the request to the first `baseline`.
     start_duration: Option<Duration>,
-    latencies_ms: Vec<u64>,
+    /// From the arrival of the last bundle that a transaction needs, and from that of its own.
+    latencies_ms: Vec<[u64; 2]>,
     retraction_count: usize,
     baseline_count: usize,
 }
@@ -34,7 +39,8 @@ async fn follow_feed(request: reqwest::RequestBuilder, deadline: Instant) -> Res
     let (start, mut measurement) = (Instant::now(), Measurement::default());
     let mut response = request.send().await?.error_for_status()?;
     let (mut buffer, mut pending_ids) = (String::new(), foldhash::HashSet::default());
-    let mut seen_ids = foldhash::HashSet::default();
+    // When the last bundle of each transaction and its ancestors arrived.
+    let mut complete_times_ms = foldhash::HashMap::<TransactionId, u64>::default();
     while let Ok(chunk) = timeout_at(deadline, response.chunk()).await {
         let now_ms = get_time().0 / 1_000;
         buffer += str::from_utf8(&chunk?.ok_or("the stream has ended")?)?;
@@ -42,14 +48,27 @@ async fn follow_feed(request: reqwest::RequestBuilder, deadline: Instant) -> Res
         for data in (buffer[..length].lines()).filter_map(|line| line.strip_prefix("data: ")) {
             let is_consistent = match serde_json::from_str(data)? {
                 PendingEvent::Pending {
-                    id, arrived_at_ms, ..
+                    id,
+                    arrived_at_ms,
+                    inputs,
+                    ..
                 } => {
+                    let parent_times_ms = inputs.iter().filter_map(|input| {
+                        complete_times_ms
+                            .get(&input.split_once('#')?.0.parse::<TransactionId>().ok()?)
+                            .copied()
+                    });
+                    let complete_at_ms = parent_times_ms.fold(arrived_at_ms.unwrap_or(0), u64::max);
                     // An initial or a repeated event is not the report of an arrival.
-                    let is_arrival = seen_ids.insert(id) && measurement.start_duration.is_some();
-                    let arrived_at_ms = arrived_at_ms.filter(|_| is_arrival);
-                    measurement
-                        .latencies_ms
-                        .extend(arrived_at_ms.map(|time_ms| now_ms.saturating_sub(time_ms)));
+                    if complete_times_ms.insert(id, complete_at_ms).is_none()
+                        && measurement.start_duration.is_some()
+                        && let Some(arrived_at_ms) = arrived_at_ms
+                    {
+                        measurement.latencies_ms.push(
+                            [complete_at_ms, arrived_at_ms]
+                                .map(|time_ms| now_ms.saturating_sub(time_ms)),
+                        );
+                    }
                     pending_ids.insert(id)
                 }
                 PendingEvent::Conflict { id, .. } => pending_ids.contains(&id),
@@ -105,24 +124,23 @@ async fn main() -> Result<()> {
         .into_iter()
         .try_collect()?;
 
-    let latencies_ms = Vec::from_iter(
-        measurements
-            .iter()
-            .flat_map(|each| &each.latencies_ms)
-            .sorted(),
-    );
-    let last_index = (latencies_ms.len().checked_sub(1)).ok_or("no bundle has arrived")?;
-    let [p50_ms, p99_ms, max_ms] =
-        [50, 99, 100].map(|percent| *latencies_ms[last_index * percent / 100]);
+    let compute_percentiles = |index: usize| {
+        let samples = measurements.iter().flat_map(|each| &each.latencies_ms);
+        let sorted_ms = Vec::from_iter(samples.map(|sample| sample[index]).sorted());
+        let last_index = (sorted_ms.len().checked_sub(1)).ok_or("no bundle has arrived")?;
+        Result::Ok([50, 99, 100].map(|percent| sorted_ms[last_index * percent / 100]))
+    };
+    let [p50_ms, p99_ms, max_ms] = compute_percentiles(1)?;
     let start_durations: Option<Vec<_>> = measurements
         .iter()
         .map(|each| each.start_duration)
         .collect();
     let report = json!({
-        "pending_event_count": latencies_ms.len(),
+        "pending_event_count": measurements.iter().map(|each| each.latencies_ms.len()).sum::<usize>(),
         "p50_ms": p50_ms,
         "p99_ms": p99_ms,
         "max_ms": max_ms,
+        "p99_after_parents_ms": compute_percentiles(0)?[1],
         "max_start_ms": start_durations.ok_or("a subscriber got no baseline")?.iter().map(Duration::as_millis).max(),
         "retraction_count": measurements.iter().map(|each| each.retraction_count).max(),
         "baseline_count": measurements.iter().map(|each| each.baseline_count).max(),
