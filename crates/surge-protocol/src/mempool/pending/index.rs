@@ -72,21 +72,66 @@ impl Group {
     }
 }
 
+/// A group's sequence number, and a transaction's index in that group.
+type Location = (u64, usize);
+
+/// Locations by the hash of a key. Nearly every key has one, but a faulty pool can give it very many.
+#[derive(Debug, Default)]
+struct LocationMap {
+    first: foldhash::HashMap<u64, Location>,
+    later: BTreeSet<(u64, Location)>,
+}
+
+impl LocationMap {
+    fn len(&self) -> usize {
+        self.first.len() + self.later.len()
+    }
+
+    fn insert_location(&mut self, (hash, location): (u64, Location)) {
+        let first = self.first.entry(hash).or_insert(location);
+        if *first != location {
+            self.later.insert((hash, location.max(*first)));
+            *first = location.min(*first);
+        }
+    }
+
+    fn remove_location(&mut self, (hash, location): (u64, Location)) {
+        if !self.later.remove(&(hash, location)) {
+            self.first.remove(&hash);
+            let next = self.iter_locations(hash).next();
+            if let Some(next) = next {
+                self.later.remove(&(hash, next));
+                self.first.insert(hash, next);
+            }
+        }
+    }
+
+    /// Iterates in ascending order.
+    fn iter_locations(&self, hash: u64) -> impl Iterator<Item = Location> {
+        let later = self
+            .later
+            .range((hash, (0, 0))..=(hash, (u64::MAX, usize::MAX)));
+        (self.first.get(&hash).into_iter())
+            .chain(later.map(|(_, location)| location))
+            .copied()
+    }
+}
+
 /// A multimap that is built at its first lookup, so that only a node that has lookups pays for it.
 #[derive(Debug)]
 struct LazyIndex<Key> {
-    list_keys: fn(&VerifiedTransaction) -> Vec<Key>,
+    /// Returns a transaction's key with the given index.
+    get_key: fn(&VerifiedTransaction, usize) -> Option<Key>,
     hasher: RandomState,
-    /// The hash of a key, a group's sequence number and a transaction's index in that group.
-    entries: OnceLock<BTreeSet<(u64, u64, usize)>>,
+    entries: OnceLock<LocationMap>,
     /// Insertions since the last lookup.
     unread_count: AtomicUsize,
 }
 
 impl<Key: Hash> LazyIndex<Key> {
-    fn new(list_keys: fn(&VerifiedTransaction) -> Vec<Key>) -> Self {
+    fn new(get_key: fn(&VerifiedTransaction, usize) -> Option<Key>) -> Self {
         Self {
-            list_keys,
+            get_key,
             hasher: RandomState::default(),
             entries: OnceLock::new(),
             unread_count: AtomicUsize::new(0),
@@ -98,10 +143,10 @@ impl<Key: Hash> LazyIndex<Key> {
         sequence: u64,
         group: &Group,
         mask: Mask,
-    ) -> impl Iterator<Item = (u64, u64, usize)> {
+    ) -> impl Iterator<Item = (u64, Location)> {
         iter_masked(group.get_transactions(), mask).flat_map(move |(index, transaction)| {
-            let keys = (self.list_keys)(transaction).into_iter();
-            keys.map(move |key| (self.hasher.hash_one(key), sequence, index))
+            let keys = (0..).map_while(move |key_index| (self.get_key)(transaction, key_index));
+            keys.map(move |key| (self.hasher.hash_one(key), (sequence, index)))
         })
     }
 
@@ -113,10 +158,12 @@ impl<Key: Hash> LazyIndex<Key> {
         let [old_mask, new_mask] =
             [old, new].map(|group| group.map_or(0, |group| group.uncommitted));
         for entry in self.iter_entries(sequence, group, old_mask & !new_mask) {
-            entries.remove(&entry);
+            entries.remove_location(entry);
         }
         let previous_count = entries.len();
-        entries.extend(self.iter_entries(sequence, group, new_mask & !old_mask));
+        for entry in self.iter_entries(sequence, group, new_mask & !old_mask) {
+            entries.insert_location(entry);
+        }
         let unread_count = self.unread_count.get_mut();
         *unread_count += entries.len() - previous_count;
         // Beyond this, maintaining the entries has cost more than building them again.
@@ -133,15 +180,16 @@ impl<Key: Hash> LazyIndex<Key> {
     ) -> impl Iterator<Item = Bundled<'a>> {
         self.unread_count.store(0, Ordering::Relaxed);
         let entries = self.entries.get_or_init(|| {
+            let mut entries = LocationMap::default();
             (groups.iter())
                 .flat_map(|(sequence, group)| {
                     self.iter_entries(*sequence, group, group.uncommitted)
                 })
-                .collect()
+                .for_each(|entry| entries.insert_location(entry));
+            entries
         });
         let hash = self.hasher.hash_one(key);
-        (entries.range((hash, 0, 0)..=(hash, u64::MAX, usize::MAX)))
-            .map(|(_, sequence, index)| groups[sequence].get_bundled(*index))
+        (entries.iter_locations(hash)).map(|(sequence, index)| groups[&sequence].get_bundled(index))
     }
 }
 
@@ -157,20 +205,21 @@ impl Default for BundleIndex {
     fn default() -> Self {
         Self {
             groups: BTreeMap::new(),
-            by_id: LazyIndex::new(|transaction| vec![transaction.id()]),
-            by_input: LazyIndex::new(|transaction| transaction.inputs().to_vec()),
+            by_id: LazyIndex::new(|transaction, index| (index == 0).then(|| transaction.id())),
+            by_input: LazyIndex::new(|transaction, index| transaction.inputs().get(index).copied()),
         }
     }
 }
 
 impl BundleIndex {
     pub fn apply_change(&mut self, (sequence, new): GroupChange) {
-        let old = self.groups.remove(&sequence);
-        self.by_id
-            .replace_group(sequence, old.as_ref(), new.as_ref());
-        self.by_input
-            .replace_group(sequence, old.as_ref(), new.as_ref());
-        self.groups.extend(new.map(|group| (sequence, group)));
+        let old = self.groups.get(&sequence);
+        self.by_id.replace_group(sequence, old, new.as_ref());
+        self.by_input.replace_group(sequence, old, new.as_ref());
+        match new {
+            Some(group) => self.groups.insert(sequence, group),
+            None => self.groups.remove(&sequence),
+        };
     }
 
     pub fn groups(&self) -> &BTreeMap<u64, Group> {

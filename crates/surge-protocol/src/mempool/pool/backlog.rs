@@ -61,7 +61,7 @@ impl BundlePool {
         is_lane_late: bool,
     ) -> Backlog {
         let mut backlog = Backlog::default();
-        for entry in self.entries.values() {
+        for entry in self.entries.values().filter(|entry| entry.uncommitted != 0) {
             let (bundle, level) = (&entry.bundle, entry.summary.min_level);
             let valid = !(entry.obsolete | entry.unchecked | entry.blocked | entry.rejected);
             let open = entry.unselected & valid;

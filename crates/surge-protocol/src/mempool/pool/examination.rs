@@ -5,6 +5,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
+use itertools::{Either, Itertools};
 use surge_consensus::{BundleHash, Timestamp};
 use surge_ledger::{
     Lane, LedgerBatch, OutputReference, TransactionError, TransactionId, VerifiedTransaction, Work,
@@ -97,7 +98,20 @@ impl Examiner {
             return;
         }
         let blocked = self.blocked.clone();
-        let added_ids = (change.iter_added()).flat_map(|batch| batch.diff.transaction_ids());
+        let added_ids = change.iter_added().flat_map(|batch| {
+            let ids = batch.diff.transaction_ids();
+            match ids.len() <= blocked.0.len() {
+                true => Either::Left(ids.iter()),
+                false => Either::Right(
+                    (blocked
+                        .0
+                        .iter()
+                        .map(|(reference, _)| &reference.transaction_id))
+                    .dedup()
+                    .filter(|id| ids.contains(id)),
+                ),
+            }
+        });
         let unspent = change.iter_removed().flat_map(|batch| batch.diff.spent());
         let children = added_ids.flat_map(|id| blocked.iter_children(*id));
         let rivals = unspent.flat_map(|input| {
