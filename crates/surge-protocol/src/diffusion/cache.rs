@@ -4,12 +4,14 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    sync::Arc,
+    sync::{Arc, Weak},
     time::Duration,
 };
 
 use foldhash::{HashMap, HashSet};
-use surge_consensus::{Bundle, BundleHash, ChainConfig, Manifest, Timestamp, VerifiedBundle};
+use surge_consensus::{
+    Bundle, BundleHash, ChainConfig, Manifest, ManifestEntry, Timestamp, VerifiedBundle,
+};
 use surge_ledger::TransactionId;
 
 use super::{
@@ -47,6 +49,8 @@ pub(super) struct BundleCache {
     pub origins: Origins,
     /// Of two bundles with one short id, only the first is cached. The other is read from disk.
     entries: HashMap<ShortId, Entry>,
+    /// Committed bundles with unselected transactions, which a body may carry while the mempool holds them.
+    partly_committed: HashMap<ShortId, Weak<VerifiedBundle>>,
     /// Short ids by the second after their eviction time. An id may also appear under former times.
     evictions: BTreeMap<u64, Vec<ShortId>>,
     frame_expiries: VecDeque<(Timestamp, ShortId)>,
@@ -73,6 +77,7 @@ impl BundleCache {
             config,
             origins,
             entries: HashMap::default(),
+            partly_committed: HashMap::default(),
             evictions: BTreeMap::new(),
             frame_expiries: VecDeque::new(),
             arrivals: VecDeque::new(),
@@ -109,6 +114,13 @@ impl BundleCache {
     pub fn get_by_hash(&self, hash: BundleHash) -> Option<&Arc<VerifiedBundle>> {
         self.get_by_id(hash.into())
             .filter(|verified| verified.bundle.hash() == hash)
+    }
+
+    /// Returns a bundle that an outline refers to.
+    pub fn find_body_source(&self, id: ShortId) -> Option<Bundle> {
+        let cached = self.get_by_id(id).cloned();
+        let verified = cached.or_else(|| self.partly_committed.get(&id)?.upgrade())?;
+        Some(verified.bundle.clone())
     }
 
     /// Adds an unreferenced bundle that expires at `evict_at`.
@@ -212,6 +224,24 @@ impl BundleCache {
             self.body_transactions.insert(id);
             self.body_transaction_expiries
                 .push_back((now + self.known_id_retention, id));
+        }
+    }
+
+    /// Evicts the bundles of a committed EB.
+    pub fn remove_committed(&mut self, manifest: &Manifest) {
+        self.partly_committed
+            .retain(|_, bundle| bundle.strong_count() > 0);
+        for ManifestEntry {
+            bundle, selection, ..
+        } in manifest.entries()
+        {
+            let id = ShortId::from(*bundle);
+            if let Some(verified) = self.get_by_id(id)
+                && selection.iter_ones().count() < verified.transactions.len()
+            {
+                self.partly_committed.insert(id, Arc::downgrade(verified));
+            }
+            self.remove_bundle(id);
         }
     }
 

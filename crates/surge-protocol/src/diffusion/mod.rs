@@ -287,8 +287,8 @@ impl Diffusion {
                 self.downloader.cache.credit_bundles(&applied.eb.manifest);
                 for entry in applied.eb.manifest.entries() {
                     self.mark_known(effects.now, entry.bundle.into());
-                    self.downloader.cache.remove_bundle(entry.bundle.into());
                 }
+                self.downloader.cache.remove_committed(&applied.eb.manifest);
             }
         }
     }

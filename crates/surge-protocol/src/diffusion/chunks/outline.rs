@@ -110,11 +110,11 @@ impl BodyOutline {
     }
 
     /// Returns the data chunk `index`, unverified, or `None` if a part of it is missing.
-    pub(super) fn restore_chunk<'a>(
+    pub(super) fn restore_chunk(
         &self,
         body_bytes: u32,
         index: usize,
-        find_bundle: impl Fn(ShortId) -> Option<&'a Bundle>,
+        find_bundle: impl Fn(ShortId) -> Option<Bundle>,
     ) -> Option<Bytes> {
         let mut chunk = Vec::with_capacity(BODY_CHUNK_BYTES);
         for (reference, range) in self.iter_parts(body_bytes, index) {
@@ -122,8 +122,8 @@ impl BodyOutline {
                 chunk.extend_from_slice(self.prefix.get(range)?);
                 continue;
             };
-            let transactions = find_bundle(reference.bundle_id())?.transactions();
-            let transaction = transactions.get(reference.transaction_index())?;
+            let bundle = find_bundle(reference.bundle_id())?;
+            let transaction = bundle.transactions().get(reference.transaction_index())?;
             chunk.extend_from_slice(codec::encode::<ByteSlice>(transaction[..].into()).get(range)?);
         }
         Some(chunk.into())

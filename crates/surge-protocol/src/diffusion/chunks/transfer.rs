@@ -125,7 +125,7 @@ impl Transfer {
         let Some(outline) = &self.outline else {
             return Vec::new();
         };
-        let find_bundle = |id| Some(&cache.get_by_id(id)?.bundle);
+        let find_bundle = |id| cache.find_body_source(id);
         let (data_count, mut indexes) = (self.chunks.len() - self.parity_count, Vec::new());
         for (index, chunk) in (0..=u16::MAX).zip(&mut self.chunks[..data_count]) {
             if chunk.bytes.is_none()

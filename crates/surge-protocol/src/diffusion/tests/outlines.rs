@@ -3,7 +3,8 @@ use std::{ops::Range, sync::Arc};
 use minicbor::bytes::ByteVec;
 use surge_consensus::testing::{BlockContent, ForgedBlock, create_proposal, select_bundles};
 use surge_consensus::{
-    Announcement, BODY_CHUNK_BYTES, BlockBody, BlockHash, EbInput, VerifiedBundle,
+    Announcement, BODY_CHUNK_BYTES, BlockBody, BlockHash, EbData, EbInput, ManifestEntry,
+    VerifiedBundle,
 };
 use surge_crypto::{Hash32, codec, ed25519};
 use surge_ledger::ProtocolVersion;
@@ -296,4 +297,21 @@ fn unseen_or_flooded_body_has_no_outline() {
     for body in [&block.body, &small_body] {
         assert!(BodyOutline::sign(&node_key, block.header.hash(), body, &bundles).is_none());
     }
+}
+
+#[test]
+fn transactions_that_a_committed_eb_left_out_are_still_restored() {
+    let mut network = create_line(2);
+    network.nodes[0].filter_message = withhold_data;
+    let bundled = BundledBlock::new(&mut network, 0);
+    bundled.insert_bundles(&mut network, 1..2, 0..22);
+    let entries =
+        (bundled.bundles.iter()).map(|verified| ManifestEntry::new(&verified.bundle, [0]));
+    let data = EbData::new(entries.collect(), bundled.bundles.clone());
+    let cache = &mut network.nodes[1].diffusion.downloader.cache;
+    cache.remove_committed(&data.manifest);
+    assert_eq!(cache.count_bundles(), 0);
+    bundled.publish_body(&mut network, bundled.create_outline());
+    network.run_for_ms(50);
+    assert_delivered(&network, &bundled.block);
 }
