@@ -8,6 +8,7 @@ use surge_ledger::{Coin, ProtocolVersion, TransactionError, VerifiedTransaction,
 use super::{
     Mempool,
     fees::{self, FeeLevel},
+    flow::MAX_WAIT,
     get_memory_limit,
     local::{Rank, Stage},
     pending::TrackedTransactions,
@@ -252,16 +253,19 @@ impl Mempool {
         wait: Duration,
     ) -> Result<(), SubmitError> {
         let (config, parameters) = (&self.config, self.get_parameters());
-        let get_min_ttl =
-            |delay| config.get_min_eb_ttl(parameters, config.get_slot(now + wait + delay));
+        // Higher fees may overtake it.
+        let get_min_ttl = |delay| {
+            config.get_min_eb_ttl(
+                parameters,
+                config.get_slot(now + (2 * wait).min(wait + MAX_WAIT / 2) + delay),
+            )
+        };
         let ttl = transaction.ttl().unwrap_or(u64::MAX);
         let certification_delay = self.flow.limits().certification_delay;
         if ttl >= get_min_ttl(certification_delay)
             || parameters.protocol_version == ProtocolVersion::V1
             || !transaction.is_endorsable(parameters.protocol_version)
- // Spam raises the arrival rate, but does not switch the lane on.
-|| self.views.branch.endorser_blocks.is_empty() && !self.pool.is_lane_stalled()
-            || self.traffic.fits_bodies(self.flow.limits(), fees::is_urgent(&parameters.ledger, transaction, self.count_script_bytes(transaction)))
+            || self.fits_ranking_blocks(transaction)
         {
             return Ok(());
         }
@@ -272,6 +276,21 @@ impl Mempool {
             min_ttl,
             min_lifetime: config.get_slot_start(min_ttl).duration_since(now),
         })
+    }
+
+    fn fits_ranking_blocks(&self, transaction: &VerifiedTransaction) -> bool {
+        let has_backlog = self.flow.has_backlog();
+        // Spam raises the arrival rate, but does not switch the lane on.
+        let is_lane_off = self.views.branch.endorser_blocks.is_empty()
+            && !self.pool.is_lane_stalled()
+            && !self.flow.is_saturated();
+        let is_urgent = fees::is_urgent(
+            &self.get_parameters().ledger,
+            transaction,
+            self.count_script_bytes(transaction),
+        );
+        let awaits_parent = has_backlog && self.local.iter_parents(transaction).next().is_some();
+        is_lane_off || !awaits_parent && self.traffic.fits_bodies(self.flow.limits(), is_urgent)
     }
 
     /// Counts the active transactions that conflict with `transaction`, and their descendants.

@@ -340,7 +340,8 @@ impl AdmissionController {
         self.is_lane_paused() || !self.outage_credit.is_zero()
     }
 
-    fn is_saturated(&self) -> bool {
+    /// Returns whether the node's share limits its release.
+    pub fn is_saturated(&self) -> bool {
         self.get_gain(Rank::default()) < GAIN_TOLERANCE
     }
 
