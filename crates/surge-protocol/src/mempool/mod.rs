@@ -18,6 +18,7 @@ mod admission;
 mod answers;
 mod batches;
 mod bundler;
+mod candidates;
 mod capacity;
 mod claims;
 mod congestion;
