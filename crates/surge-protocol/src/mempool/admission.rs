@@ -213,10 +213,7 @@ impl Mempool {
         // A cheap parent delays a child, but does not get it refused.
         let level = rank.speculative_root.map_or(level, |_| rank.level);
         let wait = self.flow.check_admission(Rank { level, ..rank }, sizes);
-        let is_admitted = (self.flow.admission_level.as_mut())
-            .is_none_or(|rule| rule.try_admit(level, transaction.size() as u64, id.0.0[0]));
         let verdict = wait
-            .filter(|_| is_admitted)
             .ok_or(OVERLOADED)
             .and_then(|wait| self.check_ttl(now, &transaction, wait));
         // One that a bundle already carries is pending anyway, and needs no release.

@@ -58,8 +58,6 @@ struct Allowance {
 pub(super) struct AdmissionController {
     limits: MempoolLimits,
     now: Timestamp,
-    window: Option<super::candidates::Window>,
-    pub admission_level: Option<super::candidates::AdmissionLevel>,
     pub waits: WaitReports,
     /// Limits release to a third of its highest rate.
     pub is_lending_uplink: bool,
@@ -106,8 +104,6 @@ impl AdmissionController {
         Self {
             limits,
             now,
-            window: super::candidates::Window::new(),
-            admission_level: super::candidates::AdmissionLevel::new(),
             waits: WaitReports::default(),
             is_lending_uplink: false,
             drain_meter: DrainMeter::default(),
@@ -222,13 +218,6 @@ impl AdmissionController {
                 as u64,
         );
 
-        if let Some(level) = &mut self.admission_level {
-            level.update_level(
-                now,
-                measurements.queue_ages[1].saturating_sub(self.outage_credit) + self.lane_wait
-                    > limits.certification_delay,
-            );
-        }
         let burst_s = (2 * super::SERVICE_INTERVAL).max(interval).as_secs_f64();
         let rates = [QueueOrder::Fee, QueueOrder::Age]
             .map(|order| self.get_release_rate(order, measurements.highest_rank));
@@ -255,22 +244,6 @@ impl AdmissionController {
             (self.drain_horizon, self.drain_time, self.unsaturated_time) = (now, now, now);
         } else if drain.certified_bytes > 0 {
             self.drain_time = now;
-        }
-        let is_late = !self.get_certification_lag().is_zero() && self.outage_credit.is_zero();
-        if let Some(window) = &mut self.window {
-            let share = self.selected_share.get_ratio();
-            let pool_count = measurements.views.get_context().committee.seats().len() as f64;
-            window.in_flight_bytes = measurements.sizes.count_in_flight_bytes() as f64
-                + share * self.uncertified_bytes as f64;
-            let equal_bytes =
-                self.limits.release_bytes_per_s as f64 * normal_delay.as_secs_f64() / pool_count;
-            window.update_window(
-                now,
-                share * drain.certified_bytes as f64,
-                is_late,
-                equal_bytes,
-                normal_delay,
-            );
         }
         let is_saturated = now.duration_since(self.unsaturated_time) > normal_delay / 2;
         let is_late = !self.get_certification_lag().is_zero();
@@ -443,11 +416,6 @@ impl AdmissionController {
 
     /// Releases `size` bytes if the half of the release rate that belongs to `order` permits it.
     pub fn try_release(&mut self, order: QueueOrder, size: u64, rank: Rank) -> bool {
-        if let Some(window) = &mut self.window {
-            let is_due = window.in_flight_bytes < window.window_bytes;
-            window.in_flight_bytes += (size * u64::from(is_due)) as f64;
-            return is_due;
-        }
         let bytes_per_s = self.get_release_rate(order, rank);
         let allowance = &mut self.allowances[order as usize];
         // A transaction must not inherit the rate of a higher fee before it.
@@ -493,19 +461,6 @@ impl AdmissionController {
 
     /// The rule of admission. Returns the predicted wait of a new transaction of `rank`, or `None` if it is refused.
     pub fn check_admission(&self, rank: Rank, sizes: &Sizes) -> Option<Duration> {
-        if self.admission_level.is_some() {
-            return Some(Duration::ZERO);
-        }
-        if let Some(window) = &self.window {
-            let bytes = (sizes.unselected_bytes.sum_amounts()
-                + sizes.unselected_bytes.sum_from(rank.level)) as f64
-                / 2.0;
-            let wait = self.compute_excess(
-                bytes / window.window_bytes.max(1.0)
-                    * self.limits.certification_delay.as_secs_f64(),
-            );
-            return (wait < MAX_WAIT / 2).then_some(wait);
-        }
         let resource_wait = self.predict_resource_wait(rank, sizes);
         let own_wait = match self.bypasses_lane(rank, sizes.unselected_bytes.sum_from(rank.level)) {
             true => Duration::ZERO,

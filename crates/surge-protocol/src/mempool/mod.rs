@@ -18,7 +18,6 @@ mod admission;
 mod answers;
 mod batches;
 mod bundler;
-mod candidates;
 mod capacity;
 mod claims;
 mod congestion;
