@@ -213,7 +213,10 @@ impl ClaimTree {
                     _ => {}
                 }
             }
-            let keys = std::mem::take(&mut self.unsent_keys);
+            // The newest claims go first, because their bundles wait for the answer.
+            let keys = self
+                .unsent_keys
+                .split_off(self.unsent_keys.len().saturating_sub(MAX_KEYS_PER_MESSAGE));
             if let Some((parent, _)) = self.parent.filter(|_| !keys.is_empty()) {
                 effects.send(parent, Priority::Vote, MempoolMessage::Claim(keys));
             }
@@ -228,7 +231,11 @@ impl ClaimTree {
     fn register_claim(&mut self, key: ClaimKey, claimant: Claimant) -> bool {
         let known = self.generations.iter().find_map(|claims| claims.get(&key));
         let (first, is_current) = known.copied().unwrap_or((claimant, false));
-        if !is_current && self.unsent_keys.len() < MAX_KEYS_PER_MESSAGE {
+        // A change of the root repeats seconds of claims at once.
+        if !is_current
+            && self.unsent_keys.len()
+                < MAX_KEYS_PER_MESSAGE * MAX_CLAIM_WAIT.div_duration_f64(SERVICE_INTERVAL) as usize
+        {
             self.generations[0].insert(key, (first, true));
             self.unsent_keys.push(key);
         }

@@ -255,8 +255,8 @@ impl AdmissionController {
             LaneState::Exhausted
         } else if self.is_lane_paused()
             && self.outage_credit < MAX_OUTAGE
-            // A node that is overloaded anyway must not admit more after each failed EB.
-            && self.compute_drain_wait(measurements.sizes, Rank::default()) < MAX_WAIT / 2
+            // A network that is overloaded anyway must not admit more after each failed EB.
+            && self.waits.get_median_drain_wait().min(self.compute_drain_wait(measurements.sizes, Rank::default())) < MAX_WAIT / 2
         {
             LaneState::Outage
         } else {

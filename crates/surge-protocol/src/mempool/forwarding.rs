@@ -236,6 +236,7 @@ impl Mempool {
                 self.forwarder
                     .append_transaction(effects, required_peer, transaction.bytes())
         {
+            self.local.mark_forwarded(&transaction.id());
             self.local.set_stage(
                 &transaction.id(),
                 Stage::Forwarded(peer),
@@ -293,6 +294,7 @@ impl Mempool {
             if !can_admit || self.admit_transaction(effects, transaction).is_err() {
                 refused_ids.push(id);
             }
+            self.local.mark_forwarded(&id);
         }
         if !refused_ids.is_empty() {
             effects.send(

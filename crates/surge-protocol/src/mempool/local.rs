@@ -98,6 +98,8 @@ pub(super) struct Entry {
     deadline: Timestamp,
     /// When its claim was first denied.
     pub denial_time: Option<Timestamp>,
+    /// Whether this node has sent it to a peer, or received it from one.
+    pub was_forwarded: bool,
 }
 
 impl Entry {
@@ -363,6 +365,7 @@ impl LocalTransactions {
             sequence,
             deadline,
             denial_time: None,
+            was_forwarded: false,
         };
         self.index.insert_entry(&entry);
         self.changes.extend([entry.to_change()]);
@@ -404,6 +407,12 @@ impl LocalTransactions {
     pub fn set_bundle_time(&mut self, id: &TransactionId, time: Timestamp) {
         if let Some(entry) = self.entries.get_mut(id) {
             entry.bundle_time = Some(time);
+        }
+    }
+
+    pub fn mark_forwarded(&mut self, id: &TransactionId) {
+        if let Some(entry) = self.entries.get_mut(id) {
+            entry.was_forwarded = true;
         }
     }
 

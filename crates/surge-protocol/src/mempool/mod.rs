@@ -325,7 +325,10 @@ impl Mempool {
                 (self.local.peek_queue(order)).map_or(Duration::ZERO, |entry| {
                     effects
                         .now
-                        .duration_since(self.config.get_slot_start(entry.admitted_slot))
+                        .duration_since(self.config.get_slot_start(entry.admitted_slot).max(
+                            entry.bundle_time.unwrap_or_default()
+                                + 2 * self.flow.limits().diffusion_timeout,
+                        ))
                 })
             }),
             highest_rank: (self.local.peek_queue(QueueOrder::Fee))

@@ -26,9 +26,10 @@ impl Mempool {
                 let size = transaction.size() as u64;
                 let has_priority =
                     order == QueueOrder::Fee && rank.level > self.flow.median_level();
-                // If producers skipped its bundle, peers may be ignoring this node as an origin.
+                // If producers skipped its bundle, peers may be ignoring this node as an origin. Only
+                // one further pool takes it on, or else its holders would double with each skip.
                 let is_bundled_here = match can_forward {
-                    true => can_bundle && entry.bundle_time.is_none(),
+                    true => can_bundle && (entry.bundle_time.is_none() || entry.was_forwarded),
                     false => can_bundle || has_stake && has_priority,
                 };
                 if !is_bundled_here && !can_forward || !self.flow.try_release(order, size, rank) {

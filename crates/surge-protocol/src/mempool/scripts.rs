@@ -378,6 +378,7 @@ impl Mempool {
                         Err((transaction.id(), error)),
                     );
                 }
+                self.local.mark_forwarded(&transaction.id());
             }
             (Submitter::Peer(peer), Err((id, _))) => {
                 effects.send(peer, Priority::Committed, MempoolMessage::Refuse(vec![id]))
