@@ -151,10 +151,11 @@ impl Mempool {
         })
     }
 
-    /// Ranks `transaction` no higher than its queued parents, so that it is released after them.
+    /// A transaction takes its queued ancestors along, so it ranks at most twice as high as the cheapest.
     fn rank_at_level(&self, transaction: &VerifiedTransaction, level: FeeLevel) -> Rank {
         let own_rank = Rank {
             level,
+            chain_level: level,
             is_ranking_only: !transaction.is_endorsable(self.get_parameters().protocol_version),
             has_scripts: transaction.has_plutus_scripts(),
             is_urgent: fees::is_urgent(
@@ -169,7 +170,8 @@ impl Mempool {
             .iter_parents(transaction)
             .filter(|parent| parent.stage == Stage::Queued);
         queued_parents.fold(own_rank, |rank, parent| Rank {
-            level: rank.level.min(parent.rank.level),
+            level: rank.level.min(parent.rank.chain_level.double_surplus()),
+            chain_level: rank.chain_level.min(parent.rank.chain_level),
             is_urgent: rank.is_urgent && parent.rank.is_urgent,
             ..rank
         })
@@ -200,7 +202,7 @@ impl Mempool {
         self.check_reservations(effects, &transaction, rank)?;
         rank.speculative_root = self.find_speculative_root(now, &transaction, &ancestors);
         if rank.speculative_root.is_some() {
-            (rank.level, rank.is_urgent) = (FeeLevel::default(), false);
+            (rank.level, rank.chain_level, rank.is_urgent) = Default::default();
         }
         let sizes = self.local.sizes();
         let has_reserve = rank.is_urgent && rank.level > self.flow.median_level();

@@ -38,6 +38,10 @@ impl FeeLevel {
         Self(units - units % get_level_width(units))
     }
 
+    pub fn double_surplus(self) -> Self {
+        Self(self.0.saturating_mul(2))
+    }
+
     /// Returns the lowest surplus per byte of this level.
     pub fn get_surplus(self) -> Coin {
         self.0 * SURPLUS_UNIT

@@ -76,6 +76,8 @@ pub(super) enum QueueOrder {
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Rank {
     pub level: FeeLevel,
+    /// The lowest level of the transaction and its queued ancestors.
+    pub chain_level: FeeLevel,
     pub is_urgent: bool,
     /// Whether no EB can carry it.
     pub is_ranking_only: bool,
