@@ -259,7 +259,7 @@ impl Mempool {
         let get_min_ttl = |delay| {
             config.get_min_eb_ttl(
                 parameters,
-                config.get_slot(now + (2 * wait).min(wait + MAX_WAIT / 2) + delay),
+                config.get_slot(now + (3 * wait).min(2 * MAX_WAIT) + delay),
             )
         };
         let ttl = transaction.ttl().unwrap_or(u64::MAX);

@@ -124,9 +124,9 @@ impl WaitReports {
         waits.sum::<Duration>() / self.iter_reports().count() as u32
     }
 
-    /// Returns whether `level` is above the lowest one that the median node has room for.
+    /// Returns whether `level` is an eighth above the lowest one that the median node has room for.
     pub fn exceeds_median_floor(&self, level: FeeLevel) -> bool {
-        level.get_surplus() > self.median_floor_surplus
+        level.get_surplus() > self.median_floor_surplus.saturating_mul(9) / 8
     }
 
     pub fn get_median_drain_wait(&self) -> Duration {

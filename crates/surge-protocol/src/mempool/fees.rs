@@ -87,7 +87,11 @@ impl FeeHistogram {
 
     /// Returns the amount above `level`, and seven eighths of that at `level`.
     pub fn sum_ahead(&self, level: FeeLevel) -> u64 {
-        self.sum_from(level) - self.0.get(&level).map_or(0, |amount| amount / 8)
+        (7 * self.sum_from(level) + self.sum_above(level)) / 8
+    }
+
+    pub fn sum_above(&self, level: FeeLevel) -> u64 {
+        self.sum_from(level) - self.0.get(&level).unwrap_or(&0)
     }
 
     pub fn find_median(&self) -> FeeLevel {

@@ -377,11 +377,18 @@ impl AdmissionController {
                 < self.limits.body_bytes_per_s * MAX_WAIT.as_secs()
     }
 
+    /// Returns whether bundles at `level` overtake others. While fees rise, all new ones exceed the
+    /// median, so the level must also be in the highest third of the node's admissions.
+    pub fn has_priority(&self, level: FeeLevel) -> bool {
+        level > self.median_level
+            && 3 * self.admitted_fees.sum_above(level) <= self.admitted_fees.sum_amounts()
+    }
+
     /// Returns how long a bundle of `rank` waits behind those that have reached this node.
     fn get_lane_wait(&self, rank: Rank) -> Duration {
         if self.bypasses_lane(rank, 0) {
             Duration::ZERO
-        } else if rank.level > self.median_level {
+        } else if self.has_priority(rank.level) {
             // A cheaper backlog of other nodes delays nothing. The node's own must not starve, so it limits the gain to 1.
             let own_wait = self
                 .compute_lane_wait((self.in_flight_bytes as f64 / self.share) as u64)
@@ -505,7 +512,11 @@ impl AdmissionController {
 
     /// Returns the wait of a new transaction of `rank` behind the node's others.
     pub fn predict_own_wait(&self, rank: Rank, sizes: &Sizes) -> Duration {
-        let wait = self.compute_drain_wait(sizes, rank).min(MAX_OUTAGE);
+        // No EB updates the share during an outage, so its error grows with the outage's backlog.
+        let wait = (self
+            .compute_drain_wait(sizes, rank)
+            .saturating_sub(self.outage_credit))
+        .min(MAX_OUTAGE);
         // If the queues of other nodes are shorter, this node's share will grow once they are empty.
         let min_wait = wait.mul_f64((self.get_drain_rate(rank) / self.get_capacity()).min(1.0));
         ((wait + self.waits.get_median_drain_wait()) / 2)
@@ -586,7 +597,7 @@ impl AdmissionController {
 /// ratio of this node's wait to that of its peers.
 fn compute_release_weights(ages: [Duration; 2], relative_wait: f64) -> [f64; 2] {
     let [fee_age, oldest_age] = ages.map(|age| age.div_duration_f64(MAX_WAIT));
-    let age_fraction = (oldest_age / 2.0).clamp(0.5, 2.0 / 3.0);
+    let age_fraction = (oldest_age / 3.0).clamp(0.5, 2.0 / 3.0);
     // Nodes measure different waits. One that is losing the share at which it admitted its queue presses harder.
     let lateness = (fee_age + oldest_age) / 1.6;
     let total = ((lateness * lateness * lateness).max(1.0) * relative_wait)

@@ -24,8 +24,7 @@ impl Mempool {
             while let Some(entry) = self.local.peek_queue(order) {
                 let (transaction, rank) = (entry.transaction.clone(), entry.rank);
                 let size = transaction.size() as u64;
-                let has_priority =
-                    order == QueueOrder::Fee && rank.level > self.flow.median_level();
+                let has_priority = order == QueueOrder::Fee && self.flow.has_priority(rank.level);
                 // If producers skipped its bundle, peers may be ignoring this node as an origin. Only
                 // one further pool takes it on, or else its holders would double with each skip.
                 let is_bundled_here = match can_forward {
