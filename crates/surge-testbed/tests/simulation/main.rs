@@ -6,6 +6,7 @@ mod checkpoints;
 mod determinism;
 mod exchange;
 mod faults;
+mod fee_war;
 mod regressions;
 mod run;
 mod scale_failures;
