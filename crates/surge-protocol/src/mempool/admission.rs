@@ -8,8 +8,8 @@ use surge_ledger::{Coin, ProtocolVersion, TransactionError, VerifiedTransaction,
 use super::{
     Mempool,
     fees::{self, FeeLevel},
-    flow::MAX_WAIT,
     get_memory_limit,
+    lane::MAX_WAIT,
     local::{Rank, Stage},
     pending::TrackedTransactions,
     scripts::Submitter,
@@ -219,7 +219,7 @@ impl Mempool {
             .ok_or(OVERLOADED)
             .and_then(|wait| self.check_ttl(now, &transaction, wait));
         // One that a bundle already carries is pending anyway, and needs no release.
-        let is_bundled = (verdict.is_err() || self.flow.has_backlog())
+        let is_bundled = (verdict.is_err() || self.flow.lane.has_backlog())
             && (self.pool.index().iter_copies(id))
                 .any(|copy| copy.transaction.bytes() == transaction.bytes());
         if !is_bundled {
@@ -281,11 +281,11 @@ impl Mempool {
     }
 
     fn fits_ranking_blocks(&self, transaction: &VerifiedTransaction) -> bool {
-        let has_backlog = self.flow.has_backlog();
+        let has_backlog = self.flow.lane.has_backlog();
         // Spam raises the arrival rate, but does not switch the lane on.
         let is_lane_off = self.views.branch.endorser_blocks.is_empty()
             && !self.pool.is_lane_stalled()
-            && !self.flow.is_saturated();
+            && !self.flow.lane.is_saturated();
         let is_urgent = fees::is_urgent(
             &self.get_parameters().ledger,
             transaction,

@@ -241,7 +241,7 @@ impl Mempool {
                 &transaction.id(),
                 Stage::Forwarded(peer),
                 // It waits in that pool's queue, and then for the links.
-                effects.now + 2 * self.flow.get_retry_timeout(),
+                effects.now + 2 * self.flow.lane.get_retry_timeout(),
             );
         } else {
             self.local.set_stage(

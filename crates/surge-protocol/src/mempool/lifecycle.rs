@@ -275,7 +275,7 @@ impl Mempool {
             // Congestion may have grown since the denial.
             let awaits_copy = entry
                 .denial_time
-                .is_some_and(|time| now < time + self.flow.get_retry_timeout());
+                .is_some_and(|time| now < time + self.flow.lane.get_retry_timeout());
             self.local.set_stage(&id, stage, now + RECHECK_INTERVAL);
             match stage {
                 Stage::Held if awaits_copy => continue,
@@ -318,7 +318,7 @@ impl Mempool {
             self.flow.limits().diffusion_timeout,
         );
         // Producers that are behind receive bundles in different orders, and copies would only add load.
-        let is_skipped = selectable_time + timeout + self.flow.get_retry_timeout() < horizon
+        let is_skipped = selectable_time + timeout + self.flow.lane.get_retry_timeout() < horizon
             && now < horizon + timeout;
         !is_skipped
             && now <= bundle_time + Duration::from_millis(lane.bundle_lifetime_ms)

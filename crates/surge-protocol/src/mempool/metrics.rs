@@ -4,7 +4,7 @@ use foldhash::HashSet;
 
 use super::{
     Mempool,
-    flow::MAX_WAIT,
+    lane::MAX_WAIT,
     local::{QueueOrder, Rank, Stage},
 };
 use crate::{Metric, metric::list_metrics};
@@ -47,15 +47,15 @@ impl Mempool {
             /// Most bytes that the node releases per second
             mempool_window_bytes: (flow.get_release_rate(QueueOrder::Fee, rank) + flow.get_release_rate(QueueOrder::Age, rank)) as u64,
             /// Bundle bytes that the network certifies per second under a backlog
-            mempool_capacity_bytes: flow.get_capacity() as u64,
+            mempool_capacity_bytes: flow.lane.get_capacity() as u64,
             /// Predicted wait for an EB at the minimum fee
             mempool_predicted_wait_milliseconds: wait.as_millis() as u64,
             /// Released transactions that no block has selected
             mempool_in_flight_bytes: local.count_in_flight_bytes(),
             /// Selectable bundles that no live EB references
-            mempool_loose_bytes: flow.backlog().unselected_bytes,
+            mempool_loose_bytes: flow.lane.backlog().unselected_bytes,
             /// 1 while bundles wait for links, workers or a budget
-            mempool_congested: flow.has_backlog().into(),
+            mempool_congested: flow.lane.has_backlog().into(),
             /// 1 while the backlog is so long that the minimum fee is refused
             mempool_saturated: flow.check_admission(rank, local).is_none().into(),
             /// Transactions admitted

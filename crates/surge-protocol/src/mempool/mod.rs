@@ -27,10 +27,12 @@ mod fee_floor;
 mod fees;
 mod flow;
 mod forwarding;
+mod lane;
 mod lifecycle;
 mod local;
 mod message;
 mod metrics;
+mod pacer;
 mod pending;
 mod pool;
 mod recovery;
@@ -204,19 +206,20 @@ impl Mempool {
         self.claims.add_peer(effects, peer, info.round_trip_time);
         self.forwarder.add_peer(peer, info.identity);
         self.flow
+            .lane
             .waits
             .add_peer(effects, peer, info.protocol_version);
     }
 
     /// Sets which peers are pools or their relays. Only their reports of congestion count.
     pub fn update_peer_stakes(&mut self, has_stake: impl Fn(PeerId) -> bool) {
-        self.flow.waits.update_peer_stakes(has_stake);
+        self.flow.lane.waits.update_peer_stakes(has_stake);
     }
 
     pub fn remove_peer(&mut self, effects: &mut Effects, peer: PeerId) {
         self.claims.remove_peer(effects, peer);
         self.forwarder.remove_peer(peer);
-        self.flow.waits.remove_peer(peer);
+        self.flow.lane.waits.remove_peer(peer);
         let ids = self
             .local
             .collect_ids(|entry| entry.stage == Stage::Forwarded(peer));
@@ -231,7 +234,7 @@ impl Mempool {
                 self.claims.handle_route(effects, peer, root, delay_ms)
             }
             MempoolMessage::Claim(keys) => self.claims.handle_claims(effects, peer, keys),
-            MempoolMessage::Waits(report) => self.flow.waits.handle_report(peer, report),
+            MempoolMessage::Waits(report) => self.flow.lane.waits.handle_report(peer, report),
             MempoolMessage::Deny(keys) => {
                 for id in self.claims.handle_denials(effects, peer, keys) {
                     self.hold_duplicate(effects, &id);
@@ -293,7 +296,7 @@ impl Mempool {
         }
         self.handle_script_deadlines(effects);
         self.claims
-            .flush_claims(effects, &self.local, self.flow.get_retry_timeout());
+            .flush_claims(effects, &self.local, self.flow.lane.get_retry_timeout());
         self.publish_pending(effects, Vec::new());
     }
 
@@ -306,13 +309,13 @@ impl Mempool {
             let selection_cost = effects
                 .limits
                 .mempool
-                .estimate_selection_cost(self.flow.backlog().unselected_bytes);
+                .estimate_selection_cost(self.flow.lane.backlog().unselected_bytes);
             load.job_wait += selection_cost.mul_f64(effects.jobs.get_slowdown() - 1.0);
             self.flow.report_load(effects, load, sizes);
-            self.flow.set_backlog(self.pool.measure_backlog(
+            self.flow.lane.set_backlog(self.pool.measure_backlog(
                 effects.now,
                 self.flow.median_level(),
-                !self.flow.get_certification_lag().is_zero(),
+                !self.flow.lane.get_certification_lag().is_zero(),
             ));
             self.flow.log_estimates(sizes);
         }
@@ -388,11 +391,14 @@ impl Mempool {
         for batch in iter_block_batches(&change.new.blocks).filter(|batch| batch.manifest.is_some())
         {
             self.flow
+                .lane
                 .drain_meter
                 .record_certificate(effects.now, batch.id);
-            self.flow
-                .drain_meter
-                .drain_batch(effects.now, batch, self.pool.selection_horizon());
+            self.flow.lane.drain_meter.drain_batch(
+                effects.now,
+                batch,
+                self.pool.selection_horizon(),
+            );
         }
         self.follow_change(effects, &change);
         for batch in iter_block_batches(&change.confirmed) {
@@ -454,6 +460,7 @@ impl Mempool {
     /// Records that an EB reached its quorum, so that ranking blocks need not carry the load.
     pub fn record_certificate(&mut self, now: Timestamp, id: AnnouncementId) {
         self.flow
+            .lane
             .drain_meter
             .record_certificate(now, BatchId::EndorserBlock(id));
         self.pool.record_certificate();

@@ -16,7 +16,7 @@ impl Mempool {
     pub(super) fn release_transactions(&mut self, effects: &mut Effects) {
         let (can_bundle, has_stake) = (self.bundler.can_bundle(), self.bundler.has_stake);
         // After an outage, other pools are near their limits too, and selection will free this node's.
-        let can_forward = (!has_stake || !self.flow.is_recovering())
+        let can_forward = (!has_stake || !self.flow.lane.is_recovering())
             && self
                 .forwarder
                 .select_targets(effects.now, &self.views, has_stake);
@@ -55,7 +55,7 @@ impl Mempool {
         if self.local.get_stage(id) == Some(Stage::Staged) && self.local.record_denial(now, id) {
             self.counters.denied += 1;
             self.local
-                .set_stage(id, Stage::Held, now + self.flow.get_retry_timeout());
+                .set_stage(id, Stage::Held, now + self.flow.lane.get_retry_timeout());
         }
     }
 
@@ -76,14 +76,16 @@ impl Mempool {
         let is_immediate = has_priority && is_urgent && self.traffic.fits_bodies(limits, true);
         let (mut ready_time, mut seal_interval) = (effects.now, Duration::ZERO);
         if self.traffic.is_link_busy(limits) && !is_immediate {
-            ready_time += self.claims.get_claim_wait(effects, self.flow.has_backlog());
+            ready_time += self
+                .claims
+                .get_claim_wait(effects, self.flow.lane.has_backlog());
             let pool_count = self.views.get_context().committee.seats().len();
             seal_interval = self.traffic.get_seal_interval(limits, pool_count);
         }
         // A bundle of its own costs every node its overhead, and gains nothing without a backlog.
-        let class = if is_immediate || has_priority && self.flow.has_backlog() {
+        let class = if is_immediate || has_priority && self.flow.lane.has_backlog() {
             BundleClass::Urgent
-        } else if transaction.has_plutus_scripts() && self.flow.has_script_backlog() {
+        } else if transaction.has_plutus_scripts() && self.flow.lane.has_script_backlog() {
             BundleClass::DeferredScripts
         } else {
             BundleClass::Ordinary

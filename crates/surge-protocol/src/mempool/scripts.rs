@@ -19,7 +19,7 @@ use surge_ledger::{
 
 use super::{
     JobOutput, Mempool, MempoolJobResult, MempoolMessage, admission::OVERLOADED,
-    fees::WORK_PER_BYTE, flow::MAX_WAIT, work_queue::WorkQueue,
+    fees::WORK_PER_BYTE, lane::MAX_WAIT, work_queue::WorkQueue,
 };
 use crate::{ClientKey, Effects, Job, JobPriority, PeerId, Priority, SubmissionId, SubmitError};
 

@@ -11,7 +11,7 @@ use surge_ledger::{TransactionId, VerifiedTransaction};
 
 use super::{
     Mempool,
-    flow::MAX_WAIT,
+    lane::MAX_WAIT,
     local::{Rank, Stage},
     validation::Ancestors,
 };
