@@ -112,6 +112,7 @@ impl Effects {
     }
 
     /// Returns whether the [`Record::Signed`] of `ticket` has become durable, in the log or the store.
+    /// `ticket` must be of [`Self::write`]: an urgent write can lie in `logged_tickets` without being logged.
     pub fn is_signature_durable(&self, ticket: WriteTicket) -> bool {
         ticket <= self.written_ticket || self.logged_tickets.contains(&ticket)
     }

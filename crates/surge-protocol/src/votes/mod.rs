@@ -250,9 +250,12 @@ impl VotePool {
 
     /// Sends the own votes that have become durable.
     pub fn handle_written(&mut self, effects: &mut Effects) {
-        let durable_votes = self
-            .unwritten_votes
-            .extract_if(.., |(ticket, ..)| effects.is_signature_durable(*ticket));
+        let durable_votes =
+            self.unwritten_votes
+                .extract_if(.., |(ticket, subject, _)| match subject {
+                    VoteSubject::Checkpoint(_) => *ticket <= effects.written_ticket,
+                    VoteSubject::EndorserBlock(_) => effects.is_signature_durable(*ticket),
+                });
         for (_, subject, vote) in Vec::from_iter(durable_votes) {
             if let Some(collector) = self.collectors.get_mut(&subject) {
                 collector.add_own_vote(effects, &self.peers, vote);

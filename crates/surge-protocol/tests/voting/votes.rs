@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use surge_consensus::testing::TestNetwork;
-use surge_consensus::{AnnouncementId, Bitmap, Certificate, ChainRule, Vote, VoteSubject};
+use surge_consensus::{
+    AnnouncementId, Bitmap, Certificate, ChainRule, Checkpoint, CheckpointLink, Vote, VoteSubject,
+};
 use surge_crypto::Hash32;
 use surge_protocol::votes::{Route, VoteMessage};
-use surge_protocol::{PeerId, TICK_INTERVAL};
+use surge_protocol::{Message, Output, PeerId, TICK_INTERVAL, WriteTicket};
 
 use crate::network::{Network, TestNode, WRITE_LATENCY};
 
@@ -199,6 +201,44 @@ fn vote_is_signed_once_and_sent_only_when_durable() {
     assert!(network.nodes[0].sent_bytes > sent_bytes);
     network.run_for(VOTING_PERIOD);
     assert!(!cast_vote(&mut network.nodes[1]));
+}
+
+#[test]
+fn checkpoint_vote_between_two_logged_votes_waits_for_the_store() {
+    let mut network = create_network(2);
+    network.connect_nodes(0, 1);
+    let [source, target] = [0, 1].map(|round| Checkpoint::from_block(&network.chain[0], round));
+    let subjects = [
+        SUBJECT,
+        VoteSubject::Checkpoint(CheckpointLink {
+            source,
+            target,
+            nominee: None,
+        }),
+        VoteSubject::EndorserBlock(AnnouncementId(Hash32([2; 32]))),
+    ];
+    let (node, end_time) = (&mut network.nodes[0], network.now + VOTING_PERIOD);
+    for subject in subjects {
+        let committee = network.chain[0].praos.context().committee.clone();
+        (node.votes).open_subject(&mut node.effects, subject, committee, end_time, end_time);
+        let keys = node.keys.pool.as_ref().unwrap();
+        assert!(node.votes.cast_vote(&mut node.effects, subject, keys));
+    }
+    let list_sent_subjects = |node: &mut TestNode| {
+        node.votes.handle_written(&mut node.effects);
+        let outputs = std::iter::from_fn(|| node.effects.poll_output());
+        Vec::from_iter(outputs.filter_map(|output| match output {
+            Output::Send {
+                message: Message::Votes(VoteMessage::OwnVote { subject, .. }),
+                ..
+            } => Some(subject),
+            _ => None,
+        }))
+    };
+    node.effects.logged_tickets = WriteTicket(1)..=WriteTicket(3);
+    assert_eq!(list_sent_subjects(node), [subjects[0], subjects[2]]);
+    node.effects.written_ticket = WriteTicket(2);
+    assert_eq!(list_sent_subjects(node), [subjects[1]]);
 }
 
 #[test]
