@@ -1,6 +1,6 @@
 //! Floods follow-up announcements and fetches those that the live branch lacks.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use minicbor::{CborLen, Decode, Encode};
 use rand::seq::IteratorRandom;
@@ -14,6 +14,8 @@ use crate::{Effects, PeerId, Priority};
 const MAX_ANCESTRY_COUNT: usize = 8;
 /// Interval between requests for a missing ancestor. A peer is served at twice this rate at most.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(300);
+/// Upper bound on the size of one peer's follow-ups that wait for their anchor. It holds about 100.
+const MAX_UNANCHORED_BYTES: usize = 64 << 10;
 
 /// A peer message about announcements.
 #[derive(Clone, Debug, Encode, Decode, CborLen)]
@@ -45,6 +47,8 @@ pub(super) struct PeerState {
     pub probe: Option<Probe>,
     /// When the peer's next request may be served.
     next_serve_time: Timestamp,
+    /// Unverified follow-ups whose anchor is unknown, oldest first.
+    unanchored_follow_ups: VecDeque<FollowUp>,
 }
 
 impl Endorsement {
@@ -53,6 +57,7 @@ impl Endorsement {
             connection_time: effects.now,
             probe: None,
             next_serve_time: effects.now,
+            unanchored_follow_ups: VecDeque::new(),
         };
         self.peers.insert(peer, state);
     }
@@ -97,6 +102,32 @@ impl Endorsement {
         if let Some(peer) = source {
             self.equivocations
                 .return_evidence(effects, peer, &header, id);
+        }
+    }
+
+    /// Keeps a follow-up until its anchor is verified. The peer sends it only once, so dropping it
+    /// would end its flood, and hide it from the pools that vote for another version.
+    pub fn defer_follow_up(&mut self, peer: PeerId, follow_up: FollowUp) {
+        if let Some(state) = self.peers.get_mut(&peer) {
+            let queue = &mut state.unanchored_follow_ups;
+            queue.push_back(follow_up);
+            while queue.iter().map(minicbor::len).sum::<usize>() > MAX_UNANCHORED_BYTES {
+                queue.pop_front();
+            }
+        }
+    }
+
+    pub(super) fn resume_follow_ups(&mut self, effects: &mut Effects, anchor: &Anchor) {
+        let mut resumed = Vec::new();
+        for (&peer, state) in &mut self.peers {
+            state.unanchored_follow_ups.retain(|follow_up| {
+                let is_anchored = follow_up.announcement().anchor == anchor.header.hash();
+                resumed.extend(is_anchored.then(|| (peer, follow_up.clone())));
+                !is_anchored
+            });
+        }
+        for (peer, follow_up) in resumed {
+            self.handle_follow_up(effects, anchor.clone(), Some(peer), follow_up);
         }
     }
 
@@ -218,7 +249,7 @@ impl Endorsement {
     }
 
     /// Returns whether the anchor's producer must have seen a longer chain by `slot`.
-    fn is_superseded(&self, anchor: &Anchor, slot: surge_ledger::Slot) -> bool {
+    pub(super) fn is_superseded(&self, anchor: &Anchor, slot: surge_ledger::Slot) -> bool {
         let delta_slots = self.config.consensus.delta_slots;
         let mut headers = self.view.tip().anchors().iter().map(|other| &other.header);
         headers.any(|header| {

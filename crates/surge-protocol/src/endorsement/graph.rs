@@ -84,7 +84,7 @@ impl PendingEb {
         let record = CommittedEb::new(config, &anchor.header, &announcement);
         let CommittedEb { id, slot, .. } = record;
         let time = config.get_slot_start(slot);
-        let wait_rule = WaitRule::new(config, &anchor.context.parameters);
+        let wait_rule = WaitRule::new(config, &anchor.context);
         Self {
             id,
             record,

@@ -185,8 +185,9 @@ impl Endorsement {
             self.answer_header(effects, peer, &anchor.header);
         }
         if has_capacity {
-            self.insert_header_announcement(effects, anchor, source);
+            self.insert_header_announcement(effects, anchor.clone(), source);
         }
+        self.resume_follow_ups(effects, &anchor);
     }
 
     fn insert_header_announcement(

@@ -29,6 +29,8 @@ impl VoteState {
             self,
             Self::Abstained(
                 LateAnnouncement
+                    | EarlyAnnouncement
+                    | Superseded
                     | OverBranchBudget
                     | OverBurstLimit
                     | InvalidEb
@@ -46,6 +48,8 @@ pub(super) enum Abstention {
     LateAnnouncement,
     /// It arrived more than L_hdr before its slot, so nodes with slower clocks may not relay it.
     EarlyAnnouncement,
+    /// The tip names a follow-up that nodes do not relay, because a longer chain preceded its slot.
+    Superseded,
     Equivocation,
     InvalidEb,
     /// The EB is not on the live branch, or it or an ancestor can no longer be committed.
@@ -75,7 +79,12 @@ impl Abstention {
         use Abstention::*;
         matches!(
             self,
-            Equivocation | InvalidEb | NotOnLiveBranch | OverBranchBudget | InvalidWithdrawal
+            Superseded
+                | Equivocation
+                | InvalidEb
+                | NotOnLiveBranch
+                | OverBranchBudget
+                | InvalidWithdrawal
         )
     }
 }
@@ -182,6 +191,9 @@ impl Endorsement {
             .filter(|entry| entry.vote == VoteState::Undecided)
             .map(|entry| {
                 let conditions = self.collect_conditions(effects, entry);
+                if conditions.is_on_live_branch && self.is_superseded(&entry.anchor, entry.slot) {
+                    return (entry.id, VoteState::Abstained(Abstention::Superseded));
+                }
                 (
                     entry.id,
                     decide_vote(&self.config.lane, entry.time, effects.now, conditions),

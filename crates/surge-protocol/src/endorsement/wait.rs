@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use surge_consensus::{ChainConfig, Parameters, Timestamp};
+use surge_consensus::{ChainConfig, EpochContext, Timestamp};
 
 /// How long a voter waits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -17,10 +17,12 @@ pub(super) enum WaitRule {
 }
 
 impl WaitRule {
-    /// Returns the rule for an announcement whose anchor has `parameters`.
-    pub fn new(config: &ChainConfig, parameters: &Parameters) -> Self {
+    /// Returns the rule for an announcement whose anchor has `context`. The vote of a committee with
+    /// one seat cannot split, and its pool may have no peer to probe.
+    pub fn new(config: &ChainConfig, context: &EpochContext) -> Self {
+        let parameters = &context.parameters;
         let wait = Duration::from_millis(config.get_min_vote_age_ms(parameters));
-        match config.is_wait_from_receipt(parameters) {
+        match config.is_wait_from_receipt(parameters) && context.committee.seats().len() > 1 {
             true => Self::FromReceipt { delta: wait / 2 },
             false => Self::FromSlot(wait),
         }

@@ -77,11 +77,13 @@ impl Node {
         }
     }
 
-    /// Ignores a follow-up whose anchor the chain does not know.
+    /// Defers a follow-up whose anchor the chain does not know.
     pub(super) fn route_follow_up(&mut self, source: Option<PeerId>, follow_up: FollowUp) {
         if let Some(anchor) = self.chain.get_anchor(&follow_up.announcement().anchor) {
             self.endorsement
                 .handle_follow_up(&mut self.effects, anchor, source, follow_up);
+        } else if let Some(peer) = source {
+            self.endorsement.defer_follow_up(peer, follow_up);
         }
     }
 

@@ -175,3 +175,89 @@ fn peer_that_missed_the_flood_gets_the_conflicting_header() {
         }));
     }
 }
+
+/// Returns an empty block and a follow-up of it, neither of which the node has received.
+fn forge_follow_up(harness: &mut Harness, index: u16) -> (ForgedBlock, FollowUp) {
+    let data = harness.diffuse_endorser_block(0..5);
+    harness.serve_endorser_block(&data);
+    let content = BlockContent {
+        min_slot: harness
+            .network
+            .config
+            .get_slot(harness.now + Duration::from_secs(1)),
+        ..BlockContent::default()
+    };
+    let (network, block) = (
+        &harness.network,
+        harness.forge_block(&harness.get_tip(), content),
+    );
+    let announcement = Announcement {
+        anchor: block.header.hash(),
+        index,
+        parent: None,
+        proposal: network.create_proposal(&data),
+    };
+    let mut keys = network.get_pool_keys(network.find_issuer(&block.header));
+    let follow_up = FollowUp::sign(&network.config, announcement, &block.header, &mut keys);
+    (block, follow_up.unwrap())
+}
+
+/// Otherwise the sender votes for a follow-up that no other pool compares with its own version.
+#[test]
+fn follow_up_that_precedes_its_anchor_is_relayed_after_it() {
+    for version in [ProtocolVersion::V2, ProtocolVersion::V3] {
+        let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
+            genesis.parameters.protocol_version = version
+        });
+        harness.join_mesh(PeerId(100), 1);
+        let (block, follow_up) = forge_follow_up(&mut harness, 1);
+        let id = follow_up.announcement().id();
+        // The sender's clock is 200 ms ahead, so the header waits for its slot.
+        let slot_start = harness.network.config.get_slot_start(block.header.slot);
+        harness.run_until(slot_start - Duration::from_millis(200));
+        harness.send_message(ChainMessage::Header(block.header));
+        harness.send_message(EndorsementMessage::FollowUp(follow_up));
+        harness.run_until(slot_start);
+        assert_eq!(list_follow_ups(&harness, PeerId(100)), [id], "{version}");
+    }
+}
+
+/// Two versions of the next block could each name a version of a follow-up that no node relays.
+#[test]
+fn superseded_follow_up_earns_no_vote_although_the_tip_names_it() {
+    for (version, is_child_late) in [(2, false), (3, false), (3, true)] {
+        let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
+            genesis.parameters.protocol_version = ProtocolVersion(version)
+        });
+        let (block, follow_up) = forge_follow_up(&mut harness, 20);
+        harness.send_block(&block);
+        let config = harness.network.config.clone();
+        let slot = config.get_announcement_slot(block.header.slot, 20);
+        let content = BlockContent {
+            eb_tip: Some(follow_up.announcement().id()),
+            ..BlockContent::default()
+        };
+        let child = harness.forge_block(&harness.get_tip(), content);
+        assert!(child.header.slot + 2 * config.consensus.delta_slots < slot);
+        if !is_child_late {
+            harness.send_block(&child);
+        }
+        harness.run_until(config.get_slot_start(slot));
+        harness.send_message(EndorsementMessage::FollowUp(follow_up));
+        harness.serve_block(&child);
+        harness.send_message(ChainMessage::Tip((&child.header).into()));
+        harness.run_for_ms(12_000);
+        assert_eq!(harness.votes, [], "{version}, {is_child_late}");
+        assert_eq!(crate::voting::count_abstentions(&harness, "superseded"), 1);
+    }
+}
+
+#[test]
+fn producer_does_not_build_on_a_follow_up_that_came_too_early_for_votes() {
+    for (lead_ms, expected_count) in [(1_000, 1), (1_900, 0)] {
+        let mut harness = Harness::new(ChainRule::Pipelined);
+        send_early_follow_up(&mut harness, lead_ms);
+        harness.run_for_ms(5_000);
+        assert_eq!(harness.branch_length, expected_count, "lead_ms = {lead_ms}");
+    }
+}

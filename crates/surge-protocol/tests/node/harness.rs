@@ -25,6 +25,8 @@ const STAKES: [u64; 4] = [749_000_000, 1_000_000, 249_999_999, 1];
 pub struct Harness {
     pub network: TestNetwork,
     pub view: Arc<ChainView>,
+    /// The number of uncommitted EBs on which the node would build.
+    pub branch_length: usize,
     pub votes: Vec<(AnnouncementId, Timestamp)>,
     /// The chain messages that the node sent and the scripted peer did not answer.
     pub chain_messages: Vec<(PeerId, ChainMessage)>,
@@ -123,6 +125,7 @@ impl Harness {
             endorsement_messages: Vec::new(),
             edit_reply: Some,
             peer: PeerId(0),
+            branch_length: 0,
             votes: Vec::new(),
             chain_messages: Vec::new(),
             job_names: Vec::new(),
@@ -501,6 +504,9 @@ impl Harness {
             Output::WriteSigningRecord(record) => self.signing_record = record,
             Output::Notify(Notification::ReadinessChanged(readiness)) => self.readiness = readiness,
             Output::Notify(Notification::ChainChanged(view)) => self.view = view,
+            Output::Notify(Notification::BranchChanged(branch)) => {
+                self.branch_length = branch.endorser_blocks.len()
+            }
             Output::Notify(Notification::EbVoted { id }) => self.votes.push((id, self.now)),
             _ => {}
         }

@@ -10,7 +10,7 @@ use crate::harness::{Harness, get_announcement_id};
 
 const PAST_DEADLINE_MS: u64 = 12_000;
 
-fn count_abstentions(harness: &Harness, reason: &str) -> u64 {
+pub fn count_abstentions(harness: &Harness, reason: &str) -> u64 {
     harness.get_metric("eb_abstentions_total", Some(reason))
 }
 
