@@ -88,7 +88,7 @@ impl Genesis {
     /// Replaces every parameter with the default of a chain that starts at `version`.
     pub fn reset_to_version(&mut self, version: ProtocolVersion) {
         self.consensus = ConsensusParameters::for_version(self.chain_rule, version);
-        self.lane = LaneTiming::new(self.chain_rule);
+        self.lane = LaneTiming::for_version(self.chain_rule, version);
         self.parameters = Parameters::new(self.chain_rule).with_version(version);
         self.parameters.max_body_bytes = get_default_body_bytes(self.chain_rule, version);
         self.parameters.budget_rate_bytes_s = get_default_budget_rate(self.chain_rule, version);

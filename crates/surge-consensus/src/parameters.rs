@@ -129,6 +129,11 @@ impl LaneTiming {
 
     /// Returns the defaults of `chain_rule`.
     pub fn new(chain_rule: ChainRule) -> Self {
+        Self::for_version(chain_rule, ProtocolVersion::LATEST)
+    }
+
+    /// Returns the defaults of a chain that starts at `version`.
+    pub(crate) fn for_version(chain_rule: ChainRule, version: ProtocolVersion) -> Self {
         /// CIP-164's L_diff, which both chain rules leave between the vote deadline and a commit.
         const DIFFUSION_PERIOD_MS: u64 = 7_000;
         let vote_deadline_ms = match chain_rule {
@@ -140,7 +145,10 @@ impl LaneTiming {
             vote_deadline_ms,
             min_commit_age_ms: DIFFUSION_PERIOD_MS.saturating_add(vote_deadline_ms),
             max_commit_age_ms: 180_000,
-            follow_up_interval_ms: 1_000,
+            follow_up_interval_ms: match (chain_rule, version) {
+                (ChainRule::Cip164, _) | (_, ProtocolVersion::V1 | ProtocolVersion::V2) => 1_000,
+                (ChainRule::Pipelined, _) => 500,
+            },
             bundle_lifetime_ms: 120_000,
         }
     }

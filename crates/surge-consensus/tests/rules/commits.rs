@@ -155,7 +155,7 @@ fn commits_follow_the_announcement_chain_without_gaps_or_repeats() {
     let network = create_network();
     let first = Announced::from_genesis(&network);
     let second = create_follow_up(&network, &first);
-    let slot = first.get_earliest_slot(&network) + network.config.count_slots(1_000);
+    let slot = (network.config).get_announcement_slot(first.get_earliest_slot(&network), 1);
     assert!(verify_commit(&network, &first.block, slot, &[&first.commit, &second]).is_ok());
     let announcements = [&first.commit.announcement, &second.announcement];
     assert_eq!(

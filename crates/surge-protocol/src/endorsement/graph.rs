@@ -13,14 +13,15 @@ use super::{
     voting::VoteState,
     wait::{EquivocationWait, WaitRule},
 };
-use crate::{ChainView, JobId, WriteTicket};
+use crate::{ChainView, JobId, WriteTicket, limits::EndorsementLimits};
 
 /// How long after the vote deadline a producer still expects a certificate.
 const QUORUM_GRACE_PERIOD: Duration = Duration::from_secs(2);
 
-/// Least difference between the indexes of two follow-ups of one anchor that abandon the live
-/// branch. It bounds how often a producer can make the network validate the same data again.
+/// Least difference between the indexes, and between the times, of two follow-ups of one anchor that
+/// abandon the live branch. It bounds how often a producer can have the same data validated again.
 const MIN_CUT_DISTANCE: u16 = 4;
+const MIN_CUT_INTERVAL_MS: u64 = 4_000;
 
 /// Progress of an EB's validation.
 #[derive(Debug)]
@@ -128,6 +129,11 @@ impl PendingEb {
             && parent.is_none_or(is_in_time_order)
     }
 
+    /// Returns when nodes without the certificate begin to poll for votes.
+    pub fn get_route_end(&self, limits: &EndorsementLimits) -> Timestamp {
+        self.time + self.wait_rule.get_max_age() + limits.aggregation_timeout
+    }
+
     pub fn get_vote_deadline(&self, config: &ChainConfig) -> Timestamp {
         self.time + Duration::from_millis(config.lane.vote_deadline_ms)
     }
@@ -176,12 +182,23 @@ impl LiveEnd {
     }
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct AnnouncementGraph {
+    min_cut_distance: u16,
     pub entries: BTreeMap<AnnouncementId, PendingEb>,
 }
 
 impl AnnouncementGraph {
+    pub fn new(config: &ChainConfig) -> Self {
+        let distance = config
+            .count_slots(MIN_CUT_INTERVAL_MS)
+            .div_ceil(config.get_announcement_slot(0, 1));
+        Self {
+            min_cut_distance: MIN_CUT_DISTANCE.max(distance as u16),
+            entries: BTreeMap::new(),
+        }
+    }
+
     /// Iterates from `id` through its known ancestors.
     pub fn iter_ancestry(&self, id: Option<AnnouncementId>) -> impl Iterator<Item = &PendingEb> {
         let get_entry = |id: Option<AnnouncementId>| self.entries.get(&id?);
@@ -251,7 +268,7 @@ impl AnnouncementGraph {
             {
                 end = LiveEnd {
                     id: Some(entry.id),
-                    min_cut_index: index.saturating_add(MIN_CUT_DISTANCE),
+                    min_cut_index: index.saturating_add(self.min_cut_distance),
                 };
             }
         }

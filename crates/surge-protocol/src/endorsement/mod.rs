@@ -79,6 +79,8 @@ pub(crate) struct Endorsement {
     limits: EndorsementLimits,
     view: Arc<ChainView>,
     has_overdue_eb: bool,
+    /// Whether the last certificate came after the end of its route.
+    are_votes_polled: bool,
     /// The node votes for no announcement whose slot began at or before this time.
     signing_floor: Timestamp,
     graph: AnnouncementGraph,
@@ -117,10 +119,11 @@ impl Endorsement {
         Self {
             limits: effects.limits.endorsement,
             signing_floor,
+            graph: AnnouncementGraph::new(&config),
             config,
             view,
             has_overdue_eb: false,
-            graph: AnnouncementGraph::default(),
+            are_votes_polled: false,
             equivocations: EquivocationDetector::default(),
             traffic: TrafficModel::default(),
             live_branch: Vec::new(),
@@ -237,6 +240,7 @@ impl Endorsement {
             signer_stake,
             total_stake,
         });
+        self.are_votes_polled = effects.now > entry.get_route_end(&self.limits);
         self.certification_time += effects.now.duration_since(entry.time);
         self.certified_count += 1;
         self.is_dirty = true;
@@ -303,7 +307,7 @@ impl Endorsement {
         let committee = entry.anchor.context.committee.clone();
         let route = Route {
             upstream: source,
-            ends: entry.time + entry.wait_rule.get_max_age() + self.limits.aggregation_timeout,
+            ends: entry.get_route_end(&self.limits),
         };
         // Nodes of version 1 do not pass votes upstream.
         let has_route = entry.anchor.context.parameters.protocol_version >= ProtocolVersion::V2;

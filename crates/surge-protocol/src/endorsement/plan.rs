@@ -281,8 +281,11 @@ impl Endorsement {
         if self.is_quorum_lost(time) {
             return parent.time + self.limits.retry_spacing <= time;
         }
-        parent.time + self.limits.announcement_spacing <= time
-            || parent.validated().is_some_and(is_full)
+        let spacing = match self.are_votes_polled {
+            true => self.limits.polling_spacing,
+            false => self.limits.announcement_spacing,
+        };
+        parent.time + spacing <= time || parent.validated().is_some_and(is_full)
     }
 
     /// Returns whether an EB with this node's vote has failed since the last certified one. Draining

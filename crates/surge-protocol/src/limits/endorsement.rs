@@ -15,6 +15,8 @@ pub struct EndorsementLimits {
     pub max_announced_bytes: u64,
     /// Least time from an EB that is not full to the next.
     pub announcement_spacing: Duration,
+    /// The same while certificates need polling, which costs about eight times as much as a route.
+    pub polling_spacing: Duration,
     /// The same while EBs miss their quorum, because each then costs a whole period of vote polling.
     pub retry_spacing: Duration,
     /// Age up to which a producer waits for the data of an EB instead of bypassing it.
@@ -47,6 +49,7 @@ impl EndorsementLimits {
                 .count_link_bytes(vote_deadline / 3)
                 .max(base.count_budget_bytes(vote_deadline / 3)),
             announcement_spacing,
+            polling_spacing: announcement_spacing.max(header_diffusion * 3 / 5),
             retry_spacing: announcement_spacing.max(vote_deadline / 5),
             validation_timeout: equivocation_wait + header_diffusion,
             lagging_age: vote_deadline + equivocation_wait,

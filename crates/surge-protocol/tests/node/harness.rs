@@ -101,7 +101,11 @@ impl Harness {
     }
 
     pub fn with_genesis(chain_rule: ChainRule, edit_genesis: impl FnOnce(&mut Genesis)) -> Self {
-        let network = TestNetwork::with_genesis(chain_rule, &STAKES, edit_genesis);
+        let network = TestNetwork::with_genesis(chain_rule, &STAKES, |genesis| {
+            // The index of a follow-up is then its age in seconds.
+            genesis.lane.follow_up_interval_ms = 1_000;
+            edit_genesis(genesis)
+        });
         let now = network.config.start_time;
         let view = Arc::new(ChainView::new(network.genesis_block.clone()));
         let mut harness = Self {

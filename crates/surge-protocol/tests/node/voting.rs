@@ -375,9 +375,16 @@ fn burst_limit_counts_the_manifest() {
 }
 
 #[test]
-fn follow_up_may_abandon_the_live_branch_once_per_four_indexes() {
-    for (second_cut_index, is_accepted) in [(5, false), (6, true)] {
-        let mut harness = Harness::new(ChainRule::Pipelined);
+fn follow_up_may_abandon_the_live_branch_once_per_four_indexes_and_seconds() {
+    for (interval_ms, second_cut_index, is_accepted) in [
+        (1_000, 5, false),
+        (1_000, 6, true),
+        (500, 9, false),
+        (500, 10, true),
+    ] {
+        let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
+            genesis.lane.follow_up_interval_ms = interval_ms
+        });
         harness.send_block(&harness.forge_block(&harness.get_tip(), BlockContent::default()));
         let data = harness.create_endorser_block(0..5);
         let ids = [1, 2, second_cut_index].map(|index| harness.send_follow_up(index, None, &data));

@@ -126,9 +126,10 @@ impl Equivocation {
                 .into()
             }
         };
-        // Half of the variants split the network. The rest arrive during or after the voters' wait of 3 L_hdr.
+        // Half of the variants split the network. The rest arrive during or after the voters' wait.
         let max_delay_ms = if context.rng.random() {
-            4 * context.config.lane.header_diffusion_ms
+            let parameters = &context.view.as_ref()?.tip().praos.context().parameters;
+            context.config.get_min_vote_age_ms(parameters) * 4 / 3
         } else {
             0
         };

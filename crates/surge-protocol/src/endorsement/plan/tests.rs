@@ -137,10 +137,10 @@ fn block_waits_for_a_new_eb_until_the_timeout_and_only_while_the_lane_certifies(
     assert_eq!(fixture.plan_eb_tip(Duration::from_secs(1)), None);
     fixture.certify_eb(parent);
     assert_eq!(
-        fixture.plan_eb_tip(Duration::from_millis(750)),
+        fixture.plan_eb_tip(Duration::from_millis(375)),
         Some(parent)
     );
-    assert_eq!(fixture.plan_eb_tip(Duration::from_secs(1)), Some(child));
+    assert_eq!(fixture.plan_eb_tip(Duration::from_millis(500)), Some(child));
     assert_eq!(
         fixture.plan_eb_tip(fixture.endorsement.limits.validation_timeout),
         Some(parent)
@@ -178,6 +178,24 @@ fn quorum_is_lost_from_a_failed_vote_until_a_newer_certificate() {
     assert!(fixture.endorsement.is_quorum_lost(now));
     fixture.certify_eb(second);
     assert!(!fixture.endorsement.is_quorum_lost(now));
+}
+
+#[test]
+fn follow_ups_are_a_second_apart_while_certificates_need_polling() {
+    let mut fixture = Fixture::new();
+    for (certificate_age_ms, expected) in [(3_000, [false, true]), (1_700, [true, true])] {
+        let id = fixture.announce_eb(None);
+        fixture.effects.now += Duration::from_millis(certificate_age_ms);
+        fixture.certify_eb(id);
+        let endorsement = &fixture.endorsement;
+        let parent = &endorsement.graph.entries[&id];
+        let slots =
+            [1, 2].map(|index| endorsement.config.get_announcement_slot(parent.slot, index));
+        assert_eq!(
+            slots.map(|slot| endorsement.is_successor_due(parent, slot)),
+            expected
+        );
+    }
 }
 
 #[test]
