@@ -283,7 +283,7 @@ impl Mempool {
     fn fits_ranking_blocks(&self, transaction: &VerifiedTransaction) -> bool {
         let has_backlog = self.flow.lane.has_backlog();
         // Spam raises the arrival rate, but does not switch the lane on.
-        let is_lane_off = self.views.branch.endorser_blocks.is_empty()
+        let is_lane_off = !self.pool.is_lane_active(&self.views)
             && !self.pool.is_lane_stalled()
             && !self.flow.lane.is_saturated();
         let is_urgent = fees::is_urgent(

@@ -451,6 +451,7 @@ impl Mempool {
             branch: self.views.branch.clone(),
             limits: *self.flow.limits(),
             is_load_low: self.traffic.fits_bodies(self.flow.limits(), false),
+            is_lane_active: self.pool.is_lane_active(&self.views),
             is_lane_stalled: self.pool.is_lane_stalled(),
             reserved_inputs: Default::default(),
             read_count: 0.into(),
@@ -463,7 +464,7 @@ impl Mempool {
             .lane
             .drain_meter
             .record_certificate(now, BatchId::EndorserBlock(id));
-        self.pool.record_certificate();
+        self.pool.record_certificate(now);
     }
 
     fn get_slot(&self, effects: &Effects) -> Slot {

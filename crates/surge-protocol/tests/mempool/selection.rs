@@ -247,6 +247,20 @@ fn create_node_in_surge(network: &TestNetwork) -> (TestNode, Vec<TransactionId>)
 }
 
 #[test]
+fn a_body_leaves_a_surge_to_ebs_while_a_certificate_is_recent_although_none_is_pending() {
+    let network = create_network();
+    let (mut node, _) = create_node_in_surge(&network);
+    assert_ne!(node.select_body(10_000), []);
+    node.mempool
+        .record_certificate(node.effects.now, Default::default());
+    assert_eq!(node.select_body(10_000), []);
+    node.advance_seconds(7);
+    node.add_body(&[]);
+    node.receive_transactions(&create_payments(&network, 101..700));
+    assert_ne!(node.select_body(10_000), []);
+}
+
+#[test]
 fn an_eb_omits_an_urgent_transaction_for_the_next_body_and_its_cheaper_conflict() {
     let network = create_network();
     let (mut node, mut expected_ids) = create_node_in_surge(&network);

@@ -60,6 +60,7 @@ pub(super) struct BundlePool {
     /// Producers have taken what they could of the bundles that arrived before this time.
     selection_horizon: Timestamp,
     is_lane_stalled: bool,
+    last_certificate_time: Timestamp,
     /// The sequence numbers of the transactions of rolled-back bodies, with the time of the rollback.
     rolled_back: VecDeque<(Timestamp, u64)>,
     /// Those and the bundled transactions.
@@ -80,6 +81,7 @@ impl BundlePool {
             next_sequence: 0,
             selection_horizon: Timestamp::default(),
             is_lane_stalled: false,
+            last_certificate_time: Timestamp::default(),
             rolled_back: VecDeque::new(),
             index: BundleIndex::default(),
             unpublished_changes: Vec::new(),
@@ -364,8 +366,19 @@ impl BundlePool {
         self.selection_horizon
     }
 
-    pub fn record_certificate(&mut self) {
-        self.is_lane_stalled = false;
+    pub fn record_certificate(&mut self, now: Timestamp) {
+        (self.is_lane_stalled, self.last_certificate_time) = (false, now);
+    }
+
+    /// Returns whether EBs carry the load. A block often commits or bypasses all the pending ones.
+    pub fn is_lane_active(&self, views: &Views) -> bool {
+        let tip_time = self.config.get_slot_start(views.chain.tip().slot);
+        !views.branch.endorser_blocks.is_empty() || self.has_recent_certificate(tip_time)
+    }
+
+    fn has_recent_certificate(&self, time: Timestamp) -> bool {
+        let max_age = 2 * Duration::from_millis(self.config.lane.get_equivocation_wait_ms());
+        time < self.last_certificate_time + max_age
     }
 
     /// Whether the whole branch was lost since the last certificate or commit.
@@ -380,8 +393,7 @@ impl BundlePool {
             .header
             .as_ref()
             .is_some_and(|header| header.proposal.is_some());
-        let is_lane_active =
-            has_commits || has_announcement || !views.branch.endorser_blocks.is_empty();
+        let is_lane_active = has_commits || has_announcement || self.is_lane_active(views);
         let has_free_space =
             u64::from(block.body.size()) < views.get_context().parameters.max_body_bytes / 2;
         if has_free_space && !is_lane_active {
@@ -402,7 +414,8 @@ impl BundlePool {
         self.selection_horizon = horizon;
         for manifest in change.iter_removed().filter_map(|batch| batch.manifest) {
             // A new block routinely bypasses the newest EB, while the older ones go on to commit.
-            self.is_lane_stalled |= change.new.branch.endorser_blocks.is_empty();
+            self.is_lane_stalled |= change.new.branch.endorser_blocks.is_empty()
+                && !self.has_recent_certificate(effects.now);
             self.load_dropped_bundles(effects, manifest);
         }
     }

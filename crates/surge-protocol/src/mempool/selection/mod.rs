@@ -33,6 +33,7 @@ pub struct MempoolSnapshot {
     pub(super) limits: MempoolLimits,
     /// Whether bundles arrive no faster than ranking blocks can carry them.
     pub(super) is_load_low: bool,
+    pub(super) is_lane_active: bool,
     pub(super) is_lane_stalled: bool,
     /// The inputs of the transactions that EBs leave to ranking blocks, with their fee levels and ids.
     pub(super) reserved_inputs: HashMap<OutputReference, (FeeLevel, TransactionId)>,
@@ -74,9 +75,9 @@ impl MempoolSnapshot {
             .min(self.limits.max_eb_transactions)
     }
 
-    /// Returns whether EBs are pending and the load is above the capacity of ranking blocks.
+    /// Returns whether EBs carry the load, and that is above the capacity of ranking blocks.
     fn is_lane_needed(&self, pending: &BranchView) -> bool {
-        !pending.endorser_blocks.is_empty() && !self.is_load_low
+        (self.is_lane_active || !pending.endorser_blocks.is_empty()) && !self.is_load_low
     }
 
     /// Returns whether the valid transactions exceed the size or the work of the next few bodies.
