@@ -132,6 +132,9 @@ impl Producer {
             self.tasks.extend(task.map(|task| (slot, (task, deadline))));
         }
         let lead = get_announcement_margin(&self.config) * self.announces_early.into();
+        // Where the equivocation wait counts from the receipt, a finished draft does not wait for its slot.
+        let draft_lead = limits.draft_lead * self.config.is_wait_from_receipt(parameters).into();
+        let signing_lead = draft_lead.clamp(lead, get_announcement_margin(&self.config));
         self.checked_follow_up_slot = self
             .checked_follow_up_slot
             .max(current_slot.saturating_sub(1));
@@ -141,7 +144,7 @@ impl Producer {
             // An early signature would evolve the KES key past the period of the slots before it.
             let is_same_period =
                 self.config.get_kes_period(slot) == self.config.get_kes_period(current_slot);
-            let due_time = self.config.get_slot_start(slot) - lead * is_same_period.into();
+            let due_time = self.config.get_slot_start(slot) - signing_lead * is_same_period.into();
             let task = self.start_follow_up(effects, sources, keys, slot);
             self.tasks.extend(task.map(|task| (slot, (task, due_time))));
         }
@@ -249,7 +252,7 @@ impl Producer {
         None
     }
 
-    /// Signs the draft in its slot, unless the tip has changed. Returns the task unless it has ended.
+    /// Signs the draft from `due_time` on, unless the tip has changed. Returns the task unless it has ended.
     fn advance_follow_up(
         &mut self,
         effects: &mut Effects,
