@@ -63,9 +63,10 @@ fn split_votes_lazy_voters_and_late_nodes_agree_on_one_eb() {
 #[test]
 fn backlog_that_diffused_during_equivocation_is_endorsed_beyond_the_burst_limit() {
     let budget = "budget_rate_bytes_s = 30000\nbudget_burst_bytes = 150000\n";
-    let run = Run::new(
-        &(budget.to_owned() + &describe_surge(5, 90) + &describe_fault("equivocate", 0..5, 20..45)),
-    );
+    // A second version may come after the votes, and a certificate would then divide the backlog.
+    let faults = describe_fault("equivocate", 0..5, 20..45)
+        + &describe_fault("withhold_votes", 0..5, 20..45);
+    let run = Run::new(&(budget.to_owned() + &describe_surge(5, 90) + &faults));
     run.assert_counted("eb_abstentions_total", Some("equivocation"));
     assert!(
         run.iter_ebs(20..90)
