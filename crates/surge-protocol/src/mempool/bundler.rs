@@ -15,9 +15,6 @@ use super::{
 };
 use crate::Effects;
 
-/// The weight of the earlier bundles in the estimate of the arrival rate.
-const RATE_DECAY: f64 = 0.875;
-
 /// Transactions of different classes are sealed separately, because EBs select them at different times.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum BundleClass {
@@ -31,7 +28,7 @@ pub(super) struct StagedTransaction {
     pub transaction: Arc<VerifiedTransaction>,
     /// When a denial of its claim would have arrived.
     pub ready_time: Timestamp,
-    /// Mean time between two partial bundles.
+    /// Least time between the previous bundle and a partial one with this transaction.
     pub seal_interval: Duration,
 }
 
@@ -40,25 +37,12 @@ pub(super) struct StagedTransaction {
 struct Staging {
     transactions: VecDeque<StagedTransaction>,
     last_seal_time: Timestamp,
-    /// Decaying sums over the recent bundles. Their ratio is the arrival rate.
-    recent_transaction_count: f64,
-    recent_duration: Duration,
 }
 
 impl Staging {
-    /// A partial bundle is due once it has the transactions of a mean `interval`. With as many
-    /// bundles, random arrivals wait less for that than for a timer: see `journal/sealing.md`.
-    fn is_due(&self, now: Timestamp, transaction_count: usize, interval: Duration) -> bool {
-        let age = now.duration_since(self.last_seal_time);
-        let has_expected_count = self.recent_duration.mul_f64(transaction_count as f64 + 0.5)
-            >= interval.mul_f64(self.recent_transaction_count);
-        age >= interval * 3 / 2 || age >= interval / 2 && has_expected_count
-    }
-
     /// Takes the transactions of a bundle that is full or due.
     fn take_sealable(&mut self, now: Timestamp) -> Option<Vec<Arc<VerifiedTransaction>>> {
         let (mut bundle_bytes, mut count, mut is_due) = (BUNDLE_OVERHEAD_BYTES, 0, false);
-        let mut interval = Duration::ZERO;
         for next in self
             .transactions
             .iter()
@@ -69,17 +53,10 @@ impl Staging {
                 is_due = true;
                 break;
             }
+            is_due |= self.last_seal_time + next.seal_interval <= now;
             count += 1;
-            interval = next.seal_interval;
-            is_due |= self.is_due(now, count, interval);
         }
         is_due.then(|| {
-            let age = now
-                .duration_since(self.last_seal_time)
-                .min(interval * 3 / 2);
-            self.recent_duration = self.recent_duration.mul_f64(RATE_DECAY) + age;
-            self.recent_transaction_count = self.recent_transaction_count * RATE_DECAY
-                + count as f64 * f64::from(!age.is_zero());
             self.last_seal_time = now;
             let staged = self.transactions.drain(..count);
             staged.map(|staged| staged.transaction).collect()
