@@ -9,6 +9,7 @@ use surge_ledger::TransactionId;
 use surge_protocol::mempool::{FeedEvent, PendingFeed};
 
 use super::events::{RESET_REASON, SharedEvent};
+use super::pacing::InclusionPacer;
 use super::queue::EventQueue;
 use crate::api::ApiState;
 use crate::api::feed_filter::Filter;
@@ -82,6 +83,7 @@ pub struct Dispatcher {
     feed: Option<PendingFeed>,
     /// Those of each transaction that `feed` reports as pending.
     terms: HashMap<TransactionId, Vec<Hash28>>,
+    pacer: InclusionPacer,
     table: SubscriberTable,
     /// Subscribers that await their initial events.
     joining: SubscriberTable,
@@ -103,6 +105,11 @@ impl Dispatcher {
         let events = feed.collect_events(&view, &state.config, state.get_current_slot());
         let (tip, is_complete) = (BlockPoint::from(&**view.chain().tip()), view.is_complete());
         drop(view);
+        let admits_subscribers = is_complete && !self.joining.subscribers.is_empty();
+        let events = self.pacer.select_events(events, admits_subscribers);
+        if self.pacer.has_backlog() {
+            state.pending.subscriptions.notify_change();
+        }
         let now = Instant::now();
         let send_event = |queues: Vec<Arc<EventQueue>>, event, is_initial| {
             if !queues.is_empty() {
@@ -129,7 +136,7 @@ impl Dispatcher {
             }
             send_event(queues, event, false);
         }
-        if is_complete && !self.joining.subscribers.is_empty() {
+        if admits_subscribers {
             self.table.flush_queues(now);
             for event in feed.list_initial_events() {
                 let terms =

@@ -4,6 +4,7 @@
 
 mod dispatcher;
 mod events;
+mod pacing;
 mod queue;
 
 use std::convert::Infallible;

@@ -357,7 +357,7 @@ impl Update<'_> {
     /// Reports the first valid copy of transaction `id`, or else withholds it.
     fn examine_copies(&mut self, id: TransactionId) {
         self.feed.withheld.remove_transaction(id);
-        let mut obstacle = None;
+        let mut rejection = None;
         for (transaction, bundle_arrival_time) in self.view.iter_checked_copies(id) {
             match self.validate_transaction(transaction) {
                 Ok(spent_addresses)
@@ -370,11 +370,11 @@ impl Update<'_> {
                     };
                     return self.report_transaction(pending, false);
                 }
-                Err(TransactionError::MissingInput(input)) => obstacle = Some(Some(input)),
-                _ => obstacle = obstacle.or(Some(None)),
+                Err(TransactionError::MissingInput(input)) => rejection = Some(Some(input)),
+                _ => rejection = rejection.or(Some(None)),
             }
         }
-        if let Some(missing) = obstacle {
+        if let Some(missing) = rejection {
             self.feed.withheld.insert_transaction(id, missing);
         }
     }
