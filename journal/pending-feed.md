@@ -46,8 +46,12 @@ All miss the target. With 8 nodes that saturated the machine, and repeated repor
 there, the node with subscribers used about 0.3 cores and 60 MiB more than its peers.
 
 A child is invalid until its parent's bundle arrives, and a transaction with scripts until they have run. The figures
-include both waits. A further suspect has not been profiled: an update with a large block routes over 10,000 `included`
-events, and wakes every subscriber, before it examines the next bundle.
+include both waits.
+
+A timer in the dispatcher showed the cause: a block after a long gap gave 16,227 `included` events, which took 134 ms to
+collect and route, and every socket then had to drain them before the next `pending`. They are now spread over dispatches, behind new
+transactions. With that, two runs of 80 s of the default surge, on five nodes that shared 8 cores with the load and the subscribers,
+had a p50 of 14 and 13 ms and a p99 of 70 and 59 ms. The earlier rows had other pinning, so the two are not a controlled pair.
 
 ## The example's oracle
 

@@ -44,3 +44,9 @@ Only the last was built; the others were rejected by calculation.
 The model test found one fault in the first version, at seed 138: a transaction that was replaced at this
 node, but bundled by another, was listed although its status was `expired`. The copy now holds expired
 transactions too, as hidden ones.
+
+## Result
+
+On four processes with 10 Mb/s links and commit `64d2a5b`, all 23,930 of 200 Minswap swaps/s settled beside 1,700 transfers/s, with a p99 of
+14.0-14.5 s from order to settlement in the four markets. Beside the chains with 400 reference inputs, all 17,989 transfers landed within 35 s.
+Zero withdrawals in EBs came with the same build, so these runs do not separate the two gains.

@@ -54,6 +54,23 @@ The factor is 1.3, not 2. The rest is spread over each node's own tables of bund
 uses huge pages, and idle threads sleep, so neither offered a gain. The compiler options are not the
 default: they tie the binary to one CPU and need a training run.
 
+### The realistic surge
+
+With scripts in the load, every node checks them itself and keeps an index of bundled transactions, and the batchers' nodes compute a
+feed. 600 nodes then took 4.4 s per virtual second on 8 threads of a saturated host. Inclusive shares, on 300 nodes:
+
+| Cost | Share | Change |
+|---|---:|---|
+| The index of bundled transactions, a B-tree | 13% | A hash map, with a B-tree only for repeated keys |
+| The batchers' feeds | 11% | None |
+| Script checks, although their results are cached | 9% | None. They resolve inputs in each node's own state, so they have no key |
+| Measuring the backlog | 3% | Skip committed bundles |
+| Releasing blocked transactions | 1.5% | Iterate over the smaller set |
+
+The three changes together took a 12 s surge from 206 to 191 core-seconds, in runs side by side. The second build also had routed checkpoint
+votes and body outlines. The rest of the profile is flat, at about 50 µs per bundle and node, mostly cache misses: a host runs 15 ms of
+virtual time and is then evicted by 74 others. A longer window would break the guarantee that no packet arrives within it.
+
 ## Calibration
 
 The gaps between blocks dominate a short run's latency, so two runs with different leaders cannot be
