@@ -127,7 +127,7 @@ fn a_lone_spend_does_not_wait_if_it_is_urgent_or_has_outbid_a_rival_or_its_input
 }
 
 #[test]
-fn a_rival_that_cannot_pay_does_not_delay_a_liquidation() {
+fn a_rival_that_cannot_pay_does_not_delay_an_urgent_liquidation() {
     let mut race = Race::new();
     race.node.add_body(&[&race.orders]);
     let unsent = race.node.network.create_payment(2);
@@ -137,7 +137,7 @@ fn a_rival_that_cannot_pay_does_not_delay_a_liquidation() {
             .add_reference_input(missing, &output.to_output()),
         0,
     );
-    let liquidation = race.receive_spend(race.begin_spend(1, 100), 0);
+    let liquidation = race.receive_spend(race.begin_spend(1, 400), 0);
     assert_eq!(race.select_spends(), [liquidation.id()]);
     assert_eq!(race.node.select_body(40_000), [liquidation.id()]);
 
@@ -201,4 +201,35 @@ fn a_spend_that_no_eb_can_select_reserves_nothing() {
         race.receive_spend(builder, 0);
         race.submit_cancellation(100).unwrap();
     }
+}
+
+#[test]
+fn a_rival_that_cannot_pay_delays_a_cancellation_by_at_most_five_seconds() {
+    let mut race = Race::new();
+    race.node.add_body(&[&race.orders]);
+    let cancellation = race.receive_spend(race.begin_spend(1, 100), 0);
+    // Its scripts cannot run without this input.
+    let unsent = race.node.network.create_payment(2);
+    let (missing, output) = unsent.iter_outputs().next().unwrap();
+    race.receive_spend(
+        race.begin_spend(2, 200)
+            .add_reference_input(missing, &output.to_output()),
+        4,
+    );
+    assert_eq!(race.select_spends(), []);
+    race.node.advance_seconds(1);
+    assert_eq!(race.select_spends(), [cancellation.id()]);
+}
+
+#[test]
+fn a_rebuilt_settlement_beats_a_cancellation_of_an_order_that_has_landed_meanwhile() {
+    let mut race = Race::new();
+    let (pool, output) = race.node.network.funds[2].clone();
+    race.receive_spend(race.begin_spend(2, 250).add_input(pool, &output), 4);
+    let rival = race.node.network.create_payment(2);
+    race.node.add_body(&[&race.orders, &rival]);
+    race.receive_spend(race.begin_spend(1, 100), 1);
+    assert_eq!(race.select_spends(), []);
+    let rebuilt = race.receive_spend(race.begin_spend(2, 200), 4);
+    assert_eq!(race.select_spends(), [rebuilt.id()]);
 }

@@ -36,6 +36,8 @@ pub(in crate::mempool) struct Candidate {
     pub mask: Mask,
     /// Transactions that are worth trying once a parent is selected.
     pub blocked: Mask,
+    /// Transactions that are worth trying once their Plutus scripts have passed.
+    pub unchecked: Mask,
     /// Transactions that no EB can carry.
     pub ranking_only: Mask,
     pub summary: Summary,

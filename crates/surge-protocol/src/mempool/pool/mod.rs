@@ -346,11 +346,13 @@ impl BundlePool {
             let open = entry.uncommitted & !entry.obsolete & !entry.unchecked;
             let mask = open & !(entry.rejected & entry.unselected);
             let blocked = mask & entry.blocked & entry.unselected;
-            (mask != 0).then(|| Candidate {
+            let unchecked = entry.get_open_mask() & entry.unchecked;
+            (mask | unchecked != 0).then(|| Candidate {
                 bundle: entry.bundle.clone(),
                 arrival_time: entry.arrival_time,
                 mask: mask & !blocked,
                 blocked,
+                unchecked,
                 ranking_only: entry.ranking_only,
                 summary: entry.summary,
             })

@@ -3,8 +3,8 @@
 //! A cancellation and a settlement of one order can be admitted at two nodes before either has seen
 //! the other's bundle. If the cancellation wins, the settlement and all its descendants are lost.
 //! So a *lone spend* of a new script output waits for [`CONTEST_WINDOW`], and yields to a rival that
-//! arrives in that time and pays more. It is still tried after that rival, so only a rival that is
-//! selected, and therefore pays, can displace it.
+//! arrives in that time and pays more. From [`OUTBID_TIMEOUT`] on it is tried after that rival, so
+//! only a rival that is selected, and therefore pays, can displace it.
 
 use std::{cmp::Ordering, time::Duration};
 
@@ -18,6 +18,10 @@ use crate::{
 
 /// Covers the time from the arrival of a bundle until that of a rival whose sender had not seen it.
 const CONTEST_WINDOW: Duration = Duration::from_secs(2);
+
+/// Age until which an outbid lone spend waits. Its rival may lack a parent or its script check, or
+/// may have been lost with an ancestor, in which case the batcher is about to send another.
+const OUTBID_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The conflicts among the candidates that run Plutus scripts.
 #[derive(Default)]
@@ -36,7 +40,7 @@ impl Contests {
             .flat_map(|candidate| {
                 iter_masked(
                     &candidate.bundle.transactions,
-                    candidate.mask | candidate.blocked,
+                    candidate.mask | candidate.blocked | candidate.unchecked,
                 )
                 .filter(|(_, transaction)| transaction.has_plutus_scripts())
                 .map(|(_, transaction)| (transaction, candidate.arrival_time))
@@ -70,21 +74,24 @@ impl Contests {
         self.outbidders.get(id).copied()
     }
 
-    /// Returns whether `transaction` is a lone spend of an output that no block has yet, and has
-    /// neither reached [`CONTEST_WINDOW`] nor beaten a rival.
+    /// Returns whether `transaction` is a lone spend that waits at `age`: for its outbidder, or for a
+    /// first rival if no block has its input yet.
     pub fn is_open(
         &self,
         transaction: &VerifiedTransaction,
         age: Duration,
         pending: &BranchView,
     ) -> bool {
-        let id = transaction.id();
+        let Some(input) = transaction.find_lone_script_input() else {
+            return false;
+        };
+        if self.outbidders.contains_key(&transaction.id()) {
+            return age < OUTBID_TIMEOUT;
+        }
+        let mut diffs = pending.endorser_blocks.iter().map(|(_, eb)| &eb.diff);
         age < CONTEST_WINDOW
-            && transaction.find_lone_script_input().is_some_and(|input| {
-                let mut diffs = pending.endorser_blocks.iter().map(|(_, eb)| &eb.diff);
-                diffs.any(|diff| diff.transaction_ids().contains(&input.transaction_id))
-                    || pending.ledger.get_output(input).is_none()
-            })
-            && (self.outbidders.contains_key(&id) || !self.leaders.contains(&id))
+            && !self.leaders.contains(&transaction.id())
+            && (diffs.any(|diff| diff.transaction_ids().contains(&input.transaction_id))
+                || pending.ledger.get_output(input).is_none())
     }
 }

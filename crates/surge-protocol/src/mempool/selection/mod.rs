@@ -136,7 +136,7 @@ impl MempoolSnapshot {
         let unselected = self.candidates.iter().filter_map(|candidate| {
             let unselected = !selected.get(&candidate.bundle.bundle.hash()).unwrap_or(&0);
             let (mask, blocked) = (candidate.mask & unselected, candidate.blocked & unselected);
-            (mask | blocked != 0).then(|| Candidate {
+            (mask | blocked | candidate.unchecked != 0).then(|| Candidate {
                 mask,
                 blocked,
                 ..candidate.clone()
