@@ -19,6 +19,8 @@ pub(crate) struct UplinkLoan {
     allowance_ms: TokenBucket,
     /// A fifth of the uplink, which is spare in a surge and lets a peer follow it by write sets.
     spare_us: TokenBucket,
+    /// Uplink time for which replies may overtake the backlog that a loan has left.
+    priority_us: u64,
     end_time: Timestamp,
 }
 
@@ -27,6 +29,7 @@ impl Default for UplinkLoan {
         Self {
             allowance_ms: TokenBucket::new(100, MAX_LOAN_MS),
             spare_us: TokenBucket::new(200_000, 1_000_000),
+            priority_us: 0,
             end_time: Timestamp::default(),
         }
     }
@@ -34,18 +37,34 @@ impl Default for UplinkLoan {
 
 impl UplinkLoan {
     /// Records a snapshot part or a write set segment that occupies the uplink for `transfer_time`.
-    /// The loan is continuous once such replies take over a third of the uplink. A peer with other
-    /// sources causes none.
+    /// A loan starts once such replies exceed the spare uplink, which a peer with other sources does
+    /// not cause. It then lasts until they have stayed below a sixth for seconds: the gateway's
+    /// backlog fills the uplink afterwards, and a peer that starves cannot start another loan.
     pub fn record_reply(&mut self, now: Timestamp, transfer_time: Duration) {
         let duration = 6 * transfer_time;
-        if !self
+        let is_spare = self
             .spare_us
-            .try_take(now, transfer_time.as_micros() as u64)
-            && self.end_time < now + super::MIN_TIMEOUT
+            .try_take(now, transfer_time.as_micros() as u64);
+        if (!is_spare || self.is_active(now))
+            && self.end_time < now + super::MAX_TIMEOUT
             && (self.allowance_ms).try_take(now, duration.as_micros().div_ceil(1_000) as u64)
         {
             self.end_time = self.end_time.max(now) + duration;
+            // That backlog takes about twice the loan to drain, during which the peer needs a fifth.
+            self.priority_us =
+                (self.priority_us + duration.as_micros() as u64 * 2 / 5).min(400 * MAX_LOAN_MS);
         }
+    }
+
+    /// Returns whether a reply overtakes the gateway's bundles, so that the peer keeps following
+    /// the chain while they fill the uplink. Such a reply is not recorded otherwise.
+    pub fn try_take_priority(&mut self, now: Timestamp, transfer_time: Duration) -> bool {
+        let transfer_us = transfer_time.as_micros() as u64;
+        let has_priority = !self.is_active(now)
+            && transfer_us < self.priority_us
+            && self.spare_us.try_take(now, transfer_us);
+        self.priority_us -= transfer_us * u64::from(has_priority);
+        has_priority
     }
 
     pub fn is_active(&self, now: Timestamp) -> bool {
@@ -56,6 +75,20 @@ impl UplinkLoan {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn loan_outlasts_a_pause_and_earns_bounded_priority() {
+        let mut loan = UplinkLoan::default();
+        for time_ms in (0..10_000).step_by(100) {
+            loan.record_reply(Timestamp(1_000 * time_ms), Duration::from_millis(50));
+        }
+        assert!(loan.is_active(Timestamp::from_secs(17)));
+        assert!(!loan.is_active(Timestamp::from_secs(19)));
+        let has_priority = |&time_s: &u64| {
+            loan.try_take_priority(Timestamp::from_secs(time_s), Duration::from_millis(200))
+        };
+        assert!((28..=31).contains(&(19..200).filter(has_priority).count()));
+    }
 
     #[test]
     fn loan_follows_the_served_bytes_and_is_bounded() {

@@ -179,9 +179,13 @@ impl Mesh {
         message: impl Reply,
     ) -> bool {
         let bytes = message.estimate_size();
+        let transfer_time = self.get_transfer_time(bytes);
+        if message.is_catch_up_data() && self.loan.try_take_priority(effects.now, transfer_time) {
+            self.send_data(effects, index, Priority::Certified, message);
+            return true;
+        }
         let priority = self.admit_request(effects.now, index, priority, bytes);
         if priority.is_some() && message.is_catch_up_data() {
-            let transfer_time = self.get_transfer_time(bytes);
             self.loan.record_reply(effects.now, transfer_time);
         }
         self.refusal_count += u64::from(priority.is_none());
