@@ -91,7 +91,7 @@ fn a_bundle_is_not_sent_again_while_producers_select_old_ones() {
 
 #[test]
 fn a_passed_ttl_is_final_once_no_endorser_block_can_be_committed() {
-    for version in [ProtocolVersion::V1, ProtocolVersion::V2] {
+    for version in ProtocolVersion::iter_supported() {
         let network = TestNetwork::with_genesis(ChainRule::Pipelined, &[1; 3], |genesis| {
             genesis.reset_to_version(version)
         });

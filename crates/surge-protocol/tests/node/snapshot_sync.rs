@@ -104,9 +104,7 @@ impl Fixture {
 
 #[test]
 fn snapshot_is_adopted_once_a_checkpoint_covers_its_state_hash() {
-    [ProtocolVersion::V1, ProtocolVersion::V2]
-        .into_iter()
-        .for_each(check_snapshot_adoption);
+    ProtocolVersion::iter_supported().for_each(check_snapshot_adoption);
 }
 
 fn check_snapshot_adoption(version: ProtocolVersion) {

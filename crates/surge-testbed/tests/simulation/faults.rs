@@ -56,9 +56,12 @@ fn turnout_counts_honest_stake_beyond_the_quorum() {
     let lazy_pools = describe_fault("withhold_votes", 8..10, 0..200);
     for (version, faults, expected) in [
         (2, String::new(), 0.95..=1.0),
-        (2, lazy_pools, 0.95..=1.0),
+        (3, String::new(), 0.95..=1.0),
+        (2, lazy_pools.clone(), 0.95..=1.0),
+        (3, lazy_pools, 0.95..=1.0),
         (1, late_pool.clone(), 0.85..=0.92),
-        (2, late_pool, 0.95..=1.0),
+        (2, late_pool.clone(), 0.95..=1.0),
+        (3, late_pool, 0.95..=1.0),
     ] {
         let run = Run::new(&format!(
             "protocol_version = {version}\n{}{faults}",
@@ -226,5 +229,25 @@ fn chain_upgrades_under_load() {
                 .all(|block| block.header.parent_state_hash.is_none() == is_deferred)
         );
     }
+    run.assert_all_landed();
+}
+
+#[test]
+fn chain_of_version_2_upgrades_under_load() {
+    let chain = "protocol_version = 2\nupgrade_epoch = 2\nepoch_length_slots = 90\n";
+    let run = Run::new(&format!("{chain}{}", describe_surge(4, 260)));
+    for (period_s, min_age_slots) in [(0..165, 3), (165..260, 2)] {
+        assert!(run.iter_ebs(period_s.clone()).count() > 0);
+        assert!(run.iter_blocks(period_s).all(|block| {
+            (block.endorser_blocks.iter()).all(|eb| eb.slot + min_age_slots <= block.header.slot)
+        }));
+    }
+    run.assert_all_landed();
+}
+
+#[test]
+fn only_pool_certifies_ebs_without_a_peer_to_probe() {
+    let run = Run::new(&describe_surge(1, 60));
+    assert!(run.iter_ebs(0..60).count() > 0);
     run.assert_all_landed();
 }

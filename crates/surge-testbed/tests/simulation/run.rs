@@ -34,15 +34,25 @@ impl Run {
     }
 
     pub fn with_settings(text: &str, settings: &Settings) -> Self {
-        // A resend could land a transaction that its node has stopped forwarding.
-        let disable_resend =
-            |scenario: &mut Scenario| scenario.load.resend_after_s = Some(u32::MAX);
+        Self::with_edit(text, settings, |_| {})
+    }
+
+    pub fn with_seed(text: &str, seed: u64) -> Self {
+        Self::with_edit(text, &Settings::default(), |scenario| scenario.seed = seed)
+    }
+
+    fn with_edit(text: &str, settings: &Settings, edit_scenario: impl Fn(&mut Scenario)) -> Self {
+        let edit_scenario = |scenario: &mut Scenario| {
+            // A resend could land a transaction that its node has stopped forwarding.
+            scenario.load.resend_after_s = Some(u32::MAX);
+            edit_scenario(scenario);
+        };
         let is_overridden = |line: &&str| {
             line.split_once('=')
                 .is_some_and(|(key, _)| text.contains(key.trim()))
         };
         let chain = Vec::from_iter(CHAIN.lines().filter(|line| !is_overridden(line))).join("\n");
-        let scenario = Scenario::parse(&format!("{chain}\n{text}"), disable_resend).unwrap();
+        let scenario = Scenario::parse(&format!("{chain}\n{text}"), edit_scenario).unwrap();
         let plan = NetworkPlan::new(&scenario).unwrap();
         let simulation = simulate(&plan, settings, |_| {}).unwrap();
         assert_eq!(simulation.violations, []);

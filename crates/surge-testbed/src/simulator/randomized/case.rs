@@ -195,10 +195,11 @@ impl Generator {
         };
         match self.draw(0..=5) {
             0 => chain.extend(toml! { protocol_version = 1 }),
-            1 | 2 if epoch_length_blocks <= 30 => chain.extend(toml! {
-                protocol_version = 1
+            version @ (1 | 2) if epoch_length_blocks <= 30 => chain.extend(toml! {
+                protocol_version = version
                 upgrade_epoch = 2
             }),
+            2 => chain.extend(toml! { protocol_version = 2 }),
             _ => {}
         }
         chain
