@@ -133,7 +133,7 @@ impl Node {
                 self.votes.add_peer(effects, peer, &info);
                 self.mempool.add_peer(effects, peer, &info);
                 self.mempool
-                    .update_peer_stakes(|peer| self.peers.get_weight(peer).stake > 0);
+                    .update_peer_stakes(|peer| self.peers.is_load_reporter(peer));
             }
             PeerEvent::Removed(peer) => {
                 self.clock.remove_peer(peer);
@@ -174,7 +174,7 @@ impl Node {
                 self.diffusion
                     .update_peer_classes(|peer| self.peers.get_class(peer));
                 self.mempool
-                    .update_peer_stakes(|peer| self.peers.get_weight(peer).stake > 0);
+                    .update_peer_stakes(|peer| self.peers.is_load_reporter(peer));
                 self.sync.backfill.set_chain(effects, view.clone());
                 self.endorsement.set_chain(effects, view);
             }

@@ -167,6 +167,10 @@ impl PoolDirectory {
         }
     }
 
+    pub fn total_stake(&self) -> Coin {
+        self.stake.total_stake()
+    }
+
     /// Returns the stake for which `identity` stands. A pool's relays share its stake.
     pub fn get_stake(&self, identity: &ed25519::PublicKey) -> Coin {
         if let Some(pool) = self.stake.find_by_node_key(identity) {

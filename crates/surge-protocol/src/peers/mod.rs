@@ -363,6 +363,17 @@ impl PeerManager {
             })
     }
 
+    /// Returns whether the load that `peer` reports counts. Anyone can register pools with little stake
+    /// and connect them to every node, so such a pool counts only if this node has chosen it.
+    pub fn is_load_reporter(&self, peer: PeerId) -> bool {
+        const INBOUND_STAKE_DIVISOR: Coin = 200;
+        let min_inbound_stake = self.directory.total_stake() / INBOUND_STAKE_DIVISOR;
+        self.connections.get(&peer).is_some_and(|connection| {
+            connection.stake > 0
+                && (connection.info.is_outbound || connection.stake >= min_inbound_stake)
+        })
+    }
+
     pub fn get_class(&self, peer: PeerId) -> PeerClass {
         match self
             .connections

@@ -329,3 +329,18 @@ fn two_nodes_without_stake_get_and_keep_slots_at_a_node_that_pools_have_filled()
     let active = network.nodes[0].0.iter_active(None).map(|(peer, _)| peer);
     assert_eq!(Vec::from_iter(active), peers[..12]);
 }
+
+#[test]
+fn pool_with_little_stake_reports_its_load_only_to_a_node_that_dialed_it() {
+    let stakes = [994, 5, 1, 0];
+    let mut network = Network::with_stakes(&stakes, |_, _| {});
+    for (node, expected) in [(1, [true, true]), (2, [false, true]), (3, [false, false])] {
+        let peer = join_first_node(&mut network, get_address(node), node, 0);
+        let manager = &mut network.nodes[0].0;
+        let actual = [false, true].map(|is_outbound| {
+            manager.connections.get_mut(&peer).unwrap().info.is_outbound = is_outbound;
+            manager.is_load_reporter(peer)
+        });
+        assert_eq!(actual, expected, "stake = {}", stakes[node]);
+    }
+}
