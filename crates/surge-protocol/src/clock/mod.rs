@@ -219,6 +219,13 @@ impl Clock {
         Duration::from_micros(lead_us.unwrap_or(0))
     }
 
+    /// Returns how far the protocol's time is ahead of the clocks of nine tenths of the peers' stake.
+    pub fn get_own_lead(&self) -> Duration {
+        let lead_us = (self.leading_offset_us)
+            .and_then(|offset_us| u64::try_from(self.offset_us - offset_us).ok());
+        Duration::from_micros(lead_us.unwrap_or(0))
+    }
+
     fn find_leading_offset_us(&self, get_weight: impl Fn(PeerId) -> PeerWeight) -> Option<i128> {
         let mut leads = Vec::from_iter(self.peers.iter().filter_map(|(&peer, clock)| {
             let range = clock.offset_range_us.as_ref()?;

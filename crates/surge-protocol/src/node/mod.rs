@@ -191,7 +191,7 @@ impl Node {
                 mempool: &self.mempool,
             };
             self.producer
-                .set_peer_clock_lead(self.clock.get_peer_lead());
+                .set_clock_leads(self.clock.get_peer_lead(), self.clock.get_own_lead());
             self.producer.handle_tick(effects, sources, keys);
         }
         self.finality.handle_tick(

@@ -72,6 +72,7 @@ pub(crate) struct Producer {
     /// The same for follow-ups, which may be signed early.
     checked_follow_up_slot: Slot,
     peer_clock_lead: Duration,
+    own_clock_lead: Duration,
     /// Whether so many voters' clocks are ahead that a punctual announcement may miss its quorum.
     /// The pool then announces only in follow-ups, and sends them half of L_hdr before their slots.
     announces_early: bool,
@@ -96,6 +97,7 @@ impl Producer {
                 .get_slot(signing_floor + get_announcement_margin(&config)),
             announces_early: false,
             peer_clock_lead: Duration::ZERO,
+            own_clock_lead: Duration::ZERO,
             config,
             tasks: BTreeMap::new(),
             last_block: Default::default(),
@@ -108,9 +110,10 @@ impl Producer {
         }
     }
 
-    /// Records how far the clocks of a significant share of the peers are ahead.
-    pub fn set_peer_clock_lead(&mut self, lead: Duration) {
-        self.peer_clock_lead = lead;
+    /// Records how far the clocks of a significant share of the peers are ahead, and how far the
+    /// node's clock is ahead of those.
+    pub fn set_clock_leads(&mut self, peer_lead: Duration, own_lead: Duration) {
+        (self.peer_clock_lead, self.own_clock_lead) = (peer_lead, own_lead);
     }
 
     /// Starts a task if the pool leads an upcoming slot or a follow-up of its block is due, and
@@ -134,7 +137,9 @@ impl Producer {
         let lead = get_announcement_margin(&self.config) * self.announces_early.into();
         // Where the equivocation wait counts from the receipt, a finished draft does not wait for its slot.
         let draft_lead = limits.draft_lead * self.config.is_wait_from_receipt(parameters).into();
-        let signing_lead = draft_lead.clamp(lead, get_announcement_margin(&self.config));
+        // A clock that is ahead already sends early, and voters abstain beyond L_hdr.
+        let signing_lead = (draft_lead.saturating_sub(self.own_clock_lead))
+            .clamp(lead, get_announcement_margin(&self.config));
         self.checked_follow_up_slot = self
             .checked_follow_up_slot
             .max(current_slot.saturating_sub(1));
