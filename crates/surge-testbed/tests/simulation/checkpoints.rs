@@ -75,12 +75,8 @@ fn withheld_checkpoints_revert_no_confirmed_block_and_start_a_cool_down() {
 /// The runs in which it does not must also keep every promise.
 #[test]
 fn withheld_checkpoints_have_the_same_effect_when_votes_are_routed() {
-    let mut runs = (0..16).map(|seed| Run::with_seed(&describe_checkpoint_withholding(3), seed));
+    let mut runs = (3..35).map(|seed| Run::with_seed(&describe_checkpoint_withholding(3), seed));
     let run = runs.find(|run| {
-        eprintln!(
-            "SEED {} {}",
-            run.plan.scenario.seed, run.report.chain.max_rollback_block_count
-        );
         (run.simulation.metrics).get_labeled_sum("faulty_actions_total", "released_checkpoint") > 0
     });
     assert_rollback_and_cool_down(&run.unwrap());

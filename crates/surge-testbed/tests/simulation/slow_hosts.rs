@@ -25,7 +25,6 @@ fn half_of_the_needed_cpu_lands_a_fifth_of_the_load() {
         let report = &run.report;
         assert!(report.load.landed_tx_per_s >= 0.2 * TX_PER_S, "{report}");
         assert!(report.load.refused_count > 0, "{report}");
-        eprintln!("SEED lag {:?}", report.chain.execution_lag_s.p99);
         assert!(report.chain.execution_lag_s.p99.unwrap() <= 5.0, "{report}");
         assert!(run.count_confirmations(11, 60..120) > 0);
     }
