@@ -198,6 +198,15 @@ pub fn create_blob_options() -> KeyspaceCreateOptions {
     create_options().with_kv_separation(Some(KvSeparationOptions::default()))
 }
 
+/// An admission is deleted within minutes, so its bytes stay in the file of their flush until that
+/// file is almost obsolete.
+fn create_live_options() -> KeyspaceCreateOptions {
+    let separation = KvSeparationOptions::default()
+        .separation_threshold(128)
+        .staleness_threshold(0.95);
+    create_options().with_kv_separation(Some(separation))
+}
+
 /// The keyspaces that both the store and the replica have.
 pub struct LocalTables {
     /// Open admissions, the signing record and the justified checkpoint.
@@ -209,7 +218,7 @@ pub struct LocalTables {
 impl LocalTables {
     pub fn open(engine: &fjall::Database) -> Result<Self> {
         Ok(Self {
-            live: engine.keyspace("live", create_options)?,
+            live: engine.keyspace("live", create_live_options)?,
             expired: engine.keyspace("expired", create_options)?,
         })
     }

@@ -65,6 +65,7 @@ impl BloomFilter {
         Self(vec![0; max_key_count / KEYS_PER_WORD + 1])
     }
 
+    #[inline]
     pub fn may_contain(&self, key: FilterKey) -> bool {
         self.0
             .get(key.get_word_index(self.0.len()))

@@ -60,3 +60,28 @@ fn released_backup_restores_whole() {
 fn released_replica_keeps_the_admissions_of_a_lost_store() {
     ReleasedNode::unpack(RELEASE).check_replica();
 }
+
+#[test]
+fn failed_migration_leaves_format_3_and_an_interrupted_one_is_repeated() {
+    let [node, other] = [RELEASE; 2].map(ReleasedNode::unpack);
+    let path = &node.config.data_directory;
+    let read_files =
+        || ["format", "store/outputs/manifest"].map(|name| std::fs::read(path.join(name)).unwrap());
+    let expected = read_files();
+    // This makes the replacement of the format file fail, once the new runs are durable.
+    std::fs::create_dir(path.join("format.tmp")).unwrap();
+    let result = Database::open(path, &node.chain, &node.genesis);
+    assert!(matches!(result, Err(StorageError::Io(_))));
+    assert!(read_files() == expected);
+    std::fs::remove_dir(path.join("format.tmp")).unwrap();
+    // The second start reads what the first has migrated.
+    for _ in 0..2 {
+        node.check_store(path);
+    }
+    assert_ne!(read_files()[0], expected[0]);
+
+    // A crash between the format file and the manifest.
+    let other_path = &other.config.data_directory;
+    std::fs::copy(path.join("format"), other_path.join("format")).unwrap();
+    other.check_store(other_path);
+}

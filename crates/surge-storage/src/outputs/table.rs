@@ -5,8 +5,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use itertools::Itertools;
 use parking_lot::Mutex;
-use quick_cache::sync::Cache;
-use quick_cache::{OptionsBuilder, Weighter};
 use surge_ledger::{
     Coin, Credential, Output, OutputKey, OutputReference, OutputTable, TransactionId,
 };
@@ -16,24 +14,6 @@ use crate::error::Result;
 use crate::reader::CorruptionFlag;
 use crate::runs::{Entry, RunList};
 
-/// A node looks an input up several times between the arrival of its transaction and the vote on its
-/// EB. This holds the inputs of about 30,000 transactions.
-const CACHE_BYTES: u64 = 16 << 20;
-/// The memory that a cached output takes besides its CBOR.
-const CACHE_ENTRY_OVERHEAD_BYTES: u64 = 160;
-
-/// The number of a run and a reference in it. A run never changes, so no entry becomes stale.
-type CacheKey = (u64, OutputReference);
-
-#[derive(Clone)]
-struct OutputWeighter;
-
-impl Weighter<CacheKey, Output> for OutputWeighter {
-    fn weight(&self, _: &CacheKey, output: &Output) -> u64 {
-        output.bytes().len() as u64 + CACHE_ENTRY_OVERHEAD_BYTES
-    }
-}
-
 /// What the tables of one open directory share.
 pub(super) struct TableContext {
     pub corruption: Arc<CorruptionFlag>,
@@ -41,30 +21,14 @@ pub(super) struct TableContext {
     pub is_index_requested: AtomicBool,
     /// Held during a query without the index, which bounds the CPU and the memory of such queries.
     scan_lock: Mutex<()>,
-    cache: Cache<CacheKey, Output, OutputWeighter>,
 }
 
 impl TableContext {
     pub fn new(corruption: Arc<CorruptionFlag>) -> Self {
-        // An output that was read twice is about to be spent, so frequency predicts nothing.
-        let options = OptionsBuilder::new()
-            .weight_capacity(CACHE_BYTES)
-            .estimated_items_capacity((CACHE_BYTES / 256) as usize)
-            .shards(8)
-            .hot_allocation(0.1)
-            .ghost_allocation(0.0)
-            .build()
-            .expect("the options are constants");
         Self {
             corruption,
             is_index_requested: AtomicBool::default(),
             scan_lock: Mutex::default(),
-            cache: Cache::with_options(
-                options,
-                OutputWeighter,
-                Default::default(),
-                Default::default(),
-            ),
         }
     }
 }
@@ -78,29 +42,17 @@ pub struct Table {
 }
 
 impl Table {
-    /// Bypasses the cache.
     pub(super) fn find_output(
         &self,
         reference: &OutputReference,
     ) -> Result<Option<(Position, Output)>> {
         let key = get_output_key(reference);
         let newest = self.runs.iter_entries(&key).next().transpose()?;
-        newest.map_or(Ok(None), decode_output)
-    }
-
-    fn find_cached_output(&self, reference: &OutputReference) -> Result<Option<Output>> {
-        let (key, cache) = (get_output_key(reference), &self.context.cache);
-        for run in self.runs.iter_candidates(&key) {
-            let cache_key = (run.number, *reference);
-            if let Some(output) = cache.get(&cache_key) {
-                return Ok(Some(output));
-            }
-            if let Some(entry) = run.get_entry(&key)? {
-                let output = decode_output(entry)?.map(|(_, output)| output);
-                return Ok(output.inspect(|output| cache.insert(cache_key, output.clone())));
-            }
-        }
-        Ok(None)
+        let Some(entry) = newest.filter(|entry| !entry.value.is_empty()) else {
+            return Ok(None);
+        };
+        let (position, bytes) = entry.split_value()?;
+        Ok(Some((*position, Output::from_stored_bytes(bytes))))
     }
 
     /// Calls `visit_output` with the CBOR of each output whose transaction id has `id_prefix`.
@@ -145,15 +97,6 @@ impl Table {
     }
 }
 
-/// Returns `None` for a removal.
-fn decode_output(entry: Entry) -> Result<Option<(Position, Output)>> {
-    if entry.value.is_empty() {
-        return Ok(None);
-    }
-    let (position, bytes) = entry.split_value()?;
-    Ok(Some((*position, Output::from_stored_bytes(bytes))))
-}
-
 /// Panics after a failed read, as [`OutputTable`] requires. The next start replaces the store only
 /// if its content is wrong: an I/O error proves nothing about that.
 pub(super) fn expect_read<T>(corruption: &CorruptionFlag, result: Result<T>) -> T {
@@ -164,7 +107,7 @@ pub(super) fn expect_read<T>(corruption: &CorruptionFlag, result: Result<T>) -> 
 
 impl OutputTable for Table {
     fn get_output(&self, reference: &OutputReference) -> Option<Output> {
-        expect_read(&self.context.corruption, self.find_cached_output(reference))
+        expect_read(&self.context.corruption, self.find_output(reference)).map(|(_, output)| output)
     }
 
     fn iter_outputs(

@@ -14,6 +14,12 @@ pub struct Entry {
     pub value: Vec<u8>,
 }
 
+/// Returns the first bytes of `key`, padded with zeros.
+pub(super) fn get_key_prefix<const N: usize>(key: &[u8]) -> [u8; N] {
+    let pad_key = || std::array::from_fn(|index| key.get(index).copied().unwrap_or(0));
+    key.first_chunk().copied().unwrap_or_else(pad_key)
+}
+
 /// The offsets of an entry in the bytes of an [`EntryBuffer`].
 pub(super) struct Span {
     /// The first bytes of the key, which decide most comparisons.
@@ -26,13 +32,12 @@ pub(super) struct Span {
 impl Span {
     /// `key` and `value` are subslices of `bytes`.
     pub fn locate_entry(bytes: &[u8], key: &[u8], weight: i64, value: &[u8]) -> Self {
-        let pad_key = || std::array::from_fn(|index| key.get(index).copied().unwrap_or(0));
         let locate_part = |part: &[u8]| {
             let start = part.as_ptr().addr() - bytes.as_ptr().addr();
             [start as u32, (start + part.len()) as u32]
         };
         Self {
-            key_prefix: u64::from_be_bytes(key.first_chunk().copied().unwrap_or_else(pad_key)),
+            key_prefix: u64::from_be_bytes(get_key_prefix(key)),
             key: locate_part(key),
             value: locate_part(value),
             weight,

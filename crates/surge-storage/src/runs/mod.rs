@@ -27,16 +27,11 @@ const KEY_SUFFIX_BOUND: [u8; 43] = [u8::MAX; 43];
 pub struct RunList(pub Vec<Arc<Run>>);
 
 impl RunList {
-    /// Iterates over the runs that may have `key`, newest first.
-    pub fn iter_candidates(&self, key: &[u8]) -> impl Iterator<Item = &Arc<Run>> {
-        let filter_key = run::compute_filter_key(key);
-        let runs = self.0.iter().rev();
-        runs.filter(move |run| run.may_contain(filter_key))
-    }
-
     /// Iterates over the entries with `key`, newest first.
     pub fn iter_entries(&self, key: &[u8]) -> impl Iterator<Item = Result<Entry>> {
-        self.iter_candidates(key)
+        let filter_key = run::compute_filter_key(key);
+        (self.0.iter().rev())
+            .filter(move |run| run.may_contain(filter_key))
             .filter_map(|run| run.get_entry(key).transpose())
     }
 

@@ -18,7 +18,7 @@ use surge_crypto::codec;
 use surge_ledger::{BloomFilter, FilterKey};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::entry::{Entry, EntryBuffer, Span};
+use super::entry::{Entry, EntryBuffer, Span, get_key_prefix};
 use crate::directory::{open_required_file, replace_file};
 use crate::error::Result;
 use crate::reader::require;
@@ -67,6 +67,9 @@ struct BlockIndex {
     filtered_key_count: Option<u64>,
     #[n(4)]
     filter: Option<BloomFilter>,
+    /// The first bytes of each separator. A search in them has fewer cache misses.
+    #[cbor(skip)]
+    prefixes: Vec<u32>,
 }
 
 impl BlockIndex {
@@ -75,18 +78,29 @@ impl BlockIndex {
         [previous.unwrap_or_default(), self.blocks[index]]
     }
 
+    fn get_separator(&self, index: usize) -> &[u8] {
+        let [start, end] = self.get_bounds(index).map(|ends| ends.separator as usize);
+        &self.separators[start..end]
+    }
+
+    fn compute_prefixes(self) -> Self {
+        let get_prefix = |index| u32::from_be_bytes(get_key_prefix(self.get_separator(index)));
+        let prefixes = (0..self.blocks.len()).map(get_prefix).collect();
+        Self { prefixes, ..self }
+    }
+
     fn get_file_range(&self, blocks: Range<usize>) -> Range<u64> {
         self.get_bounds(blocks.start)[0].file..self.blocks[blocks.end - 1].file
     }
 
     /// Counts the blocks whose separator is at most `key`. Only the last of them can hold `key`.
     fn count_blocks_up_to(&self, key: &[u8]) -> usize {
-        let (mut low, mut high) = (0, self.blocks.len());
+        let prefix = u32::from_be_bytes(get_key_prefix(key));
+        let mut low = self.prefixes.partition_point(|other| *other < prefix);
+        let mut high = self.prefixes.partition_point(|other| *other <= prefix);
         while low < high {
             let middle = usize::midpoint(low, high);
-            let [start, end] = self.get_bounds(middle).map(|ends| ends.separator as usize);
-            // Most separators have a few bytes, for which `memcmp` is slower than this loop.
-            match self.separators[start..end].iter().le(key) {
+            match self.get_separator(middle) <= key {
                 true => low = middle + 1,
                 false => high = middle,
             }
@@ -125,7 +139,7 @@ impl Run {
         Ok(Arc::new(Self {
             number,
             file: File::open(path)?,
-            index,
+            index: index.compute_prefixes(),
         }))
     }
 
@@ -138,7 +152,8 @@ impl Run {
         Ok(Arc::new(Self {
             number,
             file,
-            index: codec::decode(verify_checksum(&bytes, number)?)?,
+            index: codec::decode::<BlockIndex>(verify_checksum(&bytes, number)?)?
+                .compute_prefixes(),
         }))
     }
 

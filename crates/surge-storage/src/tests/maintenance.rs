@@ -236,3 +236,26 @@ fn store_reopens_during_a_backup_and_the_backup_fails() {
     assert!(matches!(backup, Err(StorageError::Io(_))));
     assert_eq!(fixture.restart().last_signed_slot, Some(7));
 }
+
+#[test]
+fn only_a_store_of_an_older_format_needs_space_to_start() {
+    use crate::migration::prepare_migration;
+    use crate::outputs::{Manifest, OutputFiles};
+
+    let fixture = Fixture::new();
+    fixture.database.close();
+    let path = fixture.directory.path().join("store");
+    assert!(!prepare_migration(&path, 1 << 60).unwrap());
+    let manifest = Manifest {
+        progress: Default::default(),
+        output_runs: Vec::new(),
+        location_runs: None,
+        has_index: None,
+    };
+    let files = OutputFiles::new(&path, fixture.database.corruption.clone()).unwrap();
+    files.commit_manifest(&manifest).unwrap();
+    assert!(matches!(
+        prepare_migration(&path, 1 << 60),
+        Err(StorageError::InsufficientSpace { .. })
+    ));
+}
