@@ -138,10 +138,7 @@ impl Genesis {
         check_lane(lane)?;
         check_parameters(parameters)?;
         ledger.check_funds()?;
-        let transaction_ids: BTreeSet<_> = ledger
-            .iter_outputs()
-            .map(|(reference, _)| reference.transaction_id)
-            .collect();
+        let transaction_ids = BTreeSet::from_iter(ledger.index_entries().into_keys());
         let hashed_fields = (
             version,
             start_time_s,

@@ -1,5 +1,7 @@
 //! The initial outputs and pools.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use surge_crypto::{Hash28, Hash32, bls, ed25519};
 
@@ -95,6 +97,15 @@ impl LedgerGenesis {
             .iter()
             .enumerate()
             .flat_map(|(index, entry)| entry.iter_outputs(index))
+    }
+
+    /// Returns, by transaction id, the index of each entry of [`Self::outputs`] that has an output.
+    pub fn index_entries(&self) -> BTreeMap<TransactionId, usize> {
+        let get_id = |(index, entry): (usize, &GenesisOutput)| {
+            let (reference, _) = entry.iter_outputs(index).next()?;
+            Some((reference.transaction_id, index))
+        };
+        self.outputs.iter().enumerate().filter_map(get_id).collect()
     }
 
     /// Checks that every output is well-formed and that the supply is within its bound.

@@ -54,7 +54,10 @@ impl LedgerState {
     /// Validates `genesis`, including each pool's proofs of possession, and creates the first state.
     pub fn from_genesis(genesis: &LedgerGenesis) -> Result<Self, StateError> {
         genesis.check_funds()?;
-        let mut state = Self::from_outputs(genesis.iter_outputs());
+        // In order of id, so that the outputs ascend and need not be collected.
+        let entries = (genesis.index_entries().into_values())
+            .filter_map(|index| Some(genesis.outputs.get(index)?.iter_outputs(index)));
+        let mut state = Self::from_output_set(entries.flatten().into());
         let view = state.utxo.get_view();
         state.stake = Arc::new(StakeState::from_genesis(&genesis.pools, |credential| {
             view.get_stake(credential)
