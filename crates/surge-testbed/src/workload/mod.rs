@@ -269,10 +269,19 @@ impl Workload {
         load_start: Timestamp,
         is_selected: impl Fn(usize) -> bool + Sync,
     ) -> Vec<LoadItem> {
-        LoadGenerator::new(self, config, load_start, |row| {
+        let mut generator = LoadGenerator::new(self, config, load_start, |row| {
             is_selected(self.table.get_entry_nodes(row)[0].into())
-        })
-        .collect()
+        });
+        let windows = self.iter_window_ends();
+        windows
+            .flat_map(|end_ms| generator.generate_until(end_ms))
+            .collect()
+    }
+
+    /// Divides the load into windows, whose rows are signed in parallel.
+    fn iter_window_ends(&self) -> impl Iterator<Item = u64> {
+        const WINDOW_MS: u64 = 1_000;
+        (0..=u64::from(self.table.duration_ms) / WINDOW_MS).map(|window| (window + 1) * WINDOW_MS)
     }
 
     /// Builds the groups in parallel, and returns the result of `convert` for each row in order.
@@ -282,15 +291,12 @@ impl Workload {
         load_start: Timestamp,
         convert: fn(&LoadItem) -> T,
     ) -> impl Iterator<Item = T> {
-        const WINDOW_MS: u64 = 1_000;
         let map_group = |group| {
             let mut generator = LoadGenerator::new(self, config, load_start, |row| {
                 self.groups.get_group(row) == group
             });
-            let windows = 0..=u64::from(self.table.duration_ms) / WINDOW_MS;
-            let items =
-                windows.flat_map(|window| generator.generate_until((window + 1) * WINDOW_MS));
-            items
+            self.iter_window_ends()
+                .flat_map(|end_ms| generator.generate_until(end_ms))
                 .map(|item| (item.row_index, convert(&item)))
                 .collect_vec()
         };
