@@ -331,13 +331,16 @@ pub(crate) fn apply_endorser_block(
     batch.set_work_limit(context.parameters.get_work_limits().max_eb_ns);
     // Voters check the accounts, in the anchor's state. `ledger` may be a later one.
     batch.assume_zero_withdrawals_checked();
-    for transaction in data.iter_transactions() {
-        batch
-            .apply(transaction)
-            .map_err(|error| EbError::InvalidTransaction {
-                id: transaction.id(),
-                error: Box::new(error),
-            })?;
+    for (entry, bundle) in data.manifest.entries().iter().zip(&data.bundles) {
+        batch.prefetch_transactions(entry.select_from(&bundle.transactions).map(AsRef::as_ref));
+        for transaction in entry.select_from(&bundle.transactions) {
+            batch
+                .apply(transaction)
+                .map_err(|error| EbError::InvalidTransaction {
+                    id: transaction.id(),
+                    error: Box::new(error),
+                })?;
+        }
     }
     let (ledger, diff) = batch.finish();
     let scope = (*reference, slot, context.epoch);

@@ -45,6 +45,8 @@ pub struct JobScheduler {
     is_dirty: bool,
     /// By how many times their estimates ledger jobs have recently exceeded them.
     overrun_ratio: f64,
+    /// The greatest estimate among the recent jobs of `overrun_ratio`.
+    max_sampled_cost: Duration,
     cancelled_count: u64,
 }
 
@@ -135,7 +137,11 @@ impl JobScheduler {
         };
         // One outlier at most doubles the slowdown.
         let sample = sample.min(4.0 * self.get_slowdown());
-        self.overrun_ratio += (sample - self.overrun_ratio) / 4.0;
+        // Fixed costs dominate a short job, so it says little about the speed of much longer ones.
+        let cost = job.cost.max(MAX_BATCH_COST);
+        self.max_sampled_cost = cost.max(self.max_sampled_cost.saturating_sub(cost));
+        let weight = cost.div_duration_f64(self.max_sampled_cost) / 4.0;
+        self.overrun_ratio += (sample - self.overrun_ratio) * weight;
     }
 
     /// Returns how many times longer than their estimates ledger jobs have recently taken, or else 1.

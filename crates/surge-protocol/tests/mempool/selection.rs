@@ -209,6 +209,25 @@ fn forging_reads_no_more_transactions_from_a_larger_mempool() {
 }
 
 #[test]
+fn a_selection_of_payments_uses_its_time_at_their_estimated_cost() {
+    let network = create_network();
+    let (node, _) = create_node_in_surge(&network);
+    let max_cost = surge_protocol::cost::SELECT_TRANSACTION * 400;
+    let selected = node.mempool.get_snapshot().select_endorser_block(
+        &network.config,
+        network.genesis_block.praos.context(),
+        1,
+        &node.branch,
+        (u64::MAX, u64::MAX),
+        &Default::default(),
+        max_cost.as_nanos() as u64,
+    );
+    // The last bundle is completed.
+    let count = selected.unwrap().0.manifest.count_transactions();
+    assert!((400..480).contains(&count), "{count}");
+}
+
+#[test]
 fn a_stopped_selection_reads_no_further_bundle() {
     let network = create_network();
     let (node, _) = create_node_in_surge(&network);

@@ -134,6 +134,17 @@ fn a_source_has_one_running_job() {
 }
 
 #[test]
+fn short_jobs_between_long_ones_barely_change_the_slowdown() {
+    let mut scheduler = JobScheduler::default();
+    for (cost_ms, run_time_ms) in [(200, 200), (1, 30), (1, 30), (1, 30)] {
+        scheduler.add_job(START, create_job("validate", Uncertified, cost_ms));
+        let worker = scheduler.start_job(START).unwrap().worker;
+        scheduler.finish_job(START + Duration::from_millis(run_time_ms), worker);
+    }
+    assert!(scheduler.get_slowdown() < 1.2);
+}
+
+#[test]
 fn slowdown_follows_the_measured_speed_and_ignores_one_suspension() {
     let mut scheduler = JobScheduler::default();
     let mut measure_slowdown = |job_count, run_time_ms| {

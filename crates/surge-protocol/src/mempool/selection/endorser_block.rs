@@ -15,7 +15,7 @@ use super::{
     selector::{Position, Selector},
 };
 use crate::{
-    BranchView,
+    BranchView, cost,
     mempool::{fees::FeeLevel, pool::Candidate},
 };
 
@@ -26,11 +26,14 @@ const MAX_FIRST_ENTRY_BYTES: u64 = MAX_ENTRY_BYTES + 48;
 
 /// Bounds the search for conflicts, relative to the most transactions in an EB.
 const CONTESTED_INPUTS_PER_TRANSACTION: usize = 4;
+/// The part of a common transaction's work that a selection does not do. The prices also cover the
+/// state hash, and the slowest lookups.
+const OMITTED_WORK_PER_TRANSACTION: Work = 10_000;
 
 impl MempoolSnapshot {
     /// Returns an EB that is valid on `pending.ledger` and is within both budgets, with its
     /// work, or `None` if it would be empty. The bundles in `paid` are free. Once
-    /// the selected work reaches `max_selection_work`, no further bundle is added.
+    /// the estimated cost of the selection reaches `max_selection_work`, no further bundle is added.
     #[allow(clippy::too_many_arguments, reason = "the limits are independent")]
     pub fn select_endorser_block(
         &self,
@@ -76,7 +79,7 @@ impl MempoolSnapshot {
             remaining_script_work: self.limits.max_eb_script_work,
         };
         for index in 0..candidates.len() {
-            if builder.is_full() || builder.selector.get_selected_work() >= max_selection_work {
+            if builder.is_full() || builder.estimate_cost() >= max_selection_work {
                 break;
             }
             builder.add_candidate(index);
@@ -145,6 +148,16 @@ struct ManifestBuilder<'a> {
 }
 
 impl ManifestBuilder<'_> {
+    /// Returns the CPU time of the selection so far, in nanoseconds of the reference machine.
+    fn estimate_cost(&self) -> Work {
+        let (work, count) = (
+            self.selector.get_selected_work(),
+            self.selected.len() as Work,
+        );
+        let min_cost = count * cost::SELECT_TRANSACTION.as_nanos() as Work;
+        min_cost.max(work.saturating_sub(count * OMITTED_WORK_PER_TRANSACTION))
+    }
+
     fn is_full(&self) -> bool {
         let limits = &self.selector.snapshot.limits;
         self.selected.len() >= limits.max_eb_transactions
