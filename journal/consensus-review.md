@@ -73,3 +73,81 @@ Voidness from bundles, write sets, earlier validations and snapshots; certificat
 `valid_until` and the commit order across the activation; the budgets; write set segments of version 1;
 parity chunks; vote routes; read errors of the UTxO table; both transaction decoders; the Plutus machine, its
 result cache, the BLS calls, and collateral in diffs and write sets.
+
+# Review of protocol version 3
+
+## Problem
+
+Version 3 shortens the equivocation wait, and changes validity, durability and admission. This review was
+independent of that work. It tried to break each change, and compared the tests, scenario thresholds and
+checker rules that changed after `2b63fc7` with their earlier form.
+
+## The equivocation wait
+
+**No attack was found that the wait of 2Δ permits and the wait of 3 s prevents.** Two ways to split honest
+votes existed under both waits, and are fixed. [security.md](../docs/security.md#the-equivocation-wait) lists
+the two cases that remain, which were found by reading. None can certify two versions.
+
+| Attempt | Result |
+|---|---|
+| A faulty peer answers probes at once | The vote still waits 2Δ. The documentation overstated the probes: a reply covers one connection |
+| A faulty peer answers late or never | Another peer gets a probe after 100 ms |
+| The input queue reorders a reply and a second version | Both are in one FIFO queue. A tick overtakes them, but the second probe precedes the vote |
+| A restart, also with a lost disk | A vote follows its slot's start, so the next signing floor excludes that slot |
+| A commit across the activation | The anchor's version decides the wait, and no certificate exists earlier |
+| A follow-up that honest nodes do not relay | Succeeded twice; see below |
+
+The model calls the production functions for the wait, the arrival and the decision. It assumes that whatever
+a pool receives is flooded within Δ, and that a probe drains every queue. It has no anchors, so it could not
+find either fault. Tests of the node cover that assumption.
+
+## Fixed
+
+Each fault was reproduced before its fix.
+
+| Fault | Effect | Fix |
+|---|---|---|
+| The signature log reports a range of tickets, which could include that of an unlogged checkpoint vote | The vote was sent before it was on disk | It waits for the store (a0a53fe) |
+| A follow-up that preceded its anchor was dropped. A clock 200 ms ahead of the peers' sufficed | Its flood ended at the pool that voted for it | It waits for the header (29cbec9) |
+| A block could name a follow-up that it had superseded | Pools voted for what nobody relays. Two versions of that block split them | They abstain (29cbec9) |
+| A follow-up 1 to 2 s early earned no vote, but did not predict a failure | Honest producers built on it until its quorum deadline, 13 s later | They bypass it (29cbec9) |
+| The only pool of a chain had no peer to probe | The load did not land | One seat needs no probes (29cbec9) |
+| Drafts were sent early even from a clock 950 ms ahead | Simulated turnout was 0.89 to 1.0 in five seeds, and is now 1.0 in all | The clock's lead is subtracted (44cf09e) |
+| Load reports counted for any stake above zero | 3 of 12 peers cut the measured capacity to a quarter, and caused refusals 14 s into a pause of the lane | An inbound peer needs 0.5% of stake (11f17b0) |
+
+## Not fixed
+
+- **Load reports are counted per peer.** The last fix raises the attack's price from three deposits to 1.5% of stake.
+- **A rival that never pays keeps a lone spend out of EBs for up to 5 s**, unless its fee is urgent. It cannot
+  renew that, and ranking blocks ignore it.
+- **A joint endorsement of version 3 takes effect under version 2.** A node of the previous release ignores it, and
+  computes another state hash from that block on. It needs the node keys of 75% of stake.
+- **Probes are answered without a rate limit**, as clock queries are. A reply is no larger than its request.
+- **A child gets 425 while the scripts of its bundled parent have not run.** The exchange simulation lost one of
+  about 2,200 rows so in 2 of 14 seeds, and two cancellations expired in another. No order was missed.
+
+## Read without a finding
+
+The Zstandard decoder; zero withdrawals; the EB order; reuse of verified certificates; routed checkpoint votes;
+the ring of the signature log; readiness; outlines; the Ed25519 batch and its cache; long division; selection and
+the resolver of pending outputs; reservations; the minimum version of each new message.
+
+## Changed tests
+
+| Change | Verdict |
+|---|---|
+| The withheld-checkpoint test was pinned to version 2 | Weaker, because version 3 routes these votes. The same assertions now also run under version 3, on the first seed in which the attacker wins a fork |
+| Tests that list versions (partition, lost disks, turnout, snapshots, TTLs) omitted version 3. The randomized seeds lost version 2 | Weaker. Restored, with a test of the upgrade from 2 to 3. That found the fault of the early drafts |
+| A slow node's execution lag: 5 s became 10 s after a run had 5.15 s | Not justified. Restored; it passes with 2.7 s |
+| The test of a rival that cannot pay now has an urgent liquidation | Weaker, with the rule above. Its assertion on ranking blocks is restored for the minimum fee |
+| The checker counts under 0.02 cores as stopped, and syncs above an eighth of a round as not voting | Justified. Only the new slow faults meet them, and safety is still checked |
+| A fault that starts while a pool catches up interrupts the quorum | Justified: the promise needs 75% voting. It applies for at most the 60 s of convergence, which is checked separately |
+| A stalled driver makes a finding inconclusive | As strict: such a run still fails |
+| Empty blocks count against a row from its admission | Justified: no producer can select a row before that |
+| The health tests ignore `no_quorum` | Justified: their peer casts no votes, and the readiness tests assert that cause |
+| `late-data` and `all-behaviors`: p99 of 60 s for all became 40 s and no refusal for honest nodes' clients | Justified: a faulty entry node promises nothing |
+| `private-producers`: p99 of 60 s now counts only admitted rows, with a minimum landing rate | Weaker: it permits refusals. `regional-relays` keeps a bound on all rows |
+| A stalled lane admitted 62 to 63 s of its budget, and now 60 to 80 s | Follows the new rule. It also asserts that release stops |
+| The limits on overdue bundles became the accounts of waste | As strict. The limit on verification work is now a test of the scheduler |
+| The backlog test of equivocation also withholds votes | Justified: that only builds the backlog, and the assertions are unchanged |
+| Tests of prepared confirmations, the submission batcher and the stop flag of selection | Deleted with their mechanisms |

@@ -217,6 +217,7 @@ fn a_rival_that_cannot_pay_delays_a_cancellation_by_at_most_five_seconds() {
         4,
     );
     assert_eq!(race.select_spends(), []);
+    assert_eq!(race.node.select_body(40_000), [cancellation.id()]);
     race.node.advance_seconds(1);
     assert_eq!(race.select_spends(), [cancellation.id()]);
 }
