@@ -164,7 +164,15 @@ impl CapacityEstimator {
             }
             LaneState::Exhausted => (drained_bytes, unmeasured_s),
         };
-        let period_s = period_s * if state == LaneState::Busy { 2.0 } else { 1.0 };
+        let period_s = period_s
+            * match state {
+                LaneState::Busy => 2.0,
+                // A slow network certifies few EBs, so its samples need a longer history.
+                LaneState::Exhausted => {
+                    (limits.release_bytes_per_s as f64 / self.bytes_per_s / 2.0).clamp(1.0, 3.0)
+                }
+                _ => 1.0,
+            };
         let max_rate =
             limits.release_bytes_per_s as f64 * if state == LaneState::Busy { 1.25 } else { 1.0 };
         self.bytes_per_s = ((self.bytes_per_s * period_s + sample_bytes) / (period_s + sample_s))

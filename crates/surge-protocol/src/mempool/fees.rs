@@ -22,6 +22,8 @@ const URGENT_FEE_MULTIPLE: Coin = 3;
 pub(super) struct FeeLevel(Coin);
 
 impl FeeLevel {
+    pub const MAX: Self = Self(Coin::MAX / SURPLUS_UNIT);
+
     pub fn new(
         parameters: &LedgerParameters,
         transaction: &VerifiedTransaction,

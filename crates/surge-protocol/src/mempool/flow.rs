@@ -329,7 +329,7 @@ impl AdmissionController {
         ((wait + self.lane.waits.get_median_drain_wait()) / 2)
             .max(min_wait)
             .min(wait)
-            .max(self.observed_wait)
+            .max(self.observed_wait + self.lane.transport_wait())
     }
 
     /// Returns its wait behind all nodes' bundles, for the scarcest resource that it needs.
@@ -363,7 +363,9 @@ impl AdmissionController {
 
     /// Returns a level up to which every new transaction is refused, if there is one.
     pub fn find_refused_level(&self, sizes: &Sizes) -> Option<FeeLevel> {
-        let levels = std::iter::once(FeeLevel::default()).chain(self.admitted_fees.iter_levels());
+        let levels = std::iter::once(FeeLevel::default())
+            .chain(self.admitted_fees.iter_levels())
+            .chain([FeeLevel::MAX]);
         let is_refused = |level: &FeeLevel| {
             let rank = Rank {
                 level: *level,

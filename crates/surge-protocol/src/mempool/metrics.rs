@@ -4,6 +4,7 @@ use foldhash::HashSet;
 
 use super::{
     Mempool,
+    fees::FeeLevel,
     lane::MAX_WAIT,
     local::{QueueOrder, Rank, Stage},
 };
@@ -31,6 +32,7 @@ impl Mempool {
         // Refusals begin and end within seconds, so the price rises well before the first.
         let level = flow
             .find_refused_level(local)
+            .filter(|level| *level < FeeLevel::MAX)
             .unwrap_or_default()
             .max(flow.median_level());
         let surplus = level.get_outbidding_surplus() * u64::from(wait >= MAX_WAIT / 4);
