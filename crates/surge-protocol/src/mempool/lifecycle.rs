@@ -115,7 +115,10 @@ impl Mempool {
             !entry.stage.is_selected() && batch.contains(&entry.transaction.id())
         });
         let entries = ids.iter().filter_map(|id| self.local.get_entry(id));
-        let own_bytes = entries.map(|entry| entry.transaction.size() as u64).sum();
+        // Under overload, ever fewer nodes admit each copy, so help from them counts half.
+        let own_bytes = entries
+            .map(|entry| entry.transaction.size() as u64 >> u32::from(entry.was_copied))
+            .sum();
         if batch.manifest.is_some() {
             self.flow.record_share(own_bytes, batch.bundle_bytes);
         }

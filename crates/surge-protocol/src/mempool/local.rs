@@ -102,6 +102,8 @@ pub(super) struct Entry {
     pub denial_time: Option<Timestamp>,
     /// Whether this node has sent it to a peer, or received it from one.
     pub was_forwarded: bool,
+    /// Whether another node bundled it before this node had released it.
+    pub was_copied: bool,
 }
 
 impl Entry {
@@ -368,6 +370,7 @@ impl LocalTransactions {
             deadline,
             denial_time: None,
             was_forwarded: false,
+            was_copied: false,
         };
         self.index.insert_entry(&entry);
         self.changes.extend([entry.to_change()]);
@@ -439,6 +442,8 @@ impl LocalTransactions {
                     && entry.transaction.bytes() == transaction.bytes()
             };
             if self.get_entry(&id).is_some_and(is_first_copy) {
+                let entry = &mut self.entries[&id];
+                entry.was_copied = matches!(entry.stage, Stage::Queued | Stage::Held);
                 self.set_bundle_time(&id, now);
                 self.set_stage(
                     &id,
