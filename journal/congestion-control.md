@@ -1,5 +1,7 @@
 # One congestion controller
 
+The mechanism of this page was replaced by [admission.md](admission.md).
+
 **Problem.** The release window of [mempool.md](mempool.md) and [saturation.md](saturation.md) had five
 signals and five modes. It refused 9% of the load a minute after a lost quorum had returned, let admitted
 transactions wait 105 s under an overload with duplicates, and assumed 10 Mb/s.

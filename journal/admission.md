@@ -1,0 +1,52 @@
+# Admission on measured capacity
+
+**Problem.** Any fee above the median skipped admission and pacing, and the predicted wait divided by R. An
+overload with five fee levels landed 40% of what it landed with one, and a tenth with copies. A gateway measured
+no link wait, because it never downloads its own bundles.
+
+Figures are **simulated** unless stated, one run each, in seconds. Other components changed between runs, so only
+steps marked "alone" isolate one change. *Large* runs use 2,560 B transactions at the same byte rate, which
+simulate several times faster. The *war* is 140 s at 2.5 times the capacity on 24 nodes, large, with rising fees,
+three copies and TTLs of 100 s. *Hostile* is `hostile-overload` shortened in the same way.
+
+## Candidates
+
+All three are in 43adff3, and e9b8674 removes the last two. Those had one set of parameters and no tuning, whereas
+the first had the steps below, so the comparison favours it. DAGOR shares the first one's limit of release.
+
+| Rule | War: tx/s, expired | Highest 5% of transfers: refused | Hostile: admitted p99 | `bursts`: refused | One gateway: refused |
+|---|---|---:|---:|---:|---:|
+| **A share of the measured capacity** | 336, 0 | 0 | 66 | 0 | 0 |
+| A window that certification clocks, halved when certificates are late | 326, 5,745 | 1,137 of 5,389 | 44 | 9,602 | 18,435 |
+| DAGOR: each second 5% less if the queue is old, or else 1% more | 273, 9,213 | 526 of 5,394 | 108 | not read | 0 |
+
+The last three figures of the first row are from neighbouring commits. The window has the shortest queues, but it
+grows only once per certification, so it refuses ordinary load. DAGOR's steps need about 20 s to shed 60% of a
+load, and it admits all of the excess meanwhile.
+
+## Steps
+
+| Version | Result | Change | Result |
+|---|---|---|---|
+| Each node throttles by its own link wait | Two of 24 nodes took 40% of the capacity; p99 148 | The median of the peers' waits | Equal within a region. The region that sends more waits less: 0.4 against 2.0; hostile p99 131 |
+| The same | | The mean, and a node with an old queue presses harder | Hostile p99 84 |
+| Bytes in flight raise a node's share | One node's reached 39%, because slow bundles stay in flight | Only for 8 s after its queue forms | Hostile p99 81 to 66 |
+| The limit of the wait depends on the fee's percentile | The floor oscillated, and 12-24% of the highest 5% were refused | Limit the rate of the fees ahead | 7%, all of them settlements |
+| Every fee above the median has priority | Rising fees all do, and ordinary bundles starved in the pool | Also the node's highest third, alone | Admitted p99 59.8 to 47.5, on 8 nodes |
+| A short TTL is admitted for ranking blocks | Chains of settlements expired: 395 rows | Not behind a pending parent | None expired |
+| The backlog and the branch are measured at different times | A cut branch looked like no backlog, which cleared the outage credit: 23 of 360 refused | Measure both on each change, alone | None refused |
+| A node's own wait ends its outage credit | Two nodes refused 13,886 rows without a quorum | The peers' median, then a margin for a stale share | 124, then 0 |
+| A skipped transaction is forwarded | Each pool forwarded deferred scripts again: 69,304 rebundled | Forward once | Not measured again |
+| A copy that another node bundles counts fully | Shares fell threefold as fewer nodes admitted each copy | It counts half | War p95 49.8 to 39.8 |
+
+A throwaway model of one queue with retrying clients chose the rate limit: at five times the capacity, it refused
+0.03-0.2% of the highest fees, against 1.0-1.5% by percentile. It also showed why those fees are hard to serve.
+Clients stop bidding just above the floor, so all admitted fees lie within a factor of 1.5.
+
+Wrong guesses:
+
+- That the highest fees wait for cheap parents. Letting a child take them along changed their p99 from 46.3 to 47.1.
+- That a steeper limit shortens the tail. It did not, and refusals of the highest fees rose from 27 to 294.
+- That timing a partial bundle from the previous one would cut the mean sealing wait much. On 600 nodes it went
+  from 0.96 to 0.94.
+
