@@ -8,6 +8,11 @@ use crate::{
     ChainView, Effects, Job, JobId, JobPriority, Record, SnapshotImport, WriteTicket, cost,
 };
 
+/// Blocks share a group commit up to these totals, which take about as long to index as one block
+/// of a surge.
+const MAX_GROUP_TRANSACTION_COUNT: usize = 10_000;
+const MAX_GROUP_BLOCK_COUNT: usize = 64;
+
 /// The confirmation of consecutive blocks, while its writes are in progress.
 #[derive(Debug)]
 pub(super) struct Confirmation {
@@ -15,9 +20,9 @@ pub(super) struct Confirmation {
     transaction_count: usize,
     /// The latest write.
     ticket: WriteTicket,
-    /// Writes are ordered, so these are issued one at a time, and a forged header or a vote waits
-    /// for at most one of them.
-    remaining_steps: VecDeque<Record>,
+    /// Writes are ordered, so these are issued in groups, and an admission or a checkpoint vote
+    /// waits for at most one group.
+    unwritten_blocks: VecDeque<Arc<AppliedBlock>>,
 }
 
 impl Confirmation {
@@ -34,33 +39,32 @@ impl Confirmation {
             newest_block: import.target.clone(),
             transaction_count: 0,
             ticket: effects.write_urgently(vec![Record::SnapshotImport(import)]),
-            remaining_steps: VecDeque::new(),
+            unwritten_blocks: VecDeque::new(),
         }
     }
 
-    /// Issues the first write. Returns `None` if `view` has no unconfirmed block up to `height`.
+    /// Issues the first group. Returns `None` if `view` has no unconfirmed block up to `height`.
     pub fn start(effects: &mut Effects, view: &ChainView, height: Height) -> Option<Self> {
         let blocks = view
             .unconfirmed
             .iter()
             .take_while(|block| block.height <= height);
         let newest_block = blocks.clone().last()?.clone();
-        let diffs = blocks.clone().flat_map(|block| block.diffs());
-        let mut remaining_steps: VecDeque<_> = blocks.cloned().map(Record::Confirm).collect();
+        let mut unwritten_blocks = blocks.clone().cloned().collect();
         Some(Self {
             newest_block,
-            transaction_count: diffs.map(|diff| diff.transaction_ids().len()).sum(),
-            ticket: effects.write_urgently(vec![remaining_steps.pop_front()?]),
-            remaining_steps,
+            transaction_count: blocks.map(|block| count_transactions(block)).sum(),
+            ticket: write_group(effects, &mut unwritten_blocks)?,
+            unwritten_blocks,
         })
     }
 
-    /// Issues the next write if the previous one is durable. Returns whether all are durable.
+    /// Issues the next group if the previous one is durable. Returns whether all are durable.
     pub fn continue_writes(&mut self, effects: &mut Effects) -> bool {
         if self.ticket <= effects.written_ticket
-            && let Some(record) = self.remaining_steps.pop_front()
+            && let Some(ticket) = write_group(effects, &mut self.unwritten_blocks)
         {
-            self.ticket = effects.write_urgently(vec![record]);
+            self.ticket = ticket;
         }
         self.ticket <= effects.written_ticket
     }
@@ -79,4 +83,24 @@ impl Confirmation {
         ));
         self.newest_block
     }
+}
+
+/// Writes a prefix of `blocks`, and returns the last ticket. Only that write requests a sync.
+fn write_group(
+    effects: &mut Effects,
+    blocks: &mut VecDeque<Arc<AppliedBlock>>,
+) -> Option<WriteTicket> {
+    let totals = blocks.iter().scan(0, |total, block| {
+        *total += count_transactions(block);
+        (*total <= MAX_GROUP_TRANSACTION_COUNT).then_some(*total)
+    });
+    let block_count = totals.take(MAX_GROUP_BLOCK_COUNT).count().max(1);
+    for block in blocks.drain(..block_count - 1) {
+        effects.write(vec![Record::Confirm(block)]);
+    }
+    Some(effects.write_urgently(vec![Record::Confirm(blocks.pop_front()?)]))
+}
+
+fn count_transactions(block: &AppliedBlock) -> usize {
+    block.diffs().map(|diff| diff.transaction_ids().len()).sum()
 }
