@@ -193,6 +193,13 @@ impl Finality {
         self.recorded
             .retain(|certificate| proofs.is_advanced_by(&certificate.link));
         self.durable = proofs;
+        let Checkpoint { round, height, .. } = self.justified();
+        tracing::debug!(
+            round,
+            height,
+            finalized_height = self.finalized().height,
+            "stored a checkpoint"
+        );
         for &peer in self.peers.keys() {
             self.durable.send_status(effects, peer);
         }

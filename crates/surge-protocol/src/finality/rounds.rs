@@ -105,6 +105,7 @@ impl Rounds {
             if let Some(keys) = keys
                 && self.voter.try_record_vote(&link)
             {
+                tracing::debug!(link.source.round, link.target.round, link.target.height, ?link.nominee, "voting for a checkpoint");
                 votes.cast_vote(effects, subject, keys);
             }
         }

@@ -24,6 +24,8 @@ use crate::{Effects, Job, JobPriority, PeerId, Priority, cost};
 
 /// Period of retries. They are aligned to it, so that a chain of transactions is retried in order.
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// Transactions that peers refuse use at most this fraction of the link, in equal parts per peer.
+const REFUSED_LINK_DIVISOR: usize = 4;
 
 /// A forwarded batch after its stateless checks.
 pub(super) type VerifiedBatch = (
@@ -47,6 +49,8 @@ struct PeerState {
     unsent: Vec<EncodedTransaction>,
     /// Other pools are preferred until this time.
     backoff_time: Timestamp,
+    /// The peer is no target until this time, even if there is no other.
+    resume_time: Timestamp,
 }
 
 impl PeerState {
@@ -79,6 +83,7 @@ impl Forwarder {
             identity,
             unsent: Vec::new(),
             backoff_time: Timestamp::default(),
+            resume_time: Timestamp::default(),
         };
         self.peers.insert(peer, state);
     }
@@ -100,6 +105,7 @@ impl Forwarder {
         let pools = self
             .peers
             .iter()
+            .filter(|(_, state)| state.resume_time <= now)
             .filter(|(_, state)| needs_relay || views.find_pool(&state.identity).is_some());
         let earliest_time = pools
             .clone()
@@ -192,6 +198,15 @@ impl Forwarder {
         }
     }
 
+    /// Pauses `peer` until its part of the link has paid for `refused_bytes`.
+    fn charge_refusal(&mut self, effects: &Effects, peer: PeerId, refused_bytes: usize) {
+        let charged_bytes = refused_bytes * REFUSED_LINK_DIVISOR * self.peers.len();
+        if let Some(state) = self.peers.get_mut(&peer) {
+            state.resume_time = state.resume_time.max(effects.now)
+                + (effects.limits.base).compute_transfer_time(charged_bytes as u64);
+        }
+    }
+
     /// Adds `bytes` to the batch for `required_peer`, or else for the pool whose turn it is.
     fn append_transaction(
         &mut self,
@@ -263,7 +278,11 @@ impl Mempool {
         self.forwarder
             .extend_backoff(peer, retry_time + RETRY_INTERVAL);
         for id in ids {
-            if self.local.get_stage(id) == Some(Stage::Forwarded(peer)) {
+            if let Some(entry) = self.local.get_entry(id)
+                && entry.stage == Stage::Forwarded(peer)
+            {
+                self.forwarder
+                    .charge_refusal(effects, peer, entry.transaction.bytes().len());
                 self.local.set_stage(id, Stage::Held, retry_time);
             }
         }

@@ -207,3 +207,37 @@ fn a_transaction_whose_bundle_was_lost_is_bundled_by_another_pool() {
     assert_eq!(nodes[1].get_sealed_ids(), [payment.id()]);
     assert_eq!(count_sealed(&nodes), 2);
 }
+
+#[test]
+fn refused_transactions_leave_most_of_the_link_free_and_are_bundled_later() {
+    let network = create_network();
+    let mut nodes = create_nodes(&network);
+    for node in &mut nodes[..RELAY] {
+        node.set_problems([surge_protocol::Problem::CatchingUp]);
+    }
+    nodes[RELAY].effects.limits.base.link_bytes_per_s = 50_000;
+    let payments = create_payments(&network, 0..200);
+    for payment in &payments {
+        nodes[RELAY].submit_transaction(payment).unwrap();
+    }
+    let mut forwarded_bytes = 0;
+    for _ in 0..200 {
+        for index in 0..nodes.len() {
+            nodes[index].advance_step();
+            for (peer, message) in std::mem::take(&mut nodes[index].sent) {
+                if let MempoolMessage::Forward(batch) = &message {
+                    forwarded_bytes += batch.iter().map(|encoded| encoded.0.len()).sum::<usize>();
+                }
+                deliver_message(&mut nodes[peer.0 as usize], index, message);
+            }
+        }
+    }
+    assert!(
+        (150_000..350_000).contains(&forwarded_bytes),
+        "{forwarded_bytes} bytes in 20 s"
+    );
+
+    nodes.iter_mut().for_each(|node| node.set_problems([]));
+    run_nodes(&mut nodes, 8);
+    assert_eq!(count_sealed(&nodes), payments.len());
+}

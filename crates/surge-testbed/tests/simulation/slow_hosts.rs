@@ -47,3 +47,15 @@ fn a_block_waits_for_one_sync_of_a_slow_disk() {
         "Δ rose from {fast} s to {slow} s"
     );
 }
+
+#[test]
+fn node_with_an_empty_slow_disk_confirms_many_blocks_per_sync() {
+    let run = Run::new(&format!(
+        "{}{}{}sync_ms = 1000",
+        describe_surge(5, 10),
+        describe_fault("wipe_disk", 4..5, 290..300),
+        describe_fault("slow_disk", 4..5, 295..400)
+    ));
+    assert!(run.iter_blocks(0..250).count() > 30);
+    assert!(run.count_confirmations(4, 300..330) > 0);
+}
