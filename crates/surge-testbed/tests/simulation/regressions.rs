@@ -69,3 +69,16 @@ fn cip164_block_that_commits_under_saturation_also_announces() {
             .all(|block| block.header.proposal.is_some())
     );
 }
+
+#[test]
+fn unexamined_spam_far_above_the_byte_budget_is_no_backlog() {
+    let surge = describe_surge(8, 150)
+        .replace("[network]", "[network]\nlink_mbit_s = 30")
+        .replace("tx_per_s = 4", "tx_per_s = 1");
+    let run = Run::new(&format!(
+        "budget_rate_bytes_s = 20000\n{surge}{}",
+        describe_fault("spam", 6..8, 0..150)
+    ));
+    run.assert_all_landed();
+    assert!(run.iter_ebs(120..150).count() > 0);
+}

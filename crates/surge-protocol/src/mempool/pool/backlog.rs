@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use foldhash::HashMap;
 use surge_consensus::Timestamp;
+use surge_crypto::ed25519;
 
 use super::{BundlePool, Mask, examination::EXAMINATION_DELAY, iter_masked};
 use crate::mempool::fees::{FeeHistogram, FeeLevel};
@@ -61,6 +63,7 @@ impl BundlePool {
         is_lane_late: bool,
     ) -> Backlog {
         let mut backlog = Backlog::default();
+        let mut spam_bytes = self.predict_spam_bytes(now);
         for entry in self.entries.values().filter(|entry| entry.uncommitted != 0) {
             let (bundle, level) = (&entry.bundle, entry.summary.min_level);
             let valid = !(entry.obsolete | entry.unchecked | entry.blocked | entry.rejected);
@@ -69,18 +72,25 @@ impl BundlePool {
                 u64::from(bundle.bundle.size()) * u64::from(mask.count_ones())
                     / bundle.transactions.len() as u64
             };
+            let age = now.duration_since(entry.arrival_time);
             // Producers have skipped a bundle once they select much later ones, unless they lack room.
             if is_lane_late && entry.summary.script_work == 0
                 || self.selection_horizon <= entry.arrival_time + EXAMINATION_DELAY
             {
-                let bytes = count_bytes(open & !entry.ranking_only);
+                let mut bytes = count_bytes(open & !entry.ranking_only);
+                if age <= EXAMINATION_DELAY
+                    && let Some(remaining_bytes) = spam_bytes.get_mut(bundle.bundle.origin())
+                {
+                    let discounted_bytes = bytes.min(*remaining_bytes);
+                    *remaining_bytes -= discounted_bytes;
+                    bytes -= discounted_bytes;
+                }
                 backlog.unselected_bytes += bytes;
                 if bundle.bundle.is_urgent() && level > median_level {
                     backlog.priority_bytes += bytes;
                 }
             }
             // Until its examination, spam could claim all of a small resource.
-            let age = now.duration_since(entry.arrival_time);
             if age <= EXAMINATION_DELAY {
                 continue;
             }
@@ -99,5 +109,21 @@ impl BundlePool {
             }
         }
         backlog
+    }
+
+    /// Predicts, by origin, the bytes of unexamined bundles that have no valid transaction: as many as
+    /// in the previous period. A steady flood would otherwise be a backlog that never drains.
+    fn predict_spam_bytes(&self, now: Timestamp) -> HashMap<ed25519::PublicKey, u64> {
+        let mut spam_bytes = HashMap::default();
+        for entry in self.entries.values() {
+            let (bundle, invalid) = (&entry.bundle, entry.blocked | entry.rejected);
+            if now <= entry.arrival_time + 2 * EXAMINATION_DELAY
+                && invalid.count_ones() as usize == bundle.transactions.len()
+            {
+                *spam_bytes.entry(*bundle.bundle.origin()).or_default() +=
+                    u64::from(bundle.bundle.size());
+            }
+        }
+        spam_bytes
     }
 }
