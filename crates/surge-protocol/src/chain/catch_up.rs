@@ -55,7 +55,8 @@ impl Chain {
     /// Confirms the blocks of `import`.
     pub fn write_snapshot_import(&mut self, effects: &mut Effects, import: Arc<SnapshotImport>) {
         info!(heights = ?import.heights(), "adopting a snapshot");
-        self.confirmation = Some(Confirmation::start_snapshot_import(effects, import));
+        self.confirmations
+            .push_back(Confirmation::start_snapshot_import(effects, import));
     }
 
     pub fn is_execution_lagging(&self, effects: &Effects) -> bool {
@@ -63,7 +64,7 @@ impl Chain {
     }
 
     pub fn is_confirming(&self) -> bool {
-        self.confirmation.is_some()
+        !self.confirmations.is_empty()
     }
 
     /// Returns whether the disk holds a longer chain than the one that has been executed again.

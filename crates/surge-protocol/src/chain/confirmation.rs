@@ -1,6 +1,6 @@
 //! Writes the blocks that are deep enough and that a finalized checkpoint covers.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, ops::RangeInclusive, sync::Arc};
 
 use surge_consensus::{AppliedBlock, Checkpoint, Height};
 
@@ -17,6 +17,7 @@ const MAX_GROUP_BLOCK_COUNT: usize = 64;
 #[derive(Debug)]
 pub(super) struct Confirmation {
     newest_block: Arc<AppliedBlock>,
+    is_snapshot_import: bool,
     transaction_count: usize,
     /// The latest write.
     ticket: WriteTicket,
@@ -37,26 +38,39 @@ impl Confirmation {
     pub fn start_snapshot_import(effects: &mut Effects, import: Arc<SnapshotImport>) -> Self {
         Self {
             newest_block: import.target.clone(),
+            is_snapshot_import: true,
             transaction_count: 0,
             ticket: effects.write_urgently(vec![Record::SnapshotImport(import)]),
             unwritten_blocks: VecDeque::new(),
         }
     }
 
-    /// Issues the first group. Returns `None` if `view` has no unconfirmed block up to `height`.
-    pub fn start(effects: &mut Effects, view: &ChainView, height: Height) -> Option<Self> {
+    /// Issues the first group. Returns `None` if `view` has no unconfirmed block at `heights`.
+    pub fn start(
+        effects: &mut Effects,
+        view: &ChainView,
+        heights: RangeInclusive<Height>,
+    ) -> Option<Self> {
         let blocks = view
             .unconfirmed
             .iter()
-            .take_while(|block| block.height <= height);
+            .skip_while(|block| block.height < *heights.start())
+            .take_while(|block| block.height <= *heights.end());
         let newest_block = blocks.clone().last()?.clone();
         let mut unwritten_blocks = blocks.clone().cloned().collect();
         Some(Self {
             newest_block,
+            is_snapshot_import: false,
             transaction_count: blocks.map(|block| count_transactions(block)).sum(),
             ticket: write_group(effects, &mut unwritten_blocks)?,
             unwritten_blocks,
         })
+    }
+
+    /// Returns the newest block's height, if the writes of later blocks may be issued now.
+    pub fn get_written_height(&self) -> Option<Height> {
+        (self.unwritten_blocks.is_empty() && !self.is_snapshot_import)
+            .then_some(self.newest_block.height)
     }
 
     /// Issues the next group if the previous one is durable. Returns whether all are durable.

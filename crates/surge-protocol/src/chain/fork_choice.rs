@@ -59,6 +59,7 @@ impl Chain {
         let Checkpoints {
             justified,
             finalized,
+            pending_finalized,
             older_finalized,
             nominee,
         } = self.checkpoints;
@@ -86,13 +87,20 @@ impl Chain {
             self.events
                 .push_back(ChainEvent::ViewChanged(self.view.clone()));
         }
-        if self.confirmation.is_none() {
+        // Two may overlap, because a slow disk takes longer than a round for one.
+        let written_height = match self.confirmations.make_contiguous() {
+            [] => Some(self.view.confirmed.height),
+            [running] => running.get_written_height(),
+            _ => None,
+        };
+        if let Some(written_height) = written_height {
             let depth = self.config.consensus.confirmation_depth;
-            let heights = [finalized, older_finalized]
+            let heights = [finalized, pending_finalized, older_finalized]
                 .map(|checkpoint| Confirmation::find_height(&self.view, checkpoint, depth));
             let height = heights.into_iter().fold(final_height, Option::max);
-            self.confirmation =
-                height.and_then(|height| Confirmation::start(effects, &self.view, height));
+            self.confirmations.extend(height.and_then(|height| {
+                Confirmation::start(effects, &self.view, written_height + 1..=height)
+            }));
         }
     }
 }

@@ -78,6 +78,9 @@ pub(crate) enum ChainEvent {
 pub(crate) struct Checkpoints {
     pub justified: Checkpoint,
     pub finalized: Checkpoint,
+    /// Like `finalized`, but its certificate may still be being written. Writes are ordered, so
+    /// its blocks can share that group commit.
+    pub pending_finalized: Checkpoint,
     /// Confirms blocks until the chain reaches `finalized`.
     pub older_finalized: Checkpoint,
     pub nominee: Option<BlockHash>,
@@ -104,7 +107,8 @@ pub(crate) struct Chain {
     required_blocks: Vec<RequiredBlock>,
     /// The nominee, while the selected chain omits it.
     missing_nominee: Option<BlockHash>,
-    confirmation: Option<Confirmation>,
+    /// Oldest first.
+    confirmations: VecDeque<Confirmation>,
     flatten_job: JobId,
     next_prune_time: Timestamp,
     is_dirty: bool,
@@ -138,7 +142,7 @@ impl Chain {
             replay_mode: ReplayMode::Running,
             required_blocks,
             missing_nominee: None,
-            confirmation: None,
+            confirmations: VecDeque::new(),
             flatten_job: JobId::default(),
             next_prune_time: now,
             is_dirty: true,
@@ -271,9 +275,9 @@ impl Chain {
     }
 
     pub fn handle_written(&mut self, effects: &mut Effects) {
-        if let Some(confirmation) = self
-            .confirmation
-            .take_if(|confirmation| confirmation.continue_writes(effects))
+        while let Some(confirmation) = self
+            .confirmations
+            .pop_front_if(|confirmation| confirmation.continue_writes(effects))
         {
             self.tree
                 .advance_root(confirmation.finish(effects, &mut self.flatten_job));

@@ -105,7 +105,14 @@ impl Finality {
     }
 
     pub(crate) fn get_checkpoints(&self) -> Checkpoints {
+        // Fork choice can still leave a block above the durable justified one.
+        let pending_finalized = (self
+            .unwritten
+            .iter()
+            .map(|(_, proofs)| proofs.state.finalized))
+        .rfind(|checkpoint| checkpoint.round <= self.justified().round);
         Checkpoints {
+            pending_finalized: pending_finalized.unwrap_or(self.finalized()),
             justified: self.justified(),
             finalized: self.finalized(),
             older_finalized: self.durable.older_finalized,
@@ -218,9 +225,8 @@ impl Finality {
     ) {
         // A vote from a source that is about to be superseded would be wasted.
         if self.unwritten.is_empty() {
-            let state = &self.durable.state;
             self.rounds
-                .handle_tick(effects, state, view, unexecuted_slots, votes, keys);
+                .handle_tick(effects, &self.durable, view, unexecuted_slots, votes, keys);
             let (mut recorded, max_index) = (self.recorded.iter(), get_max_snapshot_index(view));
             if let Some(certificate) =
                 recorded.find(|proof| proof.link.target.snapshot_index <= max_index)

@@ -34,6 +34,11 @@ impl Proofs {
         self.state.apply_link(link) != self.state
     }
 
+    /// Whether the round before the justified checkpoint's had a certificate too.
+    pub fn has_consecutive_rounds(&self) -> bool {
+        (self.justified.as_ref()).is_some_and(|certificate| certificate.link.is_finalizing())
+    }
+
     /// Whether a certificate on `link` would advance `older_finalized`.
     pub fn is_older_proof(&self, link: &CheckpointLink) -> bool {
         let heights = self.older_finalized.height + 1..self.state.finalized.height;

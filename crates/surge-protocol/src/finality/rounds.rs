@@ -8,7 +8,7 @@ use surge_consensus::{
 };
 use surge_ledger::{PoolId, Slot};
 
-use super::{get_committee, get_max_snapshot_index};
+use super::{Proofs, get_committee, get_max_snapshot_index};
 use crate::votes::VotePool;
 use crate::{ChainView, Effects};
 
@@ -61,12 +61,13 @@ impl Rounds {
     pub fn handle_tick(
         &mut self,
         effects: &mut Effects,
-        state: &FinalityState,
+        proofs: &Proofs,
         view: &ChainView,
         unexecuted_slots: &[Slot],
         votes: &mut VotePool,
         keys: Option<&PoolKeys>,
     ) {
+        let state = &proofs.state;
         let majority = self.count_votes(state, view, votes);
         for checkpoint in iter::once(state.justified).chain(majority.map(|link| link.target)) {
             if self.check_freshness(effects.now, checkpoint.round) {
@@ -84,7 +85,7 @@ impl Rounds {
         if round > state.justified.round
             && !is_open
             && let Some((ordinary_link, is_in_cool_down)) =
-                self.select_link(state, round, view, unexecuted_slots)
+                self.select_link(proofs, round, view, unexecuted_slots)
             && let Some(committee) = get_committee(view, &ordinary_link)
         {
             let mut link = ordinary_link;
@@ -222,12 +223,18 @@ impl Rounds {
     /// Returns the link of a pool that is in no cool-down, and whether this pool is in one.
     fn select_link(
         &self,
-        state: &FinalityState,
+        proofs: &Proofs,
         round: Round,
         view: &ChainView,
         unexecuted_slots: &[Slot],
     ) -> Option<(CheckpointLink, bool)> {
-        let config = &self.config;
+        let (config, state) = (&self.config, &proofs.state);
+        // The certificate that nominates a new block also finalizes the source, and so determines the
+        // next committee. Older nodes do not anticipate that, so after a failed round no node does.
+        let max_snapshot_index = match state.justified.state_hash {
+            Some(_) if proofs.has_consecutive_rounds() => state.justified.snapshot_index + 1,
+            _ => get_max_snapshot_index(view),
+        };
         let round_slot = config.get_slot(config.get_round_start(round));
         let cutoff_slot =
             round_slot.saturating_sub(CUTOFF_DELTA_COUNT * config.consensus.delta_slots);
@@ -238,7 +245,7 @@ impl Rounds {
         let chain = blocks.map(|block| Checkpoint::from_block(block, round));
         let link = state.select_link(chain, |checkpoint| {
             config.is_deep(checkpoint.height, cutoff_height)
-                && checkpoint.snapshot_index <= get_max_snapshot_index(view)
+                && checkpoint.snapshot_index <= max_snapshot_index
         })?;
         // An adversary that withholds its blocks halves the chain's growth, so a cool-down of fixed
         // duration would permit several reversals within `security_parameter` blocks.
