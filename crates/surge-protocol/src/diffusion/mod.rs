@@ -253,6 +253,11 @@ impl Diffusion {
         self.gossip.is_gateway = is_gateway;
     }
 
+    /// Sets whether a reachable pool is outside the mesh.
+    pub fn set_spare_pool(&mut self, has_spare_pool: bool) {
+        self.scheduler.mesh.has_spare_pool = has_spare_pool;
+    }
+
     /// Returns the size of the bundles that wait for this node's downlink.
     pub fn download_backlog_bytes(&self) -> u64 {
         self.download_backlog_bytes

@@ -213,6 +213,8 @@ impl Node {
         };
         self.mempool.handle_tick(effects, load);
         self.diffusion.set_gateway(self.mempool.is_gateway(effects));
+        self.diffusion
+            .set_spare_pool(self.peers.has_spare_pool(effects.now));
         self.diffusion.handle_tick(effects);
     }
 

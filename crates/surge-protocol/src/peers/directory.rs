@@ -242,6 +242,12 @@ impl PoolDirectory {
             .collect()
     }
 
+    /// Iterates over the endpoints of the pools whose last dial has not failed.
+    pub fn iter_usable_endpoints(&self) -> impl Iterator<Item = &Endpoint> {
+        let entries = self.entries.values().filter(|entry| !entry.is_stale);
+        entries.flat_map(|entry| &entry.advertisement.endpoints)
+    }
+
     pub fn count_pools(&self) -> usize {
         self.entries.len()
     }

@@ -349,6 +349,15 @@ impl PeerManager {
         }
     }
 
+    /// Returns whether a pool that is no peer yet could replace one.
+    pub fn has_spare_pool(&self, now: Timestamp) -> bool {
+        self.directory.iter_usable_endpoints().any(|endpoint| {
+            endpoint.identity != self.own_identity
+                && !self.is_refused(now, &endpoint.identity)
+                && self.find_member(&endpoint.identity).is_none()
+        })
+    }
+
     pub fn is_active(&self, peer: PeerId) -> bool {
         let connection = self.connections.get(&peer);
         connection.is_some_and(|connection| connection.state == ConnectionState::Active)

@@ -48,6 +48,9 @@ pub(crate) struct Mesh {
     uplink_queue_bytes: u64,
     history_queue_bytes: u64,
     slow_peers: Vec<PeerId>,
+    /// Whether another pool could take the slot of one that stalls. If not, dropping it would only
+    /// cut a path of blocks and votes.
+    pub has_spare_pool: bool,
     pub timeout_count: u64,
     pub refusal_count: u64,
     pub wasted_bytes: u64,
@@ -65,6 +68,7 @@ impl Mesh {
             uplink_queue_bytes: 0,
             history_queue_bytes: 0,
             slow_peers: Vec::new(),
+            has_spare_pool: true,
             timeout_count: 0,
             refusal_count: 0,
             wasted_bytes: 0,
@@ -239,12 +243,14 @@ impl Mesh {
     }
 
     pub(super) fn record_timeout(&mut self, now: Timestamp, index: PeerIndex, timeout: Duration) {
-        let peer = &mut self[index];
+        let peer = &mut self.peers[index];
         if peer.is_own_producer {
             // Its pool would be cut off, and no other peer could take its role.
             peer.score.mark_suspected(now);
-        } else if peer.score.record_timeout(now, timeout) {
-            self.report_slow_peer(index);
+        } else if let Some(bytes) = peer.score.record_timeout(now, timeout)
+            && (self.has_spare_pool || !peer.has_stake)
+        {
+            self.record_overhead(now, index, bytes);
         }
     }
 

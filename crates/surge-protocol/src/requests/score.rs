@@ -54,20 +54,20 @@ impl PeerScore {
         !self.allowance.try_take(now, bytes)
     }
 
-    /// Records a request that exceeded `timeout`. Returns whether the peer should be replaced.
+    /// Records a request that exceeded `timeout`. Returns the overhead bytes that it costs the peer.
     ///
     /// A timeout above [`MIN_TIMEOUT`] means that most peers are late, so that the cause is not this
     /// one. It is then charged only if it has delivered nothing since its previous stall.
-    pub fn record_timeout(&mut self, now: Timestamp, timeout: Duration) -> bool {
+    pub fn record_timeout(&mut self, now: Timestamp, timeout: Duration) -> Option<u64> {
         // One stall fails all outstanding requests.
         if now < self.stalled_at + timeout / 2 {
-            return false;
+            return None;
         }
         self.stalled_at = now;
         if std::mem::take(&mut self.has_delivered) && timeout > MIN_TIMEOUT {
-            return false;
+            return None;
         }
         self.mark_suspected(now);
-        self.record_overhead(now, self.allowance.capacity() / MAX_STALL_COUNT)
+        Some(self.allowance.capacity() / MAX_STALL_COUNT)
     }
 }

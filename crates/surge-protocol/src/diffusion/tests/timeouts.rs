@@ -65,6 +65,15 @@ fn late_minority_is_replaced_and_does_not_lengthen_the_timeout() {
 }
 
 #[test]
+fn late_pool_is_kept_unless_another_can_replace_it() {
+    let mut scheduler = create_scheduler(5);
+    scheduler.mesh.has_spare_pool = false;
+    scheduler.mesh[0].has_stake = false;
+    let mut scheduler = run_requests_on(scheduler, &[4, 4, 1, 1, 1]);
+    assert_eq!(list_slow_peers(&mut scheduler), [0]);
+}
+
+#[test]
 fn majority_that_delivers_nothing_is_replaced() {
     assert_eq!(
         list_slow_peers(&mut run_requests(&[99, 99, 99, 1])),

@@ -305,6 +305,16 @@ fn changed_bootstrap_and_relay_addresses_are_dialed() {
 }
 
 #[test]
+fn only_a_network_larger_than_the_mesh_has_a_spare_pool() {
+    for (node_count, expected) in [(3, false), (30, true)] {
+        let mut network = Network::with_stakes(&vec![100; node_count], |_, _| {});
+        network.run_for(20);
+        let (manager, effects) = &network.nodes[0];
+        assert_eq!(manager.has_spare_pool(effects.now), expected);
+    }
+}
+
+#[test]
 fn peer_that_is_replaced_again_is_refused_for_longer() {
     let mut network = Network::new(2);
     for expected_s in [5, 10, 20, 40, 40] {
