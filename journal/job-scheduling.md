@@ -72,5 +72,5 @@ The last step helped in the simulator. Its one run on processes was worse, so it
 - **Fast producers fill EBs that slow voters cannot validate,** and slow producers bypass those. Sizing EBs by the
   waits that peers report was not tried: smaller EBs raise the lag that makes a report credible, so liars could
   sustain it.
-- **Syncs of one second** still break `deep_blocks_confirm` with rounds of 10 s (seed 1187), and delay a wiped node
-  (seed 2905). The likely cause is that a round has two ordered group commits, one of them with the signing record's two syncs.
+- **Syncs of one second** broke `deep_blocks_confirm` (seed 1187) and delayed a wiped node (seed 2905).
+  [randomized-seeds.md](randomized-seeds.md#five-causes-behind-the-last-failures) has the cause and the fix.

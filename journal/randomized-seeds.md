@@ -101,5 +101,24 @@ transactions of 15 kB and only byte budgets of up to 300 kB/s, to keep the signa
 | Nothing confirmed at 0.01 cores, or with syncs of 1 s and rounds of 5 s | Ticks alone take 0.016 cores, and a vote waits for up to eight syncs. The checker no longer counts such pools as voting; safety and recovery are still checked |
 | Seed 473: a pool crashed 0.2 s after another had restarted with an empty disk | The checker had counted the unsynced pool toward the quorum |
 | Seed 1089: a row was never sent again | Expired rows filled the clients' retry batches |
-| An overload on links of 3 Mb/s certified almost no EB: seeds 589, 1524, 1528, 1812, 1837 and 1918 | Open at `305baf7` |
+| An overload on links of 3 Mb/s certified almost no EB: seeds 589, 1524, 1528, 1812, 1837 and 1918 | Open at `305baf7`; see the next section |
 | Confirmation or convergence was late with 0.03 to 0.1 cores, or syncs of 1 s: seeds 1187, 1914, 2905, 3479 and 3933 | Open at `305baf7`. Six more such seeds pass there, after urgent messages were put before submissions |
+
+## Five causes behind the last failures
+
+At `71b031c`, 4 of about 4,900 seeds failed. Later runs found three more. Neither the draws nor the checker changed.
+All figures are simulated.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 1187, 2905 | Each confirmed block took a group commit of its own. With syncs of 1 s, a wiped node needed 60 s for 23 small blocks. The guess that the signing record was to blame was wrong | Up to 64 blocks or 10,000 transactions share one. That alone fixed both seeds |
+| None; the regression test of the row above | A certificate's write, the previous confirmation and the next one ran in series, at up to 8 s each | Blocks are written directly behind their certificate, and two confirmations may overlap |
+| 1524 | Refused forwards were sent again in full every 500 ms. Two senders filled a pool's 3 Mb/s, and votes reached it 4 s late. Requests then timed out, so pools dropped each other although no other pool existed | Refused bytes get a quarter of the link. The seed passed with that, and failed again after unrelated changes. Timeouts now replace a pool only if another is available |
+| 4935 | Spam counted as backlog for the 3 s until its examination. A steady flood of 320 kB/s was thus a permanent wait of 32 s at R = 30 kB/s, and no node released anything for a minute | Each origin's unexamined bytes are discounted by its wholly invalid bundles of the previous 3 s. Under such a flood, 93 of 150 rows were refused before, and 3 after. A flood that pauses for 3 s still counts while it runs |
+| 4810, 6394, 9844 | An epoch had at most k blocks, so two epochs became deep together. Each cost three rounds, and with the cutoff of 2Δ that exceeds six | A nominee may lie one epoch past the source, so a further epoch costs two rounds |
+
+The last fix differs from capping the *target* by the justified block, which remains unsafe. The certificate that
+nominates a new block also finalizes its source, and a pool still votes for a target only with a committee that its
+confirmed block determines. Released nodes choose an older nominee in that situation, which can split a round. The round
+after a failed one therefore follows their rule, or a mixed network would never finalize again. Three epochs that become
+deep together can still exceed six rounds.
