@@ -70,9 +70,86 @@ Tried on 60 simulated nodes, each within the noise of 15 blocks: reserving the d
 arrives, and requesting only the last four chunks. A request burst of 35 ms instead of 75 gained about
 15 ms; it is now 50 ms.
 
-**Not built.** References to transactions that peers hold do not shorten Δ, which must hold for unseen
-bodies; they would save at most 5% of the link. Trees over all pools, one per chunk, need a connection
-between every pair of pools.
+**Not built.** Trees over all pools, one per chunk, need a connection between every pair of pools.
+
+## Outlines
+
+**Problem.** On 600 real processes, high fees filled the bodies, Δ was 0.60 s and 9.6% of the blocks were orphaned.
+References to transactions had been dismissed, because Δ must also hold for unseen bodies. That was a wrong guess:
+it ignored the orphans and the link time that honest full bodies cost. On 600 simulated nodes, the header reaches
+a node after 0.13 s on average, and the body after 0.40 s. Checking the body adds under 0.02 s.
+
+Unless a row says otherwise, figures are from `full-bodies.toml` on 600 simulated nodes, one run each, with the same
+leaders within a table. *Mean* is the time until a node has the body. *Needed* is the mean number of chunks that it
+lacks after the outline. A run has too few blocks to count orphans (120 blocks give ±2.4%), so *expected* is
+w / (1 + w), where w is the mean number of rival leaders in the slots that begin before a node has the body.
+
+The whole scenario, seed 1, `8510e25` with a switch for each variant:
+
+| Design | Mean, s | Δ / max, s | Orphans; expected | Liquidation mean / p50 / p95 / p99, s | Bodies' share of received bytes |
+|---|---:|---|---|---|---:|
+| Chunks alone | 0.397 | 0.53 / 0.65 | 6.5%; 13.6% | 5.18 / 4.33 / 11.3 / 17.8 | 5.9% |
+| **Outlines** | 0.216 | 0.38 / 0.54 | 2.6%; 8.0% | 4.97 / 3.97 / 12.6 / 17.2 | 2.0% |
+| Outlines, and transactions older than 1.25 s are selected first (`c778023`) | 0.187 | 0.36 / 0.53 | 2.6%; 7.0% | 5.74 / 4.34 / 15.4 / 18.2 | 1.4% |
+
+The last design was removed. It gains 0.02 s of Δ and an expected point of orphans, but costs a liquidation 0.8 s,
+twice as many of them land through an EB, and an older rival beats a higher fee. Selection thus stays by fee alone.
+This seed has few close leaders, so its counted orphans are low. It also has three gaps of 16-17 s between blocks, and
+every design misses the scenario's p99 of 14 s for liquidations.
+
+### Each change
+
+Seed 2, 60 s, no normal load before the surge, `8434fb7`:
+
+| Variant | Needed | Mean, s | Δ, s | Expected | Chunks + outlines per node, MB |
+|---|---:|---:|---:|---:|---:|
+| No outline | 12 | 0.394 | 0.55 | 13.6% | 4.02 |
+| **Outline** | 1.6 | 0.231 | 0.42 | 8.6% | 0.75 + 0.53 |
+| The same, with the body in order of fees, not of age | 2.3 | 0.238 | 0.44 | 8.9% | 1.03 + 0.52 |
+| The same, but a random push ends at a node that has restored the chunk | 1.7 | 0.242 | 0.46 | 9.0% | 0.63 + 0.55 |
+| The same, with only 3 kB ahead of transactions older than 1.125 s | 1.2 | 0.223 | 0.40 | 8.3% | 0.56 + 0.53 |
+
+The last row gains little, because the first missing chunk costs about 60 ms and further ones much less.
+
+Seed 3, 90 s, from `b6d2402`:
+
+| Variant | Needed | Mean, s | Δ, s | Expected | Mean latency of a liquidation, s |
+|---|---:|---:|---:|---:|---:|
+| **Selection by fee alone** | 0.55 | 0.193 | 0.37 | 7.2% | 3.78 |
+| Transactions older than 1.25 s first (`c778023`) | 0.14 | 0.164 | 0.33 | 6.2% | 4.10 |
+| Those older than 1.5 s first | 0.06 | 0.161 | 0.33 | 6.1% | 4.25 |
+| 1.25 s; a random push ends at a node that has restored the chunk | 0.15 | 0.168 | 0.34 | 6.4% | 4.03 |
+| 1.25 s; the producer alternates near and far first copies | 0.06 | 0.162 | 0.33 | 6.2% | 4.20 |
+| 1.25 s; a node that restores the body pushes its parity (four times the chunks) | 0.17 | 0.166 | 0.32 | 6.4% | 4.10 |
+
+**Some blocks needed 8 or 9 chunks at every node.** An EB had selected other transactions of their bundles, and its
+commit evicted those bundles from the cache. The cache now keeps a weak reference to such a bundle (`b6d2402`).
+
+**Why the outline is signed.** A node can check an unsigned one only by completing the body. Relaying it after that
+puts every repair on the path of all later nodes, and relaying it before lets one relay spoil it for them. The
+header could cover its hash, but that changes validity. The node key costs 66 bytes and one verification.
+
+### Costs elsewhere
+
+| Case | Δ without outlines, s | With, s |
+|---|---|---|
+| 12 one-core machines, emulated links, 100 s, alternately, two runs each (code of `c778023`) | 0.44, 0.46 | 0.30, 0.31 |
+| 150 simulated nodes, 90 s; half of the stake forges unseen bodies | 0.56 | 0.54 |
+| The same network; 20% of stake withholds outlines, chunks and bundles | 0.48 | 0.39 |
+| The same network; 5,760 tx/s offered | 0.55 | 0.54 |
+
+The simulated rows are from `8434fb7` without the continued push. The real runs orphaned 9.5% and 12.5% of their
+blocks without outlines, and 5.5% and 1.4% with them. The busiest node took 0.42 cores either way. With four of eight
+processes on the release `2b63fc7`, Δ was 0.35 s at 150 tx/s, and no peer was banned.
+
+What remains:
+
+- Under overload, urgent bundles spread so slowly that a node needs 8 of 12 chunks, and Δ does not improve.
+- The slowest blocks follow their parent within half a second. They have mostly new transactions, and their
+  chunks share the links with those of the parent.
+- The outline trails the header by 25 ms, because each node first sends the header to all its peers. One message
+  for both would gain an estimated 12 ms, and delay the header by more. It was not built.
+- After a long gap between blocks, the commits exceed the outline's size limit and travel as chunks.
 
 ## Packed bundles
 
