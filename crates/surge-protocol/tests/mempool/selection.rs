@@ -299,25 +299,6 @@ fn an_eb_omits_an_urgent_transaction_for_the_next_body_and_its_cheaper_conflict(
 }
 
 #[test]
-fn a_new_urgent_transaction_gets_the_space_that_older_ones_leave_until_it_has_spread() {
-    let network = create_network();
-    let (mut node, _) = create_node_in_surge(&network);
-    node.announce_endorser_block(&node.select_endorser_block(1_000_000).unwrap());
-    let [old, new] =
-        [(0, 500), (1, 1_000)].map(|(index, fee_percent)| create_bid(&network, index, fee_percent));
-    let single_bytes = old.size() as u64 + 10;
-    node.receive_transactions(std::slice::from_ref(&old));
-    node.advance_seconds(2);
-    node.receive_transactions(&create_payments(&network, 2_000..3_000));
-    node.receive_transactions(std::slice::from_ref(&new));
-    assert_eq!(node.select_body(single_bytes), [old.id()]);
-    assert_eq!(node.select_body(2 * single_bytes), [old.id(), new.id()]);
-    node.advance_seconds(2);
-    node.receive_transactions(&create_payments(&network, 3_000..4_000));
-    assert_eq!(node.select_body(single_bytes), [new.id()]);
-}
-
-#[test]
 fn an_eb_takes_an_urgent_transaction_whose_child_no_body_would_carry() {
     let network = create_network();
     let (mut node, mut expected_ids) = create_node_in_surge(&network);

@@ -20,9 +20,6 @@ use crate::{
 const BODY_SHARE_DIVISOR: u64 = 6;
 /// Time in the pool after which a transaction goes into a body although EBs carry the load.
 const OVERDUE_AGE: Duration = Duration::from_secs(20);
-/// Age of a bundle from which nearly every node restores its transactions from an outline. Newer urgent
-/// transactions get the space that older ones leave. `journal/block-relay.md` compares values.
-const SPREAD_TIME: Duration = Duration::from_millis(1_250);
 
 /// A selected transaction with its fee level.
 type Ranked<'a> = (&'a Arc<VerifiedTransaction>, FeeLevel);
@@ -49,11 +46,9 @@ impl MempoolSnapshot {
             let overdue_time = config.get_slot_start(slot) - OVERDUE_AGE;
             let share_bytes = max_bytes / BODY_SHARE_DIVISOR;
             builder.add_transactions(share_bytes, |_, summary| summary.min_ttl < min_ttl);
-            let is_urgent = |summary: &Summary| summary.has_urgent || summary.min_ttl < min_ttl;
-            builder.add_transactions(max_bytes, |candidate, summary| {
-                is_urgent(summary) && has_spread(config, candidate, slot)
+            builder.add_transactions(max_bytes, |_, summary| {
+                summary.has_urgent || summary.min_ttl < min_ttl
             });
-            builder.add_transactions(max_bytes, |_, summary| is_urgent(summary));
             builder.add_transactions(share_bytes, |candidate, _| {
                 candidate.arrival_time <= overdue_time
             });
@@ -127,12 +122,6 @@ impl MempoolSnapshot {
         }
         reserved
     }
-}
-
-/// Returns whether the bundle of `candidate` is [`SPREAD_TIME`] old at `slot`.
-fn has_spread(config: &ChainConfig, candidate: &Candidate, slot: Slot) -> bool {
-    let seal_time = config.get_slot_start(candidate.bundle.bundle.slot());
-    seal_time.min(candidate.arrival_time) + SPREAD_TIME <= config.get_slot_start(slot)
 }
 
 /// Returns ids that include those of `reserved` with a descendant that `selector` has not selected.
