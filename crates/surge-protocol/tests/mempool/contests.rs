@@ -110,7 +110,7 @@ fn an_early_cancellation_beats_any_fee() {
 }
 
 #[test]
-fn a_lone_spend_does_not_wait_if_it_is_urgent_or_has_outbid_a_rival_or_its_input_has_landed() {
+fn a_lone_spend_waits_unless_it_is_urgent_or_has_outbid_a_rival() {
     let mut race = Race::new();
     let urgent = race.receive_spend(race.begin_spend(1, 400), 0);
     assert_eq!(race.select_spends(), [urgent.id()]);
@@ -123,6 +123,8 @@ fn a_lone_spend_does_not_wait_if_it_is_urgent_or_has_outbid_a_rival_or_its_input
     let mut race = Race::new();
     race.node.add_body(&[&race.orders]);
     let liquidation = race.receive_spend(race.begin_spend(1, 100), 0);
+    assert_eq!(race.select_spends(), []);
+    race.node.advance_seconds(3);
     assert_eq!(race.select_spends(), [liquidation.id()]);
 }
 

@@ -2,7 +2,7 @@
 //!
 //! A cancellation and a settlement of one order can be admitted at two nodes before either has seen
 //! the other's bundle. If the cancellation wins, the settlement and all its descendants are lost.
-//! So a *lone spend* of a new script output waits for [`CONTEST_WINDOW`], and yields to a rival that
+//! So a *lone spend* of a script output waits for [`CONTEST_WINDOW`], and yields to a rival that
 //! arrives in that time and pays more. From [`OUTBID_TIMEOUT`] on it is tried after that rival, so
 //! only a rival that is selected, and therefore pays, can displace it.
 
@@ -11,10 +11,7 @@ use std::{cmp::Ordering, time::Duration};
 use foldhash::{HashMap, HashSet};
 use surge_ledger::{TransactionId, VerifiedTransaction};
 
-use crate::{
-    BranchView,
-    mempool::pool::{Candidate, iter_masked},
-};
+use crate::mempool::pool::{Candidate, iter_masked};
 
 /// Covers the time from the arrival of a bundle until that of a rival whose sender had not seen it.
 const CONTEST_WINDOW: Duration = Duration::from_secs(2);
@@ -75,23 +72,13 @@ impl Contests {
     }
 
     /// Returns whether `transaction` is a lone spend that waits at `age`: for its outbidder, or for a
-    /// first rival if no block has its input yet.
-    pub fn is_open(
-        &self,
-        transaction: &VerifiedTransaction,
-        age: Duration,
-        pending: &BranchView,
-    ) -> bool {
-        let Some(input) = transaction.find_lone_script_input() else {
-            return false;
-        };
-        if self.outbidders.contains_key(&transaction.id()) {
-            return age < OUTBID_TIMEOUT;
-        }
-        let mut diffs = pending.endorser_blocks.iter().map(|(_, eb)| &eb.diff);
-        age < CONTEST_WINDOW
-            && !self.leaders.contains(&transaction.id())
-            && (diffs.any(|diff| diff.transaction_ids().contains(&input.transaction_id))
-                || pending.ledger.get_output(input).is_none())
+    /// first rival.
+    pub fn is_open(&self, transaction: &VerifiedTransaction, age: Duration) -> bool {
+        let id = transaction.id();
+        transaction.find_lone_script_input().is_some()
+            && match self.outbidders.contains_key(&id) {
+                true => age < OUTBID_TIMEOUT,
+                false => age < CONTEST_WINDOW && !self.leaders.contains(&id),
+            }
     }
 }

@@ -67,7 +67,6 @@ impl MempoolSnapshot {
             selector: Selector::new(self, &candidates, batch),
             contests,
             outbid: Vec::new(),
-            pending,
             now: config.get_slot_start(slot),
             paid,
             available_bytes,
@@ -129,7 +128,7 @@ impl Sizes {
 struct ManifestBuilder<'a> {
     selector: Selector<'a>,
     parameters: &'a Parameters,
-    pending: &'a BranchView,
+
     now: Timestamp,
     contests: Contests,
     /// Transactions that are tried last, in case their rivals were not selected.
@@ -277,7 +276,7 @@ impl ManifestBuilder<'_> {
         let age = self
             .now
             .duration_since(selector.candidates[position.candidate_index].arrival_time);
-        self.contests.is_open(transaction, age, self.pending)
+        self.contests.is_open(transaction, age)
             && !selector
                 .compute_summary(&self.parameters.ledger, transaction)
                 .has_urgent
