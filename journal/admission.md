@@ -50,3 +50,37 @@ Wrong guesses:
 - That timing a partial bundle from the previous one would cut the mean sealing wait much. On 600 nodes it went
   from 0.96 to 0.94.
 
+## Results
+
+Five minutes, on seeds that no tuning used. *A* has the logic of 1f5994b, *B* of 3cd5b7a and *C* of 274ef62.
+Without overload, 100 nodes land at least 2,900 tx/s, or 418 large ones; the latter is from an earlier commit.
+The 24 **real** processes shared 8 cores, so their runs are large, and have no phase after the overload. Every
+promise held, block rate × Δ was at most 0.22, and a real node used at most 287 MiB.
+
+| Fee war | Nodes | tx/s per minute | Admitted p99 | Highest 5%, without settlements: refused, p99 |
+|---|---|---|---:|---|
+| 6,750 tx/s (A) | 100 | Over 2,430 | **67.7**; transfers 46 | **296, 43** |
+| 2.5 times, large (A) | 100 | **368**-407 | 58.0 | **50, 48** |
+| 2.5 times, large (C) | 100 | 386-417 | 55.4 | **253 of 15,701** |
+| 5 times, large (A) | 100 | **324**-399 | **Missed** | **2,788 of 31,436** |
+| 5 times, large (C) | 100 | 379-407 | **63.5** | **4,134 of 31,440** |
+| 2.5 times, large (A) | 24 real | 390-416 | 50.8 | **1, 35** |
+
+| Scenario | Nodes | Result |
+|---|---|---|
+| `hostile-overload` (C) | 40 | Admitted p99 38.7. **Four windows around the crash miss 60 s, with 62-79** |
+| The same, large (B) | 24 real | **Admitted p99 64; two minutes miss, with 160 and 71. Three windows lose liquidations or settlements** |
+| 60 s without a quorum; one gateway; a fork switch | 100 (A), 24 real (B) | Nothing refused |
+| A tenth cut off for 20 s | 100 (A), 24 real (B) | **8 settlements got 425 at two nodes, 2 s after the partition ended**; none on real processes |
+| The surge, 80 s (before A) | 600 | Nothing refused |
+
+## What limits it now
+
+- **The first 8 s.** A burst must be admitted whole, and no share is known yet. At five times the capacity, that
+  admits 40 s of backlog, which later bids then overtake.
+- **Floors differ among nodes,** and the highest 5% of fees are barely above the median floor. Their refusals and
+  waits are probably those of the nodes with the highest floors.
+- **A batcher's client** holds each settlement until the previous one is admitted. Those rows arrive up to 60 s
+  late, and count from their schedule.
+- **Copies.** About 7% of the bundled bytes were duplicates before claims survived a change of the root.
+- **A spamming pool's own clients** wait until each bundle has been skipped, because peers pace that origin.
