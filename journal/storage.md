@@ -129,6 +129,8 @@ one such lookup, so a gateway with 2,000 tx/s pays 0.01-0.05 core more, and othe
 | Half that size, with pinned filters | 11.9 µs | 9 µs | 1.3 s |
 | The same, with 16 MiB tables for spends instead of 2 | 11.6 µs | 9 µs | 0.5 s |
 
+`store-cost.md` later replaced these generations with runs.
+
 Files of packed fingerprints would merge ten times faster, by estimate, but need their own checksums,
 backup and filters.
 
