@@ -97,6 +97,9 @@ twice as many of them land through an EB, and an older rival beats a higher fee.
 This seed has few close leaders, so its counted orphans are low. It also has three gaps of 16-17 s between blocks, and
 every design misses the scenario's p99 of 14 s for liquidations.
 
+All tables are from runs with an EB every second. With one every 0.5 s, which doubles the commits in an outline, 85 s
+of the surge had a mean of 0.201 s, a Δ of 0.40 s and 5.6% of orphans (7.6% expected).
+
 ### Each change
 
 Seed 2, 60 s, no normal load before the surge, `8434fb7`:
@@ -133,7 +136,7 @@ header could cover its hash, but that changes validity. The node key costs 66 by
 
 | Case | Δ without outlines, s | With, s |
 |---|---|---|
-| 12 one-core machines, emulated links, 100 s, alternately, two runs each (code of `c778023`) | 0.44, 0.46 | 0.30, 0.31 |
+| 12 one-core machines, emulated links, 100 s, alternately, two runs each (with the removed selection of `c778023`) | 0.44, 0.46 | 0.30, 0.31 |
 | 150 simulated nodes, 90 s; half of the stake forges unseen bodies | 0.56 | 0.54 |
 | The same network; 20% of stake withholds outlines, chunks and bundles | 0.48 | 0.39 |
 | The same network; 5,760 tx/s offered | 0.55 | 0.54 |
