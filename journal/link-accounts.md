@@ -1,0 +1,73 @@
+# Accounts of the link
+
+## Problem
+
+A fifth of the stake could burst 24 MB of spam into a spare link of 0.25 MB/s. `late-data` missed on 600 nodes.
+A pool that had used its allowance was refused for two minutes, which delayed a row of randomized seed 4578
+by 98 s. Producers behind relays fell behind until the lane collapsed.
+
+Figures are simulated unless stated, with one seed each.
+
+## Waste
+
+A node learns that a bundle is waste only about 8 s after it arrives, and until then spam looks like a new gateway.
+
+| Option | Result |
+|---|---|
+| A shallower allowance, with a cut-off | Not built. Among 600 pools, 8 s of spam is 50 minutes of a pool's share. Forgiving that permits the next burst; not forgiving it cuts the pool off |
+| A window of unjudged bundles per pool | Not built. One bundle each, for 120 pools, is already the whole spare link |
+| Debt, and payment in advance while in debt; income repays both at once (`1d6cb55`) | Seed 4578 takes at most 20 s. Without certificates, spammers left their debt while still spamming |
+| **Income pays for new bundles first** (`a26dc49`) | Chosen |
+
+The congested mode suspended all judgement for 30 s, because one late arrival among certified bundles made
+every earlier arrival look skipped. The median seal time of an EB has no such outlier, so the mode is gone.
+
+Clients of honest nodes, during 300 s of attack. Each cell has their p99, and the block rate × Δ:
+
+| Attack | 600 nodes | 100 nodes | 24 real processes |
+|---|---|---|---|
+| `late-data` | 22.5 s, 0.20 (a) | 17.5 s, 0.19 (d) | 28.8 s, 0.17 (d) |
+| `costly-blocks` | 20.9 s, 0.19 (b) | 28.2 s, 0.19 (d) | 17.1 s, 0.17 (d) |
+| `all-behaviors` | 23.8 s, 0.21 (a); 28.4 s, 0.22, **43 refused** (c) | 23.9 s, 0.20 (b) | 18.2 s, 0.15 (c) |
+| 10% spam | 13.4 s, 0.20 (d) | 13.5 s, 0.16 (d) | |
+| `costly-transactions`, other rows | | 14.0 s, 0.18 (d) | **24% refused**, 0.25 (d) |
+
+The builds correspond to (a) `1d6cb55`, (b) `a26dc49`, (c) `013ee0f` and (d) `1b775bd`. One node made 42 of the 43
+refusals, within 17 s; the cause is unknown. The processes had one core each on average, and
+`costly-transactions` used 0.83 of it. A first run with 12 processes on 8 cores saturated the hosts and filled their disks.
+
+## A collapse that the small form found
+
+Ten nodes on 1 Mb/s links were attacked at a load that filled them. In one of four seeds the lane never
+recovered: 337 of 1,800 rows landed. Backlogs had diverged, and each producer announced all of its own, 5 MB or
+40 s of link, which no voter could fetch in time. An EB is now limited to a third of the vote deadline in link
+time. With that, the income rule above and longer refusals of replaced peers, which were not measured
+separately, 1,067-1,599 rows landed and none expired.
+
+## Producers behind relays
+
+The first guess was that the producer's loss of its relays was the cause. With that fixed, 45 nodes still fell to
+under half of the load, with waits of 148 s. Relays were current and had short queues, while their producers
+received 55 of 77 bundles a second: an uplink gives all peers equal turns. Serving the producer first, and counting
+its whole backlog as data that an EB may lack (`9a7720e`), gave a p99 of 14.1 s on the same seed.
+
+| 600 nodes | p99 | Block rate × Δ |
+|---|---|---|
+| `regional-relays` (`9a7720e`) | 15.1 s | 0.14 |
+| `private-producers` (`1b775bd`, before outlines) | 15.9 s | **0.27** |
+
+## A relay behind a gateway
+
+[snapshots.md](snapshots.md) introduces the loan. These runs have 400 s of surge.
+
+| Change | Result |
+|---|---|
+| Two inbound slots for nodes without stake | Seed 4 converges in 41 s, not 131. Seed 9 takes 94 s: the loan lapsed in a pause |
+| The loan outlasts pauses of 8 s | 42-49 s in four seeds, but two then starved for a minute behind the gateway's backlog |
+| **The peer keeps a fifth of the uplink while that drains** | 38-47 s in four seeds, and no relapse. In one, the gateway refused 1,745 of 800,300 rows |
+| The loan ends at half of admission's tolerance | No refusal in three seeds, but one converged in 67 s. Not kept, because convergence is a promise |
+
+## The ordinary surge
+
+On 40 nodes with one seed, p50 / p99 were 6.3 / 16.5 s at `1d6cb55` and 6.4 / 16.1 s at `a26dc49`. One gateway with
+little stake had a p99 of 13.9 s, and 13.2 s after ten pools had spammed an idle network for 80 s.
