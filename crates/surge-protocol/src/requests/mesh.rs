@@ -129,6 +129,11 @@ impl Mesh {
         self.get_transfer_time(self.uplink_queue_bytes)
     }
 
+    /// Returns whether the uplink has no spare capacity, even for history.
+    pub fn is_uplink_full(&self) -> bool {
+        self.get_uplink_queue_delay() >= MAX_QUEUE_DELAY / 4
+    }
+
     /// Updates the estimate of the uplink queue. The driver's figure alone would also count bytes
     /// that wait for a stalled peer, although they delay no other peer.
     pub fn drain_uplink_queue(&mut self, effects: &Effects) {

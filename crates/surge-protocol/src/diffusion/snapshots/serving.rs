@@ -14,9 +14,10 @@ use crate::{Effects, Job, JobPriority, PeerId, Priority, cost};
 const MAX_SNAPSHOT_AGE: Duration = Duration::from_secs(90);
 
 impl Diffusion {
-    /// Returns whether the node's own bundles must leave most of the uplink to peers that catch up.
+    /// Returns whether the node's own bundles must leave most of the uplink to peers that catch up,
+    /// or to its queue. Bundles that wait there are sent again, which lengthens it further.
     pub fn is_lending_uplink(&self, effects: &Effects) -> bool {
-        self.scheduler.mesh.loan.is_active(effects.now)
+        self.scheduler.mesh.loan.is_active(effects.now) || self.scheduler.mesh.is_uplink_full()
     }
 
     pub(super) fn offer_snapshot(
