@@ -38,6 +38,7 @@ class History:
         self.phase = "start"
         self.answer_counts: Counter[int] = Counter()
         self.violation_counts: Counter[tuple[str, str]] = Counter()
+        self.forfeiture_ids: set[str] = set()
         # The first report of each confirmed block and position, by any node.
         self.final_facts: dict[int | str, object] = {}
 
@@ -49,8 +50,14 @@ class History:
         )
         with self.lock:
             self.answer_counts[code] += 1
-            print(line, file=self.file)
+            print(line, file=self.file, flush=True)
         return code, answer
+
+    def write_event(self, node: Node, name: str, content: object = None) -> None:
+        """Write an entry that has `name` as its path, and `content` as its answer."""
+        line = json.dumps([time.time(), time.time(), node.index, name, None, None, content])
+        with self.lock:
+            print(line, file=self.file, flush=True)
 
     def submit_payment(self, node: Node, payment: Payment) -> int:
         return self.send_request(node, "/api/v0/tx/submit", payment.cbor)[0]
@@ -97,12 +104,15 @@ class Client:
     def forget_admissions(self) -> None:
         with self.lock:
             self.stored_count = self.confirmed_count
+        self.history.write_event(self.node, "disk_loss")
 
     def expect_success(self, claim: str, path: str, body: Body = None) -> Any:
         """Return the body of a 200. Every other definite answer breaks `claim`."""
         code, answer = self.history.send_request(self.node, path, body)
         evidence = (self.node.index, path, code, answer)
-        self.history.check_claim(code == 200 or code in UNAVAILABLE_CODES, claim, evidence)
+        is_pruned = code == 410 and self.node.is_pruned and path.endswith("/cbor")
+        holds = code == 200 or code in UNAVAILABLE_CODES or is_pruned
+        self.history.check_claim(holds, claim, evidence)
         return answer if code == 200 else None
 
     def submit_payment(self) -> None:
@@ -178,7 +188,8 @@ def follow_events(history: History, nodes: list[Node], stop: threading.Event) ->
     confirmed_height = 0
     opener = build_opener(ProxyHandler({}))
     while not stop.wait(0.05):
-        url = f"http://{random.choice(nodes).address}/v1/events?from_height=1"
+        node = random.choice(nodes)
+        url = f"http://{node.address}/v1/events?from_height=1"
         fields: dict[str, str] = {}
         with (
             suppress(OSError, HTTPException),
@@ -190,6 +201,7 @@ def follow_events(history: History, nodes: list[Node], stop: threading.Event) ->
                 if line != b"\n" or "data" not in fields:
                     continue
                 event = json.loads(fields.pop("data"))
+                history.write_event(node, "event", event)
                 if event["type"] == "sync":
                     continue
                 headers["Last-Event-ID"] = fields["id"]
@@ -197,7 +209,8 @@ def follow_events(history: History, nodes: list[Node], stop: threading.Event) ->
                 if event["type"] == "block":
                     holds = height == len(chain) + 1 and chain[-1:] in ([], [event["parent_hash"]])
                     chain.append(event["hash"])
-                    has_failure = bool(event.get("failed_transactions"))
+                    failed_ids = set(event.get("failed_transactions") or [])
+                    has_failure = bool(failed_ids - history.forfeiture_ids)
                     history.check_claim(not has_failure, "a payment never fails", (url, event))
                 elif event["type"] == "rollback":
                     holds = confirmed_height <= height < len(chain)

@@ -9,7 +9,7 @@ import select
 import signal
 import subprocess
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import closing, suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -47,6 +47,8 @@ class Node:
         self.binary = binary
         self.index: int = entry["index"]
         self.address: str = entry["api_url"].removeprefix("http://")
+        self.peer_address: str = entry["peer_address"]
+        self.is_pruned = False
         self.config_file: Path = directory / entry["config_file"]
         self.data_directory: Path = directory / entry["data_directory"]
         self.log_file = self.config_file.with_name("restart.log")
@@ -79,15 +81,20 @@ class Node:
         self.send_signal(signal.SIGKILL)
         select.select([self.pidfd], [], [])
 
+    def set_affinity(self, cores: set[int]) -> None:
+        for thread in Path(f"/proc/{self.pid}/task").iterdir():
+            with suppress(ProcessLookupError):
+                os.sched_setaffinity(int(thread.name), cores)
+
     def read_log(self) -> str:
         """Return what the node has logged since the last `start_process`."""
         return self.log_file.read_bytes()[self.log_offset :].decode()
 
-    def start_process(self) -> None:
+    def start_process(self, subcommand: Sequence[str] = ("node",)) -> None:
         with self.log_file.open("ab") as log:
             self.log_offset = log.tell()
             # The node inherits Python's ignored SIGXFSZ, so a file size limit fails its writes.
-            command = [str(self.binary), "node", "--config", str(self.config_file)]
+            command = [str(self.binary), *subcommand, "--config", str(self.config_file)]
             self.process = subprocess.Popen(command, stderr=log, restore_signals=False)
         os.close(self.pidfd)
         self.pid = self.process.pid
@@ -112,8 +119,8 @@ class Payment:
 class Faucet:
     """Pays single outputs back to the faucet's own address."""
 
-    def __init__(self, directory: Path, entry: dict[str, str], padding_bytes: int) -> None:
-        self.padding_bytes = padding_bytes
+    def __init__(self, directory: Path, entry: dict[str, str]) -> None:
+        self.padding_bytes = 0
         # Further outputs of each payment, to random addresses.
         self.recipient_count = 0
         envelope = json.loads((directory / entry["signing_key_file"]).read_text())

@@ -14,9 +14,22 @@ from clients import Client, History
 from devnet import FEE, Faucet, Node, parse_outputs, wait_until
 
 POOL_COUNT = 8
+CONFIRMATION_DEPTH = 2
 CHAINS_PER_NODE = 5
 CONVERGENCE_TIMEOUT_S = 60
 CONFIRMATION_TIMEOUT_S = 180
+
+
+def check_convergence(history: History, nodes: list[Node]) -> None:
+    def has_converged() -> bool:
+        statuses = [node.send_request("/v1/status")[1] or {} for node in nodes]
+        return all(
+            status.get("synced") and status["tip"] == statuses[0]["tip"] for status in statuses
+        )
+
+    start_s = time.monotonic()
+    history.check_claim(wait_until(has_converged, CONVERGENCE_TIMEOUT_S), "nodes converge")
+    print(f"  waited {time.monotonic() - start_s:.1f} s for convergence", flush=True)
 
 
 class Audit:
@@ -32,15 +45,7 @@ class Audit:
         ]
 
     def check_convergence(self) -> None:
-        def has_converged() -> bool:
-            statuses = [node.send_request("/v1/status")[1] or {} for node in self.nodes]
-            return all(
-                status.get("synced") and status["tip"] == statuses[0]["tip"] for status in statuses
-            )
-
-        start_s = time.monotonic()
-        self.history.check_claim(wait_until(has_converged, CONVERGENCE_TIMEOUT_S), "nodes converge")
-        print(f"  waited {time.monotonic() - start_s:.1f} s for convergence", flush=True)
+        check_convergence(self.history, self.nodes)
 
     def check_confirmation(self) -> None:
         counts = {client: len(client.admitted) for client in self.clients}

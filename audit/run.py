@@ -13,12 +13,16 @@ from pathlib import Path
 from clients import History, follow_events
 from devnet import Faucet, Node, wait_until
 from lane_phases import LaneAudit
-from phases import CONVERGENCE_TIMEOUT_S, POOL_COUNT, Audit
+from mixed_load import send_mixed_load
+from mixed_phases import MixedAudit
+from phases import CONFIRMATION_DEPTH, CONVERGENCE_TIMEOUT_S, POOL_COUNT, Audit
+from record import Record
 from snapshot_phases import SnapshotAudit
 
 # With this padding, the clients' payments fill up to a sixth of such a link.
 SLOW_LINK_MBIT_S = 2
 SLOW_LINK_PADDING_BYTES = 1024
+PRUNING_EPOCH_LENGTH_SLOTS = 640
 
 
 def list_phases(audit_class: type[Audit]) -> list[str]:
@@ -26,39 +30,60 @@ def list_phases(audit_class: type[Audit]) -> list[str]:
 
 
 @contextmanager
+def start_devnet(
+    binary: Path, directory: Path, options: Sequence[str]
+) -> Iterator[tuple[list[Node], Faucet]]:
+    """Run the devnet in `directory`, which is created if it does not exist."""
+    manifest_file = directory / "devnet.json"
+    manifest_file.unlink(missing_ok=True)
+    command = [str(binary), "devnet", f"--dir={directory}", f"--nodes={POOL_COUNT}"]
+    command += [f"--confirmation-depth={CONFIRMATION_DEPTH}", "--rtt-ms=50", *options]
+    with ExitStack() as cleanup:
+        log = cleanup.enter_context(directory.with_suffix(".log").open("w"))
+        devnet = cleanup.enter_context(subprocess.Popen(command, stdout=log, stderr=log))
+        cleanup.callback(devnet.terminate)
+        wait_until(manifest_file.exists, CONVERGENCE_TIMEOUT_S)
+        manifest = json.loads(manifest_file.read_text())
+        nodes = [Node(binary, directory, entry) for entry in manifest["nodes"]]
+        for node in nodes:
+            cleanup.callback(node.kill_process)
+        yield nodes, Faucet(directory, manifest["faucet"])
+
+
+@contextmanager
 def start_audit(
-    binary: Path, directory: Path, has_slow_links: bool, devnet_options: Sequence[str] = ()
+    binary: Path,
+    directory: Path,
+    has_slow_links: bool,
+    devnet_options: Sequence[str] = (),
+    has_mixed_load: bool = False,
 ) -> Iterator[Audit]:
     """Run a new devnet under the load of checking clients."""
     directory.mkdir()
     history, stop = History(directory / "history.jsonl.gz"), threading.Event()
-    directory /= "devnet"
-    with history.file, ExitStack() as cleanup:
-        log = cleanup.enter_context(directory.with_suffix(".log").open("w"))
-        options = ["--nodes", str(POOL_COUNT), "--confirmation-depth", "2", "--rtt-ms", "50"]
-        options += devnet_options
-        if has_slow_links:
-            options += ["--link-mbit-s", str(SLOW_LINK_MBIT_S)]
-        devnet = cleanup.enter_context(
-            subprocess.Popen(
-                [binary, "devnet", "--dir", directory, *options], stdout=log, stderr=log
-            )
-        )
-        cleanup.callback(devnet.terminate)
-        wait_until((directory / "devnet.json").exists, CONVERGENCE_TIMEOUT_S)
-        manifest = json.loads((directory / "devnet.json").read_text())
-        nodes = [Node(binary, directory, entry) for entry in manifest["nodes"]]
-        for node in nodes:
-            cleanup.callback(node.kill_process)
-        padding_bytes = SLOW_LINK_PADDING_BYTES if has_slow_links else 0
-        audit = SnapshotAudit(history, nodes, Faucet(directory, manifest["faucet"], padding_bytes))
+    options = list(devnet_options)
+    if has_slow_links:
+        options += ["--link-mbit-s", str(SLOW_LINK_MBIT_S)]
+    with (
+        history.file,
+        start_devnet(binary, directory / "devnet", options) as (nodes, faucet),
+        ExitStack() as cleanup,
+    ):
+        faucet.padding_bytes = SLOW_LINK_PADDING_BYTES if has_slow_links else 0
+        audit = MixedAudit(history, nodes, faucet)
         executor = cleanup.enter_context(ThreadPoolExecutor(POOL_COUNT + 1))
         cleanup.callback(executor.submit(follow_events, history, nodes, stop).result)
         for client in audit.clients:
             cleanup.callback(executor.submit(client.run_until, stop).result)
         cleanup.callback(stop.set)
+        if has_mixed_load:
+            load = send_mixed_load(history, nodes, faucet, audit.funds.pop())
+            audit.traders = cleanup.enter_context(load)
         audit.check_confirmation()
         yield audit
+        cleanup.close()
+        if has_mixed_load:
+            Record(history, nodes, directory).check_promises()
         print(f"Confirmed payments: {sum(client.confirmed_count for client in audit.clients)}")
 
 
@@ -76,18 +101,31 @@ def main() -> int:
     parser.add_argument("output_directory", type=Path, help="must not exist")
     basic_phases = list_phases(Audit)
     lane_phases = list_phases(SnapshotAudit) + list_phases(LaneAudit)
-    parser.add_argument("--phases", nargs="+", choices=basic_phases + lane_phases)
+    mixed_phases = list_phases(MixedAudit)
+    parser.add_argument("--phases", nargs="+", choices=basic_phases + lane_phases + mixed_phases)
     parser.add_argument(
         "--slow-links",
         action="store_true",
         help=f"use {SLOW_LINK_MBIT_S} Mb/s links and padded payments, as {lane_phases} require",
     )
+    parser.add_argument(
+        "--mixed-load",
+        action="store_true",
+        help=f"add conflicts, scripts and short TTLs to --slow-links, as {mixed_phases} require",
+    )
     arguments = parser.parse_args()
-    phases = arguments.phases or (lane_phases if arguments.slow_links else basic_phases)
-    if not arguments.slow_links and set(phases) & set(lane_phases):
+    has_mixed_load = arguments.mixed_load
+    has_slow_links = arguments.slow_links or has_mixed_load
+    default_phases = lane_phases if has_slow_links else basic_phases
+    phases = arguments.phases or (mixed_phases if has_mixed_load else default_phases)
+    if not has_slow_links and set(phases) & set(lane_phases):
         parser.error(f"the phases {lane_phases} require --slow-links")
-    binary = arguments.binary.resolve()
-    with start_audit(binary, arguments.output_directory, arguments.slow_links) as audit:
+    if not has_mixed_load and set(phases) & set(mixed_phases):
+        parser.error(f"the phases {mixed_phases} require --mixed-load")
+    # A pruned node keeps the bodies of two epochs.
+    options = [f"--epoch-length-slots={PRUNING_EPOCH_LENGTH_SLOTS}"] if "pruning" in phases else []
+    binary, directory = arguments.binary.resolve(), arguments.output_directory
+    with start_audit(binary, directory, has_slow_links, options, has_mixed_load) as audit:
         for phase in phases:
             audit.history.phase = phase
             print(f"Phase {phase}", flush=True)

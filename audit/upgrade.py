@@ -9,13 +9,34 @@ import time
 from pathlib import Path
 
 from devnet import wait_until
+from mixed_load import get_cost_model
 from phases import CONVERGENCE_TIMEOUT_S, Audit
 from run import report_violations, start_audit
+from wallet import Wallet
 
 EPOCH_LENGTH_SLOTS = 240
 ACTIVATION_TIMEOUT_S = 300
 RESTART_INTERVAL_S = 8
 PROTOCOL_VERSION = 3
+
+
+def confirm_forfeiture(audit: Audit) -> str | None:
+    """Return the id of a transaction whose script has failed, if the chain runs Plutus."""
+    node = audit.nodes[0]
+    if node.send_request("/v1/parameters")[1].get("protocol_version", 1) == 1:
+        return None
+    wallet = Wallet(audit.faucet.key, get_cost_model(node))
+    forfeiture = wallet.sign_transaction("forfeiture", audit.funds.pop())
+    audit.history.send_request(node, "/api/v0/tx/submit", forfeiture.cbor)
+    audit.check_confirmation()
+    return forfeiture.id
+
+
+def check_forfeiture(audit: Audit, transaction_id: str) -> None:
+    for node in audit.nodes:
+        code, report = audit.history.send_request(node, f"/v1/transactions/{transaction_id}")
+        holds = code == 200 and report["status"] == "failed" and report["final"]
+        audit.history.check_claim(holds, "an earlier forfeiture is `failed`", (node.index, report))
 
 
 def restart_nodes(audit: Audit, binary: Path) -> None:
@@ -68,12 +89,15 @@ def main() -> int:
     options = [f"--epoch-length-slots={EPOCH_LENGTH_SLOTS}"]
     old_binary = arguments.old_binary.resolve()
     with start_audit(old_binary, arguments.output_directory, True, options) as audit:
+        forfeiture_id = confirm_forfeiture(audit)
         for run_phase in (restart_nodes, activate_version, replay_history):
             audit.history.phase = run_phase.__name__
             print(f"Phase {audit.history.phase}", flush=True)
             run_phase(audit, arguments.new_binary.resolve())
             audit.check_convergence()
             audit.check_confirmation()
+            if forfeiture_id:
+                check_forfeiture(audit, forfeiture_id)
         for log_file in arguments.output_directory.glob("devnet/*/*.log"):
             has_ban = "banned a peer" in log_file.read_text()
             audit.history.check_claim(not has_ban, "no node bans another", log_file)
