@@ -121,13 +121,17 @@ impl Submitter {
             }
         };
         let results = outcomes.into_iter().map(|outcome| match outcome {
-Outcome::Final(result) => result,
-Outcome::Refused(id, error) => match answers.as_ref().map(|records| records[&id]) {
-Ok(RecordKind::None) => Err(error),
-Ok(RecordKind::Durable) => Ok(id),
-Ok(RecordKind::Revocable) => Err(ApiError::unavailable("the node is too busy to take responsibility for the transaction, which may already be pending or included")),
-Err(error) => Err(ApiError::unavailable(&error.message)),
-}});
+            Outcome::Final(result) => result,
+            Outcome::Refused(id, error) => match answers.as_ref().map(|records| records[&id]) {
+                Ok(RecordKind::None) => Err(error),
+                Ok(RecordKind::Durable) => Ok(id),
+                Ok(RecordKind::Revocable) => Err(ApiError::unavailable(
+                    "the node is too busy to take responsibility for the transaction, \
+                     which may already be pending or included",
+                )),
+                Err(error) => Err(ApiError::unavailable(&error.message)),
+            },
+        });
         results.collect()
     }
 
@@ -174,7 +178,7 @@ enum RecordKind {
     None,
     /// It is confirmed, or this node has admitted it.
     Durable,
-    /// The node reports a status for it, but could forget it after a rollback.
+    /// The node reports a status for it, but could forget it after a rollback or with its bundle.
     Revocable,
 }
 
@@ -183,7 +187,7 @@ fn find_record(chain: &Chain, id: &TransactionId) -> ApiResult<RecordKind> {
     if admission.is_some_and(|admission| admission.status == AdmissionStatus::Pending) {
         return Ok(RecordKind::Durable);
     }
-    Ok(match chain.get_transaction_status(id)? {
+    Ok(match chain.report_transactions(&[*id])?[0].status {
         TransactionStatus::Unknown | TransactionStatus::Expired { .. } => RecordKind::None,
         TransactionStatus::Confirmed { .. } | TransactionStatus::Failed { is_final: true, .. } => {
             RecordKind::Durable

@@ -41,7 +41,7 @@ impl Chain<'_> {
     }
 
     /// Returns the status by the chain and the store, which lack the bundles of other nodes.
-    pub fn get_transaction_status(&self, id: &TransactionId) -> ApiResult<TransactionStatus> {
+    fn get_transaction_status(&self, id: &TransactionId) -> ApiResult<TransactionStatus> {
         let state = get_transaction_state(
             &self.view,
             &self.gap,

@@ -70,18 +70,27 @@ async fn batch_keeps_its_order_and_isolates_an_invalid_transaction() {
 #[tokio::test]
 async fn overload_refuses_no_transaction_that_the_node_knows() {
     let mut fixture = Fixture::start().await;
-    let [confirmed, included, pending, expired] =
-        [0, 1, 2, 3].map(|index| fixture.network.create_payment(index));
+    let [confirmed, included, pending, expired, untracked] =
+        [0, 1, 2, 3, 4].map(|index| fixture.network.create_payment(index));
     fixture.include_transactions(&[&confirmed]);
     fixture.confirm_blocks(1);
     fixture.include_transactions(&[&included]);
     fixture.admit_transaction(&pending).await;
     fixture.expire_transaction(&expired);
+    // Like a transaction in another node's bundle, this one is in the pending view but not in the store.
+    fixture.notify(Notification::PendingChanged(PendingChange::from_admitted(
+        fixture.view.clone().into(),
+        BranchView::new(&fixture.view.tip().ledger, Vec::new()).into(),
+        [Some(pending.clone()), Some(untracked.clone())].into_iter(),
+    )));
+    let path = format!("/v1/transactions/{}", untracked.id());
+    assert_eq!(fixture.get_json(&path).await["tracked"], false);
     for (transaction, expected) in [
         (confirmed, 200),
         (included, 503),
         (pending, 200),
         (expired, 425),
+        (untracked, 503),
     ] {
         let response = tokio::spawn(send_request(fixture.begin_submission(transaction.bytes())));
         let error = SubmitError::Overloaded {
