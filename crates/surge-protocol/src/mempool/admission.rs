@@ -191,7 +191,11 @@ impl Mempool {
         ancestors: Ancestors,
     ) -> Result<(), SubmitError> {
         let (now, id) = (effects.now, transaction.id());
-        let replaced_count = self.count_replaced(&transaction)?;
+        let (replaced_count, has_rival) = match self.count_replaced(&transaction) {
+            // Producers can still select it, so it is suspended behind its rival instead of refused.
+            Err(_) if self.has_bundled_copy(&transaction) => (0, true),
+            result => (result?, false),
+        };
         let level = FeeLevel::new(
             &self.get_parameters().ledger,
             &transaction,
@@ -219,31 +223,42 @@ impl Mempool {
             .ok_or(OVERLOADED)
             .and_then(|wait| self.check_ttl(now, &transaction, wait));
         // One that a bundle already carries is pending anyway, and needs no release.
-        let is_bundled = (verdict.is_err() || self.flow.lane.has_backlog())
-            && (self.pool.index().iter_copies(id))
-                .any(|copy| copy.transaction.bytes() == transaction.bytes());
+        let is_bundled = (has_rival || verdict.is_err() || self.flow.lane.has_backlog())
+            && self.has_bundled_copy(&transaction);
         if !is_bundled {
             verdict?;
         }
-        for conflicting_id in Vec::from_iter(self.local.iter_conflicts(&transaction)) {
+        let replaced_ids = self
+            .local
+            .iter_conflicts(&transaction)
+            .filter(|_| !has_rival);
+        for conflicting_id in Vec::from_iter(replaced_ids) {
             let reason = format!("it was replaced by transaction {id}, which pays a higher fee");
             self.expire_transaction(now, conflicting_id, &reason);
         }
         self.counters.replaced += replaced_count as u64;
         self.counters.admitted += 1;
         self.flow.record_admission(level, transaction.size() as u64);
-        if ancestors.is_empty() && !self.has_suspended_parent(&transaction) {
+        if ancestors.is_empty() && !has_rival && !self.has_suspended_parent(&transaction) {
             self.track_transaction(effects, transaction.clone(), rank, Stage::Queued);
         } else {
             let mut ids = self.track_ancestors(effects, ancestors.into_values().collect());
             ids.push(id);
             self.track_transaction(effects, transaction.clone(), rank, Stage::Suspended(now));
+            if has_rival {
+                self.local.set_bundle_time(&id, now);
+            }
             self.revalidate_transactions(effects, ids);
         }
         if is_bundled {
             self.local.mark_bundled(effects, &[transaction]);
         }
         Ok(())
+    }
+
+    fn has_bundled_copy(&self, transaction: &VerifiedTransaction) -> bool {
+        (self.pool.index().iter_copies(transaction.id()))
+            .any(|copy| copy.transaction.bytes() == transaction.bytes())
     }
 
     /// Fails if ranking blocks have no room for `transaction`, and its TTL will be too close for an EB

@@ -61,3 +61,25 @@ fn an_exhausted_work_budget_suspends_no_transaction() {
             .all(|reader| node.get_expiry(reader).is_some())
     );
 }
+
+#[test]
+fn a_bundled_rival_of_an_admitted_transaction_is_suspended_and_not_refused() {
+    let network = create_network();
+    let (own, rival) = (create_bid(&network, 0, 200), create_bid(&network, 0, 100));
+    for (winner, loser) in [(&own, &rival), (&rival, &own)] {
+        let mut node = TestNode::new(&network);
+        node.submit_transaction(&own).unwrap();
+        node.receive_transactions(std::slice::from_ref(&rival));
+        node.submit_transaction(&rival).unwrap();
+        node.advance_seconds(6);
+        assert!(node.has_admission(&rival) && node.get_expiry(&rival).is_none());
+        assert_eq!(node.list_pending(), [own.id()]);
+        assert_eq!(node.get_sealed_ids(), [own.id()]);
+
+        node.add_body(&[winner]);
+        node.confirm_tip();
+        node.advance_seconds(6);
+        assert!(node.get_expiry(winner).is_none());
+        assert!(node.get_expiry(loser).unwrap().is_final);
+    }
+}
