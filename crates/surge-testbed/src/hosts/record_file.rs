@@ -1,16 +1,12 @@
 //! The record of one host on disk: a version and a [`HostRecord`], in postcard and Zstandard.
 
-use std::{
-    fs::{self, File},
-    io::Write,
-    path::Path,
-};
+use std::{fs::File, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use surge_crypto::Hash32;
 
-use crate::{client::StoredHistory, record::RunTime};
+use crate::{client::StoredHistory, process::replace_file, record::RunTime};
 
 const FORMAT_VERSION: u32 = 4;
 
@@ -25,16 +21,6 @@ pub(super) struct HostRecord {
     pub is_complete: bool,
     pub cpu_fraction: Option<f64>,
     pub history: StoredHistory,
-}
-
-/// Replaces the file at `path` atomically and durably.
-pub(super) fn replace_file(path: &Path, bytes: &[u8]) -> Result<()> {
-    let temporary_path = path.with_added_extension("tmp");
-    let mut file = File::create(&temporary_path)?;
-    file.write_all(bytes)?;
-    file.sync_all()?;
-    fs::rename(&temporary_path, path)?;
-    Ok(File::open(path.with_file_name("."))?.sync_all()?)
 }
 
 impl HostRecord {

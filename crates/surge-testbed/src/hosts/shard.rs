@@ -6,10 +6,10 @@ use anyhow::Result;
 use itertools::Itertools;
 use surge_consensus::ChainConfig;
 
-use super::record_file::replace_file;
 use crate::{
     client::iter_failover_order,
     network::get_load_start,
+    process::replace_file,
     workload::{LoadItem, Workload},
 };
 

@@ -11,7 +11,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::load::STATE_DIRECTORY;
-use crate::{driver::HttpDriver, process::write_json};
+use crate::{driver::HttpDriver, process::write_transient_json};
 
 /// Values up to these are normal at peak load, and are not reported.
 const MAX_STATUS_AGE_S: u64 = 15;
@@ -68,7 +68,7 @@ impl HostStatus {
     }
 
     pub fn write(&self, directory: &Path) -> Result<()> {
-        write_json(&get_status_path(directory), self)
+        write_transient_json(&get_status_path(directory), self)
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::{
     fs::{self, File},
+    io::Write,
     net::{Ipv4Addr, SocketAddr},
     path::{Path, PathBuf},
     sync::Arc,
@@ -85,7 +86,7 @@ impl NodeFiles {
         };
         let peers = (0..endpoints.len()).filter(is_cut_off);
         let addresses = peers.map(|peer| endpoints[peer].address).collect_vec();
-        write_json(&self.partition_file, &addresses)
+        write_transient_json(&self.partition_file, &addresses)
     }
 }
 
@@ -140,9 +141,9 @@ impl NetworkLayout<'_> {
         let write_files = || -> Result<()> {
             fs::create_dir_all(&files.directory)?;
             surge_node::write_keys(&files.directory.join(KEYS_FILE), keys)?;
-            fs::write(
+            replace_file(
                 &files.config_file,
-                toml::to_string(&self.create_config(index))?,
+                toml::to_string(&self.create_config(index))?.as_bytes(),
             )?;
             if !wrapper_faults.is_empty() {
                 write_json(&files.faults_file, &wrapper_faults)?;
@@ -218,8 +219,24 @@ pub fn get_listen_address(public_address: SocketAddr) -> SocketAddr {
     }
 }
 
-/// Replaces the file at `path` in one step, so that a reader never sees a part of it.
+/// Replaces the file at `path` atomically and durably.
+pub fn replace_file(path: &Path, bytes: &[u8]) -> Result<()> {
+    let temporary_path = path.with_added_extension("tmp");
+    let mut file = File::create(&temporary_path)?;
+    file.write_all(bytes)?;
+    file.sync_all()?;
+    fs::rename(&temporary_path, path)?;
+    Ok(File::open(path.with_file_name("."))?.sync_all()?)
+}
+
+/// Replaces the file at `path` with `value`, atomically and durably.
 pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
+    replace_file(path, &serde_json::to_vec_pretty(value)?)
+        .with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Like [`write_json`], but does not wait for the disk, so a power loss can leave an empty file.
+pub fn write_transient_json(path: &Path, value: &impl Serialize) -> Result<()> {
     let temporary_path = path.with_extension("tmp");
     fs::write(&temporary_path, serde_json::to_vec_pretty(value)?)
         .and_then(|()| fs::rename(&temporary_path, path))

@@ -11,7 +11,7 @@ use surge_ledger::{Address, Coin, GenesisOutput, LedgerGenesis, Value};
 use surge_node::api::ApiConfig;
 use surge_node::{NodeConfig, PeerConfig, check_setup, read_keys, write_keys};
 use surge_testbed::driver::get_unix_time_s;
-use surge_testbed::process::write_json;
+use surge_testbed::process::{replace_file, write_json};
 
 use super::key::NetworkOption;
 use super::parse_assignment;
@@ -136,7 +136,7 @@ impl ConfigCommand {
             )?;
             eprintln!("Created the key of a relay in {}.", keys_file.display());
         }
-        fs::write(&config_file, toml::to_string(&config)?)
+        replace_file(&config_file, toml::to_string(&config)?.as_bytes())
             .with_context(|| format!("cannot write {}", config_file.display()))?;
         eprintln!(
             "Start the node with: surge node --config {}",
