@@ -39,6 +39,7 @@ class History:
         self.answer_counts: Counter[int] = Counter()
         self.violation_counts: Counter[tuple[str, str]] = Counter()
         self.forfeiture_ids: set[str] = set()
+        self.equivocator_indexes: set[int] = set()
         # The first report of each confirmed block and position, by any node.
         self.final_facts: dict[int | str, object] = {}
 

@@ -50,7 +50,8 @@ class LaneAudit(Audit):
 
     def get_metric(self, node: Node, name: str) -> float:
         lines = self.get_answer(node, "/metrics").decode().splitlines()
-        return sum(float(line.split()[1]) for line in lines if line.startswith(f"{name} "))
+        prefixes = (name + " ", name + "{")
+        return sum(float(line.split()[-1]) for line in lines if line.startswith(prefixes))
 
     @contextmanager
     def send_fixed_load(self) -> Iterator[None]:

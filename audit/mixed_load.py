@@ -145,6 +145,12 @@ class Trader:
             evidence = (self.node.index, transaction.id, transaction.kind, code, status)
             self.history.check_claim(holds, "a known transaction is not refused", evidence)
 
+    def check_equivocators(self) -> None:
+        code, metrics = self.node.send_request("/metrics")
+        count = metrics.count(b"surge_equivocations_total{") if code == 200 else 0
+        holds = count <= len(self.history.equivocator_indexes)
+        self.history.check_claim(holds, "no honest pool equivocates", self.node.index)
+
     def run_until(self, stop: threading.Event, other: "Trader") -> None:
         is_queue_answered = True
         while not stop.wait(BATCH_INTERVAL_S):
@@ -154,13 +160,15 @@ class Trader:
             causes = [problem["cause"] for problem in status["problems"]]
             holds = status["synced"] or bool(causes)
             self.history.check_claim(holds, "an unready node names a cause", self.node.index)
-            holds = not {"duplicate_producer", "state_hash_mismatch"} & set(causes)
-            self.history.check_claim(holds, "no node reports a safety problem", causes)
+            if self.node.index not in self.history.equivocator_indexes:
+                holds = not {"duplicate_producer", "state_hash_mismatch"} & set(causes)
+                self.history.check_claim(holds, "no node reports a safety problem", status)
             if is_queue_answered:
                 self.queue_batch(other, status["current_slot"])
             is_queue_answered = self.submit_queue()
             self.resubmit_known_transactions()
             if random.random() < 0.1:
+                self.check_equivocators()
                 path = f"/v1/addresses/{self.address}/utxos?pending=true&count=1000"
                 self.history.send_request(random.choice([self.node, other.node]), path)
 

@@ -100,6 +100,7 @@ class MixedAudit(SnapshotAudit):
         for node in faulty_nodes:
             faults_file = node.config_file.with_name("faults.json")
             faults_file.write_text(json.dumps([fault]))
+            self.history.equivocator_indexes.add(node.index)
             node.kill_process()
             node.start_process(["faulty-node", "--faults", str(faults_file)])
         time.sleep(2 * FAULT_DURATION_S)
@@ -119,10 +120,8 @@ class MixedAudit(SnapshotAudit):
                 files[3].unlink()
             self.check_convergence()
             time.sleep(10)
-            for node in self.nodes:
-                for name in ("equivocations", "conflicting_blocks", "peer_bans"):
-                    holds = self.get_metric(node, f"surge_{name}_total") == 0
-                    self.history.check_claim(holds, "no pool signs twice", (node.index, name))
+            for trader in self.traders:
+                trader.check_equivocators()
 
     def run_pruning(self) -> None:
         """Only node 0 keeps the whole history."""

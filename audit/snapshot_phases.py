@@ -111,7 +111,7 @@ class SnapshotAudit(LaneAudit):
         log = self.restart_at_log_line(node, "downloading a snapshot")
         is_partial = "downloaded a snapshot" not in log
         self.history.check_claim(is_partial, "coverage: a download is interrupted")
-        self.restart_at_log_line(node, "skipping to a snapshot")
+        self.restart_at_log_line(node, "adopting a snapshot")
         self.check_convergence()
         self.check_gap(node, heights)
 
