@@ -18,7 +18,7 @@ the first had the steps below, so the comparison favours it. DAGOR shares the fi
 |---|---|---:|---:|---:|---:|
 | **A share of the measured capacity** | 336, 0 | 0 | 66 | 0 | 0 |
 | A window that certification clocks, halved when certificates are late | 326, 5,745 | 1,137 of 5,389 | 44 | 9,602 | 18,435 |
-| DAGOR: each second 5% less if the queue is old, or else 1% more | 273, 9,213 | 526 of 5,394 | 108 | not read | 0 |
+| DAGOR: each second 5% less if the queue is old, or else 1% more | 273, 9,213 | 526 of 5,394 | 108 | 0 | 0 |
 
 The last three figures of the first row are from neighbouring commits. The window has the shortest queues, but it
 grows only once per certification, so it refuses ordinary load. DAGOR's steps need about 20 s to shed 60% of a
@@ -54,8 +54,8 @@ Wrong guesses:
 
 Five minutes, on seeds that no tuning used. *A* has the logic of 1f5994b, *B* of 3cd5b7a and *C* of 274ef62.
 Without overload, 100 nodes land at least 2,900 tx/s, or 418 large ones; the latter is from an earlier commit.
-The 24 **real** processes shared 8 cores, so their runs are large, and have no phase after the overload. Every
-promise held, block rate × Δ was at most 0.22, and a real node used at most 287 MiB.
+The 24 **real** processes shared 8 cores, so their runs are large, and have no phase after the overload. In the
+next two tables, every promise held, block rate × Δ was at most 0.22, and a real node used at most 287 MiB.
 
 | Fee war | Nodes | tx/s per minute | Admitted p99 | Highest 5%, without settlements: refused, p99 |
 |---|---|---|---:|---|
@@ -73,6 +73,15 @@ promise held, block rate × Δ was at most 0.22, and a real node used at most 28
 | 60 s without a quorum; one gateway; a fork switch | 100 (A), 24 real (B) | Nothing refused |
 | A tenth cut off for 20 s | 100 (A), 24 real (B) | **8 settlements got 425 at two nodes, 2 s after the partition ended**; none on real processes |
 | The surge, 80 s (before A) | 600 | Nothing refused |
+
+No scenario of a slow CPU passes yet (B, 100 nodes, seed 81; compare [job-scheduling.md](job-scheduling.md)):
+
+| CPU, stake | Admitted p99 | Unanswered | Refused two minutes later | Broken promises |
+|---|---:|---:|---:|---|
+| Half, all | 46.8 | 14,400 | 1,503 | |
+| Half, 36% | 64.5 | 533 | 0 | |
+| A quarter, all | 144 | 136,565 | 5,017 | `converges` |
+| A quarter, 36% | 166 | 17,638 | 959 | `pending_transactions_land` |
 
 ## What limits it now
 
