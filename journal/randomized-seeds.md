@@ -122,3 +122,7 @@ nominates a new block also finalizes its source, and a pool still votes for a ta
 confirmed block determines. Released nodes choose an older nominee in that situation, which can split a round. The round
 after a failed one therefore follows their rule, or a mixed network would never finalize again. Three epochs that become
 deep together can still exceed six rounds.
+
+With those fixes, seed 3449 broke `answers_agree`. A block with a rival spend was the tip for 0.2 s. While the expiry
+was being written, a query read `pending` and a simultaneous resubmission got 400; the transaction landed later. Such a
+resubmission now gets 425 until the expiry is on disk.

@@ -51,6 +51,15 @@ impl Mempool {
             Err(_) if self.stored.is_loading() => {
                 self.answer_submission(effects, id, Err(SubmitError::NotSynced))
             }
+            // Queries report it as pending until its expiry is stored, and a rollback may come first.
+            Err(SubmitError::Invalid(error @ TransactionError::MissingInput(_)))
+                if matches!(
+                    self.local.get_stage(&transaction.id()),
+                    Some(Stage::Expired(time)) if self.answers.is_writing_status(effects, time)
+                ) =>
+            {
+                self.answer_submission(effects, id, Err(SubmitError::ExecutionPending(error)))
+            }
             // The transaction itself may have spent the input, in a confirmed block.
             Err(SubmitError::Invalid(
                 error @ (TransactionError::MissingInput(_) | TransactionError::Expired { .. }),

@@ -2,6 +2,7 @@
 
 use std::{collections::VecDeque, mem};
 
+use surge_consensus::Timestamp;
 use surge_ledger::TransactionId;
 
 use super::{JobOutput, MAX_BATCH_COUNT, MempoolJobResult};
@@ -30,6 +31,12 @@ pub(super) struct AnswerQueue {
 impl AnswerQueue {
     pub fn is_full(&self) -> bool {
         self.unsent.len() + self.lookups.len() >= MAX_UNANSWERED_SUBMISSIONS
+    }
+
+    /// Returns whether queries may still read the status before one that changed at `change_time`.
+    pub fn is_writing_status(&self, effects: &Effects, change_time: Timestamp) -> bool {
+        self.status_ticket > effects.written_ticket
+            && effects.now <= change_time + effects.get_write_delay()
     }
 
     /// Writes the statuses that have changed, atomically.

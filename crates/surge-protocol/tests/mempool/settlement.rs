@@ -332,3 +332,32 @@ fn child_of_an_uncommitted_parent_does_not_wait_for_the_backfill() {
     node.advance_seconds(10);
     assert_eq!(node.get_sealed_ids(), [child.id()]);
 }
+
+#[test]
+fn resubmission_is_invalid_only_once_its_expiry_is_durable() {
+    use surge_protocol::{ClientKey, SubmissionId};
+
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let payment = network.create_payment(0);
+    node.submit_transaction(&payment).unwrap();
+    node.is_disk_paused = true;
+    node.add_body(&[&create_bid(&network, 0, 200)]);
+    node.advance_step();
+    (node.mempool).submit(
+        &mut node.effects,
+        SubmissionId(0),
+        ClientKey(0),
+        payment.clone(),
+    );
+    node.is_disk_paused = false;
+    node.process_outputs();
+    assert!(matches!(
+        node.answers[..],
+        [Err(SubmitError::ExecutionPending(_))]
+    ));
+    assert!(matches!(
+        node.submit_transaction(&payment),
+        Err(SubmitError::Invalid(_))
+    ));
+}
