@@ -28,6 +28,8 @@ pub struct ResourceFigures {
     pub max_egress_mbit_s: Option<f64>,
     /// The mean while the load ran, of the busiest node.
     pub cpu_cores_per_node: Option<f64>,
+    /// The same for the CPU model of a simulation.
+    pub simulated_cpu_cores_per_node: Option<f64>,
     pub peak_rss_mib: Option<f64>,
     pub host_cpu_fraction: Option<f64>,
     pub is_host_cpu_limited: bool,
@@ -77,7 +79,9 @@ impl ResourceFigures {
                 .unwrap_or_default(),
             max_egress_mbit_s: compute_max_rate(|sample| sample.sent_ip_bytes)
                 .map(|rate| rate * MBIT_S_PER_BYTE_MS),
-            cpu_cores_per_node: compute_max_rate(|sample| sample.cpu_ms),
+            cpu_cores_per_node: compute_max_rate(|sample| sample.cpu_ms).filter(|_| has_processes),
+            simulated_cpu_cores_per_node: compute_max_rate(|sample| sample.cpu_ms)
+                .filter(|_| !has_processes),
             peak_rss_mib: peak_rss_bytes
                 .filter(|_| has_processes)
                 .map(|bytes| bytes as f64 / f64::from(1 << 20)),

@@ -15,7 +15,12 @@ fn describe_heavy_surge(duration_s: u32) -> String {
 #[test]
 fn half_of_the_needed_cpu_lands_a_fifth_of_the_load() {
     let baseline = Run::new(&describe_heavy_surge(30));
-    let core_count = baseline.report.resources.cpu_cores_per_node.unwrap() / 2.0;
+    let core_count = baseline
+        .report
+        .resources
+        .simulated_cpu_cores_per_node
+        .unwrap()
+        / 2.0;
     for slow_nodes in [0..12, 8..12] {
         let fault = describe_fault("slow_cpu", slow_nodes, 0..120);
         let run = Run::new(&format!(
