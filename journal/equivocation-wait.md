@@ -76,7 +76,7 @@ Bytes are those that the median node received.
 The rule alone made the attack worse. A block now often leaves no EB pending, which the mempool took for a lane
 that is off or stalled, so producers filled their bodies. `c8a578c` also counts a recent certificate. What remains is
 0.4% more bytes, mostly votes. The likely cause is that some pools now vote before the second version arrives, and
-those votes are polled in vain.
+those votes are polled in vain. A node therefore stops collecting votes on an election once it sees an equivocation.
 
 The attack is weaker than the model's adversary. On 40 nodes it did not split even a flat wait of 1 s, probably because
 the other version arrives while a pool still validates. So only the model tells the two rules apart.

@@ -60,6 +60,8 @@ pub(super) struct PendingEb {
     /// The stake that signed `certificate`.
     pub signer_stake: Coin,
     pub vote: VoteState,
+    /// Whether its producer's equivocation has been reported.
+    pub is_equivocated: bool,
     pub wait_rule: WaitRule,
     pub wait: EquivocationWait,
     /// The data of the branch up to this EB. Empty until the EB is validated.
@@ -101,6 +103,7 @@ impl PendingEb {
             certificate: None,
             signer_stake: 0,
             vote: VoteState::Undecided,
+            is_equivocated: false,
             wait_rule,
             wait: EquivocationWait::new(wait_rule, time, receipt_time),
             link_queue: LinkQueue::default(),

@@ -69,6 +69,8 @@ pub(crate) enum EndorsementEvent {
     SegmentMismatch(WriteSetSegment),
     /// The announcement meets every voting condition.
     Vote(AnnouncementId),
+    /// Its producer has equivocated. Honest producers cut it unless it is certified, so further votes are wasted.
+    Equivocated(AnnouncementId),
     /// The chain, or the branch that this node would build on, changed.
     BranchChanged(Arc<ChainView>, Arc<BranchView>),
 }

@@ -187,6 +187,16 @@ fn decide_vote(
 impl Endorsement {
     /// Votes for each announcement that meets every condition, and gives up at its deadline.
     pub(super) fn decide_votes(&mut self, effects: &Effects) {
+        for entry in self.graph.entries.values_mut() {
+            if !entry.is_equivocated
+                && entry.certificate.is_none()
+                && self.equivocations.has_equivocated(&entry.anchor.header)
+            {
+                entry.is_equivocated = true;
+                self.events
+                    .push_back(EndorsementEvent::Equivocated(entry.id));
+            }
+        }
         let decisions: Vec<_> = (self.graph.entries.values())
             .filter(|entry| entry.vote == VoteState::Undecided)
             .map(|entry| {

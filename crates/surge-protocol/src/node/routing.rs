@@ -225,6 +225,9 @@ impl Node {
                     self.votes.set_route(&subject, route);
                 }
             }
+            EndorsementEvent::Equivocated(id) => {
+                (self.votes).end_voting(effects.now, &VoteSubject::EndorserBlock(id))
+            }
             EndorsementEvent::ValidationEnded => self.chain.handle_data_progress(),
             EndorsementEvent::SegmentMismatch(segment) => {
                 self.diffusion.reject_segment(effects, &segment)

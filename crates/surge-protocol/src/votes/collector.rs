@@ -97,6 +97,12 @@ impl Collector {
         })
     }
 
+    /// Ends voting at once. Certificates are still requested and accepted.
+    pub fn end_voting(&mut self, now: Timestamp) {
+        self.voting_ends = self.voting_ends.min(now);
+        (self.route, self.unpushed_vote) = (None, None);
+    }
+
     pub fn set_route(&mut self, route: Route) {
         self.route = Some(route);
     }

@@ -243,6 +243,13 @@ impl VotePool {
             .sum()
     }
 
+    /// Stops collecting votes on `subject`.
+    pub fn end_voting(&mut self, now: Timestamp, subject: &VoteSubject) {
+        if let Some(collector) = self.collectors.get_mut(subject) {
+            collector.end_voting(now);
+        }
+    }
+
     /// Returns the next unreported event.
     pub fn poll_event(&mut self) -> Option<VoteEvent> {
         self.events.pop_front()

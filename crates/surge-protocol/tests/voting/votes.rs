@@ -363,3 +363,28 @@ fn repeated_requests_get_each_vote_once_and_bounded_replies() {
     assert_eq!(network.nodes[1].get_metric("votes_received_total"), 1);
     assert!(network.nodes[0].sent_bytes < 15_000);
 }
+
+#[test]
+fn a_node_that_has_ended_voting_stops_polling_and_still_accepts_the_certificate() {
+    let end_voting = |node: &mut TestNode| node.votes.end_voting(node.effects.now, &SUBJECT);
+    let [polling_bytes, ended_bytes] = [0, 12].map(|ended_count| {
+        let mut network = create_mesh(12);
+        cast_votes(&mut network.nodes[..6]);
+        network.nodes[..ended_count].iter_mut().for_each(end_voting);
+        network.run_for(VOTING_PERIOD);
+        network
+            .nodes
+            .iter()
+            .map(|node| node.sent_bytes)
+            .sum::<usize>()
+    });
+    assert!(
+        4 * ended_bytes < polling_bytes,
+        "{ended_bytes} B against {polling_bytes} B"
+    );
+    let mut network = create_mesh(12);
+    end_voting(&mut network.nodes[0]);
+    cast_votes(&mut network.nodes[1..]);
+    network.run_for(VOTING_PERIOD);
+    assert!(network.nodes[0].votes.get_certificate(&SUBJECT).is_some());
+}
