@@ -56,6 +56,8 @@ its whole backlog as data that an EB may lack (`9a7720e`), gave a p99 of 14.1 s 
 | `regional-relays` (`9a7720e`) | 15.1 s | 0.14 |
 | `private-producers` (`1b775bd`, before outlines) | 15.9 s | **0.27** |
 
+On 24 real processes the latter had 13.5 s and 0.20.
+
 ## A relay behind a gateway
 
 [snapshots.md](snapshots.md) introduces the loan. These runs have 400 s of surge.
@@ -66,6 +68,11 @@ its whole backlog as data that an EB may lack (`9a7720e`), gave a p99 of 14.1 s 
 | The loan outlasts pauses of 8 s | 42-49 s in four seeds, but two then starved for a minute behind the gateway's backlog |
 | **The peer keeps a fifth of the uplink while that drains** | 38-47 s in four seeds, and no relapse. In one, the gateway refused 1,745 of 800,300 rows |
 | The loan ends at half of admission's tolerance | No refusal in three seeds, but one converged in 67 s. Not kept, because convergence is a promise |
+| **Release slows while the uplink is full** (`2960e27`) | 56 s and **62 s** in two seeds, with no refusal. Other changes came between these runs and the third row |
+
+The last change answers `downloading-at-gateway`, whose peers only pretend to catch up. Their fifth and the
+gateway's backlog together exceeded the uplink, whose queue reached 4 s. In two seeds, 29% and 36% of the load was
+refused; afterwards none and 0.1%, with a p99 of 29 s and 34 s. Before the loan was extended, another seed had 23 s.
 
 ## The ordinary surge
 
