@@ -11,11 +11,13 @@ from typing import Any
 from clients import History
 from devnet import Node, wait_until
 from phases import CONFIRMATION_DEPTH, CONFIRMATION_TIMEOUT_S
+from wallet import SCRIPTS_BY_KIND
 
 # A node may assert an absence with evidence that is 2.5 checkpoint rounds old.
 MAX_ABSENCE_AGE_S = 12.5
 MAX_STATUS_BATCH_SIZE = 5_000
-INVALID_KINDS = ("failing_script", "child_of_failing_script", "child_of_forfeiture")
+# The child of a passing script does not balance, because it omits the minted token.
+INVALID_KINDS = ("failing_script", *(f"child_of_{kind}" for kind in SCRIPTS_BY_KIND))
 
 
 def is_final(report: dict[str, Any]) -> bool:
