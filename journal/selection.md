@@ -45,6 +45,13 @@ The model test found one fault in the first version, at seed 138: a transaction 
 node, but bundled by another, was listed although its status was `expired`. The copy now holds expired
 transactions too, as hidden ones.
 
+## A chain that falls behind
+
+In one simulated run with a single gateway, p99 grew by 0.3 s per second while p50 stayed at 4 s. The cause was found by reading, and
+confirmed only by a unit test. Once a chain is behind, each of its bundles has little else to select. Old bundles come first, when the EB has only
+its allowance of 256 kB, so an EB advanced the chain by 16 bundles while 60 arrived each second. Selection now returns to
+those bundles after the full ones, which justify more.
+
 ## Result
 
 On four processes with 10 Mb/s links and commit `64d2a5b`, all 23,930 of 200 Minswap swaps/s settled beside 1,700 transfers/s, with a p99 of

@@ -128,3 +128,21 @@ fn a_full_pool_drops_blocked_bundles_for_a_new_one() {
     node.receive_transactions(&payments);
     assert_eq!(node.select_all(), collect_ids(&payments));
 }
+
+#[test]
+fn a_chain_in_sparse_bundles_advances_faster_than_full_bundles_arrive() {
+    const BUNDLE_COUNT: usize = 60;
+    let (network, mut node) = create_node();
+    let chain = std::iter::successors(Some(network.create_payment(0)), |parent| {
+        Some(network.create_child(parent))
+    });
+    let chain = Vec::from_iter(chain.take(BUNDLE_COUNT + 1));
+    let expired = network.sign_transaction(network.begin_payment(1).set_ttl(0).pad_to(15_000));
+    for transaction in &chain {
+        node.receive_transactions(&[transaction.clone(), expired.clone()]);
+    }
+    for payments in create_payments(&network, 2..2 + 32 * BUNDLE_COUNT).chunks(32) {
+        node.add_bundle(network.create_bundle(0, payments));
+    }
+    assert_eq!(node.select_all().len(), chain.len() + 32 * BUNDLE_COUNT);
+}

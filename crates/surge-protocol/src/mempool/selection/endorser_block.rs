@@ -75,19 +75,15 @@ impl MempoolSnapshot {
             sizes: Sizes::default(),
             selected: Vec::new(),
             justified_count: 0,
+            first_unjustified_index: None,
             remaining_script_work: self.limits.max_eb_script_work,
         };
-        for index in 0..candidates.len() {
-            if builder.is_full() || builder.estimate_cost() >= max_selection_work {
-                break;
-            }
-            builder.add_candidate(index);
-            // A rival beyond the end of a full EB must not keep them out of it.
-            if builder.is_nearly_full(max_work, max_selection_work) {
-                builder.add_outbid();
-            }
+        builder.add_candidates(0, max_work, max_selection_work);
+        // A chain that has fallen behind is left alone in old bundles, and only the later, full
+        // bundles justify paying for those again.
+        if let Some(first_index) = builder.first_unjustified_index {
+            builder.add_candidates(first_index, max_work, max_selection_work);
         }
-        builder.add_outbid();
         let work = builder.selector.batch.applied_work();
         Some((builder.build_data()?, work))
     }
@@ -144,6 +140,8 @@ struct ManifestBuilder<'a> {
     selected: Vec<Position>,
     /// Length of the longest prefix of `selected` that selects enough of what it pays for.
     justified_count: usize,
+    /// The first candidate of which the EB would have selected too little.
+    first_unjustified_index: Option<usize>,
 }
 
 impl ManifestBuilder<'_> {
@@ -200,6 +198,20 @@ impl ManifestBuilder<'_> {
         }
     }
 
+    fn add_candidates(&mut self, first_index: usize, max_work: Work, max_selection_work: Work) {
+        for index in first_index..self.selector.candidates.len() {
+            if self.is_full() || self.estimate_cost() >= max_selection_work {
+                break;
+            }
+            self.add_candidate(index);
+            // A rival beyond the end of a full EB must not keep them out of it.
+            if self.is_nearly_full(max_work, max_selection_work) {
+                self.add_outbid();
+            }
+        }
+        self.add_outbid();
+    }
+
     /// Selects what it can of one bundle, then the transactions of earlier bundles that waited for those.
     fn add_candidate(&mut self, candidate_index: usize) {
         if !self.selector.has_ready(candidate_index) || !self.has_space(candidate_index) {
@@ -228,7 +240,12 @@ impl ManifestBuilder<'_> {
     /// Selects a transaction if it is valid. Returns `false` if a limit prevented the attempt.
     fn try_transaction(&mut self, position: Position) -> bool {
         let sizes = self.compute_sizes(position);
-        if !self.is_within_limits(&sizes) || !self.is_charge_justified(&sizes, position) {
+        if !self.is_within_limits(&sizes) {
+            return false;
+        }
+        if !self.is_charge_justified(&sizes, position) {
+            let index = self.first_unjustified_index.unwrap_or(usize::MAX);
+            self.first_unjustified_index = Some(index.min(position.candidate_index));
             return false;
         }
         let transaction = self.selector.get_transaction(position);
