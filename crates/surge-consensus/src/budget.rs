@@ -6,7 +6,7 @@ use surge_ledger::{Slot, Work};
 
 use crate::{BundleHash, ChainConfig, ChainRule, EbData, Parameters};
 
-/// An endorser block pays for mostly unselected data, which would let junk drain the bucket.
+/// An endorser block pays for mostly unselected data, which would let spam drain the bucket.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
     "the endorser block pays for {charge} bytes; its {selected_bytes} selected bytes permit {maximum}"

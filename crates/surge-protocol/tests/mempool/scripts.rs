@@ -156,11 +156,11 @@ fn the_failing_scripts_of_one_origin_do_not_delay_another() {
         memory: 1_000,
         steps: 10_000_000_000,
     });
-    let junk = Vec::from_iter(
+    let spam = Vec::from_iter(
         (10..40).map(|index| network.sign_transaction(begin_mint(&network, index, &script))),
     );
     let [valid, _] = create_mints(&network);
-    for (pool_index, transactions) in [&junk[..15], &junk[15..], std::slice::from_ref(&valid)]
+    for (pool_index, transactions) in [&spam[..15], &spam[15..], std::slice::from_ref(&valid)]
         .into_iter()
         .enumerate()
     {

@@ -99,7 +99,7 @@ fn conflicting_transactions_leave_the_pool() {
 }
 
 #[test]
-fn junk_that_uses_up_the_allowance_does_not_block_later_bundles() {
+fn spam_that_uses_up_the_allowance_does_not_block_later_bundles() {
     let network = create_network();
     let mut node = TestNode::new(&network);
     let expired = network.sign_transaction(network.begin_payment(0).set_ttl(0).pad_to(15_000));
@@ -119,7 +119,7 @@ fn junk_that_uses_up_the_allowance_does_not_block_later_bundles() {
         .position(|ids| ids == expected_ids);
     assert!(
         first_index.unwrap() < 39,
-        "the allowance ends before the junk does"
+        "the allowance ends before the spam does"
     );
 }
 
@@ -156,7 +156,7 @@ fn shuffled_chains_are_selected_whole_and_any_budget_yields_a_valid_block() {
 fn one_origin_cannot_use_up_the_attempts_of_a_selection() {
     let network = create_network();
     let mut node = TestNode::with_key(&network, &network.pools[1].keys.node_key);
-    let junk = vec![
+    let spam = vec![
         network.sign_transaction(
             network
                 .begin_payment(0)
@@ -166,7 +166,7 @@ fn one_origin_cannot_use_up_the_attempts_of_a_selection() {
         64
     ];
     for slot in 0..1_000 {
-        node.add_bundle(network.create_bundle(slot, &junk));
+        node.add_bundle(network.create_bundle(slot, &spam));
     }
     let payment = network.create_payment(1);
     node.submit_transaction(&payment).unwrap();

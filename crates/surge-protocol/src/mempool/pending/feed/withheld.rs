@@ -7,7 +7,7 @@ use surge_ledger::{OutputReference, TransactionId};
 use crate::mempool::batches::AppliedBatch;
 
 #[derive(Debug)]
-enum Obstacle {
+enum RejectionReason {
     MissingInput(OutputReference),
     /// Any other rule. The delay between two checks doubles.
     Other {
@@ -17,7 +17,7 @@ enum Obstacle {
 
 #[derive(Debug, Default)]
 pub(super) struct WithheldTransactions {
-    obstacles: BTreeMap<TransactionId, Obstacle>,
+    rejection_reasons: BTreeMap<TransactionId, RejectionReason>,
     /// Pairs of a parent and a transaction that lacks an output of it.
     children: BTreeSet<(TransactionId, Option<TransactionId>)>,
 }
@@ -26,12 +26,15 @@ impl WithheldTransactions {
     pub fn insert_transaction(&mut self, id: TransactionId, missing: Option<OutputReference>) {
         self.children
             .extend(missing.map(|input| (input.transaction_id, Some(id))));
-        let obstacle = missing.map_or(Obstacle::Other { change_count: 0 }, Obstacle::MissingInput);
-        self.obstacles.insert(id, obstacle);
+        let rejection_reason = missing.map_or(
+            RejectionReason::Other { change_count: 0 },
+            RejectionReason::MissingInput,
+        );
+        self.rejection_reasons.insert(id, rejection_reason);
     }
 
     pub fn remove_transaction(&mut self, id: TransactionId) {
-        if let Some(Obstacle::MissingInput(input)) = self.obstacles.remove(&id) {
+        if let Some(RejectionReason::MissingInput(input)) = self.rejection_reasons.remove(&id) {
             self.children.remove(&(input.transaction_id, Some(id)));
         }
     }
@@ -43,18 +46,22 @@ impl WithheldTransactions {
 
     /// Returns the transactions that adding or removing `batches` may have made valid.
     pub fn select_retries(&mut self, batches: &[AppliedBatch]) -> Vec<TransactionId> {
-        let ids = self.obstacles.iter_mut().filter_map(|(id, obstacle)| {
-            let is_due = match obstacle {
-                Obstacle::MissingInput(input) => batches.iter().any(|batch| {
-                    batch.contains(&input.transaction_id) || batch.diff.get_spender(input).is_some()
-                }),
-                Obstacle::Other { change_count } => {
-                    *change_count += 1;
-                    change_count.is_power_of_two()
-                }
-            };
-            is_due.then_some(*id)
-        });
+        let ids = self
+            .rejection_reasons
+            .iter_mut()
+            .filter_map(|(id, rejection_reason)| {
+                let is_due = match rejection_reason {
+                    RejectionReason::MissingInput(input) => batches.iter().any(|batch| {
+                        batch.contains(&input.transaction_id)
+                            || batch.diff.get_spender(input).is_some()
+                    }),
+                    RejectionReason::Other { change_count } => {
+                        *change_count += 1;
+                        change_count.is_power_of_two()
+                    }
+                };
+                is_due.then_some(*id)
+            });
         ids.collect()
     }
 }
