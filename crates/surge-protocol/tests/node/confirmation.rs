@@ -3,9 +3,8 @@
 use std::ops::Range;
 
 use surge_consensus::{testing::*, *};
-use surge_protocol::finality::FinalityMessage;
 
-use crate::harness::Harness;
+use crate::harness::{Harness, create_status};
 
 pub fn create_proof(
     network: &TestNetwork,
@@ -30,13 +29,6 @@ pub fn certify_link(
     let certificate =
         network.create_certificate(committee, VoteSubject::Checkpoint(link), pool_indexes);
     CheckpointCertificate { link, certificate }
-}
-
-pub fn create_status(certificate: Option<CheckpointCertificate>) -> FinalityMessage {
-    FinalityMessage::Status {
-        justified: certificate.map(Box::new),
-        finalized: None,
-    }
 }
 
 #[test]

@@ -375,7 +375,7 @@ impl Harness {
         let info = self.join_mesh(self.peer, PRODUCER_INDEX);
         self.server
             .add_peer(&mut self.server_effects, self.peer, &info);
-        self.send_message(crate::confirmation::create_status(None));
+        self.send_message(create_status(None));
         self.send_message(ChainMessage::Tip(tip));
     }
 
@@ -515,6 +515,13 @@ impl Harness {
             _ => {}
         }
         None
+    }
+}
+
+pub fn create_status(certificate: Option<CheckpointCertificate>) -> finality::FinalityMessage {
+    finality::FinalityMessage::Status {
+        justified: certificate.map(Box::new),
+        finalized: None,
     }
 }
 

@@ -4,8 +4,8 @@ use surge_consensus::*;
 use surge_protocol::{ChainPoint, Problem};
 
 use crate::{
-    confirmation::{certify_link, create_status},
-    harness::Harness,
+    confirmation::certify_link,
+    harness::{Harness, create_status},
 };
 
 /// Completes the certificate of the node's last vote, and returns its vote in the next round.

@@ -12,8 +12,8 @@ use surge_protocol::{
 
 use crate::{
     catch_up::refuse_bundles,
-    confirmation::{certify_link, create_proof, create_status},
-    harness::Harness,
+    confirmation::{certify_link, create_proof},
+    harness::{Harness, create_status},
 };
 
 const SNAPSHOT_HEIGHT: usize = 3;

@@ -11,8 +11,8 @@ use surge_protocol::{
 };
 
 use crate::{
-    confirmation::{certify_link, create_proof, create_status},
-    harness::Harness,
+    confirmation::{certify_link, create_proof},
+    harness::{Harness, create_status},
 };
 
 impl Harness {
