@@ -11,10 +11,14 @@
 //! One function, [`Mempool::revalidate_transactions`], derives the stage from the chain, the live
 //! branch and the stages of the parents. Events only choose the transactions to which it is applied.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use surge_consensus::Timestamp;
-use surge_ledger::{ProtocolVersion, TransactionError, TransactionId, VerifiedTransaction};
+use surge_ledger::{Coin, ProtocolVersion, TransactionError, TransactionId, VerifiedTransaction};
 
 use super::{
     MAX_BATCH_COUNT, Mempool,
@@ -135,8 +139,8 @@ impl Mempool {
     /// Derives the stage of each of `ids` again, and of the children of those that change.
     pub(super) fn revalidate_transactions(&mut self, effects: &Effects, ids: Vec<TransactionId>) {
         let now = effects.now;
-        let mut queue = VecDeque::from(ids);
-        while let Some(id) = queue.pop_front() {
+        let (mut queue, mut expired) = (VecDeque::from(ids), BTreeSet::new());
+        while let Some(id) = self.pop_next_id(&mut queue, &mut expired) {
             let Some(entry) = self
                 .local
                 .get_entry(&id)
@@ -176,6 +180,24 @@ impl Mempool {
                 }
             }
         }
+    }
+
+    /// Returns the next id of `queue`. Expired transactions wait in `expired` and come last, by descending
+    /// fee, so that a replaced one does not take its input back from its replacement.
+    fn pop_next_id(
+        &self,
+        queue: &mut VecDeque<TransactionId>,
+        expired: &mut BTreeSet<(Coin, TransactionId)>,
+    ) -> Option<TransactionId> {
+        while let Some(id) = queue.pop_front() {
+            match self.local.get_entry(&id) {
+                Some(entry) if entry.stage.is_expired() => {
+                    expired.insert((entry.transaction.fee(), id))
+                }
+                _ => return Some(id),
+            };
+        }
+        expired.pop_last().map(|(_, id)| id)
     }
 
     /// Adds to `queue` the ancestors that it begins to track.

@@ -329,3 +329,22 @@ fn a_spent_input_is_asserted_only_with_evidence_of_the_majority() {
     node.submit_transaction(&payment).unwrap();
     node.submit_transaction(&network.create_payment(1)).unwrap();
 }
+
+#[test]
+fn a_replaced_transaction_stays_expired_after_a_restart() {
+    let network = create_network();
+    // The order of revalidation follows the ids, which differ for each `fund_index`.
+    for fund_index in 0..8 {
+        let mut node = TestNode::new(&network);
+        let [original, replacement] =
+            [100, 200].map(|fee_percent| create_bid(&network, fund_index, fee_percent));
+        node.submit_transaction(&original).unwrap();
+        node.submit_transaction(&replacement).unwrap();
+        node.restart_mempool();
+        node.publish_views();
+        node.set_problems([]);
+        node.advance_seconds(7);
+        assert_eq!(node.list_pending(), [replacement.id()]);
+        assert!(node.get_expiry(&original).is_some());
+    }
+}
