@@ -69,6 +69,12 @@ By reasoning, a batcher with a backlog settles orders that have landed and have 
 cancellations did not wait. Exempting landed inputs was a wrong economy, and now every lone spend waits. It costs a
 liquidation 2 s unless it is urgent. The runs above precede this change.
 
+With it (`caccdeb`), seed 302 with 10% cancelled passed at 12.5 s, but seed 303 with 30% still had 40.9 s. In the bad state, the settlements
+that landed had themselves waited 14-31 s, in steps of about 12 s, which is the timeout after a denied claim. The claim key was the
+first input and the fee. A rebuilt batch of 20 orders has the fee of the lost one and usually its lowest input, so the
+batcher's own node held it as a duplicate. The conflict rules were the wrong suspect. The key now covers all inputs,
+and a node's own earlier claim denies nothing.
+
 ## Scarce CPU
 
 Scripts get about a tenth of the bulk workers when those are saturated, so trades suffer before payments do.

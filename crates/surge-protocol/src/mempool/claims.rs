@@ -27,15 +27,12 @@ const MAX_CLAIM_WAIT: Duration = Duration::from_secs(2);
 /// Queueing delay that one hop adds to a claim and its denial on a loaded link.
 const HOP_QUEUE_DELAY: Duration = Duration::from_millis(50);
 
-/// Hash of a transaction's first input and fee. Copies and conflicts of equal fee share a key, whereas
-/// a conflict with a higher fee is not delayed.
+/// Hash of a transaction's inputs and fee. Copies and double spends of equal fee share a key. A conflict
+/// with a higher fee is not delayed, and neither is a batch that is rebuilt from some of its inputs.
 pub type ClaimKey = u32;
 
 fn compute_claim_key(transaction: &VerifiedTransaction) -> ClaimKey {
-    let digest = Hash32::digest(&codec::encode(&(
-        transaction.inputs().first(),
-        transaction.fee(),
-    )));
+    let digest = Hash32::digest(&codec::encode(&(transaction.inputs(), transaction.fee())));
     ClaimKey::from_be_bytes(std::array::from_fn(|index| digest.0[index]))
 }
 
@@ -239,7 +236,8 @@ impl ClaimTree {
             self.generations[0].insert(key, (first, true));
             self.unsent_keys.push(key);
         }
-        first == claimant
+        // A node has one active spender of an input, so its own earlier claim is obsolete.
+        first == claimant || matches!((first, claimant), (Claimant::Local(_), Claimant::Local(_)))
     }
 
     fn select_parent(&mut self, effects: &mut Effects) {

@@ -146,3 +146,22 @@ fn a_chain_in_sparse_bundles_advances_faster_than_full_bundles_arrive() {
     }
     assert_eq!(node.select_all().len(), chain.len() + 32 * BUNDLE_COUNT);
 }
+
+#[test]
+fn the_claim_of_a_lost_batch_does_not_delay_its_rebuild() {
+    let (network, mut node) = create_node();
+    let [lost, rebuilt] = [1, 2].map(|index| {
+        let (reference, output) = &network.funds[index];
+        network.sign_transaction(network.begin_payment(0).add_input(*reference, output))
+    });
+    assert_eq!(
+        (lost.inputs()[0], lost.fee()),
+        (rebuilt.inputs()[0], rebuilt.fee())
+    );
+    node.submit_transaction(&lost).unwrap();
+    node.advance_seconds(1);
+    node.add_body(&[&network.create_payment(1)]);
+    node.submit_transaction(&rebuilt).unwrap();
+    node.advance_seconds(1);
+    assert_eq!(node.get_sealed_ids(), [lost.id(), rebuilt.id()]);
+}
