@@ -24,8 +24,9 @@ const MIN_BACKLOG: Duration = Duration::from_secs(2);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
 /// The usual ratio of the size of transactions to that of their write set.
 pub(in crate::diffusion) const WRITE_SET_SIZE_RATIO: u64 = 6;
-/// EBs whose segments are requested at once. It bounds the probes of peers that lack them.
-pub(super) const MAX_ACTIVE_DOWNLOAD_COUNT: usize = 4;
+/// EBs whose segments are requested at once: 4 s of a surge, which keeps a single peer busy.
+/// It bounds the probes of peers that lack them.
+pub(super) const MAX_ACTIVE_DOWNLOAD_COUNT: usize = 8;
 
 /// A segment that has not been checked against its hash, because that needs the ledger.
 #[derive(Clone, Debug)]
