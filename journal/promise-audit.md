@@ -27,8 +27,14 @@ the state machine. [docs/checker.md](../docs/checker.md) describes both.
 | `integrating.md` | A skipped transaction is never called invalid, pending, expired or unknown, also after a resubmission | Audit |
 | `protocol.md` | `kill -9` during a snapshot's download, during or after its write, or during the backfill loses no admission. Nor does a second skip before the first is backfilled | Audit |
 | `protocol.md` | After the backfill of a skip, every block, status, object and order of outputs equals that of a node that never skipped | Audit |
+| `integrating.md` | A transaction whose script failed is `failed` in statuses and events, also if an earlier release confirmed it. Its outputs appear nowhere | Mixed load, upgrade |
+| `mempool.md` | A transaction that a node reports as pending or on the chain never gets 400 or 425 there | Mixed load |
+| `integrating.md` | The pending view lists no conflict and no invalid output. The pending feed reports every admitted payment, parents first, and `pending` before `included` or `retraction` | Mixed load |
+| `operating.md` | An unready node names a cause; a partition gives `no_majority_evidence` or `no_quorum` | Mixed load |
+| `storage.md` | A power loss loses nothing that was acknowledged. Formats 2 and 3 migrate to 4. A pruned node keeps every status | Power loss, upgrade, mixed load |
+| `storage.md` | No honest pool equivocates after a crash, also with a damaged or missing `signatures` | Mixed load |
 
-Not audited: latency and throughput at 2,000 tx/s (see the benchmarks), fee order, rate limits, pruning, backups, rewards, and power loss or a
+Not audited: latency and throughput at 2,000 tx/s (see the benchmarks), fee order, rate limits, backups, rewards, and a
 really full disk on real processes. The audit fails writes with a file size limit instead.
 
 ## First pass
@@ -239,6 +245,72 @@ The checker changed three times. It first took `pending` and `included` in a min
 neither is final. Its drain was shorter than the 180 s after which version 1 makes an expiry final. And
 it now expects `future_slot_signed` in the phase of finding 20. In the first pass, a stray signal ended
 the pause of 250 s after 187 s.
+
+## Sixth pass: protocol version 3
+
+This pass added the mixed load, six phases and `power_loss.py` to `audit/`. Their checks were written from the
+manuals; the state machine was read only to fix a finding. The earlier clients send only their own
+payments to their own node, so they could not have found 25 or 26. Nine kinds of mutation of a record were each detected.
+
+| # | Finding | Fix |
+|---|---|---|
+| 25 | In a fee war of 80 s, nodes refused 393 resubmissions of transactions that they reported as known before and after. The traced one was `certified`, and got 425. The lookup before a 425 read the chain and the store, but not the bundles of other nodes | b24ea19 |
+| 26 | A node that had admitted one of two rivals reported the other, from a bundle, as `pending`, and answered it with 400. That one could still land | d3a406e |
+| 27 | A power loss in the first minutes of a devnet left `config.toml` and `genesis.json` empty, so no node started. `surge config` wrote them in the same way. Only `power_loss.py` tests the fix | 6be3c67 |
+| 28 | After a restart, a replaced payment became `pending` again and was confirmed, and its replacement expired. Admissions of one slot were revalidated in an arbitrary order, so `fee_replacement` had passed before it failed on 1070411 | 0f5814b |
+
+By argument, finding 28 can still occur if the replacement is so costly that the work budget defers its revalidation.
+
+### Corrected checks
+
+| Check | Correction |
+|---|---|
+| `snapshots` kills a node at a log line | bd2887a had renamed the line, so the kill came 60 s late, and the coverage check failed |
+| A metric's value | It now includes labelled series. The count of equivocations had read as 0 |
+| No block event lists a failed transaction | The mixed load fails scripts on purpose. Any other failure still breaks the check, and a confirmed block must list exactly those |
+| No node reports `duplicate_producer` (new) | The two pools that the phase makes equivocate are exempt, because their report is true |
+| No pool signs twice (new) | It now runs throughout the mixed load, and reads only the equivocations. Its draft also read bans and conflicting blocks, which are no evidence of that; it had not failed |
+
+One upgrade run was void: a restarted node could not bind its API port, on a host whose ephemeral ports
+start at 16,384 and so overlap those of a devnet.
+
+### Verdict on 6df9cfc
+
+No promise was broken in 16 runs of 8 processes each, on one shared host. **One coverage check failed.**
+
+| Phases | Confirmed transactions | Statuses of the mixed load | Slowest convergence |
+|---|---:|---:|---:|
+| `conflict`, `crash_loop`, `empty_disk`, `isolated_empty_disk` | 10,546 | | 4.5 s |
+| `fee_replacement`, six times | 18,254 | | 4.5 s |
+| `snapshots`; `write_sets`; `stored_effects` | 59,948 | | 11.8 s |
+| Upgrade from 378f0d6, activation and replay | 23,421 | | 33.8 s |
+| The same from 2b63fc7 | 15,750 | | 24.1 s |
+| `crash_loop`, `empty_disk` | 20,861 | 109,159 | 22.3 s |
+| `corrupt_disk`, `old_disk` | 16,472 | 90,844 | 10.7 s |
+| `pause`, `write_failure` | 20,434 | 100,252 | 12.1 s |
+| `isolated_old_pair`, `isolated_empty_pair` | 16,697 | 90,030 | 18.4 s |
+| `partitions` | 25,780 | 130,712 | 6.3 s |
+| `cpu_shortage` | 18,199 | 96,325 | 13.2 s |
+| `fee_war`, with 6,180 answers of 425 | 14,148 | 84,866 | 5.0 s |
+| `signature_log`, `equivocation` | 21,896 | 116,905 | 4.6 s |
+| `pruning`: **coverage failed** | 25,567 | 123,260 | 22.5 s |
+
+In `pruning`, no client had got 410 when the last fault came, 170 s into the chain. Afterwards, only the node on the empty
+disk answered 410. The phase is too short: a store keeps bundles for over 311 s, and bodies for two epochs of 80 s. Its
+two earlier runs passed, but were also too short to delete a bundle. So this pass says little about pruning.
+
+### On 1070411
+
+Two changes to the mempool separate this commit from 6df9cfc. All the runs above were also made on it, and only finding 28
+broke a check. These two were not repeated on 6df9cfc:
+
+| Run | Result |
+|---|---|
+| Three machines, each with a devnet of 8 pools at up to 480 tx/s, lost power together twice. One was still funding its clients at the first loss | Held: 214,438 admissions all became final, and no store was set aside |
+| `surge bench` with 8 processes at 2,000 tx/s for 200 s: equivocation, a pause, a partition, and `kill -9` of all | Held: all 400,000 landed; slowest convergence 7.2 s |
+
+The check of the signature log is weak. A node signs nothing for a slot before its start, so only a clock that
+also steps back would expose a lost entry, and no phase does that. No power loss hit a network that spans machines.
 
 ## Decisions in the checker
 
