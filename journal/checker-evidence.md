@@ -61,3 +61,13 @@ It was tried in the simulator on the released selection and the released order o
 
 Those runs required half of a small backlog to land. The third stall of selection was caught so narrowly that the rule
 now requires as many bytes as the whole backlog has.
+
+## A late event stream without a stalled driver
+
+On a driver's host that was 99% busy, a run reported `confirmed_is_final` once and `deep_blocks_confirm` four times. The logs
+of the three nodes that we read, of four accused, show confirmed heights that never fell and rose on time. No stall of the
+driver's timers was recorded for the latter findings, and the former ignored stalls. It had the heights of a replay after a reconnection.
+
+These checks and `converges` now use the order of the events, as the check of statuses did: whatever precedes the first block that
+was executed after a deadline may have happened before it. Such a run still fails, as inconclusive. A test reproduces both
+patterns; the run itself was not repeated.

@@ -95,7 +95,13 @@ fn check_convergence(
             .iter()
             .filter(|&&time| time <= deadline_ms)
             .count();
-        let is_conclusive = !history.record.has_driver_stall(lag.start..deadline_ms);
+        let newest_height = timeline
+            .get_newest_possible_state(deadline_ms)
+            .common_height;
+        let is_stream_late =
+            (state.common_height + 1..=newest_height).contains(&(due_count as u64));
+        let is_conclusive =
+            !is_stream_late && !history.record.has_driver_stall(lag.start..deadline_ms);
         findings.add_finding(Promise::Converges, is_conclusive, format_args!(
             "node {node}, connected since {} ms, lacked the common tip during {lag:?} ms; at {deadline_ms} ms it had {} of {due_count} winning blocks (synced: {}, ready: {})",
             period.start, state.common_height, state.is_serving, !state.is_unready
@@ -121,9 +127,10 @@ fn check_confirmation_delay(
             .get_state(span.start + timeout_ms)
             .max_confirmed_height;
         if confirmed_height < deep_height {
-            let is_conclusive = !history
-                .record
-                .has_driver_stall(span.start..span.start + timeout_ms);
+            let deadline_ms = span.start + timeout_ms;
+            let newest_state = timeline.get_newest_possible_state(deadline_ms);
+            let is_conclusive = newest_state.max_confirmed_height < deep_height
+                && !history.record.has_driver_stall(span.start..deadline_ms);
             return findings.add_finding(Promise::DeepBlocksConfirm, is_conclusive, format_args!(
                 "node {node} had block {deep_height} at the confirmation depth at {} ms, but only height {confirmed_height} confirmed {timeout_ms} ms later; a quorum was connected during {period:?} ms",
                 span.start

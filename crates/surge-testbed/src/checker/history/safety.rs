@@ -113,15 +113,15 @@ fn check_confirmed_heights(history: &History, node: usize, findings: &mut Findin
     let depth = history.consensus.confirmation_depth;
     let is_shallow =
         |state: &NodeState| state.confirmed_height > state.max_tip_height.saturating_sub(depth);
-    if let Some((state, period)) = find_lasting_state(history, node, is_shallow) {
-        findings.add_violation(Promise::ConfirmedIsDeep, format_args!(
+    if let Some((state, period, is_conclusive)) = find_lasting_state(history, node, is_shallow) {
+        findings.add_finding(Promise::ConfirmedIsDeep, is_conclusive, format_args!(
             "node {node} had confirmed height {} with a tip at height {} during {period:?} ms; the required depth is {depth}",
             state.confirmed_height, state.max_tip_height
         ));
     }
     let has_regressed = |state: &NodeState| state.confirmed_height < state.max_confirmed_height;
-    if let Some((state, period)) = find_lasting_state(history, node, has_regressed) {
-        findings.add_violation(Promise::ConfirmedIsFinal, format_args!(
+    if let Some((state, period, is_conclusive)) = find_lasting_state(history, node, has_regressed) {
+        findings.add_finding(Promise::ConfirmedIsFinal, is_conclusive, format_args!(
             "node {node} was synced with confirmed height {} during {period:?} ms, after it had confirmed height {}",
             state.confirmed_height, state.max_confirmed_height
         ));
@@ -129,11 +129,12 @@ fn check_confirmed_heights(history: &History, node: usize, findings: &mut Findin
 }
 
 /// Finds a period longer than [`EVENT_DELAY_MS`] in which `node` served in states that pass `is_selected`.
+/// The flag is false if a delay of the event stream can explain the period.
 fn find_lasting_state(
     history: &History,
     node: usize,
     is_selected: impl Fn(&NodeState) -> bool,
-) -> Option<(NodeState, Period)> {
+) -> Option<(NodeState, Period, bool)> {
     let timeline = &history.timelines[node];
     let states = timeline.iter_states(0..history.get_observation_end(node));
     let spans = states
@@ -144,5 +145,7 @@ fn find_lasting_state(
         delivered_ms < period.end
             && !history.has_fault(node, period.start, delivered_ms, stops_process)
     })?;
-    Some((*timeline.get_state(period.start + EVENT_DELAY_MS), period))
+    let delivered_ms = period.start + EVENT_DELAY_MS;
+    let is_conclusive = is_selected(timeline.get_newest_possible_state(delivered_ms));
+    Some((*timeline.get_state(delivered_ms), period, is_conclusive))
 }

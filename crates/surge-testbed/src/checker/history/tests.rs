@@ -493,6 +493,32 @@ fn confirmation_that_the_event_stream_reports_late_is_inconclusive() {
 }
 
 #[test]
+fn delayed_event_stream_makes_confirmed_heights_inconclusive() {
+    // Confirmations carry the time at which the stream resumed, and blocks that of their execution.
+    assert_broken(&[CompleteRecord], |record| {
+        for event in &mut record.nodes[1].events {
+            if matches!(event.kind, Confirmation(_)) && (200_000..290_000).contains(&event.at_ms) {
+                event.at_ms = 289_000;
+            }
+        }
+    });
+    // After a reconnection, the replay from the genesis stalls at block 5 for 7 s.
+    assert_broken(&[CompleteRecord], |record| {
+        let mut replay = create_events(BLOCK_COUNT, 2);
+        for event in &mut replay {
+            if !matches!(event.kind, Block { .. }) {
+                event.at_ms = if event.at_ms <= 50_000 {
+                    401_000
+                } else {
+                    408_000
+                };
+            }
+        }
+        record.nodes[1].events.extend(replay);
+    });
+}
+
+#[test]
 fn status_is_failed_exactly_if_the_replay_finds_a_failed_script() {
     let failure = Failed {
         position: POSITION,

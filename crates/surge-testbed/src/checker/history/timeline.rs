@@ -94,6 +94,14 @@ impl NodeTimeline {
         )
     }
 
+    /// Returns the newest state that the node can have had at `at_ms`, if its stream was delayed.
+    pub fn get_newest_possible_state(&self, at_ms: RunTime) -> &NodeState {
+        let count = self
+            .states
+            .partition_point(|state| state.executed_ms <= at_ms);
+        &self.states[count - 1]
+    }
+
     /// Returns when the node first confirmed `height`.
     pub fn find_confirmation_time(&self, height: u64) -> Option<RunTime> {
         let index = self
