@@ -78,6 +78,15 @@ that is off or stalled, so producers filled their bodies. `c8a578c` also counts 
 0.4% more bytes, mostly votes. The likely cause is that some pools now vote before the second version arrives, and
 those votes are polled in vain. A node therefore stops collecting votes on an election once it sees an equivocation.
 
+With that (`1070411`, seed 42), the attack changes neither Δ nor the lag, and adds 0.1% of bytes. Version 2 has other leaders and half
+as many announcements. The p99 misses the scenario's 25 s; these leaders leave a gap of 19.8 s.
+
+| Run | Split votes | Δ | Execution lag, p99 | IP bytes per payload byte | p50 | p99 |
+|---|---:|---:|---:|---:|---:|---:|
+| 2Δ, no attack | 0 | 0.29 | 0.01 | 0.894 | 5.8 | 20.1 |
+| 2Δ | 0 | 0.27 | 0.01 | 0.895 | 6.8 | **27.1** |
+| Version 2, with 3 s | 0 | 0.27 | 0.01 | 0.888 | 8.8 | 21.5 |
+
 The attack is weaker than the model's adversary. On 40 nodes it did not split even a flat wait of 1 s, probably because
 the other version arrives while a pool still validates. So only the model tells the two rules apart.
 

@@ -74,6 +74,13 @@ The last change answers `downloading-at-gateway`, whose peers only pretend to ca
 gateway's backlog together exceeded the uplink, whose queue reached 4 s. In two seeds, 29% and 36% of the load was
 refused; afterwards none and 0.1%, with a p99 of 29 s and 34 s. Before the loan was extended, another seed had 23 s.
 
+With an EB every 0.5 s, seeds 1-4 of the whole scenario needed 54-66 s (`7960da8`). A longer loan did not help. The relay requested the
+write sets of four EBs at once, which was now half as much data. With eight (`f61346f`), seeds 1, 2, 5 and 6 converge in 45, 47, 45
+and 42 s, with no refusal and a p99 of 24-28 s. The last two were not used to choose.
+
+The same commit failed on 12 **real** one-core machines, long before the relay returned. Tasks on the gateway waited for its core half of
+the time, and the load generator's host, which also ran the relay, was saturated. 10% of the rows did not land, and the relay needed 177 s.
+
 ## The ordinary surge
 
 On 40 nodes with one seed, p50 / p99 were 6.3 / 16.5 s at `1d6cb55` and 6.4 / 16.1 s at `a26dc49`. One gateway with

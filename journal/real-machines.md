@@ -168,7 +168,7 @@ load could not run them on several machines:
 `surge hosts bench` therefore sends a live load from one further machine, with the clients and checks
 of `surge bench`. Emulated links do not cap HTTP, so this costs the nodes no bandwidth. It kept up with
 10,000 tx/s. Up to 35 networks ran side by side, each on two to six machines.
-[benchmarks.md](../docs/benchmarks.md) has the figures. No completed run broke a promise.
+The git history of `docs/benchmarks.md` has the figures. No completed run broke a promise.
 
 ### Misses follow long gaps between blocks
 
