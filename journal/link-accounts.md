@@ -78,6 +78,8 @@ With an EB every 0.5 s, seeds 1-4 of the whole scenario needed 54-66 s (`7960da8
 write sets of four EBs at once, which was now half as much data. With eight (`f61346f`), seeds 1, 2, 5 and 6 converge in 45, 47, 45
 and 42 s, with no refusal and a p99 of 24-28 s. The last two were not used to choose.
 
+With 420 s of surge on 21 **real** processes, on four machines of 8 cores, it converged in 50 s, with no refusal and a p99 of 28.8 s.
+
 The same commit failed on 12 **real** one-core machines, long before the relay returned. Tasks on the gateway waited for its core half of
 the time, and the load generator's host, which also ran the relay, was saturated. 10% of the rows did not land, and the relay needed 177 s.
 
