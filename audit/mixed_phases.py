@@ -17,6 +17,8 @@ FAULT_DURATION_S = 40
 FEE_WAR_BATCH_SIZE = 12
 FEE_WAR_PADDING_BYTES = 4_000
 RETAINED_BLOCK_COUNT = 3
+# A store keeps a bundle for as long as a later block could reference it, about 315 s.
+PRUNING_DELAY_S = 360
 
 
 class MixedAudit(SnapshotAudit):
@@ -130,6 +132,7 @@ class MixedAudit(SnapshotAudit):
             node.config_file.write_text(f"retained_block_count = {RETAINED_BLOCK_COUNT}\n{config}")
             node.is_pruned = True
         self.restart_nodes(*range(1, POOL_COUNT))
+        time.sleep(PRUNING_DELAY_S)
         with self.pause_nodes(2):
             time.sleep(2 * FAULT_DURATION_S)
         self.check_convergence()

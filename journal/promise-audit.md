@@ -299,6 +299,10 @@ In `pruning`, no client had got 410 when the last fault came, 170 s into the cha
 disk answered 410. The phase is too short: a store keeps bundles for over 311 s, and bodies for two epochs of 80 s. Its
 two earlier runs passed, but were also too short to delete a bundle. So this pass says little about pruning.
 
+The phase now waits six minutes first. In one run on 2b5709c, clients got 410 2,761 times, and every check held but one:
+**the node on the empty disk converged in 108 s, not 60.** It logged no download of a snapshot. Its link had 2 Mb/s, the chain was six
+epochs old, and one peer had the whole history. The documented bound is lower for slow links and short epochs, but the cause was not examined.
+
 ### On 1070411
 
 Two changes to the mempool separate this commit from 6df9cfc. All the runs above were also made on it, and only finding 28
