@@ -2,6 +2,11 @@ use surge_protocol::SubmitError;
 
 use super::*;
 
+async fn refuse_next_submission(fixture: &mut Fixture, error: SubmitError) {
+    let submission = fixture.submissions.recv().await.unwrap();
+    submission.reply.send(Err(error)).unwrap();
+}
+
 #[tokio::test]
 async fn refusals_have_their_status_codes() {
     let mut fixture = Fixture::start().await;
@@ -17,14 +22,7 @@ async fn refusals_have_their_status_codes() {
     ];
     for (error, expected) in cases {
         let response = tokio::spawn(send_request(fixture.begin_submission(payment.bytes())));
-        fixture
-            .submissions
-            .recv()
-            .await
-            .unwrap()
-            .reply
-            .send(Err(error))
-            .unwrap();
+        refuse_next_submission(&mut fixture, error).await;
         assert_eq!(response.await.unwrap().0, expected);
     }
     for bytes in [&[][..], &payment.bytes()[..100], &[0; 20_000]] {
@@ -96,14 +94,7 @@ async fn overload_refuses_no_transaction_that_the_node_knows() {
         let error = SubmitError::Overloaded {
             retry_after: std::time::Duration::ZERO,
         };
-        fixture
-            .submissions
-            .recv()
-            .await
-            .unwrap()
-            .reply
-            .send(Err(error))
-            .unwrap();
+        refuse_next_submission(&mut fixture, error).await;
         assert_eq!(response.await.unwrap().0, expected);
     }
 }

@@ -123,11 +123,9 @@ fn check_confirmation_delay(
         let deep_height = state
             .common_height
             .saturating_sub(history.consensus.confirmation_depth);
-        let confirmed_height = timeline
-            .get_state(span.start + timeout_ms)
-            .max_confirmed_height;
+        let deadline_ms = span.start + timeout_ms;
+        let confirmed_height = timeline.get_state(deadline_ms).max_confirmed_height;
         if confirmed_height < deep_height {
-            let deadline_ms = span.start + timeout_ms;
             let newest_state = timeline.get_newest_possible_state(deadline_ms);
             let is_conclusive = newest_state.max_confirmed_height < deep_height
                 && !history.record.has_driver_stall(span.start..deadline_ms);
