@@ -15,15 +15,13 @@ use surge_consensus::{
 use surge_ledger::TransactionId;
 
 use super::{
-    MAX_CLOCK_SKEW, ShortId,
+    MAX_CLOCK_SKEW, SERVICE_RETENTION, ShortId,
     origins::{Origins, compute_charge},
 };
 use crate::Effects;
 
 /// Time for which a bundle stays in memory after an EB references it, unless it is committed first.
 const REFERENCED_RETENTION: Duration = Duration::from_secs(30);
-/// Time for which a bundle keeps its compressed form. Later requests for it are rare.
-const FRAME_RETENTION: Duration = Duration::from_secs(10);
 /// An unreferenced bundle was skipped once an EB is certified whose median bundle was sealed this
 /// long after the arrival of the former. Congestion delays both, so it does not shorten the margin.
 const SKIP_MARGIN: Duration = Duration::from_secs(3);
@@ -132,7 +130,7 @@ impl BundleCache {
     ) {
         let id = bundle.bundle.hash().into();
         self.entries.entry(id).or_insert_with(|| {
-            self.frame_expiries.push_back((now + FRAME_RETENTION, id));
+            self.frame_expiries.push_back((now + SERVICE_RETENTION, id));
             self.arrivals.push_back((now, id));
             let charge = compute_charge(&bundle);
             let is_prepaid = self.origins.record_arrival(&bundle.bundle, charge);

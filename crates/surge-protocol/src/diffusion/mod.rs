@@ -50,14 +50,19 @@ use self::{
     verification::Verification,
 };
 pub use crate::requests::{BundleOffer, OriginHint, SegmentKey, ShortId};
-use crate::requests::{PeerSet, RequestScheduler, read_prefix};
+use crate::requests::{PeerSet, RequestScheduler, TOTAL_WINDOW, read_prefix};
 use crate::{
     ChainView, Effects, NodeSettings, Object, ObjectKey, PeerId, PeerInfo, Priority,
     ProtocolLimits, WriteTicket, peers::PeerClass,
 };
 
-/// Period of timeouts, evictions and batched writes.
+/// Period of timeouts, evictions, batched writes and coalesced offers.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
+/// Time within which peers request a new object. It stays in memory in its wire form for as long.
+const SERVICE_RETENTION: Duration = Duration::from_secs(10);
+/// Number of random peers to which new data or a query goes. If a fifth of all peers are faulty,
+/// under 1% of such samples have no other peer.
+const SAMPLE_PEER_COUNT: usize = 3;
 
 /// Charged for each bundle, segment or message in memory besides its size, which bounds their number.
 const ENTRY_OVERHEAD_BYTES: usize = 512;
@@ -384,6 +389,7 @@ impl Diffusion {
                     &downloader.cache.origins,
                     trusted_peers,
                     max_holder_count,
+                    mesh.count_goodput_bytes(TOTAL_WINDOW),
                 )
             });
         downloader.backlog_bytes += unverified_bytes;

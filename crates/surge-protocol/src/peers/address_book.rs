@@ -7,10 +7,9 @@ use rand::{Rng, seq::index::sample};
 use surge_consensus::Timestamp;
 use surge_crypto::ed25519;
 
+use super::MAX_TRACKED_NODES;
 use crate::{Effects, Record};
 
-/// Most learned addresses. A further one replaces a random one.
-const MAX_ADDRESSES: usize = 512;
 /// Most addresses in one message.
 pub(super) const MAX_SHARED_ADDRESSES: usize = 16;
 /// Most unreachable addresses that are redialed to detect the end of a partition.
@@ -18,8 +17,6 @@ const MAX_UNREACHABLE_ADDRESSES: usize = 4;
 /// Delay before an address is dialed again. It doubles with each consecutive failure.
 pub(super) const RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DOUBLINGS: u32 = 6;
-/// Minimum time between two writes of the learned addresses.
-const STORE_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct AddressRecord {
@@ -50,7 +47,6 @@ pub(super) struct AddressBook {
     bootstrap_count: usize,
     unreachable: VecDeque<SocketAddr>,
     has_unstored_addresses: bool,
-    store_at: Timestamp,
 }
 
 impl AddressBook {
@@ -60,7 +56,7 @@ impl AddressBook {
             .map(|&address| (address, AddressRecord::default()))
             .collect();
         let bootstrap_count = records.len();
-        for &address in stored_addresses.iter().take(MAX_ADDRESSES) {
+        for &address in stored_addresses.iter().take(MAX_TRACKED_NODES) {
             records.entry(address).or_default();
         }
         Self {
@@ -68,7 +64,6 @@ impl AddressBook {
             records,
             unreachable: VecDeque::new(),
             has_unstored_addresses: false,
-            store_at: Timestamp::default(),
         }
     }
 
@@ -89,11 +84,10 @@ impl AddressBook {
         self.records = records;
     }
 
-    /// Writes the learned addresses, if they have changed and a write is due.
+    /// Writes the learned addresses, if they have changed.
     pub fn store_addresses(&mut self, effects: &mut Effects) {
-        if self.has_unstored_addresses && self.store_at <= effects.now {
+        if self.has_unstored_addresses {
             self.has_unstored_addresses = false;
-            self.store_at = effects.now + STORE_INTERVAL;
             let addresses = self.records.keys().skip(self.bootstrap_count).copied();
             effects.write(vec![Record::PeerAddresses(addresses.collect())]);
         }
@@ -109,7 +103,7 @@ impl AddressBook {
         if !is_dialable(address, is_loopback(source)) {
             return None;
         }
-        let is_full = self.records.len() >= self.bootstrap_count + MAX_ADDRESSES;
+        let is_full = self.records.len() >= self.bootstrap_count + MAX_TRACKED_NODES;
         if is_full && !self.records.contains_key(&address) {
             let index = effects
                 .rng

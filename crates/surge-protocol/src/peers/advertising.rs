@@ -6,16 +6,13 @@ use rand::seq::IteratorRandom;
 use surge_consensus::{Bitmap, StakeDistribution};
 
 use super::{
-    ConnectionState, PeerManager, PeerMessage,
+    ConnectionState, MAX_DISCOVERY_INTERVAL, PENDING_TIMEOUT, PeerManager, PeerMessage,
     directory::{Advertisement, Endpoint, MAX_POOL_ENDPOINTS, MAX_SHARED_ADVERTISEMENTS},
 };
 use crate::{Effects, PeerId, Priority};
 
 /// The time between two queries for missing pools. It doubles while they yield nothing.
 pub(super) const MIN_QUERY_INTERVAL: Duration = Duration::from_millis(500);
-const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(8);
-/// Messages about pools that a peer may send at once, beyond one per [`MIN_QUERY_INTERVAL`].
-const MAX_BURST_MESSAGES: u32 = 8;
 
 impl PeerManager {
     /// Sets the stake by which peers are drawn and ranked.
@@ -74,7 +71,7 @@ impl PeerManager {
         });
         if let Some((&peer, _)) = active.choose(&mut effects.rng) {
             self.queried_at = effects.now;
-            self.query_interval = (2 * self.query_interval).min(MAX_QUERY_INTERVAL);
+            self.query_interval = (2 * self.query_interval).min(MAX_DISCOVERY_INTERVAL);
             let missing_pools = self.directory.list_missing_pools();
             if missing_pools.count_ones() > 0 {
                 effects.send(
@@ -124,9 +121,10 @@ impl PeerManager {
         self.update_peer_stakes();
     }
 
-    /// Returns whether `peer` is within its rate limit.
+    /// Returns whether `peer` sends at most one message per [`MIN_QUERY_INTERVAL`]. It may send at
+    /// once what that permits while a connection joins.
     fn charge_pool_message(&mut self, effects: &Effects, peer: PeerId) -> bool {
-        let limit = effects.now + MAX_BURST_MESSAGES * MIN_QUERY_INTERVAL;
+        let limit = effects.now + PENDING_TIMEOUT;
         let Some(connection) = self
             .connections
             .get_mut(&peer)

@@ -10,21 +10,17 @@ use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
 use rand::{Rng, seq::IteratorRandom};
 use surge_consensus::Timestamp;
 use surge_crypto::ed25519;
-use surge_ledger::Coin;
 
 use super::{
-    Connection, ConnectionState, PENDING_TIMEOUT, PeerManager,
+    Connection, ConnectionState, MAX_DISCOVERY_INTERVAL, PENDING_TIMEOUT, PeerManager,
     address_book::{RETRY_DELAY, is_dialable, is_loopback},
 };
 use crate::{Effects, Output, PeerId, PeerInfo};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
 const REDIAL_INTERVAL: Duration = Duration::from_secs(3);
-/// Longest time between two probes for near peers.
-const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(20);
 /// Smallest gain in round-trip time for which a near peer is replaced, besides a gain of a third.
 const MIN_ROUND_TRIP_GAIN: Duration = Duration::from_millis(15);
-const STAKELESS_DISTANCE: Duration = Duration::from_secs(2);
 /// Range of the time between two replacements of a random peer, which end any lasting eclipse.
 const ROTATION_INTERVAL: std::ops::Range<Duration> =
     Duration::from_secs(120)..Duration::from_secs(480);
@@ -40,17 +36,6 @@ pub(super) enum Role {
     /// A pool that is much farther than all other peers, so that the blocks which this node
     /// forges reach every region directly. It takes a near slot.
     Far,
-}
-
-/// Ranks the candidates for a near slot. Any pool displaces a node without stake.
-pub(super) fn compute_distance(round_trip_time: Duration, stake: Coin) -> Duration {
-    round_trip_time + STAKELESS_DISTANCE * u32::from(stake == 0)
-}
-
-impl Connection {
-    fn compute_distance(&self) -> Duration {
-        compute_distance(self.info.round_trip_time, self.stake)
-    }
 }
 
 #[derive(Debug, Default)]
@@ -126,9 +111,10 @@ impl PeerManager {
         }
         if self.dial_schedule.probe_at <= now {
             let schedule = &mut self.dial_schedule;
-            schedule.probe_at = now + schedule.get_age_interval(10).min(MAX_PROBE_INTERVAL);
+            schedule.probe_at = now + schedule.get_age_interval(10).min(MAX_DISCOVERY_INTERVAL);
             self.dial_candidate(effects, Role::Near);
             self.dial_far_pool(effects);
+            self.address_book.store_addresses(effects);
         }
         if self
             .dial_schedule
@@ -153,18 +139,23 @@ impl PeerManager {
         });
     }
 
-    /// Returns the distance below which a node may take a near slot.
-    pub(super) fn get_near_threshold(&self) -> Duration {
-        let near_peers = self.iter_active(Some(Role::Near));
-        let times: Vec<_> = near_peers
-            .map(|(_, connection)| connection.compute_distance())
-            .collect();
-        match times.iter().max() {
-            Some(&longest) if times.len() >= self.get_slot_count(Role::Near) => {
+    /// Returns the round-trip time below which a node may take a near slot. Any pool displaces a node
+    /// without stake, which itself takes only a free slot.
+    pub(super) fn get_near_threshold(&self, has_stake: bool) -> Duration {
+        let is_full = self.iter_active(Some(Role::Near)).count() >= self.get_slot_count(Role::Near);
+        match self.find_worst_near_peer().filter(|_| is_full) {
+            Some(_) if !has_stake => Duration::ZERO,
+            Some((_, worst)) if worst.stake > 0 => {
+                let longest = worst.info.round_trip_time;
                 longest.saturating_sub(MIN_ROUND_TRIP_GAIN.max(longest / 3))
             }
             _ => Duration::MAX,
         }
+    }
+
+    fn find_worst_near_peer(&self) -> Option<(PeerId, &Connection)> {
+        self.iter_active(Some(Role::Near))
+            .max_by_key(|(_, connection)| (connection.stake == 0, connection.info.round_trip_time))
     }
 
     /// Makes room for `new_peer` in each role that now has more peers than slots.
@@ -183,10 +174,10 @@ impl PeerManager {
         let Some(role) = new_role.into_iter().chain(borrowing_role).find(has_excess) else {
             return;
         };
-        let peers = self.iter_active(Some(role));
         let excess = match role {
-            Role::Near => peers.max_by_key(|(_, connection)| connection.compute_distance()),
-            Role::Random | Role::Staked | Role::Far => peers
+            Role::Near => self.find_worst_near_peer(),
+            Role::Random | Role::Staked | Role::Far => self
+                .iter_active(Some(role))
                 .filter(|&(peer, _)| peer != new_peer)
                 .choose(&mut effects.rng),
         };
@@ -286,7 +277,7 @@ impl PeerManager {
         let now = effects.now;
         let threshold = match role {
             Role::Random | Role::Staked | Role::Far => Duration::MAX,
-            Role::Near => self.get_near_threshold(),
+            Role::Near => self.get_near_threshold(true),
         };
         let is_eligible = |address, identity: Option<ed25519::PublicKey>| {
             let record = self

@@ -10,10 +10,7 @@ use surge_consensus::Timestamp;
 use surge_crypto::ed25519;
 use surge_ledger::Coin;
 
-use super::{
-    ConnectionState, PENDING_TIMEOUT, PeerManager, PeerMessage,
-    dialing::{Role, compute_distance},
-};
+use super::{ConnectionState, PENDING_TIMEOUT, PeerManager, PeerMessage, dialing::Role};
 use crate::{Effects, PeerId, PeerInfo, Priority};
 
 /// Length of the IPv6 prefix that one site is commonly assigned.
@@ -50,10 +47,8 @@ impl PeerManager {
         } else if info.is_outbound && self.find_member(&info.identity).is_some() {
             Some("duplicate connection")
         } else if role == Some(Role::Near)
-            && compute_distance(
-                info.round_trip_time,
-                self.directory.get_stake(&info.identity),
-            ) >= self.get_near_threshold()
+            && info.round_trip_time
+                >= self.get_near_threshold(self.directory.get_stake(&info.identity) > 0)
         {
             Some("the peer is no nearer than the current ones")
         } else {

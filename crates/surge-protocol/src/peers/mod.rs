@@ -40,15 +40,15 @@ use crate::{
 /// Upper bound on the number of active peers, whatever the configured target.
 pub const MAX_PEERS: usize = 64;
 const MAX_TARGET_PEERS: usize = 40;
-/// Most connections outside the mesh. A further one closes the oldest.
-const MAX_PENDING_CONNECTIONS: usize = 1024;
-/// Time for which a connection may stay open outside the mesh.
+/// Capacity of each table of nodes outside the mesh: pending connections, refused identities and
+/// learned addresses. A further entry replaces another.
+const MAX_TRACKED_NODES: usize = 1024;
+/// Time for which a connection may stay open outside the mesh. After a rejection or a replacement,
+/// two nodes stay apart for as long, so that their previous connection has closed.
 const PENDING_TIMEOUT: Duration = Duration::from_secs(5);
-/// Most refused identities. A further one replaces the oldest.
-const MAX_REFUSED_IDENTITIES: usize = 1024;
+/// Longest time between two attempts to discover better peers: probes, and queries for missing pools.
+const MAX_DISCOVERY_INTERVAL: Duration = Duration::from_secs(20);
 const BAN_DURATION: Duration = Duration::from_secs(600);
-/// Time for which two nodes stay apart after one has rejected or replaced the other.
-const REJECTION_DELAY: Duration = Duration::from_secs(5);
 
 /// Messages that open and close mesh membership.
 #[derive(Clone, Debug, Encode, Decode, CborLen)]
@@ -220,10 +220,10 @@ impl PeerManager {
         let role = info.is_outbound.then(|| self.complete_dial(&info));
         if let Some(reason) = self.find_refusal_reason(effects.now, &info, role) {
             self.address_book
-                .defer_address(info.address, effects.now + REJECTION_DELAY);
+                .defer_address(info.address, effects.now + PENDING_TIMEOUT);
             return self.close_connection(effects, peer, reason);
         }
-        if self.connections.len() >= MAX_PEERS + MAX_PENDING_CONNECTIONS
+        if self.connections.len() >= MAX_PEERS + MAX_TRACKED_NODES
             && let Some(&oldest) = self.connections.keys().find(|&&id| !self.is_active(id))
         {
             self.close_connection(effects, oldest, "too many connections outside the mesh");
@@ -288,7 +288,7 @@ impl PeerManager {
                     self.drop_excess_outbound(effects, peer);
                 } else {
                     self.address_book
-                        .defer_address(source, effects.now + REJECTION_DELAY);
+                        .defer_address(source, effects.now + PENDING_TIMEOUT);
                     self.close_connection(effects, peer, "the peer rejected the join request");
                 }
             }
@@ -320,7 +320,6 @@ impl PeerManager {
         }
         self.start_dials(effects);
         self.query_pools(effects);
-        self.address_book.store_addresses(effects);
     }
 
     /// Disconnects a peer that broke the protocol, and refuses its identity for ten minutes.
@@ -341,8 +340,8 @@ impl PeerManager {
             // Each connection starts with a full score, so a peer that returns and fails waits longer.
             let previous = (self.refusals.get(&self.connections[&peer].info.identity))
                 .filter(|period| effects.now < period.end + BAN_DURATION);
-            let duration = previous.map_or(REJECTION_DELAY, |period| {
-                (2 * period.end.duration_since(period.start)).min(8 * REJECTION_DELAY)
+            let duration = previous.map_or(PENDING_TIMEOUT, |period| {
+                (2 * period.end.duration_since(period.start)).min(8 * PENDING_TIMEOUT)
             });
             self.refuse_peer(peer, effects.now..effects.now + duration);
             self.leave_peer(effects, peer);
@@ -466,7 +465,7 @@ impl PeerManager {
         let Some(connection) = self.connections.get(&peer) else {
             return false;
         };
-        if self.refusals.len() >= MAX_REFUSED_IDENTITIES {
+        if self.refusals.len() >= MAX_TRACKED_NODES {
             self.refusals.shift_remove_index(0);
         }
         self.refusals.insert(connection.info.identity, period);

@@ -8,7 +8,10 @@ use std::{
 use rand::seq::SliceRandom;
 use surge_consensus::Timestamp;
 
-use super::{MIN_TIMEOUT, Peer, PeerIndex, PeerSet, create_allowance, loan::UplinkLoan};
+use super::{
+    MIN_TIMEOUT, Peer, PeerIndex, PeerSet, SPECULATIVE_LINK_SHARE, create_allowance,
+    loan::UplinkLoan,
+};
 use crate::{
     Effects, Message, PeerId, PeerInfo, Priority, TICK_INTERVAL, token_bucket::TokenBucket,
 };
@@ -18,8 +21,6 @@ use crate::{
 const GOODPUT_PERCENT: u64 = 86;
 /// Share of the link at which the uplink's queue of messages drains.
 const UPLINK_PERCENT: u64 = 92;
-/// Share of the uplink, and its burst in seconds, for all peers that have neither stake nor credit.
-const UNEARNED_LINK_SHARE: (u64, u64) = (20, 4);
 /// Likewise for all producers whose relay this node is. Two relays thus fill a producer's downlink.
 const PRODUCER_LINK_SHARE: (u64, u64) = (2, 1);
 /// Beyond this uplink queue, everything but bodies is refused. The limit halves for each weaker claim:
@@ -62,7 +63,7 @@ impl Mesh {
             peers: Vec::new(),
             members: PeerSet::default(),
             link_bytes_per_s,
-            unearned_allowance: create_allowance(link_bytes_per_s, UNEARNED_LINK_SHARE),
+            unearned_allowance: create_allowance(link_bytes_per_s, SPECULATIVE_LINK_SHARE),
             producer_allowance: create_allowance(link_bytes_per_s, PRODUCER_LINK_SHARE),
             loan: UplinkLoan::default(),
             uplink_queue_bytes: 0,

@@ -31,7 +31,7 @@ use crate::{Priority, TICK_INTERVAL, token_bucket::TokenBucket};
 const REQUEST_BURST: Duration = Duration::from_millis(50);
 /// Requests for this much link time may be outstanding at one peer, or at all peers if that is more.
 const PEER_WINDOW: Duration = Duration::from_millis(55);
-const TOTAL_WINDOW: Duration = Duration::from_millis(600);
+pub(crate) const TOTAL_WINDOW: Duration = Duration::from_millis(600);
 /// Most requests outstanding at one peer, and most of its requests that wait for the disk.
 pub(crate) const MAX_PENDING_REQUESTS: usize = 128;
 /// A peer that reports a longer uplink queue has its window divided by the number of peers.
@@ -39,6 +39,10 @@ const CONGESTED_QUEUE_DELAY: Duration = Duration::from_millis(120);
 /// Time past its expected arrival after which a request fails, without and with the longest backoff.
 pub(crate) const MIN_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_TIMEOUT: Duration = Duration::from_secs(8);
+/// Share of the link, and its burst in seconds, for transfers that may be useless: replies to peers with
+/// neither stake nor credit, and repeated pushes. The burst covers what one dead peer is sent before
+/// the first loss is noticed.
+pub(crate) const SPECULATIVE_LINK_SHARE: (u64, u64) = (20, 4);
 /// IP, UDP and QUIC bytes around a small message, which usually has a packet to itself.
 pub(crate) const PACKET_OVERHEAD_BYTES: u64 = 60;
 

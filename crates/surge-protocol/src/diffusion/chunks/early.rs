@@ -5,8 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use surge_consensus::Timestamp;
 
-use super::RETENTION;
-use crate::diffusion::ENTRY_OVERHEAD_BYTES;
+use crate::diffusion::{ENTRY_OVERHEAD_BYTES, SERVICE_RETENTION};
 use crate::requests::PeerIndex;
 use crate::{ObjectKey, diffusion::ChunkMessage};
 
@@ -42,7 +41,7 @@ impl EarlyMessages {
         });
         let mut total_bytes: usize = queue.iter().map(|early| early.charge_bytes).sum();
         while let Some(oldest) = queue.pop_front_if(|oldest| {
-            total_bytes > MAX_BYTES_PER_PEER || oldest.received_at + RETENTION <= now
+            total_bytes > MAX_BYTES_PER_PEER || oldest.received_at + SERVICE_RETENTION <= now
         }) {
             total_bytes -= oldest.charge_bytes;
         }

@@ -3,22 +3,17 @@
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
-use surge_consensus::{Header, Timestamp};
+use surge_consensus::{BODY_CHUNK_BYTES, Header, Timestamp};
 use surge_ledger::{ProtocolVersion, Slot};
 
-use super::{
-    BodyOutline, OutlineContext,
-    jobs::create_decode_job,
-    transfer::{CHUNK_BYTES, Transfer},
-};
+use super::{BodyOutline, OutlineContext, jobs::create_decode_job, transfer::Transfer};
 use crate::requests::{Mesh, PeerIndex, PeerSet, RequestScheduler};
 use crate::{
     Effects, Object, ObjectKey, Priority,
-    diffusion::{ChunkMessage, cache::BundleCache, writer::ObjectWriter},
+    diffusion::{ChunkMessage, SAMPLE_PEER_COUNT, cache::BundleCache, writer::ObjectWriter},
     token_bucket::TokenBucket,
 };
 
-const QUERY_PEER_COUNT: usize = 3;
 /// Delay between queries for one object. It grows by this much with each query, up to the request timeout.
 const QUERY_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -126,7 +121,7 @@ impl Entry {
             for peer in mesh
                 .members()
                 .iter()
-                .choose_multiple(&mut effects.rng, QUERY_PEER_COUNT)
+                .choose_multiple(&mut effects.rng, SAMPLE_PEER_COUNT)
             {
                 self.transfer
                     .send_control(effects, mesh, peer, ChunkMessage::Query);
@@ -148,7 +143,7 @@ impl Entry {
         let copy_count = self.transfer.push_object(effects, mesh, pool_count);
         // Earlier offers would attract requests that compete with the first copies for the uplink.
         self.transfer.offer_at =
-            Some(effects.now + mesh.get_transfer_time(copy_count as u64 * CHUNK_BYTES));
+            Some(effects.now + mesh.get_transfer_time((copy_count * BODY_CHUNK_BYTES) as u64));
     }
 
     /// Keeps `outline`, and sends it to every peer that has not sent one.

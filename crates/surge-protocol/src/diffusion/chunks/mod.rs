@@ -24,17 +24,14 @@ use self::{
 };
 pub(super) use self::{entry::ObjectDemand, push::subscribe_to_stripes};
 use super::{
-    ChunkMessage, DiffusionMessage, cache::BundleCache, server::FAILED_READ_CHARGE_BYTES,
-    writer::ObjectWriter,
+    ChunkMessage, DiffusionMessage, SERVICE_RETENTION, cache::BundleCache,
+    server::FAILED_READ_CHARGE_BYTES, writer::ObjectWriter,
 };
-use crate::requests::{Mesh, PeerIndex, RequestKey, RequestScheduler, create_allowance};
+use crate::requests::{
+    MAX_PENDING_REQUESTS, Mesh, PeerIndex, RequestKey, RequestScheduler, create_allowance,
+};
 use crate::{ChainView, Effects, Object, ObjectKey, PeerId, Priority, token_bucket::TokenBucket};
 
-/// Time for which an object stays in memory after it was last demanded or served, and a
-/// message about an unknown object after its arrival.
-const RETENTION: Duration = Duration::from_secs(10);
-/// Most objects in memory that are not demanded. A further one replaces the least recently used.
-const MAX_UNDEMANDED_OBJECTS: usize = 128;
 /// Share of the downlink, and its burst in seconds, with which manifests may overtake bundles.
 const MANIFEST_LINK_SHARE: (u64, u64) = (10, 2);
 
@@ -266,6 +263,8 @@ impl ChunkExchange {
             .for_each(|entry| entry.transfer.reset_peer(peer));
     }
 
+    /// Evicts the objects that are neither demanded nor recently used, and the least recently used
+    /// ones beyond what one peer may request at once.
     pub fn remove_expired(&mut self, now: Timestamp) {
         let undemanded = self
             .entries
@@ -276,7 +275,7 @@ impl ChunkExchange {
             .collect();
         undemanded.sort_unstable();
         for (newer_count, (used_at, key)) in undemanded.into_iter().rev().enumerate() {
-            if newer_count >= MAX_UNDEMANDED_OBJECTS || used_at + RETENTION <= now {
+            if newer_count >= MAX_PENDING_REQUESTS || used_at + SERVICE_RETENTION <= now {
                 self.entries.remove(&key);
             }
         }

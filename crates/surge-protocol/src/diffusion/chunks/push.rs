@@ -10,12 +10,14 @@ use surge_ledger::ProtocolVersion;
 
 use super::transfer::{Restoration, Transfer};
 use crate::requests::{Mesh, Peer, PeerIndex, PeerSet};
-use crate::{Effects, ObjectKey, Priority, diffusion::DiffusionMessage};
+use crate::{
+    Effects, ObjectKey, Priority,
+    diffusion::{DiffusionMessage, SAMPLE_PEER_COUNT},
+};
 
 /// Most hops beyond the producer's peers over which a chunk is pushed to random peers.
 const MAX_PUSH_HOP_COUNT: u8 = 3;
-/// Random peers to which the producer, and each later node, pushes a chunk of a body.
-const PRODUCER_FANOUT: usize = 3;
+/// Random peers to which each node after the producer pushes a chunk of a body.
 const BODY_FANOUT: usize = 4;
 /// A manifest has until its vote, so it is pushed only as far as almost no copy is a duplicate.
 const MANIFEST_FANOUT: usize = 2;
@@ -39,7 +41,7 @@ impl Transfer {
             ObjectKey::Body(_) => pool_count,
             _ => pool_count / 3,
         };
-        let (fanout, first_fanout) = (self.get_fanout(), self.get_fanout().min(PRODUCER_FANOUT));
+        let (fanout, first_fanout) = (self.get_fanout(), self.get_fanout().min(SAMPLE_PEER_COUNT));
         let hop_count = (max_copy_count / first_fanout).max(1).ilog(fanout) as u8;
         let mut copies = Vec::new();
         for index in (0..=u16::MAX).take(self.chunks.len()) {

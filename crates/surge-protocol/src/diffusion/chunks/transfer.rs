@@ -13,7 +13,6 @@ use crate::{
     diffusion::{BodyOutline, ChunkMessage, DiffusionMessage, cache::BundleCache},
 };
 
-pub(super) const CHUNK_BYTES: u64 = BODY_CHUNK_BYTES as u64;
 /// Most chunks in one request.
 pub(super) const MAX_REQUESTED_CHUNKS: usize = 16;
 
@@ -284,7 +283,10 @@ impl Transfer {
             if request_count < needed_count
                 && let Some(peer) = scheduler.select_peer(now, key, priority, chunk.holders)
             {
-                scheduler.insert_request(now, Request::new(key, peer, CHUNK_BYTES, priority, None));
+                scheduler.insert_request(
+                    now,
+                    Request::new(key, peer, BODY_CHUNK_BYTES as u64, priority, None),
+                );
                 batches.entry(peer).or_default().push(index);
                 request_count += 1;
             }
@@ -299,7 +301,7 @@ impl Transfer {
                 );
             }
         }
-        request_count as u64 * CHUNK_BYTES
+        (request_count * BODY_CHUNK_BYTES) as u64
     }
 
     pub fn send_control(

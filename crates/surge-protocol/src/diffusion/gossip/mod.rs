@@ -8,12 +8,10 @@ use std::{mem, time::Duration};
 use surge_consensus::{Bundle, Timestamp};
 
 use self::{offers::OfferTable, publishing::Publisher};
-use super::{BundleOffer, DiffusionMessage, cache::BundleCache};
+use super::{BundleOffer, DiffusionMessage, MAINTENANCE_INTERVAL, cache::BundleCache};
 use crate::requests::{Mesh, Peer, PeerIndex, PeerSet, Request, RequestKey, RequestScheduler};
 use crate::{Effects, Priority, TICK_INTERVAL, peers::MAX_PEERS};
 
-/// Offers to one peer are coalesced for this long, unless a request to it carries them earlier.
-const OFFER_INTERVAL: Duration = Duration::from_millis(100);
 /// The least queue delay that a gateway advertises, so that its peers ask others first.
 const GATEWAY_QUEUE_DELAY: Duration = Duration::from_secs(1);
 
@@ -110,7 +108,7 @@ impl BundleGossip {
         for index in mesh.members().iter() {
             let peer = &mesh[index];
             let are_offers_due = !peer.unsent_offers.is_empty()
-                && peer.inventory_sent_at + OFFER_INTERVAL <= effects.now + TICK_INTERVAL / 2;
+                && peer.inventory_sent_at + MAINTENANCE_INTERVAL <= effects.now + TICK_INTERVAL / 2;
             if are_offers_due || !peer.unsent_requests.is_empty() {
                 self.send_inventory(effects, mesh, index);
             }

@@ -18,8 +18,6 @@ const OFFER_RETENTION: Duration = Duration::from_secs(25);
 /// nodes get what their peers lack and their uplinks stay busy. A random fraction of a holder is added.
 /// Otherwise, the nodes of a region with a backlog all fetch the same bundles from afar.
 const HOLDER_PENALTY: Duration = Duration::from_secs(1);
-/// Most that the offers of one peer alone, which may be false, add to the download backlog.
-const MAX_BACKLOG_BYTES_PER_PEER: u64 = 600_000;
 
 #[derive(Debug)]
 struct Entry {
@@ -144,11 +142,13 @@ impl OfferTable {
 
     /// Returns the size of the offered bundles that indicate load rather than misbehaviour. Only the
     /// offers of `trusted_peers` count, and only bundles that at most `max_holder_count` of them hold.
+    /// The offers of one peer alone, which may be false, add at most `max_exclusive_bytes`.
     pub fn count_backlog_bytes(
         &self,
         origins: &Origins,
         trusted_peers: PeerSet,
         max_holder_count: u32,
+        max_exclusive_bytes: u64,
     ) -> u64 {
         // An origin adds at most its share, because new spam has a low rank until it is fetched. With
         // less, all origins together could not signal an overload before they have credit.
@@ -178,7 +178,7 @@ impl OfferTable {
         shared_bytes
             + exclusive_bytes
                 .into_iter()
-                .map(|bytes| bytes.min(MAX_BACKLOG_BYTES_PER_PEER))
+                .map(|bytes| bytes.min(max_exclusive_bytes))
                 .sum::<u64>()
     }
 

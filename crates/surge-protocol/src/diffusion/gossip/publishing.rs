@@ -9,21 +9,12 @@ use surge_consensus::{Bundle, Timestamp};
 use surge_crypto::ed25519;
 
 use super::queue_offers;
-use crate::diffusion::{DiffusionMessage, ShortId};
-use crate::requests::{Mesh, Peer, PeerIndex, PeerSet, create_allowance};
+use crate::diffusion::{DiffusionMessage, SAMPLE_PEER_COUNT, ShortId};
+use crate::requests::{Mesh, Peer, PeerIndex, PeerSet, SPECULATIVE_LINK_SHARE, create_allowance};
 use crate::{Effects, Priority, token_bucket::TokenBucket};
 
-/// Most peers to which a new bundle is pushed.
-const MAX_PUSH_COUNT: usize = 3;
 /// More than one copy is pushed only while all pushes use less than this share of the uplink.
 const PUSH_LINK_DIVISOR: u64 = 2;
-/// Share of the uplink for repeating a single push that seems lost. Its burst, in seconds, covers what
-/// one dead peer is sent before the first loss is noticed.
-const RETRY_LINK_SHARE: (u64, u64) = (20, 5);
-/// Number of spread timeouts after which even a busy origin offers a bundle to all its peers.
-const BUSY_WAIT_COUNT: u8 = 3;
-/// A bundle that this many other peers have offered no longer depends on its origin.
-const SUFFICIENT_HOLDER_COUNT: u32 = 4;
 
 /// Returns the time after its upload within which a pushed bundle reaches the origin's other peers.
 fn get_spread_timeout(effects: &Effects) -> Duration {
@@ -37,7 +28,8 @@ struct PushedBundle {
     /// Peers outside `targets` that have offered the bundle.
     holders: PeerSet,
     due_at: Timestamp,
-    remaining_wait_count: u8,
+    /// Spread timeouts until the bundle is offered to all peers. A busy origin pushes one copy in each.
+    remaining_wait_count: usize,
 }
 
 impl PushedBundle {
@@ -76,7 +68,7 @@ impl Publisher {
                 link_bytes_per_s / PUSH_LINK_DIVISOR,
                 link_bytes_per_s / 12,
             ),
-            retry_allowance: create_allowance(link_bytes_per_s, RETRY_LINK_SHARE),
+            retry_allowance: create_allowance(link_bytes_per_s, SPECULATIVE_LINK_SHARE),
         }
     }
 
@@ -101,7 +93,7 @@ impl Publisher {
         let max_count = if mesh.loan.is_active(effects.now) {
             1
         } else {
-            MAX_PUSH_COUNT
+            SAMPLE_PEER_COUNT
         };
         while copy_count == 0 || copy_count < max_count && allowance.has_tokens(effects.now) {
             allowance.take(effects.now, bundle.size().into());
@@ -114,7 +106,11 @@ impl Publisher {
             targets: PeerSet::default(),
             holders: PeerSet::default(),
             due_at: effects.now + mesh.get_uplink_queue_delay() + get_spread_timeout(effects),
-            remaining_wait_count: if copy_count == 1 { BUSY_WAIT_COUNT } else { 1 },
+            remaining_wait_count: if copy_count == 1 {
+                SAMPLE_PEER_COUNT
+            } else {
+                1
+            },
         };
         (0..copy_count).for_each(|_| pushed.push_copy(effects, mesh));
         // A node without peers offers the bundle when one subscribes.
@@ -131,7 +127,8 @@ impl Publisher {
             .extract_if(.., |_, pushed| pushed.due_at <= now)
             .collect();
         for (id, mut pushed) in due {
-            if pushed.holders.len() >= SUFFICIENT_HOLDER_COUNT {
+            // With more holders than pushes could reach, the bundle no longer depends on its origin.
+            if pushed.holders.len() as usize > SAMPLE_PEER_COUNT {
                 continue;
             }
             pushed.remaining_wait_count -= 1;
