@@ -268,6 +268,11 @@ impl Diffusion {
         self.download_backlog_bytes
     }
 
+    /// Returns the wait that serving peers that catch up has added to the node's own transactions.
+    pub fn get_loan_delay(&self, now: Timestamp) -> Duration {
+        self.scheduler.mesh.loan.get_delay(now)
+    }
+
     /// Returns whether peers will soon drop this node's bundles, because too many are unreferenced
     /// or were skipped.
     pub fn is_near_origin_limit(&self) -> bool {

@@ -24,6 +24,8 @@ pub struct HostLoad {
     pub is_near_origin_limit: bool,
     /// Whether a peer that catches up needs most of the uplink.
     pub is_lending_uplink: bool,
+    /// The wait that such peers have added to the node's queue. It is bounded, and no overload.
+    pub loan_delay: Duration,
 }
 
 /// The time for which bundles wait at one node, beyond the normal time.

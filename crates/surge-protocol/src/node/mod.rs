@@ -209,6 +209,7 @@ impl Node {
                 .jobs
                 .get_delay(effects.now, crate::JobPriority::Unreferenced),
             is_lending_uplink: self.diffusion.is_lending_uplink(effects),
+            loan_delay: self.diffusion.get_loan_delay(effects.now),
             is_near_origin_limit: self.diffusion.is_near_origin_limit(),
         };
         self.mempool.handle_tick(effects, load);

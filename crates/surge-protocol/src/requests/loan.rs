@@ -22,6 +22,8 @@ pub(crate) struct UplinkLoan {
     /// Uplink time for which replies may overtake the backlog that a loan has left.
     priority_us: u64,
     end_time: Timestamp,
+    /// When the gateway has sent the backlog that loans have caused.
+    recovery_time: Timestamp,
 }
 
 impl Default for UplinkLoan {
@@ -31,6 +33,7 @@ impl Default for UplinkLoan {
             spare_us: TokenBucket::new(200_000, 1_000_000),
             priority_us: 0,
             end_time: Timestamp::default(),
+            recovery_time: Timestamp::default(),
         }
     }
 }
@@ -50,6 +53,7 @@ impl UplinkLoan {
             && (self.allowance_ms).try_take(now, duration.as_micros().div_ceil(1_000) as u64)
         {
             self.end_time = self.end_time.max(now) + duration;
+            self.recovery_time = self.recovery_time.max(now) + 6 * duration;
             // That backlog takes about twice the loan to drain, during which the peer needs a fifth.
             self.priority_us =
                 (self.priority_us + duration.as_micros() as u64 * 2 / 5).min(400 * MAX_LOAN_MS);
@@ -65,6 +69,12 @@ impl UplinkLoan {
             && self.spare_us.try_take(now, transfer_us);
         self.priority_us -= transfer_us * u64::from(has_priority);
         has_priority
+    }
+
+    /// Returns the wait that loans have added to the gateway's own transactions. A loan holds back
+    /// about two thirds of them, and a surge leaves an eighth of the link to recover with.
+    pub fn get_delay(&self, now: Timestamp) -> Duration {
+        self.recovery_time.duration_since(now) / 8
     }
 
     pub fn is_active(&self, now: Timestamp) -> bool {
@@ -88,6 +98,18 @@ mod tests {
             loan.try_take_priority(Timestamp::from_secs(time_s), Duration::from_millis(200))
         };
         assert!((28..=31).contains(&(19..200).filter(has_priority).count()));
+    }
+
+    #[test]
+    fn delay_is_bounded_and_ends_although_requests_continue() {
+        let mut loan = UplinkLoan::default();
+        let delays_s = Vec::from_iter((0..9_000).map(|step| {
+            let now = Timestamp(100_000 * step);
+            loan.record_reply(now, Duration::from_millis(50));
+            loan.get_delay(now).as_secs()
+        }));
+        assert!((28..=32).contains(delays_s.iter().max().unwrap()));
+        assert_eq!(delays_s.last(), Some(&0));
     }
 
     #[test]
