@@ -9,7 +9,7 @@ use surge_ledger::TransactionId;
 use surge_protocol::mempool::{FeedEvent, PendingFeed};
 
 use super::events::{RESET_REASON, SharedEvent};
-use super::pacing::InclusionPacer;
+use super::pacing::EventPacer;
 use super::queue::EventQueue;
 use crate::api::ApiState;
 use crate::api::feed_filter::Filter;
@@ -83,7 +83,7 @@ pub struct Dispatcher {
     feed: Option<PendingFeed>,
     /// Those of each transaction that `feed` reports as pending.
     terms: HashMap<TransactionId, Vec<Hash28>>,
-    pacer: InclusionPacer,
+    pacer: EventPacer,
     table: SubscriberTable,
     /// Subscribers that await their initial events.
     joining: SubscriberTable,
@@ -106,18 +106,18 @@ impl Dispatcher {
         let (tip, is_complete) = (BlockPoint::from(&**view.chain().tip()), view.is_complete());
         drop(view);
         let admits_subscribers = is_complete && !self.joining.subscribers.is_empty();
-        let events = self.pacer.select_events(events, admits_subscribers);
+        let events = self.pacer.select_events(events, tip, admits_subscribers);
         if self.pacer.has_backlog() {
             state.pending.subscriptions.notify_change();
         }
         let now = Instant::now();
-        let send_event = |queues: Vec<Arc<EventQueue>>, event, is_initial| {
+        let send_event = |queues: Vec<Arc<EventQueue>>, event, tip, is_initial| {
             if !queues.is_empty() {
                 let event = Arc::new(SharedEvent::new(event, tip));
                 (queues.iter()).for_each(|queue| queue.push_event(now, event.clone(), is_initial));
             }
         };
-        for event in events {
+        for (event, tip) in events {
             if let FeedEvent::Reset = event {
                 self.terms.clear();
                 self.table.close_queues(RESET_REASON);
@@ -134,14 +134,14 @@ impl Dispatcher {
             if let FeedEvent::Included(pending, _) | FeedEvent::Retraction(pending, _) = &event {
                 self.terms.remove(&pending.transaction.id());
             }
-            send_event(queues, event, false);
+            send_event(queues, event, tip, false);
         }
         if admits_subscribers {
             self.table.flush_queues(now);
             for event in feed.list_initial_events() {
                 let terms =
                     (event.subject()).map(|pending| &self.terms[&pending.transaction.id()][..]);
-                send_event(self.joining.select_queues(terms), event, true);
+                send_event(self.joining.select_queues(terms), event, tip, true);
             }
             let joined = std::mem::take(&mut self.joining).subscribers;
             self.table.insert_subscribers(joined.into_values());
