@@ -161,6 +161,9 @@ impl Mempool {
             match self.check_validity(effects, &transaction, stage, &mut queue) {
                 Validity::Deferred => drop(self.validator.deferred_ids.insert(id)),
                 Validity::Valid if stage.is_active() => {}
+                // Its replacement may be suspended only for lack of a verdict. Its deadline retries it.
+                Validity::Valid
+                    if stage.is_expired() && !self.validator.deferred_ids.is_empty() => {}
                 Validity::Valid => {
                     self.local.set_stage(&id, active_stage, deadline);
                     if !is_pending {
@@ -274,12 +277,14 @@ impl Mempool {
     }
 
     fn revalidate_deferred(&mut self, effects: &Effects) {
-        let mut ids = std::mem::take(&mut self.validator.deferred_ids).into_iter();
+        // The remaining ids stay in `deferred_ids`, because other verdicts depend on theirs.
+        let mut ids = Vec::from_iter(self.validator.deferred_ids.iter().copied()).into_iter();
         while self
             .validator
             .has_budget(effects.now, Purpose::Revalidation)
             && let Some(id) = ids.next()
         {
+            self.validator.deferred_ids.swap_remove(&id);
             self.revalidate_transactions(effects, vec![id]);
         }
         let deferred_ids = &mut self.validator.deferred_ids;

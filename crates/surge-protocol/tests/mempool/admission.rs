@@ -348,3 +348,29 @@ fn a_replaced_transaction_stays_expired_after_a_restart() {
         assert!(node.get_expiry(&original).is_some());
     }
 }
+
+#[test]
+fn a_replaced_transaction_stays_expired_while_the_work_budget_defers_its_replacement() {
+    let network = create_network();
+    let originals = create_payments(&network, 0..150);
+    let replacements = Vec::from_iter((0..150).map(|index| create_costly(&network, index)));
+    let mut node = TestNode::new(&network);
+    for (original, replacement) in originals.iter().zip(&replacements) {
+        node.submit_transaction(original).unwrap();
+        node.submit_transaction(replacement).unwrap();
+        node.advance_step();
+    }
+    node.restart_mempool();
+    node.publish_views();
+    node.set_problems([]);
+    node.advance_seconds(7);
+    let revived = (originals.iter()).filter(|original| node.get_expiry(original).is_none());
+    assert_eq!(revived.count(), 0);
+    let sort_ids = std::collections::BTreeSet::from_iter;
+    assert!(sort_ids(node.list_pending()) == sort_ids(collect_ids(&replacements)));
+
+    // The spend of a reference input invalidates every replacement.
+    node.add_body(&[&network.create_payment(3_000)]);
+    node.advance_seconds(12);
+    assert!(sort_ids(node.list_pending()) == sort_ids(collect_ids(&originals)));
+}
