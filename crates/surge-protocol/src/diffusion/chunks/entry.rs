@@ -10,7 +10,10 @@ use super::{BodyOutline, OutlineContext, jobs::create_decode_job, transfer::Tran
 use crate::requests::{Mesh, PeerIndex, PeerSet, RequestScheduler};
 use crate::{
     Effects, Object, ObjectKey, Priority,
-    diffusion::{ChunkMessage, SAMPLE_PEER_COUNT, cache::BundleCache, writer::ObjectWriter},
+    diffusion::{
+        ChunkMessage, SAMPLE_PEER_COUNT, SERVICE_RETENTION, cache::BundleCache,
+        writer::ObjectWriter,
+    },
     token_bucket::TokenBucket,
 };
 
@@ -36,6 +39,8 @@ pub(super) enum State {
     Fetching {
         query_at: Timestamp,
         query_interval: Duration,
+        /// No peer is queried again before all others, because only one may hold an old object.
+        queried_peers: PeerSet,
     },
     Decoding,
     /// An error means that the chunks match their hashes but are not a valid encoding.
@@ -107,6 +112,7 @@ impl Entry {
             State::Fetching {
                 query_at,
                 query_interval,
+                queried_peers,
             },
             Some(_),
         ) = (&mut self.state, &self.demand)
@@ -118,11 +124,12 @@ impl Entry {
                 .request_timeout
                 .min(*query_interval + QUERY_INTERVAL);
             *query_at = now + *query_interval;
-            for peer in mesh
-                .members()
-                .iter()
-                .choose_multiple(&mut effects.rng, SAMPLE_PEER_COUNT)
-            {
+            if (mesh.members() & !*queried_peers).is_empty() {
+                *queried_peers = PeerSet::default();
+            }
+            let candidates = (mesh.members() & !*queried_peers).iter();
+            for peer in candidates.choose_multiple(&mut effects.rng, SAMPLE_PEER_COUNT) {
+                queried_peers.insert(peer);
                 self.transfer
                     .send_control(effects, mesh, peer, ChunkMessage::Query);
             }
@@ -230,7 +237,12 @@ impl Entry {
             self.transfer
                 .push_chunk(effects, mesh, index, 0, is_new_body);
         }
-        if priority != Some(Priority::History) {
+        // A peer that needs an old object queries for it. Others count its offer as overhead.
+        let is_old = |demand: &ObjectDemand| {
+            demand.priority == Priority::History
+                || demand.created_at + SERVICE_RETENTION <= effects.now
+        };
+        if !self.demand.as_ref().is_some_and(is_old) {
             self.transfer.offer_at.get_or_insert(effects.now);
         }
         self.decode_if_complete(effects, mesh);

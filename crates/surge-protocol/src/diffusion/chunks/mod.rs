@@ -245,6 +245,7 @@ impl ChunkExchange {
                 // Peers offer a new object unasked.
                 query_at: created_at + effects.request_timeout / 2,
                 query_interval: Duration::ZERO,
+                queried_peers: Default::default(),
             };
         }
     }

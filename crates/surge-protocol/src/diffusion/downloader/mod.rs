@@ -42,6 +42,8 @@ pub(super) struct Downloader {
     speculation_allowance: SpeculationAllowance,
     /// Until this time, certified EBs are fetched as write sets.
     pub catch_up_deadline: Timestamp,
+    /// The peers whose last request for a write set segment failed.
+    refusing_peers: PeerSet,
     pub write_set_count: u64,
 }
 
@@ -58,6 +60,7 @@ impl Downloader {
             backlog_bytes: 0,
             speculation_allowance: SpeculationAllowance::new(link_bytes_per_s),
             catch_up_deadline: Timestamp::default(),
+            refusing_peers: PeerSet::default(),
             write_set_count: 0,
         }
     }
@@ -91,6 +94,9 @@ impl Downloader {
 
     /// Records whether the peer of `request` has turned out to hold the data of its EB.
     pub fn record_outcome(&mut self, request: Request, is_success: bool) {
+        if !is_success && matches!(request.key, RequestKey::Segment(_)) {
+            self.refusing_peers.insert(request.peer);
+        }
         if let Some(collection) = request.eb.and_then(|eb| self.get_collection(&eb)) {
             collection.sources.record_outcome(request.peer, is_success);
         }
@@ -112,11 +118,15 @@ impl Downloader {
         is_background: bool,
         find_holders: &impl Fn(BundleHash) -> Option<PeerSet>,
     ) {
-        let mut download_count = 0;
+        let mut segment_count = 0;
         for (&eb, assembly) in &mut self.assemblies {
             let now = effects.now;
             if !scheduler.downlink.has_tokens(now) {
                 return;
+            }
+            // Its bundles would take the downlink until `select_write_sets` runs again.
+            if now < self.catch_up_deadline && assembly.prefers_write_set(&eb) {
+                continue;
             }
             let priority = assembly.get_fetch_priority(effects, self.backlog_bytes);
             let is_speculative = priority == Priority::Unreferenced;
@@ -134,15 +144,14 @@ impl Downloader {
                 .sources
                 .retry_failed_peers(now, priority, scheduler.timeout());
             if let Some(download) = &collection.write_set {
-                if !download.is_complete() && download_count < write_sets::MAX_ACTIVE_DOWNLOAD_COUNT
-                {
-                    download_count += 1;
-                    download.request_segments(
+                if segment_count < write_sets::MAX_ACTIVE_SEGMENT_COUNT {
+                    segment_count += download.request_segments(
                         effects,
                         scheduler,
                         eb,
                         priority,
                         collection.sources.get_candidates(true),
+                        self.refusing_peers,
                     );
                 }
                 continue;

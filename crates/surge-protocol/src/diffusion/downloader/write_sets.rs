@@ -24,9 +24,9 @@ const MIN_BACKLOG: Duration = Duration::from_secs(2);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
 /// The usual ratio of the size of transactions to that of their write set.
 pub(in crate::diffusion) const WRITE_SET_SIZE_RATIO: u64 = 6;
-/// EBs whose segments are requested at once: 4 s of a surge, which keeps a single peer busy.
-/// It bounds the probes of peers that lack them.
-pub(super) const MAX_ACTIVE_DOWNLOAD_COUNT: usize = 8;
+/// The segments of an EB are requested while earlier EBs lack fewer than this many. That fills the
+/// link even with small EBs, and bounds the probes of peers that lack them.
+pub(super) const MAX_ACTIVE_SEGMENT_COUNT: usize = 64;
 
 /// A segment that has not been checked against its hash, because that needs the ledger.
 #[derive(Clone, Debug)]
@@ -80,11 +80,9 @@ impl WriteSetDownload {
         Self(segments.collect())
     }
 
-    pub fn is_complete(&self) -> bool {
-        self.0.iter().all(|segment| segment.received.is_some())
-    }
-
-    /// Requests the missing segments of `eb` from `sources`.
+    /// Requests the missing segments of `eb` from `sources`, and returns their number.
+    ///
+    /// `refusing_peers` come last. A peer that has pruned the EB is idle, and so looks the fastest.
     pub fn request_segments(
         &self,
         effects: &mut Effects,
@@ -92,7 +90,8 @@ impl WriteSetDownload {
         eb: EbReference,
         priority: Priority,
         mut sources: PeerSet,
-    ) {
+        refusing_peers: PeerSet,
+    ) -> usize {
         let now = effects.now;
         // A peer that has sent a segment holds the EB, so its refusal only means that it was busy.
         let received = self
@@ -106,13 +105,15 @@ impl WriteSetDownload {
             Vec::from_iter(self.0.iter().filter(|segment| segment.received.is_none()));
         // Nodes that catch up together fetch in different orders, so that they can serve each other.
         missing.shuffle(&mut effects.rng);
-        for segment in missing {
+        for segment in &missing {
             let (key, bytes) = (
                 RequestKey::Segment(segment.key),
                 segment.bundle_bytes / WRITE_SET_SIZE_RATIO,
             );
             if scheduler.has_capacity(now)
-                && let Some(peer) = scheduler.select_peer(now, key, priority, sources)
+                && let Some(peer) = [sources & !refusing_peers, sources]
+                    .into_iter()
+                    .find_map(|peers| scheduler.select_peer(now, key, priority, peers))
             {
                 scheduler.insert_request(now, Request::new(key, peer, bytes, priority, Some(eb)));
                 let (key, form) = (
@@ -130,6 +131,7 @@ impl WriteSetDownload {
                 );
             }
         }
+        missing.len()
     }
 
     /// Returns the write set once every segment has arrived.
@@ -153,6 +155,11 @@ impl Assembly {
 
     fn uses_write_set(&self) -> bool {
         matches!(&self.state, AssemblyState::Collecting(collection) if collection.write_set.is_some())
+    }
+
+    /// Returns whether the write set is smaller than the missing bundles, and not requested yet.
+    pub fn prefers_write_set(&self, eb: &EbReference) -> bool {
+        self.count_avoidable_bytes() > u64::from(eb.bundle_bytes) / WRITE_SET_SIZE_RATIO
     }
 
     /// Returns the size of the missing bundles whose download a write set would postpone.
@@ -189,7 +196,7 @@ impl Downloader {
         }
         let mut postponed_bundles = Vec::new();
         for (eb, assembly) in &mut self.assemblies {
-            if assembly.count_avoidable_bytes() > u64::from(eb.bundle_bytes) / WRITE_SET_SIZE_RATIO
+            if assembly.prefers_write_set(eb)
                 && let AssemblyState::Collecting(collection) = &mut assembly.state
             {
                 collection.write_set = Some(WriteSetDownload::new(&collection.manifest));
@@ -238,6 +245,7 @@ impl Downloader {
         if segments.iter().all(|segment| segment.received.is_some()) {
             self.events.push_back(DiffusionEvent::Progress);
         }
+        self.refusing_peers.remove(peer);
         scheduler.finish_request(now, RequestKey::Segment(key), peer, size);
         true
     }

@@ -1,5 +1,6 @@
 mod bodies;
 mod bundles;
+mod catch_up;
 mod endorser_blocks;
 mod network;
 mod outlines;
