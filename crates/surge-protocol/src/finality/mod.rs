@@ -5,6 +5,7 @@
 //! determines, then stored, and only then used and relayed.
 
 mod catch_up;
+mod departures;
 mod exchange;
 mod message;
 mod proofs;
@@ -19,7 +20,7 @@ use surge_consensus::{
     PoolKeys, Timestamp,
 };
 use surge_crypto::Hash32;
-use surge_ledger::Slot;
+use surge_ledger::{PoolId, Slot};
 
 pub use exchange::FinalityJobResult;
 pub use message::FinalityMessage;
@@ -32,6 +33,7 @@ use crate::{
     metric::list_metrics,
 };
 use catch_up::CatchUp;
+use departures::DepartureDetector;
 use exchange::Peer;
 use proofs::Proofs;
 use rounds::Rounds;
@@ -62,6 +64,7 @@ impl Finality {
     /// `signing_floor`.
     pub fn new(
         config: Arc<ChainConfig>,
+        pool_id: Option<PoolId>,
         recovered: &RecoveredState,
         record: SigningRecord,
         signing_floor: Timestamp,
@@ -80,6 +83,7 @@ impl Finality {
                 config.clone(),
                 signing_floor,
                 stored_round,
+                DepartureDetector::new(pool_id, recovered, durable.state.justified),
                 record.cool_down_end_round,
             ),
             recorded,

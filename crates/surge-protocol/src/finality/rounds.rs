@@ -8,7 +8,7 @@ use surge_consensus::{
 };
 use surge_ledger::{PoolId, Slot};
 
-use super::{Proofs, get_committee, get_max_snapshot_index};
+use super::{Proofs, departures::DepartureDetector, get_committee, get_max_snapshot_index};
 use crate::votes::VotePool;
 use crate::{ChainView, Effects};
 
@@ -29,6 +29,7 @@ pub(super) struct Rounds {
     unobserved_round: Option<Round>,
     /// The round of the newest certificate that the store or the signing record had at the start.
     stored_round: Round,
+    departures: DepartureDetector,
     pub cool_down_end_round: Round,
     /// The link of `open_link`'s round with its nominee, if pools in a cool-down may omit that.
     contested_link: Option<CheckpointLink>,
@@ -41,6 +42,7 @@ impl Rounds {
         config: Arc<ChainConfig>,
         signing_floor: Timestamp,
         stored_round: Round,
+        departures: DepartureDetector,
         cool_down_end_round: Round,
     ) -> Self {
         Self {
@@ -50,6 +52,7 @@ impl Rounds {
             evidence_round: None,
             unobserved_round: None,
             stored_round,
+            departures,
             cool_down_end_round,
             contested_link: None,
             cool_down_round: None,
@@ -68,6 +71,9 @@ impl Rounds {
         keys: Option<&PoolKeys>,
     ) {
         let state = &proofs.state;
+        if keys.is_some() {
+            self.departures.finish_replay();
+        }
         let majority = self.count_votes(state, view, votes);
         for checkpoint in iter::once(state.justified).chain(majority.map(|link| link.target)) {
             if self.check_freshness(effects.now, checkpoint.round) {
@@ -136,13 +142,7 @@ impl Rounds {
             }
             return;
         }
-        let seat = (self.open_link.and_then(|(_, voter)| voter))
-            .and_then(|pool_id| get_committee(view, &link)?.find_seat(&pool_id));
-        let mut blocks = iter::once(&view.confirmed).chain(&view.unconfirmed);
-        if seat.is_some_and(|seat| certificate.certificate.signers.contains(seat.into()))
-            && link.target.height >= view.confirmed.height
-            && !blocks.any(|block| Some(block.hash) == link.nominee)
-        {
+        if self.departures.has_left_nominee(view, certificate) {
             self.cool_down_end_round = round + round_count;
             tracing::warn!(
                 link.target.round,

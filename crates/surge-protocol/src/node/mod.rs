@@ -80,7 +80,14 @@ impl Node {
         let required_blocks = (required_blocks.into_iter())
             .filter_map(|(source, point)| Some(RequiredBlock::new(source, point?)))
             .collect();
-        let finality = Finality::new(config.clone(), &recovered, signing_record, signing_floor);
+        let pool_id = keys.pool.as_ref().map(|pool| pool.pool_id);
+        let finality = Finality::new(
+            config.clone(),
+            pool_id,
+            &recovered,
+            signing_record,
+            signing_floor,
+        );
         let chain = Chain::new(
             config.clone(),
             required_blocks,
@@ -89,7 +96,6 @@ impl Node {
             now,
         );
         let view = chain.view().clone();
-        let pool_id = keys.pool.as_ref().map(|pool| pool.pool_id);
         let sync = Synchronizer::new(
             &effects,
             config.clone(),

@@ -86,20 +86,33 @@ fn vote_for_first_nominee() -> (Harness, Vec<std::sync::Arc<AppliedBlock>>, Chec
 }
 
 #[test]
-fn late_nomination_counts_but_starts_no_cool_down_before_the_first_vote_after_a_start() {
-    let (mut harness, blocks, link) = vote_for_first_nominee();
-    let fork = harness.create_fork(&harness.network.genesis_block.clone(), 23);
-    harness.announce_tip(&fork[22]);
-    harness.run_rounds(2);
-    harness.restart_node(true, ChainPoint::from(&*fork[22]));
-    harness.send_message(create_status(Some(certify_link(
-        &harness.network,
-        link,
-        0..4,
-    ))));
-    harness.run_for_ms(60_000);
-    assert_eq!(harness.view.get_block(1).unwrap().hash, blocks[0].hash);
-    assert_eq!(harness.signing_record.cool_down_end_round, 0);
+fn late_nomination_after_a_start_begins_a_cool_down_if_the_stored_chain_had_left_its_nominee() {
+    for has_left_nominee in [true, false] {
+        let (mut harness, blocks, link) = vote_for_first_nominee();
+        let parent = match has_left_nominee {
+            true => harness.network.genesis_block.clone(),
+            false => blocks[0].clone(),
+        };
+        let fork = harness.create_fork(&parent, 23);
+        harness.announce_tip(&fork[22]);
+        harness.run_rounds(2);
+        harness.restart_node(true, ChainPoint::from(&*fork[22]));
+        harness.send_message(create_status(Some(certify_link(
+            &harness.network,
+            link,
+            0..4,
+        ))));
+        harness.run_for_ms(60_000);
+        assert_eq!(harness.view.get_block(1).unwrap().hash, blocks[0].hash);
+        assert_eq!(
+            harness.signing_record.cool_down_end_round > 0,
+            has_left_nominee
+        );
+        assert_eq!(
+            certify_last_vote(&mut harness).nominee.is_none(),
+            has_left_nominee
+        );
+    }
 }
 
 #[test]

@@ -146,7 +146,7 @@ impl Network {
                 Hash32::digest(&keys.node_key.public_key().0).0,
             ),
             votes: VotePool::new(config.clone()),
-            finality: Finality::new(config.clone(), &recovered, Default::default(), now),
+            finality: Finality::new(config.clone(), None, &recovered, Default::default(), now),
             view: ChainView::new(chain[0].clone()),
             keys,
             store: MemoryStore::default(),
@@ -235,6 +235,7 @@ impl Network {
         node.votes = VotePool::new(self.config.clone());
         node.finality = Finality::new(
             self.config.clone(),
+            None,
             &recovered,
             Default::default(),
             self.now,
