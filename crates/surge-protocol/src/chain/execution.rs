@@ -17,6 +17,9 @@ use crate::{
 
 /// EBs are fetched before their certificates are verified only under this many verified headers.
 const MIN_PREFETCH_DEPTH: Height = 3;
+/// Most prefetched EBs that have not arrived. With more, a peer evicts the manifests that it has
+/// offered before their turn.
+const MAX_MISSING_EB_COUNT: usize = 48;
 
 #[derive(Debug)]
 pub(super) struct Execution {
@@ -73,7 +76,7 @@ impl Chain {
         endorsement: &Endorsement,
         candidates: &[Candidate],
     ) -> Vec<EbDemand> {
-        let (mut demand, mut demanded_bytes) = (Vec::new(), 0);
+        let (mut demand, mut demanded_bytes, mut missing_count) = (Vec::new(), 0, 0);
         // By candidate: the last committed EB of its nearest executed ancestor.
         let mut committed_ebs = BTreeMap::new();
         for Candidate { header, depth } in candidates {
@@ -109,7 +112,10 @@ impl Chain {
                 }
                 let eb = commit.announcement.proposal.eb;
                 demanded_bytes += diffusion.estimate_download_bytes(&eb);
-                if ready.is_none() && demanded_bytes > effects.limits.chain.max_prefetch_bytes {
+                if ready.is_none()
+                    && (demanded_bytes > effects.limits.chain.max_prefetch_bytes
+                        || missing_count >= MAX_MISSING_EB_COUNT)
+                {
                     continue;
                 }
                 let priority = self.select_priority(effects, header, Priority::Committed);
@@ -128,7 +134,7 @@ impl Chain {
                         inputs.push((EbInput::WriteSet(write_set), true))
                     }
                     EbStatus::Invalid(reason) => self.invalidate_block(hash, &reason),
-                    EbStatus::Missing => {}
+                    EbStatus::Missing => missing_count += 1,
                 }
             }
             if let Some((parent, block)) = ready

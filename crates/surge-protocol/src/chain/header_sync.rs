@@ -299,6 +299,7 @@ impl HeaderSync {
         tree: &BlockTree,
         view: &ChainView,
         min_height: Height,
+        is_tip_executed: bool,
     ) {
         let now = effects.now;
         let is_in_flight =
@@ -312,7 +313,11 @@ impl HeaderSync {
             .filter(|(_, state)| state.next_request_time <= now);
         let request = due_peers
             .filter_map(|(&peer, state)| {
-                Some((state.plan_request(tree, view, min_height)?, peer, state))
+                Some((
+                    state.plan_request(tree, view, min_height, is_tip_executed)?,
+                    peer,
+                    state,
+                ))
             })
             .min_by_key(|(_, _, state)| state.next_request_time);
         if let Some((message, peer, state)) = request {

@@ -294,8 +294,14 @@ impl Chain {
         } else {
             justified.height
         };
-        self.header_sync
-            .request_headers(effects, &self.tree, &self.view, min_height);
+        let is_tip_executed = self.is_tip_executed();
+        self.header_sync.request_headers(
+            effects,
+            &self.tree,
+            &self.view,
+            min_height,
+            is_tip_executed,
+        );
         if effects.now >= self.next_prune_time {
             self.next_prune_time = effects.now + PRUNE_INTERVAL;
             self.tree.prune_unapplied(

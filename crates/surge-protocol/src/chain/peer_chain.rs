@@ -72,6 +72,7 @@ impl PeerChain {
         tree: &BlockTree,
         view: &ChainView,
         min_height: Height,
+        is_tip_executed: bool,
     ) -> Option<ChainMessage> {
         let target = self.target?;
         if target.height < min_height
@@ -82,6 +83,13 @@ impl PeerChain {
             return None;
         }
         let known_height = match self.cursor.filter(|cursor| tree.contains(&cursor.hash)) {
+            // The first block of an epoch reveals the next one's stake, so its headers can arrive during
+            // the replay, from one peer. Adopted blocks always execute, so a false header only delays this.
+            _ if self.is_beyond_horizon && !is_tip_executed => {
+                let newest = tree.iter_from_height(0).next_back()?;
+                let state = tree.get_praos_state(&newest.hash())?;
+                state.has_next_snapshot().then_some(newest.height)?
+            }
             Some(cursor) if self.is_beyond_horizon => tree.get_applied(&cursor.hash)?.height,
             Some(cursor) => cursor.height,
             None if self.is_deep_fork => 0,

@@ -413,6 +413,10 @@ impl Diffusion {
                 .then(|| gossip.offers.get_holders(hash.into()))
         };
         downloader.request_endorser_blocks(effects, scheduler, false, &find_holders);
+        // A node that catches up receives the effect of new bundles as write sets, and can use no other.
+        if effects.now < downloader.catch_up_deadline && !effects.readiness.may_report_chain() {
+            return;
+        }
         if verification::may_fetch(effects, Priority::Unreferenced) {
             gossip.request_bundles(effects.now, scheduler, &downloader.cache);
         }

@@ -1,5 +1,7 @@
 //! Block adoption on the live path, in catch-up and in replay.
 
+use std::sync::Arc;
+
 use surge_consensus::{testing::*, *};
 use surge_ledger::ProtocolVersion;
 use surge_protocol::ChainPoint;
@@ -324,10 +326,10 @@ fn node_extends_a_void_block_and_names_its_pool() {
     }
 }
 
-#[test]
-fn a_lag_of_less_than_an_epoch_does_not_delay_adoption_in_the_next_epoch() {
+/// Returns a chain from genesis whose block 6 begins epoch 2, and the EB that epoch 0 commits.
+fn create_withheld_epochs() -> (Harness, Vec<Arc<AppliedBlock>>, Arc<EbData>) {
     const EPOCH_SLOTS: u64 = 1_000;
-    let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
+    let harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
         genesis.consensus.confirmation_depth = 5;
         genesis.consensus.epoch_length_slots = EPOCH_SLOTS;
     });
@@ -344,6 +346,27 @@ fn a_lag_of_less_than_an_epoch_does_not_delay_adoption_in_the_next_epoch() {
         blocks.push(network.extend_chain(blocks.last().unwrap(), content));
         data
     });
+    (harness, blocks, first_eb)
+}
+
+#[test]
+fn catch_up_fetches_the_next_epoch_before_it_has_executed_the_current_one() {
+    let (mut harness, blocks, first_eb) = create_withheld_epochs();
+    harness.serve_blocks(&blocks[1..]);
+    harness.run_until(harness.network.config.get_slot_start(blocks[6].slot));
+    harness.send_message(ChainMessage::Tip(ChainPoint::from(&*blocks[6])));
+    harness.run_for_ms(3_000);
+    assert_eq!(get_advertised_tip(&harness).height, 5);
+    harness.serve_endorser_block(&first_eb);
+    harness.run_for_ms(5_000);
+    assert_eq!(harness.get_tip().height, 4);
+    assert_eq!(get_advertised_tip(&harness).height, 6);
+}
+
+#[test]
+fn a_lag_of_less_than_an_epoch_does_not_delay_adoption_in_the_next_epoch() {
+    let (mut harness, blocks, first_eb) = create_withheld_epochs();
+    let network = harness.network.clone();
     harness.run_until(network.config.get_slot_start(blocks[5].slot));
     harness.serve_blocks(&blocks[1..=5]);
     harness.send_message(ChainMessage::Tip(ChainPoint::from(&*blocks[5])));
