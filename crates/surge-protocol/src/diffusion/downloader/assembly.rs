@@ -11,7 +11,7 @@ use surge_consensus::{
 use surge_ledger::Slot;
 
 use super::{Downloader, sources::Sources, write_sets::WriteSetDownload};
-use crate::diffusion::{DiffusionEvent, DiffusionJobResult, EbStatus};
+use crate::diffusion::{DiffusionEvent, DiffusionJobResult, EbStatus, OriginHint};
 use crate::{Effects, Job, JobPriority, Object, ObjectKey, Priority, cost, store::restore_bundle};
 
 type BundleSizes = IndexMap<BundleHash, u32, RandomState>;
@@ -41,6 +41,8 @@ pub(super) struct Collection {
     pub missing: BundleSizes,
     pub sources: Sources,
     pub is_disk_checked: bool,
+    /// Whether a bundle of a paced origin has arrived while the EB was speculative.
+    has_paced_origin: bool,
     /// If set, it is requested instead of the missing bundles.
     pub write_set: Option<WriteSetDownload>,
 }
@@ -53,8 +55,9 @@ impl Assembly {
         match (&self.state, self.priority) {
             (_, Priority::Unreferenced) => true,
             (AssemblyState::Collecting(collection), Priority::Uncertified) => {
-                let missing_bytes: u64 = collection.missing.values().copied().map(u64::from).sum();
-                missing_bytes.saturating_sub(backlog_bytes)
+                collection
+                    .count_missing_bytes()
+                    .saturating_sub(backlog_bytes)
                     > effects.limits.endorsement.max_unseen_bytes
             }
             _ => false,
@@ -71,6 +74,17 @@ impl Assembly {
 }
 
 impl Collection {
+    /// Returns whether the missing bundles are fetched while the EB is speculative. A paced pool
+    /// could otherwise exceed its share by announcing its data instead of offering it.
+    pub fn permits_speculation(&self, effects: &Effects) -> bool {
+        !self.has_paced_origin
+            || self.count_missing_bytes() <= effects.limits.endorsement.max_unseen_bytes
+    }
+
+    fn count_missing_bytes(&self) -> u64 {
+        self.missing.values().copied().map(u64::from).sum()
+    }
+
     fn build_data(&self) -> EbData {
         let entries = self.manifest.entries().iter();
         let bundles = entries
@@ -191,9 +205,12 @@ impl Downloader {
             self.speculation_allowance
                 .record_other_bundle(effects.now, size.into());
         }
+        let origins = &self.cache.origins;
+        let is_paced = origins.is_paced(OriginHint::new(verified.bundle.origin(), origins.salt()));
         for eb in waiting_ebs {
             // The bundles of a speculative EB stay charged to their origins.
-            if !self.is_speculative(effects, &eb) {
+            let is_speculative = self.is_speculative(effects, &eb);
+            if !is_speculative {
                 self.cache.reference_bundle(effects.now, hash);
             }
             if !matches!(
@@ -205,6 +222,7 @@ impl Downloader {
             let Some(collection) = self.get_collection(&eb) else {
                 continue;
             };
+            collection.has_paced_origin |= is_speculative && is_paced;
             collection.found.insert(hash, verified.clone());
             match collection.missing.swap_remove(&hash) {
                 Some(declared) if declared != size => {
@@ -279,6 +297,7 @@ impl Downloader {
             missing,
             sources: Sources::default(),
             is_disk_checked: false,
+            has_paced_origin: false,
             write_set: None,
         };
         self.assemblies[&eb].state = AssemblyState::Collecting(Box::new(collection));

@@ -156,7 +156,9 @@ impl Downloader {
                 }
                 continue;
             }
-            if !may_fetch(effects, priority) {
+            if !may_fetch(effects, priority)
+                || is_speculative && !collection.permits_speculation(effects)
+            {
                 continue;
             }
             let announced_at = self.config.get_slot_start(assembly.slot);
