@@ -89,6 +89,10 @@ impl crate::requests::Reply for DiffusionMessage {
         matches!(self, Self::Segment { .. } | Self::Snapshot(_))
     }
 
+    fn is_bundle(&self) -> bool {
+        matches!(self, Self::Bundle(_))
+    }
+
     fn estimate_size(&self) -> u64 {
         match self {
             // The encoded length of a bundle would compress it.

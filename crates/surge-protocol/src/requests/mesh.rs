@@ -34,6 +34,8 @@ pub(crate) trait Reply: Into<Message> {
 
     /// Returns whether only a peer that is far behind asks for this.
     fn is_catch_up_data(&self) -> bool;
+
+    fn is_bundle(&self) -> bool;
 }
 
 #[derive(Debug)]
@@ -194,6 +196,12 @@ impl Mesh {
             self.send_data(effects, index, Priority::Certified, message);
             return true;
         }
+        let peer = &self[index];
+        let is_unearned = peer.has_stake && !peer.is_own_producer && peer.credit_bytes == 0;
+        let priority = match message.is_bundle() && is_unearned {
+            true => Priority::History,
+            false => priority,
+        };
         let priority = self.admit_request(effects.now, index, priority, bytes);
         if priority.is_some() && message.is_catch_up_data() {
             self.loan.record_reply(effects.now, transfer_time);
