@@ -173,23 +173,6 @@ impl Origins {
         is_paced
     }
 
-    /// Charges a paced origin for a useless `bundle` that it has pushed to this node itself.
-    pub fn record_dropped_push(&mut self, bundle: &Bundle) {
-        let (hint, size) = (
-            OriginHint::new(bundle.origin(), self.salt),
-            i64::from(bundle.size()),
-        );
-        if let Some(account) = self.accounts.get_mut(&hint)
-            && account.is_paced()
-        {
-            // The overdraft is bounded, so that an origin that stops is fetched again soon.
-            let min_bytes = account
-                .allowance_bytes
-                .min(-size - account.waste_burst_bytes as i64);
-            account.allowance_bytes = (account.allowance_bytes - size).max(min_bytes);
-        }
-    }
-
     /// Divides by stake what bundles have left of the `capacity_bytes` since the previous call.
     pub fn distribute_spare_link(&mut self, capacity_bytes: u64) {
         let used_bytes =

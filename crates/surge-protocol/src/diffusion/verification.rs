@@ -74,10 +74,6 @@ impl Diffusion {
             self.mark_known(now, id);
         }
         if !is_useful {
-            // The signature is unchecked, so only the handshake proves who the origin is.
-            if request.is_none() && self.scheduler.mesh[peer].identity == *bundle.origin() {
-                self.downloader.cache.origins.record_dropped_push(&bundle);
-            }
             return self.scheduler.mesh.record_waste(now, peer, waste_bytes);
         }
         let (config, sender) = (self.config.clone(), self.scheduler.mesh[peer].id);

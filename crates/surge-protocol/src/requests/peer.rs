@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use surge_consensus::{MAX_BUNDLE_BYTES, Timestamp};
-use surge_crypto::ed25519;
 use surge_ledger::{ProtocolVersion, WriteSetForm};
 
 use super::{BundleOffer, MAX_PENDING_REQUESTS, ShortId, score::PeerScore};
@@ -53,13 +52,12 @@ pub(crate) fn create_allowance(
 #[derive(Debug)]
 pub(crate) struct Peer {
     pub id: PeerId,
-    pub identity: ed25519::PublicKey,
     pub protocol_version: ProtocolVersion,
     pub has_stake: bool,
     /// Whether this node is a relay of the peer.
     pub is_own_producer: bool,
     pub score: PeerScore,
-    /// Uplink bytes that the peer has earned by uploading.
+    /// Uplink bytes that the peer has earned by uploading. Only a peer without stake needs them.
     pub credit_bytes: u64,
     pub round_trip_time: Duration,
     /// The uplink queue that the peer reported last.
@@ -94,7 +92,6 @@ impl Peer {
         let segments_per_s = link_bytes_per_s.div_ceil(LINK_BYTES_PER_SEGMENT);
         Self {
             id,
-            identity: info.identity,
             round_trip_time: info.round_trip_time,
             queue_delay: Duration::ZERO,
             queue_reported_at: Timestamp::default(),
