@@ -9,8 +9,8 @@ use rand::seq::SliceRandom;
 use surge_consensus::Timestamp;
 
 use super::{
-    MIN_TIMEOUT, Peer, PeerIndex, PeerSet, SPECULATIVE_LINK_SHARE, create_allowance,
-    loan::UplinkLoan,
+    CONGESTED_QUEUE_DELAY, MIN_TIMEOUT, Peer, PeerIndex, PeerSet, SPECULATIVE_LINK_SHARE,
+    create_allowance, loan::UplinkLoan,
 };
 use crate::{
     Effects, Message, PeerId, PeerInfo, Priority, TICK_INTERVAL, token_bucket::TokenBucket,
@@ -50,6 +50,8 @@ pub(crate) struct Mesh {
     /// Estimated bytes that wait for the uplink, above and at [`Priority::History`].
     uplink_queue_bytes: u64,
     history_queue_bytes: u64,
+    /// The part of `uplink_queue_bytes` at [`Priority::Unreferenced`], which pushes overtake.
+    unreferenced_queue_bytes: u64,
     slow_peers: Vec<PeerId>,
     /// Whether another pool could take the slot of one that stalls. If not, dropping it would only
     /// cut a path of blocks and votes.
@@ -70,6 +72,7 @@ impl Mesh {
             loan: UplinkLoan::default(),
             uplink_queue_bytes: 0,
             history_queue_bytes: 0,
+            unreferenced_queue_bytes: 0,
             slow_peers: Vec::new(),
             has_spare_pool: true,
             timeout_count: 0,
@@ -132,9 +135,15 @@ impl Mesh {
         self.get_transfer_time(self.uplink_queue_bytes)
     }
 
-    /// Returns whether the uplink has no spare capacity, even for history.
+    /// Like [`Self::get_uplink_queue_delay`], including history.
+    fn get_total_queue_delay(&self) -> Duration {
+        self.get_transfer_time(self.uplink_queue_bytes + self.history_queue_bytes)
+    }
+
+    /// Returns whether the node's own pushes wait long for the uplink.
     pub fn is_uplink_full(&self) -> bool {
-        self.get_uplink_queue_delay() >= MAX_QUEUE_DELAY / 4
+        self.get_transfer_time(self.uplink_queue_bytes - self.unreferenced_queue_bytes)
+            >= MAX_QUEUE_DELAY / 4
     }
 
     /// Updates the estimate of the uplink queue. The driver's figure alone would also count bytes
@@ -146,6 +155,7 @@ impl Mesh {
             .min(effects.uplink_queue_bytes);
         self.history_queue_bytes = self.history_queue_bytes.min(total_bytes);
         self.uplink_queue_bytes = total_bytes - self.history_queue_bytes;
+        self.unreferenced_queue_bytes = self.unreferenced_queue_bytes.min(self.uplink_queue_bytes);
     }
 
     /// Forgets the queue delay of peers that have stopped reporting it, because they are idle.
@@ -178,7 +188,11 @@ impl Mesh {
             _ => &mut self.uplink_queue_bytes,
         };
         let message = message.into();
-        *queue_bytes += minicbor::len(&message) as u64;
+        let size = minicbor::len(&message) as u64;
+        *queue_bytes += size;
+        if priority == Priority::Unreferenced {
+            self.unreferenced_queue_bytes += size;
+        }
         effects.send(self[index].id, priority, message);
     }
 
@@ -196,13 +210,17 @@ impl Mesh {
             self.send_data(effects, index, Priority::Certified, message);
             return true;
         }
-        let peer = &self[index];
-        let is_unearned = peer.has_stake && !peer.is_own_producer && peer.credit_bytes == 0;
-        let priority = match message.is_bundle() && is_unearned {
-            true => Priority::History,
-            false => priority,
+        let priority = match message.is_bundle()
+            && priority != Priority::History
+            && self[index].is_download_only_pool()
+        {
+            // Such pools would fill the uplinks of all others, and can follow the chain by write sets.
+            // A refusal lets an honest one ask another peer at once.
+            true => {
+                (self.get_total_queue_delay() <= CONGESTED_QUEUE_DELAY).then_some(Priority::History)
+            }
+            false => self.admit_request(effects.now, index, priority, bytes),
         };
-        let priority = self.admit_request(effects.now, index, priority, bytes);
         if priority.is_some() && message.is_catch_up_data() {
             self.loan.record_reply(effects.now, transfer_time);
         }
@@ -230,7 +248,7 @@ impl Mesh {
         bytes: u64,
     ) -> Option<Priority> {
         let queue_delay = self.get_uplink_queue_delay();
-        let total_delay = queue_delay + self.get_transfer_time(self.history_queue_bytes);
+        let total_delay = self.get_total_queue_delay();
         let peer = &mut self.peers[index];
         if priority == Priority::History
             || !peer.has_stake

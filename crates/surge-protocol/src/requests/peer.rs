@@ -57,7 +57,7 @@ pub(crate) struct Peer {
     /// Whether this node is a relay of the peer.
     pub is_own_producer: bool,
     pub score: PeerScore,
-    /// Uplink bytes that the peer has earned by uploading. Only a peer without stake needs them.
+    /// Uplink bytes that the peer has earned by uploading.
     pub credit_bytes: u64,
     pub round_trip_time: Duration,
     /// The uplink queue that the peer reported last.
@@ -126,6 +126,15 @@ impl Peer {
     /// Like [`Self::is_reliable`], but a busy peer that is only late with bundles still relays chunks.
     pub fn relays_chunks(&self, now: Timestamp) -> bool {
         self.score.has_delivered || self.is_reliable(now)
+    }
+
+    /// Returns whether the peer is a pool that has no credit, and has answered no request since it
+    /// connected or last stalled. A producer has nothing to upload to its own relay.
+    pub fn is_download_only_pool(&self) -> bool {
+        self.has_stake
+            && !self.is_own_producer
+            && !self.score.has_delivered
+            && self.credit_bytes == 0
     }
 
     /// Counts a disk read for the peer, unless too many are pending.

@@ -276,6 +276,8 @@ fn offers_of_one_peer_use_bounded_memory() {
 #[test]
 fn requests_of_one_peer_queue_bounded_bytes() {
     let mut network = Network::create_ring(3, 1);
+    let mesh = &mut network.nodes[0].diffusion.scheduler.mesh;
+    (mesh.members().iter()).for_each(|peer| mesh[peer].score.has_delivered = true);
     let bundle: Arc<VerifiedBundle> = network.create_bundle(0, 30);
     network.nodes[0].publish_bundle(bundle.clone());
     network.run_for_ms(3_000);

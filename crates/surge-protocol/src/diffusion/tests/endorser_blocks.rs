@@ -451,3 +451,25 @@ fn eb_overtakes_a_backlog_of_verifications() {
         [data.bundles[0].bundle.hash(), unreferenced.bundle.hash()]
     );
 }
+
+#[test]
+fn mostly_unseen_eb_of_a_paced_pool_gets_an_idle_link_only_once_it_is_certified() {
+    let mut network = Network::new(5);
+    let data = create_endorser_block(&mut network, 125, 30);
+    for peer in 1..5 {
+        network.nodes[peer].publish_endorser_block(&data);
+        network.connect_nodes(0, peer);
+    }
+    let node = &mut network.nodes[0];
+    (node.diffusion.downloader.cache.origins).add_debt(&data.bundles[0].bundle, 1_000_000_000);
+    node.set_demand(create_demand([data.get_reference()], Priority::Uncertified));
+    network.run_for_ms(10_000);
+    let received_bytes = network.nodes[0].get_received_bytes("bundle") as u64;
+    assert!(
+        (1..LINK_BYTES_PER_S / 10).contains(&received_bytes),
+        "{received_bytes}"
+    );
+    network.nodes[0].set_demand(create_demand([data.get_reference()], Priority::Certified));
+    network.run_for_ms(3_000);
+    assert!(network.nodes[0].has_endorser_block(&data));
+}

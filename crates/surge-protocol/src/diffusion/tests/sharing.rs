@@ -47,6 +47,9 @@ fn peers_without_stake_get_spare_capacity_and_what_they_have_earned() {
     let mut network = Network::new(12);
     network.staked_node_count = 2;
     (1..12).for_each(|peer| network.connect_nodes(0, peer));
+    network.nodes[0].diffusion.scheduler.mesh[0]
+        .score
+        .has_delivered = true;
     network.run_for_ms(100);
     let bundles = Vec::from_iter((0..20).map(|_| network.create_bundle(0, 15).bundle.clone()));
     for bundle in &bundles {
@@ -214,4 +217,51 @@ fn eb_may_lack_the_download_backlog_without_losing_its_priority() {
             is_speculative
         );
     }
+}
+
+#[test]
+fn pool_gets_only_spare_capacity_until_it_answers_a_request() {
+    let mut network = Network::new(2);
+    let (own, offered) = (network.create_bundle(0, 15), network.create_bundle(1, 1));
+    network.nodes[0].publish_bundle(own.clone());
+    network.nodes[1].publish_bundle(offered);
+    network.connect_nodes(0, 1);
+    network.run_for_ms(1);
+    assert_eq!(request_copies(&mut network, 1..2, &own.bundle), 0);
+    let refusal_count = network.nodes[0].diffusion.scheduler.mesh.refusal_count;
+    assert!((1..40).contains(&refusal_count), "{refusal_count}");
+    network.run_for_ms(1_000);
+    assert!(request_copies(&mut network, 1..2, &own.bundle) >= 40 * own.bundle.compressed_size());
+}
+
+#[test]
+fn one_peer_that_requests_beyond_its_share_does_not_slow_the_release() {
+    let mut network = Network::new(2);
+    network.connect_nodes(0, 1);
+    let bundle = network.create_bundle(0, 30);
+    let request = DiffusionMessage::GetBundles {
+        priority: Priority::Committed,
+        hashes: vec![bundle.bundle.hash(); 4],
+    };
+    let node = &mut network.nodes[0];
+    node.publish_bundle(bundle);
+    node.effects.uplink_queue_bytes = u64::MAX;
+    node.diffusion.scheduler.mesh[0].score.has_delivered = true;
+    for tick in 0..500 {
+        node.effects.now += crate::TICK_INTERVAL;
+        node.diffusion.handle_tick(&mut node.effects);
+        node.receive_message(1, request.clone());
+        assert!(
+            tick < 100 || !node.diffusion.is_lending_uplink(&node.effects),
+            "tick {tick}"
+        );
+    }
+    assert!(
+        node.diffusion
+            .scheduler
+            .mesh
+            .get_uplink_queue_delay()
+            .as_millis()
+            > 500
+    );
 }
