@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use surge_protocol::WorkerPool;
+use surge_protocol::{TICK_INTERVAL, WorkerPool};
 use tokio::runtime::{Builder, Runtime};
 
 /// A wakeup costs more CPU than a request, so a busy reactor sleeps this long whenever it is idle.
@@ -25,6 +25,8 @@ pub fn build_runtime() -> io::Result<Runtime> {
                 thread::sleep(COALESCING_DELAY);
             }
         })
+        // Idle threads take turns, so those of one burst would stay, each with cold caches.
+        .thread_keep_alive(3 * TICK_INTERVAL)
         .thread_name("api")
         .enable_all()
         .build()

@@ -5,7 +5,6 @@ use std::net::{IpAddr, Ipv6Addr};
 use std::num::NonZeroU32;
 use std::sync::Arc;
 
-use axum::Extension;
 use axum::extract::{Request, State};
 use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::middleware::Next;
@@ -167,11 +166,26 @@ impl Client {
 /// Admits or refuses a request, and attaches its [`Client`].
 pub async fn check_access(
     State(access): State<Arc<RwLock<AccessControl>>>,
-    Extension(connection): Extension<Arc<Connection>>,
-    Extension(options): Extension<BaseUrlOptions>,
-    mut request: Request,
+    request: Request,
     next: Next,
 ) -> ApiResult<Response> {
+    let handle_request = async |client, mut request: Request| {
+        request.extensions_mut().insert::<Client>(client);
+        next.run(request).await
+    };
+    run_authorized(&access, request, handle_request).await
+}
+
+/// Passes `request` to `handle_request`, unless its client lacks a token or exceeds its rate limit.
+pub async fn run_authorized(
+    access: &RwLock<AccessControl>,
+    request: Request,
+    handle_request: impl AsyncFnOnce(Client, Request) -> Response,
+) -> ApiResult<Response> {
+    let extensions = request.extensions();
+    let (connection, options) = (extensions.get::<Arc<Connection>>())
+        .zip(extensions.get::<BaseUrlOptions>())
+        .expect("the server attaches the connection and the base URL's options to every request");
     let token = options
         .token
         .as_deref()
@@ -183,8 +197,7 @@ pub async fn check_access(
     let is_token_unknown = token.is_some() && !client.id.has_token();
     connection.record_request(client.id);
     client.charge_requests(1)?;
-    request.extensions_mut().insert(client);
-    let mut response = next.run(request).await;
+    let mut response = handle_request(client, request).await;
     if is_token_unknown {
         let value = HeaderValue::from_static("unknown");
         response.headers_mut().insert("surge-token", value);

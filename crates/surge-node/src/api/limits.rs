@@ -73,6 +73,11 @@ impl ClientQuotas {
         by_client.retain(|_, quota| quota.strong_count() > 0);
     }
 
+    /// Reads a request body of `client`, within its quota.
+    pub async fn read_request_body(&self, client: ClientId, body: Body) -> ApiResult<Bytes> {
+        read_body(body, &self.list_quotas(client)).await
+    }
+
     /// Returns the quotas against which a request of `client` counts, its own first.
     fn list_quotas(&self, client: ClientId) -> Vec<Arc<Quota>> {
         let mut by_client = self.by_client.lock();

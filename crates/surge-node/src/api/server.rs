@@ -1,8 +1,8 @@
 //! Accepts connections and runs the API's background tasks.
 
-use std::{io, pin::pin, sync::Arc, time::Duration};
+use std::{convert::Infallible, io, pin::pin, sync::Arc, time::Duration};
 
-use axum::{Router, body::Body};
+use axum::{Router, body::Body, extract::Request, response::Response};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -18,7 +18,7 @@ use super::access::AccessControl;
 use super::base_url::extract_options;
 use super::connections::{Connection, ConnectionTable, MAX_CLOSING_COUNT};
 use super::limits::ClientQuotas;
-use super::submit::Submitter;
+use super::submit::{SubmissionFastPath, Submitter};
 use super::{ApiConfig, ApiState, history, outputs, pending_feed, routes};
 
 /// Most open connections. One with an unanswered request takes 27 kB.
@@ -53,7 +53,19 @@ pub async fn serve(
     rustix::net::listen(&listener, MAX_CONNECTION_COUNT as i32)?;
     let quotas = Arc::new(ClientQuotas::new());
     let (submitter, verifier) = Submitter::new(state.clone());
-    let router = routes::create_router(state.clone(), submitter, access.clone(), quotas.clone());
+    let handler = Arc::new(RequestHandler {
+        router: TowerToHyperService::new(routes::create_router(
+            state.clone(),
+            submitter.clone(),
+            access.clone(),
+            quotas.clone(),
+        )),
+        fast_path: SubmissionFastPath {
+            submitter,
+            access: access.clone(),
+            quotas: quotas.clone(),
+        },
+    });
     let mut tasks = JoinSet::new();
     tasks.spawn(verifier);
     tasks.spawn(history::maintain_history(state.clone()));
@@ -72,7 +84,7 @@ pub async fn serve(
 
     let connections = GracefulShutdown::new();
     tokio::select! {
-        () = accept_connections(listener, router, connection_limit as usize, &connections) => {}
+        () = accept_connections(listener, handler, connection_limit as usize, &connections) => {}
         () = pin!(shutdown) => {}
     }
     state.view.send_modify(|view| view.is_stopping = true);
@@ -85,9 +97,23 @@ pub async fn serve(
     Ok(())
 }
 
+struct RequestHandler {
+    router: TowerToHyperService<Router>,
+    fast_path: SubmissionFastPath,
+}
+
+impl RequestHandler {
+    async fn handle_request(&self, request: Request) -> Result<Response, Infallible> {
+        match SubmissionFastPath::accepts_request(&request) {
+            true => Ok(self.fast_path.handle_request(request).await),
+            false => self.router.call(request).await,
+        }
+    }
+}
+
 async fn accept_connections(
     listener: TcpListener,
-    router: Router,
+    handler: Arc<RequestHandler>,
     connection_limit: usize,
     connections: &GracefulShutdown,
 ) {
@@ -96,9 +122,10 @@ async fn accept_connections(
         match listener.accept().await {
             Ok((stream, address)) => {
                 let connection = table.insert(address.ip()).await;
-                let (router, watcher) = (router.clone(), connections.watcher());
+                let (handler, watcher) = (handler.clone(), connections.watcher());
                 tokio::spawn(async move {
-                    if let Err(error) = serve_connection(stream, connection, router, watcher).await
+                    if let Err(error) =
+                        serve_connection(stream, connection, &handler, watcher).await
                     {
                         tracing::debug!(%address, %error, "API connection failed");
                     }
@@ -115,15 +142,14 @@ async fn accept_connections(
 async fn serve_connection(
     stream: TcpStream,
     connection: Arc<Connection>,
-    router: Router,
+    handler: &RequestHandler,
     watcher: Watcher,
 ) -> io::Result<()> {
     stream.set_nodelay(true)?;
     rustix::net::sockopt::set_tcp_user_timeout(&stream, WRITE_TIMEOUT_MS)?;
-    let router = TowerToHyperService::new(router);
     let service = service_fn(|mut request: hyper::Request<hyper::body::Incoming>| {
         request.extensions_mut().insert(connection.clone());
-        router.call(extract_options(request.map(Body::new)))
+        handler.handle_request(extract_options(request.map(Body::new)))
     });
     let requests = http1::Builder::new()
         .timer(TokioTimer::new())

@@ -3,6 +3,7 @@
 //! A 425 means that the node has no record of the transaction, so each one follows a lookup of its id.
 
 mod batching;
+mod fast_path;
 
 use std::cell::LazyCell;
 use std::hash::{BuildHasher, RandomState};
@@ -19,6 +20,7 @@ use surge_protocol::{AdmissionStatus, ClientKey, SubmitError};
 use tokio::sync::{mpsc, oneshot};
 
 use self::batching::{Batcher, UnansweredToken};
+pub use self::fast_path::SubmissionFastPath;
 use super::ApiState;
 use super::access::ClientId;
 use super::chain::Chain;
@@ -183,12 +185,15 @@ enum RecordKind {
 }
 
 fn find_record(chain: &Chain, id: &TransactionId) -> ApiResult<RecordKind> {
-    let admission = chain.store.get_admission(id)?;
-    if admission.is_some_and(|admission| admission.status == AdmissionStatus::Pending) {
-        return Ok(RecordKind::Durable);
-    }
+    let is_admitted = || {
+        let admission = chain.store.get_admission(id)?;
+        ApiResult::Ok(
+            admission.is_some_and(|admission| admission.status == AdmissionStatus::Pending),
+        )
+    };
     Ok(match chain.report_transactions(&[*id])?[0].status {
         TransactionStatus::Unknown | TransactionStatus::Expired { .. } => RecordKind::None,
+        _ if is_admitted()? => RecordKind::Durable,
         TransactionStatus::Confirmed { .. } | TransactionStatus::Failed { is_final: true, .. } => {
             RecordKind::Durable
         }
