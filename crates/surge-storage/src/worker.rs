@@ -7,7 +7,7 @@ use crate::error::Result;
 use crate::lower_thread_priority;
 
 /// A merge takes seconds of CPU and has no deadline, so on a busy core it yields to validation.
-const NICE_INCREMENT: i32 = 10;
+const NICE_INCREMENT: i32 = 17;
 
 /// Handles requests in order. Dropping it waits for the queued ones.
 pub struct Worker<T>(Option<(SyncSender<T>, JoinHandle<()>)>);

@@ -81,6 +81,8 @@ pub(crate) struct Endorsement {
     limits: EndorsementLimits,
     view: Arc<ChainView>,
     has_overdue_eb: bool,
+    /// Most uncertified bundle bytes of a branch that this pool extends, while the quorum is short of CPU time.
+    pub validation_window: Option<u64>,
     /// Whether the last certificate came after the end of its route.
     are_votes_polled: bool,
     /// The node votes for no announcement whose slot began at or before this time.
@@ -125,6 +127,7 @@ impl Endorsement {
             config,
             view,
             has_overdue_eb: false,
+            validation_window: None,
             are_votes_polled: false,
             equivocations: EquivocationDetector::default(),
             traffic: TrafficModel::default(),

@@ -145,7 +145,8 @@ impl Endorsement {
             .graph
             .entries
             .get(self.live_branch.get(branch.len())?)?;
-        let is_replaceable = slot < self.config.get_announcement_slot(oldest.slot, 1);
+        let is_replaceable = self.validation_window.is_none()
+            && slot < self.config.get_announcement_slot(oldest.slot, 1);
         let is_validating = matches!(oldest.validation, Validation::Running { .. });
         self.find_awaited_end(now, slot, &branch)
             .filter(|_| is_lane_working && !is_replaceable || expects_quorum && is_validating)
@@ -162,10 +163,13 @@ impl Endorsement {
         (self.live_branch.strip_prefix(ids.as_slice())?.iter())
             .map_while(|id| self.graph.entries.get(id))
             .take_while(|entry| {
-                entry.slot <= slot
-                    && !entry.is_speculative
-                    && now < entry.time + self.limits.validation_timeout
-                    && self.may_reach_quorum(now, entry)
+                let is_expected = match self.validation_window {
+                    None => {
+                        !entry.is_speculative && now < entry.time + self.limits.validation_timeout
+                    }
+                    Some(_) => now < entry.time + 2 * self.limits.validation_timeout,
+                };
+                entry.slot <= slot && is_expected && self.may_reach_quorum(now, entry)
             })
             .last()
             .map(|entry| entry.id)
@@ -253,6 +257,12 @@ impl Endorsement {
                     .min(self.limits.max_announced_bytes),
             ),
         };
+        // Two EBs fill the window, so that voters validate one while the other collects its votes.
+        let uncertified = branch.iter().filter(|entry| entry.certificate.is_none());
+        let uncertified_bytes: u64 = uncertified
+            .map(|entry| u64::from(entry.announcement.proposal.eb.bundle_bytes))
+            .sum();
+        let max_eb_bytes = self.validation_window.unwrap_or(u64::MAX) / 2;
         let replaces = self.select_replacement(branch);
         // Voters may have forgotten, or never seen, what precedes the last commit.
         let min_slot = self
@@ -266,8 +276,8 @@ impl Endorsement {
             pending: pending.collect::<Option<_>>()?,
             budget_level: available.byte_level,
             work_level: available.work_level,
-            available_bytes: available.byte_level.min(burst_bytes),
-            is_due,
+            available_bytes: available.byte_level.min(burst_bytes).min(max_eb_bytes),
+            is_due: is_due && uncertified_bytes <= max_eb_bytes,
             replaces,
             paid_manifests: self.graph.collect_paid_manifests(roots, min_slot),
         })
@@ -282,6 +292,8 @@ impl Endorsement {
             return parent.time + self.limits.retry_spacing <= time;
         }
         let spacing = match self.are_votes_polled {
+            // The signatures and messages of an EB cost every node as much as a hundred transactions.
+            _ if self.validation_window.is_some() => self.limits.validation_timeout / 2,
             true => self.limits.polling_spacing,
             false => self.limits.announcement_spacing,
         };

@@ -77,14 +77,16 @@ impl WorkerPool {
     ];
 
     /// That of the API's threads. They outrank bulk jobs, because a late answer causes retries.
-    pub const API_NICE_VALUE: i32 = 4;
+    pub const API_NICE_VALUE: i32 = 10;
 
-    /// Returns the nice value of the pool's threads, relative to the state machine's.
+    /// Returns the nice value of the pool's threads, relative to the state machine's. Together, the
+    /// busy ones must weigh much less than that thread, through which every block passes.
     pub fn get_nice_value(self) -> i32 {
         match self {
-            Self::Block | Self::Vote => 0,
-            Self::Ledger => 1,
-            Self::Bulk => 7,
+            Self::Block => 0,
+            Self::Vote => 4,
+            Self::Ledger => 9,
+            Self::Bulk => 15,
         }
     }
 }

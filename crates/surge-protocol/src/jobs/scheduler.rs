@@ -47,6 +47,8 @@ pub struct JobScheduler {
     overrun_ratio: f64,
     /// The greatest estimate among the recent jobs of `overrun_ratio`.
     max_sampled_cost: Duration,
+    /// When bundles last waited for the CPU, if that is scarce.
+    shortage_time: Option<Timestamp>,
     cancelled_count: u64,
 }
 
@@ -151,7 +153,23 @@ impl JobScheduler {
 
     /// Returns whether the node should omit work that only saves latency.
     pub fn is_cpu_scarce(&self) -> bool {
-        self.get_slowdown() >= 4.0
+        self.shortage_time.is_some()
+    }
+
+    /// A shortage begins when jobs both run slowly and wait. Admission then keeps their queues short,
+    /// so it lasts until they run fast again, or none has waited for `idle_timeout`.
+    pub fn update_shortage(&mut self, now: Timestamp, idle_timeout: Duration) {
+        let (min_slowdown, min_delay) = match self.shortage_time {
+            None => (3.0, MAX_BACKLOG / 2),
+            Some(_) => (1.5, MAX_BACKLOG / 8),
+        };
+        if self.get_slowdown() < min_slowdown {
+            self.shortage_time = None;
+        } else if self.get_delay(now, JobPriority::Unreferenced) >= min_delay {
+            self.shortage_time = Some(now);
+        }
+        self.shortage_time
+            .take_if(|time| *time + idle_timeout < now);
     }
 
     /// Returns the age of the oldest queued job of `priority` or a higher one.

@@ -4,7 +4,10 @@ use std::{collections::BTreeMap, mem, time::Duration};
 
 use surge_consensus::Timestamp;
 
-use super::batches::{AppliedBatch, BatchId, Views};
+use super::{
+    batches::{AppliedBatch, BatchId, Views},
+    lane::GAIN_TOLERANCE,
+};
 use crate::limits::MempoolLimits;
 
 /// The ratio of two byte counts over their recent history.
@@ -125,6 +128,10 @@ pub(super) struct CapacityEstimator {
     bytes_per_s: f64,
     /// Time under a backlog that no sample has covered yet.
     unmeasured_s: f64,
+    /// The recent rate of certification, with or without a backlog.
+    drained_bytes_per_s: f64,
+    /// Whether the estimate has returned to the release ceiling for lack of a backlog.
+    is_assumed: bool,
 }
 
 impl CapacityEstimator {
@@ -132,6 +139,8 @@ impl CapacityEstimator {
         Self {
             bytes_per_s: limits.release_bytes_per_s as f64,
             unmeasured_s: 0.0,
+            drained_bytes_per_s: 0.0,
+            is_assumed: true,
         }
     }
 
@@ -152,6 +161,13 @@ impl CapacityEstimator {
             interval.as_secs_f64(),
         );
         let drained_bytes = drained_bytes as f64;
+        self.drained_bytes_per_s =
+            (self.drained_bytes_per_s * period_s + drained_bytes) / (period_s + interval_s);
+        // While an assumption decays over several periods, the node admits minutes of backlog.
+        self.is_assumed |= self.bytes_per_s >= limits.release_bytes_per_s as f64;
+        if state == LaneState::Exhausted && mem::take(&mut self.is_assumed) {
+            self.bytes_per_s = (self.bytes_per_s / GAIN_TOLERANCE).max(self.drained_bytes_per_s);
+        }
         let unmeasured_s = std::mem::take(&mut self.unmeasured_s) + interval_s;
         let (sample_bytes, sample_s) = match state {
             LaneState::Idle => (self.bytes_per_s * interval_s, 0.0),

@@ -8,7 +8,7 @@ use minicbor::{CborLen, Decode, Encode};
 use surge_ledger::{Coin, ProtocolVersion};
 
 use super::{MempoolMessage, fees::FeeLevel};
-use crate::{Effects, PeerId, Priority};
+use crate::{Effects, PeerId, PeerInfo, Priority};
 
 /// Time for which a bundle waits for a link or a worker without congestion.
 const NORMAL_WAIT: Duration = Duration::from_millis(750);
@@ -38,6 +38,12 @@ pub struct WaitReport {
     /// The wait behind the transactions that the node has admitted.
     #[n(2)]
     pub drain_wait_ms: u16,
+    /// Whether the node is short of CPU time.
+    #[n(4)]
+    pub is_slow: bool,
+    /// Whether that holds for a quarter of the node and the peers that it has dialed.
+    #[n(5)]
+    pub has_slow_peers: bool,
     /// The lowest surplus per byte for which it has room, or 0 if it has room for any.
     #[n(3)]
     pub floor_surplus: Coin,
@@ -47,6 +53,7 @@ pub struct WaitReport {
 struct PeerState {
     report: WaitReport,
     has_stake: bool,
+    is_outbound: bool,
 }
 
 #[derive(Debug, Default)]
@@ -54,15 +61,16 @@ pub(super) struct WaitReports {
     own: WaitReport,
     /// Cached, because each submission reads them.
     median_drain_wait: Duration,
+    is_quorum_slow: bool,
     median_floor_surplus: Coin,
     /// The peers whose version sends reports.
     peers: BTreeMap<PeerId, PeerState>,
 }
 
 impl WaitReports {
-    pub fn add_peer(&mut self, effects: &mut Effects, peer: PeerId, version: ProtocolVersion) {
-        if version >= ProtocolVersion::V3 {
-            self.peers.insert(peer, PeerState::default());
+    pub fn add_peer(&mut self, effects: &mut Effects, peer: PeerId, info: &PeerInfo) {
+        if info.protocol_version >= ProtocolVersion::V3 {
+            self.peers.entry(peer).or_default().is_outbound = info.is_outbound;
             if self.own != WaitReport::default() {
                 effects.send(peer, Priority::Vote, MempoolMessage::Waits(self.own));
             }
@@ -98,7 +106,14 @@ impl WaitReports {
                 / effects.limits.mempool.release_bytes_per_s,
         );
         let convert_wait = |wait: Duration| u16::try_from(wait.as_millis()).unwrap_or(u16::MAX);
+        let is_slow = effects.jobs.is_cpu_scarce() || load.job_wait > 2 * NORMAL_WAIT;
+        let sample_count = self.count_dialed_peers(|_| true);
+        let slow_count = self.count_dialed_peers(|report| report.is_slow) + usize::from(is_slow);
+        let witness_count = self.count_dialed_peers(|report| report.has_slow_peers);
+        self.is_quorum_slow = is_slow || witness_count >= sample_count.div_ceil(2).max(2);
         let report = WaitReport {
+            is_slow,
+            has_slow_peers: 4 * slow_count > sample_count + 1,
             link_wait_ms: convert_wait(link_wait.saturating_sub(NORMAL_WAIT)),
             job_wait_ms: convert_wait(load.job_wait.saturating_sub(NORMAL_WAIT)),
             drain_wait_ms: convert_wait(drain_wait),
@@ -135,9 +150,24 @@ impl WaitReports {
         self.median_drain_wait
     }
 
+    /// Returns whether this node, or about a quarter of all stake, is short of CPU time.
+    ///
+    /// Any pool can dial any node, so only the peers that a node has dialed are a fair sample. One
+    /// sample is too small, so the majority of those peers' own samples decides.
+    pub fn is_quorum_slow(&self) -> bool {
+        self.is_quorum_slow
+    }
+
     /// Returns the wait for workers at the slowest node that a quorum needs.
     pub fn get_quorum_job_wait(&self) -> Duration {
         Duration::from_millis(self.compute_percentile(80, |report| report.job_wait_ms.into()))
+            * self.is_quorum_slow.into()
+    }
+
+    fn count_dialed_peers(&self, filter: impl Fn(WaitReport) -> bool) -> usize {
+        (self.peers.values())
+            .filter(|state| state.is_outbound && state.has_stake && filter(state.report))
+            .count()
     }
 
     /// Iterates over the reports of this node and of its peers with stake.

@@ -136,11 +136,11 @@ impl LaneMonitor {
         }
         let is_saturated = now.duration_since(self.unsaturated_time) > normal_delay / 2;
         let is_late = !self.get_certification_lag().is_zero();
-        let state = if !is_late && !is_saturated {
+        let state = if self.waits.is_quorum_slow() && self.count_backlog_bytes() > 0 {
+            LaneState::Exhausted
+        } else if !is_late && !is_saturated {
             LaneState::Idle
-        } else if is_late && self.waits.get_quorum_job_wait() > TARGET_WAIT
-            || self.drain_time + MAX_OUTAGE < now
-        {
+        } else if self.drain_time + MAX_OUTAGE < now {
             LaneState::Exhausted
         } else if self.is_lane_paused()
             && self.outage_credit < MAX_OUTAGE
@@ -187,12 +187,15 @@ impl LaneMonitor {
             .waits
             .get_quorum_job_wait()
             .min(self.get_certification_lag());
+        // A slow quorum must not get the queues of all nodes whenever its own are empty.
+        let min_wait = TARGET_WAIT / 2 * self.waits.is_quorum_slow().into();
         self.transport_wait = (self
             .transport_wait
             .min(TARGET_WAIT)
             .mul_f64(retained_fraction))
         .max(self.waits.get_mean_wait(selection_lag))
-        .max(quorum_wait);
+        .max(quorum_wait)
+        .max(min_wait);
         self.lane_wait = (self.lane_wait.mul_f64(retained_fraction))
             .max(self.compute_lane_wait(self.backlog.unselected_bytes))
             .min(MAX_WAIT);

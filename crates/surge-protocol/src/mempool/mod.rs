@@ -205,10 +205,7 @@ impl Mempool {
     pub fn add_peer(&mut self, effects: &mut Effects, peer: PeerId, info: &PeerInfo) {
         self.claims.add_peer(effects, peer, info.round_trip_time);
         self.forwarder.add_peer(peer, info.identity);
-        self.flow
-            .lane
-            .waits
-            .add_peer(effects, peer, info.protocol_version);
+        self.flow.lane.waits.add_peer(effects, peer, info);
     }
 
     /// Sets which peers are pools or their relays. Only their reports of congestion count.
@@ -284,6 +281,7 @@ impl Mempool {
         self.update_parameters(effects);
         self.traffic.advance_time(effects.now);
         self.bundler.is_near_origin_limit = load.is_near_origin_limit;
+        effects.jobs.update_shortage(effects.now, lane::MAX_OUTAGE);
         self.pool.set_slowdown(effects.jobs.get_slowdown());
         self.flow.is_lending_uplink = load.is_lending_uplink;
         self.pool.check_bundles(effects.now, &self.views);
@@ -301,16 +299,10 @@ impl Mempool {
     }
 
     /// Passes the measurements to the controller, and publishes the fee floor that results.
-    fn update_flow(&mut self, effects: &mut Effects, mut load: HostLoad) {
+    fn update_flow(&mut self, effects: &mut Effects, load: HostLoad) {
         let sizes = self.local.sizes();
         if self.next_backlog_time <= effects.now {
             self.next_backlog_time = effects.now + BACKLOG_INTERVAL;
-            // Bundles also wait for the CPU after their verification, because a slow pool selects smaller EBs.
-            let selection_cost = effects
-                .limits
-                .mempool
-                .estimate_selection_cost(self.flow.lane.backlog().unselected_bytes);
-            load.job_wait += selection_cost.mul_f64(effects.jobs.get_slowdown() - 1.0);
             self.flow.report_load(effects, load, sizes);
             self.flow.lane.set_backlog(self.pool.measure_backlog(
                 effects.now,
@@ -318,6 +310,13 @@ impl Mempool {
                 !self.flow.lane.get_certification_lag().is_zero(),
             ));
             self.flow.log_estimates(sizes);
+            tracing::debug!(
+                slowdown = effects.jobs.get_slowdown(),
+                is_cpu_scarce = effects.jobs.is_cpu_scarce(),
+                is_quorum_slow = self.flow.lane.waits.is_quorum_slow(),
+                job_wait_ms = load.job_wait.as_millis(),
+                "measured the CPU"
+            );
         }
         let measurements = Measurements {
             views: &self.views,
@@ -436,6 +435,13 @@ impl Mempool {
     /// Returns whether the node's own transactions need over half of its uplink.
     pub fn is_gateway(&self, effects: &Effects) -> bool {
         self.traffic.is_gateway(&effects.limits)
+    }
+
+    /// Returns the bundle bytes that the quorum can validate well before the vote deadline, if it is
+    /// short of CPU time.
+    pub fn get_validation_window(&self) -> Option<u64> {
+        let (lane, delay) = (&self.flow.lane, self.flow.limits().certification_delay);
+        (lane.waits.is_quorum_slow()).then(|| (lane.get_capacity() * delay.as_secs_f64()) as u64)
     }
 
     /// Returns the next bundle that this node has sealed.

@@ -82,6 +82,10 @@ impl Mempool {
             let pool_count = self.views.get_context().committee.seats().len();
             seal_interval = self.traffic.get_seal_interval(limits, pool_count);
         }
+        // A bundle costs every node as much CPU time as several transactions.
+        if self.flow.lane.waits.is_quorum_slow() && !is_immediate {
+            seal_interval = seal_interval.max(limits.certification_delay / 4);
+        }
         // A bundle of its own costs every node its overhead, and gains nothing without a backlog.
         let class = if is_immediate || has_priority && self.flow.lane.has_backlog() {
             BundleClass::Urgent

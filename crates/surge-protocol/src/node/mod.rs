@@ -207,6 +207,7 @@ impl Node {
             &mut self.votes,
             self.pool_keys.as_ref().filter(|_| may_sign),
         );
+        self.endorsement.validation_window = self.mempool.get_validation_window();
         self.endorsement.handle_tick(effects);
         self.votes.handle_tick(effects);
         let load = HostLoad {

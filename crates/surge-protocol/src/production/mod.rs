@@ -73,7 +73,8 @@ pub(crate) struct Producer {
     checked_follow_up_slot: Slot,
     peer_clock_lead: Duration,
     own_clock_lead: Duration,
-    /// Whether so many voters' clocks are ahead that a punctual announcement may miss its quorum.
+    /// Whether so many voters' clocks are ahead that a punctual announcement may miss its quorum, or
+    /// the CPU is too slow to select an EB within a block's deadline.
     /// The pool then announces only in follow-ups, and sends them half of L_hdr before their slots.
     announces_early: bool,
     /// Each with the time at which a follow-up is due, or a block is signed with an incomplete draft.
@@ -122,7 +123,8 @@ impl Producer {
         let (limits, current_slot) = (effects.limits.chain, self.config.get_slot(effects.now));
         let parameters = &sources.chain.get_adopted_praos_state().context().parameters;
         self.announces_early = self.config.is_execution_deferred(parameters)
-            && self.peer_clock_lead > get_announcement_margin(&self.config) * 4 / 5;
+            && (self.peer_clock_lead > get_announcement_margin(&self.config) * 4 / 5
+                || effects.jobs.is_cpu_scarce() && self.own_clock_lead < limits.draft_lead);
         let horizon = effects.now + limits.draft_lead;
         // A block that is later than Δ would only cause a fork.
         self.checked_slot = self

@@ -74,7 +74,7 @@ impl Process {
                 event_loop: cpu.add_thread(0),
                 network: cpu.add_thread(0),
                 disk: cpu.add_thread(0),
-                store: cpu.add_thread(10),
+                store: cpu.add_thread(17),
                 api: cpu.add_thread(WorkerPool::API_NICE_VALUE),
                 workers: WorkerPool::WORKERS
                     .map(|pool| cpu.add_thread(pool.get_nice_value()))

@@ -141,7 +141,10 @@ impl BundlePool {
         self.update_index(entry.to_group_change());
         self.entries.insert(hash, entry);
         self.checks.push_back((now + CHECK_INTERVAL, hash));
-        self.examiner.add_bundle(now, hash);
+        // Most transactions wait longer for a slow quorum, and examining them all would slow it further.
+        if !effects.jobs.is_cpu_scarce() {
+            self.examiner.add_bundle(now, hash);
+        }
         true
     }
 
