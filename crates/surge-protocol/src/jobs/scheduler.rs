@@ -156,16 +156,16 @@ impl JobScheduler {
         self.shortage_time.is_some()
     }
 
-    /// A shortage begins when jobs both run slowly and wait. Admission then keeps their queues short,
+    /// A shortage begins when jobs run slowly and `bundle_wait` is long. Admission then keeps their queues short,
     /// so it lasts until they run fast again, or none has waited for `idle_timeout`.
-    pub fn update_shortage(&mut self, now: Timestamp, idle_timeout: Duration) {
+    pub fn update_shortage(&mut self, now: Timestamp, bundle_wait: Duration, idle_timeout: Duration) {
         let (min_slowdown, min_delay) = match self.shortage_time {
             None => (3.0, MAX_BACKLOG / 2),
             Some(_) => (1.5, MAX_BACKLOG / 8),
         };
         if self.get_slowdown() < min_slowdown {
             self.shortage_time = None;
-        } else if self.get_delay(now, JobPriority::Unreferenced) >= min_delay {
+        } else if bundle_wait >= min_delay {
             self.shortage_time = Some(now);
         }
         self.shortage_time

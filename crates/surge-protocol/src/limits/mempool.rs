@@ -45,6 +45,12 @@ pub struct MempoolLimits {
 }
 
 impl MempoolLimits {
+    /// Estimates the CPU time of selecting one EB from `backlog_bytes` of bundles.
+    pub fn estimate_selection_cost(&self, backlog_bytes: u64) -> Duration {
+        let work = backlog_bytes / TYPICAL_TRANSACTION_BYTES * TYPICAL_SELECTION_WORK;
+        Duration::from_nanos(work.min(self.max_selection_work))
+    }
+
     pub(super) fn new(
         base: &BaseQuantities,
         config: &ChainConfig,

@@ -281,7 +281,6 @@ impl Mempool {
         self.update_parameters(effects);
         self.traffic.advance_time(effects.now);
         self.bundler.is_near_origin_limit = load.is_near_origin_limit;
-        effects.jobs.update_shortage(effects.now, lane::MAX_OUTAGE);
         self.pool.set_slowdown(effects.jobs.get_slowdown());
         self.flow.is_lending_uplink = load.is_lending_uplink;
         self.pool.check_bundles(effects.now, &self.views);
@@ -299,10 +298,17 @@ impl Mempool {
     }
 
     /// Passes the measurements to the controller, and publishes the fee floor that results.
-    fn update_flow(&mut self, effects: &mut Effects, load: HostLoad) {
+    fn update_flow(&mut self, effects: &mut Effects, mut load: HostLoad) {
         let sizes = self.local.sizes();
         if self.next_backlog_time <= effects.now {
             self.next_backlog_time = effects.now + BACKLOG_INTERVAL;
+            // Bundles also wait for the CPU after their verification, because a slow pool selects smaller EBs.
+            let selection_cost = effects
+                .limits
+                .mempool
+                .estimate_selection_cost(self.flow.lane.backlog().unselected_bytes);
+            load.job_wait += selection_cost.mul_f64(effects.jobs.get_slowdown() - 1.0);
+            (effects.jobs).update_shortage(effects.now, load.job_wait, lane::MAX_OUTAGE);
             self.flow.report_load(effects, load, sizes);
             self.flow.lane.set_backlog(self.pool.measure_backlog(
                 effects.now,
