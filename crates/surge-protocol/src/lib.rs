@@ -50,9 +50,7 @@ pub use event::{
     SubmitError, TICK_INTERVAL,
 };
 pub use input_queue::InputQueue;
-pub use jobs::{
-    Job, JobContext, JobId, JobPriority, JobResult, JobScheduler, JobSource, WorkerPool, cost,
-};
+pub use jobs::{Job, JobContext, JobId, JobPriority, JobResult, JobScheduler, WorkerPool, cost};
 pub use limits::ProtocolLimits;
 pub use message::{MAX_MESSAGE_BYTES, Message, Priority, VersionedMessage, get_wire_version};
 pub use metric::Metric;

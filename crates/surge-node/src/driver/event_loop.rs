@@ -13,7 +13,7 @@ use std::{
 use surge_crypto::codec;
 use surge_protocol::{
     Event, InputQueue, Job, MAX_MESSAGE_BYTES, Message, Notification, Output, PeerId, Priority,
-    Problem, Record, StateMachine, SubmissionId, SubmitError, TICK_INTERVAL,
+    Problem, Record, StateMachine, SubmissionId, SubmitError, TICK_INTERVAL, chain::ChainMessage,
     finality::SigningRecord,
 };
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
@@ -76,6 +76,8 @@ pub struct EventLoop<'a> {
     /// Goes to the disk thread with the next write.
     signing_record: Option<SigningRecord>,
     commands: Vec<Command>,
+    /// Whether `commands` floods a header.
+    has_unsent_header: bool,
     replies: HashMap<SubmissionId, Reply>,
     last_submission: SubmissionId,
     pending_writes: PendingWrites,
@@ -109,6 +111,7 @@ impl<'a> EventLoop<'a> {
             queue: InputQueue::default(),
             signing_record: None,
             commands: Vec::new(),
+            has_unsent_header: false,
             replies: HashMap::new(),
             last_submission: SubmissionId(0),
             pending_writes: PendingWrites::default(),
@@ -246,6 +249,9 @@ impl<'a> EventLoop<'a> {
         if !self.commands.is_empty() {
             self.network.submit_commands(mem::take(&mut self.commands));
         }
+        if mem::take(&mut self.has_unsent_header) {
+            self.network.expedite_commands();
+        }
     }
 
     fn handle_network_event(&mut self, event: NetworkEvent) {
@@ -302,6 +308,7 @@ impl<'a> EventLoop<'a> {
             return self.close_connection(peer, reason);
         }
         self.count_message("sent", message, bytes.len());
+        self.has_unsent_header |= matches!(message, Message::Chain(ChainMessage::Header(_)));
         self.commands.push(Command::Send {
             peer,
             priority,

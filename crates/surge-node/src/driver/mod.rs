@@ -12,6 +12,7 @@
 mod disk;
 mod event_loop;
 mod pending_writes;
+mod quota_pacer;
 mod reload;
 mod settings;
 mod signature_log;

@@ -8,7 +8,7 @@ use std::{
 
 use surge_protocol::{Event, Job, JobContext, JobPriority, WorkerPool};
 
-use super::{Input, Shared, name_thread};
+use super::{Input, Shared, name_thread, quota_pacer::QuotaPacer};
 
 /// Returns a channel to each of [`WorkerPool::WORKERS`]. A worker ends when its channel is dropped.
 pub fn spawn_workers<'scope>(
@@ -31,6 +31,7 @@ fn run_jobs(shared: &Shared, jobs: Receiver<Job>) {
         store: &*shared.database,
         vote_cache: &shared.vote_cache,
     };
+    let mut pacer = QuotaPacer::new();
     for job in jobs {
         let class = match job.priority {
             JobPriority::Block => "block",
@@ -42,7 +43,12 @@ fn run_jobs(shared: &Shared, jobs: Receiver<Job>) {
         let wait_time = metrics.job_wait_seconds.with_label_values(&[class]);
         wait_time.observe(job.wait.as_secs_f64());
         let run_time = metrics.job_seconds.with_label_values(&[job.name]);
-        let results = run_time.observe_closure_duration(|| job.run(&context));
+        let is_paced = job.is_paced;
+        let run_job = || run_time.observe_closure_duration(|| job.run(&context));
+        let results = match is_paced {
+            true => pacer.run_job(run_job),
+            false => run_job(),
+        };
         let events = results.into_iter().map(Event::JobFinished);
         shared.send_input(Input::Events(
             events.chain([Event::WorkerIdle(worker)]).collect(),

@@ -36,6 +36,7 @@ pub struct Network {
     /// `None` stops the thread.
     commands: mpsc::Sender<Option<Vec<Command>>>,
     waker: Arc<Waker>,
+    thread: thread::Thread,
 }
 
 impl Network {
@@ -65,15 +66,24 @@ impl Network {
             received: TrafficCounters::new(metrics, "received"),
         };
         let thread = thread::Builder::new().name("network".into());
-        thread.spawn_scoped(scope, move || {
+        let handle = thread.spawn_scoped(scope, move || {
             socket_loop.run(&command_receiver, deliver_events)
         })?;
-        Ok(Self { commands, waker })
+        Ok(Self {
+            commands,
+            waker,
+            thread: handle.thread().clone(),
+        })
     }
 
     /// Submits `commands` together, so that their messages can share packets.
     pub fn submit_commands(&self, commands: Vec<Command>) {
         self.notify_thread(Some(commands));
+    }
+
+    /// Makes the thread handle the submitted commands without waiting for [`MIN_WAKE_INTERVAL`].
+    pub fn expedite_commands(&self) {
+        self.thread.unpark();
     }
 
     fn notify_thread(&self, commands: Option<Vec<Command>>) {
@@ -166,7 +176,7 @@ impl SocketLoop<'_> {
             } else {
                 MIN_WAKE_INTERVAL / (1 + received_count / DATAGRAMS_PER_WAKEUP) as u32
             };
-            thread::sleep(wake_interval.saturating_sub(now.elapsed()));
+            thread::park_timeout(wake_interval.saturating_sub(now.elapsed()));
             if is_drained
                 && let Some(timeout) = deadline.checked_duration_since(Instant::now())
                 && let Err(error) = self.poll.poll(&mut readiness, Some(timeout))

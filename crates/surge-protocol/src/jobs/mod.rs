@@ -2,34 +2,23 @@
 
 pub mod cost;
 mod priority;
-mod queue;
 mod scheduler;
 
 use std::{fmt, mem, sync::Arc, time::Duration};
 
 use surge_consensus::{Bundle, ChainConfig, Timestamp, verify_bundles};
-use surge_crypto::{Hash32, ed25519};
+use surge_crypto::Hash32;
 
+pub(crate) use self::scheduler::{MAX_BACKLOG, MAX_BATCH_COST};
 pub use self::{
     priority::{JobPriority, WorkerPool},
     scheduler::JobScheduler,
 };
-use crate::{
-    ClientKey, PeerId, Store, chain, diffusion, endorsement, finality, mempool, production, sync,
-    votes,
-};
+use crate::{Store, chain, diffusion, endorsement, finality, mempool, production, sync, votes};
 
 /// Identifies a job of one node. Later jobs have greater ids.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct JobId(u64);
-
-/// On whose behalf a job runs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum JobSource {
-    Client(ClientKey),
-    Peer(PeerId),
-    Origin(ed25519::PublicKey),
-}
 
 /// What a job may use besides the values that it captured.
 pub struct JobContext<'a> {
@@ -96,7 +85,8 @@ pub struct Job {
     /// Once the job has started: its index in [`WorkerPool::WORKERS`], and its time in the queue.
     pub worker: usize,
     pub wait: Duration,
-    source: Option<JobSource>,
+    /// Whether its worker should pause between such jobs, because they would exhaust a CPU quota.
+    pub is_paced: bool,
     spawn_time: Timestamp,
     operation: Operation,
     /// Later jobs that share this one's wake-up of a worker.
@@ -140,18 +130,11 @@ impl Job {
             key: None,
             worker: 0,
             wait: Duration::ZERO,
-            source: None,
+            is_paced: false,
             spawn_time: Timestamp::default(),
             operation,
             merged: Vec::new(),
         }
-    }
-
-    /// Charges the job to `source`. The sources of a priority get equal work, and the jobs of one
-    /// source and name finish in order.
-    pub fn with_source(mut self, source: JobSource) -> Self {
-        self.source = Some(source);
-        self
     }
 
     /// Declares that the job's name and `inputs` determine its result. Such a job must not read

@@ -18,6 +18,8 @@ pub enum JobPriority {
     Certified,
     /// Validating an EB that may get this pool's vote.
     Uncertified,
+    /// Lookups for which a client's answer waits.
+    Answer,
     /// Bundles of uncertified EBs. Faster producers can reference any amount, so they are bulk work.
     Referenced,
     /// Bundles that no EB references yet, admission, and serving peers.
@@ -48,7 +50,7 @@ impl JobPriority {
             Self::Block => WorkerPool::Block,
             Self::Vote => WorkerPool::Vote,
             Self::Committed | Self::Certified | Self::Uncertified => WorkerPool::Ledger,
-            Self::Referenced | Self::Unreferenced | Self::Script | Self::History => {
+            Self::Answer | Self::Referenced | Self::Unreferenced | Self::Script | Self::History => {
                 WorkerPool::Bulk
             }
         }

@@ -8,18 +8,42 @@ use std::{collections::BTreeMap, time::Duration};
 use strum::VariantArray;
 use surge_consensus::Timestamp;
 
-use super::{Job, JobId, JobPriority, JobSource, WorkerPool, queue::FairQueue};
+use super::{Job, JobId, JobPriority, WorkerPool};
 use crate::{Metric, metric::list_metrics};
 
 /// Jobs are merged up to this cost: about a hundred signatures. A larger batch saves little more.
-const MAX_BATCH_COST: Duration = Duration::from_millis(5);
+pub(crate) const MAX_BATCH_COST: Duration = Duration::from_millis(5);
 /// A priority or a source with this much delay or queued work takes no optional work.
-const MAX_BACKLOG: Duration = Duration::from_secs(2);
+pub(crate) const MAX_BACKLOG: Duration = Duration::from_secs(2);
+
+/// The jobs of one priority, oldest first.
+#[derive(Debug, Default)]
+struct JobQueue {
+    jobs: BTreeMap<JobId, Job>,
+    cost: Duration,
+}
+
+impl JobQueue {
+    fn get_delay(&self, now: Timestamp) -> Duration {
+        now.duration_since(self.jobs.values().next().map_or(now, |job| job.spawn_time))
+    }
+
+    /// Returns `first_id` and the later jobs of its name that fit within `max_cost`.
+    fn list_batch(&self, first_id: JobId, max_cost: Duration) -> Vec<JobId> {
+        let (first, mut cost) = (&self.jobs[&first_id], Duration::ZERO);
+        (self.jobs.range(first_id..))
+            .filter(|(_, job)| job.name == first.name)
+            .map_while(|(id, job)| {
+                cost += job.cost;
+                (cost <= max_cost.max(first.cost)).then_some(*id)
+            })
+            .collect()
+    }
+}
 
 #[derive(Clone, Copy, Debug)]
 struct RunningJob {
     priority: JobPriority,
-    source: Option<JobSource>,
     cost: Duration,
     start_time: Timestamp,
     is_verification: bool,
@@ -32,8 +56,8 @@ struct RunningJob {
 #[derive(Debug, Default)]
 pub struct JobScheduler {
     /// By [`JobPriority`].
-    queues: [FairQueue; JobPriority::VARIANTS.len()],
-    locations: BTreeMap<JobId, (JobPriority, Option<JobSource>)>,
+    queues: [JobQueue; JobPriority::VARIANTS.len()],
+    locations: BTreeMap<JobId, JobPriority>,
     workers: [Option<RunningJob>; WorkerPool::WORKERS.len()],
     last_id: JobId,
     /// Later verifications wait for the next tick or a full batch.
@@ -77,7 +101,7 @@ impl JobScheduler {
         if self
             .locations
             .get(&id)
-            .is_some_and(|(current, _)| priority < *current)
+            .is_some_and(|current| priority < *current)
             && let Some(job) = self.remove_job(id)
         {
             self.insert_job(id, Job { priority, ..job });
@@ -100,19 +124,22 @@ impl JobScheduler {
             (0..self.workers.len()).filter(|&index| self.workers[index].is_none());
         let assignment = free_workers
             .find_map(|worker| Some((worker, self.select_job(WorkerPool::WORKERS[worker])?)));
-        let Some((worker, first)) = assignment else {
+        let Some((worker, first_id)) = assignment else {
             self.is_dirty = false;
             return None;
         };
-        let ids = self.queues[first.priority as usize].list_batch(first, MAX_BATCH_COST);
+        // Two workers must not exceed the burst that a CPU quota permits.
+        let max_cost = MAX_BATCH_COST / if self.is_cpu_scarce() { 2 } else { 1 };
+        let ids = self.queues[self.locations[&first_id] as usize].list_batch(first_id, max_cost);
         let jobs = ids.into_iter().filter_map(|id| self.remove_job(id));
         let mut job = jobs.reduce(Job::merge)?;
         (job.worker, job.wait) = (worker, now.duration_since(job.spawn_time));
-        self.queues[job.priority as usize].record_start(&job);
+        job.is_paced = self.is_cpu_scarce()
+            && job.is_verification()
+            && job.priority.get_pool() == WorkerPool::Bulk;
         self.record_overtaking(&job);
         self.workers[worker] = Some(RunningJob {
             priority: job.priority,
-            source: job.source,
             cost: job.cost,
             start_time: now,
             is_verification: job.is_verification(),
@@ -125,7 +152,6 @@ impl JobScheduler {
             return;
         };
         self.is_dirty = true;
-        self.queues[job.priority as usize].record_finish(job.source);
         let run_time = now.duration_since(job.start_time);
         // A short job mostly measures the latency of a wake-up.
         let ratio = run_time
@@ -158,7 +184,12 @@ impl JobScheduler {
 
     /// A shortage begins when jobs run slowly and `bundle_wait` is long. Admission then keeps their queues short,
     /// so it lasts until they run fast again, or none has waited for `idle_timeout`.
-    pub fn update_shortage(&mut self, now: Timestamp, bundle_wait: Duration, idle_timeout: Duration) {
+    pub fn update_shortage(
+        &mut self,
+        now: Timestamp,
+        bundle_wait: Duration,
+        idle_timeout: Duration,
+    ) {
         let (min_slowdown, min_delay) = match self.shortage_time {
             None => (3.0, MAX_BACKLOG / 2),
             Some(_) => (1.5, MAX_BACKLOG / 8),
@@ -175,7 +206,7 @@ impl JobScheduler {
     /// Returns the age of the oldest queued job of `priority` or a higher one.
     pub fn get_delay(&self, now: Timestamp, priority: JobPriority) -> Duration {
         let queues = self.queues[..=priority as usize].iter();
-        let delays = queues.map(|queue| queue.measure_backlog(now, |_| true).0);
+        let delays = queues.map(|queue| queue.get_delay(now));
         delays.max().unwrap_or_default()
     }
 
@@ -186,16 +217,7 @@ impl JobScheduler {
             .zip(JobPriority::VARIANTS);
         queues
             .filter(|(_, other)| other.get_pool() == priority.get_pool())
-            .map(|(queue, _)| queue.measure_backlog(now, |_| true))
-            .any(|(delay, cost)| delay.max(cost) >= MAX_BACKLOG)
-    }
-
-    /// Returns whether a new job of `source` would wait for seconds behind its earlier ones.
-    pub fn is_source_backlogged(&self, now: Timestamp, source: JobSource) -> bool {
-        self.queues.iter().any(|queue| {
-            let (delay, _) = queue.measure_backlog(now, |other| other == Some(source));
-            delay.max(queue.get_source_backlog(source)) >= MAX_BACKLOG
-        })
+            .any(|(queue, _)| queue.get_delay(now).max(queue.cost) >= MAX_BACKLOG)
     }
 
     /// Returns since when a pool with queued jobs has had all its workers on the same jobs.
@@ -217,27 +239,17 @@ impl JobScheduler {
     /// Removes the most urgent job, without a worker and without merging.
     pub(crate) fn pop_job(&mut self) -> Option<Job> {
         self.release_verifications();
-        let first = JobPriority::VARIANTS
+        let (id, _) = JobPriority::VARIANTS
             .iter()
             .find_map(|&priority| self.find_next_job(priority))?;
-        let index = first.priority as usize;
-        let job = self.remove_job(self.queues[index].list_batch(first, Duration::ZERO)[0])?;
-        self.queues[index].record_start(&job);
-        self.queues[index].record_finish(job.source);
-        Some(job)
-    }
-
-    /// Lets the scripts of other sources overtake those of `source` by `work`.
-    pub fn charge_source(&mut self, source: JobSource, work: Duration) {
-        self.queues[JobPriority::Script as usize].charge_source(Some(source), work);
+        self.remove_job(*id)
     }
 
     pub(crate) fn collect_metrics(&self, now: Timestamp, metrics: &mut Vec<Metric>) {
         for (queue, priority) in self.queues.iter().zip(JobPriority::VARIANTS) {
-            let (delay, _) = queue.measure_backlog(now, |_| true);
             let [metric] = list_metrics! {
                 /// Age of the oldest job that waits for a worker
-                job_delay_milliseconds: delay.as_millis() as u64,
+                job_delay_milliseconds: queue.get_delay(now).as_millis() as u64,
             };
             metrics.push(metric.with_label("priority", priority));
         }
@@ -248,14 +260,15 @@ impl JobScheduler {
     }
 
     /// Returns the next job of `pool`. Scripts and history each keep about a tenth of the bulk pool.
-    fn select_job(&self, pool: WorkerPool) -> Option<&Job> {
+    fn select_job(&self, pool: WorkerPool) -> Option<JobId> {
         let priorities = JobPriority::VARIANTS
             .iter()
             .filter(|priority| priority.get_pool() == pool);
         let jobs = priorities.filter_map(|&priority| self.find_next_job(priority));
-        jobs.min_by_key(|job| {
+        let (id, _) = jobs.min_by_key(|(_, job)| {
             self.overtaking_work[job.priority as usize] < 9 * job.cost.max(MAX_BATCH_COST)
-        })
+        })?;
+        Some(*id)
     }
 
     fn record_overtaking(&mut self, job: &Job) {
@@ -268,19 +281,21 @@ impl JobScheduler {
         }
     }
 
-    fn find_next_job(&self, priority: JobPriority) -> Option<&Job> {
-        self.queues[priority as usize]
-            .find_next_job(|id, job| id <= self.last_released_id || !job.is_verification())
+    fn find_next_job(&self, priority: JobPriority) -> Option<(&JobId, &Job)> {
+        (self.queues[priority as usize].jobs.iter())
+            .find(|(id, job)| **id <= self.last_released_id || !job.is_verification())
     }
 
     fn insert_job(&mut self, id: JobId, job: Job) {
-        self.locations.insert(id, (job.priority, job.source));
-        self.queues[job.priority as usize].insert_job(id, job);
+        self.locations.insert(id, job.priority);
+        let queue = &mut self.queues[job.priority as usize];
+        queue.cost += job.cost;
+        queue.jobs.insert(id, job);
         self.is_dirty = true;
     }
 
     fn remove_job(&mut self, id: JobId) -> Option<Job> {
-        let (priority, source) = self.locations.remove(&id)?;
-        self.queues[priority as usize].remove_job(source, id)
+        let queue = &mut self.queues[self.locations.remove(&id)? as usize];
+        queue.jobs.remove(&id).inspect(|job| queue.cost -= job.cost)
     }
 }

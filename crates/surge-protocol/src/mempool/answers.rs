@@ -92,7 +92,7 @@ impl AnswerQueue {
         let lookups = Vec::from_iter(self.lookups.drain(..count));
         effects.spawn(Job::new(
             "find_submission",
-            JobPriority::Unreferenced,
+            JobPriority::Answer,
             cost::READ_RECORD * count as u32,
             move |context| {
                 let answers = lookups.into_iter().map(|(id, transaction_id, error)| {

@@ -13,14 +13,10 @@ use surge_ledger::{
 };
 
 use super::{
-    JobOutput, Mempool, MempoolJobResult, MempoolMessage,
-    batches::Views,
-    fees::WORK_PER_BYTE,
-    local::Stage,
-    scripts::Submitter,
-    work_queue::{MAX_QUEUED_WORK, WorkQueue},
+    JobOutput, Mempool, MempoolJobResult, MempoolMessage, batches::Views, fees::WORK_PER_BYTE,
+    local::Stage, scripts::Submitter, work_queue::WorkQueue,
 };
-use crate::{Effects, Job, JobPriority, PeerId, Priority, cost};
+use crate::{Effects, Job, JobPriority, PeerId, Priority, cost, jobs::MAX_BACKLOG};
 
 /// Period of retries. They are aligned to it, so that a chain of transactions is retried in order.
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
@@ -167,7 +163,7 @@ impl Forwarder {
 
     fn start_verification(&mut self, effects: &mut Effects) {
         let (mut batches, mut job_work, mut count) = (Vec::new(), 0, 0);
-        while job_work < MAX_QUEUED_WORK / 16
+        while Duration::from_nanos(job_work) < MAX_BACKLOG / 16
             && let Some((batch, work)) = self.unverified.pop_request()
         {
             job_work += work;

@@ -18,20 +18,17 @@ use surge_ledger::{
 };
 
 use super::{
-    JobOutput, Mempool, MempoolJobResult, MempoolMessage, admission::OVERLOADED,
-    fees::WORK_PER_BYTE, lane::MAX_WAIT, work_queue::WorkQueue,
+    JobOutput, Mempool, MempoolJobResult, MempoolMessage, SERVICE_INTERVAL, admission::OVERLOADED,
+    fees::WORK_PER_BYTE, lane::MAX_WAIT, pool::CHECK_INTERVAL, validation::MAX_TRANSACTION_WORK,
+    work_queue::WorkQueue,
 };
-use crate::{ClientKey, Effects, Job, JobPriority, PeerId, Priority, SubmissionId, SubmitError};
+use crate::{
+    ClientKey, Effects, Job, JobPriority, PeerId, Priority, SubmissionId, SubmitError,
+    jobs::MAX_BATCH_COST,
+};
 
-/// A job takes no further transaction once it has this much work, so that votes do not wait long.
-const MAX_JOB_WORK: Work = 10_000_000;
-/// A transaction that declares more fails its check at once, under the default parameters.
-const MAX_ESTIMATED_WORK: Work = 50_000_000;
 /// Work counts this many times if its script fails, or if no block selects it within twice [`MAX_WAIT`].
 const UNPAID_WORK_FACTOR: Work = 16;
-/// Delay before a bundled transaction with a missing input is checked again. It doubles each time.
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(125);
-const MAX_RETRY_DOUBLINGS: u32 = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Source {
@@ -84,7 +81,8 @@ struct BundledRequest {
     origin: ed25519::PublicKey,
     hash: BundleHash,
     index: usize,
-    attempt_count: u32,
+    /// Delay before the next check, if an input is missing in this one.
+    retry_delay: Duration,
 }
 
 /// The id does not cover the `is_valid` flag.
@@ -141,7 +139,7 @@ fn get_check_key(transaction: &VerifiedTransaction) -> CheckKey {
 }
 
 fn estimate_work(transaction: &VerifiedTransaction) -> Work {
-    transaction.get_stateless_work().min(MAX_ESTIMATED_WORK)
+    transaction.get_stateless_work().min(MAX_TRANSACTION_WORK)
 }
 
 /// Returns whether the scripts ran and contradict the transaction's `is_valid` flag.
@@ -188,8 +186,8 @@ impl ScriptChecks {
     }
 
     fn schedule_retry(&mut self, now: Timestamp, mut request: BundledRequest) {
-        let delay = MIN_RETRY_DELAY * (1 << request.attempt_count.min(MAX_RETRY_DOUBLINGS));
-        request.attempt_count += 1;
+        let delay = request.retry_delay;
+        request.retry_delay = (2 * delay).min(CHECK_INTERVAL);
         self.retries.insert((now + delay, request));
     }
 }
@@ -290,12 +288,12 @@ impl Mempool {
                 origin,
                 hash,
                 index,
-                attempt_count: 0,
+                retry_delay: SERVICE_INTERVAL,
             });
         }
         for kind in [QueueKind::Admissions, QueueKind::Bundles] {
             let (mut checks, mut work) = (Vec::new(), 0);
-            while work < MAX_JOB_WORK
+            while Duration::from_nanos(work) < MAX_BATCH_COST
                 && let Some((request, _)) = self.scripts.queues[kind as usize].pop_request()
             {
                 if let Some(check) = self.prepare_check(effects, request) {

@@ -16,9 +16,11 @@ use super::{
 };
 use crate::{Effects, token_bucket::TokenBucket};
 
-/// Work per second for which validation may occupy the state machine's thread, and the largest burst.
-const WORK_PER_S: Work = 400_000_000;
-const WORK_BURST: Work = 50_000_000;
+/// Work per second for which validation may occupy the state machine's thread. Half of it covers a
+/// link full of inputs.
+pub(super) const WORK_PER_S: Work = 400_000_000;
+/// Work of the costliest transaction under the default parameters, and so the largest burst.
+pub(super) const MAX_TRANSACTION_WORK: Work = 50_000_000;
 /// Work, besides verification and scripts, up to which a transaction is validated even beyond that budget.
 const ORDINARY_WORK: Work = 400_000;
 
@@ -47,7 +49,7 @@ impl Default for Validator {
     fn default() -> Self {
         Self {
             budgets: [WORK_PER_S, WORK_PER_S / 2, WORK_PER_S / 4]
-                .map(|rate| TokenBucket::new(rate, WORK_BURST)),
+                .map(|rate| TokenBucket::new(rate, MAX_TRANSACTION_WORK)),
             deferred_ids: IndexSet::default(),
             transitioned_ledger: None,
         }
@@ -62,7 +64,7 @@ impl Validator {
     fn charge_work(&mut self, now: Timestamp, purpose: Purpose, work: Work) {
         let budget = &mut self.budgets[purpose as usize];
         budget.take(now, work);
-        budget.limit_debt(WORK_BURST);
+        budget.limit_debt(MAX_TRANSACTION_WORK);
     }
 }
 
@@ -135,7 +137,7 @@ impl Mempool {
         purpose: Purpose,
     ) -> Result<Vec<(Arc<VerifiedTransaction>, Verdict)>, WorkExhausted> {
         let max_work = match self.validator.has_budget(effects.now, purpose) {
-            true => WORK_BURST,
+            true => MAX_TRANSACTION_WORK,
             false => ORDINARY_WORK,
         };
         let batch = self.begin_validation(effects, transaction);

@@ -1,12 +1,11 @@
 //! Shares one worker fairly among the sources of unverified input.
 
-use std::{collections::BTreeMap, hash::Hash};
+use std::{collections::BTreeMap, hash::Hash, time::Duration};
 
 use foldhash::HashMap;
 use surge_ledger::Work;
 
-/// Predicted wait for the worker from which a client's or peer's request is refused.
-pub(super) const MAX_QUEUED_WORK: Work = 2_000_000_000;
+use crate::jobs::MAX_BACKLOG;
 
 /// Start-time fair queueing. The requests of one source stay in order.
 #[derive(Debug)]
@@ -37,12 +36,12 @@ impl<Source, Request> Default for WorkQueue<Source, Request> {
 }
 
 impl<Source: Eq + Hash, Request> WorkQueue<Source, Request> {
-    /// Returns whether a further request of `source` would finish within [`MAX_QUEUED_WORK`].
+    /// Returns whether a further request of `source` would finish within [`MAX_BACKLOG`].
     pub fn has_capacity(&self, source: &Source, work: Work) -> bool {
         let next_tag = self.next_tags.get(source).copied().unwrap_or(0);
         let own_work = next_tag.saturating_sub(self.virtual_time) + work;
         let shared_work = own_work.saturating_mul(self.next_tags.len() as Work);
-        shared_work.min(self.queued_work) < MAX_QUEUED_WORK
+        Duration::from_nanos(shared_work.min(self.queued_work)) < MAX_BACKLOG
     }
 
     pub fn push_request(&mut self, source: Source, request: Request, work: Work) {

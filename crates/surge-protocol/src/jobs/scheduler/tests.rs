@@ -3,7 +3,7 @@ use std::iter;
 use surge_consensus::{Bundle, ChainRule, testing::TestNetwork};
 
 use super::*;
-use crate::{ClientKey, JobResult, PeerId, diffusion::DiffusionJobResult, testing::MemoryStore};
+use crate::{JobResult, diffusion::DiffusionJobResult, testing::MemoryStore};
 use JobPriority::*;
 
 const START: Timestamp = Timestamp(0);
@@ -96,41 +96,28 @@ fn scripts_and_history_keep_a_share_under_a_backlog() {
 }
 
 #[test]
-fn sources_get_equal_work_and_all_clients_one_share() {
-    let mut scheduler = JobScheduler::default();
-    let [cheap, costly, charged] = [1, 2, 3].map(|index| JobSource::Peer(PeerId(index)));
-    let clients = (0..4).map(|index| ("client", JobSource::Client(ClientKey(index)), 10));
-    for (name, source, cost_ms) in clients.chain([
-        ("cheap", cheap, 10),
-        ("costly", costly, 40),
-        ("charged", charged, 10),
-    ]) {
-        for _ in 0..60 {
-            scheduler.add_job(START, create_job(name, Script, cost_ms).with_source(source));
+fn a_shortage_needs_slow_jobs_that_wait_and_outlasts_the_wait() {
+    let (mut scheduler, mut now) = (JobScheduler::default(), START);
+    for (run_time_ms, bundle_wait_ms, elapsed_s, expected) in [
+        (20, 5_000, 1, false),
+        (200, 300, 1, false),
+        (200, 1_000, 1, true),
+        (200, 300, 59, true),
+        (200, 0, 59, true),
+        (200, 0, 2, false),
+        (200, 1_000, 1, true),
+        (20, 1_000, 1, false),
+    ] {
+        now = now + Duration::from_secs(elapsed_s);
+        for _ in 0..30 {
+            scheduler.add_job(START, create_job("validate", Uncertified, 20));
+            let worker = scheduler.start_job(START).unwrap().worker;
+            scheduler.finish_job(START + Duration::from_millis(run_time_ms), worker);
         }
+        let bundle_wait = Duration::from_millis(bundle_wait_ms);
+        scheduler.update_shortage(now, bundle_wait, Duration::from_secs(60));
+        assert_eq!(scheduler.is_cpu_scarce(), expected, "{now:?}");
     }
-    assert!(!scheduler.is_source_backlogged(START, cheap));
-    assert!(scheduler.is_source_backlogged(START, costly));
-    assert!(scheduler.is_source_backlogged(START, JobSource::Client(ClientKey(0))));
-    scheduler.charge_source(charged, Duration::from_millis(300));
-    let names = run_jobs(&mut scheduler, 100);
-    let counts = ["client", "cheap", "costly", "charged"].map(|name| count_names(&names, name));
-    assert_eq!(counts, [40, 40, 10, 10]);
-}
-
-#[test]
-fn a_source_has_one_running_job() {
-    let mut scheduler = JobScheduler::default();
-    for name in ["first", "second"] {
-        scheduler.add_job(
-            START,
-            create_job(name, Script, 10).with_source(JobSource::Peer(PeerId(1))),
-        );
-    }
-    let first = scheduler.start_job(START).unwrap();
-    assert!(scheduler.start_job(START).is_none());
-    scheduler.finish_job(START, first.worker);
-    assert_eq!(start_jobs(&mut scheduler), ["second"]);
 }
 
 #[test]

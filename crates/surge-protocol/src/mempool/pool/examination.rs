@@ -16,14 +16,13 @@ use crate::{
     mempool::{
         batches::{Change, Views},
         selection::begin_batch,
+        validation::WORK_PER_S,
     },
     token_bucket::TokenBucket,
 };
 
 /// Time in the pool after which a working lane has selected a valid transaction.
 pub(super) const EXAMINATION_DELAY: Duration = Duration::from_secs(3);
-/// Work per second on the state machine's thread. It covers a link full of inputs.
-const WORK_PER_S: Work = 200_000_000;
 
 /// A blocked transaction, and the index of the dependency that it lacks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -77,7 +76,7 @@ impl Examiner {
             blocked: BlockedTransactions::default(),
             arrivals: VecDeque::new(),
             released: VecDeque::new(),
-            budget: TokenBucket::new(WORK_PER_S, WORK_PER_S / 10),
+            budget: TokenBucket::new(WORK_PER_S / 2, WORK_PER_S / 20),
             slowdown: 1.0,
         }
     }

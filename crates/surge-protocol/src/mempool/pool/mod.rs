@@ -35,7 +35,7 @@ use super::{
 use crate::{Effects, Job, JobPriority, cost, store::restore_bundle};
 
 /// Period at which each bundle is checked for transactions that can no longer be selected.
-const CHECK_INTERVAL: Duration = Duration::from_secs(8);
+pub(super) const CHECK_INTERVAL: Duration = Duration::from_secs(8);
 /// A bundle that producers have skipped for this long is dropped. Entry nodes bundle its valid
 /// transactions again before then.
 const SKIP_TIMEOUT: Duration = Duration::from_secs(40);
