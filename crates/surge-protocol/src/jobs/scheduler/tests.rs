@@ -108,7 +108,7 @@ fn a_shortage_needs_slow_jobs_that_wait_and_outlasts_the_wait() {
         (200, 1_000, 1, true),
         (20, 1_000, 1, false),
     ] {
-        now = now + Duration::from_secs(elapsed_s);
+        now += Duration::from_secs(elapsed_s);
         for _ in 0..30 {
             scheduler.add_job(START, create_job("validate", Uncertified, 20));
             let worker = scheduler.start_job(START).unwrap().worker;
