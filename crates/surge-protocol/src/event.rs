@@ -16,6 +16,14 @@ pub const TICK_INTERVAL: Duration = Duration::from_millis(25);
 /// A gap this long between events means that the process was suspended, so its view is stale.
 pub const SUSPENSION_THRESHOLD: Duration = Duration::from_secs(4);
 
+/// Returns the time without a tick after one that took `duration`, which replaces `last_duration`.
+///
+/// On a slow CPU the next tick is already due, and would starve the inputs and the workers. A single
+/// long tick causes no pause, because the thread may only have been descheduled.
+pub fn compute_tick_pause(last_duration: &mut Duration, duration: Duration) -> Duration {
+    (3 * std::mem::replace(last_duration, duration).min(duration)).min(8 * TICK_INTERVAL)
+}
+
 /// What a driver runs: a [`Node`](crate::Node), or a test wrapper around one.
 pub trait StateMachine: Send {
     /// Processes one event. `now` is monotonic, and was the wall clock's time at the node's creation.
@@ -166,7 +174,8 @@ pub enum Output {
         /// Whether a client or a checkpoint waits for this write. Others may wait for a group commit.
         is_urgent: bool,
     },
-    /// Replaces the signing record. It must be durable before the next [`Output::Write`] is.
+    /// Replaces the signing record. It must be durable before [`Event::Written`] reports the next
+    /// [`Output::Write`].
     WriteSigningRecord(SigningRecord),
     /// `Ok` means that the transaction is on disk as pending, or already on the chain.
     SubmitResult {

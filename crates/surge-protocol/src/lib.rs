@@ -47,7 +47,7 @@ pub use config::{DEFAULT_SNAPSHOT_THRESHOLD, NodeSettings};
 pub use effects::Effects;
 pub use event::{
     ClientKey, Event, Output, PeerId, PeerInfo, SUSPENSION_THRESHOLD, StateMachine, SubmissionId,
-    SubmitError, TICK_INTERVAL,
+    SubmitError, TICK_INTERVAL, compute_tick_pause,
 };
 pub use input_queue::InputQueue;
 pub use jobs::{Job, JobContext, JobId, JobPriority, JobResult, JobScheduler, WorkerPool, cost};

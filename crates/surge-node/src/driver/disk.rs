@@ -32,6 +32,8 @@ pub struct WriteRequest {
 struct Group {
     last_ticket: WriteTicket,
     is_urgent: bool,
+    /// The newest signing record among them.
+    signing_record: Option<SigningRecord>,
 }
 
 /// Applies write requests in order, and reports [`Event::Written`] and [`Event::HostProblem`].
@@ -41,9 +43,11 @@ pub struct DiskWriter<'a> {
     metrics: &'a Metrics,
     is_stopping: &'a AtomicBool,
     deliver_event: &'a dyn Fn(Event),
-    before_sync: &'a dyn Fn(),
+    before_sync: &'a (dyn Fn() + Sync),
     group: Option<Group>,
     last_sync_start: Instant,
+    last_sync_duration: Duration,
+    last_indexing_duration: Duration,
     is_space_low: bool,
 }
 
@@ -54,7 +58,7 @@ impl<'a> DiskWriter<'a> {
         metrics: &'a Metrics,
         is_stopping: &'a AtomicBool,
         deliver_event: &'a dyn Fn(Event),
-        before_sync: &'a dyn Fn(),
+        before_sync: &'a (dyn Fn() + Sync),
     ) -> Self {
         Self {
             database,
@@ -65,6 +69,8 @@ impl<'a> DiskWriter<'a> {
             before_sync,
             group: None,
             last_sync_start: Instant::now(),
+            last_sync_duration: Duration::ZERO,
+            last_indexing_duration: Duration::ZERO,
             is_space_low: false,
         }
     }
@@ -85,7 +91,6 @@ impl<'a> DiskWriter<'a> {
                 Ok(first) => {
                     let mut queued =
                         Vec::from_iter([first].into_iter().chain(requests.try_iter()).flatten());
-                    merge_signing_records(&mut queued);
                     merge_admissions(&mut queued);
                     queued
                         .into_iter()
@@ -110,24 +115,25 @@ impl<'a> DiskWriter<'a> {
                 Record::Confirm(_) | Record::SnapshotImport(_) | Record::IndexSnapshotBlock(_)
             )
         });
-        if is_confirmation && self.group.as_ref().is_some_and(|group| group.is_urgent) {
-            // Indexing a block is slow, and an earlier urgent write must not wait for it.
+        // An earlier urgent write does not wait for a block's indexing, unless a sync of its own
+        // would delay the later writes by more than that.
+        if is_confirmation
+            && self.last_sync_duration < self.last_indexing_duration
+            && self.group.as_ref().is_some_and(|group| group.is_urgent)
+        {
             self.sync_group()?;
         }
-        if let Some(record) = &request.signing_record {
-            // The file and its directory.
-            (0..2).for_each(|_| (self.before_sync)());
-            let file = self.signing_record_file;
-            self.retry_operation("signing_record", |_| {
-                file.write_record(record).map_err(StorageError::Io)
-            })?;
-        }
         let name = if is_confirmation { "confirm" } else { "write" };
+        let start_time = Instant::now();
         self.retry_operation(name, |database| database.write(&request.records))?;
-        let is_urgent = request.is_urgent || self.group.take().is_some_and(|group| group.is_urgent);
+        if is_confirmation {
+            self.last_indexing_duration = start_time.elapsed();
+        }
+        let group = self.group.take();
         self.group = Some(Group {
             last_ticket: request.ticket,
-            is_urgent,
+            is_urgent: request.is_urgent || group.as_ref().is_some_and(|group| group.is_urgent),
+            signing_record: request.signing_record.or_else(|| group?.signing_record),
         });
         Ok(())
     }
@@ -137,13 +143,34 @@ impl<'a> DiskWriter<'a> {
     }
 
     fn sync_group(&mut self) -> Result<(), StorageError> {
-        if let Some(group) = self.group.take() {
-            self.last_sync_start = Instant::now();
+        let Some(group) = self.group.take() else {
+            return Ok(());
+        };
+        self.last_sync_start = Instant::now();
+        let (file, before_sync) = (self.signing_record_file, self.before_sync);
+        let record_duration = (self.metrics.disk_seconds).with_label_values(&["signing_record"]);
+        let write_record = |record| {
+            // The file and its directory.
+            (0..2).for_each(|_| before_sync());
+            file.write_record(record).map_err(StorageError::Io)
+        };
+        let mut failed_record = None;
+        thread::scope(|scope| {
+            if let Some(record) = &group.signing_record {
+                scope.spawn(|| {
+                    let result = record_duration.observe_closure_duration(|| write_record(record));
+                    failed_record = result.is_err().then_some(&*record);
+                });
+            }
             // The store and its replica.
-            (0..2).for_each(|_| (self.before_sync)());
-            self.retry_operation("sync", Database::sync)?;
-            (self.deliver_event)(Event::Written(group.last_ticket));
+            (0..2).for_each(|_| before_sync());
+            self.retry_operation("sync", Database::sync)
+        })?;
+        if let Some(record) = failed_record {
+            self.retry_operation("signing_record", |_| write_record(record))?;
         }
+        self.last_sync_duration = self.last_sync_start.elapsed();
+        (self.deliver_event)(Event::Written(group.last_ticket));
         Ok(())
     }
 
@@ -184,18 +211,6 @@ impl<'a> DiskWriter<'a> {
         } else {
             tracing::info!("the disk has space again; admission has resumed");
         }
-    }
-}
-
-/// Lets the first request with a signing record write the newest one, and the others none. Each
-/// takes two syncs, so a slow disk would otherwise fall further behind.
-fn merge_signing_records(requests: &mut [WriteRequest]) {
-    let records = requests
-        .iter_mut()
-        .map(|request| &mut request.signing_record);
-    let mut records = records.filter(|record| record.is_some());
-    if let Some(first) = records.next() {
-        records.for_each(|later| *first = later.take());
     }
 }
 

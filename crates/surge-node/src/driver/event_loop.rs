@@ -14,7 +14,7 @@ use surge_crypto::codec;
 use surge_protocol::{
     Event, InputQueue, Job, MAX_MESSAGE_BYTES, Message, Notification, Output, PeerId, Priority,
     Problem, Record, StateMachine, SubmissionId, SubmitError, TICK_INTERVAL, chain::ChainMessage,
-    finality::SigningRecord,
+    compute_tick_pause, finality::SigningRecord,
 };
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
@@ -127,12 +127,14 @@ impl<'a> EventLoop<'a> {
         let tick_us = TICK_INTERVAL.as_micros() as u64;
         let metrics = &self.shared.metrics;
         let (mut last_tick_index, mut input_deadline) = (0, Instant::now());
+        let mut last_tick_duration = Duration::ZERO;
         let mut next_metrics_update = Instant::now();
         while !self.needs_restart {
             let now = clock::get_time();
             let tick_index = now.0 / tick_us;
-            let has_waiting_inputs = !self.queue.is_empty() && Instant::now() < input_deadline;
-            if !has_waiting_inputs && mem::replace(&mut last_tick_index, tick_index) != tick_index {
+            if Instant::now() >= input_deadline
+                && mem::replace(&mut last_tick_index, tick_index) != tick_index
+            {
                 let start_time = Instant::now();
                 self.handle_event(Event::WallClock(clock::get_time()));
                 self.handle_event(Event::Tick {
@@ -145,8 +147,8 @@ impl<'a> EventLoop<'a> {
                     self.report_problems();
                     metrics.set_protocol_metrics(self.machine.collect_metrics());
                 }
-                // On a slow CPU the next tick is already due, and would starve the messages.
-                input_deadline = Instant::now() + (3 * start_time.elapsed()).min(8 * TICK_INTERVAL);
+                let pause = compute_tick_pause(&mut last_tick_duration, start_time.elapsed());
+                input_deadline = Instant::now() + pause;
             }
             let timeout_us = ((tick_index + 1) * tick_us).saturating_sub(clock::get_time().0);
             let timeout = match self.queue.is_empty() || self.pending_writes.is_full() {

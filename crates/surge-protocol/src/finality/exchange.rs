@@ -195,7 +195,7 @@ impl Finality {
         let key = codec::encode(&(genesis_hash, &certificate));
         let job = Job::new(
             "verify_checkpoint",
-            JobPriority::Vote,
+            JobPriority::Checkpoint,
             cost::VERIFY_CERTIFICATE,
             move |_| {
                 let result = certificate.verify(&genesis_hash, &committee).map(drop);

@@ -2,7 +2,7 @@
 //!
 //! Certificates come from the node's own [`VotePool`] or from peers, which send their newest ones
 //! on every change. A certificate is verified against a committee that the confirmed block
-//! determines, then stored, and only then used and relayed.
+//! determines, then stored, and only then relayed or applied to the chain.
 
 mod catch_up;
 mod departures;
@@ -29,7 +29,7 @@ pub use signing_record::SigningRecord;
 use crate::chain::Checkpoints;
 use crate::votes::VotePool;
 use crate::{
-    ChainView, Effects, Metric, Output, PeerId, Problem, RecoveredState, WriteTicket,
+    ChainView, Effects, Metric, Output, PeerId, Problem, Record, RecoveredState, WriteTicket,
     metric::list_metrics,
 };
 use catch_up::CatchUp;
@@ -51,12 +51,22 @@ pub struct Finality {
     /// The certificates of the signing record that the store lacks. Each is applied once its
     /// committee is known, so that the node also fetches and stores the proofs before it.
     recorded: Vec<CheckpointCertificate>,
+    record_state: RecordState,
     /// The height whose finality proof snapshot sync needs.
     demanded_height: Option<Height>,
     /// The checkpoint that the last demanded proof finalizes.
     demanded_checkpoint: Option<Checkpoint>,
     rounds: Rounds,
     catch_up: CatchUp,
+}
+
+/// Whether the signing record has the certificates that the store had at the start. Both are synced
+/// concurrently, so a crash can leave either one behind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum RecordState {
+    Stale,
+    Writing,
+    Current,
 }
 
 impl Finality {
@@ -74,6 +84,9 @@ impl Finality {
             durable.apply_certificate(certificate);
         }
         let mut recorded = record.certificates;
+        let recorded_proofs = Proofs::new(config.genesis_hash).with_certificates(&recorded);
+        let is_record_stale = (durable.list_certificates().iter())
+            .any(|certificate| recorded_proofs.is_advanced_by(&certificate.link));
         recorded.retain(|certificate| durable.is_advanced_by(&certificate.link));
         let stored_round = (recorded.iter())
             .map(|certificate| certificate.link.target.round)
@@ -87,6 +100,10 @@ impl Finality {
                 record.cool_down_end_round,
             ),
             recorded,
+            record_state: match is_record_stale {
+                true => RecordState::Stale,
+                false => RecordState::Current,
+            },
             demanded_height: None,
             demanded_checkpoint: None,
             config,
@@ -124,9 +141,9 @@ impl Finality {
         }
     }
 
-    /// Whether the store has reached the checkpoints of the signing record.
+    /// Whether the store and the signing record have reached each other's checkpoints.
     pub fn has_recorded_history(&self) -> bool {
-        self.recorded.is_empty()
+        self.recorded.is_empty() && self.record_state == RecordState::Current
     }
 
     /// Whether a majority of stake has recently voted for a checkpoint that is deep in the chain.
@@ -181,10 +198,14 @@ impl Finality {
         if proofs.state.nomination != self.newest_proofs().state.nomination {
             self.rounds.check_nomination(effects.now, view, certificate);
         }
-        let mut recorded = proofs.clone();
-        for certificate in &self.recorded {
-            recorded.apply_certificate(certificate);
+        self.write_proofs(effects, proofs, records);
+    }
+
+    fn write_proofs(&mut self, effects: &mut Effects, proofs: Proofs, records: Vec<Record>) {
+        if self.record_state == RecordState::Stale {
+            self.record_state = RecordState::Writing;
         }
+        let recorded = proofs.clone().with_certificates(&self.recorded);
         effects.emit(Output::WriteSigningRecord(SigningRecord {
             certificates: recorded.list_certificates(),
             cool_down_end_round: self.rounds.cool_down_end_round,
@@ -204,6 +225,7 @@ impl Finality {
         self.recorded
             .retain(|certificate| proofs.is_advanced_by(&certificate.link));
         self.durable = proofs;
+        self.record_state = RecordState::Current;
         let Checkpoint { round, height, .. } = self.justified();
         tracing::debug!(
             round,
@@ -227,10 +249,22 @@ impl Finality {
         votes: &mut VotePool,
         keys: Option<&PoolKeys>,
     ) {
-        // A vote from a source that is about to be superseded would be wasted.
-        if self.unwritten.is_empty() {
+        if self.record_state == RecordState::Stale {
+            self.write_proofs(effects, self.durable.clone(), Vec::new());
+        }
+        // A vote is sent only after all earlier writes, so it may share the sync of its source's
+        // certificate. It would be wasted if that is about to change the chain or to be superseded.
+        let proofs = match self.unwritten.back() {
+            None => Some(&self.durable),
+            Some((_, proofs)) => {
+                (self.verifying_peer.is_none() && proofs.has_nominee_in(view)).then_some(proofs)
+            }
+        };
+        if let Some(proofs) = proofs {
             self.rounds
-                .handle_tick(effects, &self.durable, view, unexecuted_slots, votes, keys);
+                .handle_tick(effects, proofs, view, unexecuted_slots, votes, keys);
+        }
+        if self.unwritten.is_empty() {
             let (mut recorded, max_index) = (self.recorded.iter(), get_max_snapshot_index(view));
             if let Some(certificate) =
                 recorded.find(|proof| proof.link.target.snapshot_index <= max_index)

@@ -6,7 +6,7 @@ use surge_consensus::{Checkpoint, CheckpointCertificate, CheckpointLink, Finalit
 use surge_crypto::Hash32;
 
 use super::FinalityMessage;
-use crate::{Effects, PeerId, Priority, Record};
+use crate::{ChainView, Effects, PeerId, Priority, Record};
 
 #[derive(Clone, Debug, PartialEq)]
 pub(super) struct Proofs {
@@ -27,6 +27,19 @@ impl Proofs {
             finalized: None,
             nominated: None,
         }
+    }
+
+    pub fn with_certificates(mut self, certificates: &[CheckpointCertificate]) -> Self {
+        for certificate in certificates {
+            self.apply_certificate(certificate);
+        }
+        self
+    }
+
+    /// Whether `view` contains the newest nominee, if there is one.
+    pub fn has_nominee_in(&self, view: &ChainView) -> bool {
+        let mut blocks = view.unconfirmed.iter().rev().chain([&view.confirmed]);
+        (self.state.nomination).is_none_or(|(_, nominee)| blocks.any(|block| block.hash == nominee))
     }
 
     /// Whether a certificate on `link` would justify or finalize something newer.

@@ -10,7 +10,9 @@ use crate::Priority;
 pub enum JobPriority {
     /// Forging and adopting ranking blocks.
     Block,
-    /// Votes, certificates and manifests.
+    /// Votes and certificates of checkpoints. A round that ends before them is lost for all pools.
+    Checkpoint,
+    /// Votes, certificates and manifests of EBs.
     Vote,
     /// Executing blocks, and selecting this pool's EB.
     Committed,
@@ -48,7 +50,7 @@ impl JobPriority {
     pub fn get_pool(self) -> WorkerPool {
         match self {
             Self::Block => WorkerPool::Block,
-            Self::Vote => WorkerPool::Vote,
+            Self::Checkpoint | Self::Vote => WorkerPool::Vote,
             Self::Committed | Self::Certified | Self::Uncertified => WorkerPool::Ledger,
             Self::Answer | Self::Referenced | Self::Unreferenced | Self::Script | Self::History => {
                 WorkerPool::Bulk

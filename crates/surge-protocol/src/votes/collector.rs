@@ -9,7 +9,7 @@ use super::VoteMessage;
 use super::jobs::SubjectContext;
 use super::peer_set::PeerSet;
 use super::tally::Tally;
-use crate::{Effects, PeerId, Priority};
+use crate::{Effects, JobId, PeerId, Priority};
 
 /// Minimum time between two requests. It also limits the rate of verification batches.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(200);
@@ -43,9 +43,11 @@ pub(super) struct Collector {
     /// The pool's own vote, until all peers have been sent it.
     unpushed_vote: Option<Vote>,
     has_voted: bool,
-    is_verifying_votes: bool,
+    /// The job that verifies a batch of votes.
+    vote_job: Option<JobId>,
     /// Whether a job aggregates or verifies a certificate.
     is_certifying: bool,
+    has_rejected_certificate: bool,
     last_batch_time: Timestamp,
     peer_rotation: Vec<PeerId>,
     request_interval: Duration,
@@ -64,8 +66,9 @@ impl Collector {
             route: None,
             unpushed_vote: None,
             has_voted: false,
-            is_verifying_votes: false,
+            vote_job: None,
             is_certifying: false,
+            has_rejected_certificate: false,
             last_batch_time: Timestamp::default(),
             peer_rotation: Vec::new(),
             request_interval: IDLE_REQUEST_INTERVAL,
@@ -160,7 +163,7 @@ impl Collector {
         effects: &mut Effects,
         results: Vec<(PeerId, Result<Vec<Vote>, CertificateError>)>,
     ) {
-        self.is_verifying_votes = false;
+        self.vote_job = None;
         let Some(tally) = &mut self.tally else { return };
         for (_, result) in results {
             match result {
@@ -170,6 +173,12 @@ impl Collector {
         }
         self.advance_route(effects);
         self.start_certification(effects);
+    }
+
+    pub fn cancel_vote_job(&self, effects: &mut Effects) {
+        if let Some(id) = self.vote_job {
+            effects.jobs.cancel_job(id);
+        }
     }
 
     pub fn add_certificate(
@@ -216,7 +225,8 @@ impl Collector {
         {
             effects.report_violation(peer, format_args!("invalid certificate: {error}"));
         }
-        self.is_certifying = false;
+        (self.is_certifying, self.has_rejected_certificate) = (false, true);
+        self.start_vote_verification(effects);
         self.start_certification(effects);
     }
 
@@ -309,14 +319,16 @@ impl Collector {
     }
 
     fn start_vote_verification(&mut self, effects: &mut Effects) {
-        let Some(tally) = self.tally.as_mut().filter(|_| !self.is_verifying_votes) else {
+        // A certificate makes the votes useless. They wait for at most one invalid certificate.
+        let is_due =
+            self.vote_job.is_none() && (!self.is_certifying || self.has_rejected_certificate);
+        let Some(tally) = self.tally.as_mut().filter(|_| is_due) else {
             return;
         };
         let votes_by_peer = tally.take_unverified();
         if !votes_by_peer.is_empty() {
-            self.is_verifying_votes = true;
             self.last_batch_time = effects.now;
-            effects.spawn(self.context.clone().into_vote_job(votes_by_peer));
+            self.vote_job = Some(effects.spawn(self.context.clone().into_vote_job(votes_by_peer)));
         }
     }
 

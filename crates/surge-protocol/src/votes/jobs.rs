@@ -102,11 +102,13 @@ impl SubjectContext {
         cost: Duration,
         function: impl FnOnce(&Self, &VoteCache) -> Outcome + Send + 'static,
     ) -> Job {
-        Job::new(name, JobPriority::Vote, cost, move |context| {
-            VoteJobResult {
-                subject: self.subject,
-                outcome: function(&self, context.vote_cache),
-            }
+        let priority = match self.subject {
+            VoteSubject::Checkpoint(_) => JobPriority::Checkpoint,
+            VoteSubject::EndorserBlock(_) => JobPriority::Vote,
+        };
+        Job::new(name, priority, cost, move |context| VoteJobResult {
+            subject: self.subject,
+            outcome: function(&self, context.vote_cache),
         })
     }
 

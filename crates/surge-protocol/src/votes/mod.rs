@@ -411,6 +411,7 @@ impl VotePool {
         let Some(collector) = self.collectors.remove(&subject) else {
             return;
         };
+        collector.cancel_vote_job(effects);
         let message = VoteMessage::Certificate {
             subject,
             certificate: certificate.clone(),

@@ -292,10 +292,19 @@ fn pool_forges_empty_blocks_on_an_unexecuted_parent() {
         )
         .is_some()
     };
-    let slot = (config.get_slot(harness.now) + 1..)
+    // The blocks arrive 10 slots before the pool leads, and must not be from the future then.
+    let slot = (config.get_slot(harness.now).max(blocks[1].slot) + 10..)
         .find(is_leader)
         .unwrap();
-    harness.run_until(config.get_slot_start(slot - 10));
+    // A clock problem keeps the pool from forging a rival block until then.
+    for (is_present, end_slot) in [(true, slot - 11), (false, slot - 10)] {
+        let problem = surge_protocol::Problem::ClockStep;
+        harness.handle_event(surge_protocol::Event::HostProblem {
+            problem,
+            is_present,
+        });
+        harness.run_until(config.get_slot_start(end_slot));
+    }
     harness.serve_blocks(&blocks);
     harness.send_message(ChainMessage::Tip(ChainPoint::from(&*blocks[1])));
     harness.run_until(config.get_slot_start(slot + 1));

@@ -56,3 +56,20 @@ fn node_confirms_with_an_older_proof_before_it_reaches_the_newest_finalized_bloc
         assert!(!harness.readiness.may_sign());
     }
 }
+
+#[test]
+fn checkpoint_vote_shares_the_sync_of_its_source_and_is_sent_only_after_it() {
+    let mut harness = Harness::new(ChainRule::Pipelined);
+    harness.run_rounds(1);
+    let link = *harness.voted_links.last().unwrap();
+    let sent_count = harness.sent_vote_count;
+    harness.is_disk_paused = true;
+    let certificate = certify_link(&harness.network, link, 0..4);
+    harness.send_message(create_status(Some(certificate)));
+    harness.run_rounds(1);
+    assert_eq!(harness.voted_links.last().unwrap().source, link.target);
+    assert_eq!(harness.sent_vote_count, sent_count);
+
+    harness.resume_disk();
+    assert_eq!(harness.sent_vote_count, sent_count + 1);
+}

@@ -48,6 +48,11 @@ pub struct Harness {
     /// Changes or drops each message of the scripted peer's data server.
     pub edit_reply: fn(Message) -> Option<Message>,
     pub sent_segment_count: usize,
+    /// The messages with votes that the node has sent.
+    pub sent_vote_count: usize,
+    /// While it is set, no write is reported as durable.
+    pub is_disk_paused: bool,
+    last_ticket: WriteTicket,
     pub answers_probes: bool,
     /// The endorsement messages that the node sent and the scripted peer did not answer.
     pub endorsement_messages: Vec<(PeerId, EndorsementMessage)>,
@@ -82,6 +87,8 @@ fn create_node(
         committed_ebs: disk.committed_ebs.clone(),
         backfill_heights: disk.backfill_heights.clone(),
         admissions: disk.admissions.values().cloned().collect(),
+        justified: disk.justified.clone(),
+        finalized: disk.finalized.values().next_back().cloned(),
         last_signed_slot,
         ..RecoveredState::from_genesis(network.genesis_block.clone())
     };
@@ -101,11 +108,7 @@ impl Harness {
     }
 
     pub fn with_genesis(chain_rule: ChainRule, edit_genesis: impl FnOnce(&mut Genesis)) -> Self {
-        let network = TestNetwork::with_genesis(chain_rule, &STAKES, |genesis| {
-            // The index of a follow-up is then its age in seconds.
-            genesis.lane.follow_up_interval_ms = 1_000;
-            edit_genesis(genesis)
-        });
+        let network = TestNetwork::with_genesis(chain_rule, &STAKES, edit_genesis);
         let now = network.config.start_time;
         let view = Arc::new(ChainView::new(network.genesis_block.clone()));
         let mut harness = Self {
@@ -125,6 +128,9 @@ impl Harness {
             disk: MemoryStore::default(),
             header_response: None,
             sent_segment_count: 0,
+            sent_vote_count: 0,
+            is_disk_paused: false,
+            last_ticket: WriteTicket::default(),
             answers_probes: true,
             endorsement_messages: Vec::new(),
             edit_reply: Some,
@@ -151,6 +157,11 @@ impl Harness {
 
     pub fn get_tip(&self) -> Arc<AppliedBlock> {
         self.view.tip().clone()
+    }
+
+    pub fn resume_disk(&mut self) {
+        self.is_disk_paused = false;
+        self.handle_event(Event::Written(self.last_ticket));
     }
 
     /// Restarts the node, and reconnects the peer with `tip` as its chain.
@@ -284,6 +295,11 @@ impl Harness {
         let id = follow_up.announcement().id();
         self.send_in_slot(follow_up);
         id
+    }
+
+    /// Returns the index of the follow-up that is due `age_s` after its anchor.
+    pub fn get_follow_up_index(&self, age_s: u16) -> u16 {
+        (u64::from(age_s) * 1_000 / self.network.config.lane.follow_up_interval_ms) as u16
     }
 
     /// Signs a follow-up of the tip.
@@ -429,8 +445,16 @@ impl Harness {
                     }
                 }
                 self.disk.write_records(records);
-                return Some(Event::Written(ticket));
+                self.last_ticket = ticket;
+                return (!self.is_disk_paused).then_some(Event::Written(ticket));
             }
+            Output::Send {
+                message:
+                    Message::Votes(
+                        votes::VoteMessage::OwnVote { .. } | votes::VoteMessage::Votes { .. },
+                    ),
+                ..
+            } => self.sent_vote_count += 1,
             Output::Send {
                 message:
                     Message::Chain(ChainMessage::GetHeaders {

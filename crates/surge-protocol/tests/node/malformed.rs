@@ -91,17 +91,22 @@ fn eb_that_declares_too_many_bytes_is_invalid_without_a_download() {
 #[test]
 fn requested_ancestor_must_precede_its_child() {
     let cases = [([1, 2, 3], 4), ([3, 3, 3], 2), ([900, 901, 902], 1)];
-    for (ancestor_indexes, expected_count) in cases {
+    for (ancestor_ages_s, expected_count) in cases {
         let mut harness = create_harness();
         let proposal = create_proposal(&harness.create_endorser_block(0..5));
         let mut parent = None;
-        let ancestors = ancestor_indexes.map(|index| {
+        let ancestors = ancestor_ages_s.map(|age_s| {
+            let index = harness.get_follow_up_index(age_s);
             let follow_up = harness.sign_follow_up(index, parent, proposal.clone());
             parent = Some(follow_up.announcement().id());
             follow_up
         });
-        // By index 16, the ancestors are too old to be flooded.
-        harness.send_in_slot(harness.sign_follow_up(16, parent, proposal));
+        // After 16 s, the ancestors are too old to be flooded.
+        harness.send_in_slot(harness.sign_follow_up(
+            harness.get_follow_up_index(16),
+            parent,
+            proposal,
+        ));
         for follow_up in ancestors.into_iter().rev() {
             harness.send_message(EndorsementMessage::FollowUp(follow_up));
         }

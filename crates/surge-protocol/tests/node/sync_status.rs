@@ -291,3 +291,18 @@ fn node_on_an_empty_disk_is_not_synced_before_it_has_executed_the_justified_bloc
     harness.run_for_ms(20_000);
     assert!(harness.readiness.may_sign());
 }
+
+#[test]
+fn signing_record_that_a_crash_left_behind_the_store_is_rewritten_before_the_node_answers() {
+    let (mut harness, blocks) = create_confirmed_chain();
+    let expected = std::mem::take(&mut harness.signing_record);
+    harness.is_disk_paused = true;
+    harness.restart_node(true, ChainPoint::from(&*blocks[4]));
+    harness.run_for_ms(30_000);
+    assert!(!harness.readiness.may_report_chain());
+    assert_eq!(harness.signing_record, expected);
+
+    harness.resume_disk();
+    harness.run_for_ms(1_000);
+    assert!(harness.readiness.may_report_chain());
+}

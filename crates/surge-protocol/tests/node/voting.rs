@@ -118,9 +118,14 @@ fn no_vote_follows_a_second_header_of_the_same_election() {
 fn two_follow_ups_with_one_index_earn_no_vote() {
     let mut harness = Harness::new(ChainRule::Pipelined);
     harness.send_block(&harness.forge_block(&harness.get_tip(), BlockContent::default()));
-    let first_id = harness.send_follow_up(1, None, &harness.create_endorser_block(0..5));
+    let [first_index, second_index] = [1, 5].map(|age_s| harness.get_follow_up_index(age_s));
+    let first_id = harness.send_follow_up(first_index, None, &harness.create_endorser_block(0..5));
     for funds in [5..10, 10..15] {
-        harness.send_follow_up(5, Some(first_id), &harness.create_endorser_block(funds));
+        harness.send_follow_up(
+            second_index,
+            Some(first_id),
+            &harness.create_endorser_block(funds),
+        );
     }
     harness.run_for_ms(PAST_DEADLINE_MS);
     assert_eq!(harness.list_voted_ids(), [first_id]);
@@ -259,7 +264,7 @@ fn child_of_an_eb_that_is_over_budget_earns_no_vote() {
         harness.run_until(slot_start + Duration::from_millis(parent_delay_ms));
         harness.send_block(&parent);
         harness.send_follow_up(
-            1,
+            harness.get_follow_up_index(1),
             Some(get_announcement_id(&parent)),
             &harness.create_endorser_block(40..45),
         );
@@ -331,9 +336,10 @@ fn burst_limit_counts_a_bundle_from_its_arrival() {
             }
         }
         let mut parent = None;
-        let first_index = holding_ms.unwrap_or(0) / 1_000 + 1;
+        let first_age_s = holding_ms.unwrap_or(0) / 1_000 + 1;
         let mut budget_level = harness.network.genesis.parameters.budget_depth_bytes;
-        for (index, data) in (first_index..).zip(&blocks) {
+        for (age_s, data) in (first_age_s..).zip(&blocks) {
+            let index = harness.get_follow_up_index(age_s);
             budget_level -= data.get_reference().referenced_bytes();
             harness.serve_endorser_block(data);
             let proposal = EbProposal {
@@ -405,7 +411,11 @@ fn follow_up_of_a_known_equivocator_is_not_fetched() {
     }
     harness.run_for_ms(4_000);
     let received_count = harness.get_metric("bundles_received_total", None);
-    harness.send_follow_up(9, None, &harness.create_endorser_block(10..15));
+    harness.send_follow_up(
+        harness.get_follow_up_index(9),
+        None,
+        &harness.create_endorser_block(10..15),
+    );
     harness.run_for_ms(PAST_DEADLINE_MS);
     assert_eq!(
         harness.get_metric("bundles_received_total", None),
@@ -461,9 +471,7 @@ fn hundred_stale_full_ebs_delay_neither_a_block_nor_a_vote() {
 
 #[test]
 fn hundred_stale_ebs_are_not_fetched() {
-    let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
-        genesis.lane.follow_up_interval_ms = 1_000
-    });
+    let mut harness = Harness::new(ChainRule::Pipelined);
     harness.send_block(&harness.forge_block(&harness.get_tip(), BlockContent::default()));
     harness.run_for_ms(100_000 + 2 * PAST_DEADLINE_MS);
     let mut eb_tip = None;

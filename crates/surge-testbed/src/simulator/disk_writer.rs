@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use surge_consensus::Timestamp;
-use surge_protocol::{Record, WriteTicket, get_sync_interval};
+use surge_protocol::{Record, WriteTicket, finality::SigningRecord, get_sync_interval};
 
 use super::{cost, event_queue::NEVER};
 
@@ -11,12 +11,13 @@ pub struct Write {
     pub ticket: WriteTicket,
     pub records: Vec<Record>,
     pub is_urgent: bool,
-    pub has_signing_record: bool,
+    pub signing_record: Option<SigningRecord>,
 }
 
 /// What a group of writes costs.
 pub struct Group {
     pub cpu_time: Duration,
+    /// The syncs that run one after another.
     pub sync_count: u32,
 }
 
@@ -49,8 +50,11 @@ impl DiskWriter {
         (self.group_length, self.has_urgent_write) = (self.writes.len(), false);
         self.last_start_time = now;
         let mut records = self.writes.iter().flat_map(|write| &write.records);
-        let cpu_time = records.clone().map(cost::estimate_write_cost).sum();
-        let has_signing_record = self.writes.iter().any(|write| write.has_signing_record);
+        let cpu_time: Duration = records.clone().map(cost::estimate_write_cost).sum();
+        let has_signing_record = self
+            .writes
+            .iter()
+            .any(|write| write.signing_record.is_some());
         let is_replicated = |record: &Record| {
             matches!(
                 record,
@@ -60,12 +64,12 @@ impl DiskWriter {
                     | Record::Signed { .. }
             )
         };
+        let store_sync_count = 1 + u32::from(records.any(is_replicated));
+        // Another thread replaces the signing record, which syncs the file and its directory.
+        let record_sync_count = 2 * u32::from(has_signing_record);
         Group {
-            cpu_time,
-            // Replacing a file syncs it and its directory.
-            sync_count: 1
-                + u32::from(records.any(is_replicated))
-                + 2 * u32::from(has_signing_record),
+            cpu_time: cpu_time + cost::SYNC * (store_sync_count + record_sync_count),
+            sync_count: store_sync_count.max(record_sync_count),
         }
     }
 

@@ -10,7 +10,7 @@ use surge_node::api::ApiError;
 use surge_protocol::{
     ClientKey, Event, InputQueue, Job, JobResult, Node, NodeSettings, Notification, Output, Record,
     StateMachine, SubmissionId, SubmitError, TICK_INTERVAL, WorkerPool, WriteTicket,
-    mempool::FeeFloor,
+    compute_tick_pause, finality::SigningRecord, mempool::FeeFloor,
 };
 
 use super::{
@@ -52,14 +52,14 @@ pub struct Process {
     pub cpu: Cpu<Task>,
     threads: Threads,
     disk_writer: DiskWriter,
-    has_new_signing_record: bool,
+    /// Joins the next write.
+    signing_record: Option<SigningRecord>,
     /// The start and end of the newest sync of the signature log.
     signature_sync: Range<Timestamp>,
     next_tick_time: Timestamp,
     /// Set while a tick occupies the state machine.
     tick_start_time: Option<Timestamp>,
-    /// Until then, waiting inputs precede the next tick.
-    input_deadline: Timestamp,
+    last_tick_duration: Duration,
     inputs: InputQueue<Event>,
     fee_floor: FeeFloor,
 }
@@ -82,11 +82,11 @@ impl Process {
             },
             cpu,
             disk_writer: DiskWriter::default(),
-            has_new_signing_record: false,
+            signing_record: None,
             signature_sync: now..now,
             next_tick_time: now,
             tick_start_time: None,
-            input_deadline: now,
+            last_tick_duration: Duration::ZERO,
             inputs: InputQueue::default(),
             fee_floor: FeeFloor::default(),
         }
@@ -112,11 +112,22 @@ impl Process {
             .is_some()
     }
 
+    fn finish_cpu_task(&mut self, now: Timestamp) -> Option<Task> {
+        let task = self.cpu.finish_task();
+        let is_idle = !self.cpu.is_busy(self.threads.event_loop);
+        if let Some(start_time) = self.tick_start_time.take_if(|_| is_idle) {
+            let pause =
+                compute_tick_pause(&mut self.last_tick_duration, now.duration_since(start_time));
+            self.next_tick_time = self.next_tick_time.max(now + pause);
+        }
+        task
+    }
+
     fn start_write_group(&mut self, now: Timestamp) {
         let (group, threads) = (self.disk_writer.start_group(now), &self.threads);
-        let cpu_time = group.cpu_time + cost::SYNC * group.sync_count;
         let task = Task::StartSyncs(group.sync_count);
-        self.cpu.add_task(now, threads.disk, cpu_time, Some(task));
+        self.cpu
+            .add_task(now, threads.disk, group.cpu_time, Some(task));
         let maintenance_time = group.cpu_time * cost::STORE_MAINTENANCE_FACTOR;
         self.cpu
             .add_task(now, threads.store, maintenance_time, None);
@@ -167,6 +178,7 @@ impl Host<'_> {
     }
 
     /// Ends the process as a power loss does: only a random prefix of its unsynced writes survives.
+    /// An unsynced signing record survives or not, independently of them.
     pub(super) fn kill_process(&mut self) {
         self.feed.reset_state();
         self.accumulate_metrics(false);
@@ -174,7 +186,13 @@ impl Host<'_> {
             return;
         };
         let surviving_count = self.rng.random_range(0..=process.disk_writer.writes.len());
-        for write in process.disk_writer.writes.into_iter().take(surviving_count) {
+        let writes = process.disk_writer.writes;
+        if let Some(record) = (writes.iter().rev()).find_map(|write| write.signing_record.clone())
+            && self.rng.random()
+        {
+            self.signing_record = record;
+        }
+        for write in writes.into_iter().take(surviving_count) {
             self.persist_records(write.records);
         }
         self.transport.reset();
@@ -187,7 +205,7 @@ impl Host<'_> {
             return;
         };
         if process.cpu.get_next_time() <= self.now {
-            if let Some(task) = process.cpu.finish_task() {
+            if let Some(task) = process.finish_cpu_task(self.now) {
                 self.run_task(task);
             }
         } else if let Some(task) = process.tasks.pop_due(self.now) {
@@ -203,14 +221,7 @@ impl Host<'_> {
     fn poll_event(&mut self) -> Option<Event> {
         let elapsed_us = self.read_clock().0 % TICK_INTERVAL.as_micros() as u64;
         let process = self.process.as_mut()?;
-        if let Some(start_time) = process.tick_start_time.take() {
-            process.input_deadline =
-                self.now + (3 * self.now.duration_since(start_time)).min(8 * TICK_INTERVAL);
-        }
-        let has_inputs =
-            !process.inputs.is_empty() || self.transport.get_next_event_time() <= self.now;
-        if process.next_tick_time <= self.now && !(has_inputs && self.now < process.input_deadline)
-        {
+        if process.next_tick_time <= self.now {
             process.tick_start_time = Some(self.now);
             process.next_tick_time = self.now + TICK_INTERVAL - Duration::from_micros(elapsed_us);
             let counters = &self.transport.counters;
@@ -283,6 +294,9 @@ impl Host<'_> {
                     process.inputs.push_result(Event::Written(write.ticket));
                 }
                 for write in writes {
+                    if let Some(record) = write.signing_record {
+                        self.signing_record = record;
+                    }
                     self.persist_records(write.records);
                 }
             }
@@ -378,13 +392,10 @@ impl Host<'_> {
                     ticket,
                     records,
                     is_urgent,
-                    has_signing_record: mem::take(&mut process.has_new_signing_record),
+                    signing_record: process.signing_record.take(),
                 });
             }
-            Output::WriteSigningRecord(record) => {
-                self.signing_record = record;
-                process.has_new_signing_record = true;
-            }
+            Output::WriteSigningRecord(record) => process.signing_record = Some(record),
             Output::SubmitResult { id, result } => self.answer_submission(id, result),
             Output::Restart => process.tasks.push(self.now, Task::Restart),
             Output::Notify(Notification::FeeFloorChanged(floor)) => process.fee_floor = floor,
