@@ -140,13 +140,13 @@ the resolver of pending outputs; reservations; the minimum version of each new m
 | Tests that list versions (partition, lost disks, turnout, snapshots, TTLs) omitted version 3. The randomized seeds lost version 2 | Weaker. Restored, with a test of the upgrade from 2 to 3. That found the fault of the early drafts |
 | A slow node's execution lag: 5 s became 10 s after a run had 5.15 s | Not justified. Restored; it passes with 2.7 s |
 | The test of a rival that cannot pay now has an urgent liquidation | Weaker, with the rule above. Its assertion on ranking blocks is restored for the minimum fee |
-| The checker counts under 0.02 cores as stopped, and syncs above an eighth of a round as not voting | Justified. Only the new slow faults meet them, and safety is still checked |
-| A fault that starts while a pool catches up interrupts the quorum | Justified: the promise needs 75% voting. It applies for at most the 60 s of convergence, which is checked separately |
+| The checker counts under 0.02 cores as stopped, and syncs above an eighth of a round as not voting | First accepted, wrongly. Removed: see [randomized-seeds.md](randomized-seeds.md#exemptions-that-hid-faults) |
+| A fault that starts while a pool catches up interrupts the quorum | First accepted, wrongly. Removed likewise |
 | A stalled driver makes a finding inconclusive | As strict: such a run still fails |
 | Empty blocks count against a row from its admission | Justified: no producer can select a row before that |
 | The health tests ignore `no_quorum` | Justified: their peer casts no votes, and the readiness tests assert that cause |
 | `late-data` and `all-behaviors`: p99 of 60 s for all became 40 s and no refusal for honest nodes' clients | Justified: a faulty entry node promises nothing |
-| `private-producers`: p99 of 60 s now counts only admitted rows, with a minimum landing rate | Weaker: it permits refusals. `regional-relays` keeps a bound on all rows |
+| `private-producers`: p99 of 60 s now counts only admitted rows, with a minimum landing rate | Weaker: it permits refusals. Restored |
 | A stalled lane admitted 62 to 63 s of its budget, and now 60 to 80 s | Follows the new rule. It also asserts that release stops |
 | The limits on overdue bundles became the accounts of waste | As strict. The limit on verification work is now a test of the scheduler |
 | The backlog test of equivocation also withholds votes | Justified: that only builds the backlog, and the assertions are unchanged |

@@ -98,8 +98,8 @@ transactions of 15 kB and only byte budgets of up to 300 kB/s, to keep the signa
 |---|---|
 | An overflow in `is_speculative` stopped a node | Fixed |
 | A slow disk wrote each queued signing record, with two syncs | Only the newest is written |
-| Nothing confirmed at 0.01 cores, or with syncs of 1 s and rounds of 5 s | Ticks alone take 0.016 cores, and a vote waits for up to eight syncs. The checker no longer counts such pools as voting; safety and recovery are still checked |
-| Seed 473: a pool crashed 0.2 s after another had restarted with an empty disk | The checker had counted the unsynced pool toward the quorum |
+| Nothing confirmed at 0.01 cores, or with syncs of 1 s and rounds of 5 s | Ticks alone take 0.016 cores, and a vote waits for up to eight syncs. The checker exempted such pools, which was [wrong](#exemptions-that-hid-faults) |
+| Seed 473: a pool crashed 0.2 s after another had restarted with an empty disk | The checker exempted the unsynced pool, which was wrong too |
 | Seed 1089: a row was never sent again | Expired rows filled the clients' retry batches |
 | An overload on links of 3 Mb/s certified almost no EB: seeds 589, 1524, 1528, 1812, 1837 and 1918 | Open at `305baf7`; see the next section |
 | Confirmation or convergence was late with 0.03 to 0.1 cores, or syncs of 1 s: seeds 1187, 1914, 2905, 3479 and 3933 | Open at `305baf7`. Six more such seeds pass there, after urgent messages were put before submissions |

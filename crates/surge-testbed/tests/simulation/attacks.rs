@@ -70,6 +70,7 @@ fn late_equivocation_with_withheld_certificates_splits_no_vote() {
 fn eb_with_a_stale_position_gets_no_votes_and_stalls_nothing() {
     let run = Run::new(&(describe_surge(5, 120) + &describe_fault("stale_position", 4..5, 0..120)));
     run.assert_counted("faulty_actions_total", Some("announced_stale_eb"));
+    run.assert_counted("eb_abstentions_total", Some("not_on_live_branch"));
     let metrics = &run.simulation.metrics;
     assert_eq!(
         metrics.get_labeled_sum("faulty_actions_total", "certified_stale_eb"),

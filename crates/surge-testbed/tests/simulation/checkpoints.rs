@@ -50,36 +50,40 @@ fn quorum_on_empty_or_old_disks_waits_for_the_history_and_then_confirms() {
     }
 }
 
-fn describe_checkpoint_withholding(version: u16) -> String {
-    format!(
-        "protocol_version = {version}\nsecurity_parameter = 400\n\
-         [network]\nnode_count = 3\n[load]\ntrader_count = 10\n\
-         phases = [{{ duration_s = 4000, tx_per_s = 0.05 }}]\n{}",
-        describe_fault("withhold_checkpoints", 0..1, 0..1_800)
-    )
-}
-
-fn assert_rollback_and_cool_down(run: &Run) {
-    run.assert_counted("faulty_actions_total", Some("released_checkpoint"));
-    assert!((100..400).contains(&run.report.chain.max_rollback_block_count));
-    assert_eq!(run.count_confirmations(1, 1_800..2_800), 0);
-    assert!(run.count_confirmations(1, 3_800..3_860) > 0);
-}
-
+/// The attacker releases a certificate only after it has won a deep fork, which about half of all
+/// leader schedules permit. The other runs must keep every promise too, and confirm without a cool-down.
 #[test]
 fn withheld_checkpoints_revert_no_confirmed_block_and_start_a_cool_down() {
-    assert_rollback_and_cool_down(&Run::new(&describe_checkpoint_withholding(2)));
+    for version_setting in ["", "protocol_version = 2"] {
+        let text = format!(
+            "{version_setting}\nsecurity_parameter = 400\n\
+             [network]\nnode_count = 3\n[load]\ntrader_count = 10\n\
+             phases = [{{ duration_s = 4000, tx_per_s = 0.05 }}]\n{}",
+            describe_fault("withhold_checkpoints", 0..1, 0..1_800)
+        );
+        let has_released = (0..32).any(|seed| {
+            let run = Run::with_seed(&text, seed);
+            let metrics = &run.simulation.metrics;
+            let has_released =
+                metrics.get_labeled_sum("faulty_actions_total", "released_checkpoint") > 0;
+            let expected_counts = if has_released { 100..400 } else { 0..100 };
+            assert!(expected_counts.contains(&run.report.chain.max_rollback_block_count));
+            assert_eq!(run.count_confirmations(1, 1_800..2_800) == 0, has_released);
+            assert!(run.count_confirmations(1, 3_800..3_860) > 0);
+            has_released
+        });
+        assert!(has_released);
+    }
 }
 
-/// The attacker must win a long fork, which depends on the leader schedule and so on the genesis hash.
-/// The runs in which it does not must also keep every promise.
 #[test]
-fn withheld_checkpoints_have_the_same_effect_when_votes_are_routed() {
-    let mut runs = (3..35).map(|seed| Run::with_seed(&describe_checkpoint_withholding(3), seed));
-    let run = runs.find(|run| {
-        (run.simulation.metrics).get_labeled_sum("faulty_actions_total", "released_checkpoint") > 0
-    });
-    assert_rollback_and_cool_down(&run.unwrap());
+fn rounds_of_5_s_confirm_on_disks_with_syncs_of_1_s() {
+    let run = Run::new(&format!(
+        "checkpoint_round_ms = 5000\n{}{}sync_ms = 1000",
+        describe_surge(4, 100),
+        describe_fault("slow_disk", 0..4, 0..100)
+    ));
+    assert!(run.count_confirmations(0, 40..100) > 0);
 }
 
 #[test]

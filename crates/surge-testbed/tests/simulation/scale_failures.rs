@@ -63,16 +63,28 @@ fn split_votes_lazy_voters_and_late_nodes_agree_on_one_eb() {
 #[test]
 fn backlog_that_diffused_during_equivocation_is_endorsed_beyond_the_burst_limit() {
     let budget = "budget_rate_bytes_s = 30000\nbudget_burst_bytes = 150000\n";
-    // A second version may come after the votes, and a certificate would then divide the backlog.
-    let faults = describe_fault("equivocate", 0..5, 20..45)
-        + &describe_fault("withhold_votes", 0..5, 20..45);
-    let run = Run::new(&(budget.to_owned() + &describe_surge(5, 90) + &faults));
-    run.assert_counted("eb_abstentions_total", Some("equivocation"));
-    assert!(
-        run.iter_ebs(20..90)
-            .any(|eb| eb.announcement.proposal.eb.bundle_bytes > 450_000)
-    );
-    run.assert_all_landed();
+    let equivocation = describe_fault("equivocate", 0..5, 20..45);
+    // A second version may come after the votes. Unless those are withheld, a certificate then
+    // divides the backlog of 25 s.
+    for (withholding, min_bytes) in [
+        (String::new(), 150_000),
+        (describe_fault("withhold_votes", 0..5, 20..45), 450_000),
+    ] {
+        let surge = describe_surge(5, 90);
+        let run = Run::new(&format!("{budget}{surge}{equivocation}{withholding}"));
+        run.assert_counted("eb_abstentions_total", Some("equivocation"));
+        let pairs = run.iter_ebs(0..90).zip(run.iter_ebs(0..90).skip(1));
+        let (gap_s, eb) = pairs
+            .map(|(previous, eb)| (eb.slot - previous.slot, eb))
+            .max_by_key(|&(gap_s, _)| gap_s)
+            .unwrap();
+        let bundle_bytes = u64::from(eb.announcement.proposal.eb.bundle_bytes);
+        assert!(
+            bundle_bytes > (450_000 * gap_s / 25).clamp(min_bytes, 450_000),
+            "{bundle_bytes} bytes after {gap_s} s"
+        );
+        run.assert_all_landed();
+    }
 }
 
 #[test]

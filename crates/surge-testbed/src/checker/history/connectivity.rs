@@ -6,9 +6,8 @@ use itertools::Itertools;
 use surge_consensus::ConsensusParameters;
 
 use super::{
-    liveness::CONVERGENCE_TIMEOUT_MS,
     stops_process,
-    timeline::{NodeTimeline, Period, merge_periods},
+    timeline::{Period, merge_periods},
 };
 use crate::{
     checker::is_quorum,
@@ -21,10 +20,6 @@ use crate::{
 const MAX_VOTING_SKEW_MS: u64 = 800;
 /// A node whose clock is off by more than this cannot tell which blocks are due.
 pub(super) const MAX_CONNECTED_SKEW_MS: u64 = 30_000;
-/// With fewer cores, a node cannot even handle its ticks and slots, as if it were paused.
-const MIN_RUNNING_CORE_COUNT: f64 = 0.02;
-/// A checkpoint vote can wait for this many syncs: its own four, and those of the preceding writes.
-const SYNCS_PER_CHECKPOINT_VOTE: u64 = 8;
 
 /// What a node can reach, from worst to best.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -62,7 +57,6 @@ impl Connectivity {
     pub fn new(
         plan: &NetworkPlan,
         record: &RunRecord,
-        timelines: &[NodeTimeline],
         stakes: &[u64],
         consensus: &ConsensusParameters,
     ) -> Self {
@@ -85,13 +79,10 @@ impl Connectivity {
         let cool_downs = Vec::from_iter(withholdings.map(|fault| {
             fault.end_ms..compute_cool_down_end(fault.end_ms, &block_times, consensus)
         }));
-        let fault_times = record.faults.iter().flat_map(|fault| {
-            [
-                fault.start_ms,
-                fault.start_ms.saturating_add(1),
-                fault.end_ms,
-            ]
-        });
+        let fault_times = record
+            .faults
+            .iter()
+            .flat_map(|fault| [fault.start_ms, fault.end_ms]);
         let times = fault_times
             .chain(cool_downs.iter().map(|period| period.end))
             .filter(|&time| time < record.end_ms)
@@ -103,35 +94,7 @@ impl Connectivity {
             let is_active =
                 |fault: &&FaultRecord| (fault.start_ms..fault.end_ms).contains(&start_ms);
             let faults: Vec<_> = record.faults.iter().filter(is_active).collect();
-            let mut reaches = compute_reaches(
-                &faults,
-                &mut histories,
-                &seat_stakes,
-                total_stake,
-                consensus,
-            );
-            // A fault that starts while other pools still catch up interrupts the quorum. They count
-            // again 1 ms later, so that the time for recovery does not depend on their speed.
-            if faults.iter().any(|fault| fault.start_ms == start_ms) {
-                let get_stake = |(node, &stake)| {
-                    if is_catching_up(record, timelines, node, start_ms) {
-                        0
-                    } else {
-                        stake
-                    }
-                };
-                let synced_stakes = seat_stakes.iter().enumerate().map(get_stake).collect_vec();
-                let synced_reaches = compute_reaches(
-                    &faults,
-                    &mut histories.clone(),
-                    &synced_stakes,
-                    total_stake,
-                    consensus,
-                );
-                for (reach, synced_reach) in reaches.iter_mut().zip(synced_reaches) {
-                    *reach = synced_reach.max(Reach::Network).min(*reach);
-                }
-            }
+            let mut reaches = compute_reaches(&faults, &mut histories, &seat_stakes, total_stake);
             if cool_downs.iter().any(|period| period.contains(&start_ms)) {
                 reaches
                     .iter_mut()
@@ -165,29 +128,11 @@ impl Connectivity {
     }
 }
 
-/// Whether `node` is unsynced at `at_ms`, within the time that it has to converge after an outage.
-fn is_catching_up(
-    record: &RunRecord,
-    timelines: &[NodeTimeline],
-    node: usize,
-    at_ms: RunTime,
-) -> bool {
-    !timelines[node].get_state(at_ms).is_serving
-        && record.faults.iter().any(|fault| {
-            fault.kind.is_outage()
-                && fault.nodes.contains(&node)
-                && at_ms
-                    .checked_sub(fault.end_ms)
-                    .is_some_and(|age_ms| age_ms < CONVERGENCE_TIMEOUT_MS)
-        })
-}
-
 fn compute_reaches(
     faults: &[&FaultRecord],
     histories: &mut [ConfirmedHistory],
     seat_stakes: &[u64],
     total_stake: u64,
-    consensus: &ConsensusParameters,
 ) -> Vec<Reach> {
     let iter_faults = |node: usize| {
         faults
@@ -203,14 +148,7 @@ fn compute_reaches(
             .map(|fault| fault.nodes.contains(&node))
             .collect_vec()
     };
-    let is_stopped = |node| {
-        iter_faults(node).any(|fault| {
-            stops_process(fault.kind)
-                || fault
-                    .core_count
-                    .is_some_and(|count| count < MIN_RUNNING_CORE_COUNT)
-        })
-    };
+    let is_stopped = |node| iter_faults(node).any(|fault| stops_process(fault.kind));
     let running_nodes = (0..seat_stakes.len()).filter(|&node| !is_stopped(node));
     let stored_times = running_nodes
         .clone()
@@ -226,10 +164,7 @@ fn compute_reaches(
         let abstains = is_stopped(node)
             || history.is_lost()
             || iter_faults(node).any(|fault| {
-                fault.kind.is_byzantine()
-                    || fault.skew_ms.unsigned_abs() > MAX_VOTING_SKEW_MS
-                    || fault.sync_ms
-                        > Some(consensus.checkpoint_round_ms / SYNCS_PER_CHECKPOINT_VOTE)
+                fault.kind.is_byzantine() || fault.skew_ms.unsigned_abs() > MAX_VOTING_SKEW_MS
             });
         *stake_by_side.entry(get_side(node)).or_default() +=
             if abstains { 0 } else { seat_stakes[node] };

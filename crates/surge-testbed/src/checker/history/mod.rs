@@ -33,12 +33,12 @@ const EVENT_DELAY_MS: RunTime = 2_000;
 pub fn check_history(plan: &NetworkPlan, record: &RunRecord) -> Vec<Violation> {
     let consensus = plan.create_genesis(record.start_time_s).consensus;
     let stakes: Vec<_> = plan.nodes.iter().map(|node| node.stake).collect();
+    let connectivity = Connectivity::new(plan, record, &stakes, &consensus);
     let timelines: Vec<_> = record
         .nodes
         .iter()
         .map(|node| NodeTimeline::new(&node.events, &record.chain))
         .collect();
-    let connectivity = Connectivity::new(plan, record, &timelines, &stakes, &consensus);
     let history = History {
         confirmation_times: list_confirmation_times(record, &timelines),
         plan,

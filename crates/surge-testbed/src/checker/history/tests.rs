@@ -592,19 +592,12 @@ fn detects_one_transaction_that_stays_pending_while_nothing_lands() {
 }
 
 #[test]
-fn requires_confirmations_from_slow_pools_that_can_still_vote() {
-    for (kind, core_count, sync_ms, expected) in [
-        (
-            FaultKind::SlowCpu,
-            Some(0.03),
-            None,
-            &[DeepBlocksConfirm][..],
-        ),
-        (FaultKind::SlowCpu, Some(0.01), None, &[]),
-        (FaultKind::SlowDisk, None, Some(1_000), &[DeepBlocksConfirm]),
-        (FaultKind::SlowDisk, None, Some(2_000), &[]),
+fn requires_confirmations_from_slow_pools() {
+    for (kind, core_count, sync_ms) in [
+        (FaultKind::SlowCpu, Some(0.01), None),
+        (FaultKind::SlowDisk, None, Some(2_000)),
     ] {
-        assert_broken(expected, |record| {
+        assert_broken(&[DeepBlocksConfirm], |record| {
             record.nodes[1].events = create_events(BLOCK_COUNT, 9);
             record.add_fault(kind, &[3, 4], 0, 400_000);
             (record.faults[0].core_count, record.faults[0].sync_ms) = (core_count, sync_ms);
@@ -613,21 +606,18 @@ fn requires_confirmations_from_slow_pools_that_can_still_vote() {
 }
 
 #[test]
-fn fault_interrupts_the_quorum_if_another_pool_still_catches_up() {
-    for (synced_ms, expected) in [(102_000, &[DeepBlocksConfirm][..]), (104_000, &[])] {
-        assert_broken(expected, |record| {
-            record.add_fault(FaultKind::Kill, &[3], 100_000, 101_000);
-            record.add_fault(FaultKind::WithholdVotes, &[4], 103_000, 400_000);
-            let events = &mut record.nodes[3].events;
-            events.extend(
-                [(100_000, Unreachable), (synced_ms, Reachable)]
-                    .map(|(at_ms, kind)| NodeEvent { at_ms, kind }),
-            );
-            events.sort_by_key(|event| event.at_ms);
-            record.nodes[1].events.retain(|event| {
-                !(matches!(event.kind, Confirmation(_))
-                    && (100_000..=160_000).contains(&event.at_ms))
-            });
+fn pool_that_calls_itself_unsynced_still_counts_toward_the_quorum() {
+    assert_broken(&[DeepBlocksConfirm], |record| {
+        record.add_fault(FaultKind::Kill, &[3], 100_000, 101_000);
+        record.add_fault(FaultKind::WithholdVotes, &[4], 103_000, 400_000);
+        let events = &mut record.nodes[3].events;
+        events.extend(
+            [(100_000, Unreachable), (104_000, Reachable)]
+                .map(|(at_ms, kind)| NodeEvent { at_ms, kind }),
+        );
+        events.sort_by_key(|event| event.at_ms);
+        record.nodes[1].events.retain(|event| {
+            !(matches!(event.kind, Confirmation(_)) && (100_000..=160_000).contains(&event.at_ms))
         });
-    }
+    });
 }

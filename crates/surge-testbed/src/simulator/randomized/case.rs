@@ -105,7 +105,7 @@ impl Case {
         );
         network.insert(
             "disk_sync_ms".into(),
-            generator.choose(&[1, 10, 100]).into(),
+            generator.choose(&[1, 10, 150]).into(),
         );
         let scenario = toml! {
             seed = seed

@@ -13,6 +13,7 @@ use crate::{
 
 const FORMER_SPAMMER: &str = include_str!("cases/former-spammer.toml");
 const LATE_ADMISSION: &str = include_str!("cases/late-admission.toml");
+const SCARCE_CPU: &str = include_str!("cases/scarce-cpu.toml");
 const SPARSE_EPOCH: &str = include_str!("cases/sparse-epoch.toml");
 
 fn run_case(text: &str) -> (NetworkPlan, Simulation) {
@@ -46,6 +47,11 @@ fn seeds_keep_their_faults() {
 #[test]
 fn two_epochs_that_become_deep_together_confirm_in_time() {
     run_case(SPARSE_EPOCH);
+}
+
+#[test]
+fn quorum_with_a_hundredth_of_a_core_confirms_in_time() {
+    run_case(SCARCE_CPU);
 }
 
 #[test]
