@@ -18,7 +18,6 @@ pub(crate) enum ReplayMode {
     /// cannot be executed yet, but their data can arrive meanwhile.
     AwaitingSnapshot {
         height: Height,
-        replays_earlier_blocks: bool,
     },
 }
 

@@ -239,15 +239,15 @@ impl SnapshotSync {
         Some(demand)
     }
 
-    /// After a round without a checkpoint, an attempt may fail, and cannot succeed within the next
-    /// round, so replay resumes meanwhile.
+    /// After a round without a checkpoint, replay resumes beside the attempt, because the quorum that
+    /// must finalize the snapshot may need this pool's vote.
     fn select_replay_mode(&self, now: Timestamp, finality: &Finality) -> ReplayMode {
         let has_missed_round = self.config.get_round(now) > finality.justified().round + 1;
         match self.attempt.as_ref().map(|attempt| attempt.target.height) {
-            Some(height) => ReplayMode::AwaitingSnapshot {
-                height,
-                replays_earlier_blocks: has_missed_round && height > get_covered_height(finality),
-            },
+            Some(height) if has_missed_round && height > get_covered_height(finality) => {
+                ReplayMode::Running
+            }
+            Some(height) => ReplayMode::AwaitingSnapshot { height },
             None if self.offer_deadline.is_some_and(|deadline| now < deadline) => {
                 ReplayMode::Paused
             }

@@ -14,6 +14,7 @@ use crate::{
 const FORMER_SPAMMER: &str = include_str!("cases/former-spammer.toml");
 const LATE_ADMISSION: &str = include_str!("cases/late-admission.toml");
 const SCARCE_CPU: &str = include_str!("cases/scarce-cpu.toml");
+const SNAPSHOT_WITHOUT_QUORUM: &str = include_str!("cases/snapshot-without-quorum.toml");
 const SPARSE_EPOCH: &str = include_str!("cases/sparse-epoch.toml");
 
 fn run_case(text: &str) -> (NetworkPlan, Simulation) {
@@ -52,6 +53,11 @@ fn two_epochs_that_become_deep_together_confirm_in_time() {
 #[test]
 fn quorum_with_a_hundredth_of_a_core_confirms_in_time() {
     run_case(SCARCE_CPU);
+}
+
+#[test]
+fn pool_does_not_wait_for_a_snapshot_that_needs_its_own_vote() {
+    run_case(SNAPSHOT_WITHOUT_QUORUM);
 }
 
 #[test]
