@@ -126,3 +126,32 @@ deep together can still exceed six rounds.
 With those fixes, seed 3449 broke `answers_agree`. A block with a rival spend was the tip for 0.2 s. While the expiry
 was being written, a query read `pending` and a simultaneous resubmission got 400; the transaction landed later. Such a
 resubmission now gets 425 until the expiry is on disk.
+
+## Exemptions that hid faults
+
+Three tolerances had followed failed seeds: pools at 0.01 cores, pools with slow syncs, and pools that called themselves
+unsynced did not count as voting. Without them, 26 of the roughly 1,000 seeds below 10,000 that draw 0.01 cores or syncs of
+1 s failed: 19 on disks, all with rounds of 5 s, and 7 on the CPU. All figures are simulated.
+
+| Cause | Fix | Result |
+|---|---|---|
+| A round needed up to ten syncs in series: four for the certificate and the signing record, two for the vote, and a running group before each | The record is synced concurrently with the store. A vote is signed before its source is durable, and sent afterwards | All 19 pass. The two changes were measured only together |
+| Ticks that outlast their interval never left the CPU to the workers | Two slow ticks in a row cause a pause, even if no input waits | None of the 7 by itself |
+| A checkpoint's certificate waited for seconds behind the votes of EBs | Checkpoint jobs have their own priority | 3 or 4 of the 7, depending on the workers' nice values |
+| Votes were verified although a certificate had arrived | They wait for the first certificate's verdict | No further seed |
+| Seed 473: a wiped pool had the snapshot of the justified block, whose finalization needed its own vote. It replayed only up to the finalized block for two rounds | After a missed round it replays everything | Of 40 leader schedules with those faults, 29 failed before and none after |
+
+So the guess that the pool of seed 473 merely needed time to catch up was wrong. The concurrent sync lets a crash leave the
+record behind the store, so a node now rewrites it before it signs or answers.
+
+### Tests that depended on the leader schedule
+
+The schedule follows from the genesis hash, which a new protocol version changes.
+
+| Test | Why its original form is wrong | Replacement |
+|---|---|---|
+| Withheld checkpoints | It requires the attacker to win a deep fork. With seeds 0 to 11, that happens in 7 runs of `2b63fc7` and in 5 of `63dfa15` | From the original seed on, each run must keep every promise, and confirm without a cool-down, until one releases a certificate. That one has the original assertions |
+| A backlog during equivocation | It requires 25 s without a certificate, but the fault sends some second versions after the votes. One EB then divided the backlog into 218 and 392 kB | The original workload must exceed the burst limit, and the original bytes per second of its gap. With withheld votes, the original 450 kB apply |
+| Forging on an unexecuted parent | The pool first led slot 72, and the parent is from slot 184 | It takes the first leader slot after the parent's |
+
+Four node tests used a follow-up's index as its age in seconds. They now derive the index from that age.
