@@ -53,6 +53,36 @@ dictionary of the addresses that the requester knows would save about 20 B, for 
 - Review found that an empty segment could stall an EB, and that false segments could cost quadratic
   work ([design-review.md](design-review.md)).
 
+## Many small EBs, and one peer with the history
+
+The audit's `pruning` phase wipes one of 8 processes after 530 s at about 85 tx/s. Links have 2 Mb/s, epochs last 80 s, and
+six of its seven peers prune. It converged in 108 s. A snapshot crosses only one epoch boundary, so the node replays.
+
+We first suspected that limit, and considered a snapshot across epochs. Counting bytes made it unnecessary: the node needs
+2.6 MB of write sets, 1.1 MB each of manifests and bodies, and 0.3 MB of headers, which is 24 s of its link.
+
+| Change; each row adds to the one above | Audit | Simulated: 500 s at 115 tx/s, no pruning |
+|---|---:|---:|
+| None | 108 s | 79 s |
+| 42d7ae5: query no peer twice before all others; ask peers that refused a segment last; limit downloads to 64 segments instead of 8 EBs; request no bundles in the 100 ms before an EB switches to its write set | 62 s | 57 s |
+| 04e7651: fetch the next epoch's headers during the replay, from one peer; prefetch at most 48 missing EBs; request no gossip or history meanwhile | 49 s, 49 s; 50 s on 10e78c3 | 53 s |
+| Not kept: switch to write sets before old manifests arrive | 55 s, 48 s | |
+
+The changes within a row were not measured alone. The causes:
+
+- A pruned peer is idle, so it looked the fastest, and its exclusion ended before the one holder had been asked.
+- The next epoch's headers waited for the execution of the whole epoch, although its first block reveals the stake. The
+  pipeline drained at each boundary, and every peer then sent the same headers, about 1 MB too many in all.
+- By calculation, a peer evicted offered manifests from its cache of 128 before their turn.
+
+Large EBs are unaffected. On 10 simulated nodes, a ten-minute pause took 47.5 s before and 48.4 s after, and the relay behind a
+gateway 39 s and 36 s.
+
+The node now receives 10 MB in 49 s, so the link is nearly full. 2 MB are bundles, which origins push unasked. The first dozen blocks
+still take 10 s; the last row was a wrong guess at the cause. Replay is about ten times as fast as the chain, so an older chain
+with such short epochs still misses 60 s. By calculation, a sole holder of the history also drops the requester for its
+overhead after over a minute of small EBs at the highest rate.
+
 ## Compressing bundles
 
 The records of the first 600-machine run showed the median uplink at its cap throughout. The network

@@ -259,7 +259,8 @@ payments to their own node, so they could not have found 25 or 26. Nine kinds of
 | 27 | A power loss in the first minutes of a devnet left `config.toml` and `genesis.json` empty, so no node started. `surge config` wrote them in the same way. Only `power_loss.py` tests the fix | 6be3c67 |
 | 28 | After a restart, a replaced payment became `pending` again and was confirmed, and its replacement expired. Admissions of one slot were revalidated in an arbitrary order, so `fee_replacement` had passed before it failed on 1070411 | 0f5814b |
 
-By argument, finding 28 can still occur if the replacement is so costly that the work budget defers its revalidation.
+Finding 28 still occurred if the work budget deferred the revalidation of a costly replacement: 120 of 150 originals revived
+in a test. Since 72c8c75, no expired transaction revives while any revalidation is deferred.
 
 ### Corrected checks
 
@@ -301,7 +302,7 @@ two earlier runs passed, but were also too short to delete a bundle. So this pas
 
 The phase now waits six minutes first. In one run on 2b5709c, clients got 410 2,761 times, and every check held but one:
 **the node on the empty disk converged in 108 s, not 60.** It logged no download of a snapshot. Its link had 2 Mb/s, the chain was six
-epochs old, and one peer had the whole history. The documented bound is lower for slow links and short epochs, but the cause was not examined.
+epochs old, and one peer had the whole history. [catch-up.md](catch-up.md#many-small-ebs-and-one-peer-with-the-history) has the causes. On 04e7651, the unchanged phase passed twice, with 49 s.
 
 ### On 1070411
 

@@ -29,6 +29,6 @@ outweighs the stale one. It now asserts that no stale EB is certified, and fails
 | Claim | Why the code stays |
 |---|---|
 | A confirmed block confirms each EB that it lists | A void body lists EBs without applying them. Applying them would change the history of version 2 |
-| A withheld nomination always starts the cool-down | Just after a start, a chain that is still being replayed also omits the nominee, and every certificate is late. A common power loss could then stop confirmation for three hours |
+| A withheld nomination always starts the cool-down | Just after a start, a chain that is still being replayed also omits the nominee, and every certificate is late. A common power loss could then stop confirmation for three hours. **Reversed in f8a3c71:** restarts permitted repeated reversals, which weakens Praos. The stored headers tell a fork from a replay, so such a pool now uses them |
 | The cutoff slot keeps checkpoint votes from splitting | A producer can deliver an old block at any cutoff. The split costs one round, which is now a listed weak point |
 | A producer cuts an EB that has a much younger certified descendant | The flag was set and never read, so no measured run had that rule. It is deleted |
