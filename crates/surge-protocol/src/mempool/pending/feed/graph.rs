@@ -34,6 +34,8 @@ enum Access {
 pub(super) struct DependencyGraph {
     pub entries: HashMap<TransactionId, Entry>,
     dependents: BTreeSet<(OutputReference, Access, Option<TransactionId>)>,
+    /// Transactions that have no entry, but whose edges `dependents` may still have.
+    included: Vec<Arc<FeedTransaction>>,
     next_sequence: u64,
 }
 
@@ -47,6 +49,9 @@ fn iter_edges(
 
 impl DependencyGraph {
     pub fn insert_entry(&mut self, pending: Arc<FeedTransaction>, is_selected: bool) {
+        for included in [self.included.pop(), self.included.pop()].iter().flatten() {
+            self.remove_edges(&included.transaction);
+        }
         let id = pending.transaction.id();
         self.dependents.extend(iter_edges(&pending.transaction));
         self.next_sequence += 1;
@@ -62,10 +67,24 @@ impl DependencyGraph {
 
     pub fn remove_entry(&mut self, id: &TransactionId) -> Option<Arc<FeedTransaction>> {
         let pending = self.entries.remove(id)?.pending;
-        for edge in iter_edges(&pending.transaction) {
-            self.dependents.remove(&edge);
-        }
+        self.remove_edges(&pending.transaction);
         Some(pending)
+    }
+
+    /// Leaves the removal of the edges to later insertions, so that a large block delays no arrival.
+    pub fn remove_included_entry(&mut self, id: &TransactionId) -> Option<Arc<FeedTransaction>> {
+        let pending = self.entries.remove(id)?.pending;
+        self.included.push(pending.clone());
+        Some(pending)
+    }
+
+    /// Keeps the edges of a transaction that was inserted again.
+    fn remove_edges(&mut self, transaction: &VerifiedTransaction) {
+        if !self.entries.contains_key(&transaction.id()) {
+            for edge in iter_edges(transaction) {
+                self.dependents.remove(&edge);
+            }
+        }
     }
 
     /// Returns the matching transactions, parents first.
@@ -89,11 +108,14 @@ impl DependencyGraph {
         let start = (parent.get_output_reference(0), Access::Spend, None);
         (self.dependents.range(start..))
             .map_while(move |(input, _, child)| child.filter(|_| input.transaction_id == parent))
+            .filter(|id| self.entries.contains_key(id))
     }
 
     pub fn iter_spenders(&self, input: OutputReference) -> impl Iterator<Item = TransactionId> {
         let range = (input, Access::Spend, None)..(input, Access::Read, None);
-        self.dependents.range(range).filter_map(|(.., id)| *id)
+        self.dependents
+            .range(range)
+            .filter_map(|(.., id)| id.filter(|id| self.entries.contains_key(id)))
     }
 
     /// Iterates over the inputs of `transaction` that others spend, each with one such spender.

@@ -16,8 +16,8 @@ use std::{
 use itertools::{EitherOrBoth, Itertools};
 use surge_consensus::{AppliedBlock, ChainConfig, Height, Timestamp};
 use surge_ledger::{
-    Address, LedgerBatch, LedgerState, Slot, TransactionError, TransactionId, VerifiedTransaction,
-    restore_transaction,
+    Address, LedgerBatch, Output, OutputReference, Slot, TransactionError, TransactionId,
+    VerifiedTransaction, restore_transaction,
 };
 
 use self::{graph::DependencyGraph, withheld::WithheldTransactions};
@@ -233,9 +233,10 @@ impl Update<'_> {
         let is_new = |batch: &AppliedBatch| {
             has_rollback || previous.iter_uncommitted().all(|old| old.id != batch.id)
         };
+        let get_output = views.chain.tip().ledger.create_output_lookup();
         for batch in views.iter_uncommitted().filter(is_new) {
             for &id in batch.diff.transaction_ids() {
-                self.select_transaction(id, &views.chain.tip().ledger, None);
+                self.select_transaction(id, &get_output, None);
             }
         }
         self.revalidate_affected(&change);
@@ -246,18 +247,19 @@ impl Update<'_> {
     fn include_block(&mut self, block: &AppliedBlock) -> bool {
         let parent = (self.view.chain().get_block(block.height - 1))
             .expect("a view has the parent of each unconfirmed block");
+        let get_output = parent.ledger.create_output_lookup();
         for applied in &block.endorser_blocks {
             for &id in applied.eb.diff.transaction_ids() {
-                self.select_transaction(id, &parent.ledger, None);
+                self.select_transaction(id, &get_output, None);
             }
         }
         let body_ids = block.body_diff.transaction_ids().into_iter();
         for (&id, bytes) in body_ids.zip(block.body.transactions()) {
-            self.select_transaction(id, &parent.ledger, Some(bytes));
+            self.select_transaction(id, &get_output, Some(bytes));
         }
         let mut is_complete = true;
         for id in block.diffs().flat_map(|diff| diff.transaction_ids()) {
-            match self.feed.graph.remove_entry(id) {
+            match self.feed.graph.remove_included_entry(id) {
                 Some(pending) => self.events.push(FeedEvent::Included(pending, block.height)),
                 None => is_complete = false,
             }
@@ -265,16 +267,17 @@ impl Update<'_> {
         is_complete
     }
 
-    /// Records that a batch after `ledger` has transaction `id`, which proves that it is valid.
+    /// Records that a batch has transaction `id`, which proves that it is valid. `get_output` reads
+    /// a state before that batch.
     fn select_transaction(
         &mut self,
         id: TransactionId,
-        ledger: &LedgerState,
+        get_output: &impl Fn(&OutputReference) -> Option<Output>,
         bytes: Option<&bytes::Bytes>,
     ) {
         if let Some(entry) = self.feed.graph.entries.get_mut(&id) {
             entry.is_selected = true;
-        } else if let Some(pending) = self.describe_selected(id, ledger, bytes) {
+        } else if let Some(pending) = self.describe_selected(id, get_output, bytes) {
             self.report_transaction(pending, true);
         }
     }
@@ -282,7 +285,7 @@ impl Update<'_> {
     fn describe_selected(
         &self,
         id: TransactionId,
-        ledger: &LedgerState,
+        get_output: &impl Fn(&OutputReference) -> Option<Output>,
         bytes: Option<&bytes::Bytes>,
     ) -> Option<FeedTransaction> {
         let (transaction, bundle_arrival_time) = match bytes {
@@ -294,7 +297,7 @@ impl Update<'_> {
         let spent_addresses = transaction.inputs().iter().map(|input| {
             let output = match self.feed.graph.entries.get(&input.transaction_id) {
                 Some(parent) => parent.pending.transaction.get_output(input.index),
-                None => ledger.get_output(input),
+                None => get_output(input),
             };
             Some(output?.address())
         });
