@@ -140,8 +140,8 @@ impl Views {
 
     /// Returns whether an unconfirmed batch or a confirmed output shows that `transaction` has landed.
     pub fn has_applied(&self, transaction: &VerifiedTransaction) -> bool {
-        let mut outputs = transaction.iter_outputs();
-        outputs.any(|(reference, _)| self.chain.confirmed.ledger.get_output(&reference).is_some())
+        let get_output = self.chain.confirmed.ledger.create_output_lookup();
+        (transaction.iter_outputs()).any(|(reference, _)| get_output(&reference).is_some())
             || self.find_batch(&transaction.id()).is_some()
     }
 

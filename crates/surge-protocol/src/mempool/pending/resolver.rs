@@ -93,7 +93,9 @@ impl<'a> Resolver<'a> {
                 .filter(|reference| self.batch.get_output(reference).is_none());
             let parents =
                 Vec::from_iter(missing.map(|reference| (reference.transaction_id, false)));
-            if parents.is_empty() || !self.views.has_applied(copy.transaction) {
+            // Only a tracked parent can make an applied transaction look valid.
+            let has_tracked_parent = parents.iter().any(|(id, _)| self.tracked.is_tracked(id));
+            if !has_tracked_parent || !self.views.has_applied(copy.transaction) {
                 stack.push((id, true));
                 stack.extend(parents);
             }
@@ -109,6 +111,8 @@ impl<'a> Resolver<'a> {
                 .batch
                 .check_transaction(copy.transaction, |reference| self.get_output(reference));
             let own_verdict = match result {
+                // Its children spend from the ledger, so it must not invalidate them.
+                Err(_) if self.views.has_applied(copy.transaction) => break,
                 Err(_) => Verdict::Invalid,
                 Ok(_) if copy.has_unchecked_scripts => Verdict::Unchecked,
                 Ok(_) => Verdict::Valid,
