@@ -9,7 +9,6 @@ use super::{
     Mempool,
     fees::{self, FeeLevel},
     get_memory_limit,
-    lane::MAX_WAIT,
     local::{Rank, Stage},
     pending::TrackedTransactions,
     scripts::Submitter,
@@ -68,6 +67,15 @@ impl Mempool {
                     SubmitError::HistoryIncomplete(error)
                 } else {
                     effects.readiness.create_refusal(error)
+                };
+                let error = match error {
+                    // This node may have refused a parent that is queued at another, for longer than a retry waits.
+                    SubmitError::Invalid(TransactionError::MissingInput(_))
+                        if self.flow.has_common_floor() =>
+                    {
+                        OVERLOADED
+                    }
+                    error => error,
                 };
                 self.answers
                     .push_lookup(effects, id, transaction.id(), error);
@@ -218,7 +226,7 @@ impl Mempool {
             (rank.level, rank.chain_level, rank.is_urgent) = Default::default();
         }
         let sizes = self.local.sizes();
-        let has_reserve = rank.is_urgent && rank.level > self.flow.median_level();
+        let has_reserve = rank.is_urgent && self.flow.has_priority(rank.level);
         if sizes.total_bytes + self.expiries.evicted.count_bytes()
             >= get_memory_limit(effects.limits.mempool.max_tracked_bytes, has_reserve)
             || self.exceeds_unpaid_limit(now, &transaction, rank, replaced_count > 0)
@@ -228,9 +236,13 @@ impl Mempool {
         // A cheap parent delays a child, but does not get it refused.
         let level = rank.speculative_root.map_or(level, |_| rank.level);
         let wait = self.flow.check_admission(Rank { level, ..rank }, sizes);
-        let verdict = wait
-            .ok_or(OVERLOADED)
-            .and_then(|wait| self.check_ttl(now, &transaction, wait));
+        let verdict = wait.ok_or(OVERLOADED).and_then(|wait| {
+            self.check_ttl(
+                now,
+                &transaction,
+                self.flow.compute_max_wait(rank.level, wait),
+            )
+        });
         // One that a bundle already carries is pending anyway, and needs no release.
         let is_bundled = (has_rival || verdict.is_err() || self.flow.lane.has_backlog())
             && self.has_bundled_copy(&transaction);
@@ -271,21 +283,16 @@ impl Mempool {
     }
 
     /// Fails if ranking blocks have no room for `transaction`, and its TTL will be too close for an EB
-    /// after `wait`.
+    /// after `max_wait`.
     fn check_ttl(
         &self,
         now: Timestamp,
         transaction: &VerifiedTransaction,
-        wait: Duration,
+        max_wait: Duration,
     ) -> Result<(), SubmitError> {
         let (config, parameters) = (&self.config, self.get_parameters());
-        // Higher fees may overtake it.
-        let get_min_ttl = |delay| {
-            config.get_min_eb_ttl(
-                parameters,
-                config.get_slot(now + (3 * wait).min(2 * MAX_WAIT) + delay),
-            )
-        };
+        let get_min_ttl =
+            |delay| config.get_min_eb_ttl(parameters, config.get_slot(now + max_wait + delay));
         let ttl = transaction.ttl().unwrap_or(u64::MAX);
         let certification_delay = self.flow.limits().certification_delay;
         if ttl >= get_min_ttl(certification_delay)

@@ -26,9 +26,9 @@ impl MovingRatio {
         self.denominator = total * scale;
     }
 
-    /// Returns 0 before the first sample.
-    pub fn get_ratio(&self) -> f64 {
-        self.numerator / self.denominator.max(1.0)
+    /// Returns `None` before the first sample.
+    pub fn get_ratio(&self) -> Option<f64> {
+        (self.denominator > 0.0).then(|| self.numerator / self.denominator)
     }
 }
 

@@ -38,15 +38,18 @@ pub struct WaitReport {
     /// The wait behind the transactions that the node has admitted.
     #[n(2)]
     pub drain_wait_ms: u16,
+    /// The surplus per byte up to which it refuses every transaction.
+    #[n(3)]
+    pub floor_surplus: Coin,
     /// Whether the node is short of CPU time.
     #[n(4)]
     pub is_slow: bool,
     /// Whether that holds for a quarter of the node and the peers that it has dialed.
     #[n(5)]
     pub has_slow_peers: bool,
-    /// The lowest surplus per byte for which it has room, or 0 if it has room for any.
-    #[n(3)]
-    pub floor_surplus: Coin,
+    /// The surplus per byte above which its admissions need 60% of its share of the capacity.
+    #[n(6)]
+    pub ordinary_surplus: Coin,
 }
 
 #[derive(Debug, Default)]
@@ -62,6 +65,7 @@ pub(super) struct WaitReports {
     /// Cached, because each submission reads them.
     median_drain_wait: Duration,
     is_quorum_slow: bool,
+    median_ordinary_level: FeeLevel,
     median_floor_surplus: Coin,
     /// The peers whose version sends reports.
     peers: BTreeMap<PeerId, PeerState>,
@@ -99,7 +103,8 @@ impl WaitReports {
         effects: &mut Effects,
         load: HostLoad,
         drain_wait: Duration,
-        outbid_level: Option<FeeLevel>,
+        ordinary_level: FeeLevel,
+        refused_level: FeeLevel,
     ) {
         let link_wait = Duration::from_millis(
             load.download_backlog_bytes.saturating_mul(1_000)
@@ -117,7 +122,8 @@ impl WaitReports {
             link_wait_ms: convert_wait(link_wait.saturating_sub(NORMAL_WAIT)),
             job_wait_ms: convert_wait(load.job_wait.saturating_sub(NORMAL_WAIT)),
             drain_wait_ms: convert_wait(drain_wait),
-            floor_surplus: outbid_level.map_or(0, FeeLevel::get_outbidding_surplus),
+            ordinary_surplus: ordinary_level.get_surplus(),
+            floor_surplus: refused_level.get_surplus(),
         };
         if std::mem::replace(&mut self.own, report) != report {
             for peer in self.peers.keys() {
@@ -128,6 +134,8 @@ impl WaitReports {
             self.compute_percentile(50, |report| report.drain_wait_ms.into()),
         );
         self.median_floor_surplus = self.compute_percentile(50, |report| report.floor_surplus);
+        self.median_ordinary_level =
+            FeeLevel::from_surplus(self.compute_percentile(50, |report| report.ordinary_surplus));
     }
 
     /// Returns the mean wait for links and workers. A peer may lie, so it counts with at most this
@@ -141,9 +149,14 @@ impl WaitReports {
         waits.sum::<Duration>() / self.iter_reports().count() as u32
     }
 
-    /// Returns whether `level` is an eighth above the lowest one that the median node has room for.
-    pub fn exceeds_median_floor(&self, level: FeeLevel) -> bool {
-        level.get_surplus() > self.median_floor_surplus.saturating_mul(9) / 8
+    pub fn get_median_ordinary_level(&self) -> FeeLevel {
+        self.median_ordinary_level
+    }
+
+    /// Returns the lowest level that the network admits. It is just below the median floor, so that all
+    /// floors fall together, by a step per report, while most nodes have room.
+    pub fn get_common_floor(&self) -> FeeLevel {
+        FeeLevel::from_surplus(self.median_floor_surplus - self.median_floor_surplus.div_ceil(64))
     }
 
     pub fn get_median_drain_wait(&self) -> Duration {

@@ -13,7 +13,7 @@ pub(super) const WORK_PER_BYTE: Work = 1_000;
 /// Multiple of the minimum fee from which a transaction is urgent.
 const URGENT_FEE_MULTIPLE: Coin = 3;
 
-/// The fee per byte beyond the minimum, rounded down to five significant bits. A transaction
+/// The fee per byte beyond the minimum, rounded down to seven significant bits. A transaction
 /// counts with its size or with the equivalent of its work, whichever is greater.
 ///
 /// The whole fee per byte would rank by size: the constant part of the minimum fee makes a 250 B
@@ -36,7 +36,11 @@ impl FeeLevel {
             work,
             script_bytes,
         ));
-        let units = surplus / (transaction.size() as u64).max(work / WORK_PER_BYTE) / SURPLUS_UNIT;
+        Self::from_surplus(surplus / (transaction.size() as u64).max(work / WORK_PER_BYTE))
+    }
+
+    pub fn from_surplus(surplus_per_byte: Coin) -> Self {
+        let units = surplus_per_byte / SURPLUS_UNIT;
         Self(units - units % get_level_width(units))
     }
 
@@ -57,7 +61,10 @@ impl FeeLevel {
 
 /// An amount of bytes or work for each fee level.
 #[derive(Debug, Default)]
-pub(super) struct FeeHistogram(BTreeMap<FeeLevel, u64>);
+pub(super) struct FeeHistogram {
+    amounts: BTreeMap<FeeLevel, u64>,
+    total: u64,
+}
 
 impl FeeHistogram {
     pub fn add_amount(&mut self, level: FeeLevel, amount: u64) {
@@ -66,53 +73,46 @@ impl FeeHistogram {
 
     /// Applies `operation` to the amount at `level` and `amount`.
     pub fn update_amount(&mut self, level: FeeLevel, amount: u64, operation: fn(u64, u64) -> u64) {
-        let total = self.0.entry(level).or_default();
-        *total = operation(*total, amount);
-        if *total == 0 {
-            self.0.remove(&level);
-        }
+        let previous = self.amounts.remove(&level).unwrap_or(0);
+        let updated = operation(previous, amount);
+        self.total = (self.total - previous).saturating_add(updated);
+        self.amounts
+            .extend((updated > 0).then_some((level, updated)));
     }
 
     /// Iterates over the levels with a positive amount, lowest first.
     pub fn iter_levels(&self) -> impl Iterator<Item = FeeLevel> {
-        self.0.keys().copied()
+        self.amounts.keys().copied()
     }
 
     pub fn sum_amounts(&self) -> u64 {
-        self.0.values().sum()
+        self.total
     }
 
     /// Returns the amount at `level` and above.
     pub fn sum_from(&self, level: FeeLevel) -> u64 {
-        self.0.range(level..).map(|(_, amount)| amount).sum()
+        self.amounts.range(level..).map(|(_, amount)| amount).sum()
     }
 
-    /// Returns the amount above `level`, and seven eighths of that at `level`.
-    pub fn sum_ahead(&self, level: FeeLevel) -> u64 {
-        (7 * self.sum_from(level) + self.sum_above(level)) / 8
-    }
-
-    pub fn sum_above(&self, level: FeeLevel) -> u64 {
-        self.sum_from(level) - self.0.get(&level).unwrap_or(&0)
-    }
-
-    pub fn find_median(&self) -> FeeLevel {
-        let (total, mut lower_amount) = (self.sum_amounts(), 0);
-        let median = self.0.iter().find_map(|(level, amount)| {
-            lower_amount += amount;
-            (2 * lower_amount >= total).then_some(*level)
+    /// Returns the lowest level above which there is at most `max_amount`.
+    pub fn find_level(&self, max_amount: u64) -> FeeLevel {
+        let mut sum = 0;
+        let level = self.amounts.iter().rev().find_map(|(level, amount)| {
+            sum += amount;
+            (sum > max_amount).then_some(*level)
         });
-        median.unwrap_or_default()
+        level.unwrap_or_default()
     }
 
     /// Scales the amounts down to a total of at most `max_total`.
     pub fn limit_total(&mut self, max_total: u64) {
         let total = self.sum_amounts();
         if total > max_total {
-            self.0.retain(|_, amount| {
+            self.amounts.retain(|_, amount| {
                 *amount = (u128::from(*amount) * u128::from(max_total) / u128::from(total)) as u64;
                 *amount > 0
             });
+            self.total = self.amounts.values().sum();
         }
     }
 }
@@ -122,8 +122,6 @@ impl FeeHistogram {
 pub(super) struct Summary {
     pub min_level: FeeLevel,
     pub max_level: FeeLevel,
-    /// The level of one transaction, as a sample.
-    pub first_level: FeeLevel,
     pub has_urgent: bool,
     pub min_ttl: Slot,
     pub stateless_work: Work,
@@ -141,7 +139,6 @@ impl Summary {
         Self {
             min_level: level,
             max_level: level,
-            first_level: level,
             has_urgent: is_urgent(parameters, transaction, script_bytes),
             min_ttl: transaction.ttl().unwrap_or(Slot::MAX),
             stateless_work,
@@ -156,7 +153,6 @@ impl Summary {
         let merged = summaries.reduce(|first, second| Self {
             min_level: first.min_level.min(second.min_level),
             max_level: first.max_level.max(second.max_level),
-            first_level: first.first_level,
             has_urgent: first.has_urgent || second.has_urgent,
             min_ttl: first.min_ttl.min(second.min_ttl),
             stateless_work: first.stateless_work.saturating_add(second.stateless_work),
@@ -167,7 +163,7 @@ impl Summary {
 }
 
 fn get_level_width(units: Coin) -> Coin {
-    1 << units.max(1).ilog2().saturating_sub(4)
+    1 << units.max(1).ilog2().saturating_sub(6)
 }
 
 /// Returns the size of the reference scripts in the outputs that `transaction` spends or reads, or

@@ -1,15 +1,22 @@
 //! One rule of admission, and one limit of release.
 //!
 //! The network's *capacity* is the rate at which it certifies a backlog. The node's *share* is its
-//! part of what EBs select. A transaction is admitted if the node's backlog, queued or in flight,
-//! drains soon at that share of the capacity, or if the fees that outbid it leave part of that rate.
-//! The shares of all nodes add up to 1, so this bounds the whole backlog, although no node sees it.
+//! part of what EBs select. Its *wait* is the time in which that share drains its backlog, queued or in
+//! flight. The shares of all nodes add up to 1, so bounding each wait bounds the whole backlog, although
+//! no node sees it. A transaction is admitted if
+//!
+//! ```text
+//! wait × load < tolerance
+//! ```
+//!
+//! where *load* is the rate of the node's recent admissions that pay at least as much, relative to its
+//! share of the capacity. So an overload settles at a wait of `tolerance`, with its highest fees.
 //!
 //! A backlog on the links or the CPUs delays votes, so most of it must wait at the entry nodes. A node
 //! releases its share of the capacity times a *gain*, which is 1 when bundles wait [`TARGET_WAIT`] in
 //! the network, and unlimited when they do not wait.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use surge_consensus::Timestamp;
 
@@ -20,7 +27,7 @@ use super::{
     fees::{FeeHistogram, FeeLevel},
     lane::{GAIN_TOLERANCE, LaneMonitor, MAX_OUTAGE, MAX_WAIT, TARGET_WAIT},
     local::{QueueOrder, Rank, Sizes},
-    pacer::{ReleasePacer, compute_release_weights},
+    pacer::ReleasePacer,
     pool::ResourceQueue,
 };
 use crate::{Effects, limits::MempoolLimits};
@@ -32,8 +39,8 @@ pub(super) struct Measurements<'a> {
     pub selection_horizon: Timestamp,
     /// That of the highest fee in the queue.
     pub highest_rank: Rank,
-    /// By [`QueueOrder`], the time since the admission of the next transaction.
-    pub queue_ages: [Duration; 2],
+    /// The time since the admission of the oldest queued transaction.
+    pub queue_age: Duration,
     /// Size of the node's transactions, relative to that of its bundles.
     pub compression_ratio: f64,
 }
@@ -44,22 +51,29 @@ pub(super) struct AdmissionController {
     pub lane: LaneMonitor,
     /// Limits release to a third of its highest rate.
     pub is_lending_uplink: bool,
+    /// The part of the node's wait that such loans have caused.
+    pub loan_delay: Duration,
     /// The mean wait that the age of the queue implies. It exceeds the prediction while a share falls.
     observed_wait: Duration,
-    /// When the release was last not limited by the node's share.
-    unlimited_time: Timestamp,
+    /// That of fees without priority. It is short under overload, because only a burst gains from a long queue.
+    tolerance: Duration,
+    /// From the first to the last refusal of the current overload.
+    overload: Option<Range<Timestamp>>,
+    /// Every new transaction up to this level is refused.
+    refused_level: Option<FeeLevel>,
     /// The node's transaction bytes, per bundle byte that EBs select.
     selected_share: MovingRatio,
     share: f64,
     in_flight_bytes: u64,
-    /// By [`QueueOrder`], the factor on the node's share at which it is served.
-    release_weights: [f64; 2],
-    /// The node's admissions, which decay within half of the certification delay.
+    /// The factor on the share of a node that waits longer or shorter than its peers.
+    release_weight: f64,
+    /// The node's admissions, which decay within [`Self::get_load_period`].
     admitted_fees: FeeHistogram,
     compression_ratio: f64,
     /// What EBs have recently selected. Spam, which can declare any fee, is never selected.
     selected_fees: FeeHistogram,
-    median_level: FeeLevel,
+    /// The highest level without priority.
+    ordinary_level: FeeLevel,
     pacer: ReleasePacer,
 }
 
@@ -68,16 +82,19 @@ impl AdmissionController {
         Self {
             limits,
             is_lending_uplink: false,
+            loan_delay: Duration::ZERO,
             observed_wait: Duration::ZERO,
-            unlimited_time: now,
+            tolerance: MAX_WAIT,
+            overload: None,
+            refused_level: None,
             selected_share: MovingRatio::default(),
             share: 1.0,
             in_flight_bytes: 0,
-            release_weights: [0.5; 2],
+            release_weight: 1.0,
             admitted_fees: FeeHistogram::default(),
             compression_ratio: 1.0,
             selected_fees: FeeHistogram::default(),
-            median_level: FeeLevel::default(),
+            ordinary_level: FeeLevel::default(),
             pacer: ReleasePacer::default(),
             lane: LaneMonitor::new(now, limits),
         }
@@ -87,8 +104,12 @@ impl AdmissionController {
         &self.limits
     }
 
-    pub fn median_level(&self) -> FeeLevel {
-        self.median_level
+    pub fn ordinary_level(&self) -> FeeLevel {
+        self.ordinary_level
+    }
+
+    pub fn refused_level(&self) -> Option<FeeLevel> {
+        self.refused_level
     }
 
     pub fn record_admission(&mut self, level: FeeLevel, bytes: u64) {
@@ -118,7 +139,10 @@ impl AdmissionController {
         self.compression_ratio = measurements.compression_ratio.max(1.0);
         self.selected_fees
             .limit_total(self.get_window_bytes() as u64);
-        self.median_level = self.selected_fees.find_median();
+        self.ordinary_level = (self
+            .selected_fees
+            .find_level(self.selected_fees.sum_amounts() / 2))
+        .max(self.lane.waits.get_median_ordinary_level());
         let own_wait = self.compute_drain_wait(measurements.sizes, Rank::default());
         self.lane.update_capacity(
             interval,
@@ -128,20 +152,45 @@ impl AdmissionController {
         );
         self.lane
             .update_waits(interval, measurements.selection_horizon);
-        self.update_share(now, measurements);
+        self.update_share(measurements);
         self.update_release(interval, measurements);
+        self.refused_level = self.find_refused_level(measurements.sizes);
+        self.update_tolerance(now);
     }
 
-    fn update_share(&mut self, now: Timestamp, measurements: &Measurements) {
-        // A node whose load has just risen has bytes in flight before it has any in an EB. Later,
-        // many bytes in flight only mean that its bundles spread slowly.
-        if measurements.sizes.queued_bytes == 0 || !self.lane.is_saturated() {
-            self.unlimited_time = now;
+    /// The first refusal ends a burst. The tolerance then restarts from its minimum, so that the floor
+    /// rises quickly, and grows while the floor nears the price, so that it does not overshoot. After
+    /// that, a fifth of the capacity shortens the queue.
+    fn update_tolerance(&mut self, now: Timestamp) {
+        self.overload.take_if(|period| period.end + MAX_WAIT < now);
+        if self.refused_level.is_some() {
+            self.overload.get_or_insert(now..now).end = now;
         }
-        let is_load_new = now < self.unlimited_time + self.limits.certification_delay;
-        let in_flight_bytes = measurements.sizes.count_in_flight_bytes();
-        self.in_flight_bytes = in_flight_bytes;
-        let network_bytes = self.lane.count_backlog_bytes().max(in_flight_bytes).max(1);
+        self.tolerance = self.overload.as_ref().map_or(MAX_WAIT, |period| {
+            let (elapsed, min_tolerance) = (now.duration_since(period.start), MAX_WAIT / 4);
+            let peer_wait = self.lane.waits.get_median_drain_wait().min(MAX_WAIT);
+            (MAX_WAIT.saturating_sub(elapsed / 5))
+                .max(peer_wait.mul_f64(0.85))
+                .clamp(min_tolerance, min_tolerance + elapsed.mul_f64(0.7))
+        });
+    }
+
+    /// Returns the longest time for which a transaction at `level` may wait for an EB, if `wait` is predicted.
+    pub fn compute_max_wait(&self, level: FeeLevel, wait: Duration) -> Duration {
+        match (self.overload.is_some(), self.has_priority(level)) {
+            (true, true) => MAX_WAIT,
+            // Higher fees may overtake it, and an overload varies the wait more than a prediction shows.
+            (is_overloaded, _) => (3 * wait + MAX_WAIT * is_overloaded.into()).min(2 * MAX_WAIT),
+        }
+    }
+
+    /// Returns whether this node and most of its peers refuse more than the minimum fee.
+    pub fn has_common_floor(&self) -> bool {
+        self.overload.is_some() && self.lane.waits.get_common_floor() > FeeLevel::default()
+    }
+
+    fn update_share(&mut self, measurements: &Measurements) {
+        self.in_flight_bytes = measurements.sizes.count_in_flight_bytes();
         let equal_share = 1.0
             / measurements
                 .views
@@ -151,34 +200,39 @@ impl AdmissionController {
                 .len()
                 .max(1) as f64;
         // The first term slowly returns a small share to an equal one.
-        self.share = ((equal_share + 7.0 * self.selected_share.get_ratio()) / 8.0)
-            .max(in_flight_bytes as f64 / network_bytes as f64 / 2.0 * f64::from(is_load_new))
+        self.share = ((equal_share + 7.0 * self.selected_share.get_ratio().unwrap_or(equal_share))
+            / 8.0)
             .max(equal_share / 2.0);
     }
 
     fn update_release(&mut self, interval: Duration, measurements: &Measurements) {
         let limits = self.limits;
-        let ages = measurements
-            .queue_ages
-            .map(|age| age.saturating_sub(self.lane.outage_credit()));
+        let age = measurements.queue_age.saturating_sub(self.get_credit());
         // A transaction that is queued again is old too, but leaves at once unless the network is saturated.
-        self.observed_wait = (ages[QueueOrder::Age as usize] * 2 / 3).min(MAX_WAIT * 3 / 2)
-            * self.lane.is_saturated().into();
-        let relative_wait = (self
-            .compute_drain_wait(measurements.sizes, Rank::default())
-            .min(MAX_OUTAGE)
+        self.observed_wait = (age / 2).min(MAX_WAIT) * self.lane.is_saturated().into();
+        let relative_wait = (self.get_reported_wait(measurements.sizes)
             + limits.certification_delay)
             .div_duration_f64(self.lane.waits.get_median_drain_wait() + limits.certification_delay);
-        self.release_weights = compute_release_weights(ages, relative_wait);
-        let period = limits.certification_delay / 2;
+        self.release_weight = relative_wait.clamp(0.5, 2.0 * GAIN_TOLERANCE);
+        let period = self.get_load_period();
         self.admitted_fees.limit_total(
             (self.admitted_fees.sum_amounts() as f64 * period.div_duration_f64(period + interval))
                 as u64,
         );
 
-        let rates = [QueueOrder::Fee, QueueOrder::Age]
-            .map(|order| self.get_release_rate(order, measurements.highest_rank));
+        let rates =
+            [measurements.highest_rank, Rank::default()].map(|rank| self.get_release_rate(rank));
         self.pacer.refill_allowances(interval, rates);
+    }
+
+    /// Returns the part of the node's wait that is no sign of overload.
+    fn get_credit(&self) -> Duration {
+        self.lane.outage_credit() + self.loan_delay
+    }
+
+    /// Returns the time within which admissions cease to count as load.
+    fn get_load_period(&self) -> Duration {
+        self.limits.certification_delay / 3
     }
 
     /// Returns the bundle bytes over which shares and fees are averaged.
@@ -195,11 +249,10 @@ impl AdmissionController {
                 < self.limits.body_bytes_per_s * MAX_WAIT.as_secs()
     }
 
-    /// Returns whether bundles at `level` overtake others. While fees rise, all new ones exceed the
-    /// median, so the level must also be in the highest third of the node's admissions.
+    /// Returns whether `level` is among the highest fees of the whole network. Those need only a part
+    /// of the capacity, so every node admits and releases them at once, whatever its share.
     pub fn has_priority(&self, level: FeeLevel) -> bool {
-        level > self.median_level
-            && 3 * self.admitted_fees.sum_above(level) <= self.admitted_fees.sum_amounts()
+        level > self.ordinary_level
     }
 
     /// Returns how long a bundle of `rank` waits behind those that have reached this node.
@@ -226,22 +279,22 @@ impl AdmissionController {
         self.lane.compute_gain(self.get_lane_wait(rank))
     }
 
-    /// Returns the transaction bytes that the node releases per second in `order`.
-    pub fn get_release_rate(&self, order: QueueOrder, rank: Rank) -> f64 {
-        let weight = self.release_weights[order as usize];
-        let rank = if order == QueueOrder::Fee {
-            rank
+    /// Returns the transaction bytes of `rank` that the node releases per second in one [`QueueOrder`].
+    pub fn get_release_rate(&self, rank: Rank) -> f64 {
+        let boost = if self.has_priority(rank.level) {
+            GAIN_TOLERANCE
         } else {
-            Rank::default()
+            1.0
         };
+        let weight = boost * self.release_weight / 2.0;
         let divisor = if self.is_lending_uplink { 3.0 } else { 1.0 };
         let max_rate = self.limits.release_bytes_per_s as f64 * self.compression_ratio / divisor;
         (weight * self.share * self.lane.get_capacity() * self.get_gain(rank)).min(max_rate / 2.0)
     }
 
-    /// Releases `size` bytes if the half of the release rate that belongs to `order` permits it.
+    /// Releases `size` bytes if the release rate of `order` permits it.
     pub fn try_release(&mut self, order: QueueOrder, size: u64, rank: Rank) -> bool {
-        let bytes_per_s = self.get_release_rate(order, rank);
+        let bytes_per_s = self.get_release_rate(rank);
         self.pacer.try_take(order, size, bytes_per_s)
     }
 
@@ -249,6 +302,11 @@ impl AdmissionController {
     pub fn charge_copies(&mut self, bytes: u64) {
         let max_debt = self.share * self.lane.get_capacity() * TARGET_WAIT.as_secs_f64();
         self.pacer.charge_bytes(bytes, max_debt);
+    }
+
+    /// Returns the allowance for `bytes` that a pool has refused to bundle.
+    pub fn refund_release(&mut self, bytes: u64) {
+        self.pacer.refund_bytes(QueueOrder::Age, bytes);
     }
 
     /// Returns the node's transaction bytes that the network certifies per second.
@@ -264,9 +322,13 @@ impl AdmissionController {
 
     /// Returns the wait behind all of the node's transactions.
     fn compute_drain_wait(&self, sizes: &Sizes, rank: Rank) -> Duration {
+        self.compute_wait_at(sizes, self.get_drain_rate(rank))
+    }
+
+    fn compute_wait_at(&self, sizes: &Sizes, bytes_per_s: f64) -> Duration {
         let own_bytes = sizes.unselected_bytes.sum_amounts() as f64;
         self.lane.compute_excess(
-            own_bytes / self.get_drain_rate(rank)
+            own_bytes / bytes_per_s
                 + self.lane.uncertified_bytes() as f64 / self.lane.get_capacity(),
         )
     }
@@ -278,55 +340,67 @@ impl AdmissionController {
             true => Duration::ZERO,
             false => self.predict_own_wait(rank, sizes),
         };
-        // A busy node must not refuse a fee that most others admit. Its share grows with its wait.
-        let tolerance = if self.lane.waits.exceeds_median_floor(rank.level) {
-            MAX_WAIT * 3 / 2
-        } else {
-            self.lane.burst_tolerance()
-        };
-        let has_room = own_wait < tolerance || !self.is_outbid(rank, own_wait);
-        (has_room && resource_wait < MAX_WAIT).then(|| own_wait.max(resource_wait))
+        (self.has_room(rank, sizes, own_wait) && resource_wait < MAX_WAIT)
+            .then(|| own_wait.max(resource_wait))
     }
 
-    /// Returns whether recent admissions ahead of `rank` use all of the node's rate. That rate falls slowly
-    /// with `own_wait`, because each dip in it refuses fees that were admitted a moment before.
-    fn is_outbid(&self, rank: Rank, own_wait: Duration) -> bool {
-        let relative_wait = own_wait.div_duration_f64(2 * MAX_WAIT);
-        let max_rate = self.get_drain_rate(rank) * (1.0 - relative_wait * relative_wait);
-        self.admitted_fees.sum_ahead(rank.level) as f64
-            >= max_rate * (self.limits.certification_delay / 2).as_secs_f64()
+    fn has_room(&self, rank: Rank, sizes: &Sizes, wait: Duration) -> bool {
+        let normal_delay = self.limits.certification_delay;
+        // A short burst may have any rate.
+        if wait <= self.tolerance.saturating_sub(normal_delay) {
+            return true;
+        }
+        let tolerance = match self.has_priority(rank.level) {
+            true => (2 * self.tolerance).min(MAX_WAIT),
+            false => self.tolerance,
+        };
+        // Where the wait is shorter than the node's share implies, that share is about to grow.
+        let share_growth = (self
+            .compute_drain_wait(sizes, rank)
+            .saturating_add(normal_delay))
+        .div_duration_f64(wait + normal_delay);
+        let drain_rate = (self.get_drain_rate(rank) * share_growth.max(1.0)).max(1.0);
+        let rate =
+            self.admitted_fees.sum_from(rank.level) as f64 / self.get_load_period().as_secs_f64();
+        wait.div_duration_f64(tolerance) * rate < drain_rate
+            && wait < MAX_WAIT * 3 / 2
+            && rank.level >= self.lane.waits.get_common_floor()
     }
 
     /// Reports the node's waits to its peers.
     pub fn report_load(&mut self, effects: &mut Effects, load: HostLoad, sizes: &Sizes) {
-        let own_wait = self.predict_own_wait(Rank::default(), sizes);
-        let outbid_levels = (self.admitted_fees.iter_levels()).take_while(|&level| {
-            self.is_outbid(
-                Rank {
-                    level,
-                    ..Rank::default()
-                },
-                own_wait,
-            )
-        });
-        let outbid_level = outbid_levels.last();
-        let drain_wait = self.compute_drain_wait(sizes, Rank::default());
+        let priority_bytes =
+            self.share * self.lane.get_capacity() * self.get_load_period().as_secs_f64() * 0.6;
+        let level = self.admitted_fees.find_level(priority_bytes as u64);
+        let wait = self.get_reported_wait(sizes);
+        let floor = self
+            .refused_level
+            .unwrap_or_default()
+            .min(self.ordinary_level);
         self.lane
             .waits
-            .set_own_load(effects, load, drain_wait, outbid_level);
+            .set_own_load(effects, load, wait, level, floor);
+    }
+
+    fn get_reported_wait(&self, sizes: &Sizes) -> Duration {
+        (self.compute_drain_wait(sizes, Rank::default())).clamp(self.observed_wait, MAX_OUTAGE)
     }
 
     /// Returns the wait of a new transaction of `rank` behind the node's others.
     pub fn predict_own_wait(&self, rank: Rank, sizes: &Sizes) -> Duration {
         // No EB updates the share during an outage, so its error grows with the outage's backlog.
-        let wait = (self
+        let credit = self.get_credit();
+        let wait = self
             .compute_drain_wait(sizes, rank)
-            .saturating_sub(self.lane.outage_credit()))
-        .min(MAX_OUTAGE);
-        // If the queues of other nodes are shorter, this node's share will grow once they are empty.
-        let min_wait =
-            wait.mul_f64((self.get_drain_rate(rank) / self.lane.get_capacity()).min(1.0));
-        ((wait + self.lane.waits.get_median_drain_wait()) / 2)
+            .saturating_sub(credit)
+            .min(MAX_OUTAGE);
+        // Release equalizes the waits of all nodes. So a wait above that of the peers counts a third, and
+        // only as far as the age of the queue confirms it, or as the whole capacity would not drain it.
+        let peer_wait = self.lane.waits.get_median_drain_wait();
+        let max_rate = self.lane.get_capacity() * self.compression_ratio;
+        let min_wait = self.compute_wait_at(sizes, max_rate).saturating_sub(credit);
+        ((wait + 2 * peer_wait) / 3)
+            .min(peer_wait + 4 * self.observed_wait)
             .max(min_wait)
             .min(wait)
             .max(self.observed_wait + self.lane.transport_wait())
@@ -362,37 +436,40 @@ impl AdmissionController {
     }
 
     /// Returns a level up to which every new transaction is refused, if there is one.
-    pub fn find_refused_level(&self, sizes: &Sizes) -> Option<FeeLevel> {
+    fn find_refused_level(&self, sizes: &Sizes) -> Option<FeeLevel> {
         let levels = std::iter::once(FeeLevel::default())
             .chain(self.admitted_fees.iter_levels())
             .chain([FeeLevel::MAX]);
         let is_refused = |level: &FeeLevel| {
             let rank = Rank {
                 level: *level,
-                is_urgent: true,
+                is_urgent: *level > FeeLevel::default(),
                 ..Rank::default()
             };
             self.check_admission(rank, sizes).is_none()
         };
-        levels.take_while(is_refused).last()
+        let levels = Vec::from_iter(levels);
+        levels[..levels.partition_point(is_refused)].last().copied()
     }
 
     /// Logs the estimates.
     pub fn log_estimates(&self, sizes: &Sizes) {
         tracing::debug!(
-            capacity = self.lane.get_capacity() as u64,
-            share = self.share,
-            transport_wait_ms = self.lane.transport_wait().as_millis(),
-            lane_wait_ms = self.lane.lane_wait().as_millis(),
-            lag_ms = self.lane.get_certification_lag().as_millis(),
-            credit_ms = self.lane.outage_credit().as_millis(),
-            unselected_bytes = self.lane.backlog().unselected_bytes,
-            uncertified_bytes = self.lane.uncertified_bytes(),
-            queued_bytes = sizes.queued_bytes,
-            in_flight_bytes = sizes.count_in_flight_bytes(),
-            median_level = ?self.median_level,
-            refused_level = ?self.find_refused_level(sizes),
-            "measured the backlog"
-        );
+                   capacity = self.lane.get_capacity() as u64,
+                   share = self.share,
+                   transport_wait_ms = self.lane.transport_wait().as_millis(),
+                   lane_wait_ms = self.lane.lane_wait().as_millis(),
+                   lag_ms = self.lane.get_certification_lag().as_millis(),
+                   credit_ms = self.lane.outage_credit().as_millis(),
+                   unselected_bytes = self.lane.backlog().unselected_bytes,
+                   uncertified_bytes = self.lane.uncertified_bytes(),
+                   queued_bytes = sizes.queued_bytes,
+                   in_flight_bytes = sizes.count_in_flight_bytes(),
+                   ordinary_level = ?self.ordinary_level,
+                   refused_level = ?self.refused_level,
+        wait_ms = self.predict_own_wait(Rank::default(), sizes).as_millis(),
+        tolerance_ms = self.tolerance.as_millis(),
+                   "measured the backlog"
+               );
     }
 }

@@ -247,7 +247,7 @@ impl Mempool {
                 self.forwarder
                     .append_transaction(effects, required_peer, transaction.bytes())
         {
-            self.local.mark_forwarded(&transaction.id());
+            self.local.set_forwarded(&transaction.id(), true);
             self.local.set_stage(
                 &transaction.id(),
                 Stage::Forwarded(peer),
@@ -277,8 +277,12 @@ impl Mempool {
             if let Some(entry) = self.local.get_entry(id)
                 && entry.stage == Stage::Forwarded(peer)
             {
-                self.forwarder
-                    .charge_refusal(effects, peer, entry.transaction.bytes().len());
+                let size = entry.transaction.size();
+                // No pool takes a fee that the floor has passed, so this node must bundle it.
+                let is_outbid = entry.rank.chain_level < self.flow.lane.waits.get_common_floor();
+                self.forwarder.charge_refusal(effects, peer, size);
+                self.flow.refund_release(size as u64);
+                self.local.set_forwarded(id, is_outbid);
                 self.local.set_stage(id, Stage::Held, retry_time);
             }
         }
@@ -286,9 +290,10 @@ impl Mempool {
 
     /// Admits a peer's transactions under the same rules as a client's.
     pub(super) fn admit_forwarded(&mut self, effects: &mut Effects, (peer, result): VerifiedBatch) {
-        if !self.forwarder.peers.contains_key(&peer) {
+        let Some(sender) = self.forwarder.peers.get(&peer) else {
             return;
-        }
+        };
+        let is_from_pool = self.views.find_pool(&sender.identity).is_some();
         let transactions = match result {
             Ok(transactions) => transactions,
             Err(error) => {
@@ -309,7 +314,11 @@ impl Mempool {
             if !can_admit || self.admit_transaction(effects, transaction).is_err() {
                 refused_ids.push(id);
             }
-            self.local.mark_forwarded(&id);
+            self.local.set_forwarded(&id, true);
+            // The claim that would deny it is that pool's own, for the bundle that producers skipped.
+            if is_from_pool {
+                self.local.record_denial(Timestamp::default(), &id);
+            }
         }
         if !refused_ids.is_empty() {
             effects.send(

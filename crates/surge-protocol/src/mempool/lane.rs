@@ -13,8 +13,8 @@ use super::{
 };
 use crate::limits::MempoolLimits;
 
-/// Predicted wait up to which a burst is admitted at any fee. Even the highest fee is refused at
-/// twice this. The rest of the minute that users accept is for certification and a gap between blocks.
+/// The highest tolerance of admission. Even the highest fee is refused at 1.5 times this wait. The rest
+/// of the minute that users accept is for overtaking, certification and a gap between blocks.
 pub(super) const MAX_WAIT: Duration = Duration::from_secs(20);
 /// Wait of bundles in the network that keeps its bottleneck busy.
 pub(super) const TARGET_WAIT: Duration = Duration::from_millis(750);
@@ -37,8 +37,6 @@ pub(super) struct LaneMonitor {
     drain_time: Timestamp,
     /// The part of the backlog that outages have caused, as time.
     outage_credit: Duration,
-    /// The wait up to which any fee is admitted. It shrinks once a saturation outlasts a burst.
-    burst_tolerance: Duration,
     /// Wait of bundles for links and workers, and for certification. Both fall gradually, or else
     /// one low sample would release the queues of all nodes at once.
     transport_wait: Duration,
@@ -60,7 +58,6 @@ impl LaneMonitor {
             drain_horizon: now,
             drain_time: now,
             outage_credit: Duration::ZERO,
-            burst_tolerance: MAX_WAIT,
             transport_wait: Duration::ZERO,
             lane_wait: Duration::ZERO,
             unsaturated_time: now,
@@ -70,10 +67,6 @@ impl LaneMonitor {
 
     pub fn outage_credit(&self) -> Duration {
         self.outage_credit
-    }
-
-    pub fn burst_tolerance(&self) -> Duration {
-        self.burst_tolerance
     }
 
     pub fn lane_wait(&self) -> Duration {
@@ -152,10 +145,7 @@ impl LaneMonitor {
             LaneState::Busy
         };
         match state {
-            LaneState::Idle => {
-                self.outage_credit = Duration::ZERO;
-                self.burst_tolerance = (self.burst_tolerance + interval / 2).min(MAX_WAIT);
-            }
+            LaneState::Idle => self.outage_credit = Duration::ZERO,
             LaneState::Outage => self.outage_credit += interval,
             LaneState::Busy | LaneState::Exhausted => {
                 // A surge leaves about an eighth of the capacity to recover with.
@@ -165,9 +155,6 @@ impl LaneMonitor {
                     interval
                 };
                 self.outage_credit = self.outage_credit.saturating_sub(decay);
-                self.burst_tolerance =
-                    (self.burst_tolerance.saturating_sub(decay.max(interval / 3)))
-                        .max(MAX_WAIT / 4);
             }
         }
         self.estimator

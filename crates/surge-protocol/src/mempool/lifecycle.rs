@@ -348,8 +348,10 @@ impl Mempool {
             self.flow.limits().diffusion_timeout,
         );
         // Producers that are behind receive bundles in different orders, and copies would only add load.
-        let is_skipped = selectable_time + timeout + self.flow.lane.get_retry_timeout() < horizon
-            && now < horizon + timeout;
+        // But peers may not fetch the bundles of an origin near its limit at all.
+        let margin =
+            self.flow.lane.get_retry_timeout() * (!self.bundler.is_near_origin_limit).into();
+        let is_skipped = selectable_time + timeout + margin < horizon && now < horizon + timeout;
         !is_skipped
             && now <= bundle_time + Duration::from_millis(lane.bundle_lifetime_ms)
             // An EB announced just before the TTL may arrive until its vote deadline.

@@ -100,7 +100,7 @@ pub(super) struct Entry {
     deadline: Timestamp,
     /// When its claim was first denied.
     pub denial_time: Option<Timestamp>,
-    /// Whether this node has sent it to a peer, or received it from one.
+    /// Whether this node has sent it to a peer that did not refuse it, or received it from one.
     pub was_forwarded: bool,
     /// Whether another node bundled it before this node had released it.
     pub was_copied: bool,
@@ -315,10 +315,11 @@ impl LocalTransactions {
         matches.iter().map(|entry| entry.transaction.id()).collect()
     }
 
-    /// Returns the next queued transaction in `order`, or first its queued ancestors.
+    /// Returns the next queued transaction in `order`, or first its queued ancestors, with the rank
+    /// of that transaction.
     /// A parent that returns from a lost EB can be queued behind its children, which no producer can
     /// select without it.
-    pub fn peek_queue(&self, order: QueueOrder) -> Option<&Entry> {
+    pub fn peek_queue(&self, order: QueueOrder) -> Option<(&Entry, Rank)> {
         let id = match order {
             QueueOrder::Fee => self.index.queue_by_fee.values().next()?,
             QueueOrder::Age => self.index.queue_by_age.values().next()?,
@@ -327,7 +328,7 @@ impl LocalTransactions {
             self.iter_parents(&entry.transaction)
                 .find(|parent| parent.stage == Stage::Queued)
         });
-        ancestry.last()
+        Some((ancestry.last()?, self.get_entry(id)?.rank))
     }
 
     /// Returns a transaction whose deadline has passed.
@@ -415,9 +416,9 @@ impl LocalTransactions {
         }
     }
 
-    pub fn mark_forwarded(&mut self, id: &TransactionId) {
+    pub fn set_forwarded(&mut self, id: &TransactionId, was_forwarded: bool) {
         if let Some(entry) = self.entries.get_mut(id) {
-            entry.was_forwarded = true;
+            entry.was_forwarded = was_forwarded;
         }
     }
 

@@ -6,7 +6,7 @@ use super::{
     Mempool,
     fees::FeeLevel,
     lane::MAX_WAIT,
-    local::{QueueOrder, Rank, Stage},
+    local::{Rank, Stage},
 };
 use crate::{Metric, metric::list_metrics};
 
@@ -31,10 +31,10 @@ impl Mempool {
             + (MAX_WAIT.saturating_sub(wait).as_secs_f64() * flow.get_drain_rate(rank)) as u64;
         // Refusals begin and end within seconds, so the price rises well before the first.
         let level = flow
-            .find_refused_level(local)
+            .refused_level()
             .filter(|level| *level < FeeLevel::MAX)
             .unwrap_or_default()
-            .max(flow.median_level());
+            .max(flow.ordinary_level());
         let surplus = level.get_outbidding_surplus() * u64::from(wait >= MAX_WAIT / 4);
         let fee_per_byte = self.get_parameters().ledger.fee_per_byte + surplus;
         metrics.extend(list_metrics! {
@@ -47,7 +47,7 @@ impl Mempool {
             /// Queued bytes that may precede a newly admitted transaction
             mempool_queue_limit_bytes: queue_limit,
             /// Most bytes that the node releases per second
-            mempool_window_bytes: (flow.get_release_rate(QueueOrder::Fee, rank) + flow.get_release_rate(QueueOrder::Age, rank)) as u64,
+            mempool_window_bytes: (2.0 * flow.get_release_rate(rank)) as u64,
             /// Bundle bytes that the network certifies per second under a backlog
             mempool_capacity_bytes: flow.lane.get_capacity() as u64,
             /// Predicted wait for an EB at the minimum fee

@@ -283,6 +283,7 @@ impl Mempool {
         self.bundler.is_near_origin_limit = load.is_near_origin_limit;
         self.pool.set_slowdown(effects.jobs.get_slowdown());
         self.flow.is_lending_uplink = load.is_lending_uplink;
+        self.flow.loan_delay = load.loan_delay;
         self.pool.check_bundles(effects.now, &self.views);
         self.update_flow(effects, load);
         if effects.readiness.may_report_chain() {
@@ -299,7 +300,7 @@ impl Mempool {
 
     /// Passes the measurements to the controller, and publishes the fee floor that results.
     fn update_flow(&mut self, effects: &mut Effects, mut load: HostLoad) {
-        let sizes = self.local.sizes();
+        let (sizes, limits) = (self.local.sizes(), effects.limits.mempool);
         if self.next_backlog_time <= effects.now {
             self.next_backlog_time = effects.now + BACKLOG_INTERVAL;
             // Bundles also wait for the CPU after their verification, because a slow pool selects smaller EBs.
@@ -312,8 +313,9 @@ impl Mempool {
             self.flow.report_load(effects, load, sizes);
             self.flow.lane.set_backlog(self.pool.measure_backlog(
                 effects.now,
-                self.flow.median_level(),
+                self.flow.ordinary_level(),
                 !self.flow.lane.get_certification_lag().is_zero(),
+                limits.release_bytes_per_s * limits.certification_delay.as_secs(),
             ));
             self.flow.log_estimates(sizes);
             tracing::debug!(
@@ -328,28 +330,24 @@ impl Mempool {
             views: &self.views,
             sizes,
             selection_horizon: self.pool.selection_horizon(),
-            compression_ratio: self.bundler.compression.get_ratio(),
-            queue_ages: [QueueOrder::Fee, QueueOrder::Age].map(|order| {
-                (self.local.peek_queue(order)).map_or(Duration::ZERO, |entry| {
-                    effects
-                        .now
-                        .duration_since(self.config.get_slot_start(entry.admitted_slot).max(
-                            entry.bundle_time.unwrap_or_default()
-                                + 2 * self.flow.limits().diffusion_timeout,
-                        ))
-                })
-            }),
+            compression_ratio: self.bundler.compression.get_ratio().unwrap_or(1.0),
+            queue_age: (self.local.peek_queue(QueueOrder::Age)).map_or(
+                Duration::ZERO,
+                |(entry, _)| {
+                    let requeue_time =
+                        entry.bundle_time.unwrap_or_default() + 2 * limits.diffusion_timeout;
+                    let admission_time = self.config.get_slot_start(entry.admitted_slot);
+                    effects.now.duration_since(admission_time.max(requeue_time))
+                },
+            ),
             highest_rank: (self.local.peek_queue(QueueOrder::Fee))
-                .map(|entry| entry.rank)
+                .map(|(_, rank)| rank)
                 .unwrap_or_default(),
         };
         self.flow
             .update_estimates(effects.now, effects.limits.mempool, &measurements);
-        self.fee_floor.set_level(
-            effects,
-            &self.parameters,
-            self.flow.find_refused_level(sizes),
-        );
+        self.fee_floor
+            .set_level(effects, &self.parameters, self.flow.refused_level());
     }
 
     /// Answers the submissions whose admissions have become durable.

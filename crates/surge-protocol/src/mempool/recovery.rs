@@ -254,9 +254,13 @@ impl Mempool {
         self.apply_outcomes(confirmed);
         self.revalidate_transactions(effects, ids.clone());
         self.apply_outcomes(other);
-        // Their bundles may still be in the pools of other nodes.
+        // The bundles of recent ones may still be in the pools of other nodes.
+        let min_slot = self.config.get_slot(now - super::lane::MAX_WAIT);
         for id in ids {
-            if self.local.get_stage(&id) == Some(Stage::Queued) {
+            let entry = self.local.get_entry(&id);
+            if entry.is_some_and(|entry| {
+                entry.stage == Stage::Queued && entry.admitted_slot >= min_slot
+            }) {
                 self.local.set_stage(&id, Stage::Held, deadline);
             }
         }

@@ -12,7 +12,7 @@ use super::{
 use crate::Effects;
 
 impl Mempool {
-    /// Releases what the controller permits: half by fee, and half by age, which bounds overtaking.
+    /// Releases what the controller permits: a part by fee, and a part by age, which bounds overtaking.
     pub(super) fn release_transactions(&mut self, effects: &mut Effects) {
         let (can_bundle, has_stake) = (self.bundler.can_bundle(), self.bundler.has_stake);
         // After an outage, other pools are near their limits too, and selection will free this node's.
@@ -21,10 +21,10 @@ impl Mempool {
                 .forwarder
                 .select_targets(effects.now, &self.views, has_stake);
         for order in [QueueOrder::Fee, QueueOrder::Age] {
-            while let Some(entry) = self.local.peek_queue(order) {
-                let (transaction, rank) = (entry.transaction.clone(), entry.rank);
+            while let Some((entry, rank)) = self.local.peek_queue(order) {
+                let transaction = entry.transaction.clone();
                 let size = transaction.size() as u64;
-                let has_priority = order == QueueOrder::Fee && self.flow.has_priority(rank.level);
+                let has_priority = self.flow.has_priority(rank.level);
                 // If producers skipped its bundle, peers may be ignoring this node as an origin. Only
                 // one further pool takes it on, or else its holders would double with each skip.
                 let is_bundled_here = match can_forward {

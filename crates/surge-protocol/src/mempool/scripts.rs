@@ -376,7 +376,7 @@ impl Mempool {
                         Err((transaction.id(), error)),
                     );
                 }
-                self.local.mark_forwarded(&transaction.id());
+                self.local.set_forwarded(&transaction.id(), true);
             }
             (Submitter::Peer(peer), Err((id, _))) => {
                 effects.send(peer, Priority::Committed, MempoolMessage::Refuse(vec![id]))

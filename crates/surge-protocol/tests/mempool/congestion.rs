@@ -101,17 +101,22 @@ fn create_congested_node(network: &TestNetwork) -> TestNode {
 fn rising_fees_bypass_neither_admission_nor_release() {
     let network = create_slow_network();
     let mut node = create_congested_node(&network);
-    let cheap_count = count_admitted(&mut node, 0..100);
-    let bids =
-        (0..100).map(|index| create_padded_bid(&network, 100 + index, 200 + 20 * index as u64));
-    let bid_count = bids
-        .filter(|bid| node.submit_transaction(bid).is_ok())
-        .count();
+    // Both floods offer ten times the capacity for 2 s.
+    let [cheap_count, bid_count] = [0, 1].map(|flood_index| {
+        let is_admitted = |&index: &usize| {
+            if index % 10 == 0 {
+                node.advance_step();
+            }
+            let fee_percent = 100 + flood_index * (100 + 20 * index);
+            let bid = create_padded_bid(&network, 200 * flood_index + index, fee_percent as u64);
+            node.submit_transaction(&bid).is_ok()
+        };
+        (0..200).filter(is_admitted).count()
+    });
     assert!(
         (5..cheap_count).contains(&bid_count),
         "{bid_count} after {cheap_count}"
     );
-    node.advance_seconds(4);
     assert!(
         node.get_sealed_ids().len() < 36,
         "{} sealed",
@@ -148,11 +153,11 @@ fn the_published_floor_refuses_only_fees_that_admission_refuses() {
     let mut node = TestNode::new(&network);
     let [cheap, bid] =
         [100, 200].map(|percent| create_bid(&network, 1_000 + percent as usize, percent));
-    assert_eq!(count_admitted(&mut node, 0..50), 50);
-    node.submit_transaction(&create_bid(&network, 70, 300))
+    assert_eq!(count_admitted(&mut node, 0..70), 70);
+    node.submit_transaction(&create_bid(&network, 90, 300))
         .unwrap();
     node.load.download_backlog_bytes = 2 * SLOW_BYTES_PER_S;
-    node.receive_transactions(&create_payments(&network, 500..550));
+    node.receive_transactions(&create_payments(&network, 500..530));
     node.advance_seconds(1);
     assert_eq!(
         node.fee_floor.find_underpaying_id(cheap.bytes()),
@@ -168,7 +173,7 @@ fn the_published_floor_refuses_only_fees_that_admission_refuses() {
     node.load.download_backlog_bytes = 0;
     node.advance_seconds(20);
     assert_eq!(node.fee_floor.find_underpaying_id(cheap.bytes()), None);
-    assert_eq!(node.get_sealed_ids().len(), 52);
+    assert_eq!(node.get_sealed_ids().len(), 72);
 }
 
 #[test]
@@ -190,9 +195,9 @@ fn a_pause_of_the_lane_lowers_the_capacity_only_while_jobs_wait() {
 }
 
 #[test]
-fn a_gateway_queues_at_most_28_s_of_the_capacity() {
+fn a_gateway_queues_at_most_20_s_of_the_capacity() {
     let mut node = TestNode::new(&create_slow_network());
-    assert_eq!(count_admitted(&mut node, 0..400), 280);
+    assert_eq!(count_admitted(&mut node, 0..400), 201);
 }
 
 #[test]

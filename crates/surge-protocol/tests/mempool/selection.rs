@@ -113,14 +113,7 @@ fn spam_that_uses_up_the_allowance_does_not_block_later_bundles() {
         node.add_bundle(network.create_bundle(0, chunk));
     }
     let selected = node.select_all();
-    let expected_ids = collect_ids(&payments);
-    let first_index = selected
-        .windows(payments.len())
-        .position(|ids| ids == expected_ids);
-    assert!(
-        first_index.unwrap() < 39,
-        "the allowance ends before the spam does"
-    );
+    assert!(selected.ends_with(&collect_ids(&payments)) && selected.len() < 339);
 }
 
 #[test]

@@ -7,8 +7,7 @@ use surge_testbed::{
     simulator::{Settings, simulate},
 };
 
-/// A small form of `scenarios/capacity/fee-war-2.5x.toml`. Its capacity is about 52 tx/s. The bounds
-/// on the highest fees are those that the node meets, which are looser than that scenario's.
+/// A small form of `scenarios/capacity/fee-war-2.5x.toml`. Its capacity is about 52 tx/s.
 const SCENARIO: &str = "
     [chain]
     confirmation_depth = 3
@@ -47,9 +46,8 @@ const SCENARIO: &str = "
     kinds = [\"transfer\", \"order\"]
     fee_window_s = 20
     highest_fee_fraction = 0.05
-    min_landed_fraction = 0.99
-    max_latency_p50_s = 15
-    max_latency_p99_s = 50
+    max_refused_count = 0
+    max_latency_p99_s = 25
 ";
 
 #[test]

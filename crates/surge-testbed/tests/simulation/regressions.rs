@@ -79,7 +79,6 @@ fn unexamined_spam_far_above_the_byte_budget_is_no_backlog() {
         "budget_rate_bytes_s = 20000\n{surge}{}",
         describe_fault("spam", 6..8, 0..150)
     ));
-    // The first seconds of the flood count, until they have been examined.
-    assert!(run.report.load.landed_count >= 140, "{}", run.report);
+    run.assert_all_landed();
     assert!(run.iter_ebs(120..150).count() > 0);
 }

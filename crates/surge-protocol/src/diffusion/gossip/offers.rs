@@ -23,7 +23,8 @@ const HOLDER_PENALTY: Duration = Duration::from_secs(1);
 struct Entry {
     holders: PeerSet,
     first_offered_at: Timestamp,
-    jitter: Duration,
+    /// Moves the bundle back in the fetch order. Urgent bundles overtake the others by a bounded time.
+    delay: Duration,
 }
 
 #[derive(Debug)]
@@ -45,7 +46,8 @@ impl OfferTable {
             let create_entry = || Entry {
                 holders: PeerSet::default(),
                 first_offered_at: effects.now,
-                jitter: HOLDER_PENALTY * effects.rng.random::<u8>().into() / 256,
+                delay: HOLDER_PENALTY * effects.rng.random::<u8>().into() / 256
+                    + effects.limits.mempool.certification_delay / 2 * (!offer.is_urgent()).into(),
             };
             let holders = &mut self
                 .entries
@@ -123,7 +125,7 @@ impl OfferTable {
             .into_iter()
             .map(|(offer, entry, rank)| {
                 let due_at =
-                    entry.first_offered_at + entry.jitter + HOLDER_PENALTY * entry.holders.len();
+                    entry.first_offered_at + entry.delay + HOLDER_PENALTY * entry.holders.len();
                 let holders = if rank <= MAX_REGULAR_RANK {
                     entry.holders
                 } else {

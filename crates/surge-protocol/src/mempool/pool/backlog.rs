@@ -54,13 +54,22 @@ pub(in crate::mempool) struct Backlog {
     pub uncommitted: FeeHistogram,
 }
 
+/// Subtracts at most `max_bytes` from `remaining_bytes`, and returns the difference.
+fn take_bytes(remaining_bytes: &mut u64, max_bytes: u64) -> u64 {
+    let bytes = max_bytes.min(*remaining_bytes);
+    *remaining_bytes -= bytes;
+    bytes
+}
+
 impl BundlePool {
-    /// Measures the backlog. Bundles above `median_level` may have priority.
+    /// Measures the backlog. Bundles above `ordinary_level` may have priority. New bundles may
+    /// be spam, so they count with at most `max_unexamined_bytes`.
     pub fn measure_backlog(
         &self,
         now: Timestamp,
-        median_level: FeeLevel,
+        ordinary_level: FeeLevel,
         is_lane_late: bool,
+        mut max_unexamined_bytes: u64,
     ) -> Backlog {
         let mut backlog = Backlog::default();
         let mut spam_bytes = self.predict_spam_bytes(now);
@@ -78,15 +87,14 @@ impl BundlePool {
                 || self.selection_horizon <= entry.arrival_time + EXAMINATION_DELAY
             {
                 let mut bytes = count_bytes(open & !entry.ranking_only);
-                if age <= EXAMINATION_DELAY
-                    && let Some(remaining_bytes) = spam_bytes.get_mut(bundle.bundle.origin())
-                {
-                    let discounted_bytes = bytes.min(*remaining_bytes);
-                    *remaining_bytes -= discounted_bytes;
-                    bytes -= discounted_bytes;
+                if age <= EXAMINATION_DELAY {
+                    if let Some(remaining_bytes) = spam_bytes.get_mut(bundle.bundle.origin()) {
+                        bytes -= take_bytes(remaining_bytes, bytes);
+                    }
+                    bytes = take_bytes(&mut max_unexamined_bytes, bytes);
                 }
                 backlog.unselected_bytes += bytes;
-                if bundle.bundle.is_urgent() && level > median_level {
+                if bundle.bundle.is_urgent() && level > ordinary_level {
                     backlog.priority_bytes += bytes;
                 }
             }

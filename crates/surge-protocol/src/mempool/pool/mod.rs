@@ -28,7 +28,7 @@ use self::{
 use super::{
     JobOutput, MempoolJobResult,
     batches::{AppliedBatch, Change, Views, iter_block_batches},
-    fees::Summary,
+    fees::{FeeLevel, Summary},
     flow::AdmissionController,
     pending::{BundleIndex, Group, GroupChange, Source},
 };
@@ -247,15 +247,20 @@ impl BundlePool {
         if change.iter_removed().next().is_some() {
             self.reopen_removed(effects, change);
         }
-        let config = self.config.clone();
+        let (config, parameters) = (self.config.clone(), &views.get_context().parameters.ledger);
         for batch in change.iter_added() {
             let mut arrival_times = Vec::new();
             self.update_entries([batch].into_iter(), |entry, mask| {
                 entry.unselected &= !mask;
-                flow.record_selection(
-                    entry.summary.first_level,
-                    u64::from(entry.bundle.bundle.size()) * (mask & 1) as u64,
-                );
+                let transactions = &entry.bundle.transactions;
+                let mean_bytes = u64::from(entry.bundle.bundle.size()) / transactions.len() as u64;
+                for (_, transaction) in iter_masked(transactions, mask) {
+                    let work = transaction.get_stateless_work();
+                    flow.record_selection(
+                        FeeLevel::new(parameters, transaction, work, 0),
+                        mean_bytes,
+                    );
+                }
                 // An overloaded node receives bundles long after the producers have.
                 let seal_time = config.get_slot_start(entry.bundle.bundle.slot());
                 arrival_times.extend(

@@ -75,15 +75,11 @@ impl MempoolSnapshot {
             sizes: Sizes::default(),
             selected: Vec::new(),
             justified_count: 0,
-            first_unjustified_index: None,
+            sparse_indexes: BTreeSet::new(),
             remaining_script_work: self.limits.max_eb_script_work,
         };
-        builder.add_candidates(0, max_work, max_selection_work);
-        // A chain that has fallen behind is left alone in old bundles, and only the later, full
-        // bundles justify paying for those again.
-        if let Some(first_index) = builder.first_unjustified_index {
-            builder.add_candidates(first_index, max_work, max_selection_work);
-        }
+        builder.add_candidates(max_work, max_selection_work);
+        builder.add_lagging_chains(max_selection_work);
         let work = builder.selector.batch.applied_work();
         Some((builder.build_data()?, work))
     }
@@ -140,8 +136,8 @@ struct ManifestBuilder<'a> {
     selected: Vec<Position>,
     /// Length of the longest prefix of `selected` that selects enough of what it pays for.
     justified_count: usize,
-    /// The first candidate of which the EB would have selected too little.
-    first_unjustified_index: Option<usize>,
+    /// The candidates of which the EB would have selected too little.
+    sparse_indexes: BTreeSet<usize>,
 }
 
 impl ManifestBuilder<'_> {
@@ -198,8 +194,8 @@ impl ManifestBuilder<'_> {
         }
     }
 
-    fn add_candidates(&mut self, first_index: usize, max_work: Work, max_selection_work: Work) {
-        for index in first_index..self.selector.candidates.len() {
+    fn add_candidates(&mut self, max_work: Work, max_selection_work: Work) {
+        for index in 0..self.selector.candidates.len() {
             if self.is_full() || self.estimate_cost() >= max_selection_work {
                 break;
             }
@@ -210,6 +206,18 @@ impl ManifestBuilder<'_> {
             }
         }
         self.add_outbid();
+    }
+
+    /// Retries the chained transactions of sparse bundles. A chain that has fallen behind
+    /// is left alone in old bundles, and only the later, full bundles justify paying for those again.
+    fn add_lagging_chains(&mut self, max_selection_work: Work) {
+        let mut queue = self.selector.collect_chained(&self.sparse_indexes);
+        while self.estimate_cost() < max_selection_work
+            && let Some(position) = queue.pop_first()
+        {
+            self.try_transaction(position);
+            queue.extend(self.selector.released.drain(..));
+        }
     }
 
     /// Selects what it can of one bundle, then the transactions of earlier bundles that waited for those.
@@ -244,8 +252,7 @@ impl ManifestBuilder<'_> {
             return false;
         }
         if !self.is_charge_justified(&sizes, position) {
-            let index = self.first_unjustified_index.unwrap_or(usize::MAX);
-            self.first_unjustified_index = Some(index.min(position.candidate_index));
+            self.sparse_indexes.insert(position.candidate_index);
             return false;
         }
         let transaction = self.selector.get_transaction(position);

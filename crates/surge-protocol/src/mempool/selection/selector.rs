@@ -1,6 +1,6 @@
 //! Applies candidates to a ledger batch, and tries a child only once its parents are selected.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use foldhash::{HashMap, HashSet};
 use surge_consensus::BundleHash;
@@ -81,6 +81,26 @@ impl<'a> Selector<'a> {
 
     pub fn has_ready(&self, candidate_index: usize) -> bool {
         self.ready_masks[candidate_index] != 0
+    }
+
+    /// Returns the ready transactions of the candidates at `indexes` that are part of a pending chain.
+    pub fn collect_chained(&self, indexes: &BTreeSet<usize>) -> BTreeSet<Position> {
+        let ready = Vec::from_iter(indexes.iter().flat_map(|&index| self.read_ready(index)));
+        let inputs = (ready.iter()).flat_map(|(_, transaction)| transaction.iter_dependencies());
+        let parent_ids = HashSet::from_iter(inputs.map(|input| input.transaction_id));
+        let ids = HashSet::from_iter(ready.iter().map(|(_, transaction)| transaction.id()));
+        let is_chained = |transaction: &VerifiedTransaction| {
+            let id = transaction.id();
+            parent_ids.contains(&id)
+                || transaction
+                    .iter_dependencies()
+                    .any(|input| ids.contains(&input.transaction_id))
+                || self.children.contains_key(&id)
+                || self.snapshot.blocked.iter_children(id).next().is_some()
+        };
+        (ready.iter())
+            .filter_map(|(position, transaction)| is_chained(transaction).then_some(*position))
+            .collect()
     }
 
     /// Returns whether many transactions have exceeded the block's free space or work.
