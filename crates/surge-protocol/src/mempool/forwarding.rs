@@ -67,6 +67,8 @@ pub(super) struct Forwarder {
     peers: BTreeMap<PeerId, PeerState>,
     /// The pools that take turns to receive a batch.
     targets: Vec<PeerId>,
+    /// The number of peers that could be targets, paused or not.
+    candidate_count: usize,
     /// Bytes assigned by turn, which determine whose turn it is.
     assigned_bytes: usize,
     /// The batches that peers have forwarded to this node.
@@ -101,8 +103,9 @@ impl Forwarder {
         let pools = self
             .peers
             .iter()
-            .filter(|(_, state)| state.resume_time <= now)
             .filter(|(_, state)| needs_relay || views.find_pool(&state.identity).is_some());
+        self.candidate_count = pools.clone().count();
+        let pools = pools.filter(|(_, state)| state.resume_time <= now);
         let earliest_time = pools
             .clone()
             .map(|(_, state)| state.backoff_time.max(now))
@@ -196,7 +199,7 @@ impl Forwarder {
 
     /// Pauses `peer` until its part of the link has paid for `refused_bytes`.
     fn charge_refusal(&mut self, effects: &Effects, peer: PeerId, refused_bytes: usize) {
-        let charged_bytes = refused_bytes * REFUSED_LINK_DIVISOR * self.peers.len();
+        let charged_bytes = refused_bytes * REFUSED_LINK_DIVISOR * self.candidate_count;
         if let Some(state) = self.peers.get_mut(&peer) {
             state.resume_time = state.resume_time.max(effects.now)
                 + (effects.limits.base).compute_transfer_time(charged_bytes as u64);

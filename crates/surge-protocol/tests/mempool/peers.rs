@@ -43,7 +43,9 @@ fn run_nodes(nodes: &mut [TestNode], seconds: u32) {
         for index in 0..nodes.len() {
             nodes[index].advance_step();
             for (peer, message) in std::mem::take(&mut nodes[index].sent) {
-                deliver_message(&mut nodes[peer.0 as usize], index, message);
+                if let Some(receiver) = nodes.get_mut(peer.0 as usize) {
+                    deliver_message(receiver, index, message);
+                }
             }
         }
     }
@@ -237,6 +239,30 @@ fn refused_transactions_leave_most_of_the_link_free_and_are_bundled_later() {
         "{forwarded_bytes} bytes in 20 s"
     );
 
+    nodes.iter_mut().for_each(|node| node.set_problems([]));
+    run_nodes(&mut nodes, 8);
+    assert_eq!(count_sealed(&nodes), payments.len());
+}
+
+#[test]
+fn peers_without_stake_do_not_prolong_the_pause_after_a_refusal() {
+    let network = create_network();
+    let mut nodes = create_nodes(&network);
+    for node in &mut nodes[..RELAY] {
+        node.set_problems([surge_protocol::Problem::CatchingUp]);
+    }
+    let relay = &mut nodes[RELAY];
+    relay.effects.limits.base.link_bytes_per_s = 50_000;
+    for index in 10..60 {
+        let identity = surge_crypto::ed25519::PublicKey([index; 32]);
+        let info = surge_protocol::testing::create_peer_info(identity, false, STEP);
+        (relay.mempool).add_peer(&mut relay.effects, PeerId(index.into()), &info);
+    }
+    let payments = create_payments(&network, 0..100);
+    for payment in &payments {
+        relay.submit_transaction(payment).unwrap();
+    }
+    run_nodes(&mut nodes, 3);
     nodes.iter_mut().for_each(|node| node.set_problems([]));
     run_nodes(&mut nodes, 8);
     assert_eq!(count_sealed(&nodes), payments.len());
