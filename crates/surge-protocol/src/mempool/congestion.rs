@@ -47,7 +47,7 @@ pub struct WaitReport {
     /// Whether that holds for a quarter of the node and the peers that it has dialed.
     #[n(5)]
     pub has_slow_peers: bool,
-    /// The surplus per byte above which its admissions need 60% of its share of the capacity.
+    /// The surplus per byte above which its admissions need half of its share of the capacity.
     #[n(6)]
     pub ordinary_surplus: Coin,
 }

@@ -67,8 +67,9 @@ pub(super) struct AdmissionController {
     in_flight_bytes: u64,
     /// The factor on the share of a node that waits longer or shorter than its peers.
     release_weight: f64,
-    /// The node's admissions, which decay within [`Self::get_load_period`].
+    /// The node's admissions, which decay within `load_period`.
     admitted_fees: FeeHistogram,
+    load_period: Duration,
     compression_ratio: f64,
     /// What EBs have recently selected. Spam, which can declare any fee, is never selected.
     selected_fees: FeeHistogram,
@@ -86,6 +87,7 @@ impl AdmissionController {
             observed_wait: Duration::ZERO,
             tolerance: MAX_WAIT,
             overload: None,
+            load_period: limits.certification_delay / 3,
             refused_level: None,
             selected_share: MovingRatio::default(),
             share: 1.0,
@@ -155,23 +157,27 @@ impl AdmissionController {
         self.update_share(measurements);
         self.update_release(interval, measurements);
         self.refused_level = self.find_refused_level(measurements.sizes);
-        self.update_tolerance(now);
+        self.update_overload(now);
     }
 
-    /// The first refusal ends a burst. The tolerance then restarts from its minimum, so that the floor
-    /// rises quickly, and grows while the floor nears the price, so that it does not overshoot. After
-    /// that, a fifth of the capacity shortens the queue.
-    fn update_tolerance(&mut self, now: Timestamp) {
+    /// The first refusal ends a burst. The floor must then rise quickly and later be steady, so the period
+    /// of the load grows with the age of the overload. A long wait of all nodes is reduced gradually,
+    /// because each dip in the admitted rate raises the floor.
+    fn update_overload(&mut self, now: Timestamp) {
         self.overload.take_if(|period| period.end + MAX_WAIT < now);
         if self.refused_level.is_some() {
             self.overload.get_or_insert(now..now).end = now;
         }
-        self.tolerance = self.overload.as_ref().map_or(MAX_WAIT, |period| {
-            let (elapsed, min_tolerance) = (now.duration_since(period.start), MAX_WAIT / 4);
+        let age = self
+            .overload
+            .as_ref()
+            .map(|period| now.duration_since(period.start));
+        let normal_delay = self.limits.certification_delay;
+        self.load_period = (age.unwrap_or_default().mul_f64(0.5))
+            .clamp(normal_delay / 3, normal_delay.mul_f64(1.5));
+        self.tolerance = age.map_or(MAX_WAIT, |age| {
             let peer_wait = self.lane.waits.get_median_drain_wait().min(MAX_WAIT);
-            (MAX_WAIT.saturating_sub(elapsed / 5))
-                .max(peer_wait.mul_f64(0.85))
-                .clamp(min_tolerance, min_tolerance + elapsed.mul_f64(0.7))
+            peer_wait.min(age).mul_f64(0.75).max(MAX_WAIT / 4)
         });
     }
 
@@ -214,7 +220,7 @@ impl AdmissionController {
             + limits.certification_delay)
             .div_duration_f64(self.lane.waits.get_median_drain_wait() + limits.certification_delay);
         self.release_weight = relative_wait.clamp(0.5, 2.0 * GAIN_TOLERANCE);
-        let period = self.get_load_period();
+        let period = self.load_period;
         self.admitted_fees.limit_total(
             (self.admitted_fees.sum_amounts() as f64 * period.div_duration_f64(period + interval))
                 as u64,
@@ -228,11 +234,6 @@ impl AdmissionController {
     /// Returns the part of the node's wait that is no sign of overload.
     fn get_credit(&self) -> Duration {
         self.lane.outage_credit() + self.loan_delay
-    }
-
-    /// Returns the time within which admissions cease to count as load.
-    fn get_load_period(&self) -> Duration {
-        self.limits.certification_delay / 3
     }
 
     /// Returns the bundle bytes over which shares and fees are averaged.
@@ -360,8 +361,7 @@ impl AdmissionController {
             .saturating_add(normal_delay))
         .div_duration_f64(wait + normal_delay);
         let drain_rate = (self.get_drain_rate(rank) * share_growth.max(1.0)).max(1.0);
-        let rate =
-            self.admitted_fees.sum_from(rank.level) as f64 / self.get_load_period().as_secs_f64();
+        let rate = self.admitted_fees.sum_from(rank.level) as f64 / self.load_period.as_secs_f64();
         wait.div_duration_f64(tolerance) * rate < drain_rate
             && wait < MAX_WAIT * 3 / 2
             && rank.level >= self.lane.waits.get_common_floor()
@@ -370,7 +370,7 @@ impl AdmissionController {
     /// Reports the node's waits to its peers.
     pub fn report_load(&mut self, effects: &mut Effects, load: HostLoad, sizes: &Sizes) {
         let priority_bytes =
-            self.share * self.lane.get_capacity() * self.get_load_period().as_secs_f64() * 0.6;
+            self.share * self.lane.get_capacity() * self.load_period.as_secs_f64() / 2.0;
         let level = self.admitted_fees.find_level(priority_bytes as u64);
         let wait = self.get_reported_wait(sizes);
         let floor = self
