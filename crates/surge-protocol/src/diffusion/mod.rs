@@ -65,7 +65,7 @@ const SERVICE_RETENTION: Duration = Duration::from_secs(10);
 const SAMPLE_PEER_COUNT: usize = 3;
 
 /// Charged for each bundle, segment or message in memory besides its size, which bounds their number.
-const ENTRY_OVERHEAD_BYTES: usize = 512;
+pub(crate) const ENTRY_OVERHEAD_BYTES: usize = 512;
 
 /// The state of a demanded EB.
 #[derive(Clone, Debug)]

@@ -13,7 +13,7 @@ use surge_crypto::{Hash32, codec};
 use surge_ledger::{PoolId, TransactionId, VerifiedTransaction};
 
 use super::{
-    MempoolMessage, SERVICE_INTERVAL,
+    MempoolMessage, PROPAGATION_DELAY, SERVICE_INTERVAL,
     local::{LocalTransactions, Stage},
 };
 use crate::{Effects, PeerId, Priority};
@@ -22,10 +22,6 @@ use crate::{Effects, PeerId, Priority};
 const ROOT_INTERVAL_BLOCKS: u64 = 12;
 /// Most keys in one message, and so sent per [`SERVICE_INTERVAL`]. It also bounds a generation.
 const MAX_KEYS_PER_MESSAGE: usize = 800;
-/// Longest wait for a denial, whatever delay the parent advertises.
-const MAX_CLAIM_WAIT: Duration = Duration::from_secs(2);
-/// Queueing delay that one hop adds to a claim and its denial on a loaded link.
-const HOP_QUEUE_DELAY: Duration = Duration::from_millis(50);
 
 /// Hash of a transaction's inputs and fee. Copies and double spends of equal fee share a key. A conflict
 /// with a higher fee is not delayed, and neither is a batch that is rebuilt from some of its inputs.
@@ -69,7 +65,8 @@ pub(super) struct ClaimTree {
 
 impl ClaimTree {
     pub fn add_peer(&mut self, effects: &mut Effects, peer: PeerId, round_trip_time: Duration) {
-        let hop_delay = (round_trip_time + SERVICE_INTERVAL + HOP_QUEUE_DELAY).min(MAX_CLAIM_WAIT);
+        // A claim waits half an interval on average, and the other half covers the queues of a loaded link.
+        let hop_delay = (round_trip_time + SERVICE_INTERVAL).min(PROPAGATION_DELAY);
         self.neighbors.insert(
             peer,
             Neighbor {
@@ -141,7 +138,7 @@ impl ClaimTree {
             effects.now < self.last_denial_time + effects.limits.mempool.diffusion_timeout
         });
         let delay_ms = parent.map_or(0, |(_, delay_ms)| delay_ms);
-        MAX_CLAIM_WAIT.min(Duration::from_millis(
+        PROPAGATION_DELAY.min(Duration::from_millis(
             u64::from(delay_ms) << u32::from(is_congested),
         ))
     }
@@ -231,7 +228,8 @@ impl ClaimTree {
         // A change of the root repeats seconds of claims at once.
         if !is_current
             && self.unsent_keys.len()
-                < MAX_KEYS_PER_MESSAGE * MAX_CLAIM_WAIT.div_duration_f64(SERVICE_INTERVAL) as usize
+                < MAX_KEYS_PER_MESSAGE
+                    * PROPAGATION_DELAY.div_duration_f64(SERVICE_INTERVAL) as usize
         {
             self.generations[0].insert(key, (first, true));
             self.unsent_keys.push(key);

@@ -7,11 +7,8 @@ use std::{collections::BTreeMap, time::Duration};
 use minicbor::{CborLen, Decode, Encode};
 use surge_ledger::{Coin, ProtocolVersion};
 
-use super::{MempoolMessage, fees::FeeLevel};
+use super::{MempoolMessage, fees::FeeLevel, lane::TARGET_WAIT};
 use crate::{Effects, PeerId, PeerInfo, Priority};
-
-/// Time for which a bundle waits for a link or a worker without congestion.
-const NORMAL_WAIT: Duration = Duration::from_millis(750);
 
 /// What other components have measured of this node's load.
 #[derive(Clone, Copy, Debug, Default)]
@@ -111,7 +108,7 @@ impl WaitReports {
                 / effects.limits.mempool.release_bytes_per_s,
         );
         let convert_wait = |wait: Duration| u16::try_from(wait.as_millis()).unwrap_or(u16::MAX);
-        let is_slow = effects.jobs.is_cpu_scarce() || load.job_wait > 2 * NORMAL_WAIT;
+        let is_slow = effects.jobs.is_cpu_scarce() || load.job_wait > 2 * TARGET_WAIT;
         let sample_count = self.count_dialed_peers(|_| true);
         let slow_count = self.count_dialed_peers(|report| report.is_slow) + usize::from(is_slow);
         let witness_count = self.count_dialed_peers(|report| report.has_slow_peers);
@@ -119,8 +116,8 @@ impl WaitReports {
         let report = WaitReport {
             is_slow,
             has_slow_peers: 4 * slow_count > sample_count + 1,
-            link_wait_ms: convert_wait(link_wait.saturating_sub(NORMAL_WAIT)),
-            job_wait_ms: convert_wait(load.job_wait.saturating_sub(NORMAL_WAIT)),
+            link_wait_ms: convert_wait(link_wait.saturating_sub(TARGET_WAIT)),
+            job_wait_ms: convert_wait(load.job_wait.saturating_sub(TARGET_WAIT)),
             drain_wait_ms: convert_wait(drain_wait),
             ordinary_surplus: ordinary_level.get_surplus(),
             floor_surplus: refused_level.get_surplus(),

@@ -13,13 +13,11 @@ use surge_ledger::{
 };
 
 use super::{
-    JobOutput, Mempool, MempoolJobResult, MempoolMessage, batches::Views, fees::WORK_PER_BYTE,
-    local::Stage, scripts::Submitter, work_queue::WorkQueue,
+    JobOutput, MAINTENANCE_INTERVAL, Mempool, MempoolJobResult, MempoolMessage, batches::Views,
+    fees::WORK_PER_BYTE, local::Stage, scripts::Submitter, work_queue::WorkQueue,
 };
 use crate::{Effects, Job, JobPriority, PeerId, Priority, cost, jobs::MAX_BACKLOG};
 
-/// Period of retries. They are aligned to it, so that a chain of transactions is retried in order.
-const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// Transactions that peers refuse use at most this fraction of the link, in equal parts per peer.
 const REFUSED_LINK_DIVISOR: usize = 4;
 
@@ -261,7 +259,7 @@ impl Mempool {
             self.local.set_stage(
                 &transaction.id(),
                 Stage::Held,
-                super::get_next_multiple(effects.now, RETRY_INTERVAL),
+                super::get_next_multiple(effects.now, MAINTENANCE_INTERVAL),
             );
         }
     }
@@ -273,9 +271,9 @@ impl Mempool {
         peer: PeerId,
         ids: &[TransactionId],
     ) {
-        let retry_time = super::get_next_multiple(effects.now, RETRY_INTERVAL);
+        let retry_time = super::get_next_multiple(effects.now, MAINTENANCE_INTERVAL);
         self.forwarder
-            .extend_backoff(peer, retry_time + RETRY_INTERVAL);
+            .extend_backoff(peer, retry_time + MAINTENANCE_INTERVAL);
         for id in ids {
             if let Some(entry) = self.local.get_entry(id)
                 && entry.stage == Stage::Forwarded(peer)

@@ -16,7 +16,7 @@ use crate::limits::MempoolLimits;
 /// The highest tolerance of admission. Even the highest fee is refused at 1.5 times this wait. The rest
 /// of the minute that users accept is for overtaking, certification and a gap between blocks.
 pub(super) const MAX_WAIT: Duration = Duration::from_secs(20);
-/// Wait of bundles in the network that keeps its bottleneck busy.
+/// Wait of bundles for a link or a worker that keeps it busy. Only the excess over it is congestion.
 pub(super) const TARGET_WAIT: Duration = Duration::from_millis(750);
 /// Longest loss of the quorum that counts as no overload: a minute, and the EBs that it made fail.
 pub(super) const MAX_OUTAGE: Duration = Duration::from_secs(80);

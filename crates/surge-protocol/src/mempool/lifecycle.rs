@@ -23,7 +23,7 @@ use surge_ledger::{Coin, ProtocolVersion, TransactionError, TransactionId, Verif
 use super::{
     MAX_BATCH_COUNT, Mempool,
     batches::{AppliedBatch, Change, iter_block_batches},
-    local::{NO_DEADLINE, Rank, Stage},
+    local::{Rank, Stage},
     validation::Purpose,
 };
 use crate::{AdmissionStatus, Effects};
@@ -50,10 +50,7 @@ impl Mempool {
         rank: Rank,
         stage: Stage,
     ) {
-        let deadline = match stage {
-            Stage::Queued => self.get_queue_deadline(&transaction),
-            _ => NO_DEADLINE,
-        };
+        let deadline = (stage == Stage::Queued).then(|| self.get_queue_deadline(&transaction));
         let (id, slot) = (transaction.id(), self.get_slot(effects));
         self.local
             .insert_entry(transaction, slot, rank, stage, deadline);
@@ -131,8 +128,7 @@ impl Mempool {
             if entry.is_some_and(|entry| !entry.is_pending()) {
                 self.record_pending(&id);
             }
-            self.local
-                .set_stage(&id, Stage::Selected(batch.id), NO_DEADLINE);
+            self.local.set_stage(&id, Stage::Selected(batch.id), None);
         }
     }
 

@@ -18,8 +18,6 @@ use super::{
 };
 use crate::{Effects, PeerId};
 
-pub(super) const NO_DEADLINE: Timestamp = Timestamp(u64::MAX);
-
 /// The state of a tracked transaction. The first five are *active*: the transaction is valid on the
 /// live branch plus the other active transactions, and no two of them spend the same input.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -97,7 +95,7 @@ pub(super) struct Entry {
     /// `false` for another node's transaction that has not been valid here. It has no status.
     pub is_recorded: bool,
     sequence: u64,
-    deadline: Timestamp,
+    deadline: Option<Timestamp>,
     /// When its claim was first denied.
     pub denial_time: Option<Timestamp>,
     /// Whether this node has sent it to a peer that did not refuse it, or received it from one.
@@ -197,8 +195,8 @@ impl StageIndex {
     fn insert_entry(&mut self, entry: &Entry) {
         let (id, rank) = (entry.transaction.id(), entry.rank);
         self.sizes.update_counters(entry, u64::saturating_add);
-        if entry.deadline != NO_DEADLINE {
-            self.deadlines.insert((entry.deadline, entry.sequence), id);
+        if let Some(deadline) = entry.deadline {
+            self.deadlines.insert((deadline, entry.sequence), id);
         }
         if entry.stage == Stage::Queued {
             self.queue_by_fee
@@ -213,7 +211,9 @@ impl StageIndex {
 
     fn remove_entry(&mut self, entry: &Entry) {
         self.sizes.update_counters(entry, u64::saturating_sub);
-        self.deadlines.remove(&(entry.deadline, entry.sequence));
+        if let Some(deadline) = entry.deadline {
+            self.deadlines.remove(&(deadline, entry.sequence));
+        }
         self.queue_by_fee
             .remove(&(Reverse(entry.rank.level), entry.sequence));
         self.queue_by_age.remove(&entry.sequence);
@@ -352,7 +352,7 @@ impl LocalTransactions {
         admitted_slot: Slot,
         rank: Rank,
         stage: Stage,
-        deadline: Timestamp,
+        deadline: impl Into<Option<Timestamp>>,
     ) {
         let (id, sequence) = (transaction.id(), self.next_sequence);
         self.next_sequence += 1;
@@ -368,7 +368,7 @@ impl LocalTransactions {
             stage,
             is_recorded: true,
             sequence,
-            deadline,
+            deadline: deadline.into(),
             denial_time: None,
             was_forwarded: false,
             was_copied: false,
@@ -390,13 +390,18 @@ impl LocalTransactions {
         Some(entry)
     }
 
-    pub fn set_stage(&mut self, id: &TransactionId, stage: Stage, deadline: Timestamp) {
+    pub fn set_stage(
+        &mut self,
+        id: &TransactionId,
+        stage: Stage,
+        deadline: impl Into<Option<Timestamp>>,
+    ) {
         let Some(entry) = self.entries.get_mut(id) else {
             return;
         };
         let visibility = entry.get_visibility();
         self.index.remove_entry(entry);
-        (entry.stage, entry.deadline) = (stage, deadline);
+        (entry.stage, entry.deadline) = (stage, deadline.into());
         self.index.insert_entry(entry);
         if entry.get_visibility() != visibility {
             self.changes.extend([entry.to_change()]);

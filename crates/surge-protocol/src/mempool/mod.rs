@@ -83,8 +83,13 @@ use crate::{Admission, BranchView, ChainView, Effects, PeerId, PeerInfo};
 
 /// Period of releasing, sealing and sending claims.
 const SERVICE_INTERVAL: Duration = Duration::from_millis(100);
-/// Period at which the pool's backlog is measured.
-const BACKLOG_INTERVAL: Duration = Duration::from_millis(500);
+/// Period of measuring the backlog and of retries. Those are aligned to it, so that a chain of
+/// transactions is retried in order.
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(500);
+/// Longest wait for news of a concurrent copy or rival at another node: a denial, or its bundle.
+const PROPAGATION_DELAY: Duration = Duration::from_secs(2);
+/// Time within which a working lane selects a valid transaction, after its parents and its script check.
+const SELECTION_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Most transactions in one pass over deadlines, or in one job that reads the disk.
 const MAX_BATCH_COUNT: usize = 2_000;
@@ -302,7 +307,7 @@ impl Mempool {
     fn update_flow(&mut self, effects: &mut Effects, mut load: HostLoad) {
         let (sizes, limits) = (self.local.sizes(), effects.limits.mempool);
         if self.next_backlog_time <= effects.now {
-            self.next_backlog_time = effects.now + BACKLOG_INTERVAL;
+            self.next_backlog_time = effects.now + MAINTENANCE_INTERVAL;
             // Bundles also wait for the CPU after their verification, because a slow pool selects smaller EBs.
             let selection_cost = effects
                 .limits

@@ -8,7 +8,6 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
     sync::Arc,
-    time::Duration,
 };
 
 use foldhash::{HashMap, fast::RandomState};
@@ -27,8 +26,6 @@ use crate::{Admission, AdmissionStatus, Effects, HistoryGap, Job, JobPriority, S
 
 /// Depth below which included transactions stay in memory. A deeper rollback reads them from disk.
 const RETAINED_BLOCK_COUNT: usize = 2;
-/// Period at which the store is asked whether its index is complete.
-const INDEX_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The admissions that are only on disk.
 #[derive(Debug, Default)]
@@ -118,7 +115,7 @@ impl Mempool {
 
     pub(super) fn check_index(&mut self, effects: &mut Effects) {
         if self.stored.has_gap && self.stored.next_check_time <= effects.now {
-            self.stored.next_check_time = effects.now + INDEX_CHECK_INTERVAL;
+            self.stored.next_check_time = effects.now + super::MAINTENANCE_INTERVAL;
             effects.spawn(Job::new(
                 "check_index",
                 JobPriority::History,

@@ -4,15 +4,11 @@
 //! would undo all its descendants. A reserving transaction has not paid yet, so its reservation is
 //! short, later spends of the input do not renew it, and an urgent fee overrides it.
 
-use std::time::Duration;
-
 use surge_ledger::{OutputReference, TransactionId, VerifiedTransaction};
 
-use super::{Mempool, local::Rank, pending::Verdict, validation::Purpose};
+use super::{Mempool, SELECTION_TIMEOUT, local::Rank, pending::Verdict, validation::Purpose};
 use crate::{Effects, SubmitError};
 
-/// Time from the arrival of an input's first spender, in which a working lane has selected it.
-const RESERVATION_TIME: Duration = Duration::from_secs(5);
 /// Most spenders of one input that are examined.
 const MAX_SPENDER_COUNT: usize = 8;
 
@@ -41,14 +37,14 @@ impl Mempool {
             if let Some(id) = spenders.find(|&id| self.can_eb_select(effects, transaction, id)) {
                 return Err(SubmitError::Conflict(format!(
                     "pending transaction {id} spends the same input {input}: it has reserved that input for up to {} s, against all but urgent fees",
-                    RESERVATION_TIME.as_secs()
+                    SELECTION_TIMEOUT.as_secs()
                 )));
             }
         }
         Ok(())
     }
 
-    /// Returns the bundled spenders of `input`, or none if the first is older than [`RESERVATION_TIME`].
+    /// Returns the bundled spenders of `input`, or none if the first is older than [`SELECTION_TIMEOUT`].
     fn list_recent_spenders(
         &self,
         effects: &Effects,
@@ -58,7 +54,7 @@ impl Mempool {
             .take(MAX_SPENDER_COUNT)
             .take_while(|copy| {
                 copy.arrival_time
-                    .is_some_and(|time| effects.now < time + RESERVATION_TIME)
+                    .is_some_and(|time| effects.now < time + SELECTION_TIMEOUT)
             })
             .map(|copy| copy.transaction.id())
             .collect()
@@ -76,7 +72,7 @@ impl Mempool {
             .unwrap_or_default();
         let min_ttl = self.config.get_min_eb_ttl(
             self.get_parameters(),
-            self.config.get_slot(effects.now + RESERVATION_TIME),
+            self.config.get_slot(effects.now + SELECTION_TIMEOUT),
         );
         !verdicts.is_empty()
             && verdicts.iter().all(|(bundled, verdict)| {

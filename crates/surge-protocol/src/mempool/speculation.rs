@@ -4,20 +4,15 @@
 //! transaction that has a short TTL or is suspended. Its sender can declare any
 //! fee at no cost, so it ranks as if it paid the minimum, and has its own memory limit.
 
-use std::time::Duration;
-
 use surge_consensus::Timestamp;
 use surge_ledger::{TransactionId, VerifiedTransaction};
 
 use super::{
-    Mempool,
+    Mempool, SELECTION_TIMEOUT,
     lane::MAX_WAIT,
     local::{Rank, Stage},
     validation::Ancestors,
 };
-
-/// Remaining lifetime below which a transaction is unlikely to be selected even at the highest fee.
-const SPECULATIVE_TTL: Duration = Duration::from_secs(5);
 
 impl Mempool {
     /// Returns the pending transaction that makes `transaction` speculative: itself or an ancestor.
@@ -31,7 +26,7 @@ impl Mempool {
         if ancestors
             .values()
             .any(|ancestor| self.has_short_ttl(now, ancestor))
-            || self.get_queue_deadline(transaction) < now + SPECULATIVE_TTL
+            || self.get_queue_deadline(transaction) < now + SELECTION_TIMEOUT
         {
             return Some(transaction.id());
         }
@@ -62,6 +57,6 @@ impl Mempool {
 
     /// Returns whether `transaction` may become speculative while it waits for an EB.
     fn has_short_ttl(&self, now: Timestamp, transaction: &VerifiedTransaction) -> bool {
-        self.get_queue_deadline(transaction) < now + MAX_WAIT + SPECULATIVE_TTL
+        self.get_queue_deadline(transaction) < now + MAX_WAIT + SELECTION_TIMEOUT
     }
 }

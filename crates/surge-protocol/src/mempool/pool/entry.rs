@@ -12,8 +12,6 @@ use crate::mempool::{
     pending::{Group, GroupChange, Source},
 };
 
-/// Memory of a bundle besides its transactions.
-const ENTRY_OVERHEAD_BYTES: u64 = 512;
 /// Blocks against which a check compares. Far fewer arrive between two checks.
 const CHECK_BLOCK_COUNT: usize = 12;
 
@@ -90,7 +88,8 @@ impl PoolEntry {
             .iter()
             .map(|bytes| bytes.len())
             .sum();
-        ENTRY_OVERHEAD_BYTES + u64::from(self.bundle.bundle.size()) + transaction_bytes as u64
+        u64::from(self.bundle.bundle.size())
+            + (crate::diffusion::ENTRY_OVERHEAD_BYTES + transaction_bytes) as u64
     }
 
     pub fn to_group_change(&self) -> GroupChange {

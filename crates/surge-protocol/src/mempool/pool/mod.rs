@@ -36,9 +36,6 @@ use crate::{Effects, Job, JobPriority, cost, store::restore_bundle};
 
 /// Period at which each bundle is checked for transactions that can no longer be selected.
 pub(super) const CHECK_INTERVAL: Duration = Duration::from_secs(8);
-/// A bundle that producers have skipped for this long is dropped. Entry nodes bundle its valid
-/// transactions again before then.
-const SKIP_TIMEOUT: Duration = Duration::from_secs(40);
 
 /// Time for which an expired bundle outlives its selection by the live branch. If that EB is lost,
 /// bodies can carry its transactions until their entry nodes have bundled them again.
@@ -297,9 +294,6 @@ impl BundlePool {
             if entry.uncommitted & !entry.obsolete == 0 || is_expired {
                 self.remove_bundle(hash);
                 continue;
-            }
-            if entry.arrival_time + SKIP_TIMEOUT < self.selection_horizon {
-                entry.obsolete |= entry.unselected;
             }
             entry.mark_obsolete(slot, views);
             self.examine_bundle(now, views, &mut batch, hash, None);

@@ -1,6 +1,6 @@
 //! Chooses a ranking block's own transactions, and those that an EB leaves to ranking blocks.
 
-use std::{cmp::Reverse, collections::BinaryHeap, sync::Arc, time::Duration};
+use std::{cmp::Reverse, collections::BinaryHeap, sync::Arc};
 
 use foldhash::HashSet;
 use surge_consensus::{ChainConfig, ChainRule, EpochContext, TRANSACTION_FRAMING_BYTES};
@@ -12,14 +12,15 @@ use super::{
 };
 use crate::{
     BranchView,
-    mempool::fees::{FeeLevel, Summary},
+    mempool::{
+        fees::{FeeLevel, Summary},
+        lane::MAX_WAIT,
+    },
 };
 
 /// While EBs carry the load, this fraction of a body is reserved for what they cannot carry, and at
-/// most the same goes to overdue transactions.
+/// most the same goes to transactions that have been in the pool for [`MAX_WAIT`].
 const BODY_SHARE_DIVISOR: u64 = 6;
-/// Time in the pool after which a transaction goes into a body although EBs carry the load.
-const OVERDUE_AGE: Duration = Duration::from_secs(20);
 
 /// A selected transaction with its fee level.
 type Ranked<'a> = (&'a Arc<VerifiedTransaction>, FeeLevel);
@@ -43,7 +44,7 @@ impl MempoolSnapshot {
         let mut builder = BodyBuilder::new(selector, context, pending, max_bytes);
         if self.is_lane_needed(pending) && !self.is_lane_stalled {
             let min_ttl = config.get_min_eb_ttl(&context.parameters, slot);
-            let overdue_time = config.get_slot_start(slot) - OVERDUE_AGE;
+            let overdue_time = config.get_slot_start(slot) - MAX_WAIT;
             let share_bytes = max_bytes / BODY_SHARE_DIVISOR;
             builder.add_transactions(share_bytes, |_, summary| summary.min_ttl < min_ttl);
             builder.add_transactions(max_bytes, |_, summary| {

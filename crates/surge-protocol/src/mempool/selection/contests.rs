@@ -2,23 +2,19 @@
 //!
 //! A cancellation and a settlement of one order can be admitted at two nodes before either has seen
 //! the other's bundle. If the cancellation wins, the settlement and all its descendants are lost.
-//! So a *lone spend* of a script output waits for [`CONTEST_WINDOW`], and yields to a rival that
-//! arrives in that time and pays more. From [`OUTBID_TIMEOUT`] on it is tried after that rival, so
+//! So a *lone spend* of a script output waits for [`PROPAGATION_DELAY`], and yields to a rival that
+//! arrives in that time and pays more. From [`SELECTION_TIMEOUT`] on it is tried after that rival, so
 //! only a rival that is selected, and therefore pays, can displace it.
 
 use std::{cmp::Ordering, time::Duration};
 
 use foldhash::{HashMap, HashSet};
-use surge_ledger::{TransactionId, VerifiedTransaction};
+use surge_ledger::{TransactionId, VerifiedTransaction, Work};
 
-use crate::mempool::pool::{Candidate, iter_masked};
-
-/// Covers the time from the arrival of a bundle until that of a rival whose sender had not seen it.
-const CONTEST_WINDOW: Duration = Duration::from_secs(2);
-
-/// Age until which an outbid lone spend waits. Its rival may lack a parent or its script check, or
-/// may have been lost with an ancestor, in which case the batcher is about to send another.
-const OUTBID_TIMEOUT: Duration = Duration::from_secs(5);
+use crate::mempool::{
+    PROPAGATION_DELAY, SELECTION_TIMEOUT,
+    pool::{Candidate, iter_masked},
+};
 
 /// The conflicts among the candidates that run Plutus scripts.
 #[derive(Default)]
@@ -30,8 +26,8 @@ pub(super) struct Contests {
 }
 
 impl Contests {
-    /// Compares at most `max_input_count` inputs of `candidates`, which are in order of arrival.
-    pub fn new(candidates: &[Candidate], max_input_count: usize) -> Self {
+    /// Compares the inputs of `candidates`, in order of arrival, as far as `max_work` could select them.
+    pub fn new(candidates: &[Candidate], max_work: Work) -> Self {
         let transactions = (candidates.iter())
             .filter(|candidate| candidate.summary.script_work > 0)
             .flat_map(|candidate| {
@@ -42,10 +38,14 @@ impl Contests {
                 .filter(|(_, transaction)| transaction.has_plutus_scripts())
                 .map(|(_, transaction)| (transaction, candidate.arrival_time))
             });
+        let transactions = transactions.scan(max_work, |remaining_work, bid| {
+            *remaining_work = remaining_work.checked_sub(bid.0.get_application_work())?;
+            Some(bid)
+        });
         let (mut contests, mut highest_bids) = (Self::default(), HashMap::default());
         let inputs =
             transactions.flat_map(|bid| bid.0.inputs().iter().map(move |input| (input, bid)));
-        for (input, bid @ (later, later_time)) in inputs.take(max_input_count) {
+        for (input, bid @ (later, later_time)) in inputs {
             let highest_bid = highest_bids.entry(input).or_insert(bid);
             let (earlier, earlier_time) = *highest_bid;
             match later.fee().cmp(&earlier.fee()) {
@@ -57,7 +57,7 @@ impl Contests {
                 Ordering::Greater => {
                     *highest_bid = bid;
                     contests.leaders.insert(later.id());
-                    if later_time <= earlier_time + CONTEST_WINDOW {
+                    if later_time <= earlier_time + PROPAGATION_DELAY {
                         contests.outbidders.insert(earlier.id(), later.id());
                     }
                 }
@@ -77,8 +77,9 @@ impl Contests {
         let id = transaction.id();
         transaction.find_lone_script_input().is_some()
             && match self.outbidders.contains_key(&id) {
-                true => age < OUTBID_TIMEOUT,
-                false => age < CONTEST_WINDOW && !self.leaders.contains(&id),
+                // Its rival may also have been lost with an ancestor, and is then about to be sent again.
+                true => age < SELECTION_TIMEOUT,
+                false => age < PROPAGATION_DELAY && !self.leaders.contains(&id),
             }
     }
 }

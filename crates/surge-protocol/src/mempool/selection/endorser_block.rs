@@ -21,11 +21,7 @@ use crate::{
 
 /// Upper bound on the encoding of one manifest entry with its share of a write set hash.
 const MAX_ENTRY_BYTES: u64 = 64;
-/// The same for the first entry, which also brings a whole hash and the array headers.
-const MAX_FIRST_ENTRY_BYTES: u64 = MAX_ENTRY_BYTES + 48;
 
-/// Bounds the search for conflicts, relative to the most transactions in an EB.
-const CONTESTED_INPUTS_PER_TRANSACTION: usize = 4;
 /// The part of a common transaction's work that a selection does not do. The prices also cover the
 /// state hash, and the slowest lookups.
 const OMITTED_WORK_PER_TRANSACTION: Work = 10_000;
@@ -57,10 +53,7 @@ impl MempoolSnapshot {
         let mut batch = begin_batch(config, context, &pending.ledger, slot, Lane::Endorser);
         let max_work = available_work.min(context.parameters.get_work_limits().max_eb_ns);
         batch.set_work_limit(max_work);
-        let contests = Contests::new(
-            &candidates,
-            CONTESTED_INPUTS_PER_TRANSACTION * self.limits.max_eb_transactions,
-        );
+        let contests = Contests::new(&candidates, self.limits.max_selection_work);
         candidates.sort_by_cached_key(|candidate| Reverse(compute_priority(candidate)));
         let mut builder = ManifestBuilder {
             parameters: &context.parameters,
@@ -322,8 +315,8 @@ impl ManifestBuilder<'_> {
             .last()
             .is_some_and(|last| last.shares_entry_with(&position))
         {
-            sizes.manifest_bytes =
-                MAX_FIRST_ENTRY_BYTES.max(sizes.manifest_bytes + MAX_ENTRY_BYTES);
+            // The first entry also brings a whole hash and the array headers, which count as one more.
+            sizes.manifest_bytes = sizes.manifest_bytes.max(MAX_ENTRY_BYTES) + MAX_ENTRY_BYTES;
         }
         sizes.bundle_bytes += added_bytes;
         if !self.paid.contains(&bundle.hash()) {

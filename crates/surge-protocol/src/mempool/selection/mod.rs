@@ -149,9 +149,8 @@ impl MempoolSnapshot {
 /// Distinguishes a committed EB from a cut one by a sample of its inputs. A wrong `true` only
 /// defers transactions to the next selection.
 fn is_applied(ledger: &LedgerState, eb: &ValidatedEb) -> bool {
-    const SAMPLE_COUNT: usize = 64;
     let get_output = ledger.create_output_lookup();
-    let step = eb.diff.transaction_ids().len() / SAMPLE_COUNT + 1;
+    let step = eb.diff.transaction_ids().len().isqrt().max(1);
     eb.diff
         .spent()
         .step_by(step)
