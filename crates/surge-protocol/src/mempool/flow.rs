@@ -173,11 +173,11 @@ impl AdmissionController {
             .as_ref()
             .map(|period| now.duration_since(period.start));
         let normal_delay = self.limits.certification_delay;
-        self.load_period = (age.unwrap_or_default().mul_f64(0.5))
-            .clamp(normal_delay / 3, normal_delay.mul_f64(1.5));
+        self.load_period =
+            (age.unwrap_or_default().mul_f64(0.5)).clamp(normal_delay / 3, normal_delay);
         self.tolerance = age.map_or(MAX_WAIT, |age| {
             let peer_wait = self.lane.waits.get_median_drain_wait().min(MAX_WAIT);
-            peer_wait.min(age).mul_f64(0.75).max(MAX_WAIT / 4)
+            peer_wait.min(age).mul_f64(0.8).max(MAX_WAIT / 4)
         });
     }
 
@@ -282,10 +282,10 @@ impl AdmissionController {
 
     /// Returns the transaction bytes of `rank` that the node releases per second in one [`QueueOrder`].
     pub fn get_release_rate(&self, rank: Rank) -> f64 {
-        let boost = if self.has_priority(rank.level) {
-            GAIN_TOLERANCE
-        } else {
-            1.0
+        // Priority may exceed the node's share, but yields half of the release to an old queue.
+        let boost = match self.has_priority(rank.level) {
+            true => (MAX_WAIT.div_duration_f64(self.observed_wait)).min(GAIN_TOLERANCE),
+            false => 1.0,
         };
         let weight = boost * self.release_weight / 2.0;
         let divisor = if self.is_lending_uplink { 3.0 } else { 1.0 };
