@@ -46,3 +46,25 @@ fn adapt_pause(pause: Duration, stall: Duration) -> Duration {
 fn read_process_cpu_time() -> Duration {
     Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).expect("CPU time is not negative")
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pauses_replace_most_stalls_and_keep_the_throughput() {
+        let (job_s, core_count, burst_s) = (0.002, 0.1, 0.004);
+        let (mut pause, mut balance_s) = (Duration::ZERO, 0.0_f64);
+        let (mut paused_s, mut stalled_s) = (0.0, 0.0);
+        for _ in 0..1_000 {
+            paused_s += pause.as_secs_f64();
+            balance_s = (balance_s + core_count * pause.as_secs_f64()).min(burst_s) - job_s;
+            let stall_s = (-balance_s / core_count).max(0.0);
+            (balance_s, stalled_s) = (balance_s.max(0.0), stalled_s + stall_s);
+            pause = adapt_pause(pause, Duration::from_secs_f64(stall_s));
+        }
+        let unpaced_s = 1_000.0 * job_s / core_count;
+        assert!(stalled_s < 0.1 * unpaced_s, "{stalled_s}");
+        assert!(paused_s + stalled_s < 1.05 * unpaced_s, "{paused_s}");
+    }
+}

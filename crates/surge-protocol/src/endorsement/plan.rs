@@ -291,12 +291,24 @@ impl Endorsement {
         if self.is_quorum_lost(time) {
             return parent.time + self.limits.retry_spacing <= time;
         }
-        let spacing = match self.are_votes_polled {
-            // The signatures and messages of an EB cost every node as much as a hundred transactions.
-            _ if self.validation_window.is_some() => self.limits.validation_timeout / 2,
+        let mut spacing = match self.are_votes_polled {
             true => self.limits.polling_spacing,
             false => self.limits.announcement_spacing,
         };
+        // An EB's signatures and messages cost every node as much as a hundred transactions, so the
+        // slower the quorum, the longer a small EB's successor collects transactions.
+        let parent_bytes = u64::from(parent.announcement.proposal.eb.bundle_bytes);
+        if let Some(window) = self
+            .validation_window
+            .filter(|window| 3 * parent_bytes < *window)
+        {
+            let fraction = (self.limits.max_announced_bytes / 2) as f64 / window as f64;
+            spacing = spacing.max(
+                self.limits
+                    .validation_timeout
+                    .mul_f64(fraction.min(1.0) / 2.0),
+            );
+        }
         parent.time + spacing <= time || parent.validated().is_some_and(is_full)
     }
 

@@ -191,8 +191,8 @@ impl JobScheduler {
         idle_timeout: Duration,
     ) {
         let (min_slowdown, min_delay) = match self.shortage_time {
-            None => (3.0, MAX_BACKLOG / 2),
-            Some(_) => (1.5, MAX_BACKLOG / 8),
+            None => (6.0, MAX_BACKLOG / 2),
+            Some(_) => (3.5, MAX_BACKLOG / 8),
         };
         if self.get_slowdown() < min_slowdown {
             self.shortage_time = None;

@@ -24,7 +24,7 @@ use super::{
 };
 use crate::{
     ClientKey, Effects, Job, JobPriority, PeerId, Priority, SubmissionId, SubmitError,
-    jobs::MAX_BATCH_COST,
+    jobs::{MAX_BACKLOG, MAX_BATCH_COST},
 };
 
 /// Work counts this many times if its script fails, or if no block selects it within twice [`MAX_WAIT`].
@@ -62,14 +62,15 @@ enum QueueKind {
 
 #[derive(Clone, Debug)]
 enum Request {
-    Admission(Submitter, Arc<VerifiedTransaction>),
+    /// It is refused unless its check is prepared by the deadline.
+    Admission(Submitter, Arc<VerifiedTransaction>, Timestamp),
     Bundled(BundledRequest),
 }
 
 impl Request {
     fn get_source(&self) -> Source {
         match self {
-            Self::Admission(submitter, _) => (*submitter).into(),
+            Self::Admission(submitter, ..) => (*submitter).into(),
             Self::Bundled(request) => Source::Origin(request.origin),
         }
     }
@@ -228,7 +229,7 @@ impl Mempool {
         if wait.is_some() && queue.has_capacity(&source, work) {
             queue.push_request(
                 source,
-                Request::Admission(submitter, transaction.clone()),
+                Request::Admission(submitter, transaction.clone(), effects.now + MAX_BACKLOG),
                 work,
             );
             self.scripts
@@ -319,7 +320,7 @@ impl Mempool {
             self.scripts
                 .record_result(effects.now, retention, source, &transaction, &result);
             match (request, result) {
-                (Request::Admission(submitter, _), result) => {
+                (Request::Admission(submitter, ..), result) => {
                     self.scripts.unadmitted.remove(&(source, transaction.id()));
                     if self.has_input_arrived(&result)
                         && self.defer_admission(effects, submitter, &transaction)
@@ -384,9 +385,19 @@ impl Mempool {
         }
     }
 
-    fn prepare_check(&mut self, effects: &Effects, request: Request) -> Option<Check> {
+    fn prepare_check(&mut self, effects: &mut Effects, request: Request) -> Option<Check> {
         let transaction = match &request {
-            Request::Admission(_, transaction) => transaction.clone(),
+            // The queue's bound assumes a whole core, but scripts get only what bundles leave.
+            Request::Admission(submitter, transaction, deadline)
+                if *deadline < effects.now && self.scripts.is_unchecked(transaction) =>
+            {
+                let id = transaction.id();
+                self.scripts.unadmitted.remove(&(request.get_source(), id));
+                self.counters.refused += 1;
+                self.resume_admission(effects, *submitter, Err((id, OVERLOADED)));
+                return None;
+            }
+            Request::Admission(_, transaction, _) => transaction.clone(),
             Request::Bundled(request) => self.find_bundled(effects.now, *request)?,
         };
         let mut pending_parents = HashMap::default();

@@ -211,6 +211,38 @@ fn a_transaction_whose_bundle_was_lost_is_bundled_by_another_pool() {
 }
 
 #[test]
+fn only_most_of_the_dialed_peers_can_report_a_slow_quorum() {
+    let report = WaitReport {
+        job_wait_ms: u16::MAX,
+        is_slow: true,
+        has_slow_peers: true,
+        ..WaitReport::default()
+    };
+    // The node has dialed the peers 0 to 5.
+    for (senders, expected) in [(4..12, false), (0..3, true)] {
+        let network = create_slow_network();
+        let mut node = TestNode::new(&network);
+        for index in 0..12 {
+            let identity = network.wallet_key.public_key();
+            let info = surge_protocol::testing::create_peer_info(identity, index < 6, STEP);
+            (node.mempool).add_peer(&mut node.effects, PeerId(index), &info);
+        }
+        node.mempool.update_peer_stakes(|_| true);
+        for sender in senders {
+            deliver_message(&mut node, sender, MempoolMessage::Waits(report));
+        }
+        // Nothing is certified, which is an outage unless the quorum is slow.
+        for second in 0..25 {
+            node.receive_transactions(&create_payments(&network, 8 * second..8 * second + 8));
+            node.advance_seconds(1);
+        }
+        let capacity = node.get_metric("mempool_capacity_bytes");
+        assert_eq!(capacity < SLOW_BYTES_PER_S, expected, "{capacity}");
+        assert_eq!(node.mempool.get_validation_window().is_some(), expected);
+    }
+}
+
+#[test]
 fn refused_transactions_leave_most_of_the_link_free_and_are_bundled_later() {
     let network = create_network();
     let mut nodes = create_nodes(&network);

@@ -254,3 +254,31 @@ fn a_script_runs_again_if_its_parent_is_admitted_during_the_job() {
         node.answers
     );
 }
+
+#[test]
+fn a_submission_whose_script_has_waited_for_seconds_is_refused() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let script = CostlyScript::create_succeeding(UNITS);
+    let mints = [0, 1].map(|index| network.sign_transaction(begin_mint(&network, index, &script)));
+    for (mint, id) in mints.iter().zip(0..) {
+        (node.mempool).submit(
+            &mut node.effects,
+            SubmissionId(id),
+            ClientKey(0),
+            mint.clone(),
+        );
+    }
+    node.effects.now += std::time::Duration::from_secs(3);
+    node.process_outputs();
+    assert!(
+        matches!(
+            node.answers[..],
+            [Ok(()), Err(SubmitError::Overloaded { .. })]
+        ),
+        "{:?}",
+        node.answers
+    );
+    assert!(!node.has_admission(&mints[1]));
+    node.submit_transaction(&mints[1]).unwrap();
+}

@@ -7,7 +7,7 @@ use surge_protocol::{Event, Object, Record};
 /// Waking a thread, with the cache misses that follow.
 pub const CONTEXT_SWITCH: Duration = Duration::from_micros(20);
 /// HTTP, and passing a submission between threads.
-pub const SERVE_SUBMISSION: Duration = Duration::from_micros(120);
+pub const SERVE_SUBMISSION: Duration = Duration::from_micros(70);
 /// Encoding a message and queueing it for the network thread.
 pub const SEND_MESSAGE: Duration = Duration::from_micros(5);
 /// QUIC and the socket, in either direction.

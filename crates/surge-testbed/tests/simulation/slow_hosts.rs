@@ -11,9 +11,8 @@ fn describe_heavy_surge(duration_s: u32) -> String {
         .replace("trader_count = 100", "trader_count = 10000")
 }
 
-/// Among so few nodes, ticks and refusals take half of what remains, so less lands than among 100.
 #[test]
-fn half_of_the_needed_cpu_lands_a_fifth_of_the_load() {
+fn half_of_the_needed_cpu_lands_40_percent_of_the_load() {
     let baseline = Run::new(&describe_heavy_surge(30));
     let core_count = baseline
         .report
@@ -28,7 +27,7 @@ fn half_of_the_needed_cpu_lands_a_fifth_of_the_load() {
             describe_heavy_surge(120)
         ));
         let report = &run.report;
-        assert!(report.load.landed_tx_per_s >= 0.2 * TX_PER_S, "{report}");
+        assert!(report.load.landed_tx_per_s >= 0.4 * TX_PER_S, "{report}");
         assert!(report.load.refused_count > 0, "{report}");
         assert!(report.chain.execution_lag_s.p99.unwrap() <= 5.0, "{report}");
         assert!(run.count_confirmations(11, 60..120) > 0);
