@@ -205,6 +205,11 @@ impl AdmissionController {
                 .seats()
                 .len()
                 .max(1) as f64;
+        // The first EB may hold the bundles of a few nodes only.
+        if self.selected_share.get_ratio().is_none() {
+            let prior_bytes = self.get_window_bytes() / 8.0;
+            self.record_share((equal_share * prior_bytes) as u64, prior_bytes as u64);
+        }
         // The first term slowly returns a small share to an equal one.
         self.share = ((equal_share + 7.0 * self.selected_share.get_ratio().unwrap_or(equal_share))
             / 8.0)
@@ -282,10 +287,10 @@ impl AdmissionController {
 
     /// Returns the transaction bytes of `rank` that the node releases per second in one [`QueueOrder`].
     pub fn get_release_rate(&self, rank: Rank) -> f64 {
-        // Priority may exceed the node's share, but yields half of the release to an old queue.
-        let boost = match self.has_priority(rank.level) {
-            true => (MAX_WAIT.div_duration_f64(self.observed_wait)).min(GAIN_TOLERANCE),
-            false => 1.0,
+        let boost = if self.has_priority(rank.level) {
+            GAIN_TOLERANCE
+        } else {
+            1.0
         };
         let weight = boost * self.release_weight / 2.0;
         let divisor = if self.is_lending_uplink { 3.0 } else { 1.0 };
