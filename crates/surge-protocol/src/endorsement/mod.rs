@@ -43,8 +43,7 @@ use self::{
 };
 pub use self::{gossip::EndorsementMessage, validation::EndorsementJobResult};
 use crate::{
-    BranchView, ChainView, Effects, Notification, PeerId,
-    chain::ChainMessage,
+    BranchView, ChainView, Effects, Message, Notification, PeerId,
     diffusion::{Diffusion, EbDemand},
     limits::EndorsementLimits,
     votes::Route,
@@ -183,10 +182,16 @@ impl Endorsement {
         self.has_overdue_eb
     }
 
-    pub fn handle_header(&mut self, effects: &mut Effects, anchor: Anchor, source: Option<PeerId>) {
+    /// Records a verified header. `message` carries it, and serves as evidence of an equivocation.
+    pub fn handle_header(
+        &mut self,
+        effects: &mut Effects,
+        anchor: Anchor,
+        message: Message,
+        source: Option<PeerId>,
+    ) {
         let id = AnnouncementId(anchor.header.hash().0);
         let has_capacity = self.equivocations.has_capacity(&anchor.header, 0);
-        let message = ChainMessage::Header(anchor.header.clone()).into();
         self.equivocations
             .record_message(effects.now, &anchor.header, 0, (id, message));
         if let Some(peer) = source {
@@ -264,7 +269,7 @@ impl Endorsement {
     }
 
     /// Recomputes the branches and starts validations. Returns the demand if it may have changed.
-    pub fn advance(
+    pub fn update_demand(
         &mut self,
         effects: &mut Effects,
         diffusion: &Diffusion,

@@ -6,7 +6,7 @@ use surge_ledger::ProtocolVersion;
 use super::Node;
 use crate::{
     Notification, PeerId, ProtocolLimits,
-    chain::ChainEvent,
+    chain::{ChainEvent, ChainMessage},
     diffusion::{BodyOutline, Demand, DiffusionEvent},
     endorsement::EndorsementEvent,
     peers::PeerEvent,
@@ -95,7 +95,7 @@ impl Node {
                 .update_demand(effects, diffusion, &self.endorsement),
             self.sync.snapshot.poll_demand(),
             self.endorsement
-                .advance(effects, diffusion, self.chain.is_tip_executed())
+                .update_demand(effects, diffusion, self.chain.is_tip_executed())
                 .map(|endorser_blocks| Demand {
                     endorser_blocks,
                     ..Demand::default()
@@ -161,7 +161,9 @@ impl Node {
                 if anchor.context.parameters.protocol_version >= ProtocolVersion::V3 {
                     self.votes.record_flood(&anchor.header, source);
                 }
-                self.endorsement.handle_header(effects, anchor, source)
+                let message = ChainMessage::Header(anchor.header.clone()).into();
+                self.endorsement
+                    .handle_header(effects, anchor, message, source)
             }
             ChainEvent::ViewChanged(view) => {
                 let parameters = &view.tip().praos.context().parameters;

@@ -50,6 +50,7 @@ impl Fixture {
         endorsement.handle_header(
             effects,
             block.get_anchor(&block.hash).unwrap().clone(),
+            crate::chain::ChainMessage::Header(block.header.clone().unwrap()).into(),
             None,
         );
         let id = AnnouncementId(block.hash.0);
