@@ -64,13 +64,15 @@ enum QueueKind {
 enum Request {
     /// It is refused unless its check is prepared by the deadline.
     Admission(Submitter, Arc<VerifiedTransaction>, Timestamp),
+    /// A bundled ancestor of an admission, which cannot wait for the check of that bundle.
+    Ancestor(Submitter, Arc<VerifiedTransaction>),
     Bundled(BundledRequest),
 }
 
 impl Request {
     fn get_source(&self) -> Source {
         match self {
-            Self::Admission(submitter, ..) => (*submitter).into(),
+            Self::Admission(submitter, ..) | Self::Ancestor(submitter, _) => (*submitter).into(),
             Self::Bundled(request) => Source::Origin(request.origin),
         }
     }
@@ -211,10 +213,12 @@ impl Mempool {
             return false;
         }
         let source = submitter.into();
+        let ancestors = self.list_unchecked_ancestors(effects, transaction);
         let mut parent_ids = transaction
             .iter_dependencies()
             .map(|input| &input.transaction_id);
         if !self.scripts.is_unchecked(transaction)
+            && ancestors.is_empty()
             && parent_ids.all(|id| !self.scripts.unadmitted.contains_key(&(source, *id)))
             || self.views.find_batch(&transaction.id()).is_some()
         {
@@ -225,8 +229,16 @@ impl Mempool {
             .check_admission(self.rank_transaction(transaction), self.local.sizes());
         // Charging by size also bounds the memory of the queue.
         let work = estimate_work(transaction).max(transaction.size() as Work * WORK_PER_BYTE);
+        let ancestor_work: Work = ancestors
+            .iter()
+            .map(|ancestor| estimate_work(ancestor))
+            .sum();
         let queue = &mut self.scripts.queues[QueueKind::Admissions as usize];
-        if wait.is_some() && queue.has_capacity(&source, work) {
+        if wait.is_some() && queue.has_capacity(&source, work + ancestor_work) {
+            for ancestor in ancestors {
+                let work = estimate_work(&ancestor);
+                queue.push_request(source, Request::Ancestor(submitter, ancestor), work);
+            }
             queue.push_request(
                 source,
                 Request::Admission(submitter, transaction.clone(), effects.now + MAX_BACKLOG),
@@ -334,6 +346,7 @@ impl Mempool {
                         .map(|error| (transaction.id(), error.into()));
                     self.resume_admission(effects, submitter, refusal.map_or(Ok(transaction), Err));
                 }
+                (Request::Ancestor(..), _) => {}
                 (Request::Bundled(request), Ok(())) => {
                     self.pool.mark_checked(request.hash, request.index)
                 }
@@ -397,7 +410,9 @@ impl Mempool {
                 self.resume_admission(effects, *submitter, Err((id, OVERLOADED)));
                 return None;
             }
-            Request::Admission(_, transaction, _) => transaction.clone(),
+            Request::Admission(_, transaction, _) | Request::Ancestor(_, transaction) => {
+                transaction.clone()
+            }
             Request::Bundled(request) => self.find_bundled(effects.now, *request)?,
         };
         let mut pending_parents = HashMap::default();

@@ -156,6 +156,32 @@ impl Mempool {
         })
     }
 
+    /// Returns the untracked ancestors of a new `transaction` whose scripts must run before its admission.
+    pub(super) fn list_unchecked_ancestors(
+        &mut self,
+        effects: &Effects,
+        transaction: &VerifiedTransaction,
+    ) -> Vec<Arc<VerifiedTransaction>> {
+        let has_untracked_parent = transaction.iter_dependencies().any(|input| {
+            let id = input.transaction_id;
+            self.pool
+                .index()
+                .iter_copies(id)
+                .any(|copy| !copy.is_selected)
+                && !self.local.is_tracked(&id)
+        });
+        if !has_untracked_parent {
+            return Vec::new();
+        }
+        let ancestors = self.collect_untracked_ancestors(effects, transaction, Purpose::Admission);
+        (ancestors.into_iter().flatten())
+            .filter(|(ancestor, verdict)| {
+                *verdict == Verdict::Unchecked && self.scripts.is_unchecked(ancestor)
+            })
+            .map(|(ancestor, _)| ancestor)
+            .collect()
+    }
+
     /// Returns the valid, untracked ancestors of a new `transaction`, or `None` if the node cannot tell yet.
     pub(super) fn find_valid_ancestors(
         &mut self,
@@ -168,7 +194,8 @@ impl Mempool {
         (ancestors.into_iter())
             .filter(|(_, verdict)| *verdict != Verdict::Invalid)
             .map(|(ancestor, verdict)| {
-                (verdict == Verdict::Valid).then(|| (ancestor.id(), ancestor))
+                (verdict == Verdict::Valid || !self.scripts.is_unchecked(&ancestor))
+                    .then(|| (ancestor.id(), ancestor))
             })
             .collect()
     }

@@ -282,3 +282,18 @@ fn a_submission_whose_script_has_waited_for_seconds_is_refused() {
     assert!(!node.has_admission(&mints[1]));
     node.submit_transaction(&mints[1]).unwrap();
 }
+
+#[test]
+fn a_child_is_admitted_while_the_check_of_its_bundled_parent_backs_off() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let [grandparent, parent] = create_script_child(&network);
+    let child = network.create_child(&parent);
+    node.add_bundle(create_bundle(&network, 1, &[parent]));
+    node.advance_seconds(2);
+    node.add_bundle(create_bundle(&network, 1, &[grandparent]));
+    node.mempool
+        .submit(&mut node.effects, SubmissionId(0), ClientKey(0), child);
+    node.advance_seconds(1);
+    assert!(matches!(node.answers[..], [Ok(())]), "{:?}", node.answers);
+}
