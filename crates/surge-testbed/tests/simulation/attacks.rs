@@ -115,6 +115,34 @@ fn costly_transactions_and_blocks_cost_no_leader_slot() {
     run.assert_all_landed();
 }
 
+/// Lets two of ten pools spam and send late data, and asserts that honest clients keep their latency.
+fn run_link_attack(network: &str, duration_s: u32) -> Run {
+    let faults = describe_fault("late_data", 8..10, 0..duration_s)
+        + &describe_fault("spam", 8..10, 0..duration_s);
+    let run = Run::new(&format!("{network}{faults}"));
+    run.assert_counted("faulty_actions_total", Some("unseen_eb"));
+    run.assert_counted("faulty_actions_total", Some("spam_bundle"));
+    assert_eq!(run.report.load.refused_count, 0);
+    let p99_s = run.report.load.latency_s.p99.unwrap();
+    assert!(p99_s <= 40.0, "{p99_s}");
+    run
+}
+
+/// A tenth of the full scale: honest traffic takes two thirds of 1 Mb/s links, and spam offers more than all.
+#[test]
+fn honest_clients_keep_their_latency_while_slow_links_are_attacked() {
+    let network = "
+        budget_rate_bytes_s = 100000
+        [network]
+        node_count = 10
+        link_mbit_s = 1
+        [load]
+        trader_count = 100
+        phases = [{ duration_s = 150, tx_per_s = 9, size_bytes = 6000, entry_nodes = [0, 1, 2, 3, 4, 5, 6, 7] }]
+    ";
+    run_link_attack(network, 150);
+}
+
 /// A fifth of the full scale. The spam alone would fill the links.
 #[test]
 fn honest_clients_keep_their_latency_while_a_fifth_of_the_stake_spams_and_sends_late_data() {
@@ -128,14 +156,10 @@ fn honest_clients_keep_their_latency_while_a_fifth_of_the_stake_spams_and_sends_
         trader_count = 100
         phases = [{ duration_s = 120, tx_per_s = 22, size_bytes = 6000, entry_nodes = [0, 1, 2, 3, 4, 5, 6, 7] }]
     ";
-    let faults =
-        describe_fault("late_data", 8..10, 0..120) + &describe_fault("spam", 8..10, 0..120);
-    let run = Run::new(&format!("{network}{faults}"));
-    run.assert_counted("faulty_actions_total", Some("unseen_eb"));
-    run.assert_counted("faulty_actions_total", Some("spam_bundle"));
-    assert_eq!(run.report.load.refused_count, 0);
-    let p99_s = run.report.load.latency_s.p99.unwrap();
-    assert!(p99_s <= 40.0, "{p99_s}");
+    let run = run_link_attack(network, 120);
+    // Links that spam keeps full carry about two bytes per byte of this load.
+    let wire_ratio = run.report.resources.wire_bytes_per_payload_byte.unwrap();
+    assert!(wire_ratio <= 1.9, "{wire_ratio}");
     // The load has 15.8 MB. The attackers may add a fifth of the spare link (2 MB), their first
     // seconds (1 MB), speculative EBs (1.5 MB) and what two peers may push unrequested (2.4 MB).
     let mut samples = run.simulation.record.nodes[0].samples.iter();
