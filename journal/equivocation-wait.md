@@ -87,6 +87,11 @@ as many announcements. The p99 misses the scenario's 25 s; these leaders leave a
 | 2Δ | 0 | 0.27 | 0.01 | 0.895 | 6.8 | **27.1** |
 | Version 2, with 3 s | 0 | 0.27 | 0.01 | 0.888 | 8.8 | 21.5 |
 
+The leaders of seed 42 explain that miss. Attackers lead at 12 s and 14.5 s, and the next blocks come at 34.25 s and 39 s. Only the
+tip's producer announces, so what is sent from 10 s on lands at 39 s, and the calculated floor of the p99 is 25.4 s. In a throwaway
+model in which a fifth of the leaders announce nothing, 4% of 2,000 schedules exceed 25 s, against 1% without an attack.
+Seed 101 on 24 nodes had 14.1 s (`10e78c3`). Letting an earlier producer announce would change the voting rules, and was not built.
+
 The attack is weaker than the model's adversary. On 40 nodes it did not split even a flat wait of 1 s, probably because
 the other version arrives while a pool still validates. So only the model tells the two rules apart.
 

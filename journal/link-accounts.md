@@ -33,8 +33,43 @@ Clients of honest nodes, during 300 s of attack. Each cell has their p99, and th
 | `costly-transactions`, other rows | | 14.0 s, 0.18 (d) | **24% refused**, 0.25 (d) |
 
 The builds correspond to (a) `1d6cb55`, (b) `a26dc49`, (c) `013ee0f` and (d) `1b775bd`. One node made 42 of the 43
-refusals, within 17 s; the cause is unknown. The processes had one core each on average, and
+refusals, within 17 s; [the likely cause](#pools-that-only-download) was found later. The processes had one core each on average, and
 `costly-transactions` used 0.83 of it. A first run with 12 processes on 8 cores saturated the hosts and filled their disks.
+
+## Pools that only download
+
+The 43 refusals were not repeated on 600 nodes. Refusals of honest clients also appear on 80 nodes, of which the 23 smallest
+run all behaviours, at 200 tx/s of 4,000 B for 200 s. A pool that withholds data still downloads all of it, and finds another
+peer whenever one replaces it. The honest uplinks stayed full, so the measured capacity fell from 1.0 to 0.7 MB/s.
+
+The last column is from 30 honest nodes behind one gateway, where flows between peers are one-sided. Each cell is one seed.
+
+| Bundles for a pool that has not uploaded | Honest refusals | Honest p50 / p99, s | Timeouts; replaced peers |
+|---|---:|---|---|
+| As for any pool | 234 | 10.2 / 25.6 | 0; 0 |
+| At the priority of history, beyond twice its uploads (`cc902c0`) | Not run | | 855; 44 |
+| At that priority until it answers a request (the attack run includes `c09b83c`) | 0 | 7.6 / 22.9 | 309; 3 |
+| At the usual priority, but refused beyond 120 ms of queue | 0 | 8.0 / 23.2 | 0; 0 |
+| **At the priority of history, and refused beyond 120 ms** (`10e78c3`) | 0 | 7.6 / 22.9 | 51; 0 |
+
+Refusal alone relies on the attacker to back off, so the priority stays. A pool that answers one request per connection
+evades the rule. Only proportional service would stop that, and it starves honest peers. An ordinary surge on 30 nodes had
+a p50 / p99 of 4.40 / 8.22 s without the lower priority, and 4.36 / 8.20 s with it.
+
+At `10e78c3`, `all-behaviors` on 100 nodes (seed 202, not used to choose) met its expectations: no honest refusal, and a
+block rate × Δ of 0.11.
+
+## Bytes that a paced pool can still add
+
+On ten nodes at 2 Mb/s, spam and late data raised the IP bytes per payload byte to 1.65-1.91. The worst seed received 3 MB of
+bundles after the attack had ended, probably for failed EBs.
+
+| Change | Ratio |
+|---|---|
+| Dropped pushes are charged to their origin (`c09b83c`) | 1.64-1.81 in seven seeds, against 1.65-1.79 in five without it. Removed |
+| **No speculative fetch of a paced pool's data** (`070f78f`) | 1.66-1.72 in three seeds, which is too few to establish a gain |
+
+Most of the rest is what the attackers push unrequested. On 1 Mb/s links the ratio is therefore 1.90-1.96.
 
 ## A collapse that the small form found
 
@@ -55,6 +90,7 @@ its whole backlog as data that an EB may lack (`9a7720e`), gave a p99 of 14.1 s 
 |---|---|---|
 | `regional-relays` (`9a7720e`) | 15.1 s | 0.14 |
 | `private-producers` (`1b775bd`, before outlines) | 15.9 s | **0.27** |
+| `private-producers` (`10e78c3`, seed 201, 100 s of surge) | 17.4 s | 0.14 |
 
 On 24 real processes the latter had 13.5 s and 0.20.
 
@@ -82,6 +118,8 @@ With 420 s of surge on 21 **real** processes, on four machines of 8 cores, it co
 
 The same commit failed on 12 **real** one-core machines, long before the relay returned. Tasks on the gateway waited for its core half of
 the time, and the load generator's host, which also ran the relay, was saturated. 10% of the rows did not land, and the relay needed 177 s.
+
+At `10e78c3`, seed 21 converged in 49 s, but **the relay then fell behind again for 134 s**. `63dfa15` passes that seed. The cause is unknown.
 
 ## The ordinary surge
 
