@@ -190,6 +190,7 @@ impl Finality {
         if self.is_demanded(&certificate.link) {
             self.demanded_checkpoint = Some(certificate.link.source);
         }
+        self.rewrite_stale_record(effects, view);
         let mut proofs = self.newest_proofs().clone();
         let records = proofs.apply_certificate(certificate);
         if proofs == *self.newest_proofs() {
@@ -201,10 +202,19 @@ impl Finality {
         self.write_proofs(effects, proofs, records);
     }
 
-    fn write_proofs(&mut self, effects: &mut Effects, proofs: Proofs, records: Vec<Record>) {
-        if self.record_state == RecordState::Stale {
-            self.record_state = RecordState::Writing;
+    /// A record that lacks the stored nomination also lacks any cool-down that it started.
+    fn rewrite_stale_record(&mut self, effects: &mut Effects, view: &ChainView) {
+        if self.record_state != RecordState::Stale {
+            return;
         }
+        self.record_state = RecordState::Writing;
+        if let Some(certificate) = &self.durable.nominated {
+            self.rounds.check_nomination(effects.now, view, certificate);
+        }
+        self.write_proofs(effects, self.durable.clone(), Vec::new());
+    }
+
+    fn write_proofs(&mut self, effects: &mut Effects, proofs: Proofs, records: Vec<Record>) {
         let recorded = proofs.clone().with_certificates(&self.recorded);
         effects.emit(Output::WriteSigningRecord(SigningRecord {
             certificates: recorded.list_certificates(),
@@ -249,9 +259,7 @@ impl Finality {
         votes: &mut VotePool,
         keys: Option<&PoolKeys>,
     ) {
-        if self.record_state == RecordState::Stale {
-            self.write_proofs(effects, self.durable.clone(), Vec::new());
-        }
+        self.rewrite_stale_record(effects, view);
         // A vote is sent only after all earlier writes, so it may share the sync of its source's
         // certificate. It would be wasted if that is about to change the chain or to be superseded.
         let proofs = match self.unwritten.back() {

@@ -15,7 +15,7 @@ pub(super) struct Proofs {
     pub older_finalized: Checkpoint,
     justified: Option<CheckpointCertificate>,
     finalized: Option<CheckpointCertificate>,
-    nominated: Option<CheckpointCertificate>,
+    pub nominated: Option<CheckpointCertificate>,
 }
 
 impl Proofs {

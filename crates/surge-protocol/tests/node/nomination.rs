@@ -184,3 +184,32 @@ fn votes_with_and_without_the_nominee_are_evidence_together_and_reveal_a_cool_do
         assert_eq!(harness.readiness.problems(), []);
     }
 }
+
+#[test]
+fn cool_down_survives_a_crash_that_stores_the_nomination_but_not_the_signing_record() {
+    for has_left_nominee in [true, false] {
+        let (mut harness, blocks, link) = vote_for_first_nominee();
+        let parent = match has_left_nominee {
+            true => harness.network.genesis_block.clone(),
+            false => blocks[0].clone(),
+        };
+        let fork = harness.create_fork(&parent, 23);
+        harness.announce_tip(&fork[22]);
+        harness.run_rounds(2);
+        let stale_record = harness.signing_record.clone();
+        harness.is_disk_paused = true;
+        let certificate = certify_link(&harness.network, link, 0..4);
+        harness.send_message(create_status(Some(certificate.clone())));
+        harness.run_for_ms(100);
+        assert_eq!(harness.disk.justified, Some(certificate));
+
+        (harness.signing_record, harness.is_disk_paused) = (stale_record, false);
+        harness.restart_node(true, ChainPoint::from(&*fork[22]));
+        harness.run_for_ms(60_000);
+        assert_eq!(harness.view.get_block(1).unwrap().hash, blocks[0].hash);
+        assert_eq!(
+            harness.signing_record.cool_down_end_round > 0,
+            has_left_nominee
+        );
+    }
+}
