@@ -305,3 +305,25 @@ fn costly_transactions_have_a_work_budget_that_ordinary_ones_do_not_need() {
     node.advance_seconds(1);
     node.submit_transaction(&costly[refused_index]).unwrap();
 }
+
+#[test]
+fn a_burst_of_rising_fees_bypasses_neither_admission_nor_release() {
+    let network = create_slow_network();
+    let mut node = create_congested_node(&network);
+    let cheap_count = count_admitted(&mut node, 0..400);
+    let bids =
+        (0..400).map(|index| create_padded_bid(&network, 400 + index, 200 + 20 * index as u64));
+    let bid_count = bids
+        .filter(|bid| node.submit_transaction(bid).is_ok())
+        .count();
+    assert!(
+        (5..cheap_count).contains(&bid_count),
+        "{bid_count} after {cheap_count}"
+    );
+    node.advance_seconds(4);
+    assert!(
+        node.get_sealed_ids().len() < 36,
+        "{} sealed",
+        node.get_sealed_ids().len()
+    );
+}

@@ -475,9 +475,10 @@ fn hundred_stale_ebs_are_not_fetched() {
     harness.send_block(&harness.forge_block(&harness.get_tip(), BlockContent::default()));
     harness.run_for_ms(100_000 + 2 * PAST_DEADLINE_MS);
     let mut eb_tip = None;
-    for index in 1..=100 {
-        let data = harness.create_endorser_block(index..index + 1);
-        eb_tip = Some(harness.send_follow_up(index as u16, eb_tip, &data));
+    for age_s in 1..=100 {
+        let data = harness.create_endorser_block(age_s..age_s + 1);
+        let index = harness.get_follow_up_index(age_s as u16);
+        eb_tip = Some(harness.send_follow_up(index, eb_tip, &data));
     }
     harness.send_block(&harness.forge_block(
         &harness.get_tip(),
