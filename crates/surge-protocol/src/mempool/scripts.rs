@@ -23,7 +23,7 @@ use super::{
     work_queue::WorkQueue,
 };
 use crate::{
-    ClientKey, Effects, Job, JobPriority, PeerId, Priority, SubmissionId, SubmitError,
+    ClientKey, Effects, Job, JobId, JobPriority, PeerId, Priority, SubmissionId, SubmitError,
     jobs::{MAX_BACKLOG, MAX_BATCH_COST},
 };
 
@@ -97,6 +97,8 @@ pub(super) struct ScriptChecks {
     queues: [WorkQueue<Source, Request>; 2],
     /// The transactions of the queued and running admissions.
     unadmitted: HashMap<(Source, TransactionId), Arc<VerifiedTransaction>>,
+    /// The newest job for admissions, and from when it overtakes bundles.
+    admission_job: Option<(JobId, Timestamp)>,
     retries: BTreeSet<(Timestamp, BundledRequest)>,
     passed: foldhash::HashSet<CheckKey>,
     /// When each key of `passed` is forgotten.
@@ -257,6 +259,9 @@ impl Mempool {
 
     pub(super) fn handle_script_deadlines(&mut self, effects: &mut Effects) {
         let (now, scripts) = (effects.now, &mut self.scripts);
+        if let Some((id, _)) = scripts.admission_job.take_if(|(_, time)| *time <= now) {
+            effects.jobs.raise_priority(id, JobPriority::Answer);
+        }
         scripts
             .queues
             .iter_mut()
@@ -316,7 +321,10 @@ impl Mempool {
             }
             if !checks.is_empty() {
                 self.scripts.queues[kind as usize].is_running = true;
-                effects.spawn(create_job(kind, checks, work));
+                let id = effects.spawn(create_job(kind, checks, work));
+                if matches!(kind, QueueKind::Admissions) {
+                    self.scripts.admission_job = Some((id, effects.now + MAX_BACKLOG / 4));
+                }
             }
         }
     }
