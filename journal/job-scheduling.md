@@ -63,7 +63,9 @@ busiest of the 12 processes needed only 0.26.
 
 The last step helped in the simulator. Its one run on processes was worse, so its gain there is unproven.
 
-## What limits it now
+## What limited it then
+
+[cpu-shortage.md](cpu-shortage.md) continues from here.
 
 - **Refusals.** A refused row comes back about five times. Among 24 processes at 125 ms/s each, the API takes
   43 ms/s, the state machine 26, QUIC 13 and votes 5-12. Verification and validation get 16 together.

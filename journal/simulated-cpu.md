@@ -17,7 +17,7 @@ The prices come from 8 processes of `2b63fc7` at 2,000 tx/s, on a busy 32-core V
 | Threads | CPU, s | Price |
 |---|---:|---|
 | Workers | 11.0 | The jobs' estimates. Those that come from a transaction's work are upper bounds |
-| API | 9.1 | 250 µs per submission; 120 µs since submissions are batched |
+| API | 9.1 | 250 µs per submission; 120 µs since submissions are batched; 70 µs [without the router](cpu-shortage.md) |
 | State machine | 8.5 | 400 µs per tick, 80 per submission, 40 per result, 25 per message |
 | Disk | 4.6 | 300 µs per sync, 20 per record, 8 per confirmed transaction |
 | Network | 4.1 | 25 ns per byte |
