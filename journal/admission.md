@@ -50,7 +50,7 @@ Wrong guesses:
 - That timing a partial bundle from the previous one would cut the mean sealing wait much. On 600 nodes it went
   from 0.96 to 0.94.
 
-## Results
+## Results of the first rule
 
 Five minutes, on seeds that no tuning used. *A* has the logic of 1f5994b, *B* of 3cd5b7a and *C* of 274ef62.
 Without overload, 100 nodes land at least 2,900 tx/s, or 418 large ones; the latter is from an earlier commit.
@@ -83,7 +83,7 @@ No scenario of a slow CPU passes yet (B, 100 nodes, seed 81; compare [job-schedu
 | A quarter, all | 144 | 136,565 | 5,017 | `converges` |
 | A quarter, 36% | 166 | 17,638 | 959 | `pending_transactions_land` |
 
-## What limits it now
+## What limited the first rule
 
 - **The first 8 s.** A burst must be admitted whole, and no share is known yet. At five times the capacity, that
   admits 40 s of backlog, which later bids then overtake.
@@ -93,3 +93,34 @@ No scenario of a slow CPU passes yet (B, 100 nodes, seed 81; compare [job-schedu
   late, and count from their schedule.
 - **Copies.** About 7% of the bundled bytes were duplicates before claims survived a change of the root.
 - **A spamming pool's own clients** wait until each bundle has been skipped, because peers pace that origin.
+
+## Wait times load, above a common floor
+
+The second rule admits while wait × load < tolerance. It replaces a shrinking burst tolerance, a quadratic rate
+limit, an exemption above the median floor, a share from bytes in flight and two weights for old queues.
+
+At five times the capacity, every admitted fee lies within a third of the floor, and the highest 5% start only
+20% above it. They have also spent 4.3 s at their client, being refused twice. So the floor must be steady, and
+they can afford no queue.
+
+*Small* runs have 14 nodes, R = 0.3 MB/s and 60 or 100 s of that war, large. Their p99 is dominated by the first
+20 s. Each row builds on the previous one, and lists one to three seeds.
+
+| Version | Admitted p99 | Highest 5%: refused, p99 | Finding |
+|---|---:|---|---|
+| The first rule (24 nodes, full R) | 65 | 1,046 of 13,763 | |
+| The highest 40% of selected fees tolerate 20 s (the same size) | Missed | 1,042 | Selected fees are stale, so all new ones had priority. Nodes with old queues all pressed harder, and filled the links |
+| Peers report the level of priority; no weights for old queues | Missed | 68 of 2,956 | A few nodes took the spare capacity for cheap fees |
+| A common floor | Missed | 16, 39 | While the floor rose, the first backlog grew by half |
+| The lowest tolerance at once; load over 2.7 s; a longer TTL under overload | 46-48 | 12-13; 29-40 | The floor still rose after 20 s |
+| A tolerance that rises and falls again (df3342a) | 51-57 | 2-13 | Longer queues, and little gain |
+| Instead, a period that grows to 12 s (0634763) | Missed | 0; 20-23 | The first backlog expired at two or three nodes |
+| 8 s, and priority yields to an old queue (6d54689) | 51 to missed | 0-3; 42-57 | A wrong guess: it saved nothing |
+| No yielding, and an equal share as the prior (d6965fe) | 42-46 | 1-2; 19-21 | One small EB had given a node a share of 48% |
+| The same, growing a third faster and to 12 s | 47-61 | 0; 19-22 | |
+
+A head start of 4 s for urgent bundles on links, alone, cut the highest fees' mean time from sealing to selection
+from 4.2 to 3.0. Making the floor rise faster raised their refusals from 13 to 42, against the expectation.
+
+Batchers' clients were not slow by themselves. A row that got 425 at one node and 400 at another was retried for
+as long as its parent stayed queued, and blocked its market. Under a common floor, both nodes now answer 425.
