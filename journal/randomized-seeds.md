@@ -155,3 +155,12 @@ The schedule follows from the genesis hash, which a new protocol version changes
 | Forging on an unexecuted parent | The pool first led slot 72, and the parent is from slot 184 | It takes the first leader slot after the parent's |
 
 Four node tests used a follow-up's index as its age in seconds. They now derive the index from that age.
+
+## A backoff of the EB size
+
+At `d6965fe`, seeds 1700 and 2172 break `pending_transactions_land`. Their quorums need a pool at 0.01 cores. Only some
+producers learn that the quorum is slow, and the others keep announcing 190 kB, while EBs of 59 to 102 kB are certified.
+
+One attempt halved the size limit for each anchor after the first whose EBs missed their quorum despite the producer's vote,
+down to a quarter but at least two full bundles, and doubled it with each certificate. In the failing window, seed 1700 then
+landed 359 instead of 374 kB, and seed 2172 an unchanged 810 kB (simulated). Both still failed, so it was not adopted.
