@@ -124,3 +124,16 @@ from 4.2 to 3.0. Making the floor rise faster raised their refusals from 13 to 4
 
 Batchers' clients were not slow by themselves. A row that got 425 at one node and 400 at another was retried for
 as long as its parent stayed queued, and blocked its market. Under a common floor, both nodes now answer 425.
+
+### Results of the second rule
+
+With the logic of d6965fe, on seeds that no tuning used. Neither fee war has been run at its full size or on real
+processes.
+
+| Scenario | Nodes | Result |
+|---|---:|---|
+| `hostile-overload`, large | 40 | Admitted p99 35, and at most 60 in every minute. **One window loses 9 of 391 settlements**, 8 of them at the gateway as it restarts |
+| A tenth cut off, in 60 s of surge | 100 | Nothing refused |
+| Two bursts; and, large and shortened, 60 s without a quorum, one gateway and a fork switch | 24-40 | Nothing refused |
+
+Most rows that still exceed 60 s in `hostile-overload` entered at one node, probably the spamming pool.
