@@ -53,6 +53,23 @@ collect and route, and every socket then had to drain them before the next `pend
 transactions. With that, two runs of 80 s of the default surge, on five nodes that shared 8 cores with the load and the subscribers,
 had a p50 of 14 and 13 ms and a p99 of 70 and 59 ms. The earlier rows had other pinning, so the two are not a controlled pair.
 
+### Ten minutes on 24 processes
+
+The short runs had no large rollback, and hid three costs. Each row is one run of the default surge, on a 32-core host that also ran
+builds and simulations. From the second on, the measured node had 4 cores and its subscribers 2, although other work could use them.
+So the rows do not isolate their changes.
+
+| Version | Seed | p50 | p99 | Maximum |
+|---|---:|---:|---:|---:|
+| `63dfa15` | 401 | 17 ms | 664 ms | 1,924 ms |
+| New transactions overtake a rollback's events (`6822e36`) | 402 | 17 ms | 133 ms | 1,306 ms |
+| Both further changes below (the code of `f46d7fa`) | 403 | 13 ms | 46 ms | 1,913 ms |
+
+- A rollback reported up to 20,000 transactions again, and flushed all deferred inclusions ahead of the next arrival.
+- Collecting a block of 20,000 transactions took about 50 ms. Their edges are now removed by later insertions.
+- Among six nodes, one state machine used 79% of a core, mostly in lookups of outputs. Resolving a chain of settlements read every
+  output of every link from the confirmed state. Only an invalid link, or one with a tracked parent, needs that.
+
 ## The example's oracle
 
 It spent its previous price, so with a price every 2 s, 1 of 90 liquidations landed. Now each price is a new output
