@@ -34,6 +34,8 @@ const MAX_QUEUED_FLUSH_COUNT: usize = 8;
 /// Most compaction steps for one request, so that every keyspace gets its turn.
 const MAX_STEP_COUNT: usize = 16;
 const MAX_QUEUED_COMPACTION_COUNT: usize = 4;
+/// At the state machine's priority, a flush would leave bundles and scripts 3% of a core.
+const FLUSH_NICE_INCREMENT: i32 = 10;
 
 /// An open engine. Dropping it waits for the requested compaction steps.
 pub struct Engine {
@@ -51,9 +53,14 @@ impl Engine {
             .max_cached_files(Some(128))
             .max_journaling_size(JOURNAL_BYTES)
             .manual_journal_persist(true);
+        // The engine's threads inherit the priority of the thread that opens it.
+        let opener = std::thread::spawn(|| {
+            crate::lower_thread_priority(FLUSH_NICE_INCREMENT);
+            builder.open()
+        });
         Ok(Self {
             scans: ScanRegistry::default(),
-            database: builder.open()?,
+            database: (opener.join()).unwrap_or_else(|panic| std::panic::resume_unwind(panic))?,
             compactor: Worker::spawn("compaction", MAX_QUEUED_COMPACTION_COUNT, compact_keyspace)?,
         })
     }

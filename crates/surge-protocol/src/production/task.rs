@@ -183,7 +183,7 @@ impl Producer {
             context,
             tip: sources.chain.view().tip().clone(),
             slot,
-            mempool: (sources.mempool.get_snapshot()).with_slowdown(effects.jobs.get_slowdown()),
+            mempool: sources.mempool.get_snapshot(),
             max_selection_cost: selection_time.div_f64(effects.jobs.get_slowdown()),
         }
     }

@@ -46,13 +46,6 @@ impl MempoolSnapshot {
         self.read_count.get()
     }
 
-    /// Divides the script work of an EB by `slowdown`. Voters run the scripts that they have not checked
-    /// ahead of all bundles, so on a busy CPU those scripts would displace higher fees.
-    pub fn with_slowdown(mut self, slowdown: f64) -> Self {
-        self.limits.max_eb_script_work = (self.limits.max_eb_script_work as f64 / slowdown) as u64;
-        self
-    }
-
     /// The lane switch: returns whether ranking blocks alone cannot carry the load.
     pub fn should_announce(
         &self,
