@@ -92,7 +92,8 @@ its whole backlog as data that an EB may lack (`9a7720e`), gave a p99 of 14.1 s 
 | `private-producers` (`1b775bd`, before outlines) | 15.9 s | **0.27** |
 | `private-producers` (`10e78c3`, seed 201, 100 s of surge) | 17.4 s | 0.14 |
 
-On 24 real processes the latter had 13.5 s and 0.20.
+On 24 real processes the latter had 13.5 s and 0.20. At `446fe76`, five minutes on 102 nodes gave 17.7 s and 0.11 for
+`regional-relays` (seed 309), and 12.8 s and 0.14 for `private-producers` (seed 308).
 
 ## A relay behind a gateway
 
@@ -120,6 +121,10 @@ The same commit failed on 12 **real** one-core machines, long before the relay r
 the time, and the load generator's host, which also ran the relay, was saturated. 10% of the rows did not land, and the relay needed 177 s.
 
 At `10e78c3`, seed 21 converged in 49 s, but **the relay then fell behind again for 134 s**. `63dfa15` passes that seed. The cause is unknown.
+
+At `446fe76`, **`downloading-at-gateway` fails**. Seed 310 refused 74,560 of 600,000 rows, and seed 42 refused none but had waits of
+over 70 s. Both runs were stopped while they drained. `63dfa15` passes seed 1, with a p99 of 33.1 s. The cause is unknown. In between,
+admission was replaced, and replies at the priority of unreferenced bundles stopped counting as a full uplink (`10e78c3`).
 
 ## The ordinary surge
 
