@@ -130,7 +130,7 @@ impl WaitReports {
         self.median_drain_wait = Duration::from_millis(
             self.compute_percentile(50, |report| report.drain_wait_ms.into()),
         );
-        self.median_floor_surplus = self.compute_percentile(50, |report| report.floor_surplus);
+        self.median_floor_surplus = self.compute_floor_surplus();
         self.median_ordinary_level =
             FeeLevel::from_surplus(self.compute_percentile(50, |report| report.ordinary_surplus));
     }
@@ -172,6 +172,20 @@ impl WaitReports {
     pub fn get_quorum_job_wait(&self) -> Duration {
         Duration::from_millis(self.compute_percentile(80, |report| report.job_wait_ms.into()))
             * self.is_quorum_slow.into()
+    }
+
+    /// Returns the median floor, but at most the highest that a majority of this node and its dialed
+    /// peers report, because pools with little stake can fill the inbound slots.
+    fn compute_floor_surplus(&self) -> Coin {
+        let median = self.compute_percentile(50, |report| report.floor_surplus);
+        let mut floors = Vec::from_iter(
+            (self.peers.values())
+                .filter(|state| state.is_outbound && state.has_stake)
+                .map(|state| state.report.floor_surplus)
+                .chain([self.own.floor_surplus]),
+        );
+        floors.sort_unstable();
+        median.min(floors[(floors.len() - 1) / 2])
     }
 
     fn count_dialed_peers(&self, filter: impl Fn(WaitReport) -> bool) -> usize {

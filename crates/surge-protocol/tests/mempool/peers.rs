@@ -299,3 +299,36 @@ fn peers_without_stake_do_not_prolong_the_pause_after_a_refusal() {
     run_nodes(&mut nodes, 8);
     assert_eq!(count_sealed(&nodes), payments.len());
 }
+
+#[test]
+fn only_most_of_the_dialed_peers_can_raise_the_common_floor() {
+    let report = WaitReport {
+        floor_surplus: u64::MAX,
+        ..WaitReport::default()
+    };
+    let network = create_slow_network();
+    let payments = create_payments(&network, 0..400);
+    let bid = network.sign_transaction(network.begin_payment(400).set_fee_percent(1_000));
+    // The node has dialed the peers 0 to 5.
+    for (senders, is_admitted) in [(0..0, true), (0..12, false), (3..16, true)] {
+        let mut node = TestNode::new(&network);
+        for index in 0..16 {
+            let identity = network.wallet_key.public_key();
+            let info = surge_protocol::testing::create_peer_info(identity, index < 6, STEP);
+            (node.mempool).add_peer(&mut node.effects, PeerId(index), &info);
+        }
+        node.mempool.update_peer_stakes(|_| true);
+        for sender in senders.clone() {
+            deliver_message(&mut node, sender, MempoolMessage::Waits(report));
+        }
+        node.advance_seconds(2);
+        for payment in &payments {
+            let _ = node.submit_transaction(payment);
+        }
+        assert_eq!(
+            node.submit_transaction(&bid).is_ok(),
+            is_admitted,
+            "{senders:?}"
+        );
+    }
+}
