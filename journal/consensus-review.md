@@ -151,3 +151,23 @@ the resolver of pending outputs; reservations; the minimum version of each new m
 | The limits on overdue bundles became the accounts of waste | As strict. The limit on verification work is now a test of the scheduler |
 | The backlog test of equivocation also withholds votes | Justified: that only builds the backlog, and the assertions are unchanged |
 | Tests of prepared confirmations, the submission batcher and the stop flag of selection | Deleted with their mechanisms |
+
+## Second review: `63dfa15` to `d6965fe`
+
+| Finding | Outcome |
+|---|---|
+| A crash could store a withheld nomination, but not the signing record with its cool-down | Fixed: a stale record's nomination is checked again. No vote can leave before both syncs |
+| Inbound pools with 0.5% of stake each could set the common floor, so that a node with a backlog refused ten times the minimum fee | Fixed: the floor needs a majority of the node and its dialed peers |
+| Those pools also set the medians of the wait and of the level of priority | Open; found by reading. The reported wait cannot raise a prediction above the node's own |
+
+| Changed test | Verdict |
+|---|---|
+| Withheld checkpoints; backlog during equivocation; forging on an unexecuted parent; four tests that derive an index from an age | As strict |
+| A late nomination after a start | Stricter: the original asserted the fault |
+| `hundred_stale_ebs_are_not_fetched` | Weaker: its newest EB became 50 s older. Restored |
+| Rising fees | Weaker: the original fails, because a burst may now queue 20 s of the capacity at any fee. Simultaneous submissions are tested again, with 400 of each kind instead of 100 |
+| The published floor | The original backlog no longer causes a floor. The assertions are as strict |
+| A simulated submission costs 70 µs instead of 120 | Follows `0c7f3a0`, but the review found no recorded measurement |
+| The seeds' jobs were 5 and 25 times slower; `6a96aea` drew 1 and 0.25 cores instead | Weaker. With 0.2 and 0.04 cores, which all threads share, 399 of seeds 0 to 399 pass. Seed 161 breaks `ready_node_admits`, so those draws are not restored |
+| `full-bodies` gained 30 s of normal load in `6b319e4`, without a stated reason | Weaker. Restored; its first 45 s pass on 40 and 200 simulated nodes |
+| The liquidation's fee of 400% in `31d48bb` | Weaker by design: an outbid spend at the minimum fee [waits 5 s](conflict-rules.md), which another test bounds. Not restored |
