@@ -72,3 +72,19 @@ Every promise held, and every submission was answered.
   briefly report a shortage, and 8,000 rows get no answer. `63dfa15` missed none there, but left 29,000 unanswered.
   Promoting a client's waiting script job changed neither figure beyond the noise.
 - **The small form in CI** lands 33% of its load, not 40%.
+
+## Twelve machines with one core
+
+Five minutes of `scenarios/exchange/surge.toml`, seed 411, with emulated links. The two runs have different leaders.
+
+| Commit | Refused | Payment, p99 | Order, p99 | Liquidation, p99 | Lost settlements |
+|---|---:|---:|---:|---:|---:|
+| `d6965fe` | 52 | 14.5 s | 33.2 s | 27.7 s | 904 |
+| `b560056` | 0 | 14.3 s | 18.5 s | 15.6 s | 40 |
+
+In the first, script admissions waited for seconds. Between the two, they gained a bound on their wait behind bundles, EBs regained
+their whole script allowance, and the store's flushes a low priority. The second still misses payment + 3 s.
+
+At `d6965fe`, `fee-war-2.5x` on these machines landed about 1,700 tx/s, and under 900 in one minute, by the progress lines. The run
+was stopped before its report. `cancel-30-percent` on 24 processes refused 18% at that commit, while other work raised the load
+average of their 32 cores to 187.

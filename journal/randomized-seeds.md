@@ -164,3 +164,7 @@ producers learn that the quorum is slow, and the others keep announcing 190 kB, 
 One attempt halved the size limit for each anchor after the first whose EBs missed their quorum despite the producer's vote,
 down to a quarter but at least two full bundles, and doubled it with each certificate. In the failing window, seed 1700 then
 landed 359 instead of 374 kB, and seed 2172 an unchanged 810 kB (simulated). Both still failed, so it was not adopted.
+
+Of seeds 0 to 6,999 at that commit, 421 and 4166 fail too. In 421, a restarted node at 0.01 cores is ready but answers 503, probably
+because it still loads its stored admissions, which readiness ignores. In 4166, both peers replace one of the two pools after
+timeouts, and refuse it until the quorum has been disconnected for 10 s.
