@@ -130,3 +130,8 @@ admission was replaced, and replies at the priority of unreferenced bundles stop
 
 On 40 nodes with one seed, p50 / p99 were 6.3 / 16.5 s at `1d6cb55` and 6.4 / 16.1 s at `a26dc49`. One gateway with
 little stake had a p99 of 13.9 s, and 13.2 s after ten pools had spammed an idle network for 80 s.
+
+## The regression at a gateway
+
+On `downloading-at-gateway`, `63dfa15` passes seed 310 too, with a p99 of 30.3 s, so that failure is a regression. `b560056` passes
+seed 1, with 34.5 s. Both are simulated.
