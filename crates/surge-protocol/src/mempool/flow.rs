@@ -460,21 +460,21 @@ impl AdmissionController {
     /// Logs the estimates.
     pub fn log_estimates(&self, sizes: &Sizes) {
         tracing::debug!(
-                   capacity = self.lane.get_capacity() as u64,
-                   share = self.share,
-                   transport_wait_ms = self.lane.transport_wait().as_millis(),
-                   lane_wait_ms = self.lane.lane_wait().as_millis(),
-                   lag_ms = self.lane.get_certification_lag().as_millis(),
-                   credit_ms = self.lane.outage_credit().as_millis(),
-                   unselected_bytes = self.lane.backlog().unselected_bytes,
-                   uncertified_bytes = self.lane.uncertified_bytes(),
-                   queued_bytes = sizes.queued_bytes,
-                   in_flight_bytes = sizes.count_in_flight_bytes(),
-                   ordinary_level = ?self.ordinary_level,
-                   refused_level = ?self.refused_level,
-        wait_ms = self.predict_own_wait(Rank::default(), sizes).as_millis(),
-        tolerance_ms = self.tolerance.as_millis(),
-                   "measured the backlog"
-               );
+            capacity = self.lane.get_capacity() as u64,
+            share = self.share,
+            transport_wait_ms = self.lane.transport_wait().as_millis(),
+            lane_wait_ms = self.lane.lane_wait().as_millis(),
+            lag_ms = self.lane.get_certification_lag().as_millis(),
+            credit_ms = self.lane.outage_credit().as_millis(),
+            unselected_bytes = self.lane.backlog().unselected_bytes,
+            uncertified_bytes = self.lane.uncertified_bytes(),
+            queued_bytes = sizes.queued_bytes,
+            in_flight_bytes = sizes.count_in_flight_bytes(),
+            ordinary_level = ?self.ordinary_level,
+            refused_level = ?self.refused_level,
+            wait_ms = self.predict_own_wait(Rank::default(), sizes).as_millis(),
+            tolerance_ms = self.tolerance.as_millis(),
+            "measured the backlog"
+        );
     }
 }

@@ -210,6 +210,25 @@ fn a_transaction_whose_bundle_was_lost_is_bundled_by_another_pool() {
     assert_eq!(count_sealed(&nodes), 2);
 }
 
+/// Connects `pool_count` pools, of which `node` has dialed 0 to 5, and delivers `report` from `senders`.
+fn report_from_pools(
+    network: &TestNetwork,
+    node: &mut TestNode,
+    pool_count: u64,
+    senders: std::ops::Range<usize>,
+    report: WaitReport,
+) {
+    for index in 0..pool_count {
+        let identity = network.wallet_key.public_key();
+        let info = surge_protocol::testing::create_peer_info(identity, index < 6, STEP);
+        (node.mempool).add_peer(&mut node.effects, PeerId(index), &info);
+    }
+    node.mempool.update_peer_stakes(|_| true);
+    for sender in senders {
+        deliver_message(node, sender, MempoolMessage::Waits(report));
+    }
+}
+
 #[test]
 fn only_most_of_the_dialed_peers_can_report_a_slow_quorum() {
     let report = WaitReport {
@@ -218,19 +237,10 @@ fn only_most_of_the_dialed_peers_can_report_a_slow_quorum() {
         has_slow_peers: true,
         ..WaitReport::default()
     };
-    // The node has dialed the peers 0 to 5.
     for (senders, expected) in [(4..12, false), (0..3, true)] {
         let network = create_slow_network();
         let mut node = TestNode::new(&network);
-        for index in 0..12 {
-            let identity = network.wallet_key.public_key();
-            let info = surge_protocol::testing::create_peer_info(identity, index < 6, STEP);
-            (node.mempool).add_peer(&mut node.effects, PeerId(index), &info);
-        }
-        node.mempool.update_peer_stakes(|_| true);
-        for sender in senders {
-            deliver_message(&mut node, sender, MempoolMessage::Waits(report));
-        }
+        report_from_pools(&network, &mut node, 12, senders, report);
         // Nothing is certified, which is an outage unless the quorum is slow.
         for second in 0..25 {
             node.receive_transactions(&create_payments(&network, 8 * second..8 * second + 8));
@@ -309,18 +319,9 @@ fn only_most_of_the_dialed_peers_can_raise_the_common_floor() {
     let network = create_slow_network();
     let payments = create_payments(&network, 0..400);
     let bid = network.sign_transaction(network.begin_payment(400).set_fee_percent(1_000));
-    // The node has dialed the peers 0 to 5.
     for (senders, is_admitted) in [(0..0, true), (0..12, false), (3..16, true)] {
         let mut node = TestNode::new(&network);
-        for index in 0..16 {
-            let identity = network.wallet_key.public_key();
-            let info = surge_protocol::testing::create_peer_info(identity, index < 6, STEP);
-            (node.mempool).add_peer(&mut node.effects, PeerId(index), &info);
-        }
-        node.mempool.update_peer_stakes(|_| true);
-        for sender in senders.clone() {
-            deliver_message(&mut node, sender, MempoolMessage::Waits(report));
-        }
+        report_from_pools(&network, &mut node, 16, senders.clone(), report);
         node.advance_seconds(2);
         for payment in &payments {
             let _ = node.submit_transaction(payment);

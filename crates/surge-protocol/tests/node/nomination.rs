@@ -85,18 +85,28 @@ fn vote_for_first_nominee() -> (Harness, Vec<std::sync::Arc<AppliedBlock>>, Chec
     (harness, blocks, link)
 }
 
+/// Runs two rounds on a longer fork, which omits `nominee` if `omits_nominee` is set. Returns its tip.
+fn adopt_longer_fork(
+    harness: &mut Harness,
+    nominee: &std::sync::Arc<AppliedBlock>,
+    omits_nominee: bool,
+) -> ChainPoint {
+    let parent = match omits_nominee {
+        true => harness.network.genesis_block.clone(),
+        false => nominee.clone(),
+    };
+    let fork = harness.create_fork(&parent, 23);
+    harness.announce_tip(&fork[22]);
+    harness.run_rounds(2);
+    ChainPoint::from(&*fork[22])
+}
+
 #[test]
 fn late_nomination_after_a_start_begins_a_cool_down_if_the_stored_chain_had_left_its_nominee() {
     for has_left_nominee in [true, false] {
         let (mut harness, blocks, link) = vote_for_first_nominee();
-        let parent = match has_left_nominee {
-            true => harness.network.genesis_block.clone(),
-            false => blocks[0].clone(),
-        };
-        let fork = harness.create_fork(&parent, 23);
-        harness.announce_tip(&fork[22]);
-        harness.run_rounds(2);
-        harness.restart_node(true, ChainPoint::from(&*fork[22]));
+        let tip = adopt_longer_fork(&mut harness, &blocks[0], has_left_nominee);
+        harness.restart_node(true, tip);
         harness.send_message(create_status(Some(certify_link(
             &harness.network,
             link,
@@ -189,13 +199,7 @@ fn votes_with_and_without_the_nominee_are_evidence_together_and_reveal_a_cool_do
 fn cool_down_survives_a_crash_that_stores_the_nomination_but_not_the_signing_record() {
     for has_left_nominee in [true, false] {
         let (mut harness, blocks, link) = vote_for_first_nominee();
-        let parent = match has_left_nominee {
-            true => harness.network.genesis_block.clone(),
-            false => blocks[0].clone(),
-        };
-        let fork = harness.create_fork(&parent, 23);
-        harness.announce_tip(&fork[22]);
-        harness.run_rounds(2);
+        let tip = adopt_longer_fork(&mut harness, &blocks[0], has_left_nominee);
         let stale_record = harness.signing_record.clone();
         harness.is_disk_paused = true;
         let certificate = certify_link(&harness.network, link, 0..4);
@@ -204,7 +208,7 @@ fn cool_down_survives_a_crash_that_stores_the_nomination_but_not_the_signing_rec
         assert_eq!(harness.disk.justified, Some(certificate));
 
         (harness.signing_record, harness.is_disk_paused) = (stale_record, false);
-        harness.restart_node(true, ChainPoint::from(&*fork[22]));
+        harness.restart_node(true, tip);
         harness.run_for_ms(60_000);
         assert_eq!(harness.view.get_block(1).unwrap().hash, blocks[0].hash);
         assert_eq!(
