@@ -86,6 +86,7 @@ pub(crate) fn check_stored_chain(
     for (source, height, expected) in recorded.into_iter().chain(trusted) {
         if let Some(block) = store
             .get_confirmed_block(height)
+            .map_err(|error| NodeError::in_file(&config.data_directory, io::Error::other(error)))?
             .filter(|block| block.hash != expected)
         {
             let cause = format!(

@@ -87,6 +87,9 @@ pub enum SubmitError {
     },
     #[error(transparent)]
     Unavailable(Problem),
+    /// The node cannot tell whether the transaction is confirmed.
+    #[error(transparent)]
+    StoreUnreadable(#[from] crate::ReadError),
 }
 
 /// An input of the state machine.

@@ -59,8 +59,8 @@ pub use notification::Notification;
 pub use problem::{HistorySource, IsolationCause, Problem, StallCause};
 pub use store::{
     Admission, AdmissionStatus, BlockData, ConfirmedBlock, ConfirmedEb, Expiry, HistoryGap,
-    NO_EXPIRY_SLOT, Object, ObjectKey, Record, RecoveredState, SignedKind, SnapshotImport, Store,
-    TransactionLocation, WriteTicket, get_sync_interval,
+    NO_EXPIRY_SLOT, Object, ObjectKey, ReadError, ReadResult, Record, RecoveredState, SignedKind,
+    SnapshotImport, Store, TransactionLocation, WriteTicket, get_sync_interval,
 };
 pub use sync::readiness::Readiness;
 pub use view::{BranchView, ChainPoint, ChainView};

@@ -261,33 +261,43 @@ pub struct TransactionLocation {
     pub index: u32,
 }
 
-/// Read access to the disk, for jobs. A corrupt record reads as missing, and is fetched again.
-pub trait Store: Send + Sync {
-    fn get_object(&self, key: &ObjectKey) -> Option<Object>;
+/// A read of the store failed. The record may exist, and a later read may succeed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the node cannot read its store")]
+pub struct ReadError;
 
-    fn get_confirmed_block(&self, height: Height) -> Option<ConfirmedBlock>;
+pub type ReadResult<T> = Result<T, ReadError>;
+
+/// Read access to the disk, for jobs. Only `Ok(None)` means that a record is absent.
+pub trait Store: Send + Sync {
+    /// A damaged object is absent, so that the node fetches it again.
+    fn get_object(&self, key: &ObjectKey) -> ReadResult<Option<Object>>;
+
+    fn get_confirmed_block(&self, height: Height) -> ReadResult<Option<ConfirmedBlock>>;
 
     /// Returns the position of a confirmed transaction.
-    fn get_transaction_location(&self, id: &TransactionId) -> Option<TransactionLocation>;
+    fn get_transaction_location(
+        &self,
+        id: &TransactionId,
+    ) -> ReadResult<Option<TransactionLocation>>;
 
-    /// Returns `None` if the gap cannot be read.
-    fn get_history_gap(&self) -> Option<HistoryGap>;
+    fn get_history_gap(&self) -> ReadResult<HistoryGap>;
 
     /// Returns whether the index has every confirmed transaction.
-    fn has_complete_index(&self) -> bool {
-        self.get_history_gap().is_some_and(|gap| gap.is_empty())
+    fn has_complete_index(&self) -> ReadResult<bool> {
+        Ok(self.get_history_gap()?.is_empty())
     }
 
-    fn get_admission(&self, id: &TransactionId) -> Option<Admission>;
+    fn get_admission(&self, id: &TransactionId) -> ReadResult<Option<Admission>>;
 
     /// Returns the [`Record::Finalized`] with the greatest source height up to `max_height`.
-    fn get_finality_proof(&self, max_height: Height) -> Option<CheckpointCertificate>;
+    fn get_finality_proof(&self, max_height: Height) -> ReadResult<Option<CheckpointCertificate>>;
 }
 
 /// Reads a bundle without verifying its signatures again, which is most of the work of a restart.
 /// Only verified bundles are written, and the store checks what it returns against `hash`.
 pub(crate) fn restore_bundle(store: &dyn Store, hash: BundleHash) -> Option<Arc<VerifiedBundle>> {
-    let Object::Bundle(bundle) = store.get_object(&ObjectKey::Bundle(hash))? else {
+    let Object::Bundle(bundle) = store.get_object(&ObjectKey::Bundle(hash)).ok()?? else {
         return None;
     };
     let transactions = bundle

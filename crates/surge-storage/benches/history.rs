@@ -200,7 +200,7 @@ fn time_lookups(database: &Database, ids: &[TransactionId], is_present: bool) ->
     let start_time = get_cpu_time(ClockId::ThreadCPUTime);
     assert!(
         ids.iter()
-            .all(|id| database.get_transaction_location(id).is_some() == is_present)
+            .all(|id| database.get_transaction_location(id).unwrap().is_some() == is_present)
     );
     (get_cpu_time(ClockId::ThreadCPUTime) - start_time) / ids.len() as u32
 }

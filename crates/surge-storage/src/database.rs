@@ -10,8 +10,8 @@ use parking_lot::{Mutex, RwLock};
 use surge_consensus::{ChainConfig, CheckpointCertificate, Genesis, Height};
 use surge_ledger::TransactionId;
 use surge_protocol::{
-    Admission, AdmissionStatus, ConfirmedBlock, Expiry, HistoryGap, Object, ObjectKey, Record,
-    RecoveredState, Store, TransactionLocation,
+    Admission, AdmissionStatus, ConfirmedBlock, Expiry, HistoryGap, Object, ObjectKey, ReadError,
+    ReadResult, Record, RecoveredState, Store, TransactionLocation,
 };
 
 use crate::committed_ebs::FileChange;
@@ -197,38 +197,40 @@ impl Database {
         Ok((writer, replica))
     }
 
-    /// Maps a failure to `None`, as [`Store`] requires. No client sees an answer that rests on
-    /// it: the API uses [`Self::read`], and the writer repeats the lookups that its records need.
-    fn read_or_log<T>(&self, lookup: impl FnOnce(Reader) -> Result<Option<T>>) -> Option<T> {
-        self.read().and_then(lookup).unwrap_or_else(|error| {
+    /// Runs `lookup`, and logs the cause of a failure, which [`ReadError`] omits.
+    fn read_or_log<T>(&self, lookup: impl FnOnce(Reader) -> Result<T>) -> ReadResult<T> {
+        self.read().and_then(lookup).map_err(|error| {
             tracing::warn!(%error, "cannot read the store");
-            None
+            ReadError
         })
     }
 }
 
 impl Store for Database {
-    fn get_object(&self, key: &ObjectKey) -> Option<Object> {
-        self.read_or_log(|reader| Ok(reader.get_object(key)))
+    fn get_object(&self, key: &ObjectKey) -> ReadResult<Option<Object>> {
+        self.read_or_log(|reader| reader.get_object(key))
     }
 
-    fn get_confirmed_block(&self, height: Height) -> Option<ConfirmedBlock> {
-        Some(self.read_or_log(|reader| reader.get_block(height))?.block)
+    fn get_confirmed_block(&self, height: Height) -> ReadResult<Option<ConfirmedBlock>> {
+        self.read_or_log(|reader| Ok(reader.get_block(height)?.map(|record| record.block)))
     }
 
-    fn get_transaction_location(&self, id: &TransactionId) -> Option<TransactionLocation> {
+    fn get_transaction_location(
+        &self,
+        id: &TransactionId,
+    ) -> ReadResult<Option<TransactionLocation>> {
         self.read_or_log(|reader| reader.get_transaction_location(id))
     }
 
-    fn get_history_gap(&self) -> Option<HistoryGap> {
-        self.read_or_log(|reader| reader.get_history_gap().map(Some))
+    fn get_history_gap(&self) -> ReadResult<HistoryGap> {
+        self.read_or_log(|reader| reader.get_history_gap())
     }
 
-    fn get_admission(&self, id: &TransactionId) -> Option<Admission> {
+    fn get_admission(&self, id: &TransactionId) -> ReadResult<Option<Admission>> {
         self.read_or_log(|reader| reader.get_admission(id))
     }
 
-    fn get_finality_proof(&self, max_height: Height) -> Option<CheckpointCertificate> {
+    fn get_finality_proof(&self, max_height: Height) -> ReadResult<Option<CheckpointCertificate>> {
         self.read_or_log(|reader| reader.get_finality_proof(max_height))
     }
 }

@@ -56,8 +56,7 @@ impl CorruptionFlag {
     }
 }
 
-/// A consistent snapshot of the store. Unlike [`Store`](surge_protocol::Store), it distinguishes
-/// an absent record from one that cannot be read. Hold it briefly: it keeps old data alive.
+/// A consistent snapshot of the store. Hold it briefly: it keeps old data alive.
 ///
 /// If a flush or a compaction ends during a write, the engine exposes that batch item by item. A
 /// batch must therefore add a record before the marker that announces it, or the removal that it
@@ -78,11 +77,14 @@ impl Reader {
     }
 
     /// Returns an object, or `None` if it is absent, pruned or damaged. Writing it again repairs it.
-    pub fn get_object(&self, key: &ObjectKey) -> Option<Object> {
-        self.read_object(key).unwrap_or_else(|error| {
-            tracing::warn!(?key, %error, "cannot read a stored object");
-            None
-        })
+    pub fn get_object(&self, key: &ObjectKey) -> Result<Option<Object>> {
+        match self.read_object(key) {
+            Err(StorageError::Corrupt(cause)) => {
+                tracing::warn!(?key, cause, "cannot read a stored object");
+                Ok(None)
+            }
+            result => result,
+        }
     }
 
     /// Returns the confirmed block at `height`.

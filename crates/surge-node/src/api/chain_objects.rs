@@ -106,7 +106,7 @@ impl Chain<'_> {
         };
         // The store keeps bodies for longer, but only for peers that sync from a snapshot.
         self.require_unpruned(record.height())?;
-        match self.store.get_object(&ObjectKey::Body(record.block.hash)) {
+        match self.store.get_object(&ObjectKey::Body(record.block.hash))? {
             Some(Object::Body(_, body)) if body.matches(header) => Ok(body),
             _ => Err(self.report_missing_object(record)),
         }
@@ -125,14 +125,14 @@ impl Chain<'_> {
     }
 
     fn get_manifest(&self, record: &BlockRecord, hash: EbHash) -> ApiResult<Manifest> {
-        match self.store.get_object(&ObjectKey::Manifest(hash)) {
+        match self.store.get_object(&ObjectKey::Manifest(hash))? {
             Some(Object::Manifest(manifest)) => Ok(manifest),
             _ => Err(self.report_missing_object(record)),
         }
     }
 
     fn get_bundle(&self, record: &BlockRecord, hash: BundleHash) -> ApiResult<Bundle> {
-        match self.store.get_object(&ObjectKey::Bundle(hash)) {
+        match self.store.get_object(&ObjectKey::Bundle(hash))? {
             Some(Object::Bundle(bundle)) => Ok(bundle),
             _ => Err(self.report_missing_object(record)),
         }

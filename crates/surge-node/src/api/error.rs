@@ -92,6 +92,7 @@ impl From<SubmitError> for ApiError {
             SubmitError::NotSynced
             | SubmitError::HistoryIncomplete(_)
             | SubmitError::ChainUnverified(_)
+            | SubmitError::StoreUnreadable(_)
             | SubmitError::Unavailable(_) => Self::unavailable(error),
         }
     }

@@ -33,7 +33,9 @@ const RELEASE: Release = Release {
 fn check_admissions(database: &Database, state: &RecoveredState) {
     assert_eq!(state.admissions.len(), OPEN_ADMISSION_COUNT);
     let final_flags = [PENDING_ID, EXPIRED_ID, FINALLY_EXPIRED_ID].map(|id| {
-        let admission = database.get_admission(&TransactionId(id.parse().unwrap()));
+        let admission = database
+            .get_admission(&TransactionId(id.parse().unwrap()))
+            .unwrap();
         match admission.unwrap().status {
             AdmissionStatus::Pending => None,
             AdmissionStatus::Expired(expiry) => Some(expiry.is_final),

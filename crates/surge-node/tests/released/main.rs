@@ -100,12 +100,12 @@ impl ReleasedNode {
     fn replay_history(&self, database: &Database) -> Arc<AppliedBlock> {
         let mut block = self.genesis.build_block(&self.chain).unwrap();
         let mut eb_count = 0;
-        while let Some(stored) = database.get_confirmed_block(block.height + 1) {
+        while let Some(stored) = database.get_confirmed_block(block.height + 1).unwrap() {
             block = self.apply_stored_block(database, &block, &stored.header.unwrap());
             assert_eq!(block.state_hash, stored.state_hash);
             let ids = block.diffs().flat_map(|diff| diff.transaction_ids());
             for (id, index) in ids.zip(0..) {
-                let location = database.get_transaction_location(id).unwrap();
+                let location = database.get_transaction_location(id).unwrap().unwrap();
                 assert_eq!((location.height, location.index), (block.height, index));
             }
             eb_count += block.endorser_blocks.len();
@@ -121,7 +121,9 @@ impl ReleasedNode {
         parent: &AppliedBlock,
         header: &Header,
     ) -> Arc<AppliedBlock> {
-        let Some(Object::Body(_, body)) = database.get_object(&ObjectKey::Body(header.hash()))
+        let Some(Object::Body(_, body)) = database
+            .get_object(&ObjectKey::Body(header.hash()))
+            .unwrap()
         else {
             panic!("the body at height {} is missing", header.height);
         };
@@ -134,12 +136,16 @@ impl ReleasedNode {
     }
 
     fn read_endorser_block(&self, database: &Database, hash: EbHash) -> EbInput {
-        let Some(Object::Manifest(manifest)) = database.get_object(&ObjectKey::Manifest(hash))
+        let Some(Object::Manifest(manifest)) =
+            database.get_object(&ObjectKey::Manifest(hash)).unwrap()
         else {
             panic!("manifest {hash} is missing");
         };
         let bundles = manifest.entries().iter().map(|entry| {
-            match database.get_object(&ObjectKey::Bundle(entry.bundle)) {
+            match database
+                .get_object(&ObjectKey::Bundle(entry.bundle))
+                .unwrap()
+            {
                 Some(Object::Bundle(bundle)) => bundle,
                 _ => panic!("bundle {} is missing", entry.bundle),
             }

@@ -83,7 +83,7 @@ impl HeaderServer {
             cost::READ_RECORD * stored_count,
             move |context| {
                 let stored = stored_heights
-                    .map_while(|height| context.store.get_confirmed_block(height)?.header);
+                    .map_while(|height| context.store.get_confirmed_block(height).ok()??.header);
                 let mut headers: Vec<_> = stored.collect();
                 if headers.len() == stored_count as usize {
                     headers.extend(recent.into_iter().rev());

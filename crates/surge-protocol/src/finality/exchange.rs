@@ -215,7 +215,9 @@ fn create_read_job(peer: PeerId, max_height: Height) -> Job {
         JobPriority::History,
         cost::READ_RECORD,
         move |context| {
-            let proof = context.store.get_finality_proof(max_height).map(Box::new);
+            // The peer repeats a request that yields no proof.
+            let proof = context.store.get_finality_proof(max_height);
+            let proof = proof.ok().flatten().map(Box::new);
             FinalityJobResult::ProofRead { peer, proof }
         },
     )

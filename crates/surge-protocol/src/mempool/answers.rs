@@ -95,10 +95,13 @@ impl AnswerQueue {
             JobPriority::Answer,
             cost::READ_RECORD * count as u32,
             move |context| {
-                let answers = lookups.into_iter().map(|(id, transaction_id, error)| {
-                    let location = context.store.get_transaction_location(&transaction_id);
-                    (id, location.map(drop).ok_or(error))
-                });
+                let answers =
+                    lookups.into_iter().map(|(id, transaction_id, error)| {
+                        match context.store.get_transaction_location(&transaction_id) {
+                            Ok(location) => (id, location.map(drop).ok_or(error)),
+                            Err(read_error) => (id, Err(read_error.into())),
+                        }
+                    });
                 MempoolJobResult(JobOutput::Answers(answers.collect()))
             },
         ));

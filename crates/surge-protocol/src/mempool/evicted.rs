@@ -11,9 +11,9 @@ use super::{
     expiry::Outcomes,
     lifecycle::RECHECK_INTERVAL,
     local::Stage,
-    recovery::{DecodedAdmissions, read_admissions},
+    recovery::{DecodedAdmissions, LoadResult, read_admissions},
 };
-use crate::{AdmissionStatus, Effects, Job, JobPriority, cost};
+use crate::{AdmissionStatus, Effects, Job, JobPriority, ReadResult, cost};
 
 /// The round-robin queue of the expiries whose transactions are only on disk.
 #[derive(Debug, Default)]
@@ -60,22 +60,36 @@ impl Mempool {
             JobPriority::History,
             (cost::READ_RECORD + cost::VERIFY_TRANSACTION) * count as u32,
             move |context| {
-                let mut admissions = read_admissions(context.store, &ids);
-                // A resubmitted transaction is tracked as any other pending one.
-                admissions.retain(|(admission, _)| admission.status != AdmissionStatus::Pending);
-                let transactions = admissions.iter().map(|(_, transaction)| transaction);
-                MempoolJobResult(JobOutput::Expiries(ReloadedExpiries {
-                    outcomes: check.collect_outcomes(context.store, transactions),
-                    admissions,
-                    confirmed_time: check.get_confirmed_time(),
-                }))
+                let reloaded = read_admissions(context.store, &ids).and_then(|mut admissions| {
+                    // A resubmitted transaction is tracked as any other pending one.
+                    admissions
+                        .retain(|(admission, _)| admission.status != AdmissionStatus::Pending);
+                    let transactions = admissions.iter().map(|(_, transaction)| transaction);
+                    let outcomes = check
+                        .iter_outcomes(context.store, transactions)
+                        .collect::<ReadResult<_>>()?;
+                    Ok(ReloadedExpiries {
+                        outcomes,
+                        admissions,
+                        confirmed_time: check.get_confirmed_time(),
+                    })
+                });
+                MempoolJobResult(JobOutput::Expiries(reloaded.map_err(|_| ids)))
             },
         ));
     }
 
     /// Examines the `reloaded` expiries, and evicts the undecided ones again.
-    pub(super) fn recheck_expiries(&mut self, effects: &Effects, reloaded: ReloadedExpiries) {
+    pub(super) fn recheck_expiries(
+        &mut self,
+        effects: &Effects,
+        reloaded: LoadResult<ReloadedExpiries>,
+    ) {
         self.expiries.evicted.is_reloading = false;
+        let reloaded = match reloaded {
+            Ok(reloaded) => reloaded,
+            Err(unread_ids) => return self.expiries.evicted.ids.extend(unread_ids),
+        };
         let mut outcomes = Outcomes::new();
         for ((admission, transaction), outcome) in
             reloaded.admissions.into_iter().zip(reloaded.outcomes)

@@ -15,7 +15,9 @@ use super::{
     lifecycle::RECHECK_INTERVAL,
     local::{Entry, Stage},
 };
-use crate::{Admission, AdmissionStatus, Effects, Expiry, Job, JobPriority, Record, Store, cost};
+use crate::{
+    Admission, AdmissionStatus, Effects, Expiry, Job, JobPriority, ReadResult, Record, Store, cost,
+};
 
 /// Span of confirmed history after which an expiry that is still not final is evicted to disk.
 const EXPIRED_RETENTION: Duration = Duration::from_secs(3_600);
@@ -85,28 +87,27 @@ impl FinalityCheck {
         self.config.get_slot_start(self.confirmed.slot)
     }
 
-    pub fn collect_outcomes<'a>(
+    pub fn iter_outcomes<'a>(
         &self,
         store: &dyn Store,
         transactions: impl Iterator<Item = &'a Arc<VerifiedTransaction>>,
-    ) -> Outcomes {
+    ) -> impl Iterator<Item = ReadResult<(TransactionId, Option<FinalOutcome>)>> {
         transactions
-            .map(|transaction| (transaction.id(), self.find_outcome(store, transaction)))
-            .collect()
+            .map(move |transaction| Ok((transaction.id(), self.find_outcome(store, transaction)?)))
     }
 
     fn find_outcome(
         &self,
         store: &dyn Store,
         transaction: &VerifiedTransaction,
-    ) -> Option<FinalOutcome> {
+    ) -> ReadResult<Option<FinalOutcome>> {
         // Read first, because the index may be completed between the two reads.
-        let has_complete_index = store.has_complete_index();
-        if store.get_transaction_location(&transaction.id()).is_some() {
-            return Some(FinalOutcome::Confirmed);
+        let has_complete_index = store.has_complete_index()?;
+        if store.get_transaction_location(&transaction.id())?.is_some() {
+            return Ok(Some(FinalOutcome::Confirmed));
         }
         if !has_complete_index {
-            return None;
+            return Ok(None);
         }
         // An EB that was announced under version 1 may be committed after its transactions' TTLs.
         let contexts = self
@@ -121,36 +122,41 @@ impl FinalityCheck {
             self.config.count_slots(self.config.lane.max_commit_age_ms) * u64::from(has_v1_anchor);
         let reason = match transaction.ttl() {
             Some(ttl) if ttl.saturating_add(commit_window_slots) <= self.confirmed.slot => {
-                format!("its validity interval ended at slot {ttl}")
+                Some(format!("its validity interval ended at slot {ttl}"))
             }
             _ => transaction
                 .iter_dependencies()
-                .find_map(|input| self.explain_lost_input(store, input))?,
+                .find_map(|input| self.explain_lost_input(store, input).transpose())
+                .transpose()?,
         };
-        Some(FinalOutcome::Expired(reason))
+        Ok(reason.map(FinalOutcome::Expired))
     }
 
     /// Returns why `input` can never exist again, if that is so.
-    fn explain_lost_input(&self, store: &dyn Store, input: &OutputReference) -> Option<String> {
+    fn explain_lost_input(
+        &self,
+        store: &dyn Store,
+        input: &OutputReference,
+    ) -> ReadResult<Option<String>> {
         if self.confirmed.ledger.get_output(input).is_some() {
-            return None;
+            return Ok(None);
         }
         let parent = input.transaction_id;
         // The store may be ahead of `self.confirmed`.
         let was_created = store
-            .get_transaction_location(&parent)
+            .get_transaction_location(&parent)?
             .is_some_and(|location| location.height <= self.confirmed.height);
         if was_created || self.config.is_genesis_transaction(&parent) {
-            return Some(format!(
+            return Ok(Some(format!(
                 "input {input} was spent by a confirmed transaction"
-            ));
+            )));
         }
-        let parent_status = store.get_admission(&parent)?.status;
-        matches!(
+        let parent_status = store.get_admission(&parent)?.map(|parent| parent.status);
+        let has_expired = matches!(
             parent_status,
-            AdmissionStatus::Expired(Expiry { is_final: true, .. })
-        )
-        .then(|| format!("its parent {parent} has expired"))
+            Some(AdmissionStatus::Expired(Expiry { is_final: true, .. }))
+        );
+        Ok(has_expired.then(|| format!("its parent {parent} has expired")))
     }
 }
 
@@ -261,7 +267,9 @@ impl Mempool {
             JobPriority::History,
             cost,
             move |context| {
-                let outcomes = check.collect_outcomes(context.store, transactions.iter());
+                // A transaction whose lookup fails is checked again at its next deadline.
+                let results = check.iter_outcomes(context.store, transactions.iter());
+                let outcomes = results.filter_map(Result::ok).collect();
                 MempoolJobResult(JobOutput::Outcomes(outcomes, check.get_confirmed_time()))
             },
         ));

@@ -119,8 +119,8 @@ enum JobOutput {
     Forwarded(Vec<VerifiedBatch>),
     /// The bundles of a lost EB were read back.
     Bundles(Vec<Arc<VerifiedBundle>>),
-    Admissions(LoadedAdmissions),
-    Expiries(ReloadedExpiries),
+    Admissions(recovery::LoadResult<LoadedAdmissions>),
+    Expiries(recovery::LoadResult<ReloadedExpiries>),
     IndexChecked {
         is_complete: bool,
     },
@@ -293,6 +293,7 @@ impl Mempool {
         self.update_flow(effects, load);
         if effects.readiness.may_report_chain() {
             self.check_index(effects);
+            self.retry_failed_load(effects);
             self.handle_deadlines(effects);
             self.reload_expiries(effects);
             self.release_transactions(effects);

@@ -22,7 +22,9 @@ use super::{
     lifecycle::RECHECK_INTERVAL,
     local::Stage,
 };
-use crate::{Admission, AdmissionStatus, Effects, HistoryGap, Job, JobPriority, Store, cost};
+use crate::{
+    Admission, AdmissionStatus, Effects, HistoryGap, Job, JobPriority, ReadResult, Store, cost,
+};
 
 /// Depth below which included transactions stay in memory. A deeper rollback reads them from disk.
 const RETAINED_BLOCK_COUNT: usize = 2;
@@ -39,6 +41,8 @@ pub(super) struct StoredAdmissions {
     pub has_gap: bool,
     next_check_time: Timestamp,
     load_job_count: usize,
+    /// When to repeat a load that failed.
+    retry_time: Option<Timestamp>,
 }
 
 impl StoredAdmissions {
@@ -55,21 +59,27 @@ impl StoredAdmissions {
     }
 }
 
+/// The error has the ids to read again.
+pub(super) type LoadResult<T> = Result<T, Vec<TransactionId>>;
+
 pub(super) type DecodedAdmissions = Vec<(Admission, Arc<VerifiedTransaction>)>;
 
 /// Reads those of `ids` that are neither confirmed nor finally expired, in order of admission.
 pub(super) fn read_admissions<'a>(
     store: &dyn Store,
     ids: impl IntoIterator<Item = &'a TransactionId>,
-) -> DecodedAdmissions {
+) -> ReadResult<DecodedAdmissions> {
     // The store deletes the admission of a confirmed transaction.
-    let mut records = Vec::from_iter(ids.into_iter().filter_map(|id| store.get_admission(id)));
+    let reads = ids
+        .into_iter()
+        .filter_map(|id| store.get_admission(id).transpose());
+    let mut records = reads.collect::<ReadResult<Vec<_>>>()?;
     records.sort_by_key(|admission| admission.admitted_slot);
     let encodings = Vec::from_iter(records.iter().map(|record| record.bytes.clone()));
     let results = records.into_iter().zip(verify_transactions(&encodings));
-    results
+    Ok(results
         .filter_map(|(admission, result)| Some((admission, result.ok()?)))
-        .collect()
+        .collect())
 }
 
 /// The result of reading admissions back.
@@ -80,24 +90,20 @@ pub(super) struct LoadedAdmissions {
     deferred_ids: Vec<TransactionId>,
 }
 
-/// Removes the `admissions` that a block of `gap` may include, and returns their ids. `gap` is
-/// `None` if it could not be read.
+/// Removes the `admissions` that a block of `gap` may include, and returns their ids.
 fn extract_undecided(
     admissions: &mut DecodedAdmissions,
-    gap: Option<HistoryGap>,
+    gap: &HistoryGap,
     Views { chain, branch }: &Views,
 ) -> Vec<TransactionId> {
-    if gap.as_ref().is_some_and(HistoryGap::is_empty) {
+    if gap.is_empty() {
         return Vec::new();
     }
     let transactions = admissions.iter().map(|(_, transaction)| transaction);
     let ledgers = [&chain.confirmed.ledger, &branch.ledger];
     let excluded_ids = HistoryGap::collect_excluded(transactions, &ledgers);
     let undecided = admissions.extract_if(.., |(admission, _)| {
-        !excluded_ids.contains(&admission.id)
-            && gap
-                .as_ref()
-                .is_none_or(|gap| gap.may_include(Some(admission)))
+        !excluded_ids.contains(&admission.id) && gap.may_include(Some(admission))
     });
     undecided.map(|(admission, _)| admission.id).collect()
 }
@@ -121,7 +127,7 @@ impl Mempool {
                 JobPriority::History,
                 cost::READ_RECORD,
                 |context| {
-                    let is_complete = context.store.has_complete_index();
+                    let is_complete = context.store.has_complete_index() == Ok(true);
                     MempoolJobResult(JobOutput::IndexChecked { is_complete })
                 },
             ));
@@ -201,23 +207,49 @@ impl Mempool {
             JobPriority::Unreferenced,
             cost,
             move |context| {
-                let gap = context.store.get_history_gap();
-                let mut admissions = read_admissions(context.store, &ids);
-                let deferred_ids = extract_undecided(&mut admissions, gap, &views);
-                let transactions = admissions.iter().map(|(_, transaction)| transaction);
-                MempoolJobResult(JobOutput::Admissions(LoadedAdmissions {
-                    outcomes: check.collect_outcomes(context.store, transactions),
-                    admissions,
-                    deferred_ids,
-                }))
+                // All or nothing: a child that is tracked without its parent would expire.
+                let loaded = context.store.get_history_gap().and_then(|gap| {
+                    let mut admissions = read_admissions(context.store, &ids)?;
+                    let deferred_ids = extract_undecided(&mut admissions, &gap, &views);
+                    let transactions = admissions.iter().map(|(_, transaction)| transaction);
+                    let outcomes = check
+                        .iter_outcomes(context.store, transactions)
+                        .collect::<ReadResult<_>>()?;
+                    Ok(LoadedAdmissions {
+                        outcomes,
+                        admissions,
+                        deferred_ids,
+                    })
+                });
+                MempoolJobResult(JobOutput::Admissions(
+                    loaded.map_err(|_| Vec::from_iter(ids)),
+                ))
             },
         ));
     }
 
+    pub(super) fn retry_failed_load(&mut self, effects: &mut Effects) {
+        let due_time = self.stored.retry_time.take_if(|time| *time <= effects.now);
+        if due_time.is_some() {
+            self.load_admissions(effects);
+        }
+    }
+
     /// Tracks admissions that were read from disk.
-    pub(super) fn resume_admissions(&mut self, effects: &Effects, loaded: LoadedAdmissions) {
+    pub(super) fn resume_admissions(
+        &mut self,
+        effects: &Effects,
+        loaded: LoadResult<LoadedAdmissions>,
+    ) {
         let (now, deadline) = (effects.now, effects.now + RECHECK_INTERVAL);
         self.stored.load_job_count -= 1;
+        let loaded = match loaded {
+            Ok(loaded) => loaded,
+            Err(unread_ids) => {
+                self.stored.retry_time = Some(now + super::MAINTENANCE_INTERVAL);
+                return self.stored.recovered_ids.extend(unread_ids);
+            }
+        };
         self.stored.has_gap |= !loaded.deferred_ids.is_empty();
         self.stored.deferred_ids.extend(loaded.deferred_ids);
         let mut ids = Vec::new();

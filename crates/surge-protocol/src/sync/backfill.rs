@@ -245,7 +245,7 @@ fn create_read_job(
         "read_confirmed_header",
         JobPriority::History,
         cost::READ_RECORD,
-        move |context| wrap_result(context.store.get_confirmed_block(height)),
+        move |context| wrap_result(context.store.get_confirmed_block(height).ok().flatten()),
     )
 }
 

@@ -54,7 +54,9 @@ fn read_outcomes(
 ) -> Option<SyncMessage> {
     let read_block = |height| match view.get_block(height) {
         Some(block) => Some((block.hash, block.get_outcome())),
-        None => (store.get_confirmed_block(height)).map(|block| (block.hash, block.get_outcome())),
+        None => {
+            (store.get_confirmed_block(height).ok()?).map(|block| (block.hash, block.get_outcome()))
+        }
     };
     read_block(target.height).filter(|(hash, _)| *hash == target.hash)?;
     let outcomes = (from_height..=target.height).map(|height| Some(read_block(height)?.1));

@@ -1,6 +1,13 @@
 //! An in-memory store, and records to write to any store.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+};
 
 use surge_consensus::{
     AnnouncementId, AppliedBlock, ChainConfig, Checkpoint, CheckpointCertificate, CheckpointLink,
@@ -10,7 +17,8 @@ use surge_ledger::{Slot, TransactionId, VerifiedTransaction};
 
 use crate::{
     Admission, AdmissionStatus, ConfirmedBlock, HistoryGap, Job, JobContext, JobResult,
-    NO_EXPIRY_SLOT, Object, ObjectKey, Record, SnapshotImport, Store, TransactionLocation,
+    NO_EXPIRY_SLOT, Object, ObjectKey, ReadError, ReadResult, Record, SnapshotImport, Store,
+    TransactionLocation,
 };
 
 /// A [`Store`] whose contents a test can read and change. It keeps the headers of confirmed blocks,
@@ -28,9 +36,33 @@ pub struct MemoryStore {
     pub admissions: BTreeMap<TransactionId, Admission>,
     pub justified: Option<CheckpointCertificate>,
     pub finalized: BTreeMap<Height, CheckpointCertificate>,
+    /// The reads up to and including the one that fails, or 0.
+    reads_until_failure: AtomicUsize,
 }
 
 impl MemoryStore {
+    /// Makes one read fail, after `read_count` reads that succeed.
+    pub fn fail_read_after(&self, read_count: usize) {
+        self.reads_until_failure
+            .store(read_count + 1, Ordering::Relaxed);
+    }
+
+    /// Returns whether the failure that [`Self::fail_read_after`] scheduled has occurred.
+    pub fn has_read_failed(&self) -> bool {
+        self.reads_until_failure.load(Ordering::Relaxed) == 0
+    }
+
+    fn begin_read(&self) -> ReadResult<()> {
+        let decrement = |count: usize| count.checked_sub(1);
+        match self
+            .reads_until_failure
+            .fetch_update(Ordering::Relaxed, Ordering::Relaxed, decrement)
+        {
+            Ok(1) => Err(ReadError),
+            _ => Ok(()),
+        }
+    }
+
     pub fn write_records(&mut self, records: Vec<Record>) {
         for record in records {
             match record {
@@ -106,30 +138,45 @@ impl MemoryStore {
 }
 
 impl Store for MemoryStore {
-    fn get_object(&self, key: &ObjectKey) -> Option<Object> {
-        self.objects.get(key).cloned()
+    fn get_object(&self, key: &ObjectKey) -> ReadResult<Option<Object>> {
+        self.begin_read()?;
+        Ok(self.objects.get(key).cloned())
     }
 
-    fn get_confirmed_block(&self, height: Height) -> Option<ConfirmedBlock> {
-        self.confirmed_blocks.get(&height).cloned()
+    fn get_confirmed_block(&self, height: Height) -> ReadResult<Option<ConfirmedBlock>> {
+        self.begin_read()?;
+        Ok(self.confirmed_blocks.get(&height).cloned())
     }
 
-    fn get_transaction_location(&self, id: &TransactionId) -> Option<TransactionLocation> {
-        self.locations.get(id).copied()
+    fn get_transaction_location(
+        &self,
+        id: &TransactionId,
+    ) -> ReadResult<Option<TransactionLocation>> {
+        self.begin_read()?;
+        Ok(self.locations.get(id).copied())
     }
 
-    fn get_history_gap(&self) -> Option<HistoryGap> {
-        Some(self.history_gap.clone())
+    fn get_history_gap(&self) -> ReadResult<HistoryGap> {
+        self.begin_read()?;
+        Ok(self.history_gap.clone())
     }
 
-    fn get_admission(&self, id: &TransactionId) -> Option<Admission> {
-        let admission = self.admissions.get(id).cloned();
-        admission.filter(|_| !self.locations.contains_key(id))
+    fn get_admission(&self, id: &TransactionId) -> ReadResult<Option<Admission>> {
+        self.begin_read()?;
+        Ok(self
+            .admissions
+            .get(id)
+            .cloned()
+            .filter(|_| !self.locations.contains_key(id)))
     }
 
-    fn get_finality_proof(&self, max_height: Height) -> Option<CheckpointCertificate> {
-        let (_, proof) = self.finalized.range(..=max_height).next_back()?;
-        Some(proof.clone())
+    fn get_finality_proof(&self, max_height: Height) -> ReadResult<Option<CheckpointCertificate>> {
+        self.begin_read()?;
+        Ok(self
+            .finalized
+            .range(..=max_height)
+            .next_back()
+            .map(|(_, proof)| proof.clone()))
     }
 }
 

@@ -9,6 +9,7 @@ mod model;
 mod node;
 mod peers;
 mod pending;
+mod read_errors;
 mod scripts;
 mod selection;
 mod settlement;

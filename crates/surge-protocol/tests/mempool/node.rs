@@ -86,7 +86,7 @@ pub struct TestNode {
     pub is_disk_paused: bool,
     /// Whether EBs leave transactions to ranking blocks, as a producer's do.
     pub reserves_for_bodies: bool,
-    store: MemoryStore,
+    pub store: MemoryStore,
     last_ticket: WriteTicket,
 }
 
@@ -144,7 +144,7 @@ impl TestNode {
             .store
             .admissions
             .keys()
-            .filter_map(|id| self.store.get_admission(id));
+            .filter_map(|id| self.store.get_admission(id).unwrap());
         let admissions = admissions
             .filter(|admission| !admission.bytes.is_empty())
             .collect();
@@ -261,8 +261,8 @@ impl TestNode {
             &self.chain,
             &store.history_gap,
             id,
-            || Ok(store.get_transaction_location(id)),
-            || Ok(store.get_admission(id)),
+            || Ok(store.get_transaction_location(id).unwrap()),
+            || Ok(store.get_admission(id).unwrap()),
         );
         state
     }

@@ -129,7 +129,7 @@ fn an_expiry_becomes_final_when_confirmation_resumes_after_hours() {
 }
 
 /// Advances the confirmed history past the time for which an expiry stays in memory.
-fn evict_expiries(node: &mut TestNode) {
+pub fn evict_expiries(node: &mut TestNode) {
     node.advance_seconds(3_700);
     node.add_body(&[]);
     node.confirm_tip();

@@ -495,7 +495,7 @@ impl Harness {
                 peer,
                 ..
             } => {
-                let proof = self.server_disk.get_finality_proof(max_height);
+                let proof = self.server_disk.get_finality_proof(max_height).unwrap();
                 let message = FinalityMessage::Proof(proof.map(Box::new)).into();
                 return Some(Event::Message { peer, message });
             }

@@ -139,7 +139,7 @@ fn check_snapshot_adoption(version: ProtocolVersion) {
 
     harness.edit_reply = Some;
     harness.run_for_ms(20_000);
-    assert!(harness.disk.has_complete_index());
+    assert!(harness.disk.has_complete_index().unwrap());
     assert_eq!(harness.disk.locations.len(), payments.len());
     assert_eq!(harness.get_metric("backfill_blocks", None), 0);
 }
@@ -230,7 +230,7 @@ fn admission_that_a_skipped_block_may_include_expires_only_after_the_backfill() 
             .map(|transaction| harness.disk.admissions[&transaction.id()].status.clone())
     };
     harness.run_for_ms(120_000);
-    assert!(!harness.disk.has_complete_index());
+    assert!(!harness.disk.has_complete_index().unwrap());
     assert_eq!(
         list_statuses(harness),
         [AdmissionStatus::Pending, AdmissionStatus::Pending]
@@ -338,7 +338,7 @@ fn void_body_is_backfilled_without_its_transactions_and_cannot_be_denied() {
         assert_eq!(harness.disk.history_gap.contains(2), !is_denied);
         harness.edit_reply = Some;
         harness.run_for_ms(20_000);
-        assert!(harness.disk.has_complete_index() && harness.disk.locations.is_empty());
+        assert!(harness.disk.has_complete_index().unwrap() && harness.disk.locations.is_empty());
     }
 }
 
@@ -466,7 +466,12 @@ fn body_with_an_out_of_order_commit_needs_no_eb_in_replay_or_backfill() {
         assert_eq!(harness.get_tip().state_hash, fixture.blocks[3].state_hash);
         assert_eq!(harness.get_metric("backfill_blocks", None), 0);
         assert_eq!(
-            harness.disk.get_confirmed_block(3).unwrap().void_ebs,
+            harness
+                .disk
+                .get_confirmed_block(3)
+                .unwrap()
+                .unwrap()
+                .void_ebs,
             Some(Vec::new())
         );
     }

@@ -114,6 +114,7 @@ fn certificate_from_a_peer_takes_effect_only_when_verified_and_durable() {
     let valid = network.nodes[1]
         .store
         .get_finality_proof(Height::MAX)
+        .unwrap()
         .unwrap();
     let mut forged = valid.clone();
     forged.link.target.round += 1;

@@ -229,7 +229,7 @@ impl Network {
         let node = &mut self.nodes[index];
         let recovered = RecoveredState {
             justified: node.store.justified.clone(),
-            finalized: node.store.get_finality_proof(Height::MAX),
+            finalized: node.store.get_finality_proof(Height::MAX).unwrap(),
             ..RecoveredState::from_genesis(self.chain[0].clone())
         };
         node.votes = VotePool::new(self.config.clone());

@@ -156,7 +156,10 @@ fn torn_confirmation_is_absent_as_a_whole() {
         let (database, state) = open_database(&fixture.network, copy.path());
         let actual = (
             state.confirmed.height,
-            database.get_transaction_location(&payment.id()).is_some(),
+            database
+                .get_transaction_location(&payment.id())
+                .unwrap()
+                .is_some(),
         );
         assert_eq!(actual, if step == 8 { (4, true) } else { (3, false) });
     }
@@ -214,6 +217,7 @@ fn replica_that_missed_a_batch_catches_up() {
         fixture
             .database
             .get_admission(&payments[4].id())
+            .unwrap()
             .unwrap()
             .status,
         create_expiry(true)
@@ -278,11 +282,11 @@ fn damaged_object_reads_as_missing_until_it_is_written_again() {
         .objects
         .insert(surge_crypto::codec::encode(&key), bytes)
         .unwrap();
-    assert!(fixture.database.get_object(&key).is_none());
+    assert!(fixture.database.get_object(&key).unwrap().is_none());
     fixture.write_durably(&[Record::Object {
         object: Object::Bundle(bundle),
         expiry_slot: 0,
     }]);
     fixture.confirm_transactions(0, &[]);
-    assert!(fixture.database.get_object(&key).is_some());
+    assert!(fixture.database.get_object(&key).unwrap().is_some());
 }

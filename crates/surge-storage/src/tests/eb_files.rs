@@ -34,7 +34,14 @@ fn check_store(fixture: &Fixture, path: &Path, expected: &AppliedBlock) {
     assert_eq!(state.confirmed.state_hash, expected.state_hash);
     assert!(state.confirmed.ledger.verify_outputs());
     for (id, index) in crate::indexing::iter_ids(expected).zip(0..) {
-        assert_eq!(database.get_transaction_location(id).unwrap().index, index);
+        assert_eq!(
+            database
+                .get_transaction_location(id)
+                .unwrap()
+                .unwrap()
+                .index,
+            index
+        );
     }
 }
 

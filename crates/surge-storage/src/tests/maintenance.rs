@@ -23,13 +23,14 @@ fn pruning_deletes_old_data_and_keeps_every_status() {
     let keys =
         [old, shareable, retained].map(|data| ObjectKey::Bundle(data.bundles[0].bundle.hash()));
     assert_eq!(
-        keys.map(|key| fixture.database.get_object(&key).is_some()),
+        keys.map(|key| fixture.database.get_object(&key).unwrap().is_some()),
         [false, true, true]
     );
     assert_eq!(
         fixture
             .database
             .get_transaction_location(&payments[0].id())
+            .unwrap()
             .unwrap()
             .height,
         2
@@ -46,7 +47,7 @@ fn pruning_keeps_the_bodies_of_the_last_two_epochs() {
         ObjectKey::Body(fixture.tip.hash)
     });
     fixture.database.prune_history(0).unwrap();
-    let is_stored = keys.map(|key| fixture.database.get_object(&key).is_some());
+    let is_stored = keys.map(|key| fixture.database.get_object(&key).unwrap().is_some());
     assert_eq!(is_stored, [false, true, true]);
 }
 
@@ -92,6 +93,7 @@ fn backup_restores_only_if_it_is_intact() {
     assert!(
         database
             .get_object(&ObjectKey::Manifest(data.manifest.hash()))
+            .unwrap()
             .is_some()
     );
 }
@@ -190,7 +192,7 @@ fn backup_holds_no_snapshot_and_survives_pruning_and_compaction() {
             fixture.network.extend_chain(&fixture.tip, content),
         )]);
         fixture.database.prune_history(0).unwrap();
-        assert!(fixture.database.get_object(&key).is_none());
+        assert!(fixture.database.get_object(&key).unwrap().is_none());
         fixture.wait_for_outputs();
         let tables = fixture.database.read().unwrap().tables.clone();
         assert_eq!(
@@ -217,7 +219,7 @@ fn backup_holds_no_snapshot_and_survives_pruning_and_compaction() {
     let (database, state) = open_database(&fixture.network, directory.path());
     assert_eq!(state.confirmed.state_hash, fixture.tip.state_hash);
     assert_eq!(state.admissions[0].id, payments[8].id());
-    assert!(database.get_object(&key).is_some());
+    assert!(database.get_object(&key).unwrap().is_some());
 }
 
 #[test]

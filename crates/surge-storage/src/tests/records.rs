@@ -92,7 +92,8 @@ fn restart_recovers_headers_checkpoints_and_the_signing_record() {
     );
     assert_eq!(state.last_signed_slot, Some(90));
     assert_eq!(state.peer_addresses, peer_addresses);
-    let proofs = [4, 5, 299].map(|height| get_height(fixture.database.get_finality_proof(height)));
+    let proofs =
+        [4, 5, 299].map(|height| get_height(fixture.database.get_finality_proof(height).unwrap()));
     assert_eq!(proofs, [None, Some(5), Some(5)]);
 }
 
@@ -129,7 +130,15 @@ fn admission_ends_confirmed_or_finally_expired() {
     for _ in 0..2 {
         let statuses: Vec<_> = payments
             .iter()
-            .map(|payment| Some(fixture.database.get_admission(&payment.id())?.status))
+            .map(|payment| {
+                Some(
+                    fixture
+                        .database
+                        .get_admission(&payment.id())
+                        .unwrap()?
+                        .status,
+                )
+            })
             .collect();
         assert_eq!(
             statuses,
@@ -169,7 +178,7 @@ fn only_unreferenced_objects_expire() {
         let keys = [&committed, &short, &extended]
             .map(|verified| ObjectKey::Bundle(verified.bundle.hash()));
         assert_eq!(
-            keys.map(|key| fixture.database.get_object(&key).is_some()),
+            keys.map(|key| fixture.database.get_object(&key).unwrap().is_some()),
             expected
         );
     }
@@ -199,6 +208,7 @@ fn backfilled_objects_and_heights_survive_confirmations_and_a_restart() {
         fixture
             .database
             .get_object(&ObjectKey::Bundle(bundle.hash()))
+            .unwrap()
             .is_some()
     );
 }

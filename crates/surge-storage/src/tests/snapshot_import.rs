@@ -67,7 +67,8 @@ fn skip_and_backfill_yield_the_indexes_of_a_replay_across_restarts_and_repeated_
         assert_eq!(
             fixture
                 .database
-                .get_transaction_location(&transactions[5].id()),
+                .get_transaction_location(&transactions[5].id())
+                .unwrap(),
             None
         );
         records[..=index]

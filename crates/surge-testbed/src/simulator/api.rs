@@ -2,7 +2,6 @@
 
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
-    convert::Infallible,
     sync::Arc,
 };
 
@@ -325,16 +324,18 @@ fn get_status(
     id: &TransactionId,
     has_failed: bool,
 ) -> ReportedStatus {
-    let Some(gap) = store.get_history_gap() else {
+    let state = store.get_history_gap().and_then(|gap| {
+        get_transaction_state(
+            view,
+            &gap,
+            id,
+            || store.get_transaction_location(id),
+            || store.get_admission(id),
+        )
+    });
+    let Ok(state) = state else {
         return ReportedStatus::Unavailable;
     };
-    let Ok(state) = get_transaction_state::<Infallible>(
-        view,
-        &gap,
-        id,
-        || Ok(store.get_transaction_location(id)),
-        || Ok(store.get_admission(id)),
-    );
     let convert_location = |TransactionLocation { height, index }| Position {
         height: height as u32,
         index,

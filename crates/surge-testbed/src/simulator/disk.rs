@@ -14,7 +14,7 @@ use surge_crypto::{Hash32, codec};
 use surge_ledger::{Slot, TransactionId};
 use surge_protocol::{
     Admission, AdmissionStatus, BlockData, ConfirmedBlock, HistoryGap, NO_EXPIRY_SLOT, Object,
-    ObjectKey, Record, RecoveredState, SnapshotImport, Store, TransactionLocation,
+    ObjectKey, ReadResult, Record, RecoveredState, SnapshotImport, Store, TransactionLocation,
 };
 
 use super::archive::{Archive, ObjectIndex};
@@ -109,7 +109,7 @@ impl Disk {
                 .collect(),
             admissions: self.open_admissions.values().cloned().collect(),
             justified: self.justified.clone(),
-            finalized: self.get_finality_proof(Height::MAX),
+            finalized: self.finality_proofs.values().next_back().cloned(),
             last_signed_slot: self.last_signed_slot,
             peer_addresses: self.peer_addresses.clone(),
             backfill_heights: self.backfill_heights.clone(),
@@ -185,10 +185,7 @@ impl Disk {
                 height: data.height,
                 index,
             };
-            assert_eq!(
-                self.get_transaction_location(&transaction.id()),
-                Some(expected)
-            );
+            assert_eq!(self.find_location(&transaction.id()), Some(expected));
             self.open_admissions.remove(&transaction.id());
         }
     }
@@ -216,8 +213,17 @@ impl Disk {
         self.confirmed = block;
     }
 
+    fn find_location(&self, id: &TransactionId) -> Option<TransactionLocation> {
+        self.archive
+            .get_transaction_location(id)
+            .filter(|location| {
+                location.height <= self.confirmed.height
+                    && !self.history_gap.contains(location.height)
+            })
+    }
+
     fn insert_admission(&mut self, admission: Admission) {
-        if self.get_transaction_location(&admission.id).is_some() {
+        if self.find_location(&admission.id).is_some() {
             return;
         }
         if matches!(&admission.status, AdmissionStatus::Expired(expiry) if expiry.is_final) {
@@ -230,44 +236,45 @@ impl Disk {
 }
 
 impl Store for Disk {
-    fn get_object(&self, key: &ObjectKey) -> Option<Object> {
-        let index = self
+    fn get_object(&self, key: &ObjectKey) -> ReadResult<Option<Object>> {
+        Ok(self
             .archive
             .find_object(key)
-            .filter(|&index| self.objects.contains(index))?;
-        Some(self.archive.get_object(index))
+            .filter(|&index| self.objects.contains(index))
+            .map(|index| self.archive.get_object(index)))
     }
 
-    fn get_confirmed_block(&self, height: Height) -> Option<ConfirmedBlock> {
-        self.archive
+    fn get_confirmed_block(&self, height: Height) -> ReadResult<Option<ConfirmedBlock>> {
+        Ok(self
+            .archive
             .get_confirmed_block(height)
-            .filter(|_| height <= self.confirmed.height)
+            .filter(|_| height <= self.confirmed.height))
     }
 
-    fn get_transaction_location(&self, id: &TransactionId) -> Option<TransactionLocation> {
-        self.archive
-            .get_transaction_location(id)
-            .filter(|location| {
-                location.height <= self.confirmed.height
-                    && !self.history_gap.contains(location.height)
-            })
+    fn get_transaction_location(
+        &self,
+        id: &TransactionId,
+    ) -> ReadResult<Option<TransactionLocation>> {
+        Ok(self.find_location(id))
     }
 
-    fn get_history_gap(&self) -> Option<HistoryGap> {
-        Some(self.history_gap.clone())
+    fn get_history_gap(&self) -> ReadResult<HistoryGap> {
+        Ok(self.history_gap.clone())
     }
 
-    fn get_admission(&self, id: &TransactionId) -> Option<Admission> {
-        self.open_admissions
+    fn get_admission(&self, id: &TransactionId) -> ReadResult<Option<Admission>> {
+        Ok(self
+            .open_admissions
             .get(id)
             .or_else(|| self.expired_admissions.get(id))
-            .cloned()
+            .cloned())
     }
 
-    fn get_finality_proof(&self, max_height: Height) -> Option<CheckpointCertificate> {
-        self.finality_proofs
+    fn get_finality_proof(&self, max_height: Height) -> ReadResult<Option<CheckpointCertificate>> {
+        Ok(self
+            .finality_proofs
             .range(..=max_height)
             .next_back()
-            .map(|(_, certificate)| certificate.clone())
+            .map(|(_, certificate)| certificate.clone()))
     }
 }

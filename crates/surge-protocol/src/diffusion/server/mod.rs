@@ -183,14 +183,14 @@ pub(super) fn send_replies(
 }
 
 fn read_bundle(store: &dyn Store, hash: BundleHash) -> Option<Bundle> {
-    match store.get_object(&ObjectKey::Bundle(hash))? {
+    match store.get_object(&ObjectKey::Bundle(hash)).ok()?? {
         Object::Bundle(bundle) => Some(bundle),
         _ => None,
     }
 }
 
 fn compute_segment(store: &dyn Store, key: SegmentKey, form: WriteSetForm) -> Option<Bytes> {
-    let Object::Manifest(manifest) = store.get_object(&ObjectKey::Manifest(key.eb))? else {
+    let Object::Manifest(manifest) = store.get_object(&ObjectKey::Manifest(key.eb)).ok()?? else {
         return None;
     };
     let mut transactions = Vec::new();

@@ -80,7 +80,7 @@ impl Stores {
             let expected =
                 (is_indexed && index < 3).then_some(TransactionLocation { height: 2, index });
             self.assert_reads(
-                |store| store.get_transaction_location(&payment.id()),
+                |store| store.get_transaction_location(&payment.id()).unwrap(),
                 expected,
             );
         }
@@ -90,7 +90,7 @@ impl Stores {
     fn assert_statuses(&self, expected: [Option<AdmissionStatus>; 6]) {
         let ids = self.payments.each_ref().map(|payment| payment.id());
         self.assert_reads(
-            |store| ids.map(|id| Some(store.get_admission(&id)?.status)),
+            |store| ids.map(|id| Some(store.get_admission(&id).unwrap()?.status)),
             expected,
         );
     }
@@ -124,7 +124,8 @@ fn transactions_become_visible_with_their_block() {
     let mut stores = Stores::new();
     let [parent, block] = stores.blocks.clone();
     stores.write_records([Record::Confirm(parent)]);
-    let get_count = |store: &dyn Store| Some(store.get_confirmed_block(2)?.transaction_count);
+    let get_count =
+        |store: &dyn Store| Some(store.get_confirmed_block(2).unwrap()?.transaction_count);
     stores.assert_indexed(false);
     stores.assert_reads(get_count, None);
     stores.write_records([Record::Confirm(block)]);
@@ -152,8 +153,16 @@ fn unconfirmed_blocks_and_checkpoints_are_recovered() {
     ]);
     stores.assert_reads(
         |store| {
-            [4, 5, 299, 301]
-                .map(|height| Some(store.get_finality_proof(height)?.link.source.height))
+            [4, 5, 299, 301].map(|height| {
+                Some(
+                    store
+                        .get_finality_proof(height)
+                        .unwrap()?
+                        .link
+                        .source
+                        .height,
+                )
+            })
         },
         [None, Some(5), Some(5), Some(300)],
     );
@@ -205,11 +214,11 @@ fn skipped_blocks_are_indexed_in_order() {
         stores.assert_indexed(false);
         stores.assert_statuses([Some(AdmissionStatus::Pending), None, None, None, None, None]);
         stores.assert_reads(
-            |store| store.get_history_gap()?.first_height(),
+            |store| store.get_history_gap().unwrap().first_height(),
             Some(block.height),
         );
         stores.assert_reads(
-            |store| Some(store.get_confirmed_block(block.height)?.state_hash),
+            |store| Some(store.get_confirmed_block(block.height).unwrap()?.state_hash),
             Some(block.state_hash),
         );
         stores.write_records([Record::IndexSnapshotBlock(BlockData {
@@ -220,7 +229,7 @@ fn skipped_blocks_are_indexed_in_order() {
     }
     stores.assert_indexed(true);
     stores.assert_statuses(Default::default());
-    stores.assert_reads(|store| store.has_complete_index(), true);
+    stores.assert_reads(|store| store.has_complete_index().unwrap(), true);
     stores.assert_equal_recovery();
 }
 
@@ -267,7 +276,7 @@ fn only_unreferenced_objects_expire() {
         );
         stores.write_records([Record::Confirm(tip.clone())]);
         stores.assert_reads(
-            |store| objects.map(|object| store.get_object(&object.key()).is_some()),
+            |store| objects.map(|object| store.get_object(&object.key()).unwrap().is_some()),
             expected,
         );
     }

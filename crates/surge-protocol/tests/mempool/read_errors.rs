@@ -1,0 +1,78 @@
+//! A failed read of the store is never taken for an absent record.
+
+use surge_protocol::SubmitError;
+
+use crate::{node::*, settlement::evict_expiries};
+
+#[test]
+fn confirmed_transaction_is_not_invalid_when_its_lookup_fails() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let payment = network.create_payment(0);
+    node.add_body(&[&payment]);
+    node.add_body(&[]);
+    node.confirm_tip();
+
+    node.store.fail_read_after(0);
+    let result = node.submit_transaction(&payment);
+    assert!(
+        matches!(result, Err(SubmitError::StoreUnreadable(_))),
+        "{result:?}"
+    );
+    node.submit_transaction(&payment).unwrap();
+}
+
+#[test]
+fn restart_resolves_every_admission_whichever_read_fails() {
+    let network = create_network();
+    let [parent, loser] = [0, 1].map(|index| network.create_payment(index));
+    let child = network.create_child(&parent);
+    let winner = network.sign_transaction(network.begin_payment(1));
+    for read_count in 0.. {
+        let mut node = TestNode::new(&network);
+        for transaction in [&parent, &child, &loser] {
+            node.submit_transaction(transaction).unwrap();
+        }
+        node.restart_mempool();
+        node.add_body(&[&winner]);
+        node.confirm_tip();
+
+        node.store.fail_read_after(read_count);
+        node.set_problems([]);
+        node.advance_seconds(15);
+        assert_eq!(
+            node.get_sealed_ids(),
+            [parent.id(), child.id()],
+            "read {read_count}"
+        );
+        assert!(node.get_expiry(&loser).unwrap().is_final);
+        if !node.store.has_read_failed() {
+            assert!(read_count > 3);
+            break;
+        }
+    }
+}
+
+#[test]
+fn evicted_expiry_is_read_again_after_a_failure() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let parent = network.create_payment(0);
+    let orphan = network.create_child(&parent);
+    node.add_body(&[&parent]);
+    node.submit_transaction(&orphan).unwrap();
+    // After the restart, the node has no copy of the parent.
+    node.restart_mempool();
+    node.roll_back_chain();
+    node.restart_mempool();
+    node.set_problems([]);
+    evict_expiries(&mut node);
+
+    node.store.fail_read_after(0);
+    node.advance_seconds(10);
+    assert!(node.store.has_read_failed());
+    node.add_body(&[&parent]);
+    node.confirm_tip();
+    node.advance_seconds(10);
+    assert_eq!(node.get_expiry(&orphan), None);
+}
