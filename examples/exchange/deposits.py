@@ -1,10 +1,11 @@
 """Credits deposits of ada and tokens exactly once, and only when their block is confirmed."""
 
 import sqlite3
+import time
 from collections.abc import Iterator
 from typing import Any
 
-from gateway import Gateway
+from gateway import POLL_INTERVAL_S, Gateway
 
 # A quantity is text, because a token's balance can exceed SQLite's 64-bit integers.
 SCHEMA = """
@@ -26,7 +27,7 @@ class DepositLedger:
             self._credit_block(gateway.get_json("/v1/status")["confirmed"]["height"], [])
 
     def open_account(self, address: str) -> None:
-        """Adds an unused address. It takes effect at the next call of `follow_chain`."""
+        """Adds an unused address, also while `follow_chain` runs. Publish it only afterwards."""
         with self.database:
             self.database.execute("INSERT INTO accounts VALUES (?)", [address])
 
@@ -37,11 +38,31 @@ class DepositLedger:
 
     def follow_chain(self) -> Iterator[int]:
         """Credits each further confirmed block that touches an account, and yields its height."""
-        addresses = [row[0] for row in self.database.execute("SELECT address FROM accounts")]
+        while True:
+            if addresses := self._list_accounts():
+                yield from self._follow_accounts(addresses)
+            else:
+                time.sleep(POLL_INTERVAL_S)
+
+    def _follow_accounts(self, addresses: list[str]) -> Iterator[int]:
+        """Ends at a new account, because the credited height covers all accounts.
+
+        An account that is opened after a block has arrived has no deposit up to that block.
+        """
         next_height = (self._get_credited_height() or 0) + 1
-        for block in self.gateway.stream_confirmed_blocks(addresses, next_height):
+
+        def has_new_account() -> bool:
+            account_count: int = self.database.execute("SELECT count(*) FROM accounts").fetchone()[
+                0
+            ]
+            return account_count != len(addresses)
+
+        for block in self.gateway.stream_confirmed_blocks(addresses, next_height, has_new_account):
             self._credit_block(block["height"], block["transactions"])
             yield block["height"]
+
+    def _list_accounts(self) -> list[str]:
+        return [row[0] for row in self.database.execute("SELECT address FROM accounts")]
 
     def _get_credited_height(self) -> int | None:
         query = "SELECT max(height) FROM credited_blocks"

@@ -2,7 +2,7 @@
 
 import json
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -73,12 +73,17 @@ class Gateway:
             time.sleep(POLL_INTERVAL_S)
         raise TimeoutError(f"{transaction_id} is not confirmed after {STATUS_TIMEOUT_S} s")
 
-    def stream_confirmed_blocks(self, addresses: list[str], from_height: int) -> Iterator[Any]:
+    def stream_confirmed_blocks(
+        self,
+        addresses: list[str],
+        from_height: int,
+        should_stop: Callable[[], bool] = lambda: False,
+    ) -> Iterator[Any]:
         """Yields each final block that touches `addresses`, and reconnects after a failure."""
-        while True:
+        while not should_stop():
             try:
                 path = f"/v1/feed?confirmed=true&from_height={from_height}"
-                for event in self.read_events(path, addresses):
+                for event in self.read_events(path, addresses, should_stop):
                     if event["type"] == "confirmation":
                         from_height = event["height"] + 1
                         yield event
@@ -87,11 +92,18 @@ class Gateway:
                     raise
             time.sleep(POLL_INTERVAL_S)
 
-    def read_events(self, path: str, addresses: list[str]) -> Iterator[Any]:
-        """Yields the server-sent events of the feed at `path`."""
+    def read_events(
+        self, path: str, addresses: list[str], should_stop: Callable[[], bool] = lambda: False
+    ) -> Iterator[Any]:
+        """Yields the server-sent events of the feed at `path`.
+
+        It calls `should_stop` after each line arrives. An idle feed sends comment lines.
+        """
         url, body = self.url + path, {"addresses": addresses}
         with requests.post(url, json=body, stream=True, timeout=REQUEST_TIMEOUT_S) as response:
             response.raise_for_status()
             for line in response.iter_lines(chunk_size=None):
+                if should_stop():
+                    return
                 if line.startswith(b"data:"):
                     yield json.loads(line.removeprefix(b"data:"))
