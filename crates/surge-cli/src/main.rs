@@ -7,10 +7,13 @@ mod progress;
 use std::process::ExitCode;
 
 use clap::Parser;
+use surge_testbed::driver::UnknownOutcome;
 use surge_testbed::process::Interrupted;
 
 /// Exit code for bad input, and for any other error that kept a command from running.
 const EXIT_ERROR: u8 = 2;
+/// Exit code for a transaction that has not reached its target status, and can still land.
+const EXIT_UNKNOWN_OUTCOME: u8 = 3;
 /// The shells' convention for a command that SIGINT ended.
 const EXIT_INTERRUPTED: u8 = 130;
 
@@ -39,6 +42,8 @@ fn main() -> ExitCode {
         eprintln!("error: {error:#}");
         ExitCode::from(if error.is::<Interrupted>() {
             EXIT_INTERRUPTED
+        } else if error.is::<UnknownOutcome>() {
+            EXIT_UNKNOWN_OUTCOME
         } else {
             EXIT_ERROR
         })

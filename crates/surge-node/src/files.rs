@@ -3,16 +3,22 @@
 use std::{
     fs::{self, File},
     io::{self, Write},
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{MetadataExt, PermissionsExt},
     path::{self, Path},
 };
 
 use serde::de::DeserializeOwned;
 use surge_consensus::{ChainConfig, NodeKeys};
 use surge_ledger::Slot;
+use tempfile::NamedTempFile;
 
 use crate::NodeError;
 use crate::voting_key_archive::{archive_voting_keys, restore_voting_keys};
+
+/// The mode of a file that holds a secret.
+pub const PRIVATE_FILE_MODE: u32 = 0o600;
+/// The mode, before the umask, of any other file.
+pub const PUBLIC_FILE_MODE: u32 = 0o666;
 
 /// Reads a JSON file, which may start with the byte order mark that Windows editors write.
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, NodeError> {
@@ -58,15 +64,60 @@ pub fn write_keys(path: &Path, keys: &NodeKeys) -> Result<(), NodeError> {
     replace_file(path, &bytes).map_err(|error| NodeError::in_file(path, error))
 }
 
+/// Replaces a key file with the result of `change_keys`, unless that is `None`. A lock excludes
+/// concurrent updates, whose keys would otherwise be overwritten.
+pub fn update_keys<E: From<NodeError>>(
+    path: &Path,
+    change_keys: impl FnOnce(NodeKeys) -> Result<Option<NodeKeys>, E>,
+) -> Result<(), E> {
+    let convert_error = |error| NodeError::in_file(path, error);
+    // Replacing a symbolic link would leave the old keys in its target.
+    let target_path = path.canonicalize().map_err(convert_error)?;
+    let _lock = lock_replaceable_file(&target_path).map_err(convert_error)?;
+    if let Some(keys) = change_keys(read_keys(path)?)? {
+        write_keys(&target_path, &keys)?;
+    }
+    Ok(())
+}
+
+/// Locks the file that is at `path` once the previous holder, which may replace it, has finished.
+fn lock_replaceable_file(path: &Path) -> io::Result<File> {
+    loop {
+        let file = File::open(path)?;
+        file.lock()?;
+        if file.metadata()?.ino() == fs::metadata(path)?.ino() {
+            return Ok(file);
+        }
+    }
+}
+
 /// Creates or replaces a file, atomically, durably and with mode 0600.
 pub fn replace_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let (file, directory) = write_temporary_file(path, bytes, PRIVATE_FILE_MODE)?;
+    file.persist(path)?;
+    directory.sync_all()
+}
+
+/// Creates a file atomically and durably. Fails if `path` exists.
+pub fn create_file(path: &Path, bytes: &[u8], mode: u32) -> Result<(), NodeError> {
+    write_temporary_file(path, bytes, mode)
+        .and_then(|(file, directory)| {
+            file.persist_noclobber(path)?;
+            directory.sync_all()
+        })
+        .map_err(|error| NodeError::in_file(path, error))
+}
+
+/// Returns a synced file beside `path`, and their directory.
+fn write_temporary_file(path: &Path, bytes: &[u8], mode: u32) -> io::Result<(NamedTempFile, File)> {
     let path = path::absolute(path)?;
     let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
-    let mut file = tempfile::NamedTempFile::new_in(directory)?;
+    let mut file = tempfile::Builder::new()
+        .permissions(fs::Permissions::from_mode(mode))
+        .tempfile_in(directory)?;
     file.write_all(bytes)?;
     file.as_file().sync_all()?;
-    file.persist(&path)?;
-    File::open(directory)?.sync_all()
+    Ok((file, File::open(directory)?))
 }
 
 /// Erases the KES periods before that of `slot` from the key file, so that a stolen file cannot
@@ -76,19 +127,16 @@ pub(crate) fn evolve_key_file(
     config: &ChainConfig,
     slot: Slot,
 ) -> Result<(), NodeError> {
-    // Replacing a symbolic link would leave the old key in its target.
-    let path = &path
-        .canonicalize()
-        .map_err(|error| NodeError::in_file(path, error))?;
-    let mut keys = read_keys(path)?;
-    let Some(pool) = &mut keys.pool else {
-        return Ok(());
-    };
-    let old_period = pool.kes.period();
-    // A key that is not valid at `slot`, such as a newly installed one, stays as it is.
-    if pool.evolve_kes_key(config, slot).is_ok() && pool.kes.period() > old_period {
+    update_keys(path, |mut keys| {
+        let Some(pool) = &mut keys.pool else {
+            return Ok(None);
+        };
+        let old_period = pool.kes.period();
+        // A key that is not valid at `slot`, such as a newly installed one, stays as it is.
+        if pool.evolve_kes_key(config, slot).is_err() || pool.kes.period() <= old_period {
+            return Ok(None);
+        }
         tracing::info!(period = pool.kes.period(), "evolving the KES key on disk");
-        write_keys(path, &keys)?;
-    }
-    Ok(())
+        Ok(Some(keys))
+    })
 }

@@ -19,7 +19,10 @@ pub use config::{
 };
 pub use driver::{DriverHooks, NodeWrapper, check_setup, run_node};
 pub use error::NodeError;
-pub use files::{read_json, read_keys, replace_file, write_keys};
+pub use files::{
+    PRIVATE_FILE_MODE, PUBLIC_FILE_MODE, create_file, read_json, read_keys, replace_file,
+    update_keys, write_keys,
+};
 pub use signing_record::SigningRecordFile;
 pub use voting_key_archive::archive_voting_keys;
 

@@ -1,13 +1,12 @@
 //! Ed25519 signing keys in cardano-cli's text envelope format.
 
-use std::fs::File;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use anyhow::{Context, Result};
 use hex::FromHex;
 use serde::{Deserialize, Serialize};
 use surge_crypto::ed25519;
+use surge_node::{PRIVATE_FILE_MODE, create_file};
 
 /// The CBOR header of a 32-byte string, in hexadecimal.
 const SEED_PREFIX: &str = "5820";
@@ -40,14 +39,8 @@ pub fn write_signing_key(path: &Path, role: KeyRole, key: &ed25519::SecretKey) -
         description: format!("{role:?} Signing Key"),
         cbor_hex: format!("{SEED_PREFIX}{}", hex::encode(key.to_bytes())),
     };
-    let file = File::options()
-        .write(true)
-        .create_new(true)
-        .mode(0o600)
-        .open(path);
-    let file = file.with_context(|| format!("cannot create {}", path.display()))?;
-    serde_json::to_writer_pretty(&file, &envelope)?;
-    Ok(file.sync_all()?)
+    let bytes = serde_json::to_vec_pretty(&envelope)?;
+    Ok(create_file(path, &bytes, PRIVATE_FILE_MODE)?)
 }
 
 /// Reads a key file, which must be for `role`.

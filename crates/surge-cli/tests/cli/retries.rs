@@ -8,6 +8,7 @@ use std::{
 
 use serde_json::json;
 
+use crate::stub_node::{Response, create_status, start_stub_node};
 use crate::support::Workspace;
 
 /// Answers one request with each of `statuses`, and returns the server's URL.
@@ -39,29 +40,12 @@ fn command_repeats_only_a_request_that_was_answered_with_retry_after() {
 
 /// Answers `/v1/status` with one problem, and every other path with `answer`.
 fn start_node_stub(answer: serde_json::Value) -> String {
-    let hash = "00".repeat(32);
-    let point = json!({"height": 0, "slot": 0, "hash": hash, "state_hash": hash});
-    let status = json!({
-        "synced": true, "lane_active": false, "pending_count": 0, "backfill_block_count": 0,
-        "tip": point, "confirmed": point, "current_slot": 0, "epoch": 0, "genesis_hash": hash,
-        "chain_rule": "pipelined", "start_time_ms": 0, "slot_length_ms": 1, "confirmation_depth": 1,
-        "problems": [{"cause": "future_cause", "message": "its explanation"}],
-    });
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let url = format!("http://{}", listener.local_addr().unwrap());
-    thread::spawn(move || {
-        for mut stream in listener.incoming().flatten() {
-            let lines = BufReader::new(&stream).lines().map(Result::unwrap);
-            let request = String::from_iter(lines.take_while(|line| !line.is_empty()));
-            let body = if request.contains("/v1/status") {
-                &status
-            } else {
-                &answer
-            };
-            write!(stream, "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n{body}").unwrap();
-        }
-    });
-    url
+    start_stub_node(move |request| match request.path.as_str() {
+        "/v1/status" => Response::Json(create_status(
+            json!([{"cause": "future_cause", "message": "its explanation"}]),
+        )),
+        _ => Response::Json(answer.clone()),
+    })
 }
 
 #[test]
@@ -87,7 +71,12 @@ fn wait_never_succeeds_for_a_failed_transaction_and_names_the_problems_of_the_no
         }));
         let output = Workspace::new().run(
             &format!("wait {id} --until {target} --timeout-s 0 --api-url {url}"),
-            2,
+            // A timeout leaves the outcome unknown.
+            if !is_final && target == "confirmed" {
+                3
+            } else {
+                2
+            },
         );
         assert!(output.contains(expected_message), "{output}");
     }

@@ -30,6 +30,11 @@ use crate::{
 const BULK_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
+/// Marks an error after which a transaction can still land.
+#[derive(Debug, thiserror::Error)]
+#[error("the outcome is unknown, and the transaction can still land; do not send a substitute")]
+pub struct UnknownOutcome;
+
 /// The HTTP API of one node. Clones share a connection pool.
 #[derive(Clone, Debug)]
 pub struct NodeApi {
@@ -91,11 +96,31 @@ impl NodeApi {
         Ok(Some(check_status(response).await?.json().await?))
     }
 
-    /// Submits one transaction, and fails with the node's message unless it is admitted.
+    /// Submits one transaction, and fails with the node's message unless it is admitted. The error
+    /// is an [`UnknownOutcome`] if the node may have stored the transaction in any attempt.
     pub async fn submit_transaction(&self, transaction: Bytes) -> Result<()> {
-        self.send_request(self.create_submission(transaction))
-            .await
-            .map(drop)
+        let deadline = Instant::now() + self.retry_timeout;
+        let mut may_be_stored = false;
+        loop {
+            let result = self.create_submission(transaction.clone()).send().await;
+            let is_ambiguous = match &result {
+                Ok(response) => response.status().is_server_error(),
+                Err(error) => !(error.is_connect() || error.is_builder()),
+            };
+            may_be_stored |= is_ambiguous;
+            // Only a further attempt can resolve an ambiguous one, so it waits for a restart.
+            let is_retryable =
+                is_transient(&result) || is_ambiguous || (may_be_stored && result.is_err());
+            if is_retryable && Instant::now() < deadline {
+                tokio::time::sleep(RETRY_INTERVAL).await;
+                continue;
+            }
+            let result = async { check_status(result?).await.map(drop) }.await;
+            return match may_be_stored {
+                true => result.context(UnknownOutcome),
+                false => result,
+            };
+        }
     }
 
     /// Returns `/v1/status`, or fails after [`REQUEST_TIMEOUT`].
@@ -127,6 +152,18 @@ impl NodeApi {
     pub async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
         serde_json::from_slice(&self.get_bytes(path).await?)
             .with_context(|| format!("{}{path} returned unexpected JSON", self.url))
+    }
+
+    /// Returns the JSON body of `path`, and the block that the header `Surge-Block` names.
+    pub async fn get_page<T: DeserializeOwned>(
+        &self,
+        path: &str,
+    ) -> Result<(T, Option<BlockHash>)> {
+        let request = self.create_get(path).timeout(BULK_TIMEOUT);
+        let response = self.send_request(request).await?;
+        let block = (response.headers().get("surge-block"))
+            .and_then(|value| value.to_str().ok()?.parse().ok());
+        Ok((response.json().await?, block))
     }
 
     pub(super) async fn get_block_contents(&self, hash: BlockHash) -> Result<BlockContents> {
@@ -242,10 +279,9 @@ impl NodeApi {
         while Instant::now() < deadline
             && let Some(attempt) = request.try_clone()
         {
-            match attempt.send().await {
-                Ok(response) if response.headers().contains_key(RETRY_AFTER) => {}
-                Err(error) if error.is_timeout() => {}
-                result => return Ok(result?),
+            let result = attempt.send().await;
+            if !is_transient(&result) {
+                return Ok(result?);
             }
             tokio::time::sleep(RETRY_INTERVAL).await;
         }
@@ -283,6 +319,13 @@ fn create_http_client(urls: &[String], headers: HeaderMap) -> reqwest::Result<re
         builder = builder.tls_certs_only([]);
     }
     builder.build()
+}
+
+fn is_transient(result: &reqwest::Result<Response>) -> bool {
+    match result {
+        Ok(response) => response.headers().contains_key(RETRY_AFTER),
+        Err(error) => error.is_timeout(),
+    }
 }
 
 async fn check_status(response: Response) -> Result<Response> {

@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 use std::sync::Mutex;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use surge_ledger::TransactionId;
 use surge_node::api::types::{TransactionReport, TransactionStatus};
-use surge_testbed::driver::NodeApi;
+use surge_testbed::client::REQUEST_TIMEOUT;
+use surge_testbed::driver::{NodeApi, UnknownOutcome};
 use tokio::time::Instant;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -76,36 +77,50 @@ pub async fn report_problems(api: &NodeApi) {
     }
 }
 
-/// Polls until transaction `id` reaches `target`. Fails once it has finally expired or failed, or
-/// after `timeout`, but not while the node is restarting or has yet to see the transaction.
+/// Polls until transaction `id` reaches `target`. Fails once it has finally expired or failed, but
+/// not while the node is restarting or has yet to see the transaction. After `timeout`, the error is
+/// an [`UnknownOutcome`]. A zero `timeout` polls once.
 pub async fn wait_for_status(
     api: &NodeApi,
     id: TransactionId,
     target: TargetStatus,
     timeout: Duration,
 ) -> Result<TransactionReport> {
-    let start = Instant::now();
-    let mut next_problem_poll = start;
-    loop {
-        let last_answer = match api
-            .get_json::<TransactionReport>(&format!("/v1/transactions/{id}"))
-            .await
-        {
-            Ok(report) if get_progress(&report, target)? >= Some(target) => return Ok(report),
-            Ok(report) => serde_json::to_string(&report)?,
-            Err(error) => format!("{error:#}"),
-        };
-        if Instant::now() >= next_problem_poll {
-            report_problems(api).await;
-            next_problem_poll = Instant::now() + PROBLEM_POLL_INTERVAL;
+    let api = &api.clone().with_retry_timeout(Duration::ZERO);
+    let mut last_answer = "none".to_owned();
+    let poll_status = async {
+        let mut next_problem_poll = Instant::now();
+        loop {
+            last_answer = match api.get_json(&format!("/v1/transactions/{id}")).await {
+                Ok(report) if get_progress(&report, target)? >= Some(target) => {
+                    return anyhow::Ok(Some(report));
+                }
+                Ok(report) => serde_json::to_string(&report)?,
+                Err(error) => format!("{error:#}"),
+            };
+            if Instant::now() >= next_problem_poll {
+                report_problems(api).await;
+                next_problem_poll = Instant::now() + PROBLEM_POLL_INTERVAL;
+            }
+            if timeout.is_zero() {
+                return Ok(None);
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
         }
-        if start.elapsed() >= timeout {
-            bail!(
-                "timeout after {timeout:?} waiting for transaction {id}; last answer: {last_answer}"
-            );
-        }
-        tokio::time::sleep(POLL_INTERVAL).await;
-    }
+    };
+    let limit = if timeout.is_zero() {
+        REQUEST_TIMEOUT
+    } else {
+        timeout
+    };
+    let report = tokio::time::timeout(limit, poll_status)
+        .await
+        .unwrap_or(Ok(None))?;
+    report.ok_or(UnknownOutcome).with_context(|| {
+        format!(
+            "timeout after {timeout:?} waiting for transaction {id} (last answer: {last_answer})"
+        )
+    })
 }
 
 fn get_progress(report: &TransactionReport, target: TargetStatus) -> Result<Option<TargetStatus>> {

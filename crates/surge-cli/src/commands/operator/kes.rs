@@ -5,13 +5,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use surge_consensus::{Genesis, OperationalCertificate};
+use surge_consensus::{Genesis, OperationalCertificate, PoolKeys};
 use surge_crypto::{ed25519, kes};
-use surge_node::{get_time, read_json, replace_file};
+use surge_node::{PRIVATE_FILE_MODE, get_time, read_json};
 use surge_testbed::driver::get_unix_time_s;
 use surge_testbed::key_file::KeyRole;
 
-use super::pool_files::{NODE_KEYS_FILE, PoolDirectory, PoolSecrets, check_absent};
+use super::pool_files::{NODE_KEYS_FILE, PoolDirectory, PoolSecrets, check_absent, create_json};
 
 /// A KES key with its certificate.
 #[derive(Serialize, Deserialize)]
@@ -33,10 +33,13 @@ impl CertifiedKesKey {
     }
 
     fn install_into(self, mut secrets: PoolSecrets) -> Result<()> {
-        let (new, old) = (
-            &self.operational_certificate,
-            &secrets.keys.operational_certificate,
-        );
+        secrets.update_keys(|keys| self.replace_key(keys))?;
+        eprintln!("Reload the node with the new {NODE_KEYS_FILE}.");
+        Ok(())
+    }
+
+    fn replace_key(self, keys: &mut PoolKeys) -> Result<()> {
+        let (new, old) = (&self.operational_certificate, &keys.operational_certificate);
         new.verify()?;
         ensure!(
             new.kes_key == self.kes.public_key(),
@@ -54,10 +57,8 @@ impl CertifiedKesKey {
             new.counter,
             old.counter
         );
-        secrets.keys.kes = self.kes;
-        secrets.keys.operational_certificate = self.operational_certificate;
-        secrets.save_keys()?;
-        eprintln!("Reload the node with the new {NODE_KEYS_FILE}.");
+        keys.kes = self.kes;
+        keys.operational_certificate = self.operational_certificate;
         Ok(())
     }
 }
@@ -99,8 +100,7 @@ impl KesOptions {
 
     pub fn export_key(&self, path: &Path) -> Result<()> {
         check_absent(path)?;
-        replace_file(path, &serde_json::to_vec(&self.issue_key(0)?)?)
-            .with_context(|| format!("cannot write {}", path.display()))?;
+        create_json(path, &self.issue_key(0)?, PRIVATE_FILE_MODE)?;
         eprintln!(
             "Move {} to the node, and run `surge pool install-kes` there.",
             path.display()

@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use surge_crypto::ed25519;
 use surge_ledger::{Address, Credential, RewardAddress, TEST_NETWORK_ID};
 use surge_testbed::key_file::{KeyRole, read_signing_key, write_signing_key};
@@ -87,9 +87,9 @@ impl WalletFiles {
 
     /// Blocks until no other process holds the lock. Dropping the result releases it.
     pub fn lock_payment_key(&self) -> Result<File> {
-        let file = File::open(&self.payment_key)?;
-        file.lock()?;
-        Ok(file)
+        File::open(&self.payment_key)
+            .and_then(|file| file.lock().map(|()| file))
+            .with_context(|| format!("cannot lock {}", self.payment_key.display()))
     }
 
     fn create_keys(&self) -> Result<()> {

@@ -6,6 +6,7 @@ mod effects;
 mod funding;
 mod kes;
 mod key;
+mod listing;
 mod pool;
 mod pool_files;
 mod query;

@@ -10,13 +10,12 @@ use surge_ledger::{
     PoolUpdate, ProtocolVersion, RewardAddress, StakeAction, TransactionBuilder,
 };
 use surge_node::api::types::Pool;
-use surge_node::read_json;
+use surge_node::{PUBLIC_FILE_MODE, read_json};
 use surge_testbed::key_file::KeyRole;
-use surge_testbed::process::write_json;
 
 use super::kes::KesOptions;
 use super::parse_assignment;
-use super::pool_files::{NODE_KEYS_FILE, PoolDirectory, PoolSecrets};
+use super::pool_files::{NODE_KEYS_FILE, PoolDirectory, PoolSecrets, create_json};
 use super::schedule::ScheduleCommand;
 use super::stake::{add_delegation, create_withdrawal};
 use super::transaction::TransactionFile;
@@ -262,7 +261,7 @@ impl Authority {
             input_lovelace: Some(funded.inputs.iter().map(|input| input.output.coin()).sum()),
         };
         if let Some(path) = &self.build {
-            return write_json(path, &file);
+            return create_json(path, &file, PUBLIC_FILE_MODE);
         }
         file.sign(&self.pool)?;
         wallet.submit_transaction(file.cbor).await

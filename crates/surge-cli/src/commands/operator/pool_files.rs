@@ -9,7 +9,9 @@ use surge_consensus::{NodeKeys, PoolKeys};
 use surge_crypto::{Hash28, Hash32, bls, ed25519, vrf};
 use surge_ledger::{Coin, GenesisPool, PoolId, PoolKeyRegistration, PoolUpdate, StakeAction};
 use surge_node::api::types::Pool;
-use surge_node::{archive_voting_keys, read_json, read_keys, write_keys};
+use surge_node::{
+    PRIVATE_FILE_MODE, archive_voting_keys, create_file, read_json, read_keys, update_keys,
+};
 use surge_testbed::key_file::{KeyRole, read_signing_key, write_signing_key};
 use surge_testbed::process::write_json;
 
@@ -60,6 +62,11 @@ pub fn read_genesis_pool(path: &Path, stake: Coin) -> Result<GenesisPool> {
 pub fn check_absent(path: &Path) -> Result<()> {
     ensure!(!path.exists(), "{} already exists", path.display());
     Ok(())
+}
+
+/// Fails if `path` exists, even if a concurrent command has created it since [`check_absent`].
+pub fn create_json(path: &Path, value: &impl Serialize, mode: u32) -> Result<()> {
+    Ok(create_file(path, &serde_json::to_vec_pretty(value)?, mode)?)
 }
 
 #[derive(clap::Args)]
@@ -145,7 +152,11 @@ impl PoolDirectory {
             operational_certificate,
             voting_keys: vec![voting_key],
         });
-        write_keys(&self.dir.join(NODE_KEYS_FILE), &NodeKeys { node_key, pool })?;
+        create_json(
+            &self.dir.join(NODE_KEYS_FILE),
+            &NodeKeys { node_key, pool },
+            PRIVATE_FILE_MODE,
+        )?;
         write_json(&self.dir.join(PUBLIC_KEYS_FILE), &public_keys)?;
         Ok(pool_id)
     }
@@ -229,19 +240,35 @@ impl PoolSecrets {
     /// Adds a voting key to the key file. The earlier ones stay, because committees that are
     /// already fixed expect them.
     pub fn add_voting_key(&mut self) -> Result<()> {
-        self.keys
-            .voting_keys
-            .push(bls::SecretKey::from_seed(&rand::random()));
-        archive_voting_keys(&self.keys_file, &self.keys)?;
-        self.save_keys()
+        let keys_file = self.keys_file.clone();
+        self.update_keys(|keys| {
+            keys.voting_keys
+                .push(bls::SecretKey::from_seed(&rand::random()));
+            Ok(archive_voting_keys(&keys_file, keys)?)
+        })
     }
 
-    pub fn save_keys(&self) -> Result<()> {
-        let keys = NodeKeys {
-            node_key: self.node_key.clone(),
-            pool: Some(self.keys.clone()),
-        };
-        // Replacing a symbolic link would leave the old keys in its target.
-        Ok(write_keys(&self.keys_file.canonicalize()?, &keys)?)
+    /// Applies `change_keys` to the keys that the file holds now, which another process may have
+    /// rotated since `self` was read.
+    pub fn update_keys(
+        &mut self,
+        change_keys: impl FnOnce(&mut PoolKeys) -> Result<()>,
+    ) -> Result<()> {
+        update_keys(&self.keys_file, |mut node_keys| {
+            let is_same_node = node_keys.node_key.public_key() == self.node_key.public_key();
+            let keys = node_keys
+                .pool
+                .as_mut()
+                .filter(|_| is_same_node)
+                .with_context(|| {
+                    format!(
+                        "{} was replaced while this command ran; run it again",
+                        self.keys_file.display()
+                    )
+                })?;
+            change_keys(keys)?;
+            self.keys = keys.clone();
+            Ok(Some(node_keys))
+        })
     }
 }

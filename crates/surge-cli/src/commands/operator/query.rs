@@ -8,7 +8,7 @@ use surge_ledger::{Address, PoolId, RewardAddress, TransactionId};
 use surge_testbed::driver::NodeApi;
 
 use super::connection::{NodeOptions, TargetStatus, report_problems, wait_for_status};
-use super::wallet::list_outputs;
+use super::listing::list_chain_outputs;
 
 #[derive(clap::Args)]
 pub struct QueryCommand {
@@ -68,7 +68,7 @@ impl Subject {
     async fn print_answer(self, api: &NodeApi) -> Result<()> {
         let path = match self {
             Subject::Utxos { address } => {
-                return print_json(&list_outputs(api, &address, false).await?);
+                return print_json(&list_chain_outputs(api, &address).await?);
             }
             Subject::Status => "status".to_owned(),
             Subject::Parameters => "parameters".to_owned(),
@@ -94,7 +94,7 @@ pub struct WaitCommand {
     /// The status to wait for.
     #[arg(long, value_name = "STATUS", default_value = "confirmed")]
     until: TargetStatus,
-    /// Fails after this many seconds.
+    /// Exits with status 3 after this many seconds. With 0, it asks the node once.
     #[arg(long, value_name = "SECONDS", default_value_t = 900)]
     timeout_s: u64,
     #[command(flatten)]

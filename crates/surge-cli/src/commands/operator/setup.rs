@@ -9,13 +9,16 @@ use surge_consensus::{ChainRule, Genesis, NodeKeys};
 use surge_crypto::ed25519;
 use surge_ledger::{Address, Coin, GenesisOutput, LedgerGenesis, Value};
 use surge_node::api::ApiConfig;
-use surge_node::{NodeConfig, PeerConfig, check_setup, read_keys, write_keys};
+use surge_node::{
+    NodeConfig, PRIVATE_FILE_MODE, PUBLIC_FILE_MODE, PeerConfig, check_setup, create_file,
+    read_keys,
+};
 use surge_testbed::driver::get_unix_time_s;
-use surge_testbed::process::{replace_file, write_json};
+use surge_testbed::process::write_json;
 
 use super::key::NetworkOption;
 use super::parse_assignment;
-use super::pool_files::{NODE_KEYS_FILE, check_absent, read_genesis_pool};
+use super::pool_files::{NODE_KEYS_FILE, check_absent, create_json, read_genesis_pool};
 
 #[derive(clap::Args)]
 pub struct GenesisCommand {
@@ -62,7 +65,7 @@ impl GenesisCommand {
         );
         genesis.parameters.ledger.network_id = network_id;
         genesis.build()?;
-        write_json(&self.output, &genesis)
+        create_json(&self.output, &genesis, PUBLIC_FILE_MODE)
     }
 }
 
@@ -127,17 +130,21 @@ impl ConfigCommand {
         write_json(&self.dir.join(&config.genesis_file), &genesis)?;
         if !keys_file.exists() {
             let node_key = ed25519::SecretKey::from_seed(&rand::random());
-            write_keys(
+            create_json(
                 &keys_file,
                 &NodeKeys {
                     node_key,
                     pool: None,
                 },
+                PRIVATE_FILE_MODE,
             )?;
             eprintln!("Created the key of a relay in {}.", keys_file.display());
         }
-        replace_file(&config_file, toml::to_string(&config)?.as_bytes())
-            .with_context(|| format!("cannot write {}", config_file.display()))?;
+        create_file(
+            &config_file,
+            toml::to_string(&config)?.as_bytes(),
+            PUBLIC_FILE_MODE,
+        )?;
         eprintln!(
             "Start the node with: surge node --config {}",
             config_file.display()

@@ -60,7 +60,7 @@ impl TransactionCommand {
                     "{} is not signed; run `surge transaction sign`",
                     file.display()
                 );
-                options.submit_transaction(cbor).await
+                options.submit_transaction(cbor, None).await
             }
         }
     }

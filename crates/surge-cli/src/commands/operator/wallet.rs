@@ -1,6 +1,7 @@
 //! Funds, signs and submits the transaction of any command; `surge pay` is the simplest.
 
-use std::collections::BTreeSet;
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -9,20 +10,23 @@ use anyhow::{Context, Result};
 use surge_consensus::Parameters;
 use surge_crypto::ed25519;
 use surge_ledger::{
-    Address, AssetId, Coin, LedgerParameters, Output, Slot, TransactionBuilder, Value,
+    Address, AssetId, Coin, LedgerParameters, Metadatum, Output, Slot, TransactionBuilder, Value,
     compute_transaction_id,
 };
-use surge_node::api::types::{NodeStatus, UnspentOutput};
+use surge_node::api::types::NodeStatus;
 use surge_testbed::driver::NodeApi;
 
 use super::built_files::find_built_files;
 use super::connection::{NodeOptions, TargetStatus, report_problems, wait_for_status};
 use super::funding::{Candidate, FundedTransaction, InputSelector, reserve_inputs};
 use super::key::{WalletFiles, WalletKeys};
+use super::listing::{MAX_LISTING_COUNT, list_pending_outputs};
 use super::parse_assignment;
 use super::pool_files::check_absent;
 
-const PAGE_SIZE: usize = 1_000;
+/// The metadata label, from CIP-10's private range, of the random bytes that make a transaction
+/// differ from that of an equal command. A node takes equal bytes for a repeated submission.
+const NONCE_METADATA_LABEL: u64 = 78_745;
 /// How long a transaction stays valid, so that one that does not land gets a final status.
 const VALIDITY_MS: u64 = 600_000;
 const OFFLINE_VALIDITY_MS: u64 = 24 * 3_600_000;
@@ -51,13 +55,15 @@ pub struct SubmitOptions {
 }
 
 impl SubmitOptions {
-    pub async fn submit_transaction(&self, cbor: Vec<u8>) -> Result<()> {
+    /// Releases `wallet_lock` as soon as the node lists the transaction as pending.
+    pub async fn submit_transaction(&self, cbor: Vec<u8>, wallet_lock: Option<File>) -> Result<()> {
         let (api, id) = (self.node.connect()?, compute_transaction_id(&cbor)?);
-        // The id lets the user find out whether a submission without an answer arrived.
+        // The user needs the id however the command ends from here on.
+        println!("{id}");
         api.submit_transaction(cbor.into())
             .await
             .with_context(|| format!("cannot submit transaction {id}"))?;
-        println!("{id}");
+        drop(wallet_lock);
         wait_for_status(&api, id, self.until, WAIT_TIMEOUT)
             .await
             .map(drop)
@@ -73,8 +79,8 @@ pub struct Wallet {
     ttl: Slot,
     options: WalletOptions,
     build_file: Option<PathBuf>,
-    /// Serializes concurrent builds, so that each sees the files of the others.
-    _build_lock: Option<File>,
+    /// Serializes concurrent commands, so that each sees the files and submissions of the others.
+    lock: Cell<Option<File>>,
 }
 
 impl WalletOptions {
@@ -85,9 +91,10 @@ impl WalletOptions {
     /// Opens a wallet whose transaction is written to `build_file`, if that is given.
     pub async fn open_for_file(self, build_file: Option<PathBuf>) -> Result<Wallet> {
         let (keys, api) = (self.files.read_keys()?, self.submit.node.connect()?);
-        let (mut validity_ms, mut build_lock) = (VALIDITY_MS, None);
+        let lock = self.files.lock_payment_key()?;
+        let mut validity_ms = VALIDITY_MS;
         if let Some(path) = &build_file {
-            (validity_ms, build_lock) = (OFFLINE_VALIDITY_MS, Some(self.files.lock_payment_key()?));
+            validity_ms = OFFLINE_VALIDITY_MS;
             check_absent(path)?;
         }
         report_problems(&api).await;
@@ -104,7 +111,7 @@ impl WalletOptions {
             api,
             options: self,
             build_file,
-            _build_lock: build_lock,
+            lock: Cell::new(Some(lock)),
         })
     }
 }
@@ -144,30 +151,30 @@ impl Wallet {
     }
 
     pub async fn submit_transaction(&self, cbor: Vec<u8>) -> Result<()> {
-        self.options.submit.submit_transaction(cbor).await
+        self.options
+            .submit
+            .submit_transaction(cbor, self.lock.take())
+            .await
     }
 
-    /// Adds the inputs, the change, the TTL and the fee for `signer_count` signatures.
+    /// Adds the inputs, the change, the TTL, a nonce and the fee for `signer_count` signatures.
     pub async fn balance_transaction(
         &self,
         builder: TransactionBuilder,
         signer_count: usize,
     ) -> Result<FundedTransaction> {
+        let nonce = Metadatum::Bytes(rand::random::<[u8; 8]>().to_vec().into());
         let builder = builder
+            .set_metadata(NONCE_METADATA_LABEL, &nonce)
             .set_ttl(self.ttl)
             .set_fee_percent(self.options.fee_percent);
         let wallet_address = &self.keys.get_address(self.network_id());
-        let mut candidates = self.list_candidates(wallet_address).await?;
-        let files = find_built_files(self.build_file.as_deref(), self.status.current_slot);
-        reserve_inputs(&mut candidates, files, self.build_file.is_some());
         let selector = InputSelector {
             parameters: &self.parameters.ledger,
             wallet_address,
             signer_count,
         };
-        let funded = selector
-            .fund_transaction(&builder, &candidates)
-            .with_context(|| format!("wallet {wallet_address} cannot fund the transaction"))?;
+        let funded = self.fund_transaction(&selector, &builder).await?;
         for side_effect in BTreeSet::from_iter(
             funded
                 .inputs
@@ -179,44 +186,50 @@ impl Wallet {
         Ok(funded)
     }
 
-    /// Returns the outputs at every address of the payment key, after pending transactions.
+    /// A listing can omit outputs, so a failure or a side effect stands only once a further listing
+    /// shows no new output.
+    async fn fund_transaction(
+        &self,
+        selector: &InputSelector<'_>,
+        builder: &TransactionBuilder,
+    ) -> Result<FundedTransaction> {
+        let wallet_address = selector.wallet_address;
+        let (mut known_references, mut listing_count) = (BTreeSet::new(), 0);
+        loop {
+            let mut candidates = self.list_candidates(wallet_address).await?;
+            listing_count += 1;
+            let known_count = known_references.len();
+            known_references.extend(candidates.iter().map(|candidate| candidate.reference));
+            let files = find_built_files(self.build_file.as_deref(), self.status.current_slot);
+            reserve_inputs(&mut candidates, files, self.build_file.is_some());
+            let result = selector.fund_transaction(builder, &candidates);
+            let is_harmless = result.as_ref().is_ok_and(|funded| {
+                (funded.inputs.iter()).all(|input| input.describe_side_effect().is_none())
+            });
+            if is_harmless
+                || known_references.len() == known_count
+                || listing_count == MAX_LISTING_COUNT
+            {
+                return result.with_context(|| {
+                    format!("wallet {wallet_address} cannot fund the transaction")
+                });
+            }
+        }
+    }
+
+    /// Returns the distinct outputs at every address of the payment key, after pending transactions.
     async fn list_candidates(&self, wallet_address: &Address) -> Result<Vec<Candidate>> {
         let key_hash = self.keys.payment.public_key().hash();
         let owner =
             bech32::encode::<bech32::Bech32>(bech32::Hrp::parse("addr_vkh")?, key_hash.as_ref())?;
-        let create_candidate = |entry: &UnspentOutput| {
+        let mut candidates = BTreeMap::new();
+        for entry in list_pending_outputs(&self.api, &owner).await? {
             let reference = entry.transaction_id.get_output_reference(entry.index);
-            Ok(Candidate::new(
-                reference,
-                Output::from_bytes(&entry.cbor.0)?,
-                wallet_address,
-            ))
-        };
-        list_outputs(&self.api, &owner, true)
-            .await?
-            .iter()
-            .map(create_candidate)
-            .collect()
-    }
-}
-
-/// Returns all pages of the unspent outputs of `owner`: an address, a stake address or a credential.
-pub async fn list_outputs(
-    api: &NodeApi,
-    owner: &str,
-    includes_pending: bool,
-) -> Result<Vec<UnspentOutput>> {
-    let mut outputs = Vec::new();
-    for page in 1.. {
-        let path = format!(
-            "/v1/addresses/{owner}/utxos?pending={includes_pending}&count={PAGE_SIZE}&page={page}"
-        );
-        outputs.extend(api.get_json::<Vec<UnspentOutput>>(&path).await?);
-        if outputs.len() < page * PAGE_SIZE {
-            break;
+            let output = Output::from_bytes(&entry.cbor.0)?;
+            candidates.insert(reference, Candidate::new(reference, output, wallet_address));
         }
+        Ok(candidates.into_values().collect())
     }
-    Ok(outputs)
 }
 
 #[derive(clap::Args)]

@@ -1,0 +1,57 @@
+//! Reads all pages of the unspent outputs of an address, a stake address or a credential.
+
+use anyhow::{Context, Result};
+use surge_consensus::BlockHash;
+use surge_node::api::types::UnspentOutput;
+use surge_testbed::driver::NodeApi;
+
+const PAGE_SIZE: usize = 1_000;
+/// Bounds the repetitions of a listing that a change of the chain has invalidated.
+pub const MAX_LISTING_COUNT: usize = 5;
+
+/// Returns the outputs of `owner` as of one block, the tip at the first page.
+pub async fn list_chain_outputs(api: &NodeApi, owner: &str) -> Result<Vec<UnspentOutput>> {
+    let mut listing_count = 0;
+    loop {
+        let (first_page, block) = api.get_page(&get_page_path(owner, 1)).await?;
+        let get_query = || {
+            let block: BlockHash = block.context("the response has no header Surge-Block")?;
+            Ok(format!("block={block}"))
+        };
+        // A later page fails if the block has been rolled back, or a newer one is confirmed.
+        let result = append_pages(api, owner, get_query, first_page).await;
+        listing_count += 1;
+        if result.is_ok() || listing_count == MAX_LISTING_COUNT {
+            return result;
+        }
+    }
+}
+
+/// Returns the outputs of `owner` after the pending transactions. No block names that state, so a
+/// list of several pages can omit and repeat outputs.
+pub async fn list_pending_outputs(api: &NodeApi, owner: &str) -> Result<Vec<UnspentOutput>> {
+    const QUERY: &str = "pending=true";
+    let first_page = api
+        .get_json(&format!("{}&{QUERY}", get_page_path(owner, 1)))
+        .await?;
+    append_pages(api, owner, || Ok(QUERY.into()), first_page).await
+}
+
+async fn append_pages(
+    api: &NodeApi,
+    owner: &str,
+    get_query: impl Fn() -> Result<String>,
+    mut outputs: Vec<UnspentOutput>,
+) -> Result<Vec<UnspentOutput>> {
+    let mut page = 1;
+    while outputs.len() == page * PAGE_SIZE {
+        page += 1;
+        let path = format!("{}&{}", get_page_path(owner, page), get_query()?);
+        outputs.extend(api.get_json::<Vec<UnspentOutput>>(&path).await?);
+    }
+    Ok(outputs)
+}
+
+fn get_page_path(owner: &str, page: usize) -> String {
+    format!("/v1/addresses/{owner}/utxos?count={PAGE_SIZE}&page={page}")
+}

@@ -1,0 +1,92 @@
+//! What the exit status of a command that sends a transaction means.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use serde_json::json;
+use surge_ledger::compute_transaction_id;
+
+use crate::stub_node::{Response, SUBMIT_PATH, start_stub_node};
+use crate::stub_wallet::{ADA, StubWallet};
+use crate::support::Workspace;
+
+#[test]
+fn equal_payments_in_one_slot_are_distinct_transactions() {
+    let wallet = StubWallet::new();
+    let url = wallet.start_node(&[100 * ADA], |_| Response::Default);
+    let ids = BTreeSet::from_iter((0..3).map(|_| wallet.send_payment(&url, 5 * ADA, 0)));
+    assert_eq!(ids.len(), 3, "{ids:?}");
+}
+
+#[test]
+fn a_command_locks_the_wallet_from_the_listing_until_the_admission() {
+    let wallet = StubWallet::new();
+    let key_path = wallet.workspace.get_path("wallet.skey");
+    let states = Arc::new(Mutex::new(Vec::new()));
+    let recorded_states = states.clone();
+    let url = wallet.start_node(&[100 * ADA], move |request| {
+        let is_locked = std::fs::File::open(&key_path).unwrap().try_lock().is_err();
+        let route = ["addresses", "submit", "transactions"]
+            .into_iter()
+            .find(|route| request.path.contains(route));
+        (recorded_states.lock().unwrap()).extend(route.map(|route| (route, is_locked)));
+        Response::Default
+    });
+    wallet.send_payment(&url, 5 * ADA, 0);
+    let expected = [
+        ("addresses", true),
+        ("submit", true),
+        ("transactions", false),
+    ];
+    assert_eq!(*states.lock().unwrap(), expected);
+}
+
+#[test]
+fn a_submission_fails_with_status_2_only_if_no_attempt_can_have_arrived() {
+    const REFUSED: Option<&str> = Some("400 Bad Request");
+    for (statuses, expected_code) in [
+        (vec![REFUSED], 2),
+        (vec![Some("425 Too Early\r\nRetry-After: 1"), REFUSED], 2),
+        (vec![None, Some("200 OK")], 0),
+        (vec![Some("502 Bad Gateway"), Some("200 OK")], 0),
+        (vec![None, REFUSED], 3),
+        (
+            vec![Some("504 Gateway Timeout"), Some("401 Unauthorized")],
+            3,
+        ),
+    ] {
+        let wallet = StubWallet::new();
+        let attempt_count = statuses.len();
+        let ids = Arc::new(Mutex::new(Vec::new()));
+        let submitted_ids = ids.clone();
+        let url = wallet.start_node(&[100 * ADA], move |request| {
+            if request.path != SUBMIT_PATH {
+                return Response::Default;
+            }
+            let mut ids = submitted_ids.lock().unwrap();
+            ids.push(compute_transaction_id(&request.body).unwrap().to_string());
+            statuses[ids.len() - 1].map_or(Response::Disconnect, |status| {
+                Response::Status(status.into(), json!({}))
+            })
+        });
+        let output = wallet.send_payment(&url, 5 * ADA, expected_code);
+        let printed_id = output.lines().last().unwrap();
+        assert_eq!(*ids.lock().unwrap(), vec![printed_id; attempt_count]);
+    }
+}
+
+#[test]
+fn wait_keeps_its_timeout_on_a_node_that_stops_answering() {
+    let request_count = AtomicUsize::new(0);
+    let url = start_stub_node(move |_| {
+        if request_count.fetch_add(1, Ordering::Relaxed) > 0 {
+            std::thread::sleep(Duration::from_secs(600));
+        }
+        Response::Status("404 Not Found".into(), json!({}))
+    });
+    let (id, start) = ("ab".repeat(32), Instant::now());
+    Workspace::new().run(&format!("wait {id} --timeout-s 1 --api-url {url}"), 3);
+    assert!(start.elapsed() < Duration::from_secs(20));
+}
