@@ -255,3 +255,39 @@ fn builtins_that_work_in_blocks_handle_every_length() {
         assert_eq!(is_equal, Ok(vec![1]));
     }
 }
+
+#[test]
+fn four_builtins_have_the_operand_limits_of_version_11() {
+    for (excess, is_valid) in [(0, true), (1, false)] {
+        let mut calls = vec![(
+            WriteBits,
+            vec![
+                Expression::from_bytes(&vec![0; 4_096 + excess as usize]),
+                Expression::from_integer_list(&[0]),
+                Expression::from_bool(true),
+            ],
+        )];
+        for tag in [-excess, i128::from(u64::MAX) + excess] {
+            let fields = Expression::call_builtin(MkNilData, [Expression::create_unit()]);
+            calls.push((ConstrData, vec![Expression::from_integer(tag), fields]));
+        }
+        for distance in [i128::from(i64::MIN) - excess, i128::from(i64::MAX) + excess] {
+            let arguments = vec![
+                Expression::from_bytes(&[1, 2]),
+                Expression::from_integer(distance),
+            ];
+            calls.extend(
+                [ShiftByteString, RotateByteString].map(|builtin| (builtin, arguments.clone())),
+            );
+        }
+        for (builtin, arguments) in calls {
+            let (result, _) =
+                evaluate_term(Language::V3, &Expression::call_builtin(builtin, arguments));
+            assert!(
+                matches!(result, Ok(_) | Err(EvaluationError::InvalidArgument(_))),
+                "{result:?}"
+            );
+            assert_eq!(result.is_ok(), is_valid, "{builtin:?} with excess {excess}");
+        }
+    }
+}
