@@ -13,6 +13,7 @@ mod deferred_execution;
 mod endorser_blocks;
 mod formats;
 mod genesis;
+mod known_issues;
 mod parameter_updates;
 mod praos;
 mod write_sets;

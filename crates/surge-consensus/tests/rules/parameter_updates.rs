@@ -32,7 +32,7 @@ fn create_proposal(epoch: Epoch, rate: u64) -> ParameterProposal {
     }
 }
 
-fn sign_action(
+pub fn sign_action(
     network: &TestNetwork,
     pool: &GeneratedPool,
     fund_index: usize,

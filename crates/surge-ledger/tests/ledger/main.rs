@@ -12,6 +12,7 @@ macro_rules! assert_error {
 
 mod decoding;
 mod fixture;
+mod known_issues;
 mod plutus;
 mod properties;
 mod rules;

@@ -8,7 +8,7 @@ use surge_protocol::SubmitError;
 
 use crate::node::*;
 
-fn count_admitted(node: &mut TestNode, fund_indexes: Range<usize>) -> usize {
+pub fn count_admitted(node: &mut TestNode, fund_indexes: Range<usize>) -> usize {
     let payments = create_payments(&node.network, fund_indexes);
     let is_admitted = |payment: &&Transaction| match node.submit_transaction(payment) {
         Err(SubmitError::Overloaded { .. }) => false,
@@ -80,7 +80,11 @@ fn without_selection_a_minute_is_admitted_and_then_release_stops_except_for_urge
 }
 
 /// Returns a bid of the size of a payment.
-fn create_padded_bid(network: &TestNetwork, fund_index: usize, fee_percent: u64) -> Transaction {
+pub fn create_padded_bid(
+    network: &TestNetwork,
+    fund_index: usize,
+    fee_percent: u64,
+) -> Transaction {
     network.sign_transaction(
         network
             .begin_payment(fund_index)
@@ -90,7 +94,7 @@ fn create_padded_bid(network: &TestNetwork, fund_index: usize, fee_percent: u64)
 }
 
 /// Returns a node whose bundles wait for the links for just as long as it aims at.
-fn create_congested_node(network: &TestNetwork) -> TestNode {
+pub fn create_congested_node(network: &TestNetwork) -> TestNode {
     let mut node = TestNode::new(network);
     node.load.download_backlog_bytes = 3 * SLOW_BYTES_PER_S / 2;
     node.advance_step();

@@ -17,13 +17,13 @@ const UNITS: ExUnits = ExUnits {
 };
 
 /// A node that has received a transaction with two orders.
-struct Race {
-    node: TestNode,
-    orders: Transaction,
+pub struct Race {
+    pub node: TestNode,
+    pub orders: Transaction,
 }
 
 impl Race {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let network = create_network();
         let credential = Credential::Script(Script::from_plutus(Language::V3, &VALIDATOR).hash());
         let order = Output::new(
@@ -41,7 +41,7 @@ impl Race {
         Self { node, orders }
     }
 
-    fn begin_spend(&self, order_count: usize, fee_percent: u64) -> TransactionBuilder {
+    pub fn begin_spend(&self, order_count: usize, fee_percent: u64) -> TransactionBuilder {
         let builder = TransactionBuilder::new()
             .add_plutus_script(Language::V3, &VALIDATOR)
             .add_collateral(self.node.network.funds[1].0)
@@ -61,7 +61,7 @@ impl Race {
     }
 
     /// Delivers the transaction of `builder` in a bundle, and lets `delay_s` pass.
-    fn receive_spend(&mut self, builder: TransactionBuilder, delay_s: u32) -> Transaction {
+    pub fn receive_spend(&mut self, builder: TransactionBuilder, delay_s: u32) -> Transaction {
         let transaction = self.node.network.sign_transaction(builder);
         self.node
             .receive_transactions(std::slice::from_ref(&transaction));
@@ -78,7 +78,7 @@ impl Race {
         self.node.submit_transaction(&cancellation)
     }
 
-    fn select_spends(&self) -> Vec<TransactionId> {
+    pub fn select_spends(&self) -> Vec<TransactionId> {
         let mut ids = self.node.select_all();
         ids.retain(|id| *id != self.orders.id());
         ids

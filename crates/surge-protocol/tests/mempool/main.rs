@@ -5,6 +5,7 @@ mod congestion;
 mod contests;
 mod dependencies;
 mod feed;
+mod known_issues;
 mod model;
 mod node;
 mod peers;

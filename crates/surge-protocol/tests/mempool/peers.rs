@@ -211,7 +211,7 @@ fn a_transaction_whose_bundle_was_lost_is_bundled_by_another_pool() {
 }
 
 /// Connects `pool_count` pools, of which `node` has dialed 0 to 5, and delivers `report` from `senders`.
-fn report_from_pools(
+pub fn report_from_pools(
     network: &TestNetwork,
     node: &mut TestNode,
     pool_count: u64,

@@ -8,6 +8,7 @@ mod equivocation;
 mod equivocation_wait;
 mod harness;
 mod health;
+mod known_issues;
 mod malformed;
 mod nomination;
 mod readiness;

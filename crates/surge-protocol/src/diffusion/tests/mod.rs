@@ -2,6 +2,7 @@ mod bodies;
 mod bundles;
 mod catch_up;
 mod endorser_blocks;
+mod known_issues;
 mod network;
 mod outlines;
 mod sharing;

@@ -25,7 +25,11 @@ fn create_demand(bundle: &Arc<VerifiedBundle>, priority: Priority) -> Demand {
 
 /// Lets each of `peers` request 40 copies of `bundle` from node 0. Returns the bytes that node 0
 /// sends ahead of history.
-fn request_copies(network: &mut Network, peers: std::ops::Range<usize>, bundle: &Bundle) -> u64 {
+pub fn request_copies(
+    network: &mut Network,
+    peers: std::ops::Range<usize>,
+    bundle: &Bundle,
+) -> u64 {
     let node = &mut network.nodes[0];
     for peer in peers {
         let (priority, hashes) = (Priority::Committed, vec![bundle.hash(); 40]);

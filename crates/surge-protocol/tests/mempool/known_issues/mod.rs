@@ -1,0 +1,4 @@
+//! Expected failures: each test asserts the correct behaviour for a known issue of the README.
+
+mod original_limits;
+mod peer_reports;

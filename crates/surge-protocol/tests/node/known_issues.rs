@@ -1,0 +1,74 @@
+//! Expected failures: each test asserts the correct behaviour for a known issue of the README.
+
+use surge_consensus::ChainRule;
+use surge_protocol::{ChainPoint, endorsement::EndorsementMessage, finality::SigningRecord};
+
+use crate::{
+    confirmation::create_proof,
+    harness::{Harness, create_status},
+    sync_status::create_confirmed_chain,
+};
+
+#[test]
+#[should_panic(expected = "the pool signed two links in one round")]
+fn pool_without_disk_and_signing_record_casts_no_conflicting_vote_after_a_clock_step() {
+    let (mut harness, blocks) = create_confirmed_chain();
+    let restart_time = harness.now;
+    harness.run_rounds(3);
+    let first_link = *harness.voted_links.last().unwrap();
+    assert_eq!(first_link.source.block, blocks[2].hash);
+
+    // The only peer claims an empty chain, and reports no time.
+    (harness.now, harness.signing_record) = (restart_time, SigningRecord::default());
+    harness.voted_links.clear();
+    harness.restart_node(false, ChainPoint::from(&*harness.network.genesis_block));
+    harness.run_rounds(3);
+    assert!(
+        (harness.voted_links.iter())
+            .all(|link| link.target.round != first_link.target.round || *link == first_link),
+        "the pool signed two links in one round"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the node reports absence from an outdated chain")]
+fn node_without_disk_and_with_a_late_clock_takes_no_old_certificate_as_evidence() {
+    let (mut harness, blocks) = create_confirmed_chain();
+    let restart_time = harness.now;
+    let round = harness.network.config.get_round(restart_time);
+    let old_certificate = create_proof(&harness.network, &blocks[2], round, 2);
+    harness.run_rounds(10);
+    let later_blocks = harness.create_fork(&blocks[4], 5);
+    harness.announce_tip(&later_blocks[4]);
+    harness.finalize_block(&later_blocks[2]);
+    assert_eq!(harness.view.confirmed.height, 8);
+
+    // The only peer serves the old chain, and reports no time.
+    (harness.now, harness.signing_record) = (restart_time, SigningRecord::default());
+    harness.restart_node(false, ChainPoint::from(&*blocks[4]));
+    harness.run_rounds(1);
+    harness.send_message(create_status(Some(old_certificate)));
+    harness.run_for_ms(5_000);
+    assert!(harness.get_tip().height < 8);
+    assert!(
+        !harness.readiness.may_report_absence(),
+        "the node reports absence from an outdated chain"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the node answered all 10000 probes")]
+fn probes_of_one_peer_have_a_rate_limit() {
+    const PROBE_COUNT: usize = 10_000;
+    let mut harness = Harness::new(ChainRule::Pipelined);
+    for nonce in 0..PROBE_COUNT {
+        harness.send_message(EndorsementMessage::Probe(nonce as u64));
+    }
+    let reply_count = (harness.endorsement_messages.iter())
+        .filter(|(_, message)| matches!(message, EndorsementMessage::ProbeReply(_)))
+        .count();
+    assert!(
+        reply_count < PROBE_COUNT,
+        "the node answered all {PROBE_COUNT} probes"
+    );
+}
