@@ -246,7 +246,7 @@ impl<'a> Chain<'a> {
     }
 
     pub fn get_transaction_id(&self, location: TransactionLocation) -> ApiResult<TransactionId> {
-        Ok(self.get_transaction_ids(location.height)?[location.index as usize])
+        select_transaction_id(&self.get_transaction_ids(location.height)?, location)
     }
 
     /// Returns the block that has a transaction or a genesis entry, if the node has indexed it.
@@ -342,7 +342,7 @@ impl<'a> Chain<'a> {
         for block_spends in confirmed.chunk_by(|left, right| left.1.height == right.1.height) {
             let ids = self.get_transaction_ids(block_spends[0].1.height)?;
             for (output_index, location) in block_spends {
-                spenders.insert(*output_index, ids[location.index as usize]);
+                spenders.insert(*output_index, select_transaction_id(&ids, *location)?);
             }
         }
         Ok(spenders)
@@ -353,6 +353,19 @@ impl<'a> Chain<'a> {
             .get_block(height)
             .filter(|_| height > self.view.confirmed.height)
     }
+}
+
+/// Returns the id at `location`, given the `ids` of its block. A stored index can be out of range.
+pub fn select_transaction_id(
+    ids: &[TransactionId],
+    TransactionLocation { height, index }: TransactionLocation,
+) -> ApiResult<TransactionId> {
+    ids.get(index as usize).copied().ok_or_else(|| {
+        ApiError::unavailable(format!(
+            "an index names transaction {index} at height {height}, but that block has {} transactions",
+            ids.len()
+        ))
+    })
 }
 
 pub fn report_missing_data(height: Height) -> ApiError {

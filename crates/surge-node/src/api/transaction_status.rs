@@ -9,7 +9,7 @@ use surge_protocol::mempool::{
 use surge_protocol::{Expiry, TransactionLocation};
 use surge_storage::BlockRecord;
 
-use super::chain::Chain;
+use super::chain::{Chain, select_transaction_id};
 use super::error::ApiResult;
 use super::types::{Inclusion, PendingReport, Stage, TransactionReport, TransactionStatus};
 
@@ -88,8 +88,11 @@ impl Chain<'_> {
             None => None,
             Some([]) => Some(Vec::new()),
             Some(indexes) => {
-                let ids = self.get_transaction_ids(record.height())?;
-                Some(indexes.iter().map(|&index| ids[index as usize]).collect())
+                let height = record.height();
+                let ids = self.get_transaction_ids(height)?;
+                let select_id =
+                    |&index| select_transaction_id(&ids, TransactionLocation { height, index });
+                Some(indexes.iter().map(select_id).collect::<ApiResult<_>>()?)
             }
         })
     }

@@ -198,3 +198,25 @@ async fn evaluation_accepts_each_encoding_version_and_script_kind() {
         );
     }
 }
+
+#[tokio::test]
+async fn pending_amounts_above_the_supply_are_summed_exactly() {
+    let mut fixture = Fixture::start().await;
+    let amount = 1 << 63;
+    let builder = (0..2).fold(fixture.network.begin_payment(0), |builder, byte| {
+        let address = surge_ledger::RewardAddress {
+            network_id: 0,
+            credential: surge_ledger::Credential::Script(surge_crypto::Hash28([byte; 28])),
+        };
+        builder.add_stake_action(surge_ledger::StakeAction::Withdraw { address, amount })
+    });
+    let built = (builder.add_output(fixture.network.funds[0].1.clone()))
+        .build_with_fee(0, &[&fixture.network.wallet_key]);
+    let transaction = surge_ledger::verify_transaction(&built.bytes).unwrap();
+    fixture.admit_transaction(&transaction).await;
+    let id = transaction.id();
+    let description = fixture.get_json(&format!("/api/v0/mempool/{id}")).await;
+    assert_eq!(description["tx"]["deposit"], (1_u128 << 64).to_string());
+    let path = format!("/pending/api/v0/txs/{id}/utxos");
+    assert_eq!(fixture.get_json(&path).await["fees"], "0");
+}

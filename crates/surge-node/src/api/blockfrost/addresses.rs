@@ -14,7 +14,7 @@ use super::Paging;
 use super::format::{OutputDescription, describe_output, get_slot_time, sum_amounts};
 use crate::api::access::Client;
 use crate::api::base_url::BaseUrlOptions;
-use crate::api::chain::Chain;
+use crate::api::chain::{Chain, select_transaction_id};
 use crate::api::error::{ApiError, ApiResult};
 use crate::api::history::Term;
 use crate::api::outputs::{OutputSource, iter_unspent, list_outputs};
@@ -159,14 +159,14 @@ pub fn describe_history(
             chain.get_transaction_ids(height)?,
             chain.get_block(height)?.slot(),
         );
-        descriptions.extend(locations.iter().map(|location| {
-            json!({
-                "tx_hash": ids[location.index as usize],
+        for location in locations {
+            descriptions.push(json!({
+                "tx_hash": select_transaction_id(&ids, *location)?,
                 "tx_index": location.index,
                 "block_height": height,
                 "block_time": get_slot_time(&chain.state.config, slot),
-            })
-        }));
+            }));
+        }
     }
     Ok(descriptions)
 }

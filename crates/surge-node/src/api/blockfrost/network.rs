@@ -83,11 +83,13 @@ pub async fn list_eras(State(state): SharedState) -> ApiResult<Json<Value>> {
     let safe_zone = execution.map_or(consensus.epoch_length_slots, |execution| {
         execution.forecast_slots
     });
-    let end_epoch = state.config.get_epoch(state.get_current_slot() + safe_zone) + 1;
-    let end_slot = end_epoch * consensus.epoch_length_slots;
+    let end_epoch = (state.config)
+        .get_epoch(state.get_current_slot().saturating_add(safe_zone))
+        .saturating_add(1);
+    let end_slot = end_epoch.saturating_mul(consensus.epoch_length_slots);
     Ok(Json(json!([{
         "start": {"time": 0, "slot": 0, "epoch": 0},
-        "end": {"time": end_slot * consensus.slot_length_ms / 1_000, "slot": end_slot, "epoch": end_epoch},
+        "end": {"time": end_slot.saturating_mul(consensus.slot_length_ms) / 1_000, "slot": end_slot, "epoch": end_epoch},
         "parameters": {
             "epoch_length": consensus.epoch_length_slots,
             "slot_length": consensus.slot_length_ms as f64 / 1_000.0,

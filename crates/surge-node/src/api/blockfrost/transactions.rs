@@ -6,7 +6,7 @@ use axum::{Extension, Json};
 use bytes::Bytes;
 use serde_json::{Value, json};
 use surge_crypto::codec;
-use surge_ledger::{Coin, Output, RewardAddress, StakeAction, TransactionId, VerifiedTransaction};
+use surge_ledger::{Coin, RewardAddress, StakeAction, TransactionId, VerifiedTransaction};
 
 use super::format::{describe_output, get_slot_time, sum_amounts};
 use super::json::{convert_metadatum, report_missing_json_form};
@@ -59,14 +59,16 @@ fn compute_charges(chain: &Chain, transaction: &VerifiedTransaction) -> ApiResul
     if transaction.is_valid() && transaction.stake_actions().is_empty() {
         return Ok((fee, 0));
     }
-    let mut consumed: Coin = iter_withdrawals(transaction)
-        .map(|(_, amount)| amount)
+    // The supply does not bound the amounts of a pending transaction.
+    let mut difference: i128 = iter_withdrawals(transaction)
+        .map(|(_, amount)| i128::from(amount))
         .sum();
     for reference in transaction.inputs() {
-        consumed += chain.resolve_input(reference)?.coin();
+        difference += i128::from(chain.resolve_input(reference)?.coin());
     }
-    let produced: Coin = transaction.decode_outputs().iter().map(Output::coin).sum();
-    let difference = i128::from(consumed) - i128::from(produced);
+    for output in transaction.decode_outputs() {
+        difference -= i128::from(output.coin());
+    }
     Ok(if transaction.is_valid() {
         (fee, difference - fee)
     } else {

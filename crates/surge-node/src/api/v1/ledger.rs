@@ -134,7 +134,7 @@ pub async fn get_fees(State(state): SharedState) -> ApiResult<Json<Fees>> {
     // Clients pay this price without the constant fee, so it must cover that at any size.
     let priority_fee = marginal_fee
         .filter(|fee| *fee > parameters.fee_per_byte)
-        .map(|fee| fee + parameters.fee_constant.div_ceil(MIN_PAYMENT_BYTES));
+        .map(|fee| fee.saturating_add(parameters.fee_constant.div_ceil(MIN_PAYMENT_BYTES)));
     Ok(Json(Fees {
         min_fee_constant: parameters.fee_constant,
         min_fee_per_byte: parameters.fee_per_byte,
