@@ -45,6 +45,7 @@ pub use backup::restore_backup;
 pub use database::Database;
 pub use error::StorageError;
 pub use history::{HistoryIndex, IndexedBlock, IndexedRange, Posting, PostingAmount, Totals};
+pub use outputs::OutputOrder;
 pub use priority::lower_thread_priority;
 pub use reader::Reader;
 pub use schema::{BlockRecord, CommitRecord};

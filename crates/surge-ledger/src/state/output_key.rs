@@ -1,6 +1,7 @@
 //! Finds the unspent outputs of an address, a credential, an asset or a reference script.
 
 use std::hash::BuildHasher;
+use std::ops::Range;
 
 use itertools::Either;
 
@@ -149,9 +150,21 @@ impl LedgerState {
         key: &OutputKey,
         is_reversed: bool,
     ) -> impl Iterator<Item = OutputReference> {
+        self.iter_provisional_references(key, 0..0, is_reversed)
+    }
+
+    /// Like [`Self::iter_references`], but sorts the stored outputs of the blocks at
+    /// `unordered_heights` by reference. If those include [`Self::get_unpositioned_heights`], the
+    /// result never changes.
+    pub fn iter_provisional_references(
+        &self,
+        key: &OutputKey,
+        unordered_heights: Range<u64>,
+        is_reversed: bool,
+    ) -> impl Iterator<Item = OutputReference> {
         let view = self.utxo.get_view();
         let base = match &view.base.table {
-            Some(table) => table.iter_references(key, is_reversed),
+            Some(table) => table.iter_references(key, unordered_heights, is_reversed),
             None => {
                 let outputs = view.base.clone().into_outputs();
                 let matching = outputs.filter(|(_, output)| key.matches_output(output));

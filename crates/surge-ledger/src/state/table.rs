@@ -1,5 +1,6 @@
 //! The interface to a UTxO set that a store keeps on disk.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use super::flat::FlatUtxo;
@@ -20,12 +21,17 @@ pub trait OutputTable: Send + Sync {
         last_id: TransactionId,
     ) -> Box<dyn Iterator<Item = (OutputReference, Vec<u8>)> + Send>;
 
-    /// Iterates over the outputs that have `key`, in chain order or its reverse.
+    /// Iterates over the outputs that have `key`, in chain order or its reverse. Those that the
+    /// blocks at `unordered_heights` created are sorted by reference instead.
     fn iter_references(
         &self,
         key: &OutputKey,
+        unordered_heights: Range<u64>,
         is_reversed: bool,
     ) -> Box<dyn Iterator<Item = OutputReference> + Send>;
+
+    /// Returns the heights of the blocks among whose outputs the chain order is not known yet.
+    fn get_unpositioned_heights(&self) -> Range<u64>;
 
     /// Returns whether [`Self::iter_references`] avoids reading every output. A store builds the
     /// index for that after its first query.
@@ -43,6 +49,12 @@ impl Output {
 }
 
 impl LedgerState {
+    /// See [`OutputTable::get_unpositioned_heights`]. For one state, the range only shrinks.
+    pub fn get_unpositioned_heights(&self) -> Range<u64> {
+        let table = self.utxo.get_view().base.table;
+        table.map_or(0..0, |table| table.get_unpositioned_heights())
+    }
+
     /// Makes this state and its descendants read from `table`, which must hold exactly this state's
     /// outputs, and releases its layers and its ancestors.
     pub fn attach_table(&self, table: Arc<dyn OutputTable>) {

@@ -144,7 +144,9 @@ impl<'a> Chain<'a> {
             }
             _ => {}
         }
-        let block = self.view.get_block(self.select_block(selector)?.height());
+        let block = self
+            .view
+            .get_block(self.get_block(self.select_height(selector)?)?.height());
         block.map(Arc::as_ref).ok_or_else(|| {
             let message = format!("the oldest ledger state that this node has is that of its confirmed block, at height {confirmed_height}");
             ApiError::new(axum::http::StatusCode::GONE, message)
@@ -183,6 +185,14 @@ impl<'a> Chain<'a> {
     }
 
     pub fn select_block(&self, selector: BlockSelector) -> ApiResult<BlockRecord> {
+        let height = self.select_height(selector)?;
+        match self.gap.contains(height) {
+            true => Err(report_missing_data(height)),
+            false => self.get_block(height),
+        }
+    }
+
+    fn select_height(&self, selector: BlockSelector) -> ApiResult<Height> {
         let height = match selector {
             BlockSelector::Latest => Some(self.view.tip().height),
             BlockSelector::Height(height) => Some(height),
@@ -199,12 +209,7 @@ impl<'a> Chain<'a> {
                     .filter(|height| *height <= self.view.confirmed.height),
             },
         };
-        let height = height
-            .ok_or_else(|| ApiError::not_found(format!("block {selector} is not on the chain")))?;
-        match self.gap.contains(height) {
-            true => Err(report_missing_data(height)),
-            false => self.get_block(height),
-        }
+        height.ok_or_else(|| ApiError::not_found(format!("block {selector} is not on the chain")))
     }
 
     /// Fails with 503 while the absence of a transaction or a spend from the index proves nothing.

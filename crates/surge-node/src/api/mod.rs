@@ -22,6 +22,7 @@ mod feed_filter;
 mod genesis_outputs;
 mod history;
 mod limits;
+mod listing_order;
 mod openapi;
 mod origin;
 mod outputs;

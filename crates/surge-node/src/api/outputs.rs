@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use surge_consensus::AppliedBlock;
+use surge_consensus::{AppliedBlock, BlockHash};
 use surge_ledger::{AssetId, Credential, EncodedOutput, Output, OutputKey, OutputReference};
 use surge_protocol::mempool::PendingView;
 
 use super::ApiState;
+use super::access::ClientId;
 use super::chain::{BlockSelector, Chain};
 use super::error::ApiResult;
 use super::paging::Paging;
@@ -29,48 +30,53 @@ pub struct ListedOutput {
     pub is_pending: bool,
 }
 
-/// Iterates in chain order over the outputs with `key` that are unspent after `block`.
+/// Iterates over the outputs with `key` that are unspent after `block`. A backfill changes the order.
 pub fn iter_unspent(block: &AppliedBlock, key: &OutputKey) -> impl Iterator<Item = Output> {
     let references = block.ledger.iter_references(key, false);
     let get_output = block.ledger.create_output_lookup();
     references.filter_map(move |reference| get_output(&reference))
 }
 
-/// Returns one page of the outputs that have `key`, and that hold `asset` if it is given.
+/// Returns one page of the outputs that have `key`, and that hold `asset` if it is given, with the
+/// hash of the block that it reflects.
 pub fn list_outputs<const MAX_SIZE: usize>(
     chain: &Chain,
+    client: ClientId,
     source: OutputSource,
     key: &OutputKey,
     asset: Option<&AssetId>,
     paging: Paging<MAX_SIZE>,
-) -> ApiResult<Vec<ListedOutput>> {
+) -> ApiResult<(BlockHash, Vec<ListedOutput>)> {
     match source {
         OutputSource::Block(selector) => {
             let (block, created) = (chain.select_state(selector)?, CreatedOutputs::new());
-            Ok(
-                chain.read_references(block, key, paging.is_reversed(), |references| {
+            let order = match selector {
+                BlockSelector::Latest => {
+                    chain.select_listing_order(client, key, paging.is_first_page())?
+                }
+                _ => chain.select_block_order(block)?,
+            };
+            let page =
+                chain.read_references(block, key, order, paging.is_reversed(), |references| {
                     select_page(block, references, &created, asset, paging)
-                }),
-            )
+                });
+            Ok((block.hash, page))
         }
         OutputSource::Pending => {
             let pending = chain.state.pending.read_view();
             let chain = &chain.align_with(&pending)?;
             let tip = chain.get_verified_tip()?;
-            let (mut references, created) = chain.read_references(tip, key, false, |references| {
-                apply_pending(chain, &pending, key, references)
-            });
+            let order = chain.select_listing_order(client, key, paging.is_first_page())?;
+            let (mut references, created) =
+                chain.read_references(tip, key, order, false, |references| {
+                    apply_pending(chain, &pending, key, references)
+                });
             drop(pending);
             if paging.is_reversed() {
                 references.reverse();
             }
-            Ok(select_page(
-                tip,
-                references.into_iter(),
-                &created,
-                asset,
-                paging,
-            ))
+            let page = select_page(tip, references.into_iter(), &created, asset, paging);
+            Ok((tip.hash, page))
         }
     }
 }

@@ -6,6 +6,7 @@
 #[cfg(test)]
 mod tests;
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -23,8 +24,9 @@ const SLOW_SCAN_DURATION: Duration = Duration::from_millis(2);
 const MAX_REFERENCE_COUNT: usize = 1_000_000;
 const MAX_KEY_COUNT: usize = 256;
 
-/// The references of one key after one block, in chain order.
+/// The references of one key after one block, in chain order outside `unordered_heights`.
 struct ReferenceList {
+    unordered_heights: Range<Height>,
     height: Height,
     block_hash: BlockHash,
     references: Vec<OutputReference>,
@@ -44,17 +46,20 @@ pub struct ReferenceCache(Mutex<IndexMap<OutputKey, Entry>>);
 
 impl Chain<'_> {
     /// Applies `consume` to the outputs with `key` after `block`, in chain order or its reverse.
+    /// Those that the blocks at `unordered_heights` created are sorted by reference instead.
     pub fn read_references<T>(
         &self,
         block: &AppliedBlock,
         key: &OutputKey,
+        unordered_heights: Range<Height>,
         is_reversed: bool,
         consume: impl FnOnce(&mut dyn Iterator<Item = OutputReference>) -> T,
     ) -> T {
         let cache = &self.state.reference_cache;
-        // During a history gap, the order of the skipped blocks' outputs is provisional.
-        let is_cacheable = block.hash == self.view.tip().hash && self.gap.is_empty();
-        if is_cacheable && let Some(list) = cache.get_list(&self.view, key) {
+        let is_cacheable = block.hash == self.view.tip().hash;
+        if is_cacheable
+            && let Some(list) = cache.get_list(&self.view, key, unordered_heights.clone())
+        {
             let mut references = list.references.iter().copied();
             return match is_reversed {
                 false => consume(&mut references),
@@ -62,7 +67,11 @@ impl Chain<'_> {
             };
         }
         let started_at = Instant::now();
-        let result = consume(&mut block.ledger.iter_references(key, is_reversed));
+        let result = consume(&mut block.ledger.iter_provisional_references(
+            key,
+            unordered_heights,
+            is_reversed,
+        ));
         if is_cacheable
             && started_at.elapsed() >= SLOW_SCAN_DURATION
             && cache.get_entry(key).is_none()
@@ -75,22 +84,29 @@ impl Chain<'_> {
 
 impl ReferenceCache {
     /// Returns the list at the tip of `view`, if `key` is cached.
-    fn get_list(&self, view: &ChainView, key: &OutputKey) -> Option<Arc<ReferenceList>> {
+    fn get_list(
+        &self,
+        view: &ChainView,
+        key: &OutputKey,
+        unordered_heights: Range<Height>,
+    ) -> Option<Arc<ReferenceList>> {
         let tip = view.tip();
         let updated = match self.get_entry(key)? {
             Entry::TooLong => return None,
             Entry::Requested => None,
+            Entry::Listed(list) if list.unordered_heights != unordered_heights => None,
             Entry::Listed(list) if list.block_hash == tip.hash => return Some(list),
             Entry::Listed(list) => list.apply_later_blocks(view, key),
         };
         let references = updated.unwrap_or_else(|| {
             tip.ledger
-                .iter_references(key, false)
+                .iter_provisional_references(key, unordered_heights.clone(), false)
                 .take(MAX_REFERENCE_COUNT + 1)
                 .collect()
         });
         let list = (references.len() <= MAX_REFERENCE_COUNT).then(|| {
             Arc::new(ReferenceList {
+                unordered_heights,
                 height: tip.height,
                 block_hash: tip.hash,
                 references,

@@ -21,6 +21,7 @@ use super::chain::Chain;
 use super::error::ApiResult;
 use super::genesis_outputs::GenesisOutputs;
 use super::history::Indexer;
+use super::listing_order::ListingOrders;
 use super::pending::PendingTransactions;
 use super::reference_cache::ReferenceCache;
 use crate::get_time;
@@ -65,6 +66,7 @@ pub struct ApiState {
     pub(super) pending: PendingTransactions,
     pub(super) fee_floor: Mutex<FeeFloor>,
     pub(super) reference_cache: ReferenceCache,
+    pub(super) listing_orders: ListingOrders,
 
     last_tick_time: Mutex<Option<Timestamp>>,
     query_permits: [Arc<Semaphore>; 6],
@@ -103,6 +105,7 @@ impl ApiState {
             block_totals: BlockTotals::default(),
             fee_floor: Mutex::default(),
             reference_cache: ReferenceCache::default(),
+            listing_orders: ListingOrders::default(),
 
             query_permits: std::array::from_fn(|_| Arc::new(Semaphore::new(QUERY_THREAD_COUNT))),
         })

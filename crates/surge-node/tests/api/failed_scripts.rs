@@ -147,8 +147,8 @@ async fn a_failed_script_is_known_from_a_write_set_and_from_a_backfilled_block()
     assert_eq!(json!(decoded), report);
 }
 
-#[tokio::test]
-async fn a_failed_script_in_the_store_of_an_earlier_release_is_never_confirmed() {
+/// Returns the network and the data directory of a pruned node of an earlier release.
+pub fn unpack_released_node() -> (TestNetwork, tempfile::TempDir) {
     let directory = tempfile::tempdir().unwrap();
     let decoder = zstd::Decoder::new(&include_bytes!("../released/2b63fc7.tar.zst")[..]).unwrap();
     tar::Archive::new(decoder).unpack(&directory).unwrap();
@@ -157,6 +157,12 @@ async fn a_failed_script_in_the_store_of_an_earlier_release_is_never_confirmed()
         TestNetwork::with_genesis(ChainRule::Pipelined, &[1], |default| *default = genesis);
     let data_directory = tempfile::tempdir().unwrap();
     std::fs::rename(directory.path().join("node-0/data"), &data_directory).unwrap();
+    (network, data_directory)
+}
+
+#[tokio::test]
+async fn a_failed_script_in_the_store_of_an_earlier_release_is_never_confirmed() {
+    let (network, data_directory) = unpack_released_node();
     let fixture = Fixture::start_in_directory(network, ApiConfig::default(), data_directory).await;
     for (id, expected) in [
         // Retained scripts that succeeded and failed.

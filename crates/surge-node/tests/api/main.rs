@@ -9,6 +9,7 @@ mod feed;
 mod history;
 mod origin;
 mod outputs;
+mod paging;
 mod pending_feed;
 mod pruning;
 mod queries;
@@ -109,6 +110,11 @@ impl Fixture {
         };
         fixture.set_problems([]);
         fixture
+    }
+
+    async fn restart(self) -> Self {
+        self.database.close();
+        Self::start_in_directory(self.network, ApiConfig::default(), self._directory).await
     }
 
     fn set_problems(&self, problems: impl IntoIterator<Item = surge_protocol::Problem>) {

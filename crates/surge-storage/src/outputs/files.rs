@@ -120,8 +120,9 @@ impl OutputFiles {
             }
         }
         Ok(Version {
-            progress: manifest.progress,
+            progress: manifest.progress.clone(),
             table: Table {
+                unpositioned_heights: manifest.progress.unpositioned_heights,
                 runs: directory.open_runs(&manifest.output_runs)?,
                 ..self.create_empty_table(manifest.has_index.unwrap_or(true))
             },
@@ -133,6 +134,7 @@ impl OutputFiles {
         Table {
             runs: RunList::default(),
             has_index,
+            unpositioned_heights: 0..0,
             context: self.context.clone(),
         }
     }

@@ -33,6 +33,15 @@ impl Entry {
         Ok(TransactionId(Hash32(id)).get_output_reference(u16::from_be_bytes([high, low])))
     }
 
+    /// Returns the position in the key of an index entry.
+    pub fn decode_position(&self) -> Result<Position> {
+        let suffix = self.key.last_chunk::<42>();
+        require(
+            suffix.and_then(|suffix| suffix.first_chunk().copied()),
+            "the position of a key",
+        )
+    }
+
     /// Returns the position and the CBOR of an output.
     pub fn split_value(&self) -> Result<(&Position, &[u8])> {
         require(self.value.split_first_chunk(), "the position of an output")

@@ -1,15 +1,18 @@
 //! Reads the UTxO set of one block from a list of runs.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use itertools::Itertools;
 use parking_lot::Mutex;
+use surge_consensus::Height;
 use surge_ledger::{
     Coin, Credential, Output, OutputKey, OutputReference, OutputTable, TransactionId,
 };
 
 use super::keys::{OUTPUT_TAG, Position, get_index_prefix, get_output_key, get_stake_key};
+use super::order::sort_unordered;
 use crate::error::Result;
 use crate::reader::CorruptionFlag;
 use crate::runs::{Entry, RunList};
@@ -38,6 +41,8 @@ pub struct Table {
     pub runs: RunList,
     /// Whether the runs have the index entries of their outputs.
     pub has_index: bool,
+    /// As in the [`Progress`](super::Progress) of the runs.
+    pub(super) unpositioned_heights: Range<Height>,
     pub(super) context: Arc<TableContext>,
 }
 
@@ -126,6 +131,7 @@ impl OutputTable for Table {
     fn iter_references(
         &self,
         key: &OutputKey,
+        unordered_heights: Range<Height>,
         is_reversed: bool,
     ) -> Box<dyn Iterator<Item = OutputReference> + Send> {
         let context = &self.context;
@@ -135,12 +141,23 @@ impl OutputTable for Table {
             if is_reversed {
                 matches.reverse();
             }
-            return Box::new(matches.into_iter().map(|(_, reference)| reference));
+            return Box::new(sort_unordered(
+                matches.into_iter(),
+                unordered_heights,
+                is_reversed,
+            ));
         }
         let entries = self.runs.scan_prefix(&get_index_prefix(key), is_reversed);
         let key = key.clone();
         let entries = entries.filter_ok(move |entry| key.allows_qualifier(&entry.value[1..]));
-        Box::new(self.expect_entries(entries, |entry| entry.decode_reference()))
+        let outputs = self.expect_entries(entries, |entry| {
+            Ok((entry.decode_position()?, entry.decode_reference()?))
+        });
+        Box::new(sort_unordered(outputs, unordered_heights, is_reversed))
+    }
+
+    fn get_unpositioned_heights(&self) -> Range<Height> {
+        self.unpositioned_heights.clone()
     }
 
     fn has_index(&self) -> bool {

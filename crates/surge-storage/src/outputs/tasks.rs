@@ -167,6 +167,7 @@ impl SharedState {
         add_entries(&mut base.progress, &mut change, &mut locations)?;
         let (output_runs, location_runs) = (change.write_runs()?, locations.write_runs()?);
         self.change_version(|version| {
+            version.table.unpositioned_heights = base.progress.unpositioned_heights.clone();
             version.progress = base.progress;
             version.table.has_index |= adds_index;
             version.table.runs.0.extend(output_runs.0);

@@ -223,10 +223,14 @@ pub async fn list_asset_addresses(
 ) -> ApiResult<Response> {
     let describe = move |chain: &Chain| {
         let mut holdings = IndexMap::<Address, u128>::new();
-        for output in iter_unspent(
+        let (tip, key) = (
             chain.get_verified_tip()?,
-            &OutputKey::Asset(path.asset.clone()),
-        ) {
+            OutputKey::Asset(path.asset.clone()),
+        );
+        let order = chain.select_listing_order(client.id, &key, paging.is_first_page())?;
+        let references = tip.ledger.iter_provisional_references(&key, order, false);
+        let get_output = tip.ledger.create_output_lookup();
+        for output in references.filter_map(|reference| get_output(&reference)) {
             *holdings.entry(output.address()).or_default() +=
                 u128::from(output.value().get_quantity(&path.asset));
         }

@@ -12,7 +12,7 @@ fn list_follows_new_blocks_and_rollbacks() {
         OutputKey::Address(network.wallet_address.clone()),
     );
     let mut view = ChainView::new(network.genesis_block.clone());
-    assert!(cache.get_list(&view, &key).is_none());
+    assert!(cache.get_list(&view, &key, 0..0).is_none());
     cache.insert_entry(&key, Entry::Requested);
     for (fund_index, kept_block_count) in [0, 1, 2, 2, 1, 2].into_iter().enumerate() {
         view.unconfirmed.truncate(kept_block_count);
@@ -27,7 +27,10 @@ fn list_follows_new_blocks_and_rollbacks() {
         );
         let expected = Vec::from_iter(block.ledger.iter_references(&key, false));
         view.unconfirmed.push(block);
-        assert_eq!(cache.get_list(&view, &key).unwrap().references, expected);
+        assert_eq!(
+            cache.get_list(&view, &key, 0..0).unwrap().references,
+            expected
+        );
     }
 }
 
@@ -37,6 +40,7 @@ fn least_recently_used_list_is_evicted() {
     let keys = [0, 1, 2].map(|byte| OutputKey::ReferenceScript(Hash28([byte; 28])));
     let references = vec![OutputReference::default(); MAX_REFERENCE_COUNT / 2];
     let list = Arc::new(ReferenceList {
+        unordered_heights: 0..0,
         height: 0,
         block_hash: BlockHash::default(),
         references,
@@ -49,4 +53,21 @@ fn least_recently_used_list_is_evicted() {
         keys.map(|key| cache.get_entry(&key).is_some()),
         [true, false, true]
     );
+}
+
+#[test]
+fn list_in_the_provisional_order_is_not_served_as_the_chain_order() {
+    let network = TestNetwork::new(ChainRule::Pipelined, &[1_000]);
+    let (cache, block) = (ReferenceCache::default(), &network.genesis_block);
+    let key = OutputKey::Address(network.wallet_address.clone());
+    let list = ReferenceList {
+        unordered_heights: 0..1,
+        height: block.height,
+        block_hash: block.hash,
+        references: block.ledger.iter_references(&key, true).collect(),
+    };
+    cache.insert_entry(&key, Entry::Listed(list.into()));
+    let actual = cache.get_list(&ChainView::new(block.clone()), &key, 0..0);
+    let expected = Vec::from_iter(block.ledger.iter_references(&key, false));
+    assert_eq!(actual.unwrap().references, expected);
 }

@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 
-use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use serde::Deserialize;
 use surge_consensus::{Committee, Parameters};
 use surge_ledger::PoolId;
 use utoipa::IntoParams;
 
+use crate::api::access::Client;
 use crate::api::chain::{BlockSelector, Chain};
 use crate::api::error::{ApiError, ApiResult};
 use crate::api::outputs::{ListedOutput, OutputSource, list_outputs};
@@ -66,6 +67,7 @@ pub struct OutputQuery {
 #[utoipa::path(get, path = "/v1/addresses/{address}/utxos", params(AddressPath, Paging, OutputQuery), responses((status = 200, body = Vec<UnspentOutput>)))]
 pub async fn list_unspent_outputs(
     State(state): SharedState,
+    Extension(client): Extension<Client>,
     Path(path): Path<AddressPath>,
     Query(paging): Query<Paging>,
     Query(query): Query<OutputQuery>,
@@ -82,11 +84,8 @@ pub async fn list_unspent_outputs(
         }
     };
     let create_page = move |chain: &Chain| {
-        let outputs = list_outputs(chain, source, &key, None, paging)?.into_iter();
-        let headers = [(
-            "surge-block",
-            chain.select_state(selector)?.hash.to_string(),
-        )];
+        let (hash, outputs) = list_outputs(chain, client.id, source, &key, None, paging)?;
+        let (headers, outputs) = ([("surge-block", hash.to_string())], outputs.into_iter());
         Ok((
             headers,
             Json(Vec::from_iter(outputs.map(UnspentOutput::from))),
