@@ -10,7 +10,7 @@ use fjall::{Keyspace, OwnedWriteBatch, PersistMode};
 use itertools::Itertools;
 use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
-use surge_consensus::Height;
+use surge_consensus::{BlockHash, Height};
 use surge_crypto::{Hash28, codec};
 use surge_ledger::{Address, OutputReference};
 
@@ -32,6 +32,8 @@ enum Table {
     PostingsByTerm,
     PostingsByHeight,
     Totals,
+    /// Absent for the blocks that a release without this table indexed.
+    BlockHash,
 }
 
 impl Table {
@@ -163,6 +165,18 @@ impl HistoryIndex {
         height: Height,
         owners: impl Iterator<Item = (OutputReference, Address)>,
     ) -> Result<()> {
+        self.insert_owners(owners)?;
+        let range = IndexedRange {
+            base_height: height,
+            height,
+        };
+        self.commit_block(self.engine.batch(), range, Totals::default())
+    }
+
+    fn insert_owners(
+        &self,
+        owners: impl Iterator<Item = (OutputReference, Address)>,
+    ) -> Result<()> {
         for chunk in &owners.chunks(SEED_BATCH_COUNT) {
             let mut batch = self.engine.batch();
             for (reference, address) in chunk {
@@ -170,11 +184,44 @@ impl HistoryIndex {
             }
             self.commit_batch(batch)?;
         }
-        let range = IndexedRange {
-            base_height: height,
-            height,
-        };
-        self.commit_block(self.engine.batch(), range, Totals::default())
+        Ok(())
+    }
+
+    /// Names the block at `height`. Call it before that block becomes the base or is appended.
+    pub fn set_block_hash(&self, height: Height, hash: BlockHash) -> Result<()> {
+        self.insert_entry(&Table::BlockHash.join(&[], height), &codec::encode(&hash))
+    }
+
+    /// Returns the block from which the index has its data at `height`, if that was recorded.
+    pub fn get_block_hash(&self, height: Height) -> Result<Option<BlockHash>> {
+        let bytes = self.keyspace.get(Table::BlockHash.join(&[], height))?;
+        Ok(bytes.as_deref().map(codec::decode).transpose()?)
+    }
+
+    /// Durably removes the blocks above `height`. `owners` must include the outputs that they spent.
+    pub fn truncate_blocks(
+        &self,
+        height: Height,
+        owners: impl Iterator<Item = (OutputReference, Address)>,
+    ) -> Result<()> {
+        self.insert_owners(owners)?;
+        let mut range = require(self.get_range()?, "the range of the history index")?;
+        while range.height > height {
+            let (mut batch, postings) =
+                (self.engine.batch(), self.get_block_postings(range.height)?);
+            for term in postings.iter().map(|posting| posting.term).dedup() {
+                batch.remove(
+                    &self.keyspace,
+                    Table::PostingsByTerm.join(&term.0, range.height),
+                );
+            }
+            for table in [Table::PostingsByHeight, Table::Totals, Table::BlockHash] {
+                batch.remove(&self.keyspace, table.join(&[], range.height));
+            }
+            range.height -= 1;
+            self.commit_block(batch, range, self.get_totals(range.height)?)?;
+        }
+        self.sync()
     }
 
     /// Adds the block after the indexed range.

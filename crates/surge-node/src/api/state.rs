@@ -84,7 +84,7 @@ impl ApiState {
     ) -> Arc<Self> {
         let view = NodeView {
             branch: Arc::new(BranchView::new(&confirmed.ledger, Vec::new())),
-            chain: Arc::new(ChainView::new(confirmed)),
+            chain: Arc::new(ChainView::new(confirmed.clone())),
             readiness: Readiness::default(),
             is_stopping: false,
             backfill_block_count: 0,
@@ -101,7 +101,7 @@ impl ApiState {
             damaged_height: watch::Sender::default(),
             last_tick_time: Mutex::default(),
             activity: Mutex::default(),
-            indexer: Indexer::default(),
+            indexer: Indexer::new(confirmed),
             block_totals: BlockTotals::default(),
             fee_floor: Mutex::default(),
             reference_cache: ReferenceCache::default(),

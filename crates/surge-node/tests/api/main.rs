@@ -13,6 +13,7 @@ mod paging;
 mod pending_feed;
 mod pruning;
 mod queries;
+mod restored_index;
 mod snapshot_import;
 mod submission;
 

@@ -8,9 +8,10 @@ use std::time::{Duration, Instant};
 use axum::http::StatusCode;
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use surge_consensus::{BlockHash, Height};
+use surge_consensus::{AppliedBlock, BlockHash, Height};
 use surge_storage::{Database, HistoryIndex, IndexedBlock, IndexedRange, StorageError};
 
+use super::reconciliation::Agreement;
 use super::terms::index_block;
 use crate::api::ApiState;
 use crate::api::access::Client;
@@ -29,8 +30,8 @@ struct OpenIndex {
     failure: Option<StorageError>,
 }
 
-#[derive(Default)]
 pub struct Indexer {
+    agreement: Mutex<Agreement>,
     open: Mutex<OpenIndex>,
     /// Held while the index is written.
     writer: Mutex<()>,
@@ -39,6 +40,15 @@ pub struct Indexer {
 }
 
 impl Indexer {
+    pub fn new(confirmed: Arc<AppliedBlock>) -> Self {
+        Self {
+            agreement: Mutex::new(Agreement::Unknown(confirmed)),
+            open: Mutex::default(),
+            writer: Mutex::default(),
+            recent_blocks: Mutex::default(),
+        }
+    }
+
     pub(super) fn report_failure(&self, error: StorageError) -> ApiError {
         tracing::warn!(%error, "the history index failed");
         let response = ApiError::unavailable(format!("the history index failed: {error}"));
@@ -84,18 +94,31 @@ impl Indexer {
             ApiError::new(StatusCode::FORBIDDEN, message)
         })?;
         loop {
+            let is_compared = self.find_comparison_start(chain).is_none();
             let range = index
                 .get_range()
-                .map_err(|error| self.report_failure(error))?;
+                .map_err(|error| self.report_failure(error))?
+                .filter(|_| is_compared);
             if range.is_some_and(|range| range.height >= chain.view.confirmed.height)
                 || Instant::now() > deadline
             {
                 return Ok((index, range));
             }
             if let Some(_writer) = self.writer.try_lock_until(deadline) {
+                if let Some(previous) = self.find_comparison_start(chain) {
+                    let is_ahead = self.reconcile_index(chain, &index, &previous)?;
+                    *self.agreement.lock() = match is_ahead {
+                        true => Agreement::Partial(chain.view.confirmed.clone()),
+                        false => Agreement::Complete,
+                    };
+                }
                 self.extend_index(chain, &index)?;
             }
         }
+    }
+
+    fn find_comparison_start(&self, chain: &Chain) -> Option<Arc<AppliedBlock>> {
+        (self.agreement.lock()).find_comparison_start(chain.view.confirmed.height)
     }
 
     fn extend_index(&self, chain: &Chain, index: &HistoryIndex) -> ApiResult<()> {
@@ -105,24 +128,34 @@ impl Indexer {
             Some(range) if range.height >= confirmed.height => return Ok(()),
             Some(range) => range.height + 1,
             None => {
+                index
+                    .set_block_hash(0, chain.get_block_hash(0)?)
+                    .map_err(report_failure)?;
                 return index
                     .set_base(0, chain.state.genesis.iter_owners())
                     .map_err(report_failure);
             }
         };
         let record = chain.get_block(height)?;
+        let append_block = |block: &IndexedBlock| {
+            index.set_block_hash(height, record.block.hash)?;
+            index.append_block(block)
+        };
         let cached = self
             .recent_blocks
             .lock()
             .get(&(height, record.block.hash))
             .cloned();
         let result = match cached.ok_or_else(|| chain.decode_block_transactions(&record)) {
-            Ok(block) => index.append_block(&block),
+            Ok(block) => append_block(&block),
             Err(Ok(transactions)) => {
                 let get_owner = |reference: &_| index.get_owner(reference).map_err(report_failure);
-                index.append_block(&index_block(&transactions, get_owner)?)
+                append_block(&index_block(&transactions, get_owner)?)
             }
             Err(Err(error)) if error.status == StatusCode::GONE => {
+                index
+                    .set_block_hash(confirmed.height, confirmed.hash)
+                    .map_err(report_failure)?;
                 let outputs = confirmed.ledger.iter_outputs();
                 index.set_base(
                     confirmed.height,
@@ -172,13 +205,20 @@ pub fn enable_history(state: &ApiState, client: &Client) -> ApiResult<()> {
 /// Follows the chain once the index exists, so that queries rarely have to.
 pub async fn maintain_history(state: Arc<ApiState>) {
     let update = |state: Arc<ApiState>| {
-        if !state.database.get_history_path().exists() {
+        if !state
+            .database
+            .get_history_path()
+            .try_exists()
+            .map_err(StorageError::Io)?
+        {
+            *state.indexer.agreement.lock() = Agreement::Complete;
             return Ok(true);
         }
         let chain = Chain::new(&state, state.get_view())?;
         let (index, range) = state.indexer.update_index(&chain, UPDATE_DURATION)?;
         let is_current = range.is_some_and(|range| range.height >= chain.view.confirmed.height);
-        if is_current {
+        // Pruning must not rely on blocks that the index may yet lose.
+        if is_current && matches!(*state.indexer.agreement.lock(), Agreement::Complete) {
             let result = state.database.commit_history_index(&index);
             result.map_err(|error| state.indexer.report_failure(error))?;
             chain.read_history()?;
@@ -186,6 +226,7 @@ pub async fn maintain_history(state: Arc<ApiState>) {
         ApiResult::Ok(is_current)
     };
     let mut receiver = state.view.subscribe();
+    receiver.mark_changed();
     while receiver.changed().await.is_ok() {
         let state = state.clone();
         // After a failure, the next query or change of the view repeats the update.

@@ -1,6 +1,7 @@
 //! Finds the transactions of the chain by address, credential, asset, script or datum.
 
 mod indexer;
+mod reconciliation;
 mod terms;
 
 use std::ops::RangeInclusive;

@@ -1,0 +1,122 @@
+//! A history index that has blocks which its store lacks.
+
+use std::time::Duration;
+
+use surge_ledger::Address;
+use surge_storage::{HistoryIndex, restore_backup};
+use tempfile::TempDir;
+
+use super::*;
+
+const ADMIN_TOKEN: &str = "admin-0123456789abcdef";
+
+impl Fixture {
+    async fn start_with_admin_token() -> Self {
+        let config = toml::from_str(&format!("admin_token = '{ADMIN_TOKEN}'")).unwrap();
+        Self::start_with_config(config).await
+    }
+
+    /// Restores a backup of this node into a new data directory.
+    async fn copy_data_directory(&self) -> TempDir {
+        let request = self.begin_request(Method::GET, "/v1/admin/backup");
+        let response = request.bearer_auth(ADMIN_TOKEN).send().await.unwrap();
+        let (backup, directory) = (response.bytes().await.unwrap(), TempDir::new().unwrap());
+        restore_backup(&backup[..], directory.path(), &self.network.config).unwrap();
+        directory
+    }
+
+    /// Starts a node on the store in `directory`, with this node's history index.
+    async fn replace_store(self, directory: TempDir) -> Self {
+        let source = self.copy_data_directory().await;
+        let [from, to] = [&source, &directory].map(|root| root.path().join("history"));
+        std::fs::remove_dir_all(&to).unwrap();
+        std::fs::rename(from, to).unwrap();
+        Self::start_in_directory(self.network, ApiConfig::default(), directory).await
+    }
+
+    async fn wait_for_history(&self, address: &Address, expected: &[&Transaction]) {
+        let path = format!("/api/v0/addresses/{address}/transactions");
+        let wait_for_index = async { while self.get_status_code(&path).await == 503 {} };
+        tokio::time::timeout(Duration::from_secs(60), wait_for_index)
+            .await
+            .unwrap();
+        self.assert_history(&path, expected).await;
+    }
+}
+
+#[tokio::test]
+async fn an_index_ahead_of_a_pruned_store_loses_only_the_blocks_of_the_other_chain() {
+    for shared_count in [0, 1] {
+        let mut fixture = Fixture::start_with_admin_token().await;
+        let [(pruned, _, address), (undone, ..), (later, ..)] =
+            [0, 1, 2].map(|index| fixture.create_mint(index, 10));
+        let burn = fixture.create_burn(&pruned);
+        fixture.wait_for_history(&address, &[]).await;
+        fixture.commit_transactions(std::slice::from_ref(&pruned), &[]);
+        fixture.prune_all_blocks().await;
+        let older = fixture.copy_data_directory().await;
+        fixture.include_transactions(&[]);
+        fixture.include_transactions(&[&fixture.network.create_payment(3), &burn, &undone]);
+        fixture.confirm_blocks(2);
+        fixture
+            .wait_for_history(&address, &[&pruned, &burn, &undone])
+            .await;
+
+        let mut fixture = fixture.replace_store(older).await;
+        for _ in 0..shared_count {
+            fixture.include_transactions(&[]);
+            fixture.confirm_blocks(1);
+            fixture.wait_for_history(&address, &[&pruned]).await;
+        }
+        fixture.include_transactions(&[&later]);
+        // Both chains spend the same output, whose creator is pruned.
+        fixture.include_transactions(&[&burn]);
+        fixture.include_transactions(&[]);
+        fixture.confirm_blocks(3);
+        fixture
+            .wait_for_history(&address, &[&pruned, &later, &burn])
+            .await;
+    }
+}
+
+#[tokio::test]
+async fn the_index_of_another_chain_is_rebuilt() {
+    let [mut fixture, mut other] = [
+        Fixture::start_with_admin_token().await,
+        Fixture::start_with_admin_token().await,
+    ];
+    let [(undone, _, address), (confirmed, ..)] =
+        [0, 1].map(|index| fixture.create_mint(index, 10));
+    fixture.include_transactions(&[&fixture.network.create_payment(2), &undone]);
+    other.include_transactions(&[&confirmed]);
+    for (fixture, mint) in [(&mut fixture, &undone), (&mut other, &confirmed)] {
+        fixture.confirm_blocks(1);
+        fixture.wait_for_history(&address, &[mint]).await;
+    }
+    let fixture = fixture
+        .replace_store(other.copy_data_directory().await)
+        .await;
+    fixture.wait_for_history(&address, &[&confirmed]).await;
+}
+
+#[tokio::test]
+async fn the_index_of_an_earlier_release_is_truncated_to_its_store() {
+    let (network, directory) = super::failed_scripts::unpack_released_node();
+    let index = HistoryIndex::open(&directory.path().join("history")).unwrap();
+    let height = index.get_range().unwrap().unwrap().height;
+    let mut block = surge_storage::IndexedBlock::default();
+    block.totals.transaction_count = 1;
+    index.append_block(&block).unwrap();
+    drop(index);
+
+    let config = toml::from_str(&format!("admin_token = '{ADMIN_TOKEN}'")).unwrap();
+    let fixture = Fixture::start_in_directory(network, config, directory).await;
+    // The store is pruned, so a rebuilt index would answer 410.
+    fixture
+        .wait_for_history(&fixture.network.wallet_address, &[])
+        .await;
+    let copy = fixture.copy_data_directory().await;
+    let index = HistoryIndex::open(&copy.path().join("history")).unwrap();
+    let range = index.get_range().unwrap().unwrap();
+    assert_eq!((range.base_height, range.height), (0, height));
+}

@@ -1,0 +1,28 @@
+# A restored history index described blocks that the chain did not have
+
+**Found by** the operator tester, a model.
+
+**How it showed.** One backup was restored on every pool, and the chain resumed from it. Address histories and the
+confirmed feed omitted confirmed payments or listed those of another address, and one query aborted the node with
+`index out of bounds`, after every restart.
+
+**Cause.** A backup reads the index after the store, so that it covers every pruned block. The index is therefore
+ahead by the duration of the download. It was keyed by height alone, and the indexer took "at least the confirmed
+height" for "indexed". The same held for a `history` directory that outlived its store.
+
+**Fix.** The index stores the hash of each block, and no query reads a height until the hash there, or above it, has
+matched the store's. An index that is ahead keeps its blocks while the chain confirms the same ones, which is the
+usual restore, and pruning waits meanwhile. At a mismatch it is truncated to the last common block. The owners of the
+outputs that the removed blocks spent come from the ledger state of that block, so this also works on a pruned node.
+Without a common block from the pruned height on, the index is treated as corrupt.
+
+An index of an earlier release has no hashes. At the first start it is compared with the store by the transaction
+count of every block, and truncated to the store's height or to the first difference. That also repairs an index
+that this bug has already spoiled, unless both chains have equal counts at every height.
+
+Taking both scans of a backup at one instant was not enough: it helps neither existing backups nor a surviving directory.
+
+**Cost.** One entry of 43 B per block. One pass over the block records at the first start after the upgrade, and one over
+the UTxO set for a truncation; history routes answer 503 meanwhile. Neither was timed. Earlier releases ignore the new entries.
+
+**Tests.** `restored_index` in `surge-node/tests/api`. All three failed before the fix, one with the original panic.
