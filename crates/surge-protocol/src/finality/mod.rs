@@ -6,6 +6,7 @@
 
 mod catch_up;
 mod departures;
+mod evidence;
 mod exchange;
 mod message;
 mod proofs;

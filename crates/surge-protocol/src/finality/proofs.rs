@@ -13,7 +13,7 @@ pub(super) struct Proofs {
     pub state: FinalityState,
     /// The highest checkpoint that was proved final after a higher one had been.
     pub older_finalized: Checkpoint,
-    justified: Option<CheckpointCertificate>,
+    pub justified: Option<CheckpointCertificate>,
     finalized: Option<CheckpointCertificate>,
     pub nominated: Option<CheckpointCertificate>,
 }

@@ -3,12 +3,15 @@
 use std::{iter, sync::Arc, time::Duration};
 
 use surge_consensus::{
-    ChainConfig, Checkpoint, CheckpointCertificate, CheckpointLink, CheckpointVoter, FinalityState,
-    Height, PoolKeys, Round, Timestamp, VoteSubject,
+    Bitmap, ChainConfig, Checkpoint, CheckpointCertificate, CheckpointLink, CheckpointVoter,
+    FinalityState, Height, PoolKeys, Round, Timestamp, VoteSubject,
 };
 use surge_ledger::{PoolId, Slot};
 
-use super::{Proofs, departures::DepartureDetector, get_committee, get_max_snapshot_index};
+use super::{
+    Proofs, departures::DepartureDetector, evidence::has_every_majority, get_committee,
+    get_max_snapshot_index,
+};
 use crate::votes::VotePool;
 use crate::{ChainView, Effects};
 
@@ -75,9 +78,14 @@ impl Rounds {
             self.departures.finish_replay();
         }
         let majority = self.count_votes(state, view, votes);
-        for checkpoint in iter::once(state.justified).chain(majority.map(|link| link.target)) {
+        let certified =
+            (proofs.justified.as_ref()).map(|proof| (&proof.link, &proof.certificate.signers));
+        let voted = majority
+            .as_ref()
+            .map(|(link, seats)| (link.target, Some((link, seats))));
+        for (checkpoint, votes) in iter::once((state.justified, certified)).chain(voted) {
             if self.check_freshness(effects.now, checkpoint.round) {
-                self.record_evidence(checkpoint, view, unexecuted_slots.len() as Height);
+                self.record_evidence(checkpoint, votes, view, unexecuted_slots.len() as Height);
             }
         }
 
@@ -160,13 +168,14 @@ impl Rounds {
         links.into_iter().map(VoteSubject::Checkpoint).collect()
     }
 
-    /// Detects other pools' cool-down. Returns the open link once a majority has voted for its target.
+    /// Detects other pools' cool-down. Returns the open link and its voters' seats once a majority has
+    /// voted for its target.
     fn count_votes(
         &mut self,
         state: &FinalityState,
         view: &ChainView,
         votes: &VotePool,
-    ) -> Option<CheckpointLink> {
+    ) -> Option<(CheckpointLink, Bitmap)> {
         let (link, _) = self.open_link?;
         let (committee, round) = (get_committee(view, &link)?, link.target.round);
         if self.contested_link.is_some() && self.cool_down_round < Some(round) {
@@ -182,7 +191,12 @@ impl Rounds {
         let has_new_majority = self.evidence_round < Some(round)
             && votes.count_voted_stake(self.list_subjects(), &committee)
                 > committee.total_stake() / 2;
-        has_new_majority.then_some(link)
+        has_new_majority.then(|| {
+            (
+                link,
+                votes.collect_voted_seats(self.list_subjects(), &committee),
+            )
+        })
     }
 
     /// Returns whether `round` began after the node's start, and before the node had its votes.
@@ -200,14 +214,17 @@ impl Rounds {
     }
 
     /// Counts the round of `checkpoint`, for which a majority voted, if its block is as deep here
-    /// as it was for those voters, and has the state that they computed.
+    /// as it was for those voters, and has the state that they computed. `votes` has their link and
+    /// their seats, except for the genesis.
     fn record_evidence(
         &mut self,
         checkpoint: Checkpoint,
+        votes: Option<(&CheckpointLink, &Bitmap)>,
         view: &ChainView,
         unexecuted_count: Height,
     ) {
-        if let Some(block) = view.get_block(checkpoint.height)
+        if self.evidence_round < Some(checkpoint.round)
+            && let Some(block) = view.get_block(checkpoint.height)
             && block.hash == checkpoint.block
             && checkpoint
                 .state_hash
@@ -215,8 +232,11 @@ impl Rounds {
             && self
                 .config
                 .is_deep(block.height, view.tip().height + unexecuted_count)
+            && votes.is_none_or(|(link, seats)| {
+                has_every_majority(&self.config, view, block, link, seats)
+            })
         {
-            self.evidence_round = self.evidence_round.max(Some(checkpoint.round));
+            self.evidence_round = Some(checkpoint.round);
         }
     }
 

@@ -226,18 +226,27 @@ impl VotePool {
         self.certificates.get(subject)
     }
 
-    /// Returns the stake with a verified vote on any of `subjects`, which share `committee`.
-    pub fn count_voted_stake(
+    /// Returns the seats with a verified vote on any of `subjects`, which share `committee`.
+    pub fn collect_voted_seats(
         &self,
         subjects: impl IntoIterator<Item = VoteSubject>,
         committee: &Committee,
-    ) -> Coin {
-        let mut voted_seats = surge_consensus::Bitmap::new(committee.seats().len());
+    ) -> Bitmap {
+        let mut voted_seats = Bitmap::new(committee.seats().len());
         (subjects.into_iter())
             .filter_map(|subject| self.collectors.get(&subject)?.get_verified_seats())
             .flat_map(|seats| seats.iter_ones())
             .for_each(|seat| voted_seats.set(seat));
         voted_seats
+    }
+
+    /// Returns the stake of [`Self::collect_voted_seats`].
+    pub fn count_voted_stake(
+        &self,
+        subjects: impl IntoIterator<Item = VoteSubject>,
+        committee: &Committee,
+    ) -> Coin {
+        self.collect_voted_seats(subjects, committee)
             .iter_ones()
             .map(|seat| committee.seats()[seat].stake)
             .sum()

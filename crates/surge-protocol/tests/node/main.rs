@@ -3,6 +3,7 @@
 mod adoption;
 mod announcements;
 mod catch_up;
+mod committee_change;
 mod confirmation;
 mod equivocation;
 mod equivocation_wait;

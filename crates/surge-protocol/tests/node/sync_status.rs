@@ -64,9 +64,13 @@ impl Harness {
         let subject = VoteSubject::Checkpoint(link);
         let keys = self.network.get_pool_keys(pool_index);
         let vote = Vote {
-            seat: (self.get_tip().praos.context().committee)
-                .find_seat(&keys.pool_id)
-                .unwrap(),
+            seat: (self
+                .get_tip()
+                .praos
+                .get_committee(link.target.snapshot_index)
+                .unwrap())
+            .find_seat(&keys.pool_id)
+            .unwrap(),
             signature: subject.sign(&self.network.config.genesis_hash, &keys.voting_keys[0]),
         };
         self.send_message(VoteMessage::OwnVote { subject, vote });

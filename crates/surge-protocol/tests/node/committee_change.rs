@@ -1,0 +1,102 @@
+//! Evidence of a majority while the checkpoints pass from one committee to the next.
+
+use std::{ops::Range, sync::Arc};
+
+use surge_consensus::{testing::BlockContent, *};
+use surge_ledger::{StakeAction, verify_transaction};
+use surge_protocol::{ChainPoint, Problem};
+
+use crate::{
+    confirmation::certify_link,
+    harness::{Harness, create_status},
+};
+
+const EPOCH_LENGTH_SLOTS: u64 = 400;
+
+/// Returns a node whose chain has reached epoch 2, and the last block of epoch 1, which it has
+/// confirmed. Pool 0 has `retired_percent` of the stake until then, and none in epoch 2.
+fn create_committee_change(retired_percent: u64) -> (Harness, Arc<AppliedBlock>) {
+    let mut harness = Harness::with_genesis(ChainRule::Pipelined, |genesis| {
+        let percents = [retired_percent, 99 - retired_percent, 1];
+        for (pool, percent) in genesis.ledger.pools.iter_mut().zip(percents) {
+            pool.stake = percent * 10_000_000;
+        }
+        genesis.consensus.confirmation_depth = 2;
+        genesis.consensus.epoch_length_slots = EPOCH_LENGTH_SLOTS;
+    });
+    let network = harness.network.clone();
+    let action = StakeAction::RetirePool {
+        pool_id: network.pools[0].genesis_pool.id,
+        epoch: 1,
+    };
+    let retirement = network.begin_payment(0).add_stake_action(action).build(
+        &network.genesis.parameters.ledger,
+        &network.wallet_address,
+        &[&network.wallet_key, &network.pools[0].cold_key],
+    );
+    let content = BlockContent {
+        transactions: vec![verify_transaction(&retirement.unwrap().bytes).unwrap()],
+        ..BlockContent::default()
+    };
+    harness.send_block(&harness.forge_block(&harness.get_tip(), content));
+    harness.run_until(network.config.get_slot_start(EPOCH_LENGTH_SLOTS));
+    let last_block = harness.create_fork(&harness.get_tip(), 1).remove(0);
+    harness.run_until(network.config.get_slot_start(2 * EPOCH_LENGTH_SLOTS));
+    let blocks = harness.create_fork(&last_block, 3);
+    harness.announce_tip(&blocks[2]);
+    harness.finalize_block(&last_block);
+    assert_eq!(harness.view.confirmed.hash, last_block.hash);
+    assert_eq!(blocks[0].praos.context().committee.seats().len(), 3);
+    harness.run_rounds(3);
+    (harness, last_block)
+}
+
+/// Justifies `block` again in the current round.
+fn certify_block(
+    harness: &mut Harness,
+    block: &AppliedBlock,
+    nominee: Option<BlockHash>,
+    pool_indexes: Range<usize>,
+) {
+    let round = harness.network.config.get_round(harness.now);
+    let link = CheckpointLink {
+        source: Checkpoint::from_block(block, round - 1),
+        target: Checkpoint::from_block(block, round),
+        nominee,
+    };
+    let certificate = certify_link(&harness.network, link, pool_indexes);
+    harness.send_message(create_status(Some(certificate)));
+    harness.run_for_ms(100);
+}
+
+#[test]
+fn certificate_is_evidence_only_with_a_majority_of_the_next_committee() {
+    let (mut harness, last_block) = create_committee_change(80);
+    let next_hash = harness.view.unconfirmed[0].hash;
+    for nominee in [Some(next_hash), None] {
+        for (pool_indexes, expected) in [(0..1, Err(Problem::NoMajorityEvidence)), (0..2, Ok(()))] {
+            harness.restart_node(true, ChainPoint::from(&*harness.get_tip()));
+            harness.run_rounds(3);
+            certify_block(&mut harness, &last_block, nominee, pool_indexes);
+            assert_eq!(harness.readiness.check_absence(), expected);
+        }
+    }
+}
+
+#[test]
+fn votes_need_a_majority_of_the_next_committee_even_if_the_node_missed_its_nomination() {
+    let (mut harness, _) = create_committee_change(60);
+    let config = harness.network.config.clone();
+    harness.run_until(config.get_round_start(config.get_round(harness.now) + 1));
+    for (pool_index, expected) in [(0, Err(Problem::NoMajorityEvidence)), (1, Ok(()))] {
+        harness.send_checkpoint_vote(pool_index, *harness.voted_links.last().unwrap());
+        assert_eq!(harness.readiness.check_absence(), expected);
+    }
+}
+
+#[test]
+fn committee_suffices_while_it_nominates_blocks_of_its_own_epoch() {
+    let (mut harness, last_block) = create_committee_change(80);
+    certify_block(&mut harness, &last_block, Some(last_block.hash), 0..1);
+    assert_eq!(harness.readiness.check_absence(), Ok(()));
+}
