@@ -181,6 +181,7 @@ enum RecordKind {
     /// It is confirmed, or this node has admitted it.
     Durable,
     /// The node reports a status for it, but could forget it after a rollback or with its bundle.
+    /// Or it may be in a block that the node lacks.
     Revocable,
 }
 
@@ -197,8 +198,14 @@ fn find_record(chain: &Chain, id: &TransactionId) -> ApiResult<RecordKind> {
         TransactionStatus::Confirmed { .. } | TransactionStatus::Failed { is_final: true, .. } => {
             RecordKind::Durable
         }
-        // The node cannot vouch for its absence from the chain, but has no record either.
-        TransactionStatus::Unavailable if chain.locate_confirmed(id)?.is_none() => RecordKind::None,
+        // A node that only lags shares the majority's chain, and must be able to shed load.
+        TransactionStatus::Unavailable
+            if chain.readiness.is_synced()
+                && chain.gap.is_empty()
+                && chain.locate_confirmed(id)?.is_none() =>
+        {
+            RecordKind::None
+        }
         _ => RecordKind::Revocable,
     })
 }

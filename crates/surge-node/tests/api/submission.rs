@@ -100,6 +100,22 @@ async fn overload_refuses_no_transaction_that_the_node_knows() {
 }
 
 #[tokio::test]
+async fn overload_is_reported_only_with_evidence_of_the_majority() {
+    let mut fixture = Fixture::start().await;
+    let payment = fixture.network.create_payment(0);
+    for (problem, expected) in [
+        (surge_protocol::Problem::Lagging, 425),
+        (surge_protocol::Problem::NoMajorityEvidence, 503),
+    ] {
+        fixture.set_problems([problem]);
+        let response = tokio::spawn(send_request(fixture.begin_submission(payment.bytes())));
+        let retry_after = std::time::Duration::ZERO;
+        refuse_next_submission(&mut fixture, SubmitError::Overloaded { retry_after }).await;
+        assert_eq!(response.await.unwrap().0, expected);
+    }
+}
+
+#[tokio::test]
 async fn fee_floor_refuses_an_unknown_transaction_before_its_signature_is_verified() {
     let mut fixture = Fixture::start().await;
     let [pending, cheap] = [0, 1].map(|index| fixture.network.create_payment(index));

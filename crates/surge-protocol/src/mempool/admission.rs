@@ -9,8 +9,8 @@ use super::{
     Mempool,
     fees::{self, FeeLevel},
     get_memory_limit,
-    local::{Rank, Stage},
-    pending::TrackedTransactions,
+    local::{Entry, Rank, Stage},
+    pending::{TrackedTransactions, Verdict},
     scripts::Submitter,
     validation::{Ancestors, Purpose},
 };
@@ -46,46 +46,69 @@ impl Mempool {
         transaction: Arc<VerifiedTransaction>,
     ) {
         match self.admit_transaction(effects, transaction.clone()) {
+            Ok(()) => self.answer_submission(effects, id, Ok(())),
+            Err(error) => self.refuse_submission(effects, id, &transaction, error),
+        }
+    }
+
+    /// Answers submission `id` with `error`, as far as the node knows that the chain lacks `transaction`.
+    pub(super) fn refuse_submission(
+        &mut self,
+        effects: &mut Effects,
+        id: SubmissionId,
+        transaction: &VerifiedTransaction,
+        error: SubmitError,
+    ) {
+        let is_unspent = |input| self.views.branch.ledger.get_output(input).is_some();
+        let error = match error {
             // The transaction or its parent may be pending, but only on disk.
-            Err(_) if self.stored.is_loading() => {
-                self.answer_submission(effects, id, Err(SubmitError::NotSynced))
+            _ if self.stored.is_loading() => {
+                return self.answer_submission(effects, id, Err(SubmitError::NotSynced));
+            }
+            // Another copy of it may have been admitted while its scripts ran.
+            _ if (self.local.get_entry(&transaction.id())).is_some_and(Entry::is_pending) => {
+                return self.answer_submission(effects, id, Ok(()));
+            }
+            // The API looks up the id of every transaction that is refused for overload.
+            SubmitError::Overloaded { .. } | SubmitError::TtlTooShort { .. } => {
+                if !self.load_applied_copy(effects, id, transaction.id()) {
+                    self.answer_submission(effects, id, Err(error));
+                }
+                return;
             }
             // Queries report it as pending until its expiry is stored, and a rollback may come first.
-            Err(SubmitError::Invalid(error @ TransactionError::MissingInput(_)))
+            SubmitError::Invalid(error @ TransactionError::MissingInput(_))
                 if matches!(
                     self.local.get_stage(&transaction.id()),
                     Some(Stage::Expired(time)) if self.answers.is_writing_status(effects, time)
                 ) =>
             {
-                self.answer_submission(effects, id, Err(SubmitError::ExecutionPending(error)))
+                SubmitError::ExecutionPending(error)
             }
-            // The transaction itself may have spent the input, in a confirmed block.
-            Err(SubmitError::Invalid(
-                error @ (TransactionError::MissingInput(_) | TransactionError::Expired { .. }),
-            )) => {
-                let error = if self.stored.has_gap {
-                    SubmitError::HistoryIncomplete(error)
-                } else {
-                    effects.readiness.create_refusal(error)
-                };
-                let error = match error {
-                    // This node may have refused a parent that is queued at another, for longer than a retry waits.
-                    SubmitError::Invalid(TransactionError::MissingInput(_))
-                        if self.flow.has_common_floor() =>
-                    {
-                        OVERLOADED
-                    }
-                    error => error,
-                };
-                self.answers
-                    .push_lookup(effects, id, transaction.id(), error);
+            SubmitError::Invalid(error)
+                if self.stored.has_gap && !transaction.iter_dependencies().all(is_unspent) =>
+            {
+                SubmitError::HistoryIncomplete(error)
             }
-            // Stake actions depend on the chain in other ways than through their inputs.
-            Err(SubmitError::Invalid(error)) if transaction.has_stake_actions() => {
-                self.answer_submission(effects, id, Err(effects.readiness.create_refusal(error)))
-            }
-            result => self.answer_submission(effects, id, result),
-        }
+            SubmitError::Invalid(error) => match effects.readiness.create_refusal(error) {
+                // This node may have refused a parent that is queued at another, for longer than a retry waits.
+                SubmitError::Invalid(TransactionError::MissingInput(_))
+                    if self.flow.has_common_floor() =>
+                {
+                    OVERLOADED
+                }
+                error => error,
+            },
+            // A block that the node lacks may have decided the conflict for this transaction.
+            error => match effects.readiness.check_absence() {
+                Ok(()) => error,
+                Err(_) if effects.readiness.is_synced() => OVERLOADED,
+                Err(problem) => SubmitError::Unavailable(problem),
+            },
+        };
+        // The rules and the state may have changed since a confirmed block applied it.
+        self.answers
+            .push_lookup(effects, id, transaction.id(), error);
     }
 
     /// Sends `result` once every earlier status is on disk, so that no later query contradicts it.
@@ -107,19 +130,25 @@ impl Mempool {
         transaction: Arc<VerifiedTransaction>,
     ) -> Result<(), SubmitError> {
         let id = transaction.id();
+        if self.is_already_pending(&transaction) {
+            return Ok(());
+        }
         let entry = self.local.get_entry(&id);
-        if entry.is_some_and(|entry| entry.is_pending()) {
+        if entry.is_some_and(|entry| entry.is_pending() && entry.stage.is_suspended()) {
+            if !self.scripts.is_unchecked(&transaction)
+                && self.adopt_copy(effects, transaction, Purpose::Admission)
+            {
+                self.revalidate_transactions(effects, vec![id]);
+            }
             return Ok(());
         }
         let mut ancestors = Ancestors::default();
         let mut result =
             self.validate_transaction(effects, &transaction, &ancestors, Purpose::Admission);
         if let Err(error) = &result {
-            // It is recorded even if a block has it, because that block may be rolled back.
-            if let Some(batch) = self.views.find_batch(&id) {
-                let rank = self.rank_transaction(&transaction);
-                self.track_transaction(effects, transaction, rank, Stage::Selected(batch));
-                self.local.set_bundle_time(&id, effects.now);
+            if let Some(batch) = self.views.find_applied_batch(&id) {
+                let copy = self.find_applied_copy(batch, &id).ok_or(OVERLOADED)?;
+                self.track_applied_copy(effects, copy, batch.id);
                 return Ok(());
             }
             if matches!(error, TransactionError::MissingInput(_)) {
@@ -213,6 +242,7 @@ impl Mempool {
             Err(_) if self.has_bundled_copy(&transaction) => (0, true),
             result => (result?, false),
         };
+        self.check_ancestry(now, &transaction, &ancestors)?;
         let level = FeeLevel::new(
             &self.get_parameters().ledger,
             &transaction,
@@ -263,7 +293,10 @@ impl Mempool {
         if ancestors.is_empty() && !has_rival && !self.has_suspended_parent(&transaction) {
             self.track_transaction(effects, transaction.clone(), rank, Stage::Queued);
         } else {
-            let mut ids = self.track_ancestors(effects, ancestors.into_values().collect());
+            let ancestors = ancestors
+                .into_values()
+                .map(|ancestor| (ancestor, Verdict::Valid));
+            let mut ids = self.track_ancestors(effects, ancestors);
             ids.push(id);
             self.track_transaction(effects, transaction.clone(), rank, Stage::Suspended(now));
             if has_rival {
@@ -349,11 +382,6 @@ impl Mempool {
             .any(|entry| matches!(entry.stage, Stage::Forwarded(_) | Stage::Bundled(_)))
         {
             "it has already been sent to the network".to_owned()
-        } else if transaction
-            .iter_dependencies()
-            .any(|input| ids.contains(&input.transaction_id))
-        {
-            "this transaction depends on it".to_owned()
         } else if fee < minimum_fee {
             format!("the fee is {fee} lovelace, and a replacement needs at least {minimum_fee}")
         } else {

@@ -131,11 +131,11 @@ impl Views {
 
     /// Returns the unconfirmed batch that contains transaction `id`.
     pub fn find_batch(&self, id: &TransactionId) -> Option<BatchId> {
-        Some(
-            self.iter_unconfirmed()
-                .rfind(|batch| batch.contains(id))?
-                .id,
-        )
+        Some(self.find_applied_batch(id)?.id)
+    }
+
+    pub fn find_applied_batch(&self, id: &TransactionId) -> Option<AppliedBatch<'_>> {
+        self.iter_unconfirmed().rfind(|batch| batch.contains(id))
     }
 
     /// Returns whether an unconfirmed batch or a confirmed output shows that `transaction` has landed.

@@ -13,7 +13,7 @@ use super::{
     batches::AppliedBatch,
     evicted::EvictedExpiries,
     lifecycle::RECHECK_INTERVAL,
-    local::{Entry, Stage},
+    local::{Entry, Stage, Verification},
 };
 use crate::{
     Admission, AdmissionStatus, Effects, Expiry, Job, JobPriority, ReadResult, Record, Store, cost,
@@ -189,7 +189,13 @@ impl Mempool {
 
     pub(super) fn apply_outcomes(&mut self, outcomes: Outcomes) {
         for (id, outcome) in outcomes {
-            let unrecorded = self.local.get_entry(&id).filter(|entry| !entry.is_recorded);
+            let unrecorded = self.local.get_entry(&id).filter(|entry| {
+                !entry.is_recorded
+                    && matches!(
+                        entry.verification,
+                        Verification::Unverified | Verification::Passed
+                    )
+            });
             // An unrecorded ancestor without an outcome has no final status to overwrite, and its
             // descendants need it after a restart.
             match (outcome, unrecorded.map(|entry| entry.stage)) {

@@ -50,12 +50,12 @@ impl FeeLevel {
 
     /// Returns the lowest surplus per byte of this level.
     pub fn get_surplus(self) -> Coin {
-        self.0 * SURPLUS_UNIT
+        self.0.saturating_mul(SURPLUS_UNIT)
     }
 
     /// Returns the lowest surplus per byte that ranks above this level.
     pub fn get_outbidding_surplus(self) -> Coin {
-        (self.0 + get_level_width(self.0)) * SURPLUS_UNIT
+        Self(self.0.saturating_add(get_level_width(self.0))).get_surplus()
     }
 }
 

@@ -23,7 +23,8 @@ use surge_ledger::{Coin, ProtocolVersion, TransactionError, TransactionId, Verif
 use super::{
     MAX_BATCH_COUNT, Mempool,
     batches::{AppliedBatch, Change, iter_block_batches},
-    local::{Rank, Stage},
+    local::{Rank, Stage, Verification},
+    pending::Verdict,
     validation::Purpose,
 };
 use crate::{AdmissionStatus, Effects};
@@ -37,8 +38,19 @@ enum Validity {
     /// It conflicts with an uncommitted EB or an active transaction, or its parent is suspended.
     Undecided,
     Invalid(String),
-    /// The work budget did not suffice to tell.
+    /// The work budget did not suffice to tell, or its scripts have not run yet.
     Deferred,
+}
+
+/// Returns whether `error` holds for one encoding on every state, but not for every encoding of its id.
+fn is_witness_error(error: &TransactionError) -> bool {
+    matches!(
+        error,
+        TransactionError::MissingSignature(_)
+            | TransactionError::MissingScript(_)
+            | TransactionError::ExtraneousScript(_)
+            | TransactionError::ScriptFailed(_)
+    )
 }
 
 impl Mempool {
@@ -54,6 +66,7 @@ impl Mempool {
         let (id, slot) = (transaction.id(), self.get_slot(effects));
         self.local
             .insert_entry(transaction, slot, rank, stage, deadline);
+        self.local.set_verification(&id, Verification::Passed);
         self.record_pending(&id);
     }
 
@@ -65,18 +78,26 @@ impl Mempool {
     }
 
     /// Tracks `ancestors`, which other nodes admitted, so that their descendants share their outcome.
+    /// The valid ones are recorded in the same write as those descendants.
     /// Returns their ids, which the caller must revalidate.
     pub(super) fn track_ancestors(
         &mut self,
         effects: &Effects,
-        ancestors: Vec<Arc<VerifiedTransaction>>,
+        ancestors: impl IntoIterator<Item = (Arc<VerifiedTransaction>, Verdict)>,
     ) -> Vec<TransactionId> {
-        let ids = ancestors.into_iter().map(|ancestor| {
+        let ids = ancestors.into_iter().map(|(ancestor, verdict)| {
             let (id, rank) = (ancestor.id(), self.rank_transaction(&ancestor));
             let (slot, stage) = (self.get_slot(effects), Stage::Suspended(effects.now));
             self.local
                 .insert_entry(ancestor, slot, rank, stage, effects.now);
-            self.local.set_recorded(&id, false);
+            if verdict == Verdict::Valid {
+                self.local.set_verification(&id, Verification::Passed);
+                self.record_pending(&id);
+            } else {
+                // It may have a final status, which a record must not overwrite.
+                self.local.set_recorded(&id, false);
+                self.expiries.unchecked_ids.insert(id);
+            }
             self.local.set_bundle_time(&id, effects.now);
             id
         });
@@ -167,6 +188,9 @@ impl Mempool {
                     }
                     queue.extend(self.local.iter_children(id));
                 }
+                Validity::Invalid(_) if self.adopt_bundled_copy(effects, id) => {
+                    queue.push_front(id)
+                }
                 _ if stage.is_expired() => {}
                 Validity::Invalid(reason) => self.expire_transaction(now, id, &reason),
                 Validity::Undecided if stage.is_suspended() => {
@@ -203,35 +227,31 @@ impl Mempool {
     fn check_validity(
         &mut self,
         effects: &Effects,
-        transaction: &VerifiedTransaction,
+        transaction: &Arc<VerifiedTransaction>,
         stage: Stage,
         queue: &mut VecDeque<TransactionId>,
     ) -> Validity {
         let purpose = Purpose::Revalidation;
-        let error =
-            match self.validate_transaction(effects, transaction, &Default::default(), purpose) {
-                Ok(_)
-                    if self.has_suspended_parent(transaction)
-                        || self.local.iter_conflicts(transaction).next().is_some() =>
-                {
-                    return Validity::Undecided;
+        let result = self.validate_transaction(effects, transaction, &Default::default(), purpose);
+        let error = match result {
+            Ok(_) => return self.check_applicable(transaction),
+            Err(
+                error @ (TransactionError::MissingInput(_)
+                | TransactionError::BatchWorkExceeded { .. }),
+            ) => error,
+            Err(error) => {
+                if is_witness_error(&error) {
+                    (self.local).set_verification(&transaction.id(), Verification::Failed);
                 }
-                Ok(_) => return Validity::Valid,
-                Err(
-                    error @ (TransactionError::MissingInput(_)
-                    | TransactionError::BatchWorkExceeded { .. }),
-                ) => error,
-                Err(error) => return Validity::Invalid(error.to_string()),
-            };
+                return Validity::Invalid(error.to_string());
+            }
+        };
         let mut is_deferred = !matches!(error, TransactionError::MissingInput(_));
         if !is_deferred && !stage.is_expired() && !self.stored.has_gap && !self.stored.is_loading()
         {
             // A rollback or a cut can remove a parent that another node admitted.
             match self.collect_untracked_ancestors(effects, transaction, purpose) {
-                Ok(ancestors) => {
-                    let ancestors = ancestors.into_iter().map(|(ancestor, _)| ancestor);
-                    queue.extend(self.track_ancestors(effects, ancestors.collect()));
-                }
+                Ok(ancestors) => queue.extend(self.track_ancestors(effects, ancestors)),
                 Err(_) => is_deferred = true,
             }
         }
@@ -264,6 +284,23 @@ impl Mempool {
                 Validity::Invalid(error.to_string())
             }
             _ => Validity::Undecided,
+        }
+    }
+
+    /// Continues [`Self::check_validity`] for a transaction that meets the ledger's rules.
+    fn check_applicable(&mut self, transaction: &Arc<VerifiedTransaction>) -> Validity {
+        match self.verify_tracked(transaction) {
+            Verification::Unverified | Verification::RunningScripts => Validity::Deferred,
+            Verification::Failed => {
+                Validity::Invalid("its Plutus scripts contradict its is_valid flag".into())
+            }
+            Verification::Passed
+                if self.has_suspended_parent(transaction)
+                    || self.local.iter_conflicts(transaction).next().is_some() =>
+            {
+                Validity::Undecided
+            }
+            Verification::Passed => Validity::Valid,
         }
     }
 

@@ -84,6 +84,17 @@ pub(super) struct Rank {
     pub speculative_root: Option<TransactionId>,
 }
 
+/// What the node knows of the witnesses and the `is_valid` flag of a tracked encoding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Verification {
+    /// It was read from the disk or from a bundle, and has not been valid since.
+    Unverified,
+    RunningScripts,
+    Failed,
+    /// It has been valid, with its scripts, or a batch has applied it.
+    Passed,
+}
+
 #[derive(Debug)]
 pub(super) struct Entry {
     pub transaction: Arc<VerifiedTransaction>,
@@ -92,6 +103,7 @@ pub(super) struct Entry {
     /// When the newest bundle with it arrived. A lost EB can outlive that bundle.
     pub bundle_time: Option<Timestamp>,
     pub stage: Stage,
+    pub verification: Verification,
     /// `false` for another node's transaction that has not been valid here. It has no status.
     pub is_recorded: bool,
     sequence: u64,
@@ -110,10 +122,15 @@ impl Entry {
         self.is_recorded && !self.stage.is_expired()
     }
 
+    pub fn has_unchecked_scripts(&self) -> bool {
+        self.transaction.has_plutus_scripts() && self.verification != Verification::Passed
+    }
+
     fn get_visibility(&self) -> Option<Visibility> {
         match self.stage {
             Stage::Selected(_) => None,
             _ if !self.is_pending() => Some(Visibility::Hidden),
+            _ if self.has_unchecked_scripts() => Some(Visibility::Unchecked),
             Stage::Suspended(_) => Some(Visibility::Spendable),
             _ => Some(Visibility::Listed),
         }
@@ -261,13 +278,18 @@ impl LocalTransactions {
         self.entries.values()
     }
 
+    /// Returns the active transaction that spends `reference`.
+    pub fn get_spender(&self, reference: &OutputReference) -> Option<TransactionId> {
+        self.index.spenders.get(reference).copied()
+    }
+
     /// Iterates over the other active transactions that spend an input of `transaction`.
     pub fn iter_conflicts(
         &self,
         transaction: &VerifiedTransaction,
     ) -> impl Iterator<Item = TransactionId> {
         let inputs = transaction.inputs().iter();
-        let spenders = inputs.filter_map(|input| self.index.spenders.get(input).copied());
+        let spenders = inputs.filter_map(|input| self.get_spender(input));
         spenders.filter(|id| *id != transaction.id())
     }
 
@@ -354,25 +376,46 @@ impl LocalTransactions {
         stage: Stage,
         deadline: impl Into<Option<Timestamp>>,
     ) {
-        let (id, sequence) = (transaction.id(), self.next_sequence);
+        let sequence = self.next_sequence;
         self.next_sequence += 1;
-        self.remove_entry(&id);
-        let inputs = transaction.iter_dependencies();
-        self.children
-            .extend(inputs.map(|input| (input.transaction_id, Some(id))));
-        let entry = Entry {
+        self.remove_entry(&transaction.id());
+        self.add_entry(Entry {
             transaction,
             admitted_slot,
             rank,
             bundle_time: None,
             stage,
+            verification: Verification::Unverified,
             is_recorded: true,
             sequence,
             deadline: deadline.into(),
             denial_time: None,
             was_forwarded: false,
             was_copied: false,
-        };
+        });
+    }
+
+    /// Replaces the tracked encoding of a transaction with `copy`, which is valid.
+    pub fn replace_copy(&mut self, copy: Arc<VerifiedTransaction>, rank: Rank) {
+        if let Some(entry) = self.remove_entry(&copy.id()) {
+            // Observers take the bytes of one sequence number for constant.
+            let sequence = self.next_sequence;
+            self.next_sequence += 1;
+            self.add_entry(Entry {
+                transaction: copy,
+                rank,
+                verification: Verification::Passed,
+                sequence,
+                ..entry
+            });
+        }
+    }
+
+    fn add_entry(&mut self, entry: Entry) {
+        let id = entry.transaction.id();
+        let inputs = entry.transaction.iter_dependencies();
+        self.children
+            .extend(inputs.map(|input| (input.transaction_id, Some(id))));
         self.index.insert_entry(&entry);
         self.changes.extend([entry.to_change()]);
         self.entries.insert(id, entry);
@@ -413,6 +456,16 @@ impl LocalTransactions {
         entry.is_recorded = is_recorded;
         self.changes.extend([entry.to_change()]);
         Some(entry)
+    }
+
+    pub fn set_verification(&mut self, id: &TransactionId, verification: Verification) {
+        if let Some(entry) = self.entries.get_mut(id) {
+            let visibility = entry.get_visibility();
+            entry.verification = verification;
+            if entry.get_visibility() != visibility {
+                self.changes.extend([entry.to_change()]);
+            }
+        }
     }
 
     pub fn set_bundle_time(&mut self, id: &TransactionId, time: Timestamp) {

@@ -36,7 +36,7 @@ impl Mempool {
             .unwrap_or_default()
             .max(flow.ordinary_level());
         let surplus = level.get_outbidding_surplus() * u64::from(wait >= MAX_WAIT / 4);
-        let fee_per_byte = self.get_parameters().ledger.fee_per_byte + surplus;
+        let fee_per_byte = surplus.saturating_add(self.get_parameters().ledger.fee_per_byte);
         metrics.extend(list_metrics! {
             /// Admitted transactions that are neither included nor expired
             mempool_pending_transactions: pending_count as u64,

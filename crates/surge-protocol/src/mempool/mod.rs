@@ -15,12 +15,14 @@
 //! bundle otherwise.
 
 mod admission;
+mod ancestry;
 mod answers;
 mod batches;
 mod bundler;
 mod capacity;
 mod claims;
 mod congestion;
+mod copies;
 mod evicted;
 mod expiry;
 mod fee_floor;
@@ -50,7 +52,7 @@ use std::{sync::Arc, time::Duration};
 
 use surge_consensus::{AnnouncementId, ChainConfig, Parameters, Timestamp, VerifiedBundle};
 use surge_crypto::ed25519;
-use surge_ledger::Slot;
+use surge_ledger::{Slot, VerifiedTransaction};
 
 use self::{
     answers::{Answer, AnswerQueue},
@@ -79,7 +81,7 @@ pub use self::{
     selection::MempoolSnapshot,
     status::{TransactionState, get_transaction_state},
 };
-use crate::{Admission, BranchView, ChainView, Effects, PeerId, PeerInfo};
+use crate::{Admission, BranchView, ChainView, Effects, PeerId, PeerInfo, SubmissionId};
 
 /// Period of releasing, sealing and sending claims.
 const SERVICE_INTERVAL: Duration = Duration::from_millis(100);
@@ -114,8 +116,10 @@ pub struct MempoolJobResult(JobOutput);
 
 #[derive(Clone, Debug)]
 enum JobOutput {
-    /// The store was searched for submitted transactions whose inputs are missing.
+    /// The store was searched for the ids of refused transactions.
     Answers(Vec<Answer>),
+    /// The bytes that an EB applied were read for a submission with their id.
+    AppliedCopy(SubmissionId, Option<Arc<VerifiedTransaction>>),
     Forwarded(Vec<VerifiedBatch>),
     /// The bundles of a lost EB were read back.
     Bundles(Vec<Arc<VerifiedBundle>>),
@@ -154,6 +158,7 @@ pub struct Mempool {
     stored: StoredAdmissions,
     expiries: UndecidedExpiries,
     answers: AnswerQueue,
+    copy_job_count: usize,
     publication: Option<status::Publication>,
     validator: validation::Validator,
     scripts: scripts::ScriptChecks,
@@ -185,6 +190,7 @@ impl Mempool {
             stored: StoredAdmissions::new(&admissions),
             expiries: UndecidedExpiries::default(),
             answers: AnswerQueue::default(),
+            copy_job_count: 0,
             publication: None,
             validator: Default::default(),
             flow: AdmissionController::new(effects.now, effects.limits.mempool),
@@ -253,6 +259,7 @@ impl Mempool {
                 }
                 self.answers.start_next_lookup(effects);
             }
+            JobOutput::AppliedCopy(id, copy) => self.finish_applied_copy(effects, id, copy),
             JobOutput::Forwarded(batches) => {
                 for batch in batches {
                     self.admit_forwarded(effects, batch);

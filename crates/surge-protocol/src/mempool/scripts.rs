@@ -6,6 +6,7 @@
 
 use std::{
     collections::{BTreeSet, VecDeque},
+    iter,
     sync::Arc,
     time::Duration,
 };
@@ -19,8 +20,8 @@ use surge_ledger::{
 
 use super::{
     JobOutput, Mempool, MempoolJobResult, MempoolMessage, SERVICE_INTERVAL, admission::OVERLOADED,
-    fees::WORK_PER_BYTE, lane::MAX_WAIT, pool::CHECK_INTERVAL, validation::MAX_TRANSACTION_WORK,
-    work_queue::WorkQueue,
+    fees::WORK_PER_BYTE, lane::MAX_WAIT, local::Verification, pool::CHECK_INTERVAL,
+    validation::MAX_TRANSACTION_WORK, work_queue::WorkQueue,
 };
 use crate::{
     ClientKey, Effects, Job, JobId, JobPriority, PeerId, Priority, SubmissionId, SubmitError,
@@ -35,6 +36,7 @@ enum Source {
     Client(ClientKey),
     Peer(PeerId),
     Origin(ed25519::PublicKey),
+    Tracked,
 }
 
 /// Who awaits the admission of a transaction.
@@ -67,6 +69,8 @@ enum Request {
     /// A bundled ancestor of an admission, which cannot wait for the check of that bundle.
     Ancestor(Submitter, Arc<VerifiedTransaction>),
     Bundled(BundledRequest),
+    /// A tracked transaction whose bytes come from the disk or from an unchecked bundle.
+    Tracked(Arc<VerifiedTransaction>),
 }
 
 impl Request {
@@ -74,6 +78,7 @@ impl Request {
         match self {
             Self::Admission(submitter, ..) | Self::Ancestor(submitter, _) => (*submitter).into(),
             Self::Bundled(request) => Source::Origin(request.origin),
+            Self::Tracked(_) => Source::Tracked,
         }
     }
 }
@@ -207,11 +212,7 @@ impl Mempool {
         transaction: &Arc<VerifiedTransaction>,
     ) -> bool {
         // A known transaction must not be refused, even after the result of its check is forgotten.
-        if self
-            .local
-            .get_entry(&transaction.id())
-            .is_some_and(|entry| entry.is_pending())
-        {
+        if self.is_already_pending(transaction) {
             return false;
         }
         let source = submitter.into();
@@ -252,9 +253,55 @@ impl Mempool {
             self.start_script_jobs(effects);
         } else {
             self.counters.refused += 1;
-            self.resume_admission(effects, submitter, Err((transaction.id(), OVERLOADED)));
+            self.resume_admission(effects, submitter, Err((transaction.clone(), OVERLOADED)));
         }
         true
+    }
+
+    /// Updates the verification of a tracked `transaction` that meets all rules but those of its
+    /// Plutus scripts. Queues those scripts if they have not run.
+    pub(super) fn verify_tracked(
+        &mut self,
+        transaction: &Arc<VerifiedTransaction>,
+    ) -> Verification {
+        let id = transaction.id();
+        let verification = match self.local.get_entry(&id).map(|entry| entry.verification) {
+            _ if !self.scripts.is_unchecked(transaction) => Verification::Passed,
+            None | Some(Verification::Unverified) => {
+                self.scripts.queues[QueueKind::Admissions as usize].push_request(
+                    Source::Tracked,
+                    Request::Tracked(transaction.clone()),
+                    estimate_work(transaction),
+                );
+                Verification::RunningScripts
+            }
+            Some(verification) => verification,
+        };
+        self.local.set_verification(&id, verification);
+        verification
+    }
+
+    fn finish_tracked_check(
+        &mut self,
+        effects: &Effects,
+        transaction: &VerifiedTransaction,
+        result: Result<(), TransactionError>,
+    ) {
+        let id = transaction.id();
+        let is_awaited = self.local.get_entry(&id).is_some_and(|entry| {
+            entry.verification == Verification::RunningScripts
+                && entry.transaction.bytes() == transaction.bytes()
+        });
+        let verification = match result {
+            _ if !is_awaited => return,
+            Ok(()) => Verification::Passed,
+            Err(error) if is_flag_mismatch(&error) => Verification::Failed,
+            // The state has changed since the request. The next tick revalidates it.
+            Err(_) => return self.local.set_verification(&id, Verification::Unverified),
+        };
+        self.local.set_verification(&id, verification);
+        self.validator.deferred_ids.swap_remove(&id);
+        self.revalidate_transactions(effects, vec![id]);
     }
 
     pub(super) fn handle_script_deadlines(&mut self, effects: &mut Effects) {
@@ -351,10 +398,13 @@ impl Mempool {
                     let refusal = result
                         .err()
                         .filter(is_flag_mismatch)
-                        .map(|error| (transaction.id(), error.into()));
+                        .map(|error| (transaction.clone(), error.into()));
                     self.resume_admission(effects, submitter, refusal.map_or(Ok(transaction), Err));
                 }
                 (Request::Ancestor(..), _) => {}
+                (Request::Tracked(_), result) => {
+                    self.finish_tracked_check(effects, &transaction, result)
+                }
                 (Request::Bundled(request), Ok(())) => {
                     self.pool.mark_checked(request.hash, request.index)
                 }
@@ -381,28 +431,30 @@ impl Mempool {
         &mut self,
         effects: &mut Effects,
         submitter: Submitter,
-        result: Result<Arc<VerifiedTransaction>, (TransactionId, SubmitError)>,
+        result: Result<Arc<VerifiedTransaction>, (Arc<VerifiedTransaction>, SubmitError)>,
     ) {
         match (submitter, result) {
             (Submitter::Client(_, id), Ok(transaction)) => {
                 self.finish_submission(effects, id, transaction)
             }
-            (Submitter::Client(_, id), Err((_, error))) => {
-                self.answer_submission(effects, id, Err(error))
+            (Submitter::Client(_, id), Err((transaction, error))) => {
+                self.refuse_submission(effects, id, &transaction, error)
             }
             (Submitter::Peer(peer), Ok(transaction)) => {
                 if let Err(error) = self.admit_transaction(effects, transaction.clone()) {
                     self.resume_admission(
                         effects,
                         Submitter::Peer(peer),
-                        Err((transaction.id(), error)),
+                        Err((transaction.clone(), error)),
                     );
                 }
                 self.local.set_forwarded(&transaction.id(), true);
             }
-            (Submitter::Peer(peer), Err((id, _))) => {
-                effects.send(peer, Priority::Committed, MempoolMessage::Refuse(vec![id]))
-            }
+            (Submitter::Peer(peer), Err((transaction, _))) => effects.send(
+                peer,
+                Priority::Committed,
+                MempoolMessage::Refuse(vec![transaction.id()]),
+            ),
         }
     }
 
@@ -415,22 +467,34 @@ impl Mempool {
                 let id = transaction.id();
                 self.scripts.unadmitted.remove(&(request.get_source(), id));
                 self.counters.refused += 1;
-                self.resume_admission(effects, *submitter, Err((id, OVERLOADED)));
+                self.resume_admission(effects, *submitter, Err((transaction.clone(), OVERLOADED)));
                 return None;
             }
-            Request::Admission(_, transaction, _) | Request::Ancestor(_, transaction) => {
-                transaction.clone()
-            }
+            Request::Admission(_, transaction, _)
+            | Request::Ancestor(_, transaction)
+            | Request::Tracked(transaction) => transaction.clone(),
             Request::Bundled(request) => self.find_bundled(effects.now, *request)?,
         };
         let mut pending_parents = HashMap::default();
-        for id in transaction
-            .iter_dependencies()
-            .map(|input| &input.transaction_id)
-        {
-            let parent = (self.scripts.unadmitted.get(&(request.get_source(), *id)))
-                .or_else(|| self.local.get_entry(id).map(|entry| &entry.transaction))
-                .or_else(|| Some(self.pool.index().iter_copies(*id).next()?.transaction));
+        for input in transaction.iter_dependencies() {
+            let id = &input.transaction_id;
+            // A copy with the other `is_valid` flag has other outputs.
+            let parent = (self
+                .scripts
+                .unadmitted
+                .get(&(request.get_source(), *id))
+                .into_iter())
+            .chain(self.local.get_entry(id).map(|entry| &entry.transaction))
+            .chain(
+                iter::once(*id)
+                    .flat_map(|id| self.pool.index().iter_copies(id))
+                    .map(|copy| copy.transaction),
+            )
+            .find(|parent| {
+                parent
+                    .iter_outputs()
+                    .any(|(reference, _)| reference == *input)
+            });
             pending_parents.extend(parent.map(|parent| (*id, parent.clone())));
         }
         let batch = self

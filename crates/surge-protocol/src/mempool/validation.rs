@@ -24,6 +24,19 @@ pub(super) const MAX_TRANSACTION_WORK: Work = 50_000_000;
 /// Work, besides verification and scripts, up to which a transaction is validated even beyond that budget.
 const ORDINARY_WORK: Work = 400_000;
 
+/// Work of following one edge of the graph of pending transactions.
+const LOOKUP_WORK: Work = 500;
+
+/// The work that remains for one traversal of the graph of pending transactions.
+pub(super) struct TraversalBudget(Work);
+
+impl TraversalBudget {
+    pub fn charge_lookups(&mut self, count: usize) -> Result<(), WorkExhausted> {
+        self.0 = (self.0.checked_sub(count as Work * LOOKUP_WORK)).ok_or(WorkExhausted)?;
+        Ok(())
+    }
+}
+
 /// Untracked transactions by id, parents first.
 pub(super) type Ancestors = IndexMap<TransactionId, Arc<VerifiedTransaction>, RandomState>;
 
@@ -59,6 +72,27 @@ impl Default for Validator {
 impl Validator {
     pub fn has_budget(&mut self, now: Timestamp, purpose: Purpose) -> bool {
         self.budgets[purpose as usize].has_tokens(now)
+    }
+
+    fn get_search_limit(&mut self, now: Timestamp, purpose: Purpose) -> Work {
+        match self.has_budget(now, purpose) {
+            true => MAX_TRANSACTION_WORK,
+            false => ORDINARY_WORK,
+        }
+    }
+
+    /// Calls `traverse`, and charges its lookups to the budget of `purpose`.
+    pub fn run_traversal<T>(
+        &mut self,
+        now: Timestamp,
+        purpose: Purpose,
+        traverse: impl FnOnce(&mut TraversalBudget) -> T,
+    ) -> T {
+        let max_work = self.get_search_limit(now, purpose);
+        let mut budget = TraversalBudget(max_work);
+        let result = traverse(&mut budget);
+        self.charge_work(now, purpose, max_work - budget.0);
+        result
     }
 
     fn charge_work(&mut self, now: Timestamp, purpose: Purpose, work: Work) {
@@ -136,10 +170,7 @@ impl Mempool {
         ids: impl IntoIterator<Item = TransactionId>,
         purpose: Purpose,
     ) -> Result<Vec<(Arc<VerifiedTransaction>, Verdict)>, WorkExhausted> {
-        let max_work = match self.validator.has_budget(effects.now, purpose) {
-            true => MAX_TRANSACTION_WORK,
-            false => ORDINARY_WORK,
-        };
+        let max_work = self.validator.get_search_limit(effects.now, purpose);
         let batch = self.begin_validation(effects, transaction);
         let mut resolver =
             Resolver::new(batch, &self.views, &self.local, self.pool.index(), max_work);

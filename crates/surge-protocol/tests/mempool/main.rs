@@ -1,8 +1,10 @@
 //! Tests of the mempool, driven through its public interface in virtual time.
 
 mod admission;
+mod ancestry;
 mod congestion;
 mod contests;
+mod copies;
 mod dependencies;
 mod feed;
 mod known_issues;
@@ -11,6 +13,7 @@ mod node;
 mod peers;
 mod pending;
 mod read_errors;
+mod refusals;
 mod scripts;
 mod selection;
 mod settlement;

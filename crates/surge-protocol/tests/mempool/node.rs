@@ -8,7 +8,7 @@ use surge_consensus::{
     validate_endorser_block,
 };
 use surge_crypto::ed25519;
-use surge_ledger::{Slot, TransactionId, VerifiedTransaction};
+use surge_ledger::{Slot, TransactionBuilder, TransactionId, VerifiedTransaction};
 use surge_protocol::{
     mempool::{
         FeeFloor, HostLoad, Mempool, MempoolMessage, MempoolSnapshot, PendingView,
@@ -59,6 +59,14 @@ pub fn create_costly(network: &TestNetwork, fund_index: usize) -> Transaction {
         |builder, (reference, output)| builder.add_reference_input(*reference, output),
     );
     network.sign_transaction(builder)
+}
+
+/// Begins a transaction that spends the last output of each of `parents`.
+pub fn begin_child(parents: &[&Transaction]) -> TransactionBuilder {
+    (parents.iter()).fold(TransactionBuilder::new(), |builder, parent| {
+        let (reference, output) = parent.iter_outputs().last().unwrap();
+        builder.add_input(reference, &output.to_output())
+    })
 }
 
 pub fn collect_ids<'a>(

@@ -48,7 +48,7 @@ fn create_script_child(network: &TestNetwork) -> [Transaction; 2] {
     [parent, child]
 }
 
-fn create_bundle(
+pub fn create_bundle(
     network: &TestNetwork,
     pool_index: usize,
     transactions: &[Transaction],

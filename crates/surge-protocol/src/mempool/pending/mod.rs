@@ -31,6 +31,8 @@ pub(super) enum Visibility {
     Listed,
     /// It is suspended, and so is a child.
     Spendable,
+    /// Like `Spendable`, but its Plutus scripts have not run, so the feed does not report it.
+    Unchecked,
     /// It is expired or has never been valid.
     Hidden,
 }
@@ -154,7 +156,7 @@ impl PendingView {
         &self,
         id: TransactionId,
     ) -> impl Iterator<Item = (&Arc<VerifiedTransaction>, Option<Timestamp>)> {
-        let tracked = self.get_tracked(&id).filter(|tracked| tracked.is_visible());
+        let tracked = self.get_tracked(&id).filter(|tracked| tracked.is_checked());
         let bundled = (self.bundles.iter_copies(id))
             .filter(|copy| !copy.has_unchecked_scripts)
             .map(|copy| (copy.transaction, copy.arrival_time));
@@ -168,6 +170,10 @@ impl PendingView {
 impl Tracked {
     fn is_visible(&self) -> bool {
         self.visibility != Visibility::Hidden
+    }
+
+    fn is_checked(&self) -> bool {
+        matches!(self.visibility, Visibility::Listed | Visibility::Spendable)
     }
 
     fn get_claimed_inputs(&self) -> &[OutputReference] {

@@ -47,9 +47,14 @@ impl PendingView {
         }
     }
 
-    /// Returns one of [`Self::iter_transactions`]. Its id determines its outputs, valid or not.
+    /// Returns one of [`Self::iter_transactions`], valid or not. Its `is_valid` flag determines its
+    /// outputs, so a copy for which an EB or the scripts have confirmed that flag is preferred.
     pub fn get_transaction(&self, id: TransactionId) -> Option<&Arc<VerifiedTransaction>> {
-        (self.get_tracked(&id).map(|tracked| &tracked.transaction))
+        (self.bundles.iter_copies(id))
+            .find(|copy| copy.is_selected)
+            .map(|copy| copy.transaction)
+            .or_else(|| Some(self.iter_checked_copies(id).next()?.0))
+            .or_else(|| Some(&self.get_tracked(&id)?.transaction))
             .or_else(|| Some(self.bundles.iter_copies(id).next()?.transaction))
     }
 

@@ -305,6 +305,10 @@ impl BundlePool {
         std::mem::take(&mut self.new_unchecked)
     }
 
+    pub fn get_bundle(&self, hash: BundleHash) -> Option<&VerifiedBundle> {
+        Some(&self.entries.get(&hash)?.bundle)
+    }
+
     /// Returns a transaction of the bundle `hash`, and whether a block could still select it.
     pub fn get_bundled(
         &self,

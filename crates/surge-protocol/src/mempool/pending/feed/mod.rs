@@ -145,7 +145,7 @@ impl PendingFeed {
         synchronize_map(
             &mut self.tracked,
             &view.tracked,
-            Tracked::is_visible,
+            Tracked::is_checked,
             |tracked, _| ids.push_back(tracked.transaction.id()),
         );
         synchronize_map(

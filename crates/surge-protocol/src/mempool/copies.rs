@@ -1,0 +1,162 @@
+//! Chooses which encoding of a transaction the node tracks.
+//!
+//! An id covers neither the witnesses nor `is_valid`, so anyone can make an invalid copy. The node
+//! therefore takes responsibility only for bytes that it has validated, or that a batch has applied.
+
+use std::sync::Arc;
+
+use surge_consensus::BundleHash;
+use surge_ledger::{TransactionId, VerifiedTransaction, restore_transaction};
+
+use super::{
+    JobOutput, MAX_BATCH_COUNT, Mempool, MempoolJobResult,
+    admission::OVERLOADED,
+    batches::{AppliedBatch, BatchId},
+    local::{Stage, Verification},
+    validation::Purpose,
+};
+use crate::{Effects, Job, JobPriority, SubmissionId, cost, store::restore_bundle};
+
+/// Most bundled copies of one id that are tried instead of an invalid one.
+const MAX_COPY_COUNT: usize = 8;
+
+impl AppliedBatch<'_> {
+    /// Returns the bundle from which an EB selects transaction `id`, and the index in that bundle.
+    fn locate_in_bundles(&self, id: &TransactionId) -> Option<(BundleHash, usize)> {
+        let mut offset = self.diff.transaction_ids().get_index_of(id)?;
+        for entry in self.manifest?.entries() {
+            match offset.checked_sub(entry.selection.count_ones()) {
+                Some(remainder) => offset = remainder,
+                None => return Some((entry.bundle, entry.selection.iter_ones().nth(offset)?)),
+            }
+        }
+        None
+    }
+}
+
+impl Mempool {
+    /// Returns whether `transaction` is pending, in these bytes or in others that are valid.
+    pub(super) fn is_already_pending(&self, transaction: &VerifiedTransaction) -> bool {
+        self.local
+            .get_entry(&transaction.id())
+            .is_some_and(|entry| {
+                entry.is_pending()
+                    && (entry.verification == Verification::Passed
+                        || entry.transaction.bytes() == transaction.bytes())
+            })
+    }
+
+    /// Returns the copy of transaction `id` that `batch` applied, if it is in memory.
+    pub(super) fn find_applied_copy(
+        &self,
+        batch: AppliedBatch,
+        id: &TransactionId,
+    ) -> Option<Arc<VerifiedTransaction>> {
+        let copy = match batch.id {
+            BatchId::Body(_) => {
+                let index = batch.diff.transaction_ids().get_index_of(id)?;
+                let block = self.views.chain.find_transaction(id)?;
+                restore_transaction(block.body.transactions().get(index)?).ok()?
+            }
+            BatchId::EndorserBlock(_) => {
+                let (hash, index) = batch.locate_in_bundles(id)?;
+                self.pool.get_bundle(hash)?.transactions.get(index)?.clone()
+            }
+        };
+        (copy.id() == *id).then_some(copy)
+    }
+
+    /// Records the `transaction` that `batch` applied, because that batch may be rolled back.
+    pub(super) fn track_applied_copy(
+        &mut self,
+        effects: &Effects,
+        transaction: Arc<VerifiedTransaction>,
+        batch: BatchId,
+    ) {
+        let (id, rank) = (transaction.id(), self.rank_transaction(&transaction));
+        self.track_transaction(effects, transaction, rank, Stage::Selected(batch));
+        self.local.set_bundle_time(&id, effects.now);
+    }
+
+    /// Starts to read the copy of transaction `id` that an EB applied, and then answers `submission`.
+    /// Returns false if no EB has it, or if too many reads are running.
+    pub(super) fn load_applied_copy(
+        &mut self,
+        effects: &mut Effects,
+        submission: SubmissionId,
+        id: TransactionId,
+    ) -> bool {
+        let batch =
+            (self.views.find_applied_batch(&id)).filter(|_| self.copy_job_count < MAX_BATCH_COUNT);
+        let Some((hash, index)) = batch.and_then(|batch| batch.locate_in_bundles(&id)) else {
+            return false;
+        };
+        self.copy_job_count += 1;
+        effects.spawn(Job::new(
+            "load_applied_copy",
+            JobPriority::Answer,
+            cost::READ_RECORD + cost::RESTORE_BUNDLE,
+            move |context| {
+                let copy = restore_bundle(context.store, hash)
+                    .and_then(|bundle| bundle.transactions.get(index).cloned())
+                    .filter(|copy| copy.id() == id);
+                MempoolJobResult(JobOutput::AppliedCopy(submission, copy))
+            },
+        ));
+        true
+    }
+
+    /// Continues [`Self::load_applied_copy`].
+    pub(super) fn finish_applied_copy(
+        &mut self,
+        effects: &mut Effects,
+        submission: SubmissionId,
+        copy: Option<Arc<VerifiedTransaction>>,
+    ) {
+        self.copy_job_count -= 1;
+        let applied = copy.and_then(|copy| Some((self.views.find_batch(&copy.id())?, copy)));
+        let result = applied.map(|(batch, copy)| self.track_applied_copy(effects, copy, batch));
+        self.answer_submission(effects, submission, result.ok_or(OVERLOADED));
+    }
+
+    /// Makes `copy`, whose scripts have passed, the tracked encoding of its id, if it is valid.
+    /// Returns whether it did, in which case the caller must revalidate that id.
+    pub(super) fn adopt_copy(
+        &mut self,
+        effects: &Effects,
+        copy: Arc<VerifiedTransaction>,
+        purpose: Purpose,
+    ) -> bool {
+        let result = self.validate_transaction(effects, &copy, &Default::default(), purpose);
+        if result.is_ok() {
+            let (id, rank) = (copy.id(), self.rank_transaction(&copy));
+            self.local.replace_copy(copy, rank);
+            if self
+                .local
+                .get_entry(&id)
+                .is_some_and(|entry| entry.is_pending())
+            {
+                self.record_pending(&id);
+            }
+        }
+        result.is_ok()
+    }
+
+    /// Does what [`Self::adopt_copy`] does with a copy in the pool, unless the tracked one has been valid.
+    pub(super) fn adopt_bundled_copy(&mut self, effects: &Effects, id: TransactionId) -> bool {
+        let entry = self.local.get_entry(&id);
+        let Some(entry) = entry.filter(|entry| entry.verification != Verification::Passed) else {
+            return false;
+        };
+        let copies = self.pool.index().iter_copies(id).filter(|copy| {
+            !copy.has_unchecked_scripts && copy.transaction.bytes() != entry.transaction.bytes()
+        });
+        Vec::from_iter(
+            copies
+                .take(MAX_COPY_COUNT)
+                .map(|copy| copy.transaction.clone()),
+        )
+        .into_iter()
+        .any(|copy| self.adopt_copy(effects, copy, Purpose::Revalidation))
+    }
+}
