@@ -1,12 +1,13 @@
 //! Claims and forwarding between mempools.
 
 use surge_consensus::testing::TestNetwork;
+use surge_ledger::Coin;
 use surge_protocol::{
     PeerId,
     mempool::{EncodedTransaction, MempoolMessage, WaitReport},
 };
 
-use crate::node::*;
+use crate::{congestion::count_admitted, node::*};
 
 const RELAY: usize = 3;
 
@@ -332,4 +333,24 @@ fn only_most_of_the_dialed_peers_can_raise_the_common_floor() {
             "{senders:?}"
         );
     }
+}
+
+/// Returns the fee that a node with a backlog recommends, after only its inbound peers have reported
+/// `ordinary_surplus`.
+pub fn measure_recommended_fee(ordinary_surplus: Coin) -> Coin {
+    let network = create_slow_network();
+    let mut node = TestNode::new(&network);
+    let report = WaitReport {
+        ordinary_surplus,
+        ..WaitReport::default()
+    };
+    report_from_pools(&network, &mut node, 16, 6..16, report);
+    node.advance_seconds(2);
+    assert!(count_admitted(&mut node, 0..400) > 0);
+    node.get_metric("mempool_fee_per_byte")
+}
+
+#[test]
+fn the_largest_reported_surplus_does_not_abort_a_node() {
+    assert!(measure_recommended_fee(Coin::MAX) >= measure_recommended_fee(0));
 }

@@ -1,30 +1,12 @@
 //! The effects of the load that peers report.
 
-use surge_ledger::Coin;
 use surge_protocol::mempool::WaitReport;
 
-use crate::{congestion::count_admitted, node::*, peers::report_from_pools};
-
-/// Returns the fee that a node with a backlog recommends, after only its inbound peers have reported
-/// `ordinary_surplus`.
-fn measure_recommended_fee(ordinary_surplus: Coin) -> Coin {
-    let network = create_slow_network();
-    let mut node = TestNode::new(&network);
-    let report = WaitReport {
-        ordinary_surplus,
-        ..WaitReport::default()
-    };
-    report_from_pools(&network, &mut node, 16, 6..16, report);
-    node.advance_seconds(2);
-    assert!(count_admitted(&mut node, 0..400) > 0);
-    node.get_metric("mempool_fee_per_byte")
-}
-
-#[test]
-#[should_panic(expected = "attempt to multiply with overflow")]
-fn the_largest_reported_surplus_does_not_abort_a_node() {
-    assert!(measure_recommended_fee(Coin::MAX) >= measure_recommended_fee(0));
-}
+use crate::{
+    congestion::count_admitted,
+    node::*,
+    peers::{measure_recommended_fee, report_from_pools},
+};
 
 #[test]
 #[should_panic(expected = "inbound peers changed mempool_fee_per_byte")]
