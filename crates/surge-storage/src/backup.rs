@@ -5,7 +5,6 @@ use std::io::{Read, Write};
 use std::path::Path;
 use std::sync::Arc;
 
-use fjall::PersistMode;
 use itertools::Itertools;
 use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
@@ -194,7 +193,7 @@ fn copy_frames(source: &mut impl Read, store_path: &Path, files: &OutputFiles) -
         }
     }
     history.iter().try_for_each(HistoryIndex::sync)?;
-    Ok(tables.engine.persist(PersistMode::SyncAll)?)
+    tables.engine.sync_journal()
 }
 
 /// Reads a result of [`Database::write_runs`], and returns the numbers of its new runs.

@@ -15,6 +15,7 @@ use surge_protocol::{
 };
 
 use crate::committed_ebs::FileChange;
+use crate::engine::JOURNAL_BYTES;
 use crate::error::{Result, StorageError};
 use crate::prune::IndexProgress;
 use crate::reader::{CorruptionFlag, Reader};
@@ -23,8 +24,9 @@ use crate::replica::Replica;
 use crate::schema::Tables;
 use crate::writer::Writer;
 
-/// Free space below which a failed store is not reopened, and so stays readable.
-const MIN_REOPEN_FREE_BYTES: u64 = 16 << 20;
+/// Free space below which a failed store is not reopened, and so stays readable. Reopening
+/// copies each journal in turn.
+const MIN_REOPEN_FREE_BYTES: u64 = 2 * JOURNAL_BYTES;
 /// A failure within this time of a reopening is not transient, and justifies reading every key.
 /// That takes time proportional to the history, during which the node is down.
 const REPEATED_FAILURE_INTERVAL: Duration = Duration::from_mins(10);

@@ -129,15 +129,19 @@ impl Directory {
         sync_parent(&self.store)?;
         Ok(result)
     }
+}
 
-    /// Renames the store, replacing any that was set aside earlier.
-    pub fn set_store_aside(&self) -> Result<PathBuf> {
-        let destination = self.root.join("store.corrupt");
-        remove_directory(&destination)?;
-        fs::rename(&self.store, &destination)?;
-        sync_parent(&destination)?;
-        Ok(destination)
+/// Renames `path` to the first unused one of `NAME.corrupt`, `NAME.corrupt.1` and so on, and
+/// returns that. An earlier directory stays, because it may hold the only copy of some data.
+pub fn set_directory_aside(path: &Path) -> Result<PathBuf> {
+    let (mut destination, mut number) = (path.with_extension("corrupt"), 0);
+    while destination.try_exists()? {
+        number += 1;
+        destination = path.with_extension(format!("corrupt.{number}"));
     }
+    fs::rename(path, &destination)?;
+    sync_parent(&destination)?;
+    Ok(destination)
 }
 
 pub fn get_history_path(parent: &Path) -> PathBuf {

@@ -6,16 +6,24 @@
 //! steps, and a writer that outpaces the background threads does their next step itself.
 
 mod detached_scan;
+mod journal;
 #[cfg(test)]
 mod tests;
+mod versions;
 
+use std::fs::File;
 use std::ops::Deref;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use fjall::{AbstractTree, Keyspace};
+use fjall::{AbstractTree, Keyspace, PersistMode};
+use parking_lot::Mutex;
 
 pub use self::detached_scan::DetachedScan;
 use self::detached_scan::ScanRegistry;
+use self::journal::JournalMonitor;
+use crate::directory::{open_required_file, sync_parent};
 use crate::error::Result;
 use crate::worker::Worker;
 
@@ -27,7 +35,7 @@ const BLOB_MEMTABLE_BYTES: u64 = 4 << 20;
 /// Tables in level 0 from which the engine considers merging them.
 pub const LEVEL_0_TABLE_COUNT: u8 = 14;
 /// The smallest journal size that the engine accepts. A restart replays at most twice this.
-const JOURNAL_BYTES: u64 = 64 << 20;
+pub const JOURNAL_BYTES: u64 = 64 << 20;
 /// Queued flushes from which the writer flushes. The engine's worker sends to its own queue of 1,000
 /// requests and would block for good if that filled.
 const MAX_QUEUED_FLUSH_COUNT: usize = 8;
@@ -41,11 +49,17 @@ const FLUSH_NICE_INCREMENT: i32 = 10;
 pub struct Engine {
     scans: ScanRegistry,
     compactor: Worker<Keyspace>,
+    journal: Mutex<JournalMonitor>,
+    /// Set by a failure that the engine does not record itself. Only reopening clears it.
+    has_failed: Arc<AtomicBool>,
+    path: PathBuf,
     database: fjall::Database,
 }
 
 impl Engine {
+    /// Opens or creates the engine at `path`. All that it recovers is durable.
     pub fn open(path: &Path, cache_bytes: u64) -> Result<Self> {
+        prepare_recovery(path)?;
         let builder = fjall::Database::builder(path)
             .worker_threads(1)
             .disable_write_stalls(true)
@@ -58,11 +72,51 @@ impl Engine {
             crate::lower_thread_priority(FLUSH_NICE_INCREMENT);
             builder.open()
         });
+        let database = (opener.join()).unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+        let has_failed = Arc::<AtomicBool>::default();
         Ok(Self {
             scans: ScanRegistry::default(),
-            database: (opener.join()).unwrap_or_else(|panic| std::panic::resume_unwind(panic))?,
-            compactor: Worker::spawn("compaction", MAX_QUEUED_COMPACTION_COUNT, compact_keyspace)?,
+            journal: JournalMonitor::open(path)?.into(),
+            has_failed: has_failed.clone(),
+            compactor: Worker::spawn("compaction", MAX_QUEUED_COMPACTION_COUNT, move |keyspace| {
+                compact_keyspace(&keyspace, &has_failed)
+            })?,
+            path: path.into(),
+            database,
         })
+    }
+
+    /// Makes the directory entries of the engine and of its keyspaces durable.
+    pub fn sync_directories(&self) -> Result<()> {
+        for directory in [&self.path.join("keyspaces"), &self.path] {
+            File::open(directory)?.sync_all()?;
+        }
+        Ok(sync_parent(&self.path)?)
+    }
+
+    /// Makes every earlier write durable. After one failure, all later calls fail.
+    pub fn sync_journal(&self) -> Result<()> {
+        let mut journal = self.journal.lock();
+        self.run_unless_failed(|| {
+            self.database.persist(PersistMode::SyncData)?;
+            match self.is_flushing() {
+                true => journal.check_writeback(),
+                false => Ok(()),
+            }
+        })
+    }
+
+    fn is_flushing(&self) -> bool {
+        let has_sealed = |keyspace: &Keyspace| keyspace.tree.sealed_memtable_count() > 0;
+        let keyspaces = self.supervisor.keyspaces.read();
+        keyspaces.map_or(true, |keyspaces| keyspaces.values().any(has_sealed))
+    }
+
+    fn run_unless_failed(&self, operation: impl FnOnce() -> Result<()>) -> Result<()> {
+        if self.has_failed.load(Ordering::Relaxed) {
+            return Err(fjall::Error::Poisoned.into());
+        }
+        operation().inspect_err(|_| self.has_failed.store(true, Ordering::Relaxed))
     }
 
     /// Starts the flush and the compaction that `keyspace` needs. Call it after every write.
@@ -72,7 +126,7 @@ impl Engine {
             false => MEMTABLE_BYTES,
         };
         if keyspace.tree.active_memtable().size() > max_bytes {
-            self.flush_keyspace(keyspace)?;
+            self.run_unless_failed(|| self.flush_keyspace(keyspace))?;
         }
         Ok(())
     }
@@ -84,6 +138,7 @@ impl Engine {
     }
 
     fn flush_keyspace(&self, keyspace: &Keyspace) -> Result<()> {
+        self.journal.lock().follow_rotation()?;
         if self.outstanding_flushes() < MAX_QUEUED_FLUSH_COUNT {
             keyspace.rotate_memtable()?;
         } else {
@@ -104,9 +159,23 @@ impl Deref for Engine {
     }
 }
 
-/// A lasting error reaches the writer, once level 0 has grown so far that the writer compacts.
-fn compact_keyspace(keyspace: Keyspace) {
-    if let Err(error) = reduce_level_0(&keyspace, LEVEL_0_TABLE_COUNT) {
+/// Does what the recovery of the engine at `path` omits, if it exists.
+fn prepare_recovery(path: &Path) -> Result<()> {
+    if !path.join("version").try_exists()? {
+        return Ok(());
+    }
+    // A reader may still keep the previous instance open.
+    let lock = open_required_file(&path.join("lock"))?;
+    lock.try_lock().map_err(std::io::Error::from)?;
+    versions::check_versions(path)?;
+    journal::rewrite_journals(path)?;
+    Ok(lock.unlock()?)
+}
+
+/// A failed step may have installed a version file, which the next flush would overwrite in place.
+fn compact_keyspace(keyspace: &Keyspace, has_failed: &AtomicBool) {
+    if let Err(error) = reduce_level_0(keyspace, LEVEL_0_TABLE_COUNT) {
+        has_failed.store(true, Ordering::Relaxed);
         tracing::warn!(keyspace = &keyspace.name()[..], %error, "cannot compact");
     }
 }

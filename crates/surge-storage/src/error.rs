@@ -2,6 +2,7 @@
 
 use std::{io, path::PathBuf};
 
+use itertools::Itertools;
 use surge_consensus::{GenesisError, Height};
 use surge_crypto::{Hash32, codec::DecodeError};
 
@@ -41,12 +42,25 @@ pub enum StorageError {
 impl From<io::Error> for StorageError {
     fn from(error: io::Error) -> Self {
         match error.kind() {
+            io::ErrorKind::UnexpectedEof if is_short_read(&error) => Self::Io(error),
             io::ErrorKind::UnexpectedEof | io::ErrorKind::InvalidData => {
                 Self::Corrupt(error.to_string())
             }
             _ => Self::Io(error),
         }
     }
+}
+
+/// Returns whether the engine failed to read a range that its file has. It makes one `pread`, and
+/// Linux answers that with the bytes before a page that it cannot read.
+fn is_short_read(error: &io::Error) -> bool {
+    // "read_exact(COUNT) at OFFSET did not read enough bytes SIZE; file has length LENGTH"
+    let message = error.to_string();
+    let words = message.split(|character: char| !character.is_ascii_digit());
+    let numbers = words.filter_map(|word| word.parse::<u64>().ok());
+    message.starts_with("read_exact(")
+        && (numbers.collect_tuple())
+            .is_some_and(|(_, offset, size, length)| offset.saturating_add(size) <= length)
 }
 
 impl From<fjall::Error> for StorageError {

@@ -6,7 +6,7 @@
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
-use fjall::{Keyspace, OwnedWriteBatch, PersistMode};
+use fjall::{Keyspace, OwnedWriteBatch};
 use itertools::Itertools;
 use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
@@ -14,9 +14,9 @@ use surge_consensus::{BlockHash, Height};
 use surge_crypto::{Hash28, codec};
 use surge_ledger::{Address, OutputReference};
 
-use crate::directory::{get_history_path, remove_directory};
+use crate::directory::{get_history_path, remove_directory, set_directory_aside};
 use crate::engine::{DetachedScan, Engine};
-use crate::error::Result;
+use crate::error::{Result, StorageError};
 use crate::reader::require;
 use crate::schema::create_blob_options;
 
@@ -133,6 +133,27 @@ impl crate::Database {
     pub fn get_history_path(&self) -> PathBuf {
         get_history_path(&self.opener.directory.root)
     }
+
+    /// Opens the node's index, and replaces a corrupt one with an empty one. `failure` is the error
+    /// after which the previous instance was closed.
+    pub fn open_history_index(&self, failure: Option<StorageError>) -> Result<HistoryIndex> {
+        let path = self.get_history_path();
+        let result = match failure {
+            Some(error @ StorageError::Corrupt(_)) => Err(error),
+            _ => HistoryIndex::open(&path),
+        };
+        let Err(StorageError::Corrupt(cause)) = result else {
+            return result;
+        };
+        if self.read()?.get_pruned_height()? == 0 {
+            tracing::warn!(cause, "the history index is corrupt; rebuilding it");
+            remove_directory(&path)?;
+        } else {
+            let path = set_directory_aside(&path)?;
+            tracing::error!(cause, path = %path.display(), "the history index is corrupt and was set aside; its successor lacks the pruned blocks");
+        }
+        HistoryIndex::open(&path)
+    }
 }
 
 impl HistoryIndex {
@@ -140,17 +161,12 @@ impl HistoryIndex {
     pub fn open(path: &Path) -> Result<Self> {
         let engine = Engine::open(path, CACHE_BYTES)?;
         let keyspace = engine.keyspace("history", create_blob_options)?;
+        engine.sync_directories()?;
         Ok(Self {
             keyspace,
             engine,
             commit_lock: Mutex::default(),
         })
-    }
-
-    /// Deletes the content of the closed index at `path`.
-    pub fn reset(path: &Path) -> Result<()> {
-        remove_directory(path)?;
-        Ok(std::fs::create_dir_all(path)?)
     }
 
     /// Returns `None` before [`Self::set_base`] has completed.
@@ -296,7 +312,7 @@ impl HistoryIndex {
     }
 
     pub(crate) fn sync(&self) -> Result<()> {
-        Ok(self.engine.persist(PersistMode::SyncData)?)
+        self.engine.sync_journal()
     }
 
     pub(crate) fn start_scan(&self) -> DetachedScan {

@@ -13,7 +13,7 @@ use std::iter;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use fjall::{Keyspace, PersistMode};
+use fjall::Keyspace;
 use itertools::Itertools;
 use surge_consensus::{ChainSummary, Height};
 use surge_crypto::codec;
@@ -136,7 +136,7 @@ impl Opener {
         let block = restore_block(&self.config, summary.clone(), outputs)?;
         let hash = codec::encode(block.ledger.utxo_hash());
         tables.ledger.insert(Prefix::UtxoHash.to_key(), hash)?;
-        tables.engine.persist(PersistMode::SyncData)?;
+        tables.engine.sync_journal()?;
         self.directory.write_format()?;
         files.commit_manifest(&(&version).into())
     }

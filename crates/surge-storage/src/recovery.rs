@@ -3,7 +3,6 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use fjall::PersistMode;
 use minicbor::bytes::ByteVec;
 use surge_consensus::{AppliedBlock, BlockSummary, ChainConfig, ChainSummary, Height};
 use surge_crypto::codec;
@@ -11,7 +10,7 @@ use surge_ledger::{OutputSet, Slot};
 use surge_protocol::RecoveredState;
 
 use crate::committed_ebs::CommittedEbFiles;
-use crate::directory::Directory;
+use crate::directory::{Directory, set_directory_aside};
 use crate::error::{Result, StorageError};
 use crate::indexing::index_block;
 use crate::migration::prepare_migration;
@@ -41,54 +40,53 @@ impl Opener {
         &self,
         get_genesis_block: impl Fn() -> Result<Arc<AppliedBlock>>,
     ) -> Result<(Writer, Replica, RecoveredState)> {
-        let replica = Replica::open(&self.directory.replica)?;
-        let open_or_create = |replica| {
+        let open_or_create = || {
+            let replica = Replica::open(&self.directory.replica)?;
             if !self.directory.store.try_exists()? {
-                self.create_store(&get_genesis_block()?, replica)?;
+                self.create_store(&get_genesis_block()?, &replica)?;
             }
-            self.open_store(replica)
+            let (writer, mut state) = self.open_store(&replica)?;
+            state.committed_ebs = writer.committed_ebs.read_ebs()?;
+            let replica = self.update_replica(replica, &writer, false)?;
+            Ok((writer, replica, state))
         };
-        let (writer, mut state) = match open_or_create(&replica) {
+        match open_or_create() {
             Err(StorageError::Corrupt(cause)) => {
-                let path = self.directory.set_store_aside()?;
+                let path = set_directory_aside(&self.directory.store)?;
                 tracing::error!(cause, path = %path.display(), "the store is corrupt and was set aside; fetching the chain from peers");
-                open_or_create(&replica)?
+                open_or_create()
             }
-            result => result?,
-        };
-        state.committed_ebs = writer.committed_ebs.read_ebs()?;
-        let replica = self.update_replica(replica, &writer)?;
-        Ok((writer, replica, state))
+            result => result,
+        }
     }
 
     /// Opens the store after a failed write. A background compaction reports a corrupt table only
     /// as such a failure, so with `checks_keys` this also reads every key.
     pub fn reopen(&self, checks_keys: bool) -> Result<(Writer, Replica)> {
-        let mut replica = Replica::open(&self.directory.replica)?;
+        let replica = Replica::open(&self.directory.replica)?;
         let (writer, _) = self.open_store(&replica)?;
         for keyspace in writer.tables.all().into_iter().filter(|_| checks_keys) {
             keyspace.len()?;
         }
-        let scan_result = replica.tables.live.len().and(replica.tables.expired.len());
-        match scan_result.map(drop).map_err(StorageError::from) {
-            Err(StorageError::Corrupt(cause)) => {
-                drop(replica);
-                replica = Replica::recreate(&self.directory.replica, &cause)?;
-            }
-            result => result?,
-        }
-        let replica = self.update_replica(replica, &writer)?;
+        let replica = self.update_replica(replica, &writer, true)?;
         Ok((writer, replica))
     }
 
-    fn update_replica(&self, mut replica: Replica, writer: &Writer) -> Result<Replica> {
-        match replica.catch_up(&writer.tables.local) {
+    /// Copies to `replica` what it lacks, or rebuilds it. See [`Replica::catch_up`] for `checks_expiries`.
+    fn update_replica(
+        &self,
+        mut replica: Replica,
+        writer: &Writer,
+        checks_expiries: bool,
+    ) -> Result<Replica> {
+        let source = &writer.tables.local;
+        match replica.catch_up(source, checks_expiries) {
             Err(StorageError::Corrupt(cause)) => {
+                // If the damage is in the store, the replica has the only copy.
+                writer.corruption.observe(source.check_records())?;
                 drop(replica);
                 replica = Replica::recreate(&self.directory.replica, &cause)?;
-                writer
-                    .corruption
-                    .observe(replica.catch_up(&writer.tables.local))?;
+                replica.catch_up(source, true)?;
             }
             result => result?,
         }
@@ -112,10 +110,11 @@ impl Opener {
                 }
                 result => result?,
             }
-            let mut batch = tables.engine.batch().durability(Some(PersistMode::SyncAll));
+            let mut batch = tables.engine.batch();
             index_block(&mut batch, &tables, genesis);
             store_summary(&mut batch, &tables, genesis, &mut 0);
             batch.commit()?;
+            tables.engine.sync_journal()?;
             let files = OutputFiles::new(path, self.create_corruption_flag())?;
             let version = Version {
                 progress: Default::default(),
@@ -150,8 +149,6 @@ impl Opener {
         // Before the engine opens, because that writes too.
         prepare_migration(store_path, 0)?;
         let tables = Arc::new(Tables::open(store_path)?);
-        // After a process crash, the journal's tail is readable but not yet durable.
-        tables.engine.persist(PersistMode::SyncData)?;
         let corruption = self.create_corruption_flag();
         let reader = Reader::new(tables.clone(), corruption.clone());
         let summary = read_summary(&reader)?;

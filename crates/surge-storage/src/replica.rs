@@ -6,11 +6,11 @@
 
 use std::path::Path;
 
-use fjall::{Keyspace, OwnedWriteBatch, PersistMode, Slice};
+use fjall::{Keyspace, OwnedWriteBatch, Slice};
 use itertools::{EitherOrBoth, Itertools};
 use surge_crypto::codec;
 
-use crate::directory::{remove_directory, sync_parent};
+use crate::directory::set_directory_aside;
 use crate::engine::Engine;
 use crate::error::{Result, StorageError};
 use crate::schema::{LocalTables, MARKER_PREFIX, Prefix};
@@ -48,21 +48,69 @@ impl LocalTables {
             .unwrap_or(0))
     }
 
-    /// Inserts every record of `source`. The sequence number is last, so it proves completion.
+    /// Reads every record.
+    pub fn check_records(&self) -> Result<()> {
+        let mut entries = self.live.iter().chain(self.expired.iter());
+        Ok(entries.try_for_each(|entry| entry.value().map(drop))?)
+    }
+
+    /// Inserts the records of `source`. It reports damage only after it has copied the intact ones.
     pub fn copy_from(&self, engine: &Engine, source: &Self) -> Result<()> {
-        copy_keyspace(engine, &source.expired, &self.expired)?;
-        copy_keyspace(engine, &source.live, &self.live)
+        let expired_damage = copy_keyspace(engine, &source.expired, &self.expired)?;
+        let live_damage = copy_keyspace(engine, &source.live, &self.live)?;
+        (expired_damage.or(live_damage)).map_or(Ok(()), |cause| Err(StorageError::Corrupt(cause)))
     }
 }
 
-fn copy_keyspace(engine: &Engine, source: &Keyspace, destination: &Keyspace) -> Result<()> {
-    for entry in source.iter() {
-        let (key, value) = entry.into_inner()?;
-        if !key.starts_with(&MARKER_PREFIX) && destination.get(&key)?.as_ref() != Some(&value) {
-            engine.insert_entry(destination, &key, &value)?;
+/// Returns the cause of any damage. A damaged table ends a scan, so another starts from the end.
+fn copy_keyspace(
+    engine: &Engine,
+    source: &Keyspace,
+    destination: &Keyspace,
+) -> Result<Option<String>> {
+    let copy_entries = |entries: &mut dyn Iterator<Item = fjall::Guard>| {
+        let mut damage = None;
+        for key in entries
+            .map(fjall::Guard::key)
+            .take_while_inclusive(fjall::Result::is_ok)
+        {
+            let entry = key.and_then(|key| Ok((source.get(&key)?, key)));
+            match entry.map_err(StorageError::from) {
+                Ok((Some(value), key)) => engine.insert_entry(destination, &key, &value)?,
+                Ok((None, _)) => {}
+                Err(StorageError::Corrupt(cause)) => damage = Some(cause),
+                Err(error) => return Err(error),
+            }
         }
+        Ok(damage)
+    };
+    let damage = copy_entries(&mut source.iter())?;
+    if damage.is_some() {
+        copy_entries(&mut source.iter().rev())?;
     }
-    Ok(())
+    Ok(damage)
+}
+
+/// Iterates over the keys whose values differ, each with its value in `source`, in one pass over both.
+fn iter_differences(
+    replica: &Keyspace,
+    source: &Keyspace,
+) -> impl Iterator<Item = Result<(Slice, Option<Slice>)>> {
+    let iter_entries = |keyspace: &Keyspace| keyspace.iter().map(fjall::Guard::into_inner);
+    let pairs = iter_entries(replica).merge_join_by(iter_entries(source), |old, new| {
+        let [old, new] = [old, new].map(|entry| Some(&entry.as_ref().ok()?.0));
+        old.cmp(&new)
+    });
+    let differences = pairs.map(EitherOrBoth::left_and_right).map(|(old, new)| {
+        Ok(match (old.transpose()?, new.transpose()?) {
+            (old, new) if old == new => None,
+            (_, Some((key, value))) => Some((key, Some(value))),
+            (old, None) => old.map(|(key, _)| (key, None)),
+        })
+    });
+    differences
+        .flatten_ok()
+        .filter_ok(|(key, _)| !key.starts_with(&MARKER_PREFIX))
 }
 
 pub struct Replica {
@@ -84,7 +132,7 @@ impl Replica {
             cause,
             "the replica is corrupt; rebuilding it from the store"
         );
-        remove_directory(path)?;
+        set_directory_aside(path)?;
         Self::open_existing(path)
     }
 
@@ -92,54 +140,44 @@ impl Replica {
         let engine = Engine::open(path, CACHE_BYTES)?;
         let tables = LocalTables::open(&engine)?;
         tables.get_sequence()?;
-        sync_parent(path)?;
         Ok(Self { engine, tables })
     }
 
     /// Applies `changes` atomically and durably.
     pub fn write(&self, changes: &[LocalChange]) -> Result<()> {
-        let mut batch = self.engine.batch().durability(Some(PersistMode::SyncData));
+        if changes.is_empty() {
+            return Ok(());
+        }
+        let mut batch = self.engine.batch();
         changes
             .iter()
             .for_each(|change| change.add_to_batch(&mut batch, &self.tables));
         batch.commit()?;
+        self.engine.sync_journal()?;
         self.engine.maintain_keyspace(&self.tables.live)?;
         self.engine.maintain_keyspace(&self.tables.expired)
     }
 
-    /// Applies the changes of `source` that a crash or a failed write kept from the replica.
-    pub fn catch_up(&self, source: &LocalTables) -> Result<()> {
-        match self.tables.get_sequence()? {
-            sequence if sequence == source.get_sequence()? => return Ok(()),
-            0 => self.tables.copy_from(&self.engine, source)?,
-            _ => self.write(&self.list_changes(source)?)?,
-        }
-        Ok(self.engine.persist(PersistMode::SyncData)?)
-    }
-
-    /// Compares the live records with those of `source`, in one pass over both.
-    fn list_changes(&self, source: &LocalTables) -> Result<Vec<LocalChange>> {
-        let iter_entries = |tables: &LocalTables| tables.live.iter().map(fjall::Guard::into_inner);
-        let pairs = iter_entries(&self.tables).merge_join_by(iter_entries(source), |old, new| {
-            let [old, new] = [old, new].map(|entry| Some(&entry.as_ref().ok()?.0));
-            old.cmp(&new)
+    /// Applies the changes of `source` that a crash, a failed write or damage kept from the replica.
+    ///
+    /// The final expiries grow with the history, so without `checks_expiries` it compares them only
+    /// if the live records differ or the replica has none.
+    pub fn catch_up(&self, source: &LocalTables, checks_expiries: bool) -> Result<()> {
+        let LocalTables { live, expired } = &self.tables;
+        let changes = iter_differences(live, &source.live).map_ok(|(key, value)| match value {
+            Some(value) => LocalChange::Insert(key, value),
+            None => LocalChange::Remove(key),
         });
-        let mut changes = Vec::new();
-        for (old, new) in pairs.map(EitherOrBoth::left_and_right) {
-            match (old.transpose()?, new.transpose()?) {
-                (old, new) if old == new => {}
-                (_, Some((key, value))) if !key.starts_with(&MARKER_PREFIX) => {
-                    changes.push(LocalChange::Insert(key, value))
+        let changes: Vec<_> = changes.try_collect()?;
+        if checks_expiries || !changes.is_empty() || expired.is_empty()? {
+            for difference in iter_differences(expired, &source.expired) {
+                if let (key, Some(value)) = difference? {
+                    self.engine.insert_entry(expired, &key, &value)?;
                 }
-                (Some((key, _)), None) if key.starts_with(&Prefix::Admission.to_key()) => {
-                    if let Some(admission) = source.expired.get(&key[1..])? {
-                        changes.push(LocalChange::InsertExpired(key[1..].into(), admission));
-                    }
-                    changes.push(LocalChange::Remove(key));
-                }
-                _ => {}
             }
         }
-        Ok(changes)
+        // The sequence number is in this last batch, so an interrupted call is repeated.
+        self.write(&changes)?;
+        self.engine.sync_journal()
     }
 }

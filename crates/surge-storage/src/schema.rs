@@ -216,11 +216,14 @@ pub struct LocalTables {
 }
 
 impl LocalTables {
-    pub fn open(engine: &fjall::Database) -> Result<Self> {
-        Ok(Self {
+    /// Also makes every earlier keyspace of `engine` durable.
+    pub fn open(engine: &Engine) -> Result<Self> {
+        let tables = Self {
             live: engine.keyspace("live", create_live_options)?,
             expired: engine.keyspace("expired", create_options)?,
-        })
+        };
+        engine.sync_directories()?;
+        Ok(tables)
     }
 }
 

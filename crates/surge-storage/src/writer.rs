@@ -5,7 +5,7 @@ mod snapshot_import;
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use fjall::{OwnedWriteBatch, PersistMode};
+use fjall::OwnedWriteBatch;
 use minicbor::bytes::ByteSlice;
 use surge_consensus::{AppliedBlock, Height};
 use surge_crypto::codec;
@@ -72,7 +72,7 @@ impl Writer {
         }
         builder.batch.commit()?;
         if let Some(block) = builder.skip_target {
-            self.tables.engine.persist(PersistMode::SyncData)?;
+            self.tables.engine.sync_journal()?;
             self.outputs
                 .commit_replacement(&self.create_reader(), &block)?;
         }
@@ -82,7 +82,7 @@ impl Writer {
 
     /// Makes every write durable, first in the store and then in `replica`.
     pub fn sync(&mut self, replica: &Replica) -> Result<()> {
-        self.tables.engine.persist(PersistMode::SyncData)?;
+        self.tables.engine.sync_journal()?;
         // Reopening rebuilds a corrupt replica, so its errors must not condemn the store.
         replica.write(&self.local_changes).map_err(|error| {
             StorageError::Io(std::io::Error::other(format!("replica: {error}")))

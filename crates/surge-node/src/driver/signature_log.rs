@@ -84,18 +84,22 @@ impl SignatureLog {
         }
     }
 
+    /// Only a successful sync advances the ring, so that failed writes cannot overwrite all of it.
     fn append_messages(&mut self, messages: &[SignedMessage]) -> io::Result<()> {
+        let mut offset = self.next_offset;
         for message in messages {
             // Each entry repeats the greatest slot, so that the ring cannot overwrite it.
             let slot = message.slot.max(self.last_slot.unwrap_or(0));
             let entry = encode_entry(slot, &message.bytes);
-            if self.next_offset + entry.len() > RING_BYTES {
-                self.next_offset = 0;
+            if offset + entry.len() > RING_BYTES {
+                offset = 0;
             }
-            self.file.write_all_at(&entry, self.next_offset as u64)?;
-            (self.last_slot, self.next_offset) = (Some(slot), self.next_offset + entry.len());
+            self.file.write_all_at(&entry, offset as u64)?;
+            (self.last_slot, offset) = (Some(slot), offset + entry.len());
         }
-        self.file.sync_data()
+        self.file.sync_data()?;
+        self.next_offset = offset;
+        Ok(())
     }
 }
 

@@ -30,3 +30,20 @@ fn writes_continue_when_a_flush_needs_several_compaction_steps() {
     assert_eq!(keyspace.len().unwrap(), 9_600);
     assert!(keyspace.tree.l0_run_count() < 3 * usize::from(LEVEL_0_TABLE_COUNT));
 }
+
+#[test]
+fn sync_fails_if_a_concurrent_flush_may_have_received_its_error() {
+    let directory = tempfile::tempdir().unwrap();
+    let engine = Engine::open(directory.path(), 1 << 20).unwrap();
+    let keyspace = engine.keyspace("test", create_options).unwrap();
+    keyspace.insert("key", "value").unwrap();
+    keyspace.tree.rotate_memtable();
+    engine.sync_journal().unwrap();
+
+    // Every sync of a pipe fails.
+    let pipe = std::os::fd::OwnedFd::from(std::io::pipe().unwrap().0);
+    let file = std::mem::replace(&mut engine.journal.lock().file, pipe.into());
+    engine.sync_journal().unwrap_err();
+    engine.journal.lock().file = file;
+    engine.sync_journal().unwrap_err();
+}

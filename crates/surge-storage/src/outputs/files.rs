@@ -12,7 +12,7 @@ use surge_ledger::OutputReference;
 use super::change::TableChange;
 use super::keys::Position;
 use super::table::{Table, TableContext};
-use crate::directory::{create_directory, remove_directory, replace_file, sync_parent};
+use crate::directory::{create_directory, remove_directory, replace_file};
 use crate::error::Result;
 use crate::frame::{read_frame, write_frame};
 use crate::reader::{CorruptionFlag, require};
@@ -103,8 +103,9 @@ impl OutputFiles {
             [MANIFEST_NAME, NEXT_MANIFEST_NAME].map(|name| directory.path.join(name));
         if read_manifest(&next_path)?.is_some_and(|next| next.progress.height == confirmed_height) {
             fs::rename(next_path, &path)?;
-            sync_parent(&path)?;
         }
+        // The rename of the manifest must be durable before the previous one's runs are deleted.
+        File::open(&directory.path)?.sync_all()?;
         let manifest = require(read_manifest(&path)?, "the manifest of the UTxO set")?;
         require(
             confirmed_height.checked_sub(manifest.progress.height),

@@ -244,10 +244,7 @@ fn failed_operation_loses_no_unsynced_write() {
             create_signed_record(SignedKind::Vote, 99),
         ])
         .unwrap();
-    let failure = fixture.database.run_writer(|_, _, _| {
-        Err::<(), _>(StorageError::Io(std::io::ErrorKind::StorageFull.into()))
-    });
-    assert!(failure.is_err());
+    fixture.fail_operation();
     // The engine's buffered writes go to the unlinked file.
     fs::remove_file(&journal).unwrap();
     fs::write(&journal, synced_journal).unwrap();
@@ -289,4 +286,43 @@ fn damaged_object_reads_as_missing_until_it_is_written_again() {
     }]);
     fixture.confirm_transactions(0, &[]);
     assert!(fixture.database.get_object(&key).unwrap().is_some());
+}
+
+#[test]
+fn short_read_proves_corruption_only_past_the_end_of_the_file() {
+    let file = tempfile::tempfile().unwrap();
+    file.set_len(4_096).unwrap();
+    let message = lsm_tree::file::read_exact(&file, 1_000, 5_000)
+        .unwrap_err()
+        .to_string();
+    let convert_error = |message: String| {
+        let error = std::io::Error::new(std::io::ErrorKind::UnexpectedEof, message);
+        StorageError::from(fjall::Error::Storage(error.into()))
+    };
+    // The same result from a file that has the whole range.
+    let transient = convert_error(message.replace("length 4096", "length 6000"));
+    assert!(matches!(transient, StorageError::Io(_)), "{transient}");
+    assert!(matches!(convert_error(message), StorageError::Corrupt(_)));
+}
+
+#[test]
+fn corrupt_history_index_is_kept_if_pruning_prevents_a_rebuild() {
+    let mut fixture = Fixture::new();
+    (0..3).for_each(|_| fixture.confirm_transactions(0, &[]));
+    let (database, aside_path) = (&fixture.database, fixture.get_path("history.corrupt"));
+    for is_pruned in [false, true] {
+        if is_pruned {
+            fs::remove_dir_all(database.get_history_path()).unwrap();
+            database.prune_history(1).unwrap();
+        }
+        let index = database.open_history_index(None).unwrap();
+        index.set_base(1, std::iter::empty()).unwrap();
+        drop(index);
+        let failure = StorageError::Corrupt("a wrong checksum".into());
+        let successor = database.open_history_index(Some(failure)).unwrap();
+        assert!(successor.get_range().unwrap().is_none());
+        assert_eq!(aside_path.exists(), is_pruned);
+    }
+    let index = crate::HistoryIndex::open(&aside_path).unwrap();
+    assert_eq!(index.get_range().unwrap().unwrap().height, 1);
 }

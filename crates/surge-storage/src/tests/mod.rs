@@ -3,9 +3,11 @@
 mod damage;
 mod eb_files;
 mod indexes;
+mod journals;
 mod maintenance;
 mod outputs;
 mod records;
+mod replica;
 mod snapshot_import;
 
 use std::path::{Path, PathBuf};
@@ -130,6 +132,17 @@ impl Fixture {
         }
     }
 
+    fn get_path(&self, relative_path: &str) -> PathBuf {
+        self.directory.path().join(relative_path)
+    }
+
+    /// Makes the next operation reopen the store, as a failed write or sync does.
+    fn fail_operation(&self) {
+        let error = crate::StorageError::Io(std::io::ErrorKind::StorageFull.into());
+        let result = self.database.run_writer(|_, _, _| Err::<(), _>(error));
+        result.unwrap_err();
+    }
+
     fn get_pruned_height(&self) -> u64 {
         self.database.read().unwrap().get_pruned_height().unwrap()
     }
@@ -158,6 +171,23 @@ fn create_signed_record(kind: SignedKind, slot: Slot) -> Record {
         slot,
         bytes: Bytes::from_static(b"message"),
     }
+}
+
+/// Flips a bit of the first occurrence of `content` in each file below `root` but the journals.
+fn damage_content(root: &Path, content: &[u8]) {
+    let mut damaged_count = 0;
+    for path in list_files(root).iter().map(|file| root.join(file)) {
+        if path.extension().is_some_and(|extension| extension == "jnl") {
+            continue;
+        }
+        let mut bytes = std::fs::read(&path).unwrap();
+        if let Some(offset) = memchr::memmem::find(&bytes, content) {
+            bytes[offset + content.len() / 2] ^= 1;
+            std::fs::write(path, bytes).unwrap();
+            damaged_count += 1;
+        }
+    }
+    assert!(damaged_count > 0);
 }
 
 /// Returns the files below `root`, relative to it.

@@ -68,17 +68,7 @@ impl Indexer {
             None if !path.try_exists()? => return Ok(None),
             _ => open.index = None,
         }
-        if let Some(StorageError::Corrupt(_)) = open.failure.take() {
-            HistoryIndex::reset(&path)?;
-        }
-        let index = match HistoryIndex::open(&path) {
-            Err(StorageError::Corrupt(cause)) => {
-                tracing::warn!(cause, "the history index is corrupt; rebuilding it");
-                HistoryIndex::reset(&path)?;
-                HistoryIndex::open(&path)
-            }
-            result => result,
-        };
+        let index = database.open_history_index(open.failure.take());
         Ok(Some(open.index.insert(index?.into()).clone()))
     }
 

@@ -24,3 +24,18 @@ fn greatest_slot_survives_restarts_wraparound_and_a_torn_write() {
     assert_eq!(open_log().last_slot, Some(100));
     assert_eq!(log.file.metadata().unwrap().len(), RING_BYTES as u64);
 }
+
+#[test]
+fn failed_sync_does_not_advance_the_ring() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut log = SignatureLog::open(directory.path()).unwrap();
+    // This device accepts writes, and fails every sync.
+    log.file = File::options().write(true).open("/dev/null").unwrap();
+    let message = SignedMessage {
+        ticket: WriteTicket(1),
+        slot: 1,
+        bytes: Bytes::new(),
+    };
+    log.append_messages(&[message]).unwrap_err();
+    assert_eq!(log.next_offset, 0);
+}
