@@ -9,7 +9,7 @@ use crate::{
 };
 
 /// Completes the certificate of the node's last vote, and returns its vote in the next round.
-fn certify_last_vote(harness: &mut Harness) -> CheckpointLink {
+pub fn certify_last_vote(harness: &mut Harness) -> CheckpointLink {
     let link = *harness.voted_links.last().unwrap();
     harness.send_message(create_status(Some(certify_link(
         &harness.network,
@@ -75,7 +75,7 @@ fn withheld_certificate_reverts_no_chain_that_leads_by_more_than_the_nominee_wei
 }
 
 /// Returns a node on the first 21 of 22 blocks, and its vote that nominates the first.
-fn vote_for_first_nominee() -> (Harness, Vec<std::sync::Arc<AppliedBlock>>, CheckpointLink) {
+pub fn vote_for_first_nominee() -> (Harness, Vec<std::sync::Arc<AppliedBlock>>, CheckpointLink) {
     let mut harness = Harness::new(ChainRule::Pipelined);
     let blocks = harness.create_fork(&harness.get_tip(), 22);
     harness.announce_tip(&blocks[20]);

@@ -8,7 +8,7 @@ use surge_testbed::{
 };
 
 /// A small form of `scenarios/capacity/fee-war-2.5x.toml`. Its capacity is about 52 tx/s.
-const SCENARIO: &str = "
+pub const SCENARIO: &str = "
     [chain]
     confirmation_depth = 3
     budget_rate_bytes_s = 200000

@@ -7,6 +7,7 @@ mod determinism;
 mod exchange;
 mod faults;
 mod fee_war;
+mod known_issues;
 mod regressions;
 mod run;
 mod scale_failures;

@@ -2,7 +2,7 @@
 
 use crate::run::{Run, describe_fault, describe_surge};
 
-const TX_PER_S: f64 = 150.0;
+pub const TX_PER_S: f64 = 150.0;
 
 /// Large transactions load the CPU, and are cheap to sign.
 fn describe_heavy_surge(duration_s: u32) -> String {
@@ -11,9 +11,8 @@ fn describe_heavy_surge(duration_s: u32) -> String {
         .replace("trader_count = 100", "trader_count = 10000")
 }
 
-/// The target is 40%. Among so few nodes, ticks and refusals take half of what remains.
-#[test]
-fn half_of_the_needed_cpu_lands_30_percent_of_the_load() {
+/// Runs a surge in which all nodes, and then a third of them, have half of the CPU time that it needs.
+pub fn iter_half_cpu_runs() -> impl Iterator<Item = Run> {
     let baseline = Run::new(&describe_heavy_surge(30));
     let core_count = baseline
         .report
@@ -21,12 +20,19 @@ fn half_of_the_needed_cpu_lands_30_percent_of_the_load() {
         .simulated_cpu_cores_per_node
         .unwrap()
         / 2.0;
-    for slow_nodes in [0..12, 8..12] {
+    [0..12, 8..12].into_iter().map(move |slow_nodes| {
         let fault = describe_fault("slow_cpu", slow_nodes, 0..120);
-        let run = Run::new(&format!(
+        Run::new(&format!(
             "{}{fault}core_count = {core_count}",
             describe_heavy_surge(120)
-        ));
+        ))
+    })
+}
+
+/// The target is 40%. Among so few nodes, ticks and refusals take half of what remains.
+#[test]
+fn half_of_the_needed_cpu_lands_30_percent_of_the_load() {
+    for run in iter_half_cpu_runs() {
         let report = &run.report;
         assert!(report.load.landed_tx_per_s >= 0.3 * TX_PER_S, "{report}");
         assert!(report.load.refused_count > 0, "{report}");
