@@ -5,14 +5,17 @@ use std::net::{IpAddr, Ipv6Addr};
 use std::num::NonZeroU32;
 use std::sync::Arc;
 
+use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
 use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::middleware::Next;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
+use futures_util::{StreamExt, stream};
 use governor::clock::{Clock, DefaultClock};
 use governor::{DefaultKeyedRateLimiter, Quota, RateLimiter};
 use parking_lot::RwLock;
 use surge_crypto::Hash32;
+use tokio::sync::watch;
 
 use super::base_url::BaseUrlOptions;
 use super::config::{ApiConfig, RateLimit, Secret};
@@ -50,6 +53,8 @@ pub struct AccessControl {
     admin_token: Option<Hash32>,
     anonymous_limiter: Option<Limiter>,
     allowed_hosts: Vec<String>,
+    /// Closes when a reload replaces this configuration.
+    replacement: watch::Sender<()>,
 }
 
 /// The sender of a request.
@@ -85,6 +90,7 @@ impl AccessControl {
             admin_token: config.admin_token.as_ref().map(hash_secret),
             anonymous_limiter: config.anonymous_rate_limit.map(create_limiter),
             allowed_hosts: config.allowed_hosts.clone(),
+            replacement: watch::Sender::default(),
         }
     }
 
@@ -93,6 +99,19 @@ impl AccessControl {
         if let Some(limiter) = &self.anonymous_limiter {
             limiter.retain_recent();
             limiter.shrink_to_fit();
+        }
+    }
+
+    fn admits_anonymous(&self) -> bool {
+        self.tokens.is_empty() || self.anonymous_limiter.is_some()
+    }
+
+    /// Returns whether `client`, which an earlier configuration identified, keeps its rights.
+    fn admits_client(&self, client: &Client) -> bool {
+        match client.id {
+            ClientId::Token(token) if client.is_admin => self.admin_token == Some(token),
+            ClientId::Token(token) => self.tokens.contains_key(&token),
+            ClientId::Network(_) => self.admits_anonymous(),
         }
     }
 
@@ -109,7 +128,7 @@ impl AccessControl {
             Some(token) if self.tokens.contains_key(&token) => {
                 (ClientId::Token(token), self.tokens[&token].clone())
             }
-            _ if self.tokens.is_empty() || self.anonymous_limiter.is_some() => (
+            _ if self.admits_anonymous() => (
                 ClientId::from_address(address),
                 self.anonymous_limiter.clone(),
             ),
@@ -168,12 +187,43 @@ pub async fn check_access(
     State(access): State<Arc<RwLock<AccessControl>>>,
     request: Request,
     next: Next,
-) -> ApiResult<Response> {
-    let handle_request = async |client, mut request: Request| {
-        request.extensions_mut().insert::<Client>(client);
-        next.run(request).await
+) -> Response {
+    let handle_request = async |client: Client, mut request: Request| {
+        request.extensions_mut().insert(client.clone());
+        next.run(request)
+            .await
+            .map(|body| match body.size_hint().exact() {
+                Some(_) => body,
+                None => abort_at_revocation(body, access.clone(), client),
+            })
     };
     run_authorized(&access, request, handle_request).await
+}
+
+/// Makes the streamed `body` fail as soon as a reload revokes the rights of `client`.
+fn abort_at_revocation(body: Body, access: Arc<RwLock<AccessControl>>, client: Client) -> Body {
+    let watch_replacement = move || {
+        let access = access.read();
+        access
+            .admits_client(&client)
+            .then(|| access.replacement.subscribe())
+    };
+    let revocation = Box::pin(async move {
+        while let Some(mut replacement) = watch_replacement() {
+            while replacement.changed().await.is_ok() {}
+        }
+    });
+    let state = (body.into_data_stream(), revocation);
+    Body::from_stream(stream::try_unfold(
+        state,
+        |(mut chunks, mut revocation)| async move {
+            tokio::select! {
+                biased;
+                () = &mut revocation => Err(axum::Error::new("a reload has revoked the client's access")),
+                chunk = chunks.next() => Ok(chunk.transpose()?.map(|chunk| (chunk, (chunks, revocation)))),
+            }
+        },
+    ))
 }
 
 /// Passes `request` to `handle_request`, unless its client lacks a token or exceeds its rate limit.
@@ -181,7 +231,7 @@ pub async fn run_authorized(
     access: &RwLock<AccessControl>,
     request: Request,
     handle_request: impl AsyncFnOnce(Client, Request) -> Response,
-) -> ApiResult<Response> {
+) -> Response {
     let extensions = request.extensions();
     let (connection, options) = (extensions.get::<Arc<Connection>>())
         .zip(extensions.get::<BaseUrlOptions>())
@@ -193,14 +243,20 @@ pub async fn run_authorized(
     let client =
         access
             .read()
-            .identify_client(token.map(Hash32::digest), connection.address, &request)?;
-    let is_token_unknown = token.is_some() && !client.id.has_token();
-    connection.record_request(client.id);
-    client.charge_requests(1)?;
-    let mut response = handle_request(client, request).await;
+            .identify_client(token.map(Hash32::digest), connection.address, &request);
+    let is_token_unknown =
+        token.is_some() && !client.as_ref().is_ok_and(|client| client.id.has_token());
+    let client = client.and_then(|client| {
+        connection.record_request(client.id);
+        client.charge_requests(1).map(|()| client)
+    });
+    let mut response = match client {
+        Ok(client) => handle_request(client, request).await,
+        Err(error) => error.into_response(),
+    };
     if is_token_unknown {
         let value = HeaderValue::from_static("unknown");
         response.headers_mut().insert("surge-token", value);
     }
-    Ok(response)
+    response
 }

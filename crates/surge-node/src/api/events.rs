@@ -1,21 +1,23 @@
 //! Serves the steps of one client's [`Cursor`] as server-sent events.
 
-use std::convert::Infallible;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use axum::body::Body;
 use axum::http::{HeaderMap, StatusCode};
-use axum::response::sse::{Event, KeepAlive, Sse};
 use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, stream};
 use serde_json::{Value, json};
 use surge_consensus::{BlockHash, Height};
 use surge_protocol::ChainView;
 use tokio::sync::watch;
+use tokio::time::timeout;
 
 use super::chain::Chain;
+use super::chunked_text::{ChunkedText, LazyArray};
 use super::cursor::{Cursor, CursorSource, CursorStep};
 use super::error::{ApiError, ApiResult};
+use super::quota::{BodyKind, ClientQuota, Reservation, UNMETERED_BODY_BYTES};
 use super::state::{ApiState, NodeView, QueryClass, to_unix_ms};
 use super::types::{BlockPoint, ChainEvent};
 use crate::get_time;
@@ -24,8 +26,14 @@ use crate::get_time;
 const BATCH_DURATION: Duration = Duration::from_millis(5);
 /// Most events of one client that are in memory.
 const MAX_BATCH_COUNT: usize = 64;
-/// nginx otherwise holds events back until its buffer is full.
-pub const NO_BUFFERING_HEADER: (&str, &str) = ("x-accel-buffering", "no");
+pub const STREAM_HEADERS: [(&str, &str); 3] = [
+    ("content-type", "text/event-stream"),
+    ("cache-control", "no-cache"),
+    // nginx otherwise holds events back until its buffer is full.
+    ("x-accel-buffering", "no"),
+];
+pub const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(15);
+pub const KEEP_ALIVE_MESSAGE: &str = ":\n\n";
 
 impl CursorSource for Chain<'_> {
     type Error = ApiError;
@@ -43,6 +51,23 @@ impl CursorSource for Chain<'_> {
     }
 }
 
+/// The data of one event.
+pub struct EventData {
+    /// An object, whose `type` becomes the event's name.
+    pub fields: Value,
+    /// The value of the further field `transactions`, which can have any size.
+    pub transactions: Option<LazyArray>,
+}
+
+impl From<ChainEvent> for EventData {
+    fn from(event: ChainEvent) -> Self {
+        Self {
+            fields: json!(event),
+            transactions: None,
+        }
+    }
+}
+
 /// What distinguishes one kind of stream.
 pub trait EventFormat: Send + Sync + 'static {
     const QUERY_CLASS: QueryClass;
@@ -52,12 +77,13 @@ pub trait EventFormat: Send + Sync + 'static {
         Ok(())
     }
 
-    /// Returns the event's data, whose `type` becomes its name, or `None` to omit the step.
-    fn describe_step(&self, chain: &Chain, step: CursorStep) -> ApiResult<Option<Value>>;
+    /// Returns the event's data, or `None` to omit the step.
+    fn describe_step(&self, chain: &Chain, step: CursorStep) -> ApiResult<Option<EventData>>;
 }
 
 struct Subscription<F> {
     state: Arc<ApiState>,
+    quota: ClientQuota,
     format: Arc<F>,
     receiver: watch::Receiver<NodeView>,
     cursor: Cursor,
@@ -68,7 +94,7 @@ struct Subscription<F> {
 }
 
 struct Batch {
-    events: Vec<Event>,
+    events: ChunkedText,
     cursor: Cursor,
     /// The id that the client has after `events`.
     sent_cursor: Cursor,
@@ -76,9 +102,19 @@ struct Batch {
     has_more: ApiResult<bool>,
 }
 
-fn create_event(cursor: Cursor, data: &Value) -> Event {
-    let event = Event::default().event(data["type"].as_str().unwrap_or_default());
-    event.id(cursor.to_string()).data(data.to_string())
+fn append_event(text: &mut ChunkedText, cursor: Cursor, data: EventData) {
+    let (name, mut object) = (
+        data.fields["type"].as_str().unwrap_or_default(),
+        data.fields.to_string(),
+    );
+    // The closing brace follows the transactions.
+    object.pop();
+    text.append_text(&format!("event: {name}\nid: {cursor}\ndata: {object}"));
+    if let Some(transactions) = data.transactions {
+        text.append_text(r#","transactions":"#);
+        text.append_array(transactions);
+    }
+    text.append_text("}\n\n");
 }
 
 impl Batch {
@@ -89,14 +125,18 @@ impl Batch {
         is_synced: bool,
         format: &impl EventFormat,
     ) -> ApiResult<bool> {
-        let (start, mut cursor) = (Instant::now(), self.cursor);
+        let (start, mut cursor, mut event_count) = (Instant::now(), self.cursor, 0);
         while let Some(step) = cursor.advance(chain, is_synced)? {
             if let Some(data) = format.describe_step(chain, step)? {
-                self.events.push(create_event(cursor, &data));
+                append_event(&mut self.events, cursor, data);
+                event_count += 1;
                 self.sent_cursor = cursor;
             }
             self.cursor = cursor;
-            if self.events.len() == MAX_BATCH_COUNT || start.elapsed() > BATCH_DURATION {
+            if event_count == MAX_BATCH_COUNT
+                || self.events.is_full()
+                || start.elapsed() > BATCH_DURATION
+            {
                 return Ok(true);
             }
         }
@@ -107,7 +147,7 @@ impl Batch {
 
 impl<F: EventFormat> Subscription<F> {
     /// Waits for the next events. Returns `None` when the node stops or can never compute them.
-    async fn wait_for_events(&mut self) -> Option<Vec<Event>> {
+    async fn wait_for_events(&mut self) -> Option<(ChunkedText, Option<Reservation>)> {
         loop {
             self.receiver.mark_unchanged();
             let view = Some(self.state.get_view()).filter(|view| !view.is_stopping)?;
@@ -121,9 +161,19 @@ impl<F: EventFormat> Subscription<F> {
             });
             if self.is_synced.is_some() && !is_complete {
                 let batch = self.compute_batch(view).await.ok()?;
+                let (byte_count, mut reservation) = (batch.events.count_retained_bytes(), None);
+                if byte_count > UNMETERED_BODY_BYTES {
+                    reservation = self.quota.try_reserve(BodyKind::Response, byte_count);
+                    if reservation.is_none() {
+                        // The cursor is unchanged, so the events can be computed again.
+                        drop(batch);
+                        self.quota.wait_for_capacity(BodyKind::Response).await;
+                        continue;
+                    }
+                }
                 self.cursor = batch.cursor;
                 match batch.has_more {
-                    _ if !batch.events.is_empty() => return Some(batch.events),
+                    _ if !batch.events.is_empty() => return Some((batch.events, reservation)),
                     Ok(true) => continue,
                     Err(error) if error.status != StatusCode::SERVICE_UNAVAILABLE => return None,
                     Ok(false) => self.completed = Some(position),
@@ -136,35 +186,35 @@ impl<F: EventFormat> Subscription<F> {
                     synced: is_synced,
                     at_ms: to_unix_ms(get_time()),
                 };
-                return Some(vec![create_event(self.cursor, &json!(event))]);
+                let mut text = ChunkedText::default();
+                append_event(&mut text, self.cursor, event.into());
+                return Some((text, None));
             }
             self.receiver.changed().await.ok()?;
         }
     }
 
     async fn compute_batch(&self, view: NodeView) -> ApiResult<Batch> {
-        let (cursor, format) = (self.cursor, self.format.clone());
-        let compute = move |state: &ApiState| {
+        let (state, cursor, format) = (self.state.clone(), self.cursor, self.format.clone());
+        let compute = move || {
             let mut batch = Batch {
-                events: Vec::new(),
+                events: ChunkedText::default(),
                 cursor,
                 sent_cursor: cursor,
                 has_more: Ok(false),
             };
             let is_synced = view.readiness.may_report_chain();
             batch.has_more =
-                Chain::new(state, view).and_then(|chain| batch.fill(&chain, is_synced, &*format));
+                Chain::new(&state, view).and_then(|chain| batch.fill(&chain, is_synced, &*format));
             if batch.cursor != batch.sent_cursor {
                 // A message without data advances a client's `Last-Event-ID`, and is no event.
-                let message = Event::default().comment("position");
-                batch.events.push(message.id(batch.cursor.to_string()));
+                batch
+                    .events
+                    .append_text(&format!(": position\nid: {}\n\n", batch.cursor));
             }
-            Ok(batch)
+            batch
         };
-        self.state
-            .clone()
-            .run_blocking(F::QUERY_CLASS, compute)
-            .await
+        self.quota.run_blocking(F::QUERY_CLASS, compute).await
     }
 }
 
@@ -191,8 +241,10 @@ pub async fn stream_events<F: EventFormat>(
         .clone()
         .run_blocking(F::QUERY_CLASS, find_start)
         .await?;
+    let quota = state.get_request_quota();
     let subscription = Subscription {
         receiver: state.view.subscribe(),
+        quota: quota.clone(),
         state,
         format,
         cursor,
@@ -200,10 +252,21 @@ pub async fn stream_events<F: EventFormat>(
         completed: None,
     };
     let batches = stream::unfold(subscription, |mut subscription| async move {
-        let events = subscription.wait_for_events().await?;
-        Some((stream::iter(events), subscription))
+        Some((subscription.wait_for_events().await?, subscription))
     });
-    let events = Sse::new(batches.flatten().map(Ok::<_, Infallible>));
-    let headers = [NO_BUFFERING_HEADER];
-    Ok((headers, events.keep_alive(KeepAlive::default())).into_response())
+    // A timeout does not cancel the computation of a batch, which `batches` owns.
+    let messages = stream::unfold(Box::pin(batches), |mut batches| async move {
+        let message = timeout(KEEP_ALIVE_INTERVAL, batches.next())
+            .await
+            .unwrap_or_else(|_| {
+                let mut text = ChunkedText::default();
+                text.append_text(KEEP_ALIVE_MESSAGE);
+                Some((text, None))
+            });
+        Some((message?, batches))
+    });
+    let chunks = messages.flat_map(move |(text, reservation)| {
+        text.into_stream(quota.clone(), F::QUERY_CLASS, reservation)
+    });
+    Ok((STREAM_HEADERS, Body::from_stream(chunks)).into_response())
 }

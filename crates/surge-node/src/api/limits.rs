@@ -1,6 +1,6 @@
 //! Bounds the time, the memory and the query capacity that one client's requests can hold.
 
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Extension;
@@ -10,27 +10,19 @@ use axum::http::StatusCode;
 use axum::middleware::Next;
 use axum::response::Response;
 use bytes::Bytes;
-use foldhash::HashMap;
 use futures_util::{StreamExt, TryFutureExt, TryStreamExt};
-use parking_lot::Mutex;
-use surge_ledger::MAX_TRANSACTION_BYTES;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::access::{Client, ClientId};
+use super::access::Client;
 use super::error::{ApiError, ApiResult};
+use super::quota::{
+    BodyKind, CLIENT_QUOTA, ClientQuota, ClientQuotas, Reservation, UNMETERED_BODY_BYTES,
+    attach_reservation,
+};
 
 const MAX_REQUEST_BYTES: usize = 4 << 20;
-/// A body up to this size, such as one transaction, needs no quota: the connection limit bounds it.
-const UNMETERED_BODY_BYTES: usize = MAX_TRANSACTION_BYTES;
-/// Larger bodies are metered in units of this size.
+/// A request body is metered in units of this size.
 const BUFFER_UNIT_BYTES: usize = 16 << 10;
-/// The request and response bodies of one client: 32 MiB.
-const CLIENT_BUFFER_UNIT_COUNT: usize = 2_048;
-/// The running queries of one client. Further ones wait, without delaying other clients.
-const CLIENT_QUERY_COUNT: usize = 32;
-/// All anonymous clients together get the quota of this many clients. Each token has its own.
-const ANONYMOUS_CLIENT_COUNT: usize = 4;
 /// A request body must arrive within this time, plus its size at [`MIN_UPLOAD_BYTES_PER_S`].
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_UPLOAD_BYTES_PER_S: f64 = 100_000.0;
@@ -41,103 +33,45 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 /// These routes have their own bounded queue, and their answer must reach the client.
 const SUBMISSION_PATHS: [&str; 2] = ["/api/v0/tx/submit", "/v1/transactions"];
 
-struct Quota {
-    buffer_units: Arc<Semaphore>,
-    queries: Semaphore,
-}
+/// The memory that a streamed response holds until it ends.
+#[derive(Clone, Copy)]
+pub struct RetainedBytes(pub usize);
 
-impl Quota {
-    fn new(client_count: usize) -> Arc<Self> {
-        Arc::new(Self {
-            buffer_units: Arc::new(Semaphore::new(client_count * CLIENT_BUFFER_UNIT_COUNT)),
-            queries: Semaphore::new(client_count * CLIENT_QUERY_COUNT),
-        })
+/// Fails with 429 unless `quota` has capacity for a body of `kind` before `deadline`.
+async fn wait_for_quota(quota: &ClientQuota, kind: BodyKind, deadline: Instant) -> ApiResult<()> {
+    if Instant::now() < deadline
+        && timeout_at(deadline, quota.wait_for_capacity(kind))
+            .await
+            .is_ok()
+    {
+        return Ok(());
     }
+    let message = "too many large requests and unread responses are in progress";
+    Err(ApiError::new(StatusCode::TOO_MANY_REQUESTS, message).with_retry_after(BUFFER_TIMEOUT))
 }
 
-pub struct ClientQuotas {
-    by_client: Mutex<HashMap<ClientId, Weak<Quota>>>,
-    anonymous: Arc<Quota>,
-}
-
-impl ClientQuotas {
-    pub fn new() -> Self {
-        Self {
-            by_client: Mutex::default(),
-            anonymous: Quota::new(ANONYMOUS_CLIENT_COUNT),
+async fn acquire_quota(
+    quota: &ClientQuota,
+    kind: BodyKind,
+    byte_count: usize,
+) -> ApiResult<Reservation> {
+    let deadline = Instant::now() + BUFFER_TIMEOUT;
+    loop {
+        match quota.try_reserve(kind, byte_count) {
+            Some(reservation) => return Ok(reservation),
+            None => wait_for_quota(quota, kind, deadline).await?,
         }
     }
-
-    pub fn remove_idle_clients(&self) {
-        let mut by_client = self.by_client.lock();
-        by_client.retain(|_, quota| quota.strong_count() > 0);
-    }
-
-    /// Reads a request body of `client`, within its quota.
-    pub async fn read_request_body(&self, client: ClientId, body: Body) -> ApiResult<Bytes> {
-        read_body(body, &self.list_quotas(client)).await
-    }
-
-    /// Returns the quotas against which a request of `client` counts, its own first.
-    fn list_quotas(&self, client: ClientId) -> Vec<Arc<Quota>> {
-        let mut by_client = self.by_client.lock();
-        let entry = by_client.entry(client).or_default();
-        let own = entry.upgrade().unwrap_or_else(|| Quota::new(1));
-        *entry = Arc::downgrade(&own);
-        let shared = (!client.has_token()).then(|| self.anonymous.clone());
-        [own].into_iter().chain(shared).collect()
-    }
 }
 
-/// A body that holds buffer quota until it is dropped.
-struct MeteredBuffer {
-    bytes: Vec<u8>,
-    quotas: Vec<Arc<Quota>>,
-    permits: Vec<OwnedSemaphorePermit>,
-    unit_count: usize,
-}
-
-impl AsRef<[u8]> for MeteredBuffer {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
-    }
-}
-
-impl MeteredBuffer {
-    fn new(bytes: Vec<u8>, quotas: &[Arc<Quota>]) -> Self {
-        Self {
-            bytes,
-            quotas: quotas.to_vec(),
-            permits: Vec::new(),
-            unit_count: 0,
-        }
-    }
-
-    /// Acquires the quota that the current length needs.
-    async fn acquire_quota(&mut self) -> ApiResult<()> {
-        let metered_bytes = self.bytes.len().saturating_sub(UNMETERED_BODY_BYTES);
-        let unit_count = CLIENT_BUFFER_UNIT_COUNT.min(metered_bytes.div_ceil(BUFFER_UNIT_BYTES));
-        let missing_count = (unit_count - self.unit_count) as u32;
-        for quota in self.quotas.iter().filter(|_| missing_count > 0) {
-            let acquisition = quota.buffer_units.clone().acquire_many_owned(missing_count);
-            let Ok(Ok(permit)) = timeout(BUFFER_TIMEOUT, acquisition).await else {
-                let message = "too many large requests and unread responses are in progress";
-                let error = ApiError::new(StatusCode::TOO_MANY_REQUESTS, message);
-                return Err(error.with_retry_after(BUFFER_TIMEOUT));
-            };
-            self.permits.push(permit);
-        }
-        self.unit_count = unit_count;
-        Ok(())
-    }
-}
-
-async fn read_body(body: Body, quotas: &[Arc<Quota>]) -> ApiResult<Bytes> {
+/// Reads a request body, which holds its part of `quota` until it is dropped.
+pub async fn read_body(body: Body, quota: &ClientQuota) -> ApiResult<Bytes> {
     let (start, declared_bytes) = (Instant::now(), body.size_hint().lower() as usize);
     let mut chunks = body.into_data_stream();
-    let mut buffer = MeteredBuffer::new(Vec::new(), quotas);
+    let (mut bytes, mut reservations, mut allowed_bytes) =
+        (Vec::new(), Vec::new(), UNMETERED_BODY_BYTES);
     loop {
-        let length = buffer.bytes.len();
+        let length = bytes.len();
         if length > MAX_REQUEST_BYTES {
             let message = format!(
                 "the request body has at least {} bytes; the maximum is {MAX_REQUEST_BYTES}",
@@ -153,42 +87,72 @@ async fn read_body(body: Body, quotas: &[Arc<Quota>]) -> ApiResult<Bytes> {
             return Err(ApiError::new(StatusCode::REQUEST_TIMEOUT, message));
         };
         match chunk.transpose().map_err(ApiError::bad_request)? {
-            Some(chunk) => buffer.bytes.extend_from_slice(&chunk),
-            None => return Ok(Bytes::from_owner(buffer)),
+            Some(chunk) => bytes.extend_from_slice(&chunk),
+            None => return Ok(attach_reservation(bytes, reservations)),
         }
-        buffer.acquire_quota().await?;
+        if bytes.len() > allowed_bytes {
+            let byte_count = (bytes.len() - allowed_bytes).next_multiple_of(BUFFER_UNIT_BYTES);
+            reservations.push(acquire_quota(quota, BodyKind::Request, byte_count).await?);
+            allowed_bytes += byte_count;
+        }
     }
 }
 
-async fn meter_bytes(bytes: Bytes, quotas: Vec<Arc<Quota>>) -> ApiResult<Bytes> {
+async fn meter_bytes(bytes: Bytes, quota: ClientQuota) -> ApiResult<Bytes> {
     if bytes.len() <= UNMETERED_BODY_BYTES {
         return Ok(bytes);
     }
-    let mut buffer = MeteredBuffer::new(bytes.into(), &quotas);
-    buffer.acquire_quota().await?;
-    Ok(Bytes::from_owner(buffer))
+    let reservation = acquire_quota(&quota, BodyKind::Response, bytes.len()).await?;
+    Ok(attach_reservation(bytes, reservation))
 }
 
-/// Makes a large response hold buffer quota until the client has read it. A stream also holds the
-/// quota of `request_body`, whose decoded form it retains.
+/// Makes a large response hold buffer quota until the client has read it, or drops it if `quota` is
+/// exhausted. A stream also holds the quota of `request_body`, whose decoded form it retains.
 async fn meter_response(
     response: Response,
     request_body: Bytes,
-    quotas: Vec<Arc<Quota>>,
-) -> ApiResult<Response> {
+    quota: ClientQuota,
+) -> ApiResult<Option<Response>> {
     let (parts, body) = response.into_parts();
-    let body = if body.size_hint().exact().is_some() {
+    let length = body.size_hint().exact().map(|length| length as usize);
+    let retained = parts.extensions.get().map(|&RetainedBytes(count)| count);
+    let metered_bytes = length
+        .or(retained)
+        .filter(|count| *count > UNMETERED_BODY_BYTES);
+    let reservation = match metered_bytes.map(|count| quota.try_reserve(BodyKind::Response, count))
+    {
+        Some(None) => return Ok(None),
+        reservation => reservation.flatten(),
+    };
+    let body = if length.is_some() {
         let bytes = axum::body::to_bytes(body, usize::MAX).await;
-        meter_bytes(bytes.map_err(ApiError::unavailable)?, quotas)
-            .await?
-            .into()
+        attach_reservation(bytes.map_err(ApiError::unavailable)?, reservation).into()
     } else {
         Body::from_stream(body.into_data_stream().and_then(move |chunk| {
-            let _retained = &request_body;
-            meter_bytes(chunk, quotas.clone()).map_err(|error| axum::Error::new(error.message))
+            let _retained = (&request_body, &reservation);
+            meter_bytes(chunk, quota.clone()).map_err(|error| axum::Error::new(error.message))
         }))
     };
-    Ok(Response::from_parts(parts, body))
+    Ok(Some(Response::from_parts(parts, body)))
+}
+
+/// Repeats `run_query` until its response gets quota. A response that waited would hold its memory.
+async fn run_metered_query<F: Future<Output = Response>>(
+    quota: &ClientQuota,
+    request_body: &Bytes,
+    mut run_query: impl FnMut() -> F,
+) -> ApiResult<Response> {
+    let mut deadline = None;
+    loop {
+        let response = CLIENT_QUOTA.scope(quota.clone(), run_query()).await;
+        if let Some(response) =
+            meter_response(response, request_body.clone(), quota.clone()).await?
+        {
+            return Ok(response);
+        }
+        let deadline = *deadline.get_or_insert(Instant::now() + BUFFER_TIMEOUT);
+        wait_for_quota(quota, BodyKind::Response, deadline).await?;
+    }
 }
 
 /// Reads the whole body before the handler runs, so a slow upload holds nothing but its own bytes.
@@ -198,20 +162,19 @@ pub async fn enforce_limits(
     request: Request,
     next: Next,
 ) -> ApiResult<Response> {
-    let quotas = quotas.list_quotas(client.id);
+    let quota = quotas.get_quota(client.id);
     let response = async {
         let (parts, body) = request.into_parts();
-        let body = read_body(body, &quotas).await?;
         // `body` keeps the quota while the handler holds its decoded form.
-        let request = Request::from_parts(parts, body.clone().into());
-        if SUBMISSION_PATHS.contains(&request.uri().path()) {
-            return Ok(next.run(request).await);
+        let body = read_body(body, &quota).await?;
+        let run_handler = || {
+            next.clone()
+                .run(Request::from_parts(parts.clone(), body.clone().into()))
+        };
+        match SUBMISSION_PATHS.contains(&parts.uri.path()) {
+            true => Ok(run_handler().await),
+            false => run_metered_query(&quota, &body, run_handler).await,
         }
-        let mut query_permits = Vec::new();
-        for quota in &quotas {
-            query_permits.push(quota.queries.acquire().await);
-        }
-        meter_response(next.run(request).await, body, quotas.clone()).await
     };
     // Not 503, which tells a client that its submission was refused.
     timeout(REQUEST_TIMEOUT, response).await.map_err(|_| {
@@ -222,7 +185,11 @@ pub async fn enforce_limits(
 
 #[cfg(test)]
 mod tests {
+    use futures_util::FutureExt;
+
     use super::*;
+    use crate::api::access::ClientId;
+    use crate::api::quota::GROUP_CLIENT_COUNT;
 
     #[tokio::test(start_paused = true)]
     async fn a_slow_upload_times_out() {
@@ -231,7 +198,12 @@ mod tests {
             std::io::Result::Ok("x")
         });
         let start = Instant::now();
-        let error = read_body(Body::from_stream(chunks), &[]).await.unwrap_err();
+        let error = read_body(
+            Body::from_stream(chunks),
+            &ClientQuota::with_thread_count(1),
+        )
+        .await
+        .unwrap_err();
         assert_eq!(error.status, StatusCode::REQUEST_TIMEOUT);
         assert_eq!(start.elapsed().as_secs(), BODY_TIMEOUT.as_secs());
     }
@@ -241,21 +213,42 @@ mod tests {
         let quotas = ClientQuotas::new();
         let create_client = |byte| ClientId::from_address([127, 0, 0, byte].into());
         let can_upload = async |client, size| {
-            let result = read_body(vec![0; size].into(), &quotas.list_quotas(client)).await;
+            let result = read_body(vec![0; size].into(), &quotas.get_quota(client)).await;
             result.is_ok()
         };
         let mut responses = Vec::new();
-        for client in (0..ANONYMOUS_CLIENT_COUNT as u8).map(create_client) {
+        for client in (0..GROUP_CLIENT_COUNT as u8).map(create_client) {
             assert!(can_upload(client, MAX_REQUEST_BYTES).await);
             let response = Response::new(vec![0; 40 << 20].into());
-            responses
-                .push(meter_response(response, Bytes::new(), quotas.list_quotas(client)).await);
+            responses.push(meter_response(response, Bytes::new(), quotas.get_quota(client)).await);
             assert!(!can_upload(client, MAX_REQUEST_BYTES).await);
-            assert!(can_upload(client, MAX_TRANSACTION_BYTES).await);
+            assert!(can_upload(client, surge_ledger::MAX_TRANSACTION_BYTES).await);
         }
         assert!(!can_upload(create_client(99), MAX_REQUEST_BYTES).await);
         assert!(can_upload(ClientId::Token(Default::default()), MAX_REQUEST_BYTES).await);
         drop(responses);
         assert!(can_upload(create_client(0), MAX_REQUEST_BYTES).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_query_holds_no_response_while_it_waits_for_quota() {
+        let quota = ClientQuotas::new().get_quota(ClientId::Token(Default::default()));
+        let request_body = read_body(vec![0; 1 << 20].into(), &quota).await.unwrap();
+        let marker = Arc::new(());
+        let run_query = || {
+            let body = attach_reservation(vec![0; 40 << 20], marker.clone());
+            std::future::ready(Response::new(body.into()))
+        };
+        let send_query = || Box::pin(run_metered_query(&quota, &request_body, run_query));
+        let unread = send_query().await.unwrap();
+        assert_eq!(
+            send_query().await.unwrap_err().status,
+            StatusCode::TOO_MANY_REQUESTS
+        );
+        let mut waiting = send_query();
+        assert!((&mut waiting).now_or_never().is_none());
+        assert_eq!(Arc::strong_count(&marker), 2);
+        drop(unread);
+        assert_eq!(waiting.await.unwrap().status(), StatusCode::OK);
     }
 }

@@ -16,9 +16,10 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::access::{AccessControl, check_access};
 use super::error::{ApiError, ApiResult, convert_rejection, distinguish_failure_from_absence};
-use super::limits::{ClientQuotas, enforce_limits};
+use super::limits::enforce_limits;
 use super::openapi::{Document, QueryParameters, add_error_responses, check_query_parameters};
 use super::origin::is_public_route;
+use super::quota::ClientQuotas;
 use super::submit::Submitter;
 use super::{ApiState, blockfrost, dashboard, v1};
 

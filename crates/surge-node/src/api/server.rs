@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 use super::access::AccessControl;
 use super::base_url::extract_options;
 use super::connections::{Connection, ConnectionTable, MAX_CLOSING_COUNT};
-use super::limits::ClientQuotas;
+use super::quota::ClientQuotas;
 use super::submit::{SubmissionFastPath, Submitter};
 use super::{ApiConfig, ApiState, history, outputs, pending_feed, routes};
 
@@ -36,7 +36,8 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(10);
 const IDLE_CLIENT_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Serves the API until `shutdown` completes, then lets running requests finish. A change of
-/// `config` applies its tokens and rate limits to later requests.
+/// `config` applies its tokens and rate limits to later requests, and ends the streams of the
+/// clients that it no longer admits.
 pub async fn serve(
     listener: TcpListener,
     mut config: watch::Receiver<ApiConfig>,

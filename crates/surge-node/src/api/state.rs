@@ -12,7 +12,7 @@ use surge_protocol::{
     BranchView, ChainView, Notification, Problem, Readiness, SUSPENSION_THRESHOLD,
 };
 use surge_storage::Database;
-use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::sync::{mpsc, watch};
 
 use super::Submission;
 use super::activity::Activity;
@@ -23,12 +23,13 @@ use super::genesis_outputs::GenesisOutputs;
 use super::history::Indexer;
 use super::listing_order::ListingOrders;
 use super::pending::PendingTransactions;
+use super::quota::{CLIENT_QUOTA, ClientQuota};
 use super::reference_cache::ReferenceCache;
 use crate::get_time;
 use crate::metrics::Metrics;
 
-/// Most queries of one [`QueryClass`] that run at once.
-const QUERY_THREAD_COUNT: usize = 4;
+/// Most lookups for submissions that run at once.
+const SUBMISSION_THREAD_COUNT: usize = 4;
 
 /// The state machine's latest publication.
 #[derive(Clone)]
@@ -49,6 +50,11 @@ pub enum QueryClass {
     History,
     Evaluation,
     Events,
+    Feed,
+}
+
+impl QueryClass {
+    pub const COUNT: usize = Self::Feed as usize + 1;
 }
 
 /// The state that all requests share.
@@ -69,7 +75,7 @@ pub struct ApiState {
     pub(super) listing_orders: ListingOrders,
 
     last_tick_time: Mutex<Option<Timestamp>>,
-    query_permits: [Arc<Semaphore>; 6],
+    submission_quota: ClientQuota,
 }
 
 impl ApiState {
@@ -107,7 +113,7 @@ impl ApiState {
             reference_cache: ReferenceCache::default(),
             listing_orders: ListingOrders::default(),
 
-            query_permits: std::array::from_fn(|_| Arc::new(Semaphore::new(QUERY_THREAD_COUNT))),
+            submission_quota: ClientQuota::with_thread_count(SUBMISSION_THREAD_COUNT),
         })
     }
 
@@ -196,22 +202,21 @@ impl ApiState {
         Ok(context.unwrap_or_else(|| tip.praos.context().clone()))
     }
 
-    /// Runs `task` on a blocking thread of `class`.
+    /// Returns the quota of the current request. A submission does not wait for its client's queries.
+    pub(super) fn get_request_quota(&self) -> ClientQuota {
+        CLIENT_QUOTA
+            .try_with(Clone::clone)
+            .unwrap_or_else(|_| self.submission_quota.clone())
+    }
+
+    /// Runs `task` on one of the current request's blocking threads of `class`.
     pub(super) async fn run_blocking<T: Send + 'static>(
         self: Arc<Self>,
         class: QueryClass,
         task: impl FnOnce(&Self) -> ApiResult<T> + Send + 'static,
     ) -> ApiResult<T> {
-        let permit = self.query_permits[class as usize]
-            .clone()
-            .acquire_owned()
-            .await;
-        tokio::task::spawn_blocking(move || {
-            // The task owns the permit, because it outlives a request whose client disconnects.
-            let _permit = permit;
-            task(&self)
-        })
-        .await?
+        let quota = self.get_request_quota();
+        quota.run_blocking(class, move || task(&self)).await?
     }
 
     /// Runs `query` on the chain of a synced node. Without majority evidence, a 404 becomes 503.

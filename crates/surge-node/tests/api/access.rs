@@ -157,3 +157,53 @@ async fn a_changed_configuration_applies_to_open_connections() {
     fixture.config.send_replace(toml::from_str(CONFIG).unwrap());
     assert_eq!(fixture.get_status_code("/v1/status").await, 401);
 }
+
+#[tokio::test]
+async fn only_the_streams_of_a_removed_token_end() {
+    let mut fixture = Fixture::start_with_config(toml::from_str(CONFIG).unwrap()).await;
+    let mut removed = Vec::new();
+    let query = format!("?addresses={}", fixture.network.wallet_address);
+    for path in [
+        "/v1/events".into(),
+        format!("/v1/feed{query}"),
+        format!("/v1/feed/pending{query}"),
+    ] {
+        let request = fixture.begin_request(Method::GET, &path);
+        let response = request
+            .bearer_auth("unlimited-0123456789abcdef")
+            .send()
+            .await
+            .unwrap();
+        removed.push(response.error_for_status().unwrap());
+    }
+    let request = fixture.begin_request(Method::GET, "/v1/events");
+    let mut retained =
+        events::EventReader::send(request.bearer_auth("limited-0123456789abcdef"), "").await;
+    let config = toml::from_str(&CONFIG.replace("unlimited", "replacement")).unwrap();
+    fixture.config.send_replace(config);
+    for response in removed {
+        assert!(!response.bytes().await.unwrap_err().is_timeout());
+    }
+    fixture.include_transactions(&[]);
+    retained.expect_events(&[("block", 1)]).await;
+}
+
+#[tokio::test]
+async fn a_refusal_names_an_unknown_token() {
+    let limit = "anonymous_rate_limit = { requests_per_s = 1, burst = 1 }";
+    for (suffix, expected) in [("", 401), (limit, 429)] {
+        let config = toml::from_str(&format!("{CONFIG}{suffix}")).unwrap();
+        let fixture = Fixture::start_with_config(config).await;
+        let requests = (0..20).map(|_| {
+            fixture
+                .begin_request(Method::GET, "/v1/status")
+                .bearer_auth("wrong")
+                .send()
+        });
+        let responses = futures_util::future::try_join_all(requests).await.unwrap();
+        let refusal = responses
+            .iter()
+            .find(|response| response.status() == expected);
+        assert_eq!(refusal.unwrap().headers()["surge-token"], "unknown");
+    }
+}

@@ -38,7 +38,7 @@ impl Fixture {
         )
     }
 
-    fn create_policy(&self) -> NativeScript {
+    pub fn create_policy(&self) -> NativeScript {
         NativeScript::require_any_key(&[self.network.wallet_address.payment_credential().hash()])
     }
 

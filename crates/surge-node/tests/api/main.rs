@@ -7,6 +7,7 @@ mod evidence;
 mod failed_scripts;
 mod feed;
 mod history;
+mod large_responses;
 mod origin;
 mod outputs;
 mod paging;
@@ -181,7 +182,14 @@ impl Fixture {
 
     /// Adopts a block that announces an EB of `endorsed`, and one that commits it and carries `carried`.
     fn commit_transactions(&mut self, endorsed: &[Transaction], carried: &[Transaction]) {
-        let data = self.network.create_endorser_block(0, endorsed);
+        self.commit_endorser_block(self.network.create_endorser_block(0, endorsed), carried);
+    }
+
+    fn commit_endorser_block(
+        &mut self,
+        data: Arc<surge_consensus::EbData>,
+        carried: &[Transaction],
+    ) {
         self.write_object(Object::Manifest(data.manifest.clone()));
         for verified in &data.bundles {
             self.write_object(Object::Bundle(verified.bundle.clone()));

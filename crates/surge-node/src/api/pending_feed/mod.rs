@@ -23,13 +23,13 @@ pub use self::events::PendingEvent;
 use self::queue::EventQueue;
 use super::ApiState;
 use super::error::{ApiError, ApiResult};
+use super::events::{KEEP_ALIVE_INTERVAL, KEEP_ALIVE_MESSAGE, STREAM_HEADERS};
 use super::feed_filter::Filter;
 
 /// Least time between two dispatches, and so between two writes to a subscriber's socket.
 const MIN_DISPATCH_INTERVAL: Duration = Duration::from_millis(10);
 /// Most time until the dispatcher notices a disconnection or a change of readiness.
 const MAX_DISPATCH_INTERVAL: Duration = Duration::from_millis(500);
-const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 pub struct PendingSubscriptions {
@@ -80,16 +80,11 @@ pub fn stream_pending(
                 PendingEvent::Closed { reason }.encode_message().into(),
                 None,
             ),
-            Err(_) => (b":\n\n".into(), queue),
+            Err(_) => (KEEP_ALIVE_MESSAGE.into(), queue),
         };
         Some((Ok::<_, Infallible>(chunk), queue))
     });
-    let headers = [
-        ("content-type", "text/event-stream"),
-        ("cache-control", "no-cache"),
-        super::events::NO_BUFFERING_HEADER,
-    ];
-    Ok((headers, Body::from_stream(chunks)).into_response())
+    Ok((STREAM_HEADERS, Body::from_stream(chunks)).into_response())
 }
 
 /// Runs a dispatcher whenever there are subscribers.

@@ -10,7 +10,8 @@ use parking_lot::RwLock;
 
 use super::Submitter;
 use crate::api::access::{AccessControl, Client, run_authorized};
-use crate::api::limits::ClientQuotas;
+use crate::api::limits::read_body;
+use crate::api::quota::ClientQuotas;
 
 pub struct SubmissionFastPath {
     pub submitter: Submitter,
@@ -28,7 +29,8 @@ impl SubmissionFastPath {
 
     pub async fn handle_request(&self, request: Request) -> Response {
         let submit_body = async |client: Client, request: Request| {
-            let body = (self.quotas).read_request_body(client.id, request.into_body());
+            let quota = self.quotas.get_quota(client.id);
+            let body = read_body(request.into_body(), &quota);
             let result = async {
                 self.submitter
                     .submit_transaction(client.id, &body.await?)
@@ -36,7 +38,6 @@ impl SubmissionFastPath {
             };
             result.await.map(Json).into_response()
         };
-        let result = run_authorized(&self.access, request, submit_body).await;
-        result.into_response()
+        run_authorized(&self.access, request, submit_body).await
     }
 }

@@ -4,13 +4,12 @@ use axum::extract::{Query, State};
 use axum::http::HeaderMap;
 use axum::response::Response;
 use serde::Deserialize;
-use serde_json::{Value, json};
 use utoipa::IntoParams;
 
 use crate::api::chain::Chain;
 use crate::api::cursor::CursorStep;
 use crate::api::error::ApiResult;
-use crate::api::events::{EventFormat, stream_events};
+use crate::api::events::{EventData, EventFormat, stream_events};
 use crate::api::routes::SharedState;
 use crate::api::state::{QueryClass, to_unix_ms};
 use crate::api::types::{BlockEvent, BlockPoint, ChainEvent, PointEvent};
@@ -52,7 +51,7 @@ struct AllBlocks;
 impl EventFormat for AllBlocks {
     const QUERY_CLASS: QueryClass = QueryClass::Events;
 
-    fn describe_step(&self, chain: &Chain, step: CursorStep) -> ApiResult<Option<Value>> {
+    fn describe_step(&self, chain: &Chain, step: CursorStep) -> ApiResult<Option<EventData>> {
         let event = match step {
             CursorStep::Rollback(point) => ChainEvent::Rollback(point.into()),
             CursorStep::Confirmation(point) => ChainEvent::Confirmation(point.into()),
@@ -72,6 +71,6 @@ impl EventFormat for AllBlocks {
                 })
             }
         };
-        Ok(Some(json!(event)))
+        Ok(Some(event.into()))
     }
 }

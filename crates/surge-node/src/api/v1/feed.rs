@@ -7,16 +7,17 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::Response;
 use axum::{Extension, Json};
 use serde::{Deserialize, Serialize};
-use serde_json::{Value, json};
+use serde_json::json;
 use surge_consensus::{BlockHash, Height};
-use surge_ledger::{TransactionId, VerifiedTransaction};
+use surge_ledger::{Output, OutputReference, TransactionId, VerifiedTransaction};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::api::access::Client;
 use crate::api::chain::Chain;
+use crate::api::chunked_text::LazyArray;
 use crate::api::cursor::CursorStep;
 use crate::api::error::ApiResult;
-use crate::api::events::{EventFormat, stream_events};
+use crate::api::events::{EventData, EventFormat, stream_events};
 use crate::api::feed_filter::{FeedFilter, FeedOutput, Filter, FilterQuery};
 use crate::api::history::enable_history;
 use crate::api::routes::SharedState;
@@ -40,6 +41,7 @@ struct FeedEvent {
     #[schema(value_type = String)]
     hash: BlockHash,
     /// In ledger order. Present in the first event about a block.
+    // It only describes the schema: `EventData` has the transactions.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     transactions: Vec<FeedTransaction>,
 }
@@ -111,7 +113,7 @@ pub async fn post_feed(
     };
     let feed = state
         .clone()
-        .run_blocking(QueryClass::History, create_feed)
+        .run_blocking(QueryClass::Feed, create_feed)
         .await?;
     stream_events(state, &headers, from_height, feed).await
 }
@@ -122,34 +124,61 @@ struct Feed {
     includes_cbor: bool,
 }
 
+/// The compact form of a [`FeedTransaction`], which an event holds until its client has read it.
+struct MatchedTransaction {
+    id: TransactionId,
+    status: &'static str,
+    inputs: Vec<OutputReference>,
+    outputs: Vec<(u16, Output)>,
+    bytes: Option<Vec<u8>>,
+}
+
+impl MatchedTransaction {
+    fn count_heap_bytes(&self) -> usize {
+        let output_bytes = self.outputs.iter().map(|(_, output)| output.bytes().len());
+        size_of_val(&self.inputs[..])
+            + size_of_val(&self.outputs[..])
+            + output_bytes.sum::<usize>()
+            + self.bytes.as_ref().map_or(0, Vec::len)
+    }
+
+    fn describe_transaction(&self) -> FeedTransaction {
+        let outputs = self
+            .outputs
+            .iter()
+            .map(|(index, output)| FeedOutput::new(*index, output));
+        FeedTransaction {
+            id: self.id,
+            status: self.status,
+            inputs: self.inputs.iter().map(ToString::to_string).collect(),
+            outputs: outputs.collect(),
+            cbor: self.bytes.as_ref().map(hex::encode),
+        }
+    }
+}
+
 impl Feed {
-    fn describe_transaction(&self, transaction: Arc<VerifiedTransaction>) -> FeedTransaction {
+    fn match_transaction(&self, transaction: Arc<VerifiedTransaction>) -> MatchedTransaction {
         let outputs = transaction
             .iter_outputs()
-            .map(|(reference, output)| (reference.index, output.to_output()));
-        let outputs = outputs
-            .filter(|(_, output)| self.filter.matches_output(output))
-            .map(|(index, output)| FeedOutput::new(index, &output));
-        FeedTransaction {
+            .map(|(reference, output)| (reference.index, output.to_output()))
+            .filter(|(_, output)| self.filter.matches_output(output));
+        MatchedTransaction {
             id: transaction.id(),
             status: match (transaction.is_valid(), self.is_confirmed_only) {
                 (false, _) => "failed",
                 (true, false) => "included",
                 (true, true) => "confirmed",
             },
-            inputs: transaction
-                .inputs()
-                .iter()
-                .map(ToString::to_string)
-                .collect(),
+            inputs: transaction.inputs().to_vec(),
             outputs: outputs.collect(),
-            cbor: self.includes_cbor.then(|| hex::encode(transaction.bytes())),
+            bytes: self.includes_cbor.then(|| transaction.bytes().to_vec()),
         }
     }
 }
 
 impl EventFormat for Feed {
-    const QUERY_CLASS: QueryClass = QueryClass::History;
+    const QUERY_CLASS: QueryClass = QueryClass::Feed;
 
     fn check_start(&self, chain: &Chain, height: Height) -> ApiResult<()> {
         match chain.read_history() {
@@ -160,14 +189,15 @@ impl EventFormat for Feed {
         }
     }
 
-    fn describe_step(&self, chain: &Chain, step: CursorStep) -> ApiResult<Option<Value>> {
+    fn describe_step(&self, chain: &Chain, step: CursorStep) -> ApiResult<Option<EventData>> {
         let (r#type, point, has_transactions) = match step {
             CursorStep::Confirmation(point) => ("confirmation", point, self.is_confirmed_only),
             _ if self.is_confirmed_only => return Ok(None),
             CursorStep::Block { point, .. } => ("block", point, true),
             CursorStep::Rollback(point) => ("rollback", point, false),
         };
-        let mut event = FeedEvent {
+        let mut transactions = None;
+        let event = FeedEvent {
             r#type,
             height: point.height,
             hash: point.hash,
@@ -181,15 +211,21 @@ impl EventFormat for Feed {
                 return Ok(None);
             }
             if has_transactions {
-                let transactions =
+                let selected =
                     chain.select_transactions(&chain.get_block(point.height)?, &indexes)?;
-                event.transactions.extend(
-                    transactions
-                        .into_iter()
-                        .map(|transaction| self.describe_transaction(transaction)),
-                );
+                let matches = selected
+                    .into_iter()
+                    .map(|transaction| self.match_transaction(transaction));
+                transactions = Some(LazyArray::new(
+                    matches.collect(),
+                    MatchedTransaction::count_heap_bytes,
+                    MatchedTransaction::describe_transaction,
+                ));
             }
         }
-        Ok(Some(json!(event)))
+        Ok(Some(EventData {
+            fields: json!(event),
+            transactions,
+        }))
     }
 }

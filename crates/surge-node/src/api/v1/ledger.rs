@@ -12,6 +12,7 @@ use utoipa::IntoParams;
 
 use crate::api::access::Client;
 use crate::api::chain::{BlockSelector, Chain};
+use crate::api::chunked_text::{ChunkedText, LazyArray};
 use crate::api::error::{ApiError, ApiResult};
 use crate::api::outputs::{ListedOutput, OutputSource, list_outputs};
 use crate::api::owner::{parse_account, parse_owner};
@@ -27,13 +28,13 @@ const MAX_PAGE_SIZE: usize = 1_000;
 
 type Paging = crate::api::paging::Paging<MAX_PAGE_SIZE>;
 
-impl From<ListedOutput> for UnspentOutput {
+impl From<&ListedOutput> for UnspentOutput {
     fn from(
         ListedOutput {
             reference,
             output,
             is_pending,
-        }: ListedOutput,
+        }: &ListedOutput,
     ) -> Self {
         let assets = output.value().assets.into_iter();
         Self {
@@ -44,9 +45,9 @@ impl From<ListedOutput> for UnspentOutput {
             assets: assets
                 .map(|(asset, quantity)| (asset.to_string(), quantity))
                 .collect(),
-            inline_datum: get_inline_datum(&output).map(hex::encode),
+            inline_datum: get_inline_datum(output).map(hex::encode),
             cbor: HexBytes(output.bytes().to_vec()),
-            pending: is_pending,
+            pending: *is_pending,
         }
     }
 }
@@ -83,14 +84,17 @@ pub async fn list_unspent_outputs(
             ));
         }
     };
+    let quota = state.get_request_quota();
     let create_page = move |chain: &Chain| {
         let (hash, outputs) = list_outputs(chain, client.id, source, &key, None, paging)?;
-        let (headers, outputs) = ([("surge-block", hash.to_string())], outputs.into_iter());
-        Ok((
-            headers,
-            Json(Vec::from_iter(outputs.map(UnspentOutput::from))),
-        )
-            .into_response())
+        let mut text = ChunkedText::default();
+        text.append_array(LazyArray::new(
+            outputs,
+            |listed| listed.output.bytes().len(),
+            |listed| UnspentOutput::from(listed),
+        ));
+        let response = text.into_json_response(quota, QueryClass::Address);
+        Ok(([("surge-block", hash.to_string())], response).into_response())
     };
     state.query_chain(QueryClass::Address, create_page).await
 }
