@@ -19,8 +19,8 @@ and the replica too. That rests on the text of the message: the version of lsm-t
 the text from the library. Calling every such error transient was rejected, because a file that is truncated
 while the node runs would then never be set aside.
 
-A pruned node sets a corrupt index aside. So does every node with a corrupt replica, and no directory that was
-set aside replaces an earlier one any more.
+A node sets a corrupt index or replica aside, and no directory that was set aside replaces an earlier one any more.
+Only an unpruned node deletes its second and later corrupt indexes, which it can rebuild.
 
 ## Cost
 

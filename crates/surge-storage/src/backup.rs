@@ -9,14 +9,15 @@ use itertools::Itertools;
 use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
 use surge_consensus::{ChainConfig, Height};
+use surge_protocol::RecoveredState;
 
 use crate::committed_ebs::CONFIRMED_DIRECTORY_NAME;
 use crate::directory::{create_directory, get_history_path, remove_directory};
 use crate::error::{Result, StorageError};
-use crate::frame::{read_frame, write_frame};
+use crate::frame::{HashedStream, read_frame, write_frame};
 use crate::migration::get_snapshot_path;
 use crate::outputs::{Manifest, OutputFiles, Progress};
-use crate::reader::require;
+use crate::reader::{Reader, require};
 use crate::recovery::Opener;
 use crate::runs::{Entry, RunList};
 use crate::schema::Tables;
@@ -39,8 +40,9 @@ enum Frame {
     /// The number of a keyspace, a key and its value.
     #[n(1)]
     Entry(#[n(0)] usize, #[n(1)] ByteVec, #[n(2)] ByteVec),
+    /// The checksum of all earlier bytes. Earlier releases omit it.
     #[n(2)]
-    End,
+    End(#[n(0)] Option<u64>),
     /// The UTxO set of format 3. Frames with lists of its entries follow, up to an empty one.
     #[n(3)]
     Outputs(#[n(0)] Progress),
@@ -62,7 +64,7 @@ impl Database {
     /// of `sink`. It fails if a failed write makes the store reopen.
     pub fn write_backup(
         &self,
-        mut sink: impl Write,
+        sink: impl Write,
         get_history: impl FnOnce() -> Result<Option<Arc<HistoryIndex>>>,
     ) -> Result<()> {
         // Only the writer deletes deltas, so under its lock the tables have all that the runs lack.
@@ -77,6 +79,7 @@ impl Database {
                 tables.engine.start_detached_scan(tables.all()),
             ))
         })?;
+        let mut sink = HashedStream::new(sink);
         write_frame(&mut sink, &self.opener.directory.format)?;
         write_frame(
             &mut sink,
@@ -112,7 +115,8 @@ impl Database {
                 &Frame::HistoryEntry(key.to_vec().into(), value.to_vec().into()),
             )?;
         }
-        write_frame(&mut sink, &Frame::End)?;
+        let end = Frame::End(Some(sink.get_checksum()));
+        write_frame(&mut sink, &end)?;
         Ok(sink.flush()?)
     }
 
@@ -127,7 +131,8 @@ impl Database {
 
 /// Creates the data directory at `path` from a result of [`Database::write_backup`], checks its
 /// state hash and returns its confirmed height. A failure leaves no store behind.
-pub fn restore_backup(mut source: impl Read, path: &Path, config: &ChainConfig) -> Result<Height> {
+pub fn restore_backup(source: impl Read, path: &Path, config: &ChainConfig) -> Result<Height> {
+    let mut source = HashedStream::new(source);
     let opener = Opener::new(path, config);
     let _lock = opener.directory.lock()?;
     if opener.directory.store.try_exists()? || opener.directory.replica.try_exists()? {
@@ -137,7 +142,8 @@ pub fn restore_backup(mut source: impl Read, path: &Path, config: &ChainConfig) 
         opener.directory.format.check(&read_frame(&mut source)?)?;
         let files = OutputFiles::new(store_path, opener.create_corruption_flag())?;
         copy_frames(&mut source, store_path, &files)?;
-        let confirmed = opener.load_store(store_path)?.1.confirmed;
+        let (writer, RecoveredState { confirmed, .. }) = opener.load_store(store_path)?;
+        check_block_index(&writer.create_reader(), confirmed.height)?;
         let is_intact = confirmed.ledger.verify_outputs();
         require(
             is_intact.then_some(()),
@@ -156,9 +162,28 @@ pub fn restore_backup(mut source: impl Read, path: &Path, config: &ChainConfig) 
     })
 }
 
-fn copy_frames(source: &mut impl Read, store_path: &Path, files: &OutputFiles) -> Result<()> {
+/// Checks that each block has its records, which a backup without a final checksum does not prove.
+fn check_block_index(reader: &Reader, confirmed_height: Height) -> Result<()> {
+    let gap = reader.get_history_gap()?;
+    (0..=confirmed_height).try_for_each(|height| {
+        let hash = reader.require_block(height)?.block.hash;
+        let is_indexed = reader.get_block_height(&hash)? == Some(height)
+            && (gap.contains(height) || reader.get_transaction_ids(height)?.is_some());
+        require(
+            is_indexed.then_some(()),
+            format_args!("a record of block {height}"),
+        )
+    })
+}
+
+fn copy_frames(
+    source: &mut HashedStream<impl Read>,
+    store_path: &Path,
+    files: &OutputFiles,
+) -> Result<()> {
     let (tables, mut history) = (Tables::open(store_path)?, None);
     loop {
+        let checksum = source.get_checksum();
         match read_frame(source)? {
             Frame::SnapshotPart(bytes) => append_to_file(&get_snapshot_path(store_path), &bytes)?,
             Frame::EbFilePart(name, bytes) => {
@@ -189,7 +214,11 @@ fn copy_frames(source: &mut impl Read, store_path: &Path, files: &OutputFiles) -
                 let index = history.take().map_or_else(open_index, Ok)?;
                 history.insert(index).insert_entry(&key, &value)?;
             }
-            Frame::End => break,
+            Frame::End(Some(expected)) if expected != checksum => {
+                let cause = "a frame is missing, repeated or out of order";
+                return Err(StorageError::Corrupt(cause.into()));
+            }
+            Frame::End(_) => break,
         }
     }
     history.iter().try_for_each(HistoryIndex::sync)?;

@@ -7,6 +7,7 @@
 
 mod detached_scan;
 mod journal;
+mod repair;
 #[cfg(test)]
 mod tests;
 mod versions;
@@ -16,6 +17,7 @@ use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use fjall::{AbstractTree, Keyspace, PersistMode};
 use parking_lot::Mutex;
@@ -23,6 +25,7 @@ use parking_lot::Mutex;
 pub use self::detached_scan::DetachedScan;
 use self::detached_scan::ScanRegistry;
 use self::journal::JournalMonitor;
+pub use self::repair::repair_compaction;
 use crate::directory::{open_required_file, sync_parent};
 use crate::error::Result;
 use crate::worker::Worker;
@@ -44,6 +47,8 @@ const MAX_STEP_COUNT: usize = 16;
 const MAX_QUEUED_COMPACTION_COUNT: usize = 4;
 /// At the state machine's priority, a flush would leave bundles and scripts 3% of a core.
 const FLUSH_NICE_INCREMENT: i32 = 10;
+/// As long as the engine itself waits for its lock.
+const LOCK_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// An open engine. Dropping it waits for the requested compaction steps.
 pub struct Engine {
@@ -59,9 +64,13 @@ pub struct Engine {
 impl Engine {
     /// Opens or creates the engine at `path`. All that it recovers is durable.
     pub fn open(path: &Path, cache_bytes: u64) -> Result<Self> {
+        Self::open_with_threads(path, cache_bytes, 1)
+    }
+
+    fn open_with_threads(path: &Path, cache_bytes: u64, thread_count: usize) -> Result<Self> {
         prepare_recovery(path)?;
         let builder = fjall::Database::builder(path)
-            .worker_threads(1)
+            .worker_threads_unchecked(thread_count)
             .disable_write_stalls(true)
             .cache_size(cache_bytes)
             .max_cached_files(Some(128))
@@ -166,7 +175,10 @@ fn prepare_recovery(path: &Path) -> Result<()> {
     }
     // A reader may still keep the previous instance open.
     let lock = open_required_file(&path.join("lock"))?;
-    lock.try_lock().map_err(std::io::Error::from)?;
+    if lock.try_lock().is_err() {
+        std::thread::sleep(LOCK_RETRY_DELAY);
+        lock.try_lock().map_err(std::io::Error::from)?;
+    }
     versions::check_versions(path)?;
     journal::rewrite_journals(path)?;
     Ok(lock.unlock()?)

@@ -1,10 +1,10 @@
 //! Streams of checksummed CBOR values, for files that are too large to decode at once.
 
-use std::io::{Read, Write};
+use std::io::{self, Read, Write};
 
 use minicbor::{Decode, Encode};
 use surge_crypto::codec;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::error::{Result, StorageError};
 
@@ -35,3 +35,42 @@ pub fn read_frame<T: for<'b> Decode<'b, ()>>(source: &mut impl Read) -> Result<T
 
 /// Bounds the allocation for a damaged length. The largest value is one block's change of the UTxO set.
 pub const MAX_FRAME_BYTES: u64 = 256 << 20;
+
+/// Hashes the bytes that pass through it, because a frame's checksum does not cover its position.
+pub struct HashedStream<T> {
+    stream: T,
+    hasher: Xxh3,
+}
+
+impl<T> HashedStream<T> {
+    pub fn new(stream: T) -> Self {
+        Self {
+            stream,
+            hasher: Xxh3::new(),
+        }
+    }
+
+    pub fn get_checksum(&self) -> u64 {
+        self.hasher.digest()
+    }
+}
+
+impl<T: Read> Read for HashedStream<T> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let byte_count = self.stream.read(buffer)?;
+        self.hasher.update(&buffer[..byte_count]);
+        Ok(byte_count)
+    }
+}
+
+impl<T: Write> Write for HashedStream<T> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let byte_count = self.stream.write(bytes)?;
+        self.hasher.update(&bytes[..byte_count]);
+        Ok(byte_count)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.stream.flush()
+    }
+}

@@ -15,7 +15,7 @@ use surge_crypto::{Hash28, codec};
 use surge_ledger::{Address, OutputReference};
 
 use crate::directory::{get_history_path, remove_directory, set_directory_aside};
-use crate::engine::{DetachedScan, Engine};
+use crate::engine::{DetachedScan, Engine, repair_compaction};
 use crate::error::{Result, StorageError};
 use crate::reader::require;
 use crate::schema::create_blob_options;
@@ -140,17 +140,21 @@ impl crate::Database {
         let path = self.get_history_path();
         let result = match failure {
             Some(error @ StorageError::Corrupt(_)) => Err(error),
-            _ => HistoryIndex::open(&path),
+            Some(_) => {
+                repair_compaction(&path, |_, _| false).and_then(|()| HistoryIndex::open(&path))
+            }
+            None => HistoryIndex::open(&path),
         };
         let Err(StorageError::Corrupt(cause)) = result else {
             return result;
         };
-        if self.read()?.get_pruned_height()? == 0 {
+        // Copies of an index that the store can rebuild must not fill the disk.
+        if self.read()?.get_pruned_height()? == 0 && path.with_extension("corrupt").try_exists()? {
             tracing::warn!(cause, "the history index is corrupt; rebuilding it");
             remove_directory(&path)?;
         } else {
             let path = set_directory_aside(&path)?;
-            tracing::error!(cause, path = %path.display(), "the history index is corrupt and was set aside; its successor lacks the pruned blocks");
+            tracing::error!(cause, path = %path.display(), "the history index is corrupt and was set aside; rebuilding it from the unpruned blocks");
         }
         HistoryIndex::open(&path)
     }

@@ -60,9 +60,13 @@ impl Opener {
         }
     }
 
-    /// Opens the store after a failed write. A background compaction reports a corrupt table only
-    /// as such a failure, so with `checks_keys` this also reads every key.
+    /// Opens the store after a failed write. A background compaction reports damage only as such a
+    /// failure, so with `checks_keys` this also repairs the compactions and reads every key.
     pub fn reopen(&self, checks_keys: bool) -> Result<(Writer, Replica)> {
+        if checks_keys {
+            Tables::repair_compaction(&self.directory.store)?;
+            Replica::repair_compaction(&self.directory.replica)?;
+        }
         let replica = Replica::open(&self.directory.replica)?;
         let (writer, _) = self.open_store(&replica)?;
         for keyspace in writer.tables.all().into_iter().filter(|_| checks_keys) {
@@ -86,6 +90,13 @@ impl Opener {
                 writer.corruption.observe(source.check_records())?;
                 drop(replica);
                 replica = Replica::recreate(&self.directory.replica, &cause)?;
+                replica.catch_up(source, true)?;
+            }
+            // The compaction that its opening started may have failed, and would fail at each start.
+            Err(StorageError::Io(_)) => {
+                drop(replica);
+                Replica::repair_compaction(&self.directory.replica)?;
+                replica = Replica::open(&self.directory.replica)?;
                 replica.catch_up(source, true)?;
             }
             result => result?,

@@ -11,7 +11,7 @@ use itertools::{EitherOrBoth, Itertools};
 use surge_crypto::codec;
 
 use crate::directory::set_directory_aside;
-use crate::engine::Engine;
+use crate::engine::{Engine, repair_compaction};
 use crate::error::{Result, StorageError};
 use crate::schema::{LocalTables, MARKER_PREFIX, Prefix};
 
@@ -123,6 +123,14 @@ impl Replica {
     pub fn open(path: &Path) -> Result<Self> {
         match Self::open_existing(path) {
             Err(StorageError::Corrupt(cause)) => Self::recreate(path, &cause),
+            result => result,
+        }
+    }
+
+    /// See [`repair_compaction`]. It replaces a replica that it cannot repair with an empty one.
+    pub fn repair_compaction(path: &Path) -> Result<()> {
+        match repair_compaction(path, |_, _| false) {
+            Err(StorageError::Corrupt(cause)) => Self::recreate(path, &cause).map(drop),
             result => result,
         }
     }

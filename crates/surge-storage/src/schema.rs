@@ -8,10 +8,11 @@ use fjall::config::{FilterPolicy, PartitioningPolicy, PinningPolicy};
 use fjall::{Keyspace, KeyspaceCreateOptions, KvSeparationOptions};
 use minicbor::{Decode, Encode};
 use surge_consensus::{AppliedBlock, BlockHash, Certificate, Height};
+use surge_crypto::codec;
 use surge_ledger::Slot;
-use surge_protocol::{ConfirmedBlock, SignedKind};
+use surge_protocol::{ConfirmedBlock, ObjectKey, SignedKind};
 
-use crate::engine::{Engine, LEVEL_0_TABLE_COUNT, MEMTABLE_BYTES};
+use crate::engine::{Engine, LEVEL_0_TABLE_COUNT, MEMTABLE_BYTES, repair_compaction};
 use crate::error::Result;
 use crate::locations::LocationIndex;
 
@@ -246,6 +247,13 @@ pub struct Tables {
 }
 
 impl Tables {
+    /// See [`repair_compaction`]. It drops damaged objects, which the node fetches again.
+    pub fn repair_compaction(store_path: &Path) -> Result<()> {
+        repair_compaction(&store_path.join("tables"), |name, key| {
+            name == "objects" && codec::decode::<ObjectKey>(key).is_ok()
+        })
+    }
+
     pub fn open(store_path: &Path) -> Result<Self> {
         let engine = Engine::open(&store_path.join("tables"), CACHE_BYTES)?;
 

@@ -309,8 +309,8 @@ fn short_read_proves_corruption_only_past_the_end_of_the_file() {
 fn corrupt_history_index_is_kept_if_pruning_prevents_a_rebuild() {
     let mut fixture = Fixture::new();
     (0..3).for_each(|_| fixture.confirm_transactions(0, &[]));
-    let (database, aside_path) = (&fixture.database, fixture.get_path("history.corrupt"));
-    for is_pruned in [false, true] {
+    let (database, aside_path) = (&fixture.database, fixture.get_path("history.corrupt.1"));
+    for is_pruned in [false, false, true] {
         if is_pruned {
             fs::remove_dir_all(database.get_history_path()).unwrap();
             database.prune_history(1).unwrap();
@@ -321,6 +321,7 @@ fn corrupt_history_index_is_kept_if_pruning_prevents_a_rebuild() {
         let failure = StorageError::Corrupt("a wrong checksum".into());
         let successor = database.open_history_index(Some(failure)).unwrap();
         assert!(successor.get_range().unwrap().is_none());
+        assert!(fixture.get_path("history.corrupt").exists());
         assert_eq!(aside_path.exists(), is_pruned);
     }
     let index = crate::HistoryIndex::open(&aside_path).unwrap();

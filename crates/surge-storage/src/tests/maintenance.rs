@@ -261,3 +261,53 @@ fn only_a_store_of_an_older_format_needs_space_to_start() {
         Err(StorageError::InsufficientSpace { .. })
     ));
 }
+
+#[test]
+fn backup_that_lacks_or_repeats_a_frame_is_refused() {
+    let mut fixture = Fixture::new();
+    let payments = fixture.create_payments(0..2);
+    fixture.confirm_transactions(0, &payments[..1]);
+    fixture.write_durably(&[create_admission(&payments[1], AdmissionStatus::Pending)]);
+    let mut backup = Vec::new();
+    fixture
+        .database
+        .write_backup(&mut backup, || Ok(None))
+        .unwrap();
+    let (mut frames, mut rest) = (Vec::new(), &backup[..]);
+    while let Some(length) = rest.first_chunk() {
+        frames.push(
+            rest.split_off(..16 + u64::from_be_bytes(*length) as usize)
+                .unwrap(),
+        );
+    }
+    let is_refused = |frames: &[&[u8]]| {
+        let directory = TempDir::new().unwrap();
+        let result = restore_backup(
+            &frames.concat()[..],
+            directory.path(),
+            &fixture.network.config,
+        );
+        matches!(result, Err(StorageError::InvalidBackup(_)))
+    };
+    let find_frame = |content: &[u8]| {
+        let has_content = |frame: &&[u8]| memchr::memmem::find(frame, content).is_some();
+        frames.iter().rposition(has_content).unwrap()
+    };
+
+    assert!(!is_refused(&frames));
+    let index = find_frame(payments[1].bytes());
+    assert!(is_refused(
+        &[&frames[..index], &frames[index + 1..]].concat()
+    ));
+    assert!(is_refused(&[&frames[..=index], &frames[index..]].concat()));
+
+    // The last frame of an earlier release has no checksum of the stream.
+    let index = find_frame(&crate::schema::Prefix::BlockHeight.join(fixture.tip.hash));
+    let mut end = Vec::new();
+    crate::frame::write_frame(&mut end, &(2, [(); 0])).unwrap();
+    *frames.last_mut().unwrap() = &end;
+    assert!(!is_refused(&frames));
+    assert!(is_refused(
+        &[&frames[..index], &frames[index + 1..]].concat()
+    ));
+}

@@ -1,5 +1,6 @@
 //! The fixture of the store's tests.
 
+mod compaction;
 mod damage;
 mod eb_files;
 mod indexes;

@@ -1,0 +1,90 @@
+//! Damage that only a background compaction finds.
+
+use fjall::{AbstractTree, Keyspace};
+use surge_consensus::BlockHash;
+use surge_crypto::{Hash32, codec};
+use surge_protocol::ObjectKey;
+
+use super::*;
+use crate::StorageError;
+use crate::engine::LEVEL_0_TABLE_COUNT;
+use crate::schema::Prefix;
+
+const FILE_COUNT: u8 = 8;
+
+fn create_value(index: u8) -> Vec<u8> {
+    [index, 0xab].repeat(1_000)
+}
+
+fn get_body_key(index: u8) -> Vec<u8> {
+    codec::encode(&ObjectKey::Body(BlockHash(Hash32::digest(&[index]))))
+}
+
+/// Flushes without the compaction step that the engine's own flush requests.
+fn flush_overlapping_table(keyspace: &Keyspace) {
+    for key in [[0], [0xff]] {
+        keyspace.insert(key, []).unwrap();
+    }
+    keyspace.flush(true).unwrap();
+}
+
+/// Writes files of three values, and deletes the last of each. It damages value `damaged_index`, and
+/// leaves a compaction due that moves the first file.
+fn prepare_failing_compaction(fixture: &Fixture, get_key: fn(u8) -> Vec<u8>, damaged_index: u8) {
+    let objects = fixture.database.read().unwrap().tables.objects.clone();
+    for index in 0..3 * FILE_COUNT {
+        objects.insert(get_key(index), create_value(index)).unwrap();
+        if index % 3 == 2 {
+            flush_overlapping_table(&objects);
+        }
+    }
+    for index in (2..3 * FILE_COUNT).step_by(3) {
+        objects.remove(get_key(index)).unwrap();
+    }
+    flush_overlapping_table(&objects);
+    objects.tree.major_compact(u64::MAX, u64::MAX).unwrap();
+    (0..LEVEL_0_TABLE_COUNT).for_each(|_| flush_overlapping_table(&objects));
+    damage_content(objects.path(), &create_value(damaged_index));
+    objects.compact().unwrap_err();
+}
+
+/// Fails two operations, as the failing compaction does, and returns the result of the next.
+fn fail_repeatedly(fixture: &Fixture) -> Result<(), StorageError> {
+    (0..2).for_each(|_| fixture.fail_operation());
+    fixture.database.sync()
+}
+
+#[test]
+fn compaction_resumes_without_a_damaged_body_or_obsolete_value() {
+    for damaged_index in [0, 2] {
+        let mut fixture = Fixture::new();
+        fixture.confirm_transactions(0, &[]);
+        prepare_failing_compaction(&fixture, get_body_key, damaged_index);
+        fail_repeatedly(&fixture).unwrap();
+
+        fixture.confirm_transactions(0, &[]);
+        assert_eq!(fixture.restart().confirmed.height, 2);
+        let objects = fixture.database.read().unwrap().tables.objects.clone();
+        objects.major_compact().unwrap();
+        for index in 0..3 * FILE_COUNT {
+            let expected = (index % 3 != 2 && index != damaged_index).then(|| create_value(index));
+            assert_eq!(
+                objects.get(get_body_key(index)).unwrap().as_deref(),
+                expected.as_deref()
+            );
+        }
+    }
+}
+
+#[test]
+fn compaction_of_another_damaged_value_sets_the_store_aside() {
+    let mut fixture = Fixture::new();
+    let get_key = |index| Prefix::TransactionIds.join_number(u64::from(index) + 1);
+    prepare_failing_compaction(&fixture, get_key, 0);
+    assert!(matches!(
+        fail_repeatedly(&fixture),
+        Err(StorageError::Corrupt(_))
+    ));
+    fixture.restart();
+    assert!(fixture.get_path("store.corrupt").exists());
+}
