@@ -2,8 +2,10 @@
 
 use std::sync::Mutex;
 
+use serde_json::{Value, json};
+
 use crate::stub_node::Response;
-use crate::stub_wallet::{ADA, StubWallet};
+use crate::stub_wallet::{ADA, POOL_TERMS, StubWallet};
 
 const POOL: &str = "--dir pool --genesis genesis.json";
 
@@ -43,4 +45,82 @@ fn only_one_of_several_concurrent_commands_creates_a_file() {
             "{command}"
         );
     }
+}
+
+/// Starts a node on whose chain the pool has the keys of `directory`, and has not forged with them.
+fn start_node_with_pool(wallet: &StubWallet, directory: &str) -> String {
+    let keys = wallet
+        .workspace
+        .read_json(&format!("{directory}/pool.json"));
+    let pool = json!({
+        "id": keys["id"], "vrf_key_hash": keys["vrf_key_hash"], "live_stake": 0, "active_stake": 0,
+        "reward_address": "", "pledge": 0, "cost": 0, "margin": 0, "delegator_count": 0,
+        "operational_certificate_counter": 0, "block_count": 0,
+    });
+    wallet.start_node(&[100 * ADA], move |request| {
+        match request.path.starts_with("/v1/pools/") {
+            true => Response::Json(pool.clone()),
+            false => Response::Default,
+        }
+    })
+}
+
+fn copy_pool_file(wallet: &StubWallet, name: &str, directory: &str) {
+    let directory = wallet.workspace.get_path(directory);
+    std::fs::create_dir_all(&directory).unwrap();
+    std::fs::copy(
+        wallet.workspace.get_path("pool").join(name),
+        directory.join(name),
+    )
+    .unwrap();
+}
+
+#[test]
+fn keys_that_a_recovery_has_replaced_are_not_registered_again() {
+    let wallet = StubWallet::new();
+    wallet.create_pool();
+    for (old_directory, new_directory) in [("pool", "first"), ("first", "second")] {
+        copy_pool_file(&wallet, "cold.skey", new_directory);
+        wallet.workspace.run(
+            &format!("pool recover --dir {new_directory} --genesis genesis.json"),
+            0,
+        );
+        let update = format!("pool update --dir {new_directory} {POOL_TERMS}");
+        // The first update does not land.
+        for directory in [old_directory, old_directory, new_directory] {
+            wallet.run_command(&start_node_with_pool(&wallet, directory), &update, 0);
+        }
+        wallet.workspace.run(
+            &format!("pool rotate-kes --dir {old_directory} --genesis genesis.json"),
+            0,
+        );
+        let url = start_node_with_pool(&wallet, new_directory);
+        for command in [&format!("update {POOL_TERMS}"), "rotate-voting-key"] {
+            let output =
+                wallet.run_command(&url, &format!("pool {command} --dir {old_directory}"), 2);
+            assert!(output.contains("is registered with other keys"), "{output}");
+        }
+    }
+}
+
+#[test]
+fn a_new_pool_on_an_old_chain_has_a_kes_key_for_the_current_period() {
+    let wallet = StubWallet::new();
+    wallet.create_pool();
+    let workspace = &wallet.workspace;
+    let mut genesis = workspace.read_json("genesis.json");
+    genesis["start_time_s"] = json!(genesis["start_time_s"].as_u64().unwrap() - 100 * 86_400);
+    workspace.write_file("genesis.json", &genesis.to_string());
+    let get_start_period = |directory: &str| -> Value {
+        let mut keys = workspace.read_json(&format!("{directory}/keys.json"));
+        keys["pool"]["operational_certificate"]["start_period"].take()
+    };
+    copy_pool_file(&wallet, "keys.json", "producer");
+    workspace.run(&format!("config {POOL}"), 0);
+    assert_eq!(get_start_period("pool"), 66);
+
+    let output = workspace.run("config --dir producer --genesis genesis.json", 2);
+    assert!(output.contains("rotate-kes"), "{output}");
+    workspace.run("pool create --dir cold --genesis genesis.json", 0);
+    assert_eq!(get_start_period("cold"), 66);
 }

@@ -3,6 +3,7 @@
 mod bad_input;
 mod devnet;
 mod faults;
+mod funding;
 mod hosts;
 mod key_files;
 mod paging;
@@ -10,6 +11,7 @@ mod pool_lifecycle;
 mod reload;
 mod retries;
 mod sending;
+mod stake_distribution;
 mod stub_node;
 mod stub_wallet;
 mod support;

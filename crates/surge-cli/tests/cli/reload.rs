@@ -1,6 +1,7 @@
 //! What a node reports after SIGHUP.
 
 use std::fs;
+use std::process::Child;
 
 use rustix::process::Signal;
 use serde_json::Value;
@@ -8,9 +9,8 @@ use surge_testbed::process::allocate_loopback_endpoints;
 
 use crate::support::{Workspace, send_signal, wait_until};
 
-#[test]
-fn reload_names_what_it_has_not_applied_until_the_next_reload() {
-    let workspace = Workspace::new();
+/// Returns the node, and a function that waits until its problems contain a text.
+fn start_pool(workspace: &Workspace, options: &str) -> (Child, impl Fn(&str)) {
     let endpoints = allocate_loopback_endpoints([0].into_iter()).unwrap();
     let address = endpoints[0].address;
     workspace.run("pool create --dir pool", 0);
@@ -20,13 +20,13 @@ fn reload_names_what_it_has_not_applied_until_the_next_reload() {
         &format!("genesis --pool pool/pool.json=1000000000 --fund {faucet_address}=1000000000"),
         0,
     );
-    workspace.run(&format!("config --dir pool --genesis genesis.json --listen-address {address} --api-address {address}"), 0);
+    workspace.run(&format!("config --dir pool --genesis genesis.json --listen-address {address} --api-address {address} {options}"), 0);
     let arguments = format!(
         "node --config pool/config.toml --parent-pid {}",
         std::process::id()
     );
-    let mut node = workspace.create_command(&arguments).spawn().unwrap();
-    let wait_for_problems = |expected: &str| {
+    let node = workspace.create_command(&arguments).spawn().unwrap();
+    let wait_for_problems = move |expected: &str| {
         wait_until(expected, || {
             let mut command = workspace.create_command("query status");
             let output = command
@@ -37,6 +37,13 @@ fn reload_names_what_it_has_not_applied_until_the_next_reload() {
                 .is_ok_and(|status| status["problems"].to_string().contains(expected))
         })
     };
+    (node, wait_for_problems)
+}
+
+#[test]
+fn reload_names_what_it_has_not_applied_until_the_next_reload() {
+    let workspace = Workspace::new();
+    let (mut node, wait_for_problems) = start_pool(&workspace, "");
     wait_for_problems("[]");
 
     let read_file = |name| fs::read_to_string(workspace.get_path(name)).unwrap();
@@ -71,6 +78,23 @@ fn reload_names_what_it_has_not_applied_until_the_next_reload() {
             wait_for_problems(expected);
         }
     }
+    node.kill().unwrap();
+    node.wait().unwrap();
+}
+
+#[test]
+fn a_reload_without_a_usable_relay_fails() {
+    let workspace = Workspace::new();
+    let relay = allocate_loopback_endpoints([0].into_iter()).unwrap()[0].address;
+    let options = format!("--relay {relay}");
+    let (mut node, wait_for_problems) = start_pool(&workspace, &options);
+    wait_for_problems("[");
+    // An IPv4 socket cannot use an IPv6 address, as if its name did not resolve.
+    let config = fs::read_to_string(workspace.get_path("pool/config.toml")).unwrap();
+    let config = config.replace(&relay.to_string(), &format!("[::1]:{}", relay.port()));
+    workspace.write_file("pool/config.toml", &config);
+    send_signal(node.id().into(), Signal::HUP);
+    wait_for_problems("reload_failed");
     node.kill().unwrap();
     node.wait().unwrap();
 }

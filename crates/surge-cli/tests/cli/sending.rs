@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use serde_json::json;
 use surge_ledger::compute_transaction_id;
 
-use crate::stub_node::{Response, SUBMIT_PATH, start_stub_node};
+use crate::stub_node::{Response, SUBMIT_PATH, create_status, start_stub_node};
 use crate::stub_wallet::{ADA, StubWallet};
 use crate::support::Workspace;
 
@@ -35,6 +35,7 @@ fn a_command_locks_the_wallet_from_the_listing_until_the_admission() {
         Response::Default
     });
     wallet.send_payment(&url, 5 * ADA, 0);
+    states.lock().unwrap().dedup();
     let expected = [
         ("addresses", true),
         ("submit", true),
@@ -89,4 +90,33 @@ fn wait_keeps_its_timeout_on_a_node_that_stops_answering() {
     let (id, start) = ("ab".repeat(32), Instant::now());
     Workspace::new().run(&format!("wait {id} --timeout-s 1 --api-url {url}"), 3);
     assert!(start.elapsed() < Duration::from_secs(20));
+}
+
+#[test]
+fn a_command_reports_an_expiry_that_confirmation_does_not_make_final() {
+    for (final_height, expected_code) in [(2, 2), (usize::MAX, 3)] {
+        let wallet = StubWallet::new();
+        let confirmed_height = AtomicUsize::new(0);
+        let url = wallet.start_node(&[100 * ADA], move |request| {
+            if let Some(id) = request.path.strip_prefix("/v1/transactions/") {
+                let height = confirmed_height.fetch_add(1, Ordering::Relaxed);
+                // The second bound ends a command that would wait for the TTL.
+                let is_final = height >= final_height.min(100);
+                Response::Json(json!({"id": id, "status": "expired", "reason": "its cause", "final": is_final}))
+            } else if request.path == "/v1/status" {
+                let mut status = create_status(json!([]));
+                let height = confirmed_height.load(Ordering::Relaxed);
+                status["confirmed"]["height"] = json!(height);
+                status["tip"]["height"] = json!(height + 1);
+                Response::Json(status)
+            } else {
+                Response::Default
+            }
+        });
+        assert!(
+            wallet
+                .send_payment(&url, 5 * ADA, expected_code)
+                .contains("its cause")
+        );
+    }
 }

@@ -7,6 +7,7 @@ use crate::stub_node::{Request, Response, describe_output, start_stub_node};
 use crate::support::Workspace;
 
 pub const ADA: Coin = 1_000_000;
+pub const POOL_TERMS: &str = "--pledge 0 --cost 170000000 --margin-basis-points 100";
 
 /// A workspace with the key `wallet.skey`.
 pub struct StubWallet {

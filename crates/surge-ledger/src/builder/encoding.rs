@@ -10,7 +10,10 @@ use super::{BuiltTransaction, TransactionBuilder, padding};
 use crate::cbor::Raw;
 use crate::transaction::witness_set::{self, KeyWitness};
 use crate::transaction::{body, certificate};
-use crate::{Coin, Output, OutputReference, StakeAction, TransactionId, value};
+use crate::{
+    Coin, Output, OutputReference, StakeAction, TransactionError, TransactionId, Work, value,
+    verify_transaction, work,
+};
 
 /// A balanced transaction that lacks only its signatures. Its id is final, so dependent
 /// transactions can be built before this one is signed.
@@ -46,6 +49,24 @@ impl UnsignedTransaction {
             fee: self.fee,
             outputs: id.enumerate_outputs(self.outputs).collect(),
         }
+    }
+
+    /// Returns the work of a transaction without Plutus scripts or reference inputs, which spends
+    /// `inputs` and will have `signer_count` signatures.
+    pub fn compute_work<'a>(
+        &self,
+        inputs: impl Iterator<Item = &'a Output>,
+        signer_count: usize,
+    ) -> Result<Work, TransactionError> {
+        let placeholders =
+            Vec::from_iter((0..signer_count).map(|index| {
+                ed25519::SecretKey::from_seed(&Hash32::digest(&index.to_le_bytes()).0)
+            }));
+        let signed = self.clone().sign(&Vec::from_iter(&placeholders));
+        let stateless_work = verify_transaction(&signed.bytes)?.get_stateless_work();
+        Ok(inputs
+            .map(|output| work::compute_input_work(output, true))
+            .fold(stateless_work, Work::saturating_add))
     }
 
     pub(super) fn compute_size(&self, signer_count: usize) -> usize {

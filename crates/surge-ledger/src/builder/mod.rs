@@ -1,5 +1,6 @@
 //! Builds, balances and signs transactions.
 
+mod change;
 mod encoding;
 mod padding;
 mod plutus;
@@ -61,6 +62,7 @@ pub struct TransactionBuilder {
     stake_actions: Vec<StakeAction>,
     implicit_deposit: Coin,
     fee_percent: u64,
+    work_fee: Coin,
     target_size: usize,
     padding_seed: u64,
     plutus: plutus::PlutusContents,
@@ -159,6 +161,13 @@ impl TransactionBuilder {
         self
     }
 
+    /// Raises the minimum fee to `work_fee`, for parameters under which the fee for the size does
+    /// not cover the work. See [`UnsignedTransaction::compute_work`].
+    pub fn set_work_fee(mut self, work_fee: Coin) -> Self {
+        self.work_fee = work_fee;
+        self
+    }
+
     /// Adds incompressible metadata so that the transaction has exactly `size` bytes. Metadata and
     /// its hash take about 42 bytes, so a transaction closer to `size` than that is not padded.
     pub fn pad_to(mut self, size: usize) -> Self {
@@ -199,14 +208,19 @@ impl TransactionBuilder {
         if self.inputs.is_empty() {
             return Err(BuildError::NoInputs);
         }
-        let (consumed, produced) = self.sum_values().ok_or(BuildError::Overflow)?;
+        let (consumed, mut produced) = self.sum_values().ok_or(BuildError::Overflow)?;
         let mut change = subtract_assets(&consumed, &produced)?;
+        for output in change::split_off_outputs(&mut change, change_address, parameters) {
+            produced.coin = produced.coin.saturating_add(output.coin());
+            self.outputs.push(output);
+        }
         let surcharge = self.compute_surcharge(parameters);
-        let fee_percent = self.fee_percent.max(100);
+        let (fee_percent, work_fee) = (self.fee_percent.max(100), self.work_fee);
         let compute_fee = |size| {
             parameters
                 .compute_min_fee(size, 0)
                 .saturating_add(surcharge)
+                .max(work_fee)
                 .saturating_mul(fee_percent)
                 .div_ceil(100)
         };
@@ -239,8 +253,8 @@ impl TransactionBuilder {
         }
     }
 
-    /// Returns what scripts and the work on resolved outputs add to the fee for the size. That fee
-    /// covers all other work, even without its constant.
+    /// Returns what scripts and the work on resolved outputs add to the fee for the size. With the
+    /// default parameters, that fee covers all other work, even without its constant.
     #[expect(
         clippy::arithmetic_side_effects,
         reason = "the outputs are in memory, and the minimum fee includes `fee_constant`"

@@ -371,6 +371,33 @@ pub struct UnspentOutput {
     pub pending: bool,
 }
 
+/// The stake of all pools.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct StakeReport {
+    pub epoch: u64,
+    /// With `active`, it determines the leaders of `epoch`.
+    #[schema(value_type = String)]
+    pub nonce: Hash32,
+    /// The pools that forge and vote in `epoch`, including those that retired at its start.
+    pub active: Vec<PoolShare>,
+    /// The pools that the next snapshot would record.
+    pub live: Vec<PoolShare>,
+}
+
+/// A pool's entry in a stake distribution.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct PoolShare {
+    #[schema(value_type = String)]
+    pub id: PoolId,
+    #[serde(with = "quantity")]
+    #[schema(value_type = Quantity)]
+    pub stake: u64,
+    #[schema(value_type = String)]
+    pub vrf_key_hash: Hash32,
+    #[schema(value_type = Option<String>)]
+    pub node_key: Option<surge_crypto::ed25519::PublicKey>,
+}
+
 /// A registered pool at the tip.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Pool {

@@ -190,10 +190,7 @@ impl Instance {
         let (socket, listener) = bind_sockets(config, runtime)?;
         let local_address = socket.local_address;
         let mut resolver = settings::Resolver::default();
-        let addresses = resolver.resolve_addresses(&config.peers, local_address);
-        if addresses.relays.is_empty() && !config.peers.relay_addresses.is_empty() {
-            return Err(NodeError::NoRelay);
-        }
+        let addresses = resolver.resolve_new_config(&config.peers, local_address)?;
         let settings = settings::build_settings(config, addresses);
         let genesis: Genesis = files::read_json(&config.genesis_file)?;
         let chain = genesis

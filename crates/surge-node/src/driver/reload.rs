@@ -67,6 +67,8 @@ impl Reloader {
     fn reload_files(&mut self, shared: &Shared) -> Result<Vec<Problem>, NodeError> {
         let config = NodeConfig::load(&self.config_file)?;
         let keys = files::load_keys(&self.config.keys_file)?;
+        self.resolver
+            .resolve_new_config(&config.peers, self.local_address)?;
         let mut unapplied = apply_config(&mut self.config, &config);
         self.api_config.send_replace(self.config.api.clone());
 

@@ -7,7 +7,7 @@ use std::{
 
 use surge_protocol::{ChainPoint, NodeSettings, peers::ConfiguredAddresses};
 
-use crate::{NodeConfig, PeerConfig, config::convert_to_bytes_per_s};
+use crate::{NodeConfig, NodeError, PeerConfig, config::convert_to_bytes_per_s};
 
 pub fn build_settings(node_config: &NodeConfig, addresses: ConfiguredAddresses) -> NodeSettings {
     let config = &node_config.peers;
@@ -56,6 +56,19 @@ impl Resolver {
             bootstrap: resolve_names(&config.bootstrap_addresses),
             relays: resolve_names(&config.relay_addresses),
         }
+    }
+
+    /// Like [`Self::resolve_addresses`], but refuses a `config` whose relays are all unusable.
+    pub fn resolve_new_config(
+        &mut self,
+        config: &PeerConfig,
+        local_address: SocketAddr,
+    ) -> Result<ConfiguredAddresses, NodeError> {
+        let addresses = self.resolve_addresses(config, local_address);
+        if addresses.relays.is_empty() && !config.relay_addresses.is_empty() {
+            return Err(NodeError::NoRelay);
+        }
+        Ok(addresses)
     }
 
     fn resolve_name(&mut self, name: &str, local_address: SocketAddr) -> Vec<SocketAddr> {

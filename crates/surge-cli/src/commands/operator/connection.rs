@@ -12,6 +12,7 @@ use surge_testbed::driver::{NodeApi, UnknownOutcome};
 use tokio::time::Instant;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const EXPIRY_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const PROBLEM_POLL_INTERVAL: Duration = Duration::from_secs(5);
 /// How long a command waits for a node that is catching up or overloaded.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
@@ -121,6 +122,39 @@ pub async fn wait_for_status(
             "timeout after {timeout:?} waiting for transaction {id} (last answer: {last_answer})"
         )
     })
+}
+
+/// Returns an [`UnknownOutcome`] once transaction `id` is expired at a confirmed block, but not
+/// finally. Only its TTL will then decide it, which can take a day.
+pub async fn detect_undecided_expiry(api: &NodeApi, id: TransactionId) -> anyhow::Error {
+    let mut expiry_height = None;
+    loop {
+        tokio::time::sleep(EXPIRY_POLL_INTERVAL).await;
+        let status = api.get_status().await;
+        let report = api
+            .get_json::<TransactionReport>(&format!("/v1/transactions/{id}"))
+            .await;
+        let (
+            Ok(status),
+            Ok(TransactionStatus::Expired {
+                reason,
+                is_final: false,
+            }),
+        ) = (status, report.map(|report| report.status))
+        else {
+            expiry_height = None;
+            continue;
+        };
+        // The node writes a final expiry after the confirmation, so this waits for a further one.
+        let (height, confirmed_height) = expiry_height.get_or_insert((status.tip.height, None));
+        if status.confirmed.height > *height
+            && status.confirmed.height > *confirmed_height.get_or_insert(status.confirmed.height)
+        {
+            return anyhow::Error::new(UnknownOutcome).context(format!(
+                "transaction {id} has expired, but not finally ({reason})"
+            ));
+        }
+    }
 }
 
 fn get_progress(report: &TransactionReport, target: TargetStatus) -> Result<Option<TargetStatus>> {

@@ -5,10 +5,13 @@ use std::path::PathBuf;
 
 use surge_ledger::{
     Address, BuildError, LedgerParameters, Output, OutputReference, TransactionBuilder,
-    UnsignedTransaction,
+    UnsignedTransaction, Value,
 };
 
 use super::built_files::BuiltFile;
+
+/// The size of an output reference in a transaction.
+const INPUT_BYTES: usize = 36;
 
 /// The side effect of spending an output, from none to the most harmful.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -89,6 +92,8 @@ pub fn reserve_inputs(
                 .any(|candidate| candidate.reference == *input)
         })
     };
+    let exists = |candidate: &Candidate| candidate.side_effect != SideEffect::DependsOnFile;
+    let mut reserved = Vec::new();
     while let Some(index) = files
         .iter()
         .position(|file| is_applicable(file, candidates))
@@ -97,29 +102,29 @@ pub fn reserve_inputs(
         let inputs = Vec::from_iter(candidates.extract_if(.., |candidate| {
             transaction.inputs().contains(&candidate.reference)
         }));
-        if is_deferred {
-            let owner = inputs
-                .first()
-                .map(|input| input.output.address().payment_credential());
-            let outputs = transaction
-                .iter_outputs()
-                .map(|(reference, output)| Candidate {
-                    reference,
-                    output: output.to_output(),
-                    side_effect: SideEffect::DependsOnFile,
-                    file: path.clone(),
-                });
-            candidates.extend(
-                outputs
-                    .filter(|change| Some(change.output.address().payment_credential()) == owner),
-            );
-        } else {
-            candidates.extend(inputs.into_iter().map(|input| Candidate {
-                side_effect: SideEffect::InvalidatesFile,
+        let owner = inputs
+            .first()
+            .map(|input| input.output.address().payment_credential());
+        let outputs = transaction
+            .iter_outputs()
+            .map(|(reference, output)| Candidate {
+                reference,
+                output: output.to_output(),
+                side_effect: SideEffect::DependsOnFile,
                 file: path.clone(),
-                ..input
-            }));
-        }
+            });
+        candidates.extend(
+            outputs.filter(|change| Some(change.output.address().payment_credential()) == owner),
+        );
+        reserved.extend(inputs.into_iter().filter(exists).map(|input| Candidate {
+            side_effect: SideEffect::InvalidatesFile,
+            file: path.clone(),
+            ..input
+        }));
+    }
+    if !is_deferred {
+        candidates.retain(exists);
+        candidates.append(&mut reserved);
     }
 }
 
@@ -152,19 +157,15 @@ impl InputSelector<'_> {
     }
 
     /// Adds `candidates` as inputs until the transaction balances: each time the output that holds
-    /// the most of what is still missing.
+    /// the most of what is still missing, per byte that it adds.
     fn select_inputs(
         &self,
         mut builder: TransactionBuilder,
         mut candidates: Vec<&Candidate>,
     ) -> Result<FundedTransaction, BuildError> {
-        let mut inputs = Vec::new();
+        let (mut inputs, mut total) = (Vec::new(), Value::default());
         loop {
-            let error = match builder.clone().balance(
-                self.parameters,
-                &self.select_change_address(&inputs),
-                self.signer_count,
-            ) {
+            let error = match self.balance_transaction(&builder, &inputs) {
                 Ok(transaction) => {
                     return Ok(FundedTransaction {
                         transaction,
@@ -173,21 +174,66 @@ impl InputSelector<'_> {
                 }
                 Err(error) => error,
             };
-            let quantities = candidates
-                .iter()
-                .map(|Candidate { output, .. }| match &error {
-                    BuildError::InsufficientAsset { asset, .. } => {
-                        output.value().get_quantity(asset)
-                    }
-                    BuildError::NoInputs | BuildError::InsufficientCoin { .. } => output.coin(),
-                    BuildError::Overflow => 0,
-                });
-            let Some((1.., index)) = quantities.zip(0..).max() else {
+            let scores =
+                (candidates.iter()).map(|candidate| self.compute_score(&candidate.output, &error));
+            let Some((1.., index)) = scores.zip(0..).max() else {
                 return Err(error);
             };
             let input = candidates.swap_remove(index);
-            builder = builder.add_input(input.reference, &input.output);
-            inputs.push(input.clone());
+            // Anyone can send the wallet assets whose sum exceeds 64 bits.
+            if let Some(sum) = total.clone().checked_add(&input.output.value()) {
+                total = sum;
+                builder = builder.add_input(input.reference, &input.output);
+                inputs.push(input.clone());
+            }
+        }
+    }
+
+    /// Returns how much `output` has of what `error` lacks, per byte that it adds to the
+    /// transaction, as a fixed-point number.
+    fn compute_score(&self, output: &Output, error: &BuildError) -> u128 {
+        let value = output.value();
+        let get_size = |value: &Value| Output::new(self.wallet_address, value).bytes().len();
+        let asset_bytes = match value.assets.is_empty() {
+            true => 0,
+            false => get_size(&value) - get_size(&Value::from_coin(value.coin)),
+        };
+        let quantity = match error {
+            BuildError::InsufficientAsset { asset, .. } => value.get_quantity(asset),
+            // The assets move to the change, and bind lovelace there.
+            BuildError::NoInputs | BuildError::InsufficientCoin { .. } => {
+                value.coin.saturating_sub(
+                    self.parameters
+                        .coins_per_utxo_byte
+                        .saturating_mul(asset_bytes as u64),
+                )
+            }
+            BuildError::Overflow => 0,
+        };
+        (u128::from(quantity) << 32) / (INPUT_BYTES + asset_bytes) as u128
+    }
+
+    /// Balances `builder`, which has `inputs`, with a fee that covers both its size and its work.
+    fn balance_transaction(
+        &self,
+        builder: &TransactionBuilder,
+        inputs: &[Candidate],
+    ) -> Result<UnsignedTransaction, BuildError> {
+        let (change_address, mut work_fee) = (self.select_change_address(inputs), 0);
+        loop {
+            let builder = builder.clone().set_work_fee(work_fee);
+            let transaction =
+                builder.balance(self.parameters, &change_address, self.signer_count)?;
+            let outputs = inputs.iter().map(|input| &input.output);
+            // The node names the cause if the transaction is malformed.
+            let work = transaction
+                .compute_work(outputs, self.signer_count)
+                .unwrap_or(0);
+            let required_fee = self.parameters.compute_work_fee(work);
+            if required_fee <= work_fee {
+                return Ok(transaction);
+            }
+            work_fee = required_fee;
         }
     }
 

@@ -69,13 +69,37 @@ pub struct KesOptions {
     pub pool: PoolDirectory,
     /// The chain's genesis file.
     #[arg(long, value_name = "FILE")]
-    genesis: PathBuf,
+    pub genesis: PathBuf,
+}
+
+pub fn get_current_period(genesis_file: &Path) -> Result<u64> {
+    let config = read_json::<Genesis>(genesis_file)?.build_config()?;
+    Ok(config.get_kes_period(config.get_slot(get_time())))
 }
 
 impl KesOptions {
-    pub fn get_current_period(&self) -> Result<u64> {
-        let config = read_json::<Genesis>(&self.genesis)?.build_config()?;
-        Ok(config.get_kes_period(config.get_slot(get_time())))
+    /// Replaces the key of a `pool create` without `--genesis`, if the chain has used up some of its
+    /// periods. Without the cold key, it fails if the chain has used up all of them.
+    pub fn renew_initial_key(&self) -> Result<()> {
+        let mut secrets = self.pool.read_secrets()?;
+        let certificate = &secrets.keys.operational_certificate;
+        let period = get_current_period(&self.genesis)?;
+        if (certificate.counter, certificate.start_period) != (0, 0) || period == 0 {
+            return Ok(());
+        }
+        if self.pool.get_offline_key_file(KeyRole::Cold).exists() {
+            let key = self.issue_key(1)?;
+            secrets.update_keys(|keys| key.replace_key(keys))?;
+            eprintln!("Renewed the KES key in {NODE_KEYS_FILE} from period {period}.");
+            return Ok(());
+        }
+        let message = format!(
+            "the KES key in {NODE_KEYS_FILE} ends before period {}, and the current one is {period}; replace it with `surge pool rotate-kes --output` and `install-kes`",
+            kes::PERIOD_COUNT
+        );
+        ensure!(period < kes::PERIOD_COUNT.into(), message);
+        eprintln!("note: {message}");
+        Ok(())
     }
 
     /// The counter is the Unix time, which exceeds that of every certificate issued earlier, even
@@ -85,7 +109,7 @@ impl KesOptions {
         Ok(CertifiedKesKey::generate(
             &cold_key,
             get_unix_time_s().max(min_counter),
-            self.get_current_period()?,
+            get_current_period(&self.genesis)?,
         ))
     }
 
@@ -112,7 +136,7 @@ impl KesOptions {
         let key: CertifiedKesKey = read_json(path)?;
         let (start_period, period) = (
             key.operational_certificate.start_period,
-            self.get_current_period()?,
+            get_current_period(&self.genesis)?,
         );
         ensure!(
             period

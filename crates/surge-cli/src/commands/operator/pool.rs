@@ -1,5 +1,6 @@
 //! `surge pool`.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
@@ -9,11 +10,11 @@ use surge_ledger::{
     Coin, Credential, Epoch, JOINT_ENDORSEMENT_LABEL, Margin, ParameterProposal, PoolParameters,
     PoolUpdate, ProtocolVersion, RewardAddress, StakeAction, TransactionBuilder,
 };
-use surge_node::api::types::Pool;
+use surge_node::api::types::{Pool, StakeReport};
 use surge_node::{PUBLIC_FILE_MODE, read_json};
 use surge_testbed::key_file::KeyRole;
 
-use super::kes::KesOptions;
+use super::kes::{KesOptions, get_current_period};
 use super::parse_assignment;
 use super::pool_files::{NODE_KEYS_FILE, PoolDirectory, PoolSecrets, create_json};
 use super::schedule::ScheduleCommand;
@@ -26,7 +27,13 @@ const BASIS_POINTS_PER_UNIT: u64 = 10_000;
 #[derive(clap::Subcommand)]
 pub enum PoolCommand {
     /// Generates a pool's keys and prints its id.
-    Create(PoolDirectory),
+    Create {
+        #[command(flatten)]
+        pool: PoolDirectory,
+        /// The genesis file of a running chain. Without it, the KES key starts at the genesis.
+        #[arg(long, value_name = "FILE")]
+        genesis: Option<PathBuf>,
+    },
     /// Registers the pool and its keys. For a registered pool, it changes the terms from the next
     /// epoch and cancels a retirement.
     #[command(visible_alias = "update")]
@@ -133,7 +140,10 @@ pub struct PoolTerms {
 impl PoolCommand {
     pub async fn run(self) -> Result<()> {
         match self {
-            Self::Create(pool) => println!("{}", pool.create_keys()?),
+            Self::Create { pool, genesis } => {
+                let period = genesis.as_deref().map(get_current_period).transpose()?;
+                println!("{}", pool.create_keys(period.unwrap_or(0))?)
+            }
             Self::Register { terms, signers } => register_pool(terms, signers).await?,
             Self::Retire { epoch, signers } => {
                 let (authority, secrets, wallet) = signers.open().await?;
@@ -201,7 +211,7 @@ impl PoolCommand {
                 endorse_proposal(
                     ParameterProposal {
                         epoch,
-                        changes: changes.into_iter().collect(),
+                        changes: collect_changes(changes)?,
                     },
                     signers,
                 )
@@ -274,8 +284,7 @@ async fn find_pool(wallet: &Wallet, secrets: &PoolSecrets) -> Result<Option<Pool
         .api
         .find_json(&format!("/v1/pools/{}", secrets.keys.pool_id))
         .await?;
-    pool.iter()
-        .try_for_each(|pool| secrets.check_not_replaced(pool))?;
+    secrets.check_not_replaced(pool.as_ref())?;
     Ok(pool)
 }
 
@@ -365,27 +374,35 @@ async fn endorse_jointly(
         .await
 }
 
-/// The ledger ignores a joint endorsement without a quorum, so this reports it beforehand.
+/// The ledger ignores a joint endorsement without a quorum of live stake, and it activates nothing
+/// without one of active stake. This reports either beforehand.
 async fn check_quorum(nodes: &[NodeKeys], wallet: &Wallet) -> Result<()> {
-    let committee: surge_node::api::types::CommitteeReport =
-        wallet.api.get_json("/v1/committee").await?;
-    let pool_ids = Vec::from_iter(
-        nodes
-            .iter()
-            .flat_map(|node| &node.pool)
-            .map(|keys| keys.pool_id),
-    );
-    let seats = committee
-        .seats
-        .iter()
-        .filter(|seat| pool_ids.contains(&seat.pool_id));
-    let signer_stake: u128 = seats.map(|seat| u128::from(seat.stake)).sum();
-    let total_stake = u128::from(committee.total_stake);
-    ensure!(
-        4 * signer_stake >= 3 * total_stake,
-        "the pools of the key files have {signer_stake} of {total_stake} lovelace of stake; 75% is required"
-    );
+    let stake: StakeReport = wallet.api.get_json("/v1/stake").await?;
+    let node_keys = Vec::from_iter(nodes.iter().map(|node| Some(node.node_key.public_key())));
+    let signers = (stake.live.iter()).filter(|pool| node_keys.contains(&pool.node_key));
+    let pool_ids = Vec::from_iter(signers.map(|pool| pool.id));
+    for (kind, pools) in [("active", &stake.active), ("live", &stake.live)] {
+        let signers = pools.iter().filter(|pool| pool_ids.contains(&pool.id));
+        let signer_stake: u128 = signers.map(|pool| u128::from(pool.stake)).sum();
+        let total_stake: u128 = pools.iter().map(|pool| u128::from(pool.stake)).sum();
+        ensure!(
+            4 * signer_stake >= 3 * total_stake,
+            "the pools of the key files have {signer_stake} of {total_stake} lovelace of {kind} stake; 75% is required"
+        );
+    }
     Ok(())
+}
+
+fn collect_changes(assignments: Vec<(String, u64)>) -> Result<BTreeMap<String, u64>> {
+    let mut changes = BTreeMap::new();
+    for (name, value) in assignments {
+        ensure!(
+            !changes.contains_key(&name),
+            "{name} is given more than once"
+        );
+        changes.insert(name, value);
+    }
+    Ok(changes)
 }
 
 fn check_proposal_epoch(epoch: Epoch, wallet: &Wallet) -> Result<()> {

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use surge_consensus::{NodeKeys, PoolKeys};
 use surge_crypto::{Hash28, Hash32, bls, ed25519, vrf};
@@ -33,6 +33,18 @@ struct PublicKeys {
     vrf_key_hash: Hash32,
     keys: PoolKeyRegistration,
     reward_key_hash: Hash28,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    recovery: Option<Recovery>,
+}
+
+/// Marks the keys of `pool recover`, which may replace the registered ones.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Recovery {
+    /// The counter of the recovery's certificate. Unlike that in `keys.json`, no rotation raises it.
+    counter: u64,
+    /// Unknown until a command contacts a node.
+    replaced_vrf_key_hash: Option<Hash32>,
 }
 
 /// Reads a `pool.json` and assigns `stake` to its pool.
@@ -43,6 +55,7 @@ pub fn read_genesis_pool(path: &Path, stake: Coin) -> Result<GenesisPool> {
         vrf_key_hash,
         keys,
         reward_key_hash,
+        ..
     } = read_json(path)?;
     ensure!(
         version == PUBLIC_KEYS_VERSION,
@@ -73,12 +86,12 @@ pub fn create_json(path: &Path, value: &impl Serialize, mode: u32) -> Result<()>
 pub struct PoolDirectory {
     /// The directory of the pool's keys.
     #[arg(long)]
-    dir: PathBuf,
+    pub dir: PathBuf,
 }
 
 impl PoolDirectory {
     /// Generates all keys of a new pool and returns its id.
-    pub fn create_keys(&self) -> Result<PoolId> {
+    pub fn create_keys(&self, kes_period: u64) -> Result<PoolId> {
         for name in [
             NODE_KEYS_FILE,
             COLD_KEY_FILE,
@@ -90,13 +103,17 @@ impl PoolDirectory {
         fs::create_dir_all(&self.dir)
             .with_context(|| format!("cannot create {}", self.dir.display()))?;
         let cold_key = self.create_offline_key(KeyRole::Cold)?;
-        self.create_node_keys(CertifiedKesKey::generate(&cold_key, 0, 0))
+        self.create_node_keys(CertifiedKesKey::generate(&cold_key, 0, kes_period), None)
     }
 
     /// Generates the keys that a directory with only the cold key lacks, and returns the pool's id.
     pub fn recover_keys(&self, kes_key: CertifiedKesKey) -> Result<PoolId> {
         check_absent(&self.dir.join(NODE_KEYS_FILE))?;
-        self.create_node_keys(kes_key)
+        let recovery = Recovery {
+            counter: kes_key.operational_certificate.counter,
+            replaced_vrf_key_hash: None,
+        };
+        self.create_node_keys(kes_key, Some(recovery))
     }
 
     /// Reads the cold key, or the key of the account that owns the pool and receives its rewards.
@@ -126,7 +143,11 @@ impl PoolDirectory {
         Ok(key)
     }
 
-    fn create_node_keys(&self, kes_key: CertifiedKesKey) -> Result<PoolId> {
+    fn create_node_keys(
+        &self,
+        kes_key: CertifiedKesKey,
+        recovery: Option<Recovery>,
+    ) -> Result<PoolId> {
         if !self.get_offline_key_file(KeyRole::Stake).exists() {
             self.create_offline_key(KeyRole::Stake)?;
         }
@@ -144,6 +165,7 @@ impl PoolDirectory {
             vrf_key_hash: vrf.public_key().hash(),
             keys: PoolKeyRegistration::new(pool_id, &voting_key, &node_key),
             reward_key_hash: self.read_owner()?,
+            recovery,
         };
         let pool = Some(PoolKeys {
             pool_id,
@@ -224,17 +246,51 @@ impl PoolSecrets {
         pool.vrf_key_hash != Some(self.keys.vrf.public_key().hash())
     }
 
-    /// Fails for the keys that a recovery has replaced, which may be compromised.
-    pub fn check_not_replaced(&self, pool: &Pool) -> Result<()> {
-        let is_revoked =
-            self.keys.operational_certificate.counter < pool.operational_certificate_counter;
+    /// Fails for the keys that a recovery has replaced, which may be compromised. Only the keys of
+    /// `pool recover` replace registered ones, and only those that this check has seen first.
+    pub fn check_not_replaced(&self, pool: Option<&Pool>) -> Result<()> {
+        let own_hash = self.keys.vrf.public_key().hash();
+        let registered_hash = pool.and_then(|pool| pool.vrf_key_hash).unwrap_or(own_hash);
+        let recovery = self.bind_recovery(registered_hash)?;
+        let Some(pool) = pool.filter(|_| registered_hash != own_hash) else {
+            return Ok(());
+        };
+        let (id, keys_file) = (pool.id, self.keys_file.display());
+        let remedy = format!(
+            "use the key file of its node, or the {NODE_KEYS_FILE} and {PUBLIC_KEYS_FILE} of a new `surge pool recover`"
+        );
+        let Some(recovery) =
+            recovery.filter(|recovery| recovery.replaced_vrf_key_hash == Some(registered_hash))
+        else {
+            bail!("pool {id} is registered with other keys than those in {keys_file}; {remedy}");
+        };
         ensure!(
-            !(is_revoked && self.has_other_vrf_key(pool)),
-            "pool {} forges with newer keys than those in {}; use the key file of its node, or run `surge pool recover` again",
-            pool.id,
-            self.keys_file.display()
+            recovery.counter >= pool.operational_certificate_counter,
+            "pool {id} forges with newer keys than those in {keys_file}; {remedy}"
         );
         Ok(())
+    }
+
+    /// Returns the recovery that created these keys, if any. On the first call, it records
+    /// `registered_hash` as the VRF key that they replace.
+    fn bind_recovery(&self, registered_hash: Hash32) -> Result<Option<Recovery>> {
+        let path = self.keys_file.with_file_name(PUBLIC_KEYS_FILE);
+        if !path.exists() {
+            return Ok(None);
+        }
+        let mut public_keys: PublicKeys = read_json(&path)?;
+        if public_keys.vrf_key_hash != self.keys.vrf.public_key().hash() {
+            return Ok(None);
+        }
+        if let Some(Recovery {
+            replaced_vrf_key_hash: hash @ None,
+            ..
+        }) = &mut public_keys.recovery
+        {
+            *hash = Some(registered_hash);
+            write_json(&path, &public_keys)?;
+        }
+        Ok(public_keys.recovery)
     }
 
     /// Adds a voting key to the key file. The earlier ones stay, because committees that are

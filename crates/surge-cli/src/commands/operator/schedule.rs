@@ -4,11 +4,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use serde::Deserialize;
 use serde_json::json;
 use surge_consensus::{Committee, EpochContext, Genesis, StakeDistribution, evaluate_leadership};
-use surge_crypto::Hash32;
-use surge_ledger::{Epoch, PoolId, PoolStake};
+use surge_ledger::PoolStake;
 use surge_node::api::types;
 use surge_node::read_json;
 
@@ -29,25 +27,16 @@ pub struct ScheduleCommand {
     node: NodeOptions,
 }
 
-#[derive(Deserialize)]
-struct EpochNonce {
-    epoch: Epoch,
-    nonce: Hash32,
-}
-
 impl ScheduleCommand {
     pub async fn run(self) -> Result<()> {
         let config = read_json::<Genesis>(&self.genesis)?.build_config()?;
         let (keys, api) = (self.pool.read_secrets()?.keys, self.node.connect()?);
         report_problems(&api).await;
-        let (status, pool, total_stake, nonce) = loop {
+        let (status, stake) = loop {
+            let stake: types::StakeReport = api.get_json("/v1/stake").await?;
             let status = api.get_status().await?;
-            let pool: types::Pool = api.get_json(&format!("/v1/pools/{}", keys.pool_id)).await?;
-            let committee: types::CommitteeReport = api.get_json("/v1/committee").await?;
-            let EpochNonce { epoch, nonce } =
-                api.get_json("/api/v0/epochs/latest/parameters").await?;
-            if epoch == status.epoch {
-                break (status, pool, committee.total_stake, nonce);
+            if stake.epoch == status.epoch {
+                break (status, stake);
             }
         };
         ensure!(
@@ -56,33 +45,28 @@ impl ScheduleCommand {
             self.genesis.display()
         );
         let vrf_key_hash = keys.vrf.public_key().hash();
-        let expected_hash = pool
-            .active_vrf_key_hash
-            .or(pool.vrf_key_hash)
-            .context("the node does not report VRF keys; upgrade it")?;
+        let expected_hash = (stake.active.iter().chain(&stake.live))
+            .find(|pool| pool.id == keys.pool_id)
+            .with_context(|| format!("pool {} is not registered", keys.pool_id))?
+            .vrf_key_hash;
         ensure!(
             vrf_key_hash == expected_hash,
             "the VRF key in {NODE_KEYS_FILE} has hash {vrf_key_hash}, but epoch {} elects pool {} with {expected_hash}",
             status.epoch,
-            pool.id
+            keys.pool_id
         );
-        // Only the pool's share matters, so one entry stands for all other pools.
-        let other_pools = (
-            PoolId(Default::default()),
-            total_stake.saturating_sub(pool.active_stake),
-        );
-        let stakes = [(pool.id, pool.active_stake), other_pools].map(|(id, stake)| PoolStake {
-            id,
-            stake,
-            vrf_key_hash,
+        let stakes = stake.active.iter().map(|pool| PoolStake {
+            id: pool.id,
+            stake: pool.stake,
+            vrf_key_hash: pool.vrf_key_hash,
             voting_key: None,
             node_key: None,
         });
         let context = EpochContext {
             epoch: status.epoch,
             snapshot_index: 0,
-            nonce,
-            stake: Arc::new(StakeDistribution::new(stakes.into())),
+            nonce: stake.nonce,
+            stake: Arc::new(StakeDistribution::new(stakes.collect())),
             committee: Arc::new(Committee::new(&[], 0)),
             parameters: config.initial_parameters.clone(),
         };

@@ -16,9 +16,12 @@ use surge_node::{
 use surge_testbed::driver::get_unix_time_s;
 use surge_testbed::process::write_json;
 
+use super::kes::KesOptions;
 use super::key::NetworkOption;
 use super::parse_assignment;
-use super::pool_files::{NODE_KEYS_FILE, check_absent, create_json, read_genesis_pool};
+use super::pool_files::{
+    NODE_KEYS_FILE, PoolDirectory, check_absent, create_json, read_genesis_pool,
+};
 
 #[derive(clap::Args)]
 pub struct GenesisCommand {
@@ -122,8 +125,14 @@ impl ConfigCommand {
             .with_context(|| self.genesis.display().to_string())?;
         check_setup(&config_file, &config, &chain)?;
         let keys_file = self.dir.join(&config.keys_file);
-        if keys_file.exists() {
-            read_keys(&keys_file)?;
+        if keys_file.exists() && read_keys(&keys_file)?.pool.is_some() {
+            let options = KesOptions {
+                pool: PoolDirectory {
+                    dir: self.dir.clone(),
+                },
+                genesis: self.genesis,
+            };
+            options.renew_initial_key()?;
         }
         fs::create_dir_all(&self.dir)
             .with_context(|| format!("cannot create {}", self.dir.display()))?;

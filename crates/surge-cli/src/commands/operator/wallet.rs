@@ -17,7 +17,9 @@ use surge_node::api::types::NodeStatus;
 use surge_testbed::driver::NodeApi;
 
 use super::built_files::find_built_files;
-use super::connection::{NodeOptions, TargetStatus, report_problems, wait_for_status};
+use super::connection::{
+    NodeOptions, TargetStatus, detect_undecided_expiry, report_problems, wait_for_status,
+};
 use super::funding::{Candidate, FundedTransaction, InputSelector, reserve_inputs};
 use super::key::{WalletFiles, WalletKeys};
 use super::listing::{MAX_LISTING_COUNT, list_pending_outputs};
@@ -64,9 +66,10 @@ impl SubmitOptions {
             .await
             .with_context(|| format!("cannot submit transaction {id}"))?;
         drop(wallet_lock);
-        wait_for_status(&api, id, self.until, WAIT_TIMEOUT)
-            .await
-            .map(drop)
+        tokio::select! {
+            result = wait_for_status(&api, id, self.until, WAIT_TIMEOUT) => result.map(drop),
+            error = detect_undecided_expiry(&api, id) => Err(error),
+        }
     }
 }
 
@@ -122,11 +125,19 @@ fn raise_prices(parameters: &mut LedgerParameters, later: &LedgerParameters) {
         (&mut parameters.fee_constant, later.fee_constant),
         (&mut parameters.fee_per_byte, later.fee_per_byte),
         (
+            &mut parameters.fee_per_reference_script_byte,
+            later.fee_per_reference_script_byte,
+        ),
+        (
             &mut parameters.coins_per_utxo_byte,
             later.coins_per_utxo_byte,
         ),
     ] {
         *price = later_price.max(*price);
+    }
+    if let Some(later) = &later.execution {
+        let execution = parameters.execution.get_or_insert_with(|| later.clone());
+        execution.work_per_fee_byte = execution.work_per_fee_byte.min(later.work_per_fee_byte);
     }
 }
 
@@ -249,10 +260,12 @@ pub struct PayCommand {
 
 impl PayCommand {
     pub async fn run(self) -> Result<()> {
-        let value = Value {
-            coin: self.lovelace,
-            assets: self.asset.into_iter().collect(),
-        };
+        let mut value = Value::from_coin(self.lovelace);
+        for (asset, quantity) in self.asset {
+            let sum = (value.get_quantity(&asset).checked_add(quantity))
+                .with_context(|| format!("the quantities of --asset {asset} exceed 64 bits"))?;
+            value = value.with_asset(asset, sum);
+        }
         let builder = TransactionBuilder::new()
             .add_output(Output::with_attachments(&self.to, &value, None, None)?);
         self.wallet

@@ -7,6 +7,7 @@ mod feed;
 mod ledger;
 pub(super) mod node;
 mod pending_feed;
+mod stake;
 mod transactions;
 
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -36,6 +37,7 @@ pub fn create_router() -> OpenApiRouter<RouterState> {
         .routes(routes!(ledger::get_parameters))
         .routes(routes!(ledger::get_fees))
         .routes(routes!(ledger::get_committee))
+        .routes(routes!(stake::get_stake))
         .routes(routes!(ledger::get_pool))
         .routes(routes!(ledger::get_account))
         .routes(routes!(admin::get_backup))

@@ -1,0 +1,76 @@
+//! Commands that depend on the stake of all pools.
+
+use serde_json::{Value, json};
+
+use crate::stub_node::{Response, create_status};
+use crate::stub_wallet::{ADA, StubWallet};
+
+/// Starts a node at which the pool has a stake of 4, and another pool has the given stakes. The
+/// committee is that of an earlier epoch. Without `other_live_stake`, the pool has retired.
+fn start_node(
+    wallet: &StubWallet,
+    other_active_stake: u64,
+    other_live_stake: Option<u64>,
+) -> String {
+    let workspace = &wallet.workspace;
+    let keys = surge_node::read_keys(&workspace.get_path("pool/keys.json")).unwrap();
+    let public_keys = workspace.read_json("pool/pool.json");
+    let (id, vrf_key_hash, nonce) = (
+        &public_keys["id"],
+        &public_keys["vrf_key_hash"],
+        "00".repeat(32),
+    );
+    let list_pools = |other_stake| {
+        json!([
+            {"id": id, "stake": 4, "vrf_key_hash": vrf_key_hash, "node_key": keys.node_key.public_key()},
+            {"id": "00".repeat(28), "stake": other_stake, "vrf_key_hash": nonce},
+        ])
+    };
+    let live = other_live_stake.map_or(json!([]), list_pools);
+    let distribution =
+        json!({"epoch": 0, "nonce": nonce, "active": list_pools(other_active_stake), "live": live});
+    let voting_key = keys.pool.unwrap().voting_keys[0].public_key();
+    let seats = json!([{"pool_id": id, "stake": 4, "voting_key": voting_key}]);
+    let genesis: surge_consensus::Genesis =
+        serde_json::from_value(workspace.read_json("genesis.json")).unwrap();
+    let (mut status, mut parameters) = (create_status(json!([])), json!(genesis.parameters));
+    status["genesis_hash"] = json!(genesis.build_config().unwrap().genesis_hash);
+    parameters["protocol_version"] = json!(2);
+    wallet.start_node(&[100 * ADA], move |request| {
+        Response::Json(match request.path.as_str() {
+            "/v1/stake" => distribution.clone(),
+            "/v1/committee" => json!({"snapshot_index": 0, "total_stake": 5, "seats": seats}),
+            "/v1/status" => status.clone(),
+            "/v1/parameters" => parameters.clone(),
+            _ => return Response::Default,
+        })
+    })
+}
+
+#[test]
+fn the_schedule_follows_the_active_stake_even_after_a_retirement() {
+    let wallet = StubWallet::new();
+    wallet.create_pool();
+    let count_slots = |other_active_stake| {
+        let url = start_node(&wallet, other_active_stake, None);
+        let arguments = format!(
+            "pool schedule --dir pool --genesis genesis.json --duration-s 120 --api-url {url}"
+        );
+        serde_json::from_str::<Vec<Value>>(&wallet.workspace.run(&arguments, 0))
+            .unwrap()
+            .len()
+    };
+    assert!(count_slots(1) > 0);
+    assert_eq!(count_slots(1 << 50), 0);
+}
+
+#[test]
+fn a_joint_endorsement_needs_a_quorum_of_both_active_and_live_stake() {
+    let wallet = StubWallet::new();
+    wallet.create_pool();
+    for (active_stake, live_stake, expected_code) in [(1, 1, 0), (1, 2, 2), (2, 1, 2)] {
+        let url = start_node(&wallet, active_stake, Some(live_stake));
+        let arguments = "pool endorse-version --version 3 --epoch 2 pool/keys.json";
+        wallet.run_command(&url, arguments, expected_code);
+    }
+}
