@@ -3,14 +3,16 @@
 use std::{sync::Arc, time::Duration};
 
 use surge_consensus::Timestamp;
-use surge_ledger::{Coin, ProtocolVersion, TransactionError, VerifiedTransaction, Work};
+use surge_ledger::{ProtocolVersion, TransactionError, VerifiedTransaction, Work};
 
 use super::{
     Mempool,
     fees::{self, FeeLevel},
     get_memory_limit,
+    lifecycle::RECHECK_INTERVAL,
     local::{Entry, Rank, Stage},
     pending::{TrackedTransactions, Verdict},
+    replacement::Resolution,
     scripts::Submitter,
     validation::{Ancestors, Purpose},
 };
@@ -133,6 +135,10 @@ impl Mempool {
         if self.is_already_pending(&transaction) {
             return Ok(());
         }
+        // It may conflict with an admission that is only on disk.
+        if self.stored.is_loading() {
+            return Err(SubmitError::NotSynced);
+        }
         let entry = self.local.get_entry(&id);
         if entry.is_some_and(|entry| entry.is_pending() && entry.stage.is_suspended()) {
             if !self.scripts.is_unchecked(&transaction)
@@ -237,12 +243,6 @@ impl Mempool {
         ancestors: Ancestors,
     ) -> Result<(), SubmitError> {
         let (now, id) = (effects.now, transaction.id());
-        let (replaced_count, has_rival) = match self.count_replaced(&transaction) {
-            // Producers can still select it, so it is suspended behind its rival instead of refused.
-            Err(_) if self.has_bundled_copy(&transaction) => (0, true),
-            result => (result?, false),
-        };
-        self.check_ancestry(now, &transaction, &ancestors)?;
         let level = FeeLevel::new(
             &self.get_parameters().ledger,
             &transaction,
@@ -255,9 +255,17 @@ impl Mempool {
         if rank.speculative_root.is_some() {
             (rank.level, rank.chain_level, rank.is_urgent) = Default::default();
         }
+        let resolution = self.resolve_conflicts(now, &transaction, rank, &ancestors)?;
+        self.check_ancestry(now, &transaction, &ancestors)?;
+        let has_rival = resolution == Resolution::SuspendTransaction;
+        let replaced_count = match resolution {
+            Resolution::Replace(count) => count,
+            _ => 0,
+        };
+        self.evict_excess_expiries(effects);
         let sizes = self.local.sizes();
         let has_reserve = rank.is_urgent && self.flow.has_priority(rank.level);
-        if sizes.total_bytes + self.expiries.evicted.count_bytes()
+        if sizes.total_bytes
             >= get_memory_limit(effects.limits.mempool.max_tracked_bytes, has_reserve)
             || self.exceeds_unpaid_limit(now, &transaction, rank, replaced_count > 0)
         {
@@ -279,13 +287,22 @@ impl Mempool {
         if !is_bundled {
             verdict?;
         }
-        let replaced_ids = self
-            .local
-            .iter_conflicts(&transaction)
-            .filter(|_| !has_rival);
-        for conflicting_id in Vec::from_iter(replaced_ids) {
-            let reason = format!("it was replaced by transaction {id}, which pays a higher fee");
-            self.expire_transaction(now, conflicting_id, &reason);
+        let rival_ids = Vec::from_iter(self.local.iter_conflicts(&transaction));
+        match resolution {
+            Resolution::Replace(_) => {
+                for rival_id in rival_ids {
+                    let reason =
+                        format!("it was replaced by transaction {id}, which pays a higher fee");
+                    self.expire_transaction(now, rival_id, &reason);
+                }
+            }
+            Resolution::SuspendRivals => {
+                for id in self.local.collect_descendants(rival_ids, Stage::is_active) {
+                    self.local
+                        .set_stage(&id, Stage::Suspended(now), now + RECHECK_INTERVAL);
+                }
+            }
+            Resolution::SuspendTransaction => {}
         }
         self.counters.replaced += replaced_count as u64;
         self.counters.admitted += 1;
@@ -310,7 +327,7 @@ impl Mempool {
         Ok(())
     }
 
-    fn has_bundled_copy(&self, transaction: &VerifiedTransaction) -> bool {
+    pub(super) fn has_bundled_copy(&self, transaction: &VerifiedTransaction) -> bool {
         (self.pool.index().iter_copies(transaction.id()))
             .any(|copy| copy.transaction.bytes() == transaction.bytes())
     }
@@ -357,38 +374,5 @@ impl Mempool {
         );
         let awaits_parent = has_backlog && self.local.iter_parents(transaction).next().is_some();
         is_lane_off || !awaits_parent && self.traffic.fits_bodies(self.flow.limits(), is_urgent)
-    }
-
-    /// Counts the active transactions that conflict with `transaction`, and their descendants.
-    /// Fails if it may not replace them.
-    fn count_replaced(&self, transaction: &VerifiedTransaction) -> Result<usize, SubmitError> {
-        let conflicts = self.local.iter_conflicts(transaction);
-        let ids = self
-            .local
-            .collect_descendants(conflicts, Stage::is_unselected);
-        let Some(conflicting_id) = ids.first() else {
-            return Ok(0);
-        };
-        let mut entries = ids.iter().filter_map(|id| self.local.get_entry(id));
-        let replaced_fee = entries
-            .clone()
-            .map(|entry| entry.transaction.fee())
-            .fold(0, Coin::saturating_add);
-        let (fee, minimum_fee) = (
-            transaction.fee(),
-            fees::compute_replacement_fee(replaced_fee),
-        );
-        let rejection_reason = if entries
-            .any(|entry| matches!(entry.stage, Stage::Forwarded(_) | Stage::Bundled(_)))
-        {
-            "it has already been sent to the network".to_owned()
-        } else if fee < minimum_fee {
-            format!("the fee is {fee} lovelace, and a replacement needs at least {minimum_fee}")
-        } else {
-            return Ok(ids.len());
-        };
-        Err(SubmitError::Conflict(format!(
-            "pending transaction {conflicting_id} spends the same input: {rejection_reason}"
-        )))
     }
 }

@@ -117,6 +117,14 @@ impl Bundler {
         local: &mut LocalTransactions,
     ) {
         for (class_index, staging) in self.staging.iter_mut().enumerate() {
+            for StagedTransaction { transaction, .. } in &staging.transactions {
+                // A rollback can undo an upgrade, and peers ban the origin of an invalid bundle.
+                if transaction.check_version(version).is_err()
+                    && local.get_stage(&transaction.id()) == Some(Stage::Staged)
+                {
+                    local.set_stage(&transaction.id(), Stage::Held, effects.now);
+                }
+            }
             (staging.transactions)
                 .retain(|staged| local.get_stage(&staged.transaction.id()) == Some(Stage::Staged));
             while let Some(transactions) = staging.take_sealable(effects.now) {

@@ -1,8 +1,12 @@
-//! Old expiries that are not final. Only their ids stay in memory, and they are read back from disk
-//! in turn, until each one is valid again, confirmed or finally expired.
+//! Bounds the expiries that are not final. They have paid nothing, and some never become final.
+//!
+//! Those that exceed their share of memory are *evicted*: only their ids stay, and they are read
+//! back from disk in turn, until each one is valid again, confirmed or finally expired. Beyond their
+//! share of the disk, the node keeps only the status of those that confirmed history has left undecided.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
+use foldhash::HashMap;
 use surge_consensus::Timestamp;
 use surge_ledger::TransactionId;
 
@@ -11,25 +15,65 @@ use super::{
     expiry::Outcomes,
     lifecycle::RECHECK_INTERVAL,
     local::Stage,
-    recovery::{DecodedAdmissions, LoadResult, read_admissions},
+    recovery::{DecodedAdmissions, read_admissions},
 };
-use crate::{AdmissionStatus, Effects, Job, JobPriority, ReadResult, cost};
+use crate::{Admission, AdmissionStatus, Effects, Job, JobPriority, ReadResult, Record, cost};
+
+/// Span of confirmed history after which an expiry that is still not final is evicted.
+const EXPIRED_RETENTION: Duration = Duration::from_secs(3_600);
+/// Least size with which an evicted expiry counts, which bounds the memory of their ids.
+const MIN_CHARGED_BYTES: usize = 1_024;
+
+/// Total sizes of expiries, which derive from `max_tracked_bytes`.
+pub(super) struct ExpiryLimits {
+    /// In memory. Beyond it, the newest are evicted.
+    pub memory_bytes: u64,
+    /// In memory. Beyond it, those that are older than the confirmed block are evicted.
+    old_memory_bytes: u64,
+    /// Evicted. Beyond it, none is evicted.
+    disk_bytes: u64,
+    /// Evicted. Beyond it, the bytes of those that are older than the confirmed block are deleted.
+    old_disk_bytes: u64,
+}
+
+impl ExpiryLimits {
+    pub fn new(effects: &Effects) -> Self {
+        let max_bytes = effects.limits.mempool.max_tracked_bytes;
+        Self {
+            memory_bytes: max_bytes / 2,
+            old_memory_bytes: max_bytes / 16,
+            disk_bytes: max_bytes.saturating_mul(4),
+            old_disk_bytes: max_bytes.saturating_mul(2),
+        }
+    }
+}
+
+#[derive(Debug)]
+struct EvictedExpiry {
+    id: TransactionId,
+    expiry_time: Timestamp,
+    charged_bytes: u64,
+}
 
 /// The round-robin queue of the expiries whose transactions are only on disk.
 #[derive(Debug, Default)]
 pub(super) struct EvictedExpiries {
-    ids: VecDeque<TransactionId>,
+    queue: VecDeque<EvictedExpiry>,
+    charged_bytes: u64,
     next_reload_time: Timestamp,
-    is_reloading: bool,
+    /// The length of the prefix of `queue` that a job is reading.
+    reloading_count: usize,
 }
 
 impl EvictedExpiries {
-    pub fn push_id(&mut self, id: TransactionId) {
-        self.ids.push_back(id);
-    }
-
-    pub fn count_bytes(&self) -> u64 {
-        (self.ids.len() * size_of::<TransactionId>()) as u64
+    pub fn push_expiry(&mut self, id: TransactionId, size: usize, expiry_time: Timestamp) {
+        let charged_bytes = size.max(MIN_CHARGED_BYTES) as u64;
+        self.charged_bytes += charged_bytes;
+        self.queue.push_back(EvictedExpiry {
+            id,
+            expiry_time,
+            charged_bytes,
+        });
     }
 }
 
@@ -43,18 +87,74 @@ pub(super) struct ReloadedExpiries {
 }
 
 impl Mempool {
-    /// Starts to read back the evicted expiries that were examined least recently.
-    pub(super) fn reload_expiries(&mut self, effects: &mut Effects) {
-        let evicted = &mut self.expiries.evicted;
-        if evicted.ids.is_empty() || evicted.is_reloading || effects.now < evicted.next_reload_time
+    fn evict_expiry(&mut self, id: TransactionId) {
+        if let Some(Stage::Expired(time)) = self.local.get_stage(&id)
+            && let Some(entry) = self.local.remove_entry(&id)
+            && entry.is_recorded
+        {
+            (self.expiries.evicted).push_expiry(id, entry.transaction.size(), time);
+        }
+    }
+
+    /// Evicts the newest expiries if there are too many, so that they never keep a payment out.
+    pub(super) fn evict_excess_expiries(&mut self, effects: &Effects) {
+        let limits = ExpiryLimits::new(effects);
+        if self.local.sizes().expired_bytes <= limits.memory_bytes
+            || self.expiries.evicted.charged_bytes >= limits.disk_bytes
         {
             return;
         }
-        evicted.is_reloading = true;
+        // Parents come first. The margin keeps this search from running at every tick.
+        let mut total_bytes = 0;
+        for id in self.local.collect_ids(|entry| entry.stage.is_expired()) {
+            total_bytes +=
+                (self.local.get_entry(&id)).map_or(0, |entry| entry.transaction.size() as u64);
+            if total_bytes > limits.memory_bytes / 16 * 15 {
+                self.evict_expiry(id);
+            }
+        }
+    }
+
+    /// Evicts those of `ids` that have been expired for too long, as of a check at `confirmed_time`.
+    pub(super) fn evict_old_expiries(
+        &mut self,
+        effects: &Effects,
+        ids: Vec<TransactionId>,
+        confirmed_time: Timestamp,
+    ) {
+        let limits = ExpiryLimits::new(effects);
+        for id in ids {
+            let has_space = self.local.sizes().expired_bytes <= limits.old_memory_bytes;
+            if let Some(Stage::Expired(time)) = self.local.get_stage(&id)
+                && time + EXPIRED_RETENTION * has_space.into() <= confirmed_time
+                && self.expiries.evicted.charged_bytes < limits.disk_bytes
+            {
+                self.evict_expiry(id);
+            }
+        }
+    }
+
+    /// Starts to read back the evicted expiries that were examined least recently.
+    pub(super) fn reload_expiries(&mut self, effects: &mut Effects) {
+        let evicted = &mut self.expiries.evicted;
+        if evicted.queue.is_empty()
+            || evicted.reloading_count > 0
+            || effects.now < evicted.next_reload_time
+        {
+            return;
+        }
+        let count = evicted.queue.len().min(MAX_BATCH_COUNT);
+        evicted.reloading_count = count;
         evicted.next_reload_time = effects.now + RECHECK_INTERVAL;
-        let count = evicted.ids.len().min(MAX_BATCH_COUNT);
-        let ids = Vec::from_iter(evicted.ids.drain(..count));
-        let check = self.create_finality_check();
+        // The record of one that is tracked again may change while the job runs.
+        let ids = (evicted.queue.range(..count))
+            .map(|expiry| expiry.id)
+            .filter(|id| {
+                self.local
+                    .get_entry(id)
+                    .is_none_or(|entry| !entry.is_recorded)
+            });
+        let (ids, check) = (Vec::from_iter(ids), self.create_finality_check());
         effects.spawn(Job::new(
             "reload_expiries",
             JobPriority::History,
@@ -74,7 +174,7 @@ impl Mempool {
                         confirmed_time: check.get_confirmed_time(),
                     })
                 });
-                MempoolJobResult(JobOutput::Expiries(reloaded.map_err(|_| ids)))
+                MempoolJobResult(JobOutput::Expiries(reloaded))
             },
         ));
     }
@@ -83,36 +183,57 @@ impl Mempool {
     pub(super) fn recheck_expiries(
         &mut self,
         effects: &Effects,
-        reloaded: LoadResult<ReloadedExpiries>,
+        reloaded: ReadResult<ReloadedExpiries>,
     ) {
-        self.expiries.evicted.is_reloading = false;
-        let reloaded = match reloaded {
-            Ok(reloaded) => reloaded,
-            Err(unread_ids) => return self.expiries.evicted.ids.extend(unread_ids),
+        let evicted = &mut self.expiries.evicted;
+        let count = std::mem::take(&mut evicted.reloading_count);
+        let Ok(reloaded) = reloaded else {
+            return evicted.queue.rotate_left(count);
         };
-        let mut outcomes = Outcomes::new();
+        let mut expiry_times = HashMap::default();
+        for expiry in evicted.queue.drain(..count) {
+            evicted.charged_bytes -= expiry.charged_bytes;
+            expiry_times.insert(expiry.id, expiry.expiry_time);
+        }
+        let (mut admissions, mut outcomes) = (Vec::new(), Outcomes::new());
         for ((admission, transaction), outcome) in
             reloaded.admissions.into_iter().zip(reloaded.outcomes)
         {
+            let time = expiry_times[&admission.id];
             match self.local.get_entry(&admission.id) {
                 Some(entry) if entry.is_recorded => {}
                 // It is tracked as an ancestor, whose outcome is not written.
-                Some(_) => self.expiries.evicted.push_id(admission.id),
+                Some(_) => {
+                    (self.expiries.evicted).push_expiry(admission.id, transaction.size(), time)
+                }
                 None => {
-                    let rank = self.rank_transaction(&transaction);
-                    self.local.insert_entry(
+                    self.track_stored(
+                        &admission,
                         transaction,
-                        admission.admitted_slot,
-                        rank,
-                        // Its retention has already passed.
-                        Stage::Expired(Timestamp(0)),
+                        Stage::Expired(time),
                         effects.now + RECHECK_INTERVAL,
                     );
+                    admissions.push(admission);
                     outcomes.push(outcome);
                 }
             }
         }
         self.revalidate_transactions(effects, outcomes.iter().map(|(id, _)| *id).collect());
-        self.finish_finality_check(outcomes, reloaded.confirmed_time);
+        self.apply_outcomes(outcomes);
+        let limits = ExpiryLimits::new(effects);
+        for admission in admissions {
+            if let Some(Stage::Expired(time)) = self.local.get_stage(&admission.id)
+                && time <= reloaded.confirmed_time
+                && self.expiries.evicted.charged_bytes > limits.old_disk_bytes
+            {
+                self.local.remove_entry(&admission.id);
+                self.answers.unwritten.push(Record::Admission(Admission {
+                    bytes: Default::default(),
+                    ..admission
+                }));
+            } else {
+                self.evict_expiry(admission.id);
+            }
+        }
     }
 }

@@ -1,6 +1,6 @@
 //! Reports transactions as expired, and determines when an expiry is final.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::fast::RandomState;
@@ -18,9 +18,6 @@ use super::{
 use crate::{
     Admission, AdmissionStatus, Effects, Expiry, Job, JobPriority, ReadResult, Record, Store, cost,
 };
-
-/// Span of confirmed history after which an expiry that is still not final is evicted to disk.
-const EXPIRED_RETENTION: Duration = Duration::from_secs(3_600);
 
 /// The expiries that are not final yet.
 #[derive(Debug, Default)]
@@ -170,20 +167,6 @@ impl Mempool {
             self.answers
                 .unwritten
                 .extend(entry.and_then(|entry| entry.create_expiry_record(root, reason, false)));
-        }
-    }
-
-    /// Applies `outcomes`, and evicts the old expiries that `confirmed_time` left undecided.
-    pub(super) fn finish_finality_check(&mut self, outcomes: Outcomes, confirmed_time: Timestamp) {
-        let ids = Vec::from_iter(outcomes.iter().map(|(id, _)| *id));
-        self.apply_outcomes(outcomes);
-        for id in ids {
-            if let Some(Stage::Expired(time)) = self.local.get_stage(&id)
-                && time + EXPIRED_RETENTION <= confirmed_time
-            {
-                self.local.remove_entry(&id);
-                self.expiries.evicted.push_id(id);
-            }
         }
     }
 

@@ -120,9 +120,11 @@ impl Mempool {
         let is_ttl_binding =
             self.views.get_context().parameters.protocol_version >= ProtocolVersion::V2;
         let has_passed = |ttl| is_ttl_binding && ttl <= self.views.chain.tip().slot;
+        let has_new_tip = !change.new.blocks.is_empty() || !change.old.blocks.is_empty();
         let affected_ids = self.local.collect_ids(|entry| match entry.stage {
             Stage::Selected(_) => false,
             stage if !stage.is_expired() && entry.transaction.ttl().is_some_and(has_passed) => true,
+            _ if has_new_tip && entry.transaction.has_stake_actions() => true,
             // A commit decides a conflict without adding a batch.
             Stage::Suspended(_) if !change.new.blocks.is_empty() => true,
             _ => batches
@@ -176,11 +178,19 @@ impl Mempool {
                 None => (Stage::Queued, self.get_queue_deadline(&transaction)),
             };
             match self.check_validity(effects, &transaction, stage, &mut queue) {
-                Validity::Deferred => drop(self.validator.deferred_ids.insert(id)),
+                Validity::Deferred => {
+                    self.validator.deferred_ids.insert(id);
+                    if is_pending && stage.is_suspended() {
+                        let inputs = transaction.inputs().iter();
+                        (self.validator.deferred_spenders).extend(inputs.map(|input| (*input, id)));
+                    }
+                }
                 Validity::Valid if stage.is_active() => {}
-                // Its replacement may be suspended only for lack of a verdict. Its deadline retries it.
+                // Its replacement may be only on disk, or lack a verdict. Its deadline retries it.
                 Validity::Valid
-                    if stage.is_expired() && !self.validator.deferred_ids.is_empty() => {}
+                    if stage.is_expired()
+                        && (self.stored.is_loading()
+                            || !self.validator.deferred_ids.is_empty()) => {}
                 Validity::Valid => {
                     self.local.set_stage(&id, active_stage, deadline);
                     if !is_pending {
@@ -234,7 +244,7 @@ impl Mempool {
         let purpose = Purpose::Revalidation;
         let result = self.validate_transaction(effects, transaction, &Default::default(), purpose);
         let error = match result {
-            Ok(_) => return self.check_applicable(transaction),
+            Ok(_) => return self.check_applicable(transaction, stage),
             Err(
                 error @ (TransactionError::MissingInput(_)
                 | TransactionError::BatchWorkExceeded { .. }),
@@ -279,7 +289,9 @@ impl Mempool {
             }
             _ if is_deferred && !self.has_suspended_parent(transaction) => Validity::Deferred,
             Stage::Suspended(time)
-                if !is_deferred && time + effects.limits.mempool.orphan_timeout <= effects.now =>
+                if !is_deferred
+                    && !self.stored.is_loading()
+                    && time + effects.limits.mempool.orphan_timeout <= effects.now =>
             {
                 Validity::Invalid(error.to_string())
             }
@@ -288,11 +300,20 @@ impl Mempool {
     }
 
     /// Continues [`Self::check_validity`] for a transaction that meets the ledger's rules.
-    fn check_applicable(&mut self, transaction: &Arc<VerifiedTransaction>) -> Validity {
+    fn check_applicable(
+        &mut self,
+        transaction: &Arc<VerifiedTransaction>,
+        stage: Stage,
+    ) -> Validity {
         match self.verify_tracked(transaction) {
             Verification::Unverified | Verification::RunningScripts => Validity::Deferred,
             Verification::Failed => {
                 Validity::Invalid("its Plutus scripts contradict its is_valid flag".into())
+            }
+            Verification::Passed
+                if stage.is_suspended() && self.has_deferred_parent(transaction) =>
+            {
+                Validity::Deferred
             }
             Verification::Passed
                 if self.has_suspended_parent(transaction)
@@ -302,6 +323,16 @@ impl Mempool {
             }
             Verification::Passed => Validity::Valid,
         }
+    }
+
+    fn has_deferred_parent(&self, transaction: &VerifiedTransaction) -> bool {
+        self.local.iter_parents(transaction).any(|parent| {
+            parent.stage.is_suspended()
+                && self
+                    .validator
+                    .deferred_ids
+                    .contains(&parent.transaction.id())
+        })
     }
 
     pub(super) fn has_suspended_parent(&self, transaction: &VerifiedTransaction) -> bool {
@@ -322,6 +353,7 @@ impl Mempool {
         }
         let deferred_ids = &mut self.validator.deferred_ids;
         *deferred_ids = ids.chain(deferred_ids.drain(..)).collect();
+        (self.validator.deferred_spenders).retain(|_, id| deferred_ids.contains(id));
     }
 
     /// Revalidates the transactions whose deadline has passed, and queues the active ones again.
@@ -342,7 +374,10 @@ impl Mempool {
             self.local.set_stage(&id, stage, now + RECHECK_INTERVAL);
             match stage {
                 Stage::Held if awaits_copy => continue,
-                Stage::Forwarded(peer) => self.forwarder.record_timeout(effects, peer),
+                Stage::Forwarded(peer) => {
+                    self.forwarder.record_timeout(effects, peer);
+                    self.local.mark_sent(&id);
+                }
                 Stage::Bundled(time) => {
                     let bundle_time = bundle_time.unwrap_or(time);
                     if self.is_selectable(now, time, bundle_time, ttl_time) {

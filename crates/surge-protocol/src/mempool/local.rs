@@ -112,6 +112,8 @@ pub(super) struct Entry {
     pub denial_time: Option<Timestamp>,
     /// Whether this node has sent it to a peer that did not refuse it, or received it from one.
     pub was_forwarded: bool,
+    /// Whether it may have left this node without a reply, or before it was read from disk.
+    was_sent: bool,
     /// Whether another node bundled it before this node had released it.
     pub was_copied: bool,
 }
@@ -120,6 +122,11 @@ impl Entry {
     /// Whether its stored status is `pending`.
     pub fn is_pending(&self) -> bool {
         self.is_recorded && !self.stage.is_expired()
+    }
+
+    /// Returns whether a producer may select it, whatever this node does.
+    pub fn may_be_on_network(&self) -> bool {
+        self.was_sent || self.bundle_time.is_some() || matches!(self.stage, Stage::Forwarded(_))
     }
 
     pub fn has_unchecked_scripts(&self) -> bool {
@@ -341,16 +348,32 @@ impl LocalTransactions {
     /// of that transaction.
     /// A parent that returns from a lost EB can be queued behind its children, which no producer can
     /// select without it.
-    pub fn peek_queue(&self, order: QueueOrder) -> Option<(&Entry, Rank)> {
-        let id = match order {
-            QueueOrder::Fee => self.index.queue_by_fee.values().next()?,
-            QueueOrder::Age => self.index.queue_by_age.values().next()?,
-        };
-        let ancestry = std::iter::successors(self.get_entry(id), |entry| {
+    ///
+    /// `path` keeps the way to that ancestor between calls, so that releasing a chain takes linear time.
+    pub fn peek_queue(
+        &self,
+        order: QueueOrder,
+        path: &mut Vec<TransactionId>,
+    ) -> Option<(&Entry, Rank)> {
+        let head = self.get_queue_head(order)?;
+        while path
+            .pop_if(|id| self.get_stage(id) != Some(Stage::Queued))
+            .is_some()
+        {}
+        let start = path.pop().map_or(Some(head), |id| self.get_entry(&id));
+        let ancestry = std::iter::successors(start, |entry| {
             self.iter_parents(&entry.transaction)
                 .find(|parent| parent.stage == Stage::Queued)
         });
-        Some((ancestry.last()?, self.get_entry(id)?.rank))
+        path.extend(ancestry.map(|entry| entry.transaction.id()));
+        Some((self.get_entry(path.last()?)?, head.rank))
+    }
+
+    pub fn get_queue_head(&self, order: QueueOrder) -> Option<&Entry> {
+        self.get_entry(match order {
+            QueueOrder::Fee => self.index.queue_by_fee.values().next()?,
+            QueueOrder::Age => self.index.queue_by_age.values().next()?,
+        })
     }
 
     /// Returns a transaction whose deadline has passed.
@@ -391,6 +414,7 @@ impl LocalTransactions {
             deadline: deadline.into(),
             denial_time: None,
             was_forwarded: false,
+            was_sent: false,
             was_copied: false,
         });
     }
@@ -471,6 +495,12 @@ impl LocalTransactions {
     pub fn set_bundle_time(&mut self, id: &TransactionId, time: Timestamp) {
         if let Some(entry) = self.entries.get_mut(id) {
             entry.bundle_time = Some(time);
+        }
+    }
+
+    pub fn mark_sent(&mut self, id: &TransactionId) {
+        if let Some(entry) = self.entries.get_mut(id) {
+            entry.was_sent = true;
         }
     }
 

@@ -2,8 +2,9 @@
 //!
 //! A transaction passes through the modules in this order:
 //!
-//! 1. `admission` validates it and writes it to disk, within the limits of `speculation` and
-//!    `reservation`. `local` tracks it from then on. Its Plutus `scripts` run in a job beforehand.
+//! 1. `admission` validates it and writes it to disk, within the rules of `ancestry`, `copies`,
+//!    `replacement`, `speculation` and `reservation`. `local` tracks it from then on. Its Plutus
+//!    `scripts` run in a job beforehand.
 //! 2. `release` takes it from the fee queue when `flow` permits, and `claims` checks that no other
 //!    node is about to bundle it. The `bundler` seals it, or a node without stake hands it to a pool
 //!    in `forwarding`.
@@ -39,6 +40,7 @@ mod pending;
 mod pool;
 mod recovery;
 mod release;
+mod replacement;
 mod reservation;
 mod scripts;
 mod selection;
@@ -50,7 +52,9 @@ mod work_queue;
 
 use std::{sync::Arc, time::Duration};
 
-use surge_consensus::{AnnouncementId, ChainConfig, Parameters, Timestamp, VerifiedBundle};
+use surge_consensus::{
+    AnnouncementId, BundleHash, ChainConfig, Parameters, Timestamp, VerifiedBundle,
+};
 use surge_crypto::ed25519;
 use surge_ledger::{Slot, VerifiedTransaction};
 
@@ -81,7 +85,9 @@ pub use self::{
     selection::MempoolSnapshot,
     status::{TransactionState, get_transaction_state},
 };
-use crate::{Admission, BranchView, ChainView, Effects, PeerId, PeerInfo, SubmissionId};
+use crate::{
+    Admission, BranchView, ChainView, Effects, PeerId, PeerInfo, ReadResult, SubmissionId,
+};
 
 /// Period of releasing, sealing and sending claims.
 const SERVICE_INTERVAL: Duration = Duration::from_millis(100);
@@ -122,9 +128,9 @@ enum JobOutput {
     AppliedCopy(SubmissionId, Option<Arc<VerifiedTransaction>>),
     Forwarded(Vec<VerifiedBatch>),
     /// The bundles of a lost EB were read back.
-    Bundles(Vec<Arc<VerifiedBundle>>),
+    Bundles(Vec<Result<Arc<VerifiedBundle>, BundleHash>>),
     Admissions(recovery::LoadResult<LoadedAdmissions>),
-    Expiries(recovery::LoadResult<ReloadedExpiries>),
+    Expiries(ReadResult<ReloadedExpiries>),
     IndexChecked {
         is_complete: bool,
     },
@@ -187,7 +193,7 @@ impl Mempool {
         let branch = Arc::new(BranchView::new(&chain.tip().ledger, Vec::new()));
         let mut mempool = Self {
             local: LocalTransactions::default(),
-            stored: StoredAdmissions::new(&admissions),
+            stored: StoredAdmissions::default(),
             expiries: UndecidedExpiries::default(),
             answers: AnswerQueue::default(),
             copy_job_count: 0,
@@ -208,6 +214,7 @@ impl Mempool {
             views: Views { chain, branch },
             config,
         };
+        mempool.register_stored(effects, admissions);
         mempool.update_role(effects);
         mempool.publish_pending(effects, Vec::new());
         mempool
@@ -231,6 +238,7 @@ impl Mempool {
         let ids = self
             .local
             .collect_ids(|entry| entry.stage == Stage::Forwarded(peer));
+        ids.iter().for_each(|id| self.local.mark_sent(id));
         self.retry_forwarding(effects, peer, &ids);
     }
 
@@ -278,9 +286,12 @@ impl Mempool {
             JobOutput::Scripts(results) => self.finish_script_job(effects, results),
             JobOutput::Outcomes(outcomes, time) => {
                 self.expiries.is_checking = false;
-                self.finish_finality_check(outcomes, time);
+                let ids = Vec::from_iter(outcomes.iter().map(|(id, _)| *id));
+                self.apply_outcomes(outcomes);
+                self.evict_old_expiries(effects, ids, time);
             }
         }
+        self.check_finality(effects);
         self.publish_pending(effects, Vec::new());
     }
 
@@ -296,7 +307,13 @@ impl Mempool {
         self.pool.set_slowdown(effects.jobs.get_slowdown());
         self.flow.is_lending_uplink = load.is_lending_uplink;
         self.flow.loan_delay = load.loan_delay;
+        // An admission that is only on disk may descend from them.
+        if !self.stored.is_loading() {
+            self.pool.drop_rolled_back(effects.now);
+        }
         self.pool.check_bundles(effects.now, &self.views);
+        self.pool.load_dropped_bundles(effects);
+        self.evict_excess_expiries(effects);
         self.update_flow(effects, load);
         if effects.readiness.may_report_chain() {
             self.check_index(effects);
@@ -344,7 +361,7 @@ impl Mempool {
             sizes,
             selection_horizon: self.pool.selection_horizon(),
             compression_ratio: self.bundler.compression.get_ratio().unwrap_or(1.0),
-            queue_age: (self.local.peek_queue(QueueOrder::Age)).map_or(
+            queue_age: (self.local.peek_queue(QueueOrder::Age, &mut Vec::new())).map_or(
                 Duration::ZERO,
                 |(entry, _)| {
                     let requeue_time =
@@ -353,8 +370,8 @@ impl Mempool {
                     effects.now.duration_since(admission_time.max(requeue_time))
                 },
             ),
-            highest_rank: (self.local.peek_queue(QueueOrder::Fee))
-                .map(|(_, rank)| rank)
+            highest_rank: (self.local.get_queue_head(QueueOrder::Fee))
+                .map(|entry| entry.rank)
                 .unwrap_or_default(),
         };
         self.flow
@@ -379,6 +396,11 @@ impl Mempool {
             local::Stage::Selected(batch) => uncommitted.contains(&batch),
             stage => stage.is_active(),
         })
+    }
+
+    /// Returns whether admissions are only on disk, so that the rules for new ones cannot be applied.
+    pub fn is_loading_admissions(&self) -> bool {
+        self.stored.is_loading()
     }
 
     /// Reads back the stored admissions once the node has caught up.
@@ -416,12 +438,15 @@ impl Mempool {
                 self.pool.selection_horizon(),
             );
         }
+        self.stored.apply_change(&change);
         self.follow_change(effects, &change);
         for batch in iter_block_batches(&change.confirmed) {
             self.finalize_batch(batch);
         }
         let latencies = self.measure_latencies(effects.now, &change);
-        self.update_stored(effects, &change);
+        self.update_stored(effects);
+        // It records the ancestors that a rollback has removed, which a restart would lose.
+        self.check_finality(effects);
         self.publish_pending(effects, latencies);
         self.update_role(effects);
     }

@@ -18,6 +18,7 @@ use surge_ledger::{TransactionId, VerifiedTransaction, verify_transactions};
 use super::{
     JobOutput, Mempool, MempoolJobResult,
     batches::{BatchId, Change, Views, iter_block_batches},
+    evicted::ExpiryLimits,
     expiry::{FinalOutcome, Outcomes},
     lifecycle::RECHECK_INTERVAL,
     local::Stage,
@@ -46,10 +47,16 @@ pub(super) struct StoredAdmissions {
 }
 
 impl StoredAdmissions {
-    pub fn new(admissions: &[Admission]) -> Self {
-        Self {
-            recovered_ids: admissions.iter().map(|admission| admission.id).collect(),
-            ..Self::default()
+    /// Marks the admissions of removed batches for loading, and forgets those of confirmed ones.
+    pub fn apply_change(&mut self, change: &Change) {
+        for batch in iter_block_batches(&change.confirmed) {
+            self.included_indexes.remove(&batch.id);
+        }
+        for batch in change.iter_removed() {
+            let indexes = self.included_indexes.remove(&batch.id).unwrap_or_default();
+            let ids = batch.diff.transaction_ids();
+            self.recovered_ids
+                .extend(indexes.iter().map(|index| ids[*index as usize]));
         }
     }
 
@@ -87,6 +94,8 @@ pub(super) fn read_admissions<'a>(
 pub(super) struct LoadedAdmissions {
     admissions: DecodedAdmissions,
     outcomes: Outcomes,
+    /// Whether the store had a history gap, which leaves every expiry undecided.
+    had_gap: bool,
     deferred_ids: Vec<TransactionId>,
 }
 
@@ -109,6 +118,39 @@ fn extract_undecided(
 }
 
 impl Mempool {
+    /// Marks the `admissions` of the previous run for loading, except the expiries beyond their share of memory.
+    pub(super) fn register_stored(&mut self, effects: &Effects, mut admissions: Vec<Admission>) {
+        admissions.retain(|admission| !admission.bytes.is_empty());
+        admissions.sort_by_key(|admission| admission.admitted_slot);
+        let (limits, mut expired_bytes) = (ExpiryLimits::new(effects), 0);
+        for Admission {
+            id, status, bytes, ..
+        } in admissions
+        {
+            let is_expired = status != AdmissionStatus::Pending;
+            expired_bytes += bytes.len() as u64 * u64::from(is_expired);
+            if is_expired && expired_bytes > limits.memory_bytes {
+                (self.expiries.evicted).push_expiry(id, bytes.len(), effects.now);
+            } else {
+                self.stored.recovered_ids.insert(id);
+            }
+        }
+    }
+
+    /// Tracks `transaction`, whose record `admission` was read from disk.
+    pub(super) fn track_stored(
+        &mut self,
+        admission: &Admission,
+        transaction: Arc<VerifiedTransaction>,
+        stage: Stage,
+        deadline: Timestamp,
+    ) {
+        let rank = self.rank_transaction(&transaction);
+        (self.local).insert_entry(transaction, admission.admitted_slot, rank, stage, deadline);
+        // The record does not tell whether it was released.
+        self.local.mark_sent(&admission.id);
+    }
+
     /// Records that the store lacks the transactions of skipped blocks. It leaves every admission to
     /// the disk, from which it is read again as after a restart.
     pub fn open_history_gap(&mut self) {
@@ -138,25 +180,15 @@ impl Mempool {
         let stored = &mut self.stored;
         stored.has_gap = false;
         stored.recovered_ids.extend(stored.deferred_ids.drain(..));
+        // A skipped block may have spent an input of those that were loaded meanwhile.
+        let suspended_ids = self.local.collect_ids(|entry| entry.stage.is_suspended());
+        self.expiries.unchecked_ids.extend(suspended_ids);
         self.load_admissions(effects);
     }
 
     /// Evicts the transactions of deep blocks from memory, and reads back those of removed batches.
-    pub(super) fn update_stored(&mut self, effects: &mut Effects, change: &Change) {
+    pub(super) fn update_stored(&mut self, effects: &mut Effects) {
         let stored = &mut self.stored;
-        for batch in iter_block_batches(&change.confirmed) {
-            stored.included_indexes.remove(&batch.id);
-        }
-        for batch in change.iter_removed() {
-            let indexes = stored
-                .included_indexes
-                .remove(&batch.id)
-                .unwrap_or_default();
-            let ids = batch.diff.transaction_ids();
-            stored
-                .recovered_ids
-                .extend(indexes.iter().map(|index| ids[*index as usize]));
-        }
         let blocks = &self.views.chain.unconfirmed;
         let deep_blocks = &blocks[..blocks.len().saturating_sub(RETAINED_BLOCK_COUNT)];
         let deep_ids: HashMap<_, _> = iter_block_batches(deep_blocks)
@@ -204,7 +236,7 @@ impl Mempool {
         let cost = (cost::READ_RECORD + cost::VERIFY_TRANSACTION) * ids.len() as u32;
         effects.spawn(Job::new(
             "load_admissions",
-            JobPriority::Unreferenced,
+            JobPriority::Answer,
             cost,
             move |context| {
                 // All or nothing: a child that is tracked without its parent would expire.
@@ -217,6 +249,7 @@ impl Mempool {
                         .collect::<ReadResult<_>>()?;
                     Ok(LoadedAdmissions {
                         outcomes,
+                        had_gap: !gap.is_empty(),
                         admissions,
                         deferred_ids,
                     })
@@ -250,8 +283,9 @@ impl Mempool {
                 return self.stored.recovered_ids.extend(unread_ids);
             }
         };
-        self.stored.has_gap |= !loaded.deferred_ids.is_empty();
+        self.stored.has_gap |= loaded.had_gap;
         self.stored.deferred_ids.extend(loaded.deferred_ids);
+        let suspended_ids = self.local.collect_ids(|entry| entry.stage.is_suspended());
         let mut ids = Vec::new();
         for (admission, transaction) in loaded.admissions {
             if self
@@ -263,14 +297,7 @@ impl Mempool {
                     AdmissionStatus::Pending => Stage::Suspended(now),
                     AdmissionStatus::Expired(_) => Stage::Expired(now),
                 };
-                let rank = self.rank_transaction(&transaction);
-                self.local.insert_entry(
-                    transaction,
-                    admission.admitted_slot,
-                    rank,
-                    stage,
-                    deadline,
-                );
+                self.track_stored(&admission, transaction, stage, deadline);
                 ids.push(admission.id);
             }
         }
@@ -281,7 +308,8 @@ impl Mempool {
         let (confirmed, other): (Outcomes, Outcomes) = (loaded.outcomes.into_iter())
             .partition(|(_, outcome)| matches!(outcome, Some(FinalOutcome::Confirmed)));
         self.apply_outcomes(confirmed);
-        self.revalidate_transactions(effects, ids.clone());
+        // No ancestors were searched for the transactions that were suspended during the load.
+        self.revalidate_transactions(effects, [&ids[..], &suspended_ids].concat());
         self.apply_outcomes(other);
         // The bundles of recent ones may still be in the pools of other nodes.
         let min_slot = self.config.get_slot(now - super::lane::MAX_WAIT);

@@ -21,7 +21,8 @@ impl Mempool {
                 .forwarder
                 .select_targets(effects.now, &self.views, has_stake);
         for order in [QueueOrder::Fee, QueueOrder::Age] {
-            while let Some((entry, rank)) = self.local.peek_queue(order) {
+            let mut path = Vec::new();
+            while let Some((entry, rank)) = self.local.peek_queue(order, &mut path) {
                 let transaction = entry.transaction.clone();
                 let size = transaction.size() as u64;
                 let has_priority = self.flow.has_priority(rank.level);
@@ -43,7 +44,8 @@ impl Mempool {
             }
         }
         self.forwarder.flush_batches(effects);
-        let version = self.views.get_context().parameters.protocol_version;
+        // Like admission and like the peers, it follows the clock and not the tip.
+        let version = self.get_parameters().protocol_version;
         self.bundler
             .seal_bundles(effects, &self.config, version, &mut self.local);
     }

@@ -15,7 +15,8 @@ use foldhash::HashMap;
 use surge_consensus::{BundleHash, Timestamp};
 use surge_crypto::ed25519;
 use surge_ledger::{
-    LedgerBatch, PlutusError, TransactionError, TransactionId, VerifiedTransaction, Work,
+    LedgerBatch, OutputReference, PlutusError, TransactionError, TransactionId,
+    VerifiedTransaction, Work,
 };
 
 use super::{
@@ -102,6 +103,8 @@ pub(super) struct ScriptChecks {
     queues: [WorkQueue<Source, Request>; 2],
     /// The transactions of the queued and running admissions.
     unadmitted: HashMap<(Source, TransactionId), Arc<VerifiedTransaction>>,
+    /// The newest of them that spends each input.
+    unadmitted_spenders: HashMap<(Source, OutputReference), TransactionId>,
     /// The newest job for admissions, and from when it overtakes bundles.
     admission_job: Option<(JobId, Timestamp)>,
     retries: BTreeSet<(Timestamp, BundledRequest)>,
@@ -126,7 +129,7 @@ pub(super) struct CheckResults {
 struct Check {
     request: Request,
     transaction: Arc<VerifiedTransaction>,
-    /// `None` if the transaction only waits for the admission of a parent.
+    /// `None` if the transaction only waits for the admission of a parent or a rival.
     batch: Option<LedgerBatch>,
     pending_parents: HashMap<TransactionId, Arc<VerifiedTransaction>>,
 }
@@ -166,6 +169,34 @@ impl ScriptChecks {
         transaction.has_plutus_scripts() && !self.passed.contains(&get_check_key(transaction))
     }
 
+    /// Returns whether a parent or a rival of `transaction` from the same `source` awaits its admission.
+    fn has_unadmitted_predecessor(
+        &self,
+        source: Source,
+        transaction: &VerifiedTransaction,
+    ) -> bool {
+        transaction.iter_dependencies().any(|input| {
+            self.unadmitted
+                .contains_key(&(source, input.transaction_id))
+                || self.unadmitted_spenders.contains_key(&(source, *input))
+        })
+    }
+
+    fn insert_unadmitted(&mut self, source: Source, transaction: &Arc<VerifiedTransaction>) {
+        let (id, inputs) = (transaction.id(), transaction.inputs().iter());
+        self.unadmitted.insert((source, id), transaction.clone());
+        (self.unadmitted_spenders).extend(inputs.map(|input| ((source, *input), id)));
+    }
+
+    fn remove_unadmitted(&mut self, source: Source, transaction: &VerifiedTransaction) {
+        self.unadmitted.remove(&(source, transaction.id()));
+        for key in transaction.inputs().iter().map(|input| (source, *input)) {
+            if self.unadmitted_spenders.get(&key) == Some(&transaction.id()) {
+                self.unadmitted_spenders.remove(&key);
+            }
+        }
+    }
+
     fn charge_unpaid_work(&mut self, source: Source, work: Work) {
         let kind = match source {
             Source::Origin(_) => QueueKind::Bundles,
@@ -203,7 +234,7 @@ impl ScriptChecks {
 }
 
 impl Mempool {
-    /// Returns true if `transaction` must wait for its scripts or for those of a parent. Its
+    /// Returns true if `transaction` must wait for its scripts or for those of a parent or a rival. Its
     /// admission then resumes, or is refused, without the caller.
     pub(super) fn defer_admission(
         &mut self,
@@ -217,12 +248,9 @@ impl Mempool {
         }
         let source = submitter.into();
         let ancestors = self.list_unchecked_ancestors(effects, transaction);
-        let mut parent_ids = transaction
-            .iter_dependencies()
-            .map(|input| &input.transaction_id);
         if !self.scripts.is_unchecked(transaction)
             && ancestors.is_empty()
-            && parent_ids.all(|id| !self.scripts.unadmitted.contains_key(&(source, *id)))
+            && !self.scripts.has_unadmitted_predecessor(source, transaction)
             || self.views.find_batch(&transaction.id()).is_some()
         {
             return false;
@@ -247,9 +275,7 @@ impl Mempool {
                 Request::Admission(submitter, transaction.clone(), effects.now + MAX_BACKLOG),
                 work,
             );
-            self.scripts
-                .unadmitted
-                .insert((source, transaction.id()), transaction.clone());
+            self.scripts.insert_unadmitted(source, transaction);
             self.start_script_jobs(effects);
         } else {
             self.counters.refused += 1;
@@ -388,7 +414,7 @@ impl Mempool {
                 .record_result(effects.now, retention, source, &transaction, &result);
             match (request, result) {
                 (Request::Admission(submitter, ..), result) => {
-                    self.scripts.unadmitted.remove(&(source, transaction.id()));
+                    self.scripts.remove_unadmitted(source, &transaction);
                     if self.has_input_arrived(&result)
                         && self.defer_admission(effects, submitter, &transaction)
                     {
@@ -464,8 +490,8 @@ impl Mempool {
             Request::Admission(submitter, transaction, deadline)
                 if *deadline < effects.now && self.scripts.is_unchecked(transaction) =>
             {
-                let id = transaction.id();
-                self.scripts.unadmitted.remove(&(request.get_source(), id));
+                self.scripts
+                    .remove_unadmitted(request.get_source(), transaction);
                 self.counters.refused += 1;
                 self.resume_admission(effects, *submitter, Err((transaction.clone(), OVERLOADED)));
                 return None;

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use foldhash::fast::RandomState;
+use foldhash::{HashMap, fast::RandomState};
 use indexmap::{IndexMap, IndexSet};
 use surge_consensus::Timestamp;
 use surge_ledger::{
-    Epoch, Lane, LedgerBatch, LedgerState, TransactionError, TransactionId, VerifiedTransaction,
-    Work,
+    Epoch, Lane, LedgerBatch, LedgerState, OutputReference, TransactionError, TransactionId,
+    VerifiedTransaction, Work,
 };
 
 use super::{
@@ -54,6 +54,8 @@ pub(super) struct Validator {
     budgets: [TokenBucket; 3],
     /// Tracked transactions that keep their stage until the budget permits their revalidation.
     pub deferred_ids: IndexSet<TransactionId, RandomState>,
+    /// The inputs of those that are suspended. It may have entries for transactions that have left `deferred_ids`.
+    pub deferred_spenders: HashMap<OutputReference, TransactionId>,
     /// The live branch after a due epoch transition, which is too slow to repeat per submission.
     pub transitioned_ledger: Option<(Epoch, LedgerState)>,
 }
@@ -64,6 +66,7 @@ impl Default for Validator {
             budgets: [WORK_PER_S, WORK_PER_S / 2, WORK_PER_S / 4]
                 .map(|rate| TokenBucket::new(rate, MAX_TRANSACTION_WORK)),
             deferred_ids: IndexSet::default(),
+            deferred_spenders: HashMap::default(),
             transitioned_ledger: None,
         }
     }
@@ -72,6 +75,13 @@ impl Default for Validator {
 impl Validator {
     pub fn has_budget(&mut self, now: Timestamp, purpose: Purpose) -> bool {
         self.budgets[purpose as usize].has_tokens(now)
+    }
+
+    /// Returns whether a rival of `transaction` may be suspended only for lack of a verdict.
+    pub fn has_deferred_spender(&self, transaction: &VerifiedTransaction) -> bool {
+        (transaction.inputs().iter())
+            .filter_map(|input| self.deferred_spenders.get(input))
+            .any(|id| *id != transaction.id() && self.deferred_ids.contains(id))
     }
 
     fn get_search_limit(&mut self, now: Timestamp, purpose: Purpose) -> Work {

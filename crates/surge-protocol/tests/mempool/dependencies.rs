@@ -9,7 +9,7 @@ const CANDIDATE_COUNT: usize = 100_000;
 /// Bundles repeat this many distinct transactions, which keeps the time to sign them short.
 const DISTINCT_COUNT: usize = 2_000;
 
-fn add_registration(builder: TransactionBuilder, network: &TestNetwork) -> TransactionBuilder {
+pub fn add_registration(builder: TransactionBuilder, network: &TestNetwork) -> TransactionBuilder {
     let credential: Credential = network.wallet_address.payment_credential();
     builder.add_stake_action(StakeAction::Register {
         credential,

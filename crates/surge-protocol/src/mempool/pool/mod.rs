@@ -32,7 +32,7 @@ use super::{
     flow::AdmissionController,
     pending::{BundleIndex, Group, GroupChange, Source},
 };
-use crate::{Effects, Job, JobPriority, cost, store::restore_bundle};
+use crate::{Effects, Job, JobPriority, ObjectKey, cost, store::restore_bundle};
 
 /// Period at which each bundle is checked for transactions that can no longer be selected.
 pub(super) const CHECK_INTERVAL: Duration = Duration::from_secs(8);
@@ -63,6 +63,8 @@ pub(super) struct BundlePool {
     /// Those and the bundled transactions.
     index: BundleIndex,
     unpublished_changes: Vec<GroupChange>,
+    /// The bundles of lost EBs that are yet to be read from the store.
+    dropped_hashes: IndexSet<BundleHash>,
 }
 
 impl BundlePool {
@@ -82,6 +84,7 @@ impl BundlePool {
             rolled_back: VecDeque::new(),
             index: BundleIndex::default(),
             unpublished_changes: Vec::new(),
+            dropped_hashes: IndexSet::new(),
         }
     }
 
@@ -188,13 +191,16 @@ impl BundlePool {
     }
 
     /// Inserts the bundles of a lost EB, which a newer EB may have selected while they were read.
+    /// An error has the hash of one to read again.
     pub fn restore_bundles(
         &mut self,
         effects: &Effects,
-        bundles: Vec<Arc<VerifiedBundle>>,
+        results: Vec<Result<Arc<VerifiedBundle>, BundleHash>>,
         views: &Views,
     ) {
-        for bundle in bundles {
+        self.dropped_hashes
+            .extend(results.iter().filter_map(|result| result.as_ref().err()));
+        for bundle in results.into_iter().flatten() {
             let (hash, seal_time) = (
                 bundle.bundle.hash(),
                 self.config.get_slot_start(bundle.bundle.slot()),
@@ -273,14 +279,18 @@ impl BundlePool {
         self.examine_queued(effects.now, views);
     }
 
-    /// Checks the bundles that are due, and drops those with nothing left to select.
-    pub fn check_bundles(&mut self, now: Timestamp, views: &Views) {
+    /// Forgets the transactions of the bodies that were rolled back [`LOST_EB_RETENTION`] ago.
+    pub fn drop_rolled_back(&mut self, now: Timestamp) {
         while let Some((_, sequence)) = self
             .rolled_back
             .pop_front_if(|(time, _)| *time + LOST_EB_RETENTION <= now)
         {
             self.update_index((sequence, None));
         }
+    }
+
+    /// Checks the bundles that are due, and drops those with nothing left to select.
+    pub fn check_bundles(&mut self, now: Timestamp, views: &Views) {
         self.examine_queued(now, views);
         let (slot, mut batch) = (self.config.get_slot(now), None);
         while let Some((_, hash)) = self.checks.pop_front_if(|(time, _)| *time <= now) {
@@ -424,18 +434,16 @@ impl BundlePool {
             // A new block routinely bypasses the newest EB, while the older ones go on to commit.
             self.is_lane_stalled |= change.new.branch.endorser_blocks.is_empty()
                 && !self.has_recent_certificate(effects.now);
-            self.load_dropped_bundles(effects, manifest);
+            let hashes = manifest.entries().iter().map(|entry| entry.bundle);
+            self.dropped_hashes
+                .extend(hashes.filter(|hash| !self.entries.contains_key(hash)));
+            self.load_dropped_bundles(effects);
         }
     }
 
     /// Also loads expired bundles, because tracked transactions may have ancestors in them.
-    fn load_dropped_bundles(&self, effects: &mut Effects, manifest: &Manifest) {
-        let dropped = manifest
-            .entries()
-            .iter()
-            .filter(|entry| !self.entries.contains_key(&entry.bundle));
-
-        let hashes: IndexSet<_> = dropped.map(|entry| entry.bundle).collect();
+    pub fn load_dropped_bundles(&mut self, effects: &mut Effects) {
+        let hashes = std::mem::take(&mut self.dropped_hashes);
         if hashes.is_empty() {
             return;
         }
@@ -445,9 +453,15 @@ impl BundlePool {
             JobPriority::Unreferenced,
             cost,
             move |context| {
-                let bundles = hashes
-                    .iter()
-                    .filter_map(|&hash| restore_bundle(context.store, hash));
+                let is_absent =
+                    |hash| matches!(context.store.get_object(&ObjectKey::Bundle(hash)), Ok(None));
+                let bundles =
+                    hashes
+                        .iter()
+                        .filter_map(|&hash| match restore_bundle(context.store, hash) {
+                            None if is_absent(hash) => None,
+                            bundle => Some(bundle.ok_or(hash)),
+                        });
                 MempoolJobResult(JobOutput::Bundles(bundles.collect()))
             },
         ));

@@ -1,0 +1,125 @@
+//! An admission takes part in every rule, also while it is only on disk.
+
+use surge_protocol::{SubmitError, mempool::TransactionState};
+
+use crate::{node::*, scripts::create_mints};
+
+#[test]
+fn a_deep_rollback_does_not_revive_a_replaced_payment() {
+    let network = create_network();
+    let [mint, _] = create_mints(&network);
+    for replacement in [create_bid(&network, 0, 200), mint] {
+        let mut node = TestNode::new(&network);
+        let original = create_bid(&network, 0, 100);
+        node.submit_transaction(&original).unwrap();
+        node.submit_transaction(&replacement).unwrap();
+        node.add_body(&[&replacement]);
+        (0..2).for_each(|_| node.add_body(&[]));
+        // The node forgets that the scripts have passed.
+        node.advance_seconds(125);
+        node.roll_back_chain();
+        node.advance_seconds(6);
+        assert_eq!(node.list_pending(), [replacement.id()]);
+        assert!(node.get_expiry(&original).is_some());
+    }
+}
+
+#[test]
+fn a_cheaper_rival_is_refused_until_an_admission_is_loaded_and_revalidated() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    // Their revalidation exceeds the work budget.
+    for index in 0..150 {
+        node.submit_transaction(&create_costly(&network, index))
+            .unwrap();
+        node.advance_step();
+    }
+    node.restart_mempool();
+    node.set_problems([]);
+    for (index, rival) in create_payments(&network, 0..150).iter().enumerate() {
+        assert!(
+            node.submit_transaction(rival).is_err(),
+            "rival {index} was admitted"
+        );
+    }
+}
+
+#[test]
+fn a_bundled_payment_cannot_be_replaced_after_a_restart() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    node.submit_transaction(&network.create_payment(0)).unwrap();
+    node.advance_seconds(1);
+    node.restart_mempool();
+    node.set_problems([]);
+    node.process_outputs();
+    let result = node.submit_transaction(&create_bid(&network, 0, 500));
+    assert!(
+        matches!(result, Err(SubmitError::Conflict(_))),
+        "{result:?}"
+    );
+}
+
+#[test]
+fn a_suspended_foreign_parent_is_recorded_with_its_first_child() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let parent = network.create_payment(0);
+    node.submit_transaction(&create_bid(&network, 0, 200))
+        .unwrap();
+    node.receive_transactions(std::slice::from_ref(&parent));
+    node.submit_transaction(&network.create_child(&parent))
+        .unwrap();
+    assert_eq!(node.get_state(&parent), TransactionState::Pending);
+    node.submit_transaction(&network.sign_transaction(begin_child(&[&parent])))
+        .unwrap();
+}
+
+#[test]
+fn an_expiry_becomes_final_although_a_restart_follows_the_rollback_of_a_foreign_parent() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let parent = network.create_payment(0);
+    let child = network.create_child(&parent);
+    node.add_body(&[&parent]);
+    node.submit_transaction(&child).unwrap();
+    node.chain.unconfirmed.clear();
+    node.add_body(&[&create_bid(&network, 0, 200)]);
+    node.restart_mempool();
+    node.set_problems([]);
+    node.confirm_tip();
+    node.advance_seconds(6);
+    assert!(node.get_expiry(&child).unwrap().is_final);
+}
+
+#[test]
+fn a_conflict_that_a_skipped_block_decided_is_final_once_that_block_is_indexed() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let (reference, output) = &network.funds[1];
+    let loser = network.sign_transaction(network.begin_payment(0).add_input(*reference, output));
+    node.submit_transaction(&loser).unwrap();
+    node.skip_body(&[&network.create_payment(1)]);
+    node.store.history_gap = Default::default();
+    node.advance_seconds(2);
+    assert!(
+        node.get_expiry(&loser)
+            .is_some_and(|expiry| expiry.is_final)
+    );
+}
+
+#[test]
+fn the_bundles_of_a_lost_endorser_block_are_read_again_after_an_error() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let payments = create_payments(&network, 0..2);
+    let data = network.create_endorser_block(0, &payments);
+    node.add_bundle(data.bundles[0].clone());
+    node.restart_mempool();
+    node.set_problems([]);
+    node.announce_endorser_block(&data);
+    node.store.fail_read_after(0);
+    node.roll_back_chain();
+    node.advance_seconds(1);
+    assert_eq!(node.select_all(), collect_ids(&payments));
+}

@@ -1,0 +1,88 @@
+//! Rival spends of one input at one node.
+
+use surge_protocol::{ClientKey, SubmissionId, SubmitError};
+
+use crate::{contests::Race, node::*, scripts::create_mints};
+
+#[test]
+fn a_rival_does_not_overtake_a_transaction_that_waits_for_its_scripts() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let [mint, _] = create_mints(&network);
+    for (id, transaction) in (0..).zip([mint, create_bid(&network, 0, 100)]) {
+        (node.mempool).submit(
+            &mut node.effects,
+            SubmissionId(id),
+            ClientKey(0),
+            transaction,
+        );
+    }
+    node.process_outputs();
+    assert!(
+        matches!(node.answers[..], [Ok(()), Err(SubmitError::Conflict(_))]),
+        "{:?}",
+        node.answers
+    );
+}
+
+#[test]
+fn a_speculative_rival_neither_blocks_nor_replaces_the_spend_of_a_script_output() {
+    for is_rival_first in [true, false] {
+        let mut race = Race::new();
+        let network = race.node.network.clone();
+        race.node.add_body(&[&race.orders]);
+        let ttl = race.node.get_slot() + network.config.count_slots(3_000);
+        let rival = network.sign_transaction(race.begin_spend(2, 2_000).set_ttl(ttl));
+        let liquidation = network.sign_transaction(race.begin_spend(1, 100));
+        if is_rival_first {
+            race.node.submit_transaction(&rival).unwrap();
+            race.node.advance_seconds(1);
+        }
+        race.node.submit_transaction(&liquidation).unwrap();
+        assert_eq!(race.node.submit_transaction(&rival).is_ok(), is_rival_first);
+        race.node.advance_seconds(1);
+        assert_eq!(race.node.list_pending(), [liquidation.id()]);
+        assert!(race.node.get_sealed_ids().contains(&liquidation.id()));
+    }
+}
+
+#[test]
+fn an_urgent_spend_of_a_script_output_suspends_a_bundled_rival_that_is_not_urgent() {
+    let mut race = Race::new();
+    let network = race.node.network.clone();
+    race.node.add_body(&[&race.orders]);
+    let [rival, ordinary, urgent, second_urgent] = [100, 200, 400, 800]
+        .map(|fee_percent| network.sign_transaction(race.begin_spend(1, fee_percent)));
+    let child = network.create_child(&rival);
+    for (transaction, is_admitted) in [
+        (&rival, true),
+        (&child, true),
+        (&ordinary, false),
+        (&urgent, true),
+        (&second_urgent, false),
+    ] {
+        assert_eq!(
+            race.node.submit_transaction(transaction).is_ok(),
+            is_admitted
+        );
+        race.node.advance_seconds(1);
+    }
+    assert_eq!(race.node.list_pending(), [urgent.id()]);
+    assert_eq!(race.node.get_expiry(&rival), None);
+}
+
+#[test]
+fn searches_for_the_descendants_of_a_rival_are_charged_to_the_work_budget() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let mut parent = network.create_payment(0);
+    for _ in 0..2_000 {
+        node.submit_transaction(&parent).unwrap();
+        parent = network.create_child(&parent);
+    }
+    let rival = create_bid(&network, 0, 200);
+    let mut submit_rival = || node.submit_transaction(&rival);
+    assert!(matches!(submit_rival(), Err(SubmitError::Conflict(_))));
+    assert!((0..100).any(|_| matches!(submit_rival(), Err(SubmitError::Overloaded { .. }))));
+    node.submit_transaction(&network.create_payment(1)).unwrap();
+}

@@ -1,0 +1,71 @@
+//! Transactions whose validity depends on the state of stake accounts.
+
+use surge_protocol::AdmissionStatus;
+
+use crate::{dependencies::add_registration, node::*};
+
+fn create_registration(node: &TestNode, fund_index: usize) -> Transaction {
+    let network = &node.network;
+    network.sign_transaction(add_registration(network.begin_payment(fund_index), network))
+}
+
+#[test]
+fn a_certificate_expires_with_the_block_that_invalidates_it() {
+    let mut node = TestNode::new(&create_network());
+    let [loser, winner] = [0, 1].map(|index| create_registration(&node, index));
+    node.submit_transaction(&loser).unwrap();
+    node.add_body(&[&winner]);
+    assert!(node.get_expiry(&loser).is_some());
+    node.roll_back_chain();
+    assert_eq!(node.get_expiry(&loser), None);
+}
+
+#[test]
+fn expiries_that_never_become_final_hold_a_bounded_share_of_memory_and_disk() {
+    use surge_ledger::{Credential, StakeAction};
+
+    const MAX_TRACKED_BYTES: usize = 160_000;
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    node.effects.limits.mempool.max_tracked_bytes = MAX_TRACKED_BYTES as u64;
+    let mut unpaid = Vec::new();
+    for round in 0..30 {
+        let [mut parent, winner] = [0, 1].map(|offset| {
+            let action = StakeAction::Register {
+                credential: Credential::Key(surge_crypto::Hash28([round as u8; 28])),
+                deposit: None,
+            };
+            let builder = network.begin_payment(2 * round + offset);
+            network.sign_transaction(builder.add_stake_action(action).add_deposit(2_000_000))
+        });
+        for _ in 0..4 {
+            node.submit_transaction(&parent).unwrap();
+            unpaid.push(parent.clone());
+            parent = network.sign_transaction(begin_child(&[&parent]).pad_to(15_000));
+        }
+        node.add_body(&[&winner]);
+        node.advance_seconds(25);
+        node.add_body(&[]);
+        // The first rounds need no confirmation to free their memory.
+        if round >= 10 {
+            node.confirm_tip();
+        }
+    }
+    for fund_index in [100, 101] {
+        node.advance_seconds(15);
+        node.submit_transaction(&network.create_payment(fund_index))
+            .unwrap();
+        node.restart_mempool();
+        node.set_problems([]);
+    }
+    // A deregistration would let them land.
+    assert!((unpaid.iter()).all(|transaction| !node.get_expiry(transaction).unwrap().is_final));
+    let stored_bytes: usize = (node.store.admissions.values())
+        .filter(|admission| admission.status != AdmissionStatus::Pending)
+        .map(|admission| admission.bytes.len())
+        .sum();
+    assert!(
+        (MAX_TRACKED_BYTES..3 * MAX_TRACKED_BYTES).contains(&stored_bytes),
+        "stored_bytes is {stored_bytes}"
+    );
+}

@@ -1,0 +1,13 @@
+# Expiries that never become final blocked all admission
+
+**Found by** the mempool tester, a model.
+
+**Symptom.** For about 1 ada, a client chained 64 MB to stake registrations that then lost. The ready node answered 425 to every payment, also after a restart.
+
+**Cause.** Such an expiry is not final, and rightly so: after a deregistration the transaction could land. Its bytes counted toward the limit on tracked transactions for an hour, and only transactions that admission had guessed to be speculative had a limit of their own.
+
+**Fix.** `mempool/evicted.rs` bounds every expiry, whatever its cause and whether a client or a peer sent it. Beyond half of the limit they are evicted to disk, and beyond a sixteenth once a later block is confirmed. Evicted ones no longer count toward the limit. Beyond twice the limit on disk, the node deletes the bytes of those that a later confirmed block has left undecided, and keeps their status.
+
+**Cost.** An expiry whose bytes were deleted is neither revived nor made final by the node. No bounded node can keep every free transaction for good, and the only alternative is to refuse honest ones. A flood that fills four times the limit before any later block is confirmed still causes refusals until one is.
+
+**Tests.** `expiries_that_never_become_final_hold_a_bounded_share_of_memory_and_disk` fails without the fix.
