@@ -22,6 +22,7 @@ use crate::reader::{CorruptionFlag, Reader};
 use crate::recovery::Opener;
 use crate::replica::Replica;
 use crate::schema::Tables;
+use crate::spent_outputs::SpentOutputQueue;
 use crate::writer::Writer;
 
 /// Free space below which a failed store is not reopened, and so stays readable. Reopening
@@ -39,6 +40,7 @@ pub struct Database {
     pub(crate) opener: Opener,
     pub(crate) corruption: Arc<CorruptionFlag>,
     pub(crate) index_progress: Mutex<IndexProgress>,
+    pub(crate) spent_outputs: Mutex<SpentOutputQueue>,
     /// The transactions whose final expiry was written since the last sync.
     unsynced_expiries: Mutex<HashSet<TransactionId>>,
     /// `None` while the store is closed or being reopened.
@@ -78,6 +80,7 @@ impl Database {
             opener,
             corruption: writer.corruption.clone(),
             index_progress: Mutex::default(),
+            spent_outputs: Mutex::new(SpentOutputQueue::new(recovered.confirmed.clone())),
             unsynced_expiries: Mutex::default(),
             tables: RwLock::new(Some(writer.tables.clone())),
             write_state: Mutex::new(Some(WriteState {
@@ -111,6 +114,7 @@ impl Database {
         self.run_writer(|writer, _, unsynced| {
             self.unsynced_expiries.lock().extend(expired_ids);
             writer.write(records)?;
+            self.spent_outputs.lock().add_records(records);
             unsynced.push(records.to_vec());
             Ok(())
         })
@@ -159,6 +163,7 @@ impl Database {
     pub fn close(&self) {
         let mut write_state = self.write_state.lock();
         *self.tables.write() = None;
+        *self.spent_outputs.lock() = SpentOutputQueue::default();
         *write_state = None;
     }
 

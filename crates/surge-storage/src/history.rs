@@ -64,6 +64,10 @@ pub struct PostingAmount {
     pub quantity: i64,
     #[cbor(n(1), with = "minicbor::bytes")]
     pub asset_name: Vec<u8>,
+    /// The version and the JSON of the metadata that a mint gives its asset; version 0 if it gives
+    /// none. `None` in other postings, and in those of a release without this field.
+    #[n(2)]
+    pub token_metadata: Option<(u8, String)>,
 }
 
 /// Sums over the transactions of some blocks.

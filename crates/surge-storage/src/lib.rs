@@ -35,6 +35,7 @@ mod replica;
 mod runs;
 mod schema;
 mod spenders;
+mod spent_outputs;
 mod worker;
 mod writer;
 

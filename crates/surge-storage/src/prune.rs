@@ -16,7 +16,7 @@ use crate::writer::Writer;
 use crate::{Database, HistoryIndex};
 
 /// Bounds the time for which one call delays other writes.
-const MAX_DELETION_COUNT: usize = 5_000;
+pub const MAX_DELETION_COUNT: usize = 5_000;
 /// Most confirmations for which a block is kept after the history index has made it searchable.
 const MAX_FEED_DELAY_BLOCK_COUNT: u64 = 64;
 
@@ -65,6 +65,8 @@ impl Database {
     /// blocks, but none that an existing history index still needs. The work of one call is
     /// bounded, so call it periodically.
     pub fn prune_history(&self, retained_block_count: u64) -> Result<()> {
+        self.prune_spent_outputs()?;
+        self.store_spent_outputs()?;
         let has_index = self.get_history_path().try_exists()?;
         self.run_writer(|writer, _, _| {
             let get_height_below = |count| writer.confirmed_height.saturating_sub(count);

@@ -133,6 +133,8 @@ pub enum Prefix {
     BodyPruneCursor = 20,
     /// `ledger`: the hash of the UTxO set at the confirmed block.
     UtxoHash = 21,
+    /// `objects`: height and first byte of a transaction id to the outputs that the block spends.
+    SpentOutputs = 22,
 }
 
 impl Prefix {

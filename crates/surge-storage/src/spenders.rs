@@ -95,8 +95,18 @@ impl Reader {
 
     /// Returns whether a confirmed block from `min_height` on spends `reference`.
     pub fn is_spent(&self, reference: &OutputReference, min_height: Height) -> Result<bool> {
-        self.iter_spenders(&reference.transaction_id, min_height)?
-            .process_results(|mut spends| spends.any(|(index, _)| index == reference.index))
+        Ok(self.find_spender(reference, min_height)?.is_some())
+    }
+
+    pub(crate) fn find_spender(
+        &self,
+        reference: &OutputReference,
+        min_height: Height,
+    ) -> Result<Option<TransactionLocation>> {
+        let spend = self
+            .iter_spenders(&reference.transaction_id, min_height)?
+            .process_results(|mut spends| spends.find(|(index, _)| *index == reference.index))?;
+        Ok(spend.map(|(_, location)| location))
     }
 
     fn iter_spenders(

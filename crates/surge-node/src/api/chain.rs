@@ -99,6 +99,8 @@ pub struct Chain<'a> {
     /// has counts as absent, because its confirmation may not be durable.
     pub store: Reader,
     pub gap: HistoryGap,
+    /// The uncommitted outputs that the transaction of [`Self::align_with_transaction`] names.
+    pending_inputs: BTreeMap<OutputReference, Output>,
     cached_blocks: RefCell<LruCache<Height, Arc<BlockRecord>>>,
 }
 
@@ -112,6 +114,7 @@ impl<'a> Chain<'a> {
             readiness: view.readiness,
             gap: store.get_history_gap()?,
             store,
+            pending_inputs: BTreeMap::new(),
             cached_blocks: RefCell::new(LruCache::new(CACHED_BLOCK_COUNT)),
         })
     }
@@ -290,30 +293,57 @@ impl<'a> Chain<'a> {
         Self::new(self.state, view)
     }
 
-    /// Returns an output that is unspent at the tip, or that an uncommitted transaction creates.
-    fn find_live_output(&self, reference: &OutputReference) -> Option<Output> {
-        (self.view.tip().ledger.get_output(reference)).or_else(|| {
-            let pending = self.state.pending.read_view();
-            match pending.get_transaction(reference.transaction_id) {
-                Some(transaction) => transaction.get_output(reference.index),
-                None => pending.branch().ledger.get_output(reference),
-            }
-        })
+    /// Like [`Self::align_with`], and also returns transaction `id` if it is pending. The result
+    /// resolves its inputs after `pending` has changed.
+    pub fn align_with_transaction(
+        &self,
+        pending: &PendingView,
+        id: TransactionId,
+    ) -> ApiResult<(Self, Option<Arc<VerifiedTransaction>>)> {
+        let mut chain = self.align_with(pending)?;
+        let transaction = self.state.begin_pending_query(pending).find_transaction(id);
+        for reference in transaction
+            .iter()
+            .flat_map(|found| found.iter_dependencies())
+        {
+            let output = pending.branch().ledger.get_output(reference).or_else(|| {
+                pending
+                    .get_transaction(reference.transaction_id)?
+                    .get_output(reference.index)
+            });
+            chain
+                .pending_inputs
+                .extend(output.map(|output| (*reference, output)));
+        }
+        Ok((chain, transaction.cloned()))
     }
 
-    /// Returns an output that a valid transaction names, spent or not.
-    pub fn resolve_input(&self, reference: &OutputReference) -> ApiResult<Output> {
-        let mut output = self
-            .state
-            .genesis
-            .get_output(reference)
-            .or_else(|| self.find_live_output(reference));
+    /// Returns an output that the valid `transaction` names, spent or not.
+    pub fn resolve_input(
+        &self,
+        transaction: &VerifiedTransaction,
+        reference: &OutputReference,
+    ) -> ApiResult<Output> {
+        let mut output = (self.state.genesis.get_output(reference))
+            .or_else(|| self.pending_inputs.get(reference).cloned())
+            .or_else(|| self.view.confirmed.ledger.get_output(reference))
+            .or_else(|| self.view.tip().ledger.get_output(reference));
         if output.is_none()
             && let Some(location) = self.locate_transaction(&reference.transaction_id)?
         {
-            output = self
-                .get_transaction_at(location)?
-                .get_output(reference.index);
+            output = match self.get_transaction_at(location) {
+                Err(error) if error.status == axum::http::StatusCode::GONE => {
+                    let user = self.locate_transaction(&transaction.id())?;
+                    let min_height = user.unwrap_or(location).height;
+                    Some(
+                        self.state
+                            .database
+                            .find_spent_output(reference, min_height)?
+                            .ok_or(error)?,
+                    )
+                }
+                creator => creator?.get_output(reference.index),
+            };
         }
         output.ok_or_else(|| {
             ApiError::unavailable(format!("this node cannot read output {reference} yet"))

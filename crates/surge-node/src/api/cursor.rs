@@ -71,6 +71,15 @@ impl Cursor {
         self.confirmed_height.saturating_add(1).max(self.min_height)
     }
 
+    /// The lowest height that a later block step can have while `chain` does not roll back.
+    pub fn find_next_block_height<S: CursorSource>(&self, chain: &S) -> Result<Height, S::Error> {
+        let mut cursor = *self;
+        Ok(match cursor.roll_back(chain)? {
+            Some(shared) => (shared.height + 1).max(self.min_height),
+            None => self.next_height(),
+        })
+    }
+
     /// Moves toward the state of `chain` until the next step that the client has requested.
     pub fn advance<S: CursorSource>(
         &mut self,

@@ -72,8 +72,8 @@ impl From<ChainEvent> for EventData {
 pub trait EventFormat: Send + Sync + 'static {
     const QUERY_CLASS: QueryClass;
 
-    /// Fails if the node can never describe the block at `height`.
-    fn check_start(&self, _chain: &Chain, _height: Height) -> ApiResult<()> {
+    /// Fails if the node can never describe a step after `cursor`.
+    fn check_start(&self, _chain: &Chain, _cursor: Cursor) -> ApiResult<()> {
         Ok(())
     }
 
@@ -234,7 +234,7 @@ pub async fn stream_events<F: EventFormat>(
         let previous_height = from_height.unwrap_or(Height::MAX).saturating_sub(1);
         let start = chain.get_point(previous_height.min(chain.view.confirmed.height))?;
         let cursor = resumed.unwrap_or(Cursor::new(start, from_height.unwrap_or(0)));
-        format.check_start(&chain, cursor.next_height())?;
+        format.check_start(&chain, cursor)?;
         Ok((cursor, Arc::new(format)))
     };
     let (cursor, format) = state

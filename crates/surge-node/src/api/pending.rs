@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
-use surge_ledger::{TransactionId, VerifiedTransaction};
 use surge_protocol::ChainView;
 use surge_protocol::mempool::{PendingChange, PendingQuery, PendingView};
 
@@ -26,15 +25,6 @@ pub struct PendingTransactions {
 impl ApiState {
     pub(super) fn begin_pending_query<'a>(&self, view: &'a PendingView) -> PendingQuery<'a> {
         view.begin_query(&self.config, self.get_current_slot())
-    }
-
-    /// Returns a pending transaction, wherever it was admitted.
-    pub(super) fn find_pending(&self, id: TransactionId) -> Option<Arc<VerifiedTransaction>> {
-        let view = self.pending.read_view();
-        view.get_transaction(id)?;
-        self.begin_pending_query(&view)
-            .find_transaction(id)
-            .cloned()
     }
 }
 

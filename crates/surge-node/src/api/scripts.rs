@@ -1,14 +1,20 @@
 //! Finds a script or a datum by its hash.
 
+use axum::http::StatusCode;
 use bytes::Bytes;
 use surge_crypto::{Hash28, Hash32};
-use surge_ledger::{Datum, Language, Output, OutputKey, Script, VerifiedTransaction};
+use surge_ledger::{
+    Datum, Language, MAX_TRANSACTION_BYTES, Output, OutputKey, Script, VerifiedTransaction,
+};
 
 use super::access::Client;
 use super::chain::Chain;
 use super::error::{ApiError, ApiResult};
 use super::history::Term;
 use super::outputs::iter_unspent;
+
+/// Every output has a hash in its address.
+const MAX_OUTPUT_COUNT: u16 = (MAX_TRANSACTION_BYTES / size_of::<Hash28>()) as u16;
 
 /// A [`Script`] that owns its bytes.
 pub struct OwnedScript {
@@ -38,50 +44,79 @@ pub fn find_script(chain: &Chain, client: &Client, hash: Hash28) -> ApiResult<Ow
     if let Some(script) = output.as_ref().and_then(Output::reference_script) {
         return Ok(script.into());
     }
-    let script = search_transactions(chain, client, Term::Script(hash), |transaction| {
-        let (outputs, contents) = (transaction.decode_outputs(), transaction.decode_contents());
+    let extract = |outputs: &[Output], transaction: Option<&VerifiedTransaction>| {
+        let witnesses = transaction
+            .into_iter()
+            .flat_map(|found| found.decode_contents().scripts);
         let mut scripts = outputs
             .iter()
             .filter_map(Output::reference_script)
-            .chain(contents.scripts);
+            .chain(witnesses);
         scripts
             .find(|script| script.hash() == hash)
             .map(OwnedScript::from)
-    });
-    script?.ok_or_else(|| ApiError::not_found(format!("no transaction contains script {hash}")))
+    };
+    search_transactions(chain, client, Term::Script(hash), extract)?
+        .ok_or_else(|| ApiError::not_found(format!("no transaction contains script {hash}")))
 }
 
 pub fn find_datum(chain: &Chain, client: &Client, hash: Hash32) -> ApiResult<Bytes> {
-    let datum = search_transactions(chain, client, Term::Datum(hash), |transaction| {
-        let outputs = transaction.decode_outputs();
-        let inline_datums = outputs.iter().filter_map(get_inline_datum);
-        let mut datums = inline_datums.chain(transaction.decode_contents().datums);
+    let extract = |outputs: &[Output], transaction: Option<&VerifiedTransaction>| {
+        let witnesses = transaction
+            .into_iter()
+            .flat_map(|found| found.decode_contents().datums);
+        let mut datums = outputs.iter().filter_map(get_inline_datum).chain(witnesses);
         datums
             .find(|datum| Hash32::digest(datum) == hash)
             .map(Bytes::copy_from_slice)
-    });
-    datum?.ok_or_else(|| ApiError::not_found(format!("no transaction contains datum {hash}")))
+    };
+    search_transactions(chain, client, Term::Datum(hash), extract)?
+        .ok_or_else(|| ApiError::not_found(format!("no transaction contains datum {hash}")))
 }
 
 /// Searches the chain and then the pending transactions. A hash has one preimage, wherever it is found.
+/// `extract` receives a transaction with its outputs, or only the unspent outputs of a pruned one.
 fn search_transactions<T>(
     chain: &Chain,
     client: &Client,
     term: Term,
-    extract: impl Fn(&VerifiedTransaction) -> Option<T>,
+    extract: impl Fn(&[Output], Option<&VerifiedTransaction>) -> Option<T>,
 ) -> ApiResult<Option<T>> {
-    let search_chain = || match chain.request_history(client)?.find_newest(&term)? {
-        Some(location) => Ok(extract(&*chain.get_transaction_at(location)?)),
-        None => Ok(None),
+    let search_transaction =
+        |found: &VerifiedTransaction| extract(&found.decode_outputs(), Some(found));
+    let search_chain = |chain: &Chain| {
+        let Some(location) = chain.request_history(client)?.find_newest(&term)? else {
+            return Ok(None);
+        };
+        match chain.get_transaction_at(location) {
+            Err(error) if error.status == StatusCode::GONE => {
+                let (id, get_output) = (
+                    chain.get_transaction_id(location)?,
+                    chain.view.confirmed.ledger.create_output_lookup(),
+                );
+                let unspent = (0..MAX_OUTPUT_COUNT)
+                    .filter_map(|index| get_output(&id.get_output_reference(index)));
+                extract(&Vec::from_iter(unspent), None)
+                    .map(Some)
+                    .ok_or(error)
+            }
+            transaction => Ok(search_transaction(&*transaction?)),
+        }
     };
-    let result = search_chain();
+    let result = search_chain(chain);
     if let Ok(Some(_)) = result {
         return result;
     }
     let pending = chain.state.pending.read_view();
-    chain.align_with(&pending)?;
-    pending
+    let aligned = chain.align_with(&pending)?;
+    let value = pending
         .iter_transactions()
-        .find_map(|transaction| extract(transaction))
-        .map_or(result, |value| Ok(Some(value)))
+        .find_map(|found| search_transaction(found));
+    drop(pending);
+    match value {
+        Some(value) => Ok(Some(value)),
+        None if aligned.view.tip().hash == chain.view.tip().hash => result,
+        // A block has taken transactions out of the pending view since the first search.
+        None => search_chain(&aligned),
+    }
 }

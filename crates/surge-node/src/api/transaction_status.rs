@@ -16,9 +16,20 @@ use super::types::{Inclusion, PendingReport, Stage, TransactionReport, Transacti
 impl Chain<'_> {
     /// Returns one report per element of `ids`.
     pub fn report_transactions(&self, ids: &[TransactionId]) -> ApiResult<Vec<TransactionReport>> {
-        let statuses = ids.iter().map(|id| self.get_transaction_status(id));
-        let statuses = statuses.collect::<ApiResult<Vec<_>>>()?;
+        let read_statuses = |chain: &Chain| {
+            let statuses = ids.iter().map(|id| chain.get_transaction_status(id));
+            statuses.collect::<ApiResult<Vec<_>>>()
+        };
+        let mut statuses = read_statuses(self)?;
         let view = LazyCell::new(|| self.state.pending.read_view());
+        // A block that has arrived since `self` was read has removed its transactions from `view`.
+        if ids.iter().zip(&statuses).any(|(id, status)| {
+            *status == TransactionStatus::Unknown
+                && view.chain().tip().hash != self.view.tip().hash
+                && view.chain().locate_transaction(id).is_some()
+        }) {
+            statuses = read_statuses(&self.align_with(&view)?)?;
+        }
         let mut query = None;
         let mut describe = |id| {
             (query.get_or_insert_with(|| self.state.begin_pending_query(&view)))

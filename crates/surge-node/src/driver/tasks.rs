@@ -82,12 +82,12 @@ pub async fn forward_damaged_heights(shared: Arc<Shared>, mut heights: watch::Re
 /// Keeps deleting the transaction data below the newest `retained_block_count` confirmed blocks.
 pub async fn prune_history(shared: Arc<Shared>, retained_block_count: u64) {
     loop {
-        tokio::time::sleep(PRUNE_INTERVAL).await;
         if let Err(error) =
             tokio::task::block_in_place(|| shared.database.prune_history(retained_block_count))
         {
             tracing::warn!(%error, "cannot prune the history");
         }
+        tokio::time::sleep(PRUNE_INTERVAL).await;
     }
 }
 

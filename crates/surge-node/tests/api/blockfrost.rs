@@ -220,3 +220,84 @@ async fn pending_amounts_above_the_supply_are_summed_exactly() {
     let path = format!("/pending/api/v0/txs/{id}/utxos");
     assert_eq!(fixture.get_json(&path).await["fees"], "0");
 }
+
+#[tokio::test]
+async fn a_block_that_arrives_during_a_query_hides_no_transaction() {
+    let fixture = Fixture::start().await;
+    let (parent, asset, _) = fixture.create_mint(0, 10);
+    let child = fixture.create_burn(&parent);
+    let content = BlockContent {
+        transactions: vec![parent.clone(), child.clone()],
+        ..Default::default()
+    };
+    // Only the pending view has the block, as for a query that has read the chain just before it.
+    let mut view = fixture.view.clone();
+    view.unconfirmed
+        .push(fixture.network.extend_chain(view.tip(), content));
+    let branch = BranchView::new(&view.tip().ledger, Vec::new());
+    let change = PendingChange::from_admitted(view.into(), branch.into(), std::iter::empty());
+    fixture.notify(Notification::PendingChanged(change));
+    let id = parent.id();
+    let description = fixture
+        .get_json(&format!("/pending/api/v0/txs/{id}/utxos"))
+        .await;
+    assert_eq!(
+        description["outputs"][0]["consumed_by_tx"],
+        json!(child.id())
+    );
+    let report = fixture.get_json(&format!("/v1/transactions/{id}")).await;
+    assert_eq!(report["status"], "included");
+    let script = fixture
+        .get_json(&format!("/api/v0/scripts/{}", asset.policy))
+        .await;
+    assert_eq!(script["type"], "timelock");
+}
+
+#[tokio::test]
+async fn token_metadata_survives_a_mint_without_metadata_and_pruning() {
+    use pallas_primitives::Metadatum;
+    let mut fixture = Fixture::start().await;
+    let (plain, asset, _) = fixture.create_mint(0, 10);
+    for (fund_index, name) in [(1, "old"), (2, "new")] {
+        let keys = ["name".into(), "token".into(), asset.policy.to_string()];
+        let metadatum = keys
+            .into_iter()
+            .fold(Metadatum::Text(name.into()), |value, key| {
+                Metadatum::Map(vec![(Metadatum::Text(key), value)].into())
+            });
+        let builder = (fixture.network.begin_payment(fund_index))
+            .mint_asset(asset.clone(), 1)
+            .add_script(fixture.create_policy())
+            .set_metadata(721, &metadatum);
+        fixture.include_transactions(&[&fixture.network.sign_transaction(builder)]);
+    }
+    fixture.include_transactions(&[&plain]);
+    for _ in 0..2 {
+        let description = fixture.get_json(&format!("/api/v0/assets/{asset}")).await;
+        assert_eq!(description["onchain_metadata"], json!({"name": "new"}));
+        assert_eq!(description["onchain_metadata_standard"], "CIP25v1");
+        fixture.prune_all_blocks().await;
+    }
+}
+
+#[tokio::test]
+async fn a_genesis_pool_has_a_reward_address_of_its_network() {
+    let network = TestNetwork::with_genesis(ChainRule::Pipelined, &[1_000], |genesis| {
+        genesis.parameters.ledger.network_id = 1;
+        genesis.ledger.outputs.clear();
+    });
+    let fixture = Fixture::start_with_network(network, ApiConfig::default()).await;
+    let committee = fixture.get_json("/v1/committee").await;
+    let path = format!(
+        "/v1/pools/{}",
+        committee["seats"][0]["pool_id"].as_str().unwrap()
+    );
+    let pool = fixture.get_json(&path).await;
+    assert!(
+        pool["reward_address"]
+            .as_str()
+            .unwrap()
+            .starts_with("stake1"),
+        "{pool}"
+    );
+}

@@ -17,6 +17,14 @@ const COLLATERAL_RETURN: u64 = 900_000_000;
 impl Fixture {
     /// Confirms a block that locks an output under a failing script, and returns a spend of it.
     fn create_failed_spend(&mut self) -> Transaction {
+        self.create_failed_spend_with_return(|_, wallet_address| wallet_address)
+    }
+
+    /// `select_return` chooses the collateral return's address from the script's and the wallet's.
+    fn create_failed_spend_with_return(
+        &mut self,
+        select_return: fn(Address, Address) -> Address,
+    ) -> Transaction {
         let bytes = Expression::create_error()
             .wrap_in_lambda()
             .to_script(Language::V3);
@@ -39,7 +47,8 @@ impl Fixture {
             memory: 100_000,
             steps: 200_000_000,
         };
-        let returned = create_output(&self.network.wallet_address, COLLATERAL_RETURN, None);
+        let return_address = select_return(address, self.network.wallet_address.clone());
+        let returned = create_output(&return_address, COLLATERAL_RETURN, None);
         let builder = TransactionBuilder::new()
             .add_input(lock.id().get_output_reference(0), &locked)
             .add_plutus_script(Language::V3, &bytes)
@@ -192,4 +201,24 @@ async fn a_failed_script_in_the_store_of_an_earlier_release_is_never_confirmed()
         let (_, reports) = send_request(request.json(&json!({"ids": [id]}))).await;
         assert_eq!(reports[0]["status"], expected, "{id}");
     }
+}
+
+#[tokio::test]
+async fn a_failed_script_has_only_collateral_inputs_and_is_no_run_of_its_script() {
+    let mut fixture = Fixture::start().await;
+    let failed = fixture.create_failed_spend_with_return(|script_address, _| script_address);
+    fixture.include_transactions(&[&failed]);
+    let hash = failed.decode_outputs()[0]
+        .address()
+        .payment_credential()
+        .hash();
+    let runs = fixture
+        .get_json(&format!("/api/v0/scripts/{hash}/redeemers"))
+        .await;
+    let description = fixture
+        .get_json(&format!("/api/v0/txs/{}/utxos", failed.id()))
+        .await;
+    let inputs = description["inputs"].as_array().unwrap().iter();
+    let roles = Vec::from_iter(inputs.map(|input| &input["collateral"]));
+    assert_eq!(json!([runs, roles]), json!([[], [true]]));
 }

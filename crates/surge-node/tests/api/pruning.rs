@@ -88,3 +88,63 @@ async fn a_feed_resumes_after_pruning_unless_it_missed_a_pruned_match() {
         410
     );
 }
+
+#[tokio::test]
+async fn a_feed_resumes_after_a_pruned_match_that_its_client_has_received() {
+    let mut fixture = Fixture::start().await;
+    let (mint, _, address) = fixture.create_mint(0, 10);
+    let query = format!("addresses={address}");
+    let mut live = connect_feed(&fixture, &query, "").await;
+    fixture.include_transactions(&[&mint]);
+    live.expect_events(&[("block", 1)]).await;
+    fixture.prune_all_blocks().await;
+    let request = fixture.begin_request(Method::GET, &format!("/v1/feed?{query}&confirmed=true"));
+    assert_eq!(
+        send_request(request.header("Last-Event-ID", &live.last_id))
+            .await
+            .0,
+        410
+    );
+    let mut resumed = connect_feed(&fixture, &query, &live.last_id).await;
+    resumed.expect_events(&[("confirmation", 1)]).await;
+}
+
+#[tokio::test]
+async fn an_output_of_a_pruned_transaction_is_known_until_its_spender_is_pruned() {
+    let mut fixture = Fixture::start().await;
+    let (mint, _, address) = fixture.create_mint(0, 10);
+    fixture.get_json("/api/v0/epochs/latest").await;
+    fixture.include_transactions(&[&mint]);
+    fixture.prune_all_blocks().await;
+    let path = format!(
+        "/api/v0/scripts/datum/{}/cbor",
+        surge_ledger::Datum::Inline(&[7]).hash()
+    );
+    let datum = send_request(fixture.begin_request(Method::GET, &path))
+        .await
+        .1;
+
+    let burn = fixture.create_burn(&mint);
+    let path = format!("/api/v0/txs/{}/utxos", burn.id());
+    fixture.include_transactions(&[&burn]);
+    fixture.include_transactions(&[]);
+    let expected = fixture.get_json(&path).await;
+    assert_eq!(expected["inputs"][0]["address"], json!(address));
+    assert_eq!(datum, json!({"cbor": "07"}));
+    fixture.confirm_blocks(2);
+    assert_eq!(fixture.get_json(&path).await, expected);
+    fixture.database.prune_history(2).unwrap();
+    assert_eq!(fixture.get_json(&path).await, expected);
+
+    fixture.prune_all_blocks().await;
+    assert_eq!(fixture.get_status_code(&path).await, 410);
+    fixture.database.prune_history(0).unwrap();
+    let reference = mint.id().get_output_reference(0);
+    assert!(
+        fixture
+            .database
+            .find_spent_output(&reference, 0)
+            .unwrap()
+            .is_none()
+    );
+}

@@ -1,32 +1,44 @@
 //! Native assets: supply, metadata, holders and history.
 
+use std::collections::VecDeque;
+
 use axum::Extension;
 use axum::extract::{Path, Query, State};
 use axum::response::Response;
 use indexmap::IndexMap;
 use pallas_primitives::{BigInt, PlutusData};
-use serde_json::{Value, json};
+use serde::Serialize;
+use serde_json::{Value, json, value::RawValue};
 use surge_crypto::Hash28;
-use surge_ledger::{Address, AssetId, OutputKey, VerifiedTransaction};
+use surge_ledger::{Address, AssetId, OutputKey};
 
-use super::Paging;
 use super::addresses::{HistoryRange, describe_history};
 use super::format::encode_bech32;
-use super::json::{convert_metadatum, convert_token_metadata, decode_datum};
+use super::json::{convert_token_metadata, decode_datum};
+use super::{MintMetadata, Paging};
 use crate::api::access::Client;
 use crate::api::chain::Chain;
 use crate::api::error::{ApiError, ApiResult};
-use crate::api::history::Term;
+use crate::api::history::{Match, Term};
 use crate::api::outputs::iter_unspent;
 use crate::api::paths::AssetPath;
 use crate::api::routes::SharedState;
 use crate::api::scripts::get_inline_datum;
 use crate::api::state::QueryClass;
 
-const CIP25_METADATA_LABEL: u64 = 721;
+/// Most mints of one asset that a query reads because an earlier release indexed them without their metadata.
+const MAX_READ_MINT_COUNT: usize = 1_000;
 /// The name prefixes of CIP-68: label 100, and labels 222, 333 and 444.
 const CIP68_REFERENCE_PREFIX: [u8; 4] = 0x0006_43b0_u32.to_be_bytes();
 const CIP68_USER_PREFIXES: [u32; 3] = [0x000d_e140, 0x0014_df10, 0x001b_c280];
+
+#[derive(Serialize)]
+struct AssetDescription {
+    #[serde(flatten)]
+    fields: Value,
+    /// It can be nested more deeply than the parser of a [`Value`] allows.
+    onchain_metadata: Option<Box<RawValue>>,
+}
 
 /// Returns the supply and the on-chain metadata of an asset.
 #[utoipa::path(get, path = "/api/v0/assets/{asset}", tag = "blockfrost", params(AssetPath), responses((status = 200, body = Object)))]
@@ -37,7 +49,9 @@ pub async fn describe_asset(
 ) -> ApiResult<Response> {
     let describe = move |chain: &Chain| {
         let (mut first_id, quantity) = chain.state.genesis.assets().get(&asset).copied().unzip();
-        let (mut quantity, mut mint_count, mut last_mint) = (quantity.unwrap_or(0), 0_u64, None);
+        let (mut quantity, mut mint_count) = (quantity.unwrap_or(0), 0_u64);
+        // The mints that may have the newest metadata, oldest first.
+        let mut candidates = VecDeque::new();
         for mint in chain
             .request_history(&client)?
             .iter_matches(&Term::Mint(asset.clone()))?
@@ -46,20 +60,24 @@ pub async fn describe_asset(
             if first_id.is_none() {
                 first_id = Some(chain.get_transaction_id(mint.location)?);
             }
-            if mint.quantity > 0 {
-                last_mint = Some(mint.location);
-            }
             quantity += mint.quantity;
             mint_count += 1;
+            match mint.token_metadata {
+                _ if mint.quantity <= 0 => continue,
+                Some((0, _)) => continue,
+                Some(_) => candidates.clear(),
+                // The oldest stays, because a token's first mint usually has its metadata.
+                None if candidates.len() == MAX_READ_MINT_COUNT => drop(candidates.remove(1)),
+                None => {}
+            }
+            candidates.push_back(mint);
         }
         let first_id = first_id.ok_or_else(|| report_unknown_asset(&asset))?;
-        let (metadata, standard) = match (find_cip68_metadata(chain, &asset), last_mint) {
-            (None, Some(location)) => {
-                find_cip25_metadata(&*chain.get_transaction_at(location)?, &asset).unzip()
-            }
-            (metadata, _) => metadata.unzip(),
+        let (metadata, standard) = match find_cip68_metadata(chain, &asset) {
+            Some((metadata, standard)) => (Some(metadata.to_string()), Some(standard)),
+            None => find_cip25_metadata(chain, candidates, &asset)?.unzip(),
         };
-        Ok(json!({
+        let fields = json!({
             "asset": asset.to_string(),
             "policy_id": asset.policy,
             "asset_name": (!asset.name.is_empty()).then(|| hex::encode(&asset.name)),
@@ -67,10 +85,17 @@ pub async fn describe_asset(
             "quantity": quantity.to_string(),
             "initial_mint_tx_hash": first_id,
             "mint_or_burn_count": mint_count,
-            "onchain_metadata": metadata,
             "onchain_metadata_standard": standard,
             "metadata": null,
-        }))
+        });
+        let onchain_metadata = metadata
+            .map(RawValue::from_string)
+            .transpose()
+            .map_err(ApiError::unavailable)?;
+        Ok(AssetDescription {
+            fields,
+            onchain_metadata,
+        })
     };
     state.query_json(QueryClass::History, describe).await
 }
@@ -111,31 +136,22 @@ fn compute_fingerprint(asset: &AssetId) -> String {
     )
 }
 
-/// Returns the metadata and the name of its standard.
-fn find_cip25_metadata(mint: &VerifiedTransaction, asset: &AssetId) -> Option<(Value, String)> {
-    let mut metadata = mint.decode_contents().metadata.into_iter();
-    let (_, bytes) = metadata.find(|(label, _)| *label == CIP25_METADATA_LABEL)?;
-    let policies = convert_metadatum(bytes).ok()?;
-    let keys_by_version = [
-        (
-            1,
-            asset.policy.to_string(),
-            String::from_utf8_lossy(&asset.name).into(),
-        ),
-        (
-            2,
-            format!("0x{}", asset.policy),
-            format!("0x{}", hex::encode(&asset.name)),
-        ),
-    ];
-    keys_by_version
-        .into_iter()
-        .find_map(|(version, policy, name)| {
-            let metadata = &policies[policy][name];
-            metadata
-                .is_object()
-                .then(|| (metadata.clone(), format!("CIP25v{version}")))
-        })
+/// Returns the newest metadata among `mints`, and the name of its standard.
+fn find_cip25_metadata(
+    chain: &Chain,
+    mints: VecDeque<Match>,
+    asset: &AssetId,
+) -> ApiResult<Option<(String, String)>> {
+    for mint in mints.into_iter().rev() {
+        let entry = match mint.token_metadata {
+            None => MintMetadata::new(&*chain.get_transaction_at(mint.location)?).find_entry(asset),
+            entry => entry,
+        };
+        if let Some((version, json)) = entry {
+            return Ok(Some((json, format!("CIP25v{version}"))));
+        }
+    }
+    Ok(None)
 }
 
 /// Returns the metadata in the datum of the asset's reference token, and the name of its standard.

@@ -36,7 +36,7 @@ pub async fn evaluate_with_outputs(
         // Mesh omits the datum and the script of an additional output, so the node's copy prevails.
         let resolve_input = |reference: &_| {
             (query.find_output(reference))
-                .or_else(|| chain.view.tip().ledger.get_output(reference))
+                .or_else(|| pending.chain().tip().ledger.get_output(reference))
                 .or_else(|| additional.get(reference).cloned())
         };
         let parameters = &chain.state.get_epoch_context()?.parameters.ledger;
@@ -44,7 +44,7 @@ pub async fn evaluate_with_outputs(
         let result =
             evaluate_transaction(&request.cbor.0.into(), resolve_input, parameters, schedule);
         if matches!(result, Err(TransactionError::MissingInput(_))) {
-            chain.require_evidence()?;
+            chain.align_with(&pending)?.require_evidence()?;
         }
         Ok(format.describe_result(result))
     };

@@ -2,13 +2,14 @@
 
 use axum::extract::{Path, Query, State};
 use axum::response::Response;
+use serde::Serialize;
 use serde_json::{Value, json};
 use surge_ledger::{OutputKey, VerifiedTransaction};
 
 use super::Paging;
 use super::format::describe_output;
 use super::redeemers::describe_redeemers;
-use super::transactions::{describe_inputs, summarize_transaction};
+use super::transactions::{InputDescription, describe_inputs, summarize_transaction};
 use crate::api::chain::Chain;
 use crate::api::error::{ApiError, ApiResult};
 use crate::api::owner::parse_owner;
@@ -75,6 +76,14 @@ pub async fn list_address_mempool(
     state.query_json(QueryClass::Address, list).await
 }
 
+#[derive(Serialize)]
+struct PendingDescription {
+    tx: Value,
+    inputs: Vec<InputDescription>,
+    outputs: Vec<Value>,
+    redeemers: Vec<Value>,
+}
+
 /// Returns a pending transaction with its inputs, outputs and redeemers.
 #[utoipa::path(get, path = "/api/v0/mempool/{id}", tag = "blockfrost", params(TransactionPath), responses((status = 200, body = Object)))]
 pub async fn describe_pending_transaction(
@@ -82,9 +91,9 @@ pub async fn describe_pending_transaction(
     Path(TransactionPath { id }): Path<TransactionPath>,
 ) -> ApiResult<Response> {
     let describe = move |chain: &Chain| {
-        let Some(transaction) = chain.state.find_pending(id) else {
-            // Fails while the node reads its pending transactions back.
-            chain.align_with(&chain.state.pending.read_view())?;
+        let (chain, transaction) =
+            chain.align_with_transaction(&chain.state.pending.read_view(), id)?;
+        let (chain, Some(transaction)) = (&chain, transaction) else {
             return Err(ApiError::not_found(format!(
                 "transaction {id} is not in the mempool"
             )));
@@ -94,12 +103,12 @@ pub async fn describe_pending_transaction(
             description["collateral"] = (!transaction.is_valid()).into();
             description
         });
-        Ok(json!({
-            "tx": summarize_transaction(chain, &transaction)?,
-            "inputs": describe_inputs(chain, &transaction)?,
-            "outputs": Value::from_iter(outputs),
-            "redeemers": describe_redeemers(chain, &transaction, None)?,
-        }))
+        Ok(PendingDescription {
+            tx: summarize_transaction(chain, &transaction)?,
+            inputs: describe_inputs(chain, &transaction)?,
+            outputs: outputs.collect(),
+            redeemers: describe_redeemers(chain, &transaction, None)?,
+        })
     };
     state.query_json(QueryClass::Bulk, describe).await
 }

@@ -6,6 +6,7 @@ mod accounts;
 mod addresses;
 mod assets;
 mod blocks;
+mod cip25;
 mod evaluation;
 mod format;
 mod json;
@@ -17,6 +18,7 @@ mod scripts;
 mod transactions;
 
 pub use blocks::BlockTotals;
+pub use cip25::MintMetadata;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::routes::RouterState;

@@ -31,7 +31,8 @@ pub fn describe_redeemers(
     script_hash: Option<Hash28>,
 ) -> ApiResult<Vec<Value>> {
     let parameters = &chain.view.tip().praos.context().parameters.ledger;
-    let mut runs = transaction.list_script_runs(|reference| chain.resolve_input(reference))?;
+    let mut runs =
+        transaction.list_script_runs(|reference| chain.resolve_input(transaction, reference))?;
     runs.retain(|run| script_hash.is_none_or(|hash| run.script_hash == hash));
     let descriptions = runs.iter().map(|run| {
         let purpose = match run.pointer.tag {
@@ -104,7 +105,10 @@ pub async fn list_script_redeemers(
             }
             let (height, index) = position?;
             let transaction = chain.get_transaction_at(TransactionLocation { height, index })?;
-            describe_redeemers(chain, &transaction, Some(hash))
+            match transaction.is_valid() {
+                true => describe_redeemers(chain, &transaction, Some(hash)),
+                false => Ok(Vec::new()),
+            }
         });
         redeemers.process_results(|lists| paging.select_ordered_page(lists.flatten()))
     };

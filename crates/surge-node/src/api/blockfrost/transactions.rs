@@ -1,14 +1,20 @@
 //! Transactions in Blockfrost's format.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use axum::extract::{Path, State};
 use axum::response::Response;
 use axum::{Extension, Json};
 use bytes::Bytes;
+use serde::Serialize;
 use serde_json::{Value, json};
 use surge_crypto::codec;
-use surge_ledger::{Coin, RewardAddress, StakeAction, TransactionId, VerifiedTransaction};
+use surge_ledger::{
+    Coin, Output, OutputReference, RewardAddress, StakeAction, TransactionId, VerifiedTransaction,
+};
 
-use super::format::{describe_output, get_slot_time, sum_amounts};
+use super::format::{OutputDescription, describe_output, get_slot_time, sum_amounts};
 use super::json::{convert_metadatum, report_missing_json_form};
 use crate::api::access::Client;
 use crate::api::base_url::BaseUrlOptions;
@@ -64,7 +70,7 @@ fn compute_charges(chain: &Chain, transaction: &VerifiedTransaction) -> ApiResul
         .map(|(_, amount)| i128::from(amount))
         .sum();
     for reference in transaction.inputs() {
-        difference += i128::from(chain.resolve_input(reference)?.coin());
+        difference += i128::from(chain.resolve_input(transaction, reference)?.coin());
     }
     for output in transaction.decode_outputs() {
         difference -= i128::from(output.coin());
@@ -199,46 +205,99 @@ pub async fn list_transaction_outputs(
     Path(TransactionPath { id }): Path<TransactionPath>,
 ) -> ApiResult<Response> {
     let describe = move |chain: &Chain| {
-        let mut outputs = Vec::from_iter(chain.state.genesis.iter_outputs(id));
-        let (mut inputs, mut fee, mut is_valid) = (Vec::new(), 0, true);
-        if outputs.is_empty() {
-            let transaction = match chain.state.find_pending(id) {
-                Some(transaction) if options.includes_pending => transaction,
-                _ => chain.get_transaction(&id)?.0,
-            };
-            outputs.extend(
-                transaction
-                    .iter_outputs()
-                    .map(|(reference, output)| (reference, output.to_output())),
-            );
-            inputs = describe_inputs(chain, &transaction)?;
-            (fee, is_valid) = (
-                compute_charges(chain, &transaction)?.0,
-                transaction.is_valid(),
-            );
+        if !options.includes_pending {
+            return describe_transfers(chain, id, find_included(chain, id)?, BTreeMap::new());
         }
-        let spenders =
-            chain.find_spenders(id, outputs.iter().map(|(reference, _)| reference.index))?;
         let pending = chain.state.pending.read_view();
+        let (chain, transaction) = chain.align_with_transaction(&pending, id)?;
+        let transaction =
+            transaction.map_or_else(|| find_included(&chain, id), |found| Ok(Some(found)))?;
         let mut query = chain.state.begin_pending_query(&pending);
-        let outputs = outputs.iter().map(|(reference, output)| {
-            let mut spender = spenders.get(&reference.index).copied();
-            if options.includes_pending && spender.is_none() {
-                spender = query.find_spender(reference);
-            }
-            let mut description = json!(describe_output(reference, output));
-            description["collateral"] = (!is_valid).into();
-            description["consumed_by_tx"] = json!(spender);
-            description
-        });
-        Ok(
-            json!({"hash": id, "fees": fee.to_string(), "inputs": inputs, "outputs": Value::from_iter(outputs)}),
-        )
+        let spenders = list_created(&chain, id, transaction.as_deref())
+            .into_iter()
+            .filter_map(|(reference, _)| Some((reference.index, query.find_spender(&reference)?)))
+            .collect();
+        drop(query);
+        drop(pending);
+        describe_transfers(&chain, id, transaction, spenders)
     };
     state.query_json(QueryClass::Bulk, describe).await
 }
 
-pub fn describe_inputs(chain: &Chain, transaction: &VerifiedTransaction) -> ApiResult<Vec<Value>> {
+/// Returns transaction `id` of the chain, or `None` if `id` names a genesis entry.
+fn find_included(chain: &Chain, id: TransactionId) -> ApiResult<Option<Arc<VerifiedTransaction>>> {
+    match chain.state.genesis.iter_outputs(id).next() {
+        Some(_) => Ok(None),
+        None => Ok(Some(chain.get_transaction(&id)?.0)),
+    }
+}
+
+/// Returns the outputs of `transaction`, or else of genesis entry `id`.
+fn list_created(
+    chain: &Chain,
+    id: TransactionId,
+    transaction: Option<&VerifiedTransaction>,
+) -> Vec<(OutputReference, Output)> {
+    match transaction {
+        Some(transaction) => (transaction.iter_outputs())
+            .map(|(reference, output)| (reference, output.to_output()))
+            .collect(),
+        None => chain.state.genesis.iter_outputs(id).collect(),
+    }
+}
+
+#[derive(Serialize)]
+struct TransferDescription {
+    hash: TransactionId,
+    fees: String,
+    inputs: Vec<InputDescription>,
+    outputs: Vec<Value>,
+}
+
+/// Inputs can have 500,000 assets, which would take hundreds of megabytes as a [`Value`].
+#[derive(Serialize)]
+pub struct InputDescription {
+    #[serde(flatten)]
+    output: OutputDescription,
+    collateral: bool,
+    reference: bool,
+}
+
+/// Describes `transaction`, or else genesis entry `id`. `spenders` has the pending spender of each output index.
+fn describe_transfers(
+    chain: &Chain,
+    id: TransactionId,
+    transaction: Option<Arc<VerifiedTransaction>>,
+    mut spenders: BTreeMap<u16, TransactionId>,
+) -> ApiResult<TransferDescription> {
+    let (inputs, fee, is_valid) = match &transaction {
+        Some(transaction) => (
+            describe_inputs(chain, transaction)?,
+            compute_charges(chain, transaction)?.0,
+            transaction.is_valid(),
+        ),
+        None => (Vec::new(), 0, true),
+    };
+    let outputs = list_created(chain, id, transaction.as_deref());
+    spenders.extend(chain.find_spenders(id, outputs.iter().map(|(reference, _)| reference.index))?);
+    let outputs = outputs.iter().map(|(reference, output)| {
+        let mut description = json!(describe_output(reference, output));
+        description["collateral"] = (!is_valid).into();
+        description["consumed_by_tx"] = json!(spenders.get(&reference.index));
+        description
+    });
+    Ok(TransferDescription {
+        hash: id,
+        fees: fee.to_string(),
+        inputs,
+        outputs: outputs.collect(),
+    })
+}
+
+pub fn describe_inputs(
+    chain: &Chain,
+    transaction: &VerifiedTransaction,
+) -> ApiResult<Vec<InputDescription>> {
     let collateral = transaction.decode_contents().collateral;
     let spent = transaction
         .inputs()
@@ -247,7 +306,7 @@ pub fn describe_inputs(chain: &Chain, transaction: &VerifiedTransaction) -> ApiR
     let read = transaction
         .reference_inputs()
         .iter()
-        .filter(|reference| !collateral.contains(reference));
+        .filter(|reference| transaction.is_valid() && !collateral.contains(reference));
     let references = spent
         .map(|reference| (reference, None))
         .chain(read.map(|reference| (reference, Some("reference"))))
@@ -257,11 +316,11 @@ pub fn describe_inputs(chain: &Chain, transaction: &VerifiedTransaction) -> ApiR
                 .map(|reference| (reference, Some("collateral"))),
         );
     let descriptions = references.map(|(reference, role)| {
-        let mut description = json!(describe_output(reference, &chain.resolve_input(reference)?));
-        for name in ["collateral", "reference"] {
-            description[name] = (role == Some(name)).into();
-        }
-        Ok(description)
+        Ok(InputDescription {
+            output: describe_output(reference, &chain.resolve_input(transaction, reference)?),
+            collateral: role == Some("collateral"),
+            reference: role == Some("reference"),
+        })
     });
     descriptions.collect()
 }

@@ -30,6 +30,8 @@ pub struct Match {
     pub location: TransactionLocation,
     pub quantity: i128,
     pub asset_name: Vec<u8>,
+    /// See [`surge_storage::PostingAmount::token_metadata`].
+    pub token_metadata: Option<(u8, String)>,
 }
 
 /// The history of one [`Chain`], up to its tip.
@@ -156,9 +158,15 @@ impl History<'_> {
             .chain(unconfirmed)
             .map(|result| {
                 let (height, posting) = result.map_err(|error| indexer.report_failure(error))?;
-                let (quantity, asset_name) = posting
+                let (quantity, asset_name, token_metadata) = posting
                     .amount
-                    .map(|amount| (amount.quantity.into(), amount.asset_name))
+                    .map(|amount| {
+                        (
+                            amount.quantity.into(),
+                            amount.asset_name,
+                            amount.token_metadata,
+                        )
+                    })
                     .unwrap_or_default();
                 let location = TransactionLocation {
                     height,
@@ -168,6 +176,7 @@ impl History<'_> {
                     location,
                     quantity,
                     asset_name,
+                    token_metadata,
                 })
             })
     }

@@ -1,5 +1,6 @@
 //! The search terms that each transaction of a block matches.
 
+use std::cell::LazyCell;
 use std::sync::Arc;
 
 use foldhash::HashMap;
@@ -10,6 +11,7 @@ use surge_ledger::{
 };
 use surge_storage::{IndexedBlock, Posting, PostingAmount, Totals};
 
+use crate::api::blockfrost::MintMetadata;
 use crate::api::error::ApiResult;
 
 /// A property of a transaction by which a query finds it.
@@ -194,6 +196,7 @@ impl TransactionTerms {
             Some(Box::new(PostingAmount {
                 quantity,
                 asset_name,
+                token_metadata: None,
             })),
         ));
     }
@@ -213,6 +216,7 @@ impl TransactionTerms {
                 .iter()
                 .map(|datum| Term::Datum(Hash32::digest(datum))),
         );
+        let metadata = LazyCell::new(|| MintMetadata::new(transaction));
         for (asset, quantity) in contents
             .mints
             .into_iter()
@@ -224,7 +228,12 @@ impl TransactionTerms {
                 quantity as i64,
                 asset.name.clone(),
             );
-            self.add_amount(Term::Mint(asset), quantity as i64, Vec::new());
+            let amount = PostingAmount {
+                quantity: quantity as i64,
+                asset_name: Vec::new(),
+                token_metadata: Some(metadata.find_entry(&asset).unwrap_or_default()),
+            };
+            self.0.push((Term::Mint(asset), Some(amount.into())));
         }
         for action in transaction.stake_actions() {
             match *action {

@@ -8,14 +8,14 @@ use axum::response::Response;
 use axum::{Extension, Json};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use surge_consensus::{BlockHash, Height};
+use surge_consensus::BlockHash;
 use surge_ledger::{Output, OutputReference, TransactionId, VerifiedTransaction};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::api::access::Client;
 use crate::api::chain::Chain;
 use crate::api::chunked_text::LazyArray;
-use crate::api::cursor::CursorStep;
+use crate::api::cursor::{Cursor, CursorStep};
 use crate::api::error::ApiResult;
 use crate::api::events::{EventData, EventFormat, stream_events};
 use crate::api::feed_filter::{FeedFilter, FeedOutput, Filter, FilterQuery};
@@ -180,9 +180,17 @@ impl Feed {
 impl EventFormat for Feed {
     const QUERY_CLASS: QueryClass = QueryClass::Feed;
 
-    fn check_start(&self, chain: &Chain, height: Height) -> ApiResult<()> {
+    fn check_start(&self, chain: &Chain, cursor: Cursor) -> ApiResult<()> {
         match chain.read_history() {
-            Ok(history) => history.require_unpruned_matches(self.filter.terms(), height),
+            Ok(history) => {
+                history.require_height(cursor.next_height())?;
+                // Only the events that carry transactions need their bytes.
+                let height = match self.is_confirmed_only {
+                    true => cursor.next_height(),
+                    false => cursor.find_next_block_height(chain)?,
+                };
+                history.require_unpruned_matches(self.filter.terms(), height)
+            }
             // While the index is being built, the stream waits for it.
             Err(error) if error.status == StatusCode::SERVICE_UNAVAILABLE => Ok(()),
             Err(error) => Err(error),

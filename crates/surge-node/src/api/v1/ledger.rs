@@ -7,7 +7,7 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use serde::Deserialize;
 use surge_consensus::{Committee, Parameters};
-use surge_ledger::PoolId;
+use surge_ledger::{PoolId, RewardAddress};
 use utoipa::IntoParams;
 
 use crate::api::access::Client;
@@ -216,7 +216,12 @@ pub async fn get_pool(State(state): SharedState, Path(id): Path<String>) -> ApiR
             ),
             node_key: pool.live.node_key,
             voting_key: pool.live.voting_key,
-            reward_address: pool.parameters.reward_address.to_string(),
+            reward_address: RewardAddress {
+                // The state hash covers the stored id, which is 0 for every pool of the genesis.
+                network_id: chain.state.get_network_id(),
+                ..pool.parameters.reward_address
+            }
+            .to_string(),
             pledge: pool.parameters.pledge,
             cost: pool.parameters.cost,
             margin: margin.numerator as f64 / margin.denominator as f64,
