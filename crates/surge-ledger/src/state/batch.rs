@@ -103,6 +103,14 @@ impl LedgerBatch {
         Ok(())
     }
 
+    /// Applies only the stake actions of `transaction`, if they are valid, so that a mempool can
+    /// check a descendant of it. The batch must not be finished afterwards.
+    pub fn assume_stake_actions(&mut self, transaction: &VerifiedTransaction) {
+        if let Ok((Some(stake), _)) = self.run_stake_actions(transaction) {
+            self.state.stake = stake;
+        }
+    }
+
     /// Makes [`Self::apply`] run no Plutus script. The caller must apply only transactions that
     /// have passed [`Self::check_with_scripts`]; that result holds on every state.
     pub fn assume_scripts_checked(&mut self) {

@@ -11,7 +11,7 @@ use super::{
     get_memory_limit,
     lifecycle::RECHECK_INTERVAL,
     local::{Entry, Rank, Stage},
-    pending::{TrackedTransactions, Verdict},
+    pending::{Conflict, TrackedTransactions, Verdict},
     replacement::Resolution,
     scripts::Submitter,
     validation::{Ancestors, Purpose},
@@ -255,8 +255,17 @@ impl Mempool {
         if rank.speculative_root.is_some() {
             (rank.level, rank.chain_level, rank.is_urgent) = Default::default();
         }
-        let resolution = self.resolve_conflicts(now, &transaction, rank, &ancestors)?;
+        let mut resolution = self.resolve_conflicts(now, &transaction, rank, &ancestors)?;
         self.check_ancestry(now, &transaction, &ancestors)?;
+        let conflict = self.find_order_conflict(now, &transaction, Purpose::Admission);
+        if let Some(Conflict { input, spender }) = conflict.map_err(|_| OVERLOADED)? {
+            if !self.has_bundled_copy(&transaction) {
+                return Err(SubmitError::Conflict(format!(
+                    "pending transaction {spender} must precede it, but spends {input}, which it reads"
+                )));
+            }
+            resolution = Resolution::SuspendTransaction;
+        }
         let has_rival = resolution == Resolution::SuspendTransaction;
         let replaced_count = match resolution {
             Resolution::Replace(count) => count,

@@ -2,18 +2,68 @@
 
 use foldhash::{HashMap, HashSet};
 use surge_consensus::Timestamp;
-use surge_ledger::{OutputReference, TransactionId, VerifiedTransaction};
+use surge_ledger::{LedgerBatch, OutputReference, TransactionId, VerifiedTransaction};
 
 use super::{
     Mempool,
     admission::OVERLOADED,
     local::{LocalTransactions, Stage},
-    pending::{Conflict, WorkExhausted},
+    pending::{Conflict, ListedTransactions, WorkExhausted},
     validation::{Ancestors, Purpose, TraversalBudget},
 };
 use crate::SubmitError;
 
 impl Mempool {
+    /// Applies to `batch` the stake actions of the pending ancestors, if those of `transaction` depend on them.
+    pub(super) fn apply_pending_stake_actions(
+        &mut self,
+        now: Timestamp,
+        batch: &mut LedgerBatch,
+        transaction: &VerifiedTransaction,
+        untracked: &Ancestors,
+        purpose: Purpose,
+    ) -> Result<(), WorkExhausted> {
+        let version = self.get_parameters().protocol_version;
+        // Batchers chain withdrawals of zero, for which a traversal each would be quadratic.
+        if transaction.is_endorsable(version)
+            && self
+                .views
+                .branch
+                .ledger
+                .check_withdrawals(transaction)
+                .is_ok()
+        {
+            return Ok(());
+        }
+        self.validator.run_traversal(now, purpose, |budget| {
+            for ancestor in list_ancestors(
+                &self.local,
+                untracked,
+                transaction,
+                Stage::is_unselected,
+                budget,
+            )? {
+                if !ancestor.is_endorsable(version) {
+                    budget.charge_work(ancestor.get_application_work())?;
+                    batch.assume_stake_actions(ancestor);
+                }
+            }
+            Ok(())
+        })
+    }
+
+    /// Returns an output that `transaction` reads, and whose active spender must precede it.
+    pub(super) fn find_order_conflict(
+        &mut self,
+        now: Timestamp,
+        transaction: &VerifiedTransaction,
+        purpose: Purpose,
+    ) -> Result<Option<Conflict>, WorkExhausted> {
+        (self.validator).run_traversal(now, purpose, |budget| {
+            self.local.find_order_conflict(transaction, budget)
+        })
+    }
+
     /// Fails if two of `transaction` and its pending ancestors spend one output, or if it reads
     /// what one of them spends. `untracked` are the ancestors that only bundles have.
     pub(super) fn check_ancestry(
@@ -65,6 +115,7 @@ fn find_ancestry_conflict(
 }
 
 /// Returns the ancestors of `transaction` through those that are in `untracked` or in a matching stage.
+/// Parents precede children.
 fn list_ancestors<'a>(
     local: &'a LocalTransactions,
     untracked: &'a Ancestors,
@@ -72,19 +123,22 @@ fn list_ancestors<'a>(
     is_match: fn(Stage) -> bool,
     budget: &mut TraversalBudget,
 ) -> Result<Vec<&'a VerifiedTransaction>, WorkExhausted> {
-    let (mut stack, mut ancestors) = (vec![transaction], Vec::new());
-    let mut visited_ids = HashSet::default();
-    while let Some(child) = stack.pop() {
-        for id in child.iter_dependencies().map(|input| &input.transaction_id) {
-            let entry = local.get_entry(id).filter(|entry| is_match(entry.stage));
-            if let Some(parent) = entry.map(|entry| &entry.transaction).or(untracked.get(id))
-                && visited_ids.insert(id)
-            {
-                budget.charge_lookups(parent.iter_dependencies().count())?;
-                stack.push(parent);
-                ancestors.push(&**parent);
-            }
+    let mut stack = vec![(transaction, transaction.iter_dependencies())];
+    let (mut ancestors, mut visited_ids) = (Vec::new(), HashSet::default());
+    while let Some((child, dependencies)) = stack.last_mut() {
+        let Some(id) = dependencies.next().map(|input| &input.transaction_id) else {
+            ancestors.push(*child);
+            stack.pop();
+            continue;
+        };
+        let entry = local.get_entry(id).filter(|entry| is_match(entry.stage));
+        if let Some(parent) = entry.map(|entry| &entry.transaction).or(untracked.get(id))
+            && visited_ids.insert(id)
+        {
+            budget.charge_lookups(parent.iter_dependencies().count())?;
+            stack.push((parent, parent.iter_dependencies()));
         }
     }
+    ancestors.pop();
     Ok(ancestors)
 }

@@ -22,7 +22,7 @@ const MAX_COPY_COUNT: usize = 8;
 
 impl AppliedBatch<'_> {
     /// Returns the bundle from which an EB selects transaction `id`, and the index in that bundle.
-    fn locate_in_bundles(&self, id: &TransactionId) -> Option<(BundleHash, usize)> {
+    pub fn locate_in_bundles(&self, id: &TransactionId) -> Option<(BundleHash, usize)> {
         let mut offset = self.diff.transaction_ids().get_index_of(id)?;
         for entry in self.manifest?.entries() {
             match offset.checked_sub(entry.selection.count_ones()) {

@@ -244,7 +244,7 @@ impl Mempool {
         let purpose = Purpose::Revalidation;
         let result = self.validate_transaction(effects, transaction, &Default::default(), purpose);
         let error = match result {
-            Ok(_) => return self.check_applicable(transaction, stage),
+            Ok(_) => return self.check_applicable(effects.now, transaction, stage),
             Err(
                 error @ (TransactionError::MissingInput(_)
                 | TransactionError::BatchWorkExceeded { .. }),
@@ -302,6 +302,7 @@ impl Mempool {
     /// Continues [`Self::check_validity`] for a transaction that meets the ledger's rules.
     fn check_applicable(
         &mut self,
+        now: Timestamp,
         transaction: &Arc<VerifiedTransaction>,
         stage: Stage,
     ) -> Validity {
@@ -321,7 +322,14 @@ impl Mempool {
             {
                 Validity::Undecided
             }
-            Verification::Passed => Validity::Valid,
+            Verification::Passed if stage.is_active() => Validity::Valid,
+            Verification::Passed => {
+                match self.find_order_conflict(now, transaction, Purpose::Revalidation) {
+                    Ok(None) => Validity::Valid,
+                    Ok(Some(_)) => Validity::Undecided,
+                    Err(_) => Validity::Deferred,
+                }
+            }
         }
     }
 

@@ -14,7 +14,9 @@ use surge_ledger::{Output, OutputReference, Slot, TransactionId, VerifiedTransac
 use super::{
     batches::BatchId,
     fees::{FeeHistogram, FeeLevel},
-    pending::{Tracked, TrackedChange, TrackedTransactions, Visibility},
+    pending::{
+        ListedTransactions, ReaderIndex, Tracked, TrackedChange, TrackedTransactions, Visibility,
+    },
 };
 use crate::{Effects, PeerId};
 
@@ -209,6 +211,8 @@ impl Sizes {
 struct StageIndex {
     /// The active transaction that spends each input.
     spenders: HashMap<OutputReference, TransactionId>,
+    /// The active transactions that read each output.
+    readers: ReaderIndex,
     queue_by_fee: BTreeMap<(Reverse<FeeLevel>, u64), TransactionId>,
     queue_by_age: BTreeMap<u64, TransactionId>,
     deadlines: BTreeMap<(Timestamp, u64), TransactionId>,
@@ -230,6 +234,7 @@ impl StageIndex {
         if entry.stage.is_active() {
             let inputs = entry.transaction.inputs().iter();
             self.spenders.extend(inputs.map(|input| (*input, id)));
+            self.readers.insert_transaction(&entry.transaction);
         }
     }
 
@@ -242,6 +247,7 @@ impl StageIndex {
             .remove(&(Reverse(entry.rank.level), entry.sequence));
         self.queue_by_age.remove(&entry.sequence);
         if entry.stage.is_active() {
+            self.readers.remove_transaction(&entry.transaction);
             for input in entry.transaction.inputs() {
                 self.spenders.remove(input);
             }
@@ -272,6 +278,25 @@ impl TrackedTransactions for LocalTransactions {
     }
 }
 
+impl ListedTransactions for LocalTransactions {
+    fn get_listed(&self, id: &TransactionId) -> Option<&VerifiedTransaction> {
+        Some(
+            &self
+                .get_entry(id)
+                .filter(|entry| entry.stage.is_active())?
+                .transaction,
+        )
+    }
+
+    fn get_spender(&self, reference: &OutputReference) -> Option<TransactionId> {
+        self.index.spenders.get(reference).copied()
+    }
+
+    fn iter_readers(&self, reference: OutputReference) -> impl Iterator<Item = TransactionId> {
+        self.index.readers.iter_readers(reference)
+    }
+}
+
 impl LocalTransactions {
     pub fn get_entry(&self, id: &TransactionId) -> Option<&Entry> {
         self.entries.get(id)
@@ -283,11 +308,6 @@ impl LocalTransactions {
 
     pub fn iter_entries(&self) -> impl Iterator<Item = &Entry> {
         self.entries.values()
-    }
-
-    /// Returns the active transaction that spends `reference`.
-    pub fn get_spender(&self, reference: &OutputReference) -> Option<TransactionId> {
-        self.index.spenders.get(reference).copied()
     }
 
     /// Iterates over the other active transactions that spend an input of `transaction`.

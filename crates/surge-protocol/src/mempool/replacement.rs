@@ -9,7 +9,7 @@ use super::{
     admission::OVERLOADED,
     fees,
     local::{Entry, LocalTransactions, Rank, Stage},
-    pending::{TrackedTransactions, WorkExhausted},
+    pending::{ListedTransactions, TrackedTransactions, WorkExhausted},
     validation::{Ancestors, Purpose, TraversalBudget},
 };
 use crate::SubmitError;

@@ -20,9 +20,14 @@ use surge_ledger::{
 };
 
 use super::{
-    JobOutput, Mempool, MempoolJobResult, MempoolMessage, SERVICE_INTERVAL, admission::OVERLOADED,
-    fees::WORK_PER_BYTE, lane::MAX_WAIT, local::Verification, pool::CHECK_INTERVAL,
-    validation::MAX_TRANSACTION_WORK, work_queue::WorkQueue,
+    JobOutput, Mempool, MempoolJobResult, MempoolMessage, SERVICE_INTERVAL,
+    admission::OVERLOADED,
+    fees::WORK_PER_BYTE,
+    lane::MAX_WAIT,
+    local::Verification,
+    pool::CHECK_INTERVAL,
+    validation::{MAX_TRANSACTION_WORK, Purpose},
+    work_queue::WorkQueue,
 };
 use crate::{
     ClientKey, Effects, Job, JobId, JobPriority, PeerId, Priority, SubmissionId, SubmitError,
@@ -523,10 +528,21 @@ impl Mempool {
             });
             pending_parents.extend(parent.map(|parent| (*id, parent.clone())));
         }
-        let batch = self
-            .scripts
-            .is_unchecked(&transaction)
-            .then(|| self.begin_validation(effects, &transaction));
+        let batch = self.scripts.is_unchecked(&transaction).then(|| {
+            let (mut batch, ancestors) = (
+                self.begin_validation(effects, &transaction),
+                Default::default(),
+            );
+            // Without them the check fails, and admission then reports the overload.
+            let _ = self.apply_pending_stake_actions(
+                effects.now,
+                &mut batch,
+                &transaction,
+                &ancestors,
+                Purpose::Admission,
+            );
+            batch
+        });
         Some(Check {
             request,
             transaction,

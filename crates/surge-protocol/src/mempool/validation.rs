@@ -28,11 +28,16 @@ const ORDINARY_WORK: Work = 400_000;
 const LOOKUP_WORK: Work = 500;
 
 /// The work that remains for one traversal of the graph of pending transactions.
-pub(super) struct TraversalBudget(Work);
+#[derive(Clone, Copy)]
+pub(super) struct TraversalBudget(pub Work);
 
 impl TraversalBudget {
     pub fn charge_lookups(&mut self, count: usize) -> Result<(), WorkExhausted> {
-        self.0 = (self.0.checked_sub(count as Work * LOOKUP_WORK)).ok_or(WorkExhausted)?;
+        self.charge_work(count as Work * LOOKUP_WORK)
+    }
+
+    pub fn charge_work(&mut self, work: Work) -> Result<(), WorkExhausted> {
+        self.0 = self.0.checked_sub(work).ok_or(WorkExhausted)?;
         Ok(())
     }
 }
@@ -123,6 +128,11 @@ impl Mempool {
         purpose: Purpose,
     ) -> Result<Work, TransactionError> {
         let mut batch = self.begin_validation(effects, transaction);
+        self.apply_pending_stake_actions(effects.now, &mut batch, transaction, ancestors, purpose)
+            .map_err(|WorkExhausted| TransactionError::BatchWorkExceeded {
+                actual: transaction.get_stateless_work(),
+                remaining: 0,
+            })?;
         if !self.validator.has_budget(effects.now, purpose) {
             let other_work = transaction.get_stateless_work() - transaction.get_application_work();
             batch.set_work_limit(other_work.saturating_add(ORDINARY_WORK));

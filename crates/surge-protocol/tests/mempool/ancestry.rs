@@ -56,3 +56,44 @@ fn a_read_of_what_an_ancestor_spends_is_refused() {
     assert_conflict(&mut node, &descendant);
     node.submit_transaction(&unrelated).unwrap();
 }
+
+#[test]
+fn of_two_transactions_that_read_each_others_input_only_one_is_listed() {
+    let network = create_network();
+    let pair = [0, 1].map(|index| {
+        let (reference, output) = &network.funds[1 - index];
+        network.sign_transaction(
+            network
+                .begin_payment(index)
+                .add_reference_input(*reference, output),
+        )
+    });
+    for is_first_tracked in [true, false] {
+        let mut node = TestNode::new(&network);
+        if is_first_tracked {
+            node.submit_transaction(&pair[0]).unwrap();
+            assert_conflict(&mut node, &pair[1]);
+        }
+        node.receive_transactions(&pair);
+        node.process_outputs();
+        assert_eq!(node.list_pending(), [pair[0].id()]);
+        for transaction in &pair {
+            node.submit_transaction(transaction).unwrap();
+        }
+        node.advance_seconds(6);
+        assert_eq!(node.list_pending(), [pair[0].id()]);
+    }
+}
+
+#[test]
+fn a_bundled_child_that_reads_what_its_parent_spends_is_not_reported() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let (parent, (reference, output)) = (network.create_payment(0), &network.funds[0]);
+    let child =
+        network.sign_transaction(begin_child(&[&parent]).add_reference_input(*reference, output));
+    node.receive_transactions(&[parent.clone(), child]);
+    let events = crate::feed::Subscriber::new(&node).read_events(&mut node);
+    assert_eq!(events, [("pending", Some(parent.id()), None)]);
+    assert_eq!(node.list_pending(), [parent.id()]);
+}

@@ -229,3 +229,19 @@ fn a_bundled_transaction_is_reported_only_if_its_script_passes() {
         [summarize("pending", &valid, None)]
     );
 }
+
+#[test]
+fn an_announced_transaction_is_reported_before_its_child_once_its_bytes_arrive() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let parent = network.create_payment(0);
+    let child = network.create_child(&parent);
+    let data = network.create_endorser_block(0, std::slice::from_ref(&parent));
+    node.announce_endorser_block(&data);
+    node.submit_transaction(&child).unwrap();
+    let mut subscriber = Subscriber::new(&node);
+    assert_eq!(subscriber.read_events(&mut node), []);
+    node.add_bundle(data.bundles[0].clone());
+    subscriber.read_events(&mut node);
+    assert!(subscriber.pending.keys().eq(&[parent.id(), child.id()]));
+}

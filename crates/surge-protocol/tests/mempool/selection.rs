@@ -378,3 +378,29 @@ fn costly_transactions_neither_exceed_the_work_of_a_selection_nor_outbid_cheap_o
     node.receive_transactions(std::slice::from_ref(&payment));
     assert_eq!(node.select_body(40_000)[0], payment.id());
 }
+
+#[test]
+fn an_eb_omits_the_readers_of_an_output_whose_spend_needs_a_ranking_block() {
+    let network = create_network();
+    let (reference, output) = &network.funds[0];
+    let [announced, late] = [1, 2].map(|index| {
+        network.sign_transaction(
+            network
+                .begin_payment(index)
+                .add_reference_input(*reference, output),
+        )
+    });
+    for is_ranking_only in [true, false] {
+        let (mut node, expected_ids) = create_node_in_surge(&network);
+        node.announce_endorser_block(
+            &network.create_endorser_block(0, std::slice::from_ref(&announced)),
+        );
+        let spend = network.sign_transaction(match is_ranking_only {
+            true => crate::dependencies::add_registration(network.begin_payment(0), &network),
+            false => (network.begin_payment(0).set_fee_percent(1_000))
+                .set_ttl(node.get_slot() + network.config.count_slots(25_000)),
+        });
+        node.receive_transactions(&[late.clone(), spend]);
+        assert!(node.select_all() == expected_ids, "the EB has the reader");
+    }
+}

@@ -1,6 +1,7 @@
 //! Transactions whose validity depends on the state of stake accounts.
 
-use surge_protocol::AdmissionStatus;
+use surge_ledger::{Credential, StakeAction, TransactionError};
+use surge_protocol::{AdmissionStatus, SubmitError};
 
 use crate::{dependencies::add_registration, node::*};
 
@@ -22,8 +23,6 @@ fn a_certificate_expires_with_the_block_that_invalidates_it() {
 
 #[test]
 fn expiries_that_never_become_final_hold_a_bounded_share_of_memory_and_disk() {
-    use surge_ledger::{Credential, StakeAction};
-
     const MAX_TRACKED_BYTES: usize = 160_000;
     let network = create_network();
     let mut node = TestNode::new(&network);
@@ -68,4 +67,36 @@ fn expiries_that_never_become_final_hold_a_bounded_share_of_memory_and_disk() {
         (MAX_TRACKED_BYTES..3 * MAX_TRACKED_BYTES).contains(&stored_bytes),
         "stored_bytes is {stored_bytes}"
     );
+}
+
+#[test]
+fn a_certificate_is_checked_after_those_of_its_pending_ancestors() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let registration = create_registration(&node, 0);
+    let parent = network.create_child(&registration);
+    node.submit_transaction(&registration).unwrap();
+    node.submit_transaction(&parent).unwrap();
+    let repeated = network.sign_transaction(add_registration(begin_child(&[&parent]), &network));
+    let result = node.submit_transaction(&repeated);
+    assert!(
+        matches!(
+            result,
+            Err(SubmitError::Invalid(TransactionError::Stake(_)))
+        ),
+        "{result:?}"
+    );
+
+    let delegation = network.sign_transaction(begin_child(&[&parent]).add_stake_action(
+        StakeAction::Delegate {
+            credential: network.wallet_address.payment_credential(),
+            pool_id: network.pools[0].genesis_pool.id,
+        },
+    ));
+    node.submit_transaction(&delegation).unwrap();
+    node.add_body(&[]);
+    node.advance_seconds(5);
+    let expected_ids = collect_ids([&registration, &parent, &delegation]);
+    assert_eq!(node.list_pending(), expected_ids);
+    assert_eq!(node.select_body(40_000), expected_ids);
 }

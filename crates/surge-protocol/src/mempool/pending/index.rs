@@ -11,7 +11,7 @@ use std::{
 };
 
 use foldhash::fast::RandomState;
-use surge_consensus::{Timestamp, VerifiedBundle};
+use surge_consensus::{BundleHash, Timestamp, VerifiedBundle};
 use surge_ledger::{OutputReference, TransactionId, VerifiedTransaction};
 
 use crate::mempool::pool::{Mask, iter_masked};
@@ -43,6 +43,8 @@ pub(in crate::mempool) struct Bundled<'a> {
     /// Whether an EB of the live branch has this copy.
     pub is_selected: bool,
     pub has_unchecked_scripts: bool,
+    /// Its bundle, and its index there.
+    pub position: Option<(BundleHash, usize)>,
     /// That of its bundle.
     pub arrival_time: Option<Timestamp>,
 }
@@ -60,6 +62,10 @@ impl Group {
             transaction: &self.get_transactions()[index],
             is_selected: self.unselected >> index & 1 == 0,
             has_unchecked_scripts: self.unchecked >> index & 1 == 1,
+            position: match &self.source {
+                Source::Bundle(bundle, _) => Some((bundle.bundle.hash(), index)),
+                Source::RolledBack(_) => None,
+            },
             arrival_time: match self.source {
                 Source::Bundle(_, time) => Some(time),
                 Source::RolledBack(_) => None,

@@ -4,6 +4,7 @@
 mod detail;
 mod feed;
 mod index;
+mod order;
 mod query;
 mod resolver;
 
@@ -20,6 +21,7 @@ pub use self::{
 };
 pub(super) use self::{
     index::{BundleIndex, Group, GroupChange, Source},
+    order::{ListedTransactions, ReaderIndex},
     resolver::{Resolver, TrackedTransactions, Verdict, WorkExhausted},
 };
 use super::batches::Views;
@@ -90,6 +92,7 @@ pub struct PendingView {
     sequences: HashMap<TransactionId, u64>,
     /// The tracked and listed transaction that spends each input.
     spenders: HashMap<OutputReference, TransactionId>,
+    readers: ReaderIndex,
     bundles: BundleIndex,
     is_complete: bool,
 }
@@ -102,6 +105,7 @@ impl PendingView {
             tracked: BTreeMap::new(),
             sequences: HashMap::default(),
             spenders: HashMap::default(),
+            readers: ReaderIndex::default(),
             bundles: BundleIndex::default(),
             is_complete: true,
         }
@@ -112,6 +116,7 @@ impl PendingView {
         for (sequence, _) in &change.tracked {
             if let Some(old) = self.tracked.remove(sequence) {
                 self.sequences.remove(&old.transaction.id());
+                self.readers.remove_transaction(&old.transaction);
                 for input in old.get_claimed_inputs() {
                     self.spenders.remove(input);
                 }
@@ -123,6 +128,9 @@ impl PendingView {
                 self.sequences.insert(id, sequence);
                 self.spenders
                     .extend(new.get_claimed_inputs().iter().map(|input| (*input, id)));
+                if new.visibility == Visibility::Listed {
+                    self.readers.insert_transaction(&new.transaction);
+                }
                 self.tracked.insert(sequence, new);
             }
         }

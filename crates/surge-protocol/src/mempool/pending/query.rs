@@ -8,7 +8,10 @@ use surge_ledger::{
     Lane, LedgerBatch, Output, OutputReference, Slot, TransactionId, VerifiedTransaction, Work,
 };
 
-use super::{Conflict, PendingView, Resolver, Verdict, Visibility};
+use super::{
+    Conflict, ListedTransactions, PendingView, ReaderIndex, Resolver, Verdict, Visibility,
+};
+use crate::mempool::validation::{TraversalBudget, WORK_PER_S};
 
 /// Reads a view, and validates only the bundled transactions that its answers depend on.
 ///
@@ -21,6 +24,9 @@ pub struct PendingQuery<'a> {
     is_listed: Vec<bool>,
     /// The listed, untracked transaction that spends each input.
     spenders: HashMap<OutputReference, TransactionId>,
+    readers: ReaderIndex,
+    /// Beyond it, a transaction that reads what another one spends is not listed.
+    budget: TraversalBudget,
     /// The conflict that suspends each transaction for which one has been searched.
     pub(super) conflicts: HashMap<TransactionId, Option<Conflict>>,
 }
@@ -43,6 +49,8 @@ impl PendingView {
             resolver: Resolver::new(batch, &self.views, self, &self.bundles, Work::MAX),
             is_listed: Vec::new(),
             spenders: HashMap::default(),
+            readers: ReaderIndex::default(),
+            budget: TraversalBudget(WORK_PER_S),
             conflicts: HashMap::default(),
         }
     }
@@ -62,6 +70,22 @@ impl PendingView {
     pub fn iter_transactions(&self) -> impl Iterator<Item = &Arc<VerifiedTransaction>> {
         let tracked = self.tracked.values().map(|tracked| &tracked.transaction);
         tracked.chain(self.bundles.iter_all().map(|copy| copy.transaction))
+    }
+}
+
+impl ListedTransactions for PendingQuery<'_> {
+    fn get_listed(&self, id: &TransactionId) -> Option<&VerifiedTransaction> {
+        Some(self.get_resolved(id)?)
+    }
+
+    fn get_spender(&self, reference: &OutputReference) -> Option<TransactionId> {
+        (self.view.spenders.get(reference))
+            .or(self.spenders.get(reference))
+            .copied()
+    }
+
+    fn iter_readers(&self, reference: OutputReference) -> impl Iterator<Item = TransactionId> {
+        (self.view.readers.iter_readers(reference)).chain(self.readers.iter_readers(reference))
     }
 }
 
@@ -140,12 +164,17 @@ impl<'a> PendingQuery<'a> {
         &mut self,
         id: TransactionId,
     ) -> Option<&'a Arc<VerifiedTransaction>> {
-        if let Some(tracked) = self.view.get_tracked(&id) {
+        self.resolve_transaction(id);
+        self.get_resolved(&id)
+    }
+
+    /// Returns a listed transaction that is tracked or has a verdict.
+    fn get_resolved(&self, id: &TransactionId) -> Option<&'a Arc<VerifiedTransaction>> {
+        if let Some(tracked) = self.view.get_tracked(id) {
             return (tracked.visibility == Visibility::Listed).then_some(&tracked.transaction);
         }
-        self.resolve_transaction(id);
-        let (index, _, (transaction, _)) = self.resolver.verdicts.get_full(&id)?;
-        self.is_listed[index].then_some(transaction)
+        let (index, _, (transaction, _)) = self.resolver.verdicts.get_full(id)?;
+        self.is_listed.get(index)?.then_some(transaction)
     }
 
     fn resolve_transaction(&mut self, id: TransactionId) {
@@ -161,12 +190,15 @@ impl<'a> PendingQuery<'a> {
                         .get_index_of(id)
                         .is_some_and(|index| self.is_listed.get(index) != Some(&true))
             };
-            let is_spent =
-                |input| self.view.spenders.contains_key(input) || self.spenders.contains_key(input);
+            let is_spent = |input| self.get_spender(input).is_some();
+            let mut budget = self.budget;
             let is_listed = *verdict == Verdict::Valid
                 && !transaction.iter_dependencies().any(is_unlisted)
-                && !transaction.inputs().iter().any(is_spent);
+                && !transaction.inputs().iter().any(is_spent)
+                && matches!(self.find_order_conflict(transaction, &mut budget), Ok(None));
+            self.budget = budget;
             if is_listed {
+                self.readers.insert_transaction(transaction);
                 self.spenders
                     .extend(transaction.inputs().iter().map(|input| (*input, *id)));
             }

@@ -112,7 +112,7 @@ impl MempoolSnapshot {
         builder.add_transactions(max_bytes, |_, summary| {
             summary.has_urgent || self.is_load_low
         });
-        let mut reserved = builder.selected;
+        let mut reserved = std::mem::take(&mut builder.selected);
         // A chain that starts in a body is confined to bodies, which it can outgrow.
         if !self.is_lane_stalled && !reserved.is_empty() {
             let mut chained_ids = collect_backlog_ancestors(&reserved, &builder.selector);
@@ -121,6 +121,11 @@ impl MempoolSnapshot {
             }
             reserved.retain(|(transaction, _)| !chained_ids.contains(&transaction.id()));
         }
+        // A body can spend what pending EBs read only once later EBs have stopped reading it.
+        let min_ttl = config.get_min_eb_ttl(parameters, slot);
+        builder.may_conflict_with_branch = true;
+        builder.add_transactions(max_bytes, |_, summary| summary.min_ttl < min_ttl);
+        reserved.extend(builder.selected);
         reserved
     }
 }
@@ -173,6 +178,7 @@ struct BodyBuilder<'a> {
     selector: Selector<'a>,
     parameters: &'a LedgerParameters,
     pending: &'a BranchView,
+    may_conflict_with_branch: bool,
     max_bytes: u64,
     used_bytes: u64,
     selected: Vec<Ranked<'a>>,
@@ -190,6 +196,7 @@ impl<'a> BodyBuilder<'a> {
             parameters: &context.parameters.ledger,
             pending,
             max_bytes,
+            may_conflict_with_branch: false,
             used_bytes: 0,
             selected: Vec::new(),
         }
@@ -250,7 +257,9 @@ impl<'a> BodyBuilder<'a> {
                 ),
                 _ if !selector.is_ready(position) => {}
                 _ if self.used_bytes + size > self.max_bytes => selector.oversized_count += 1,
-                Step::ResolveInputs if conflicts_with_branch(transaction, self.pending) => {}
+                Step::ResolveInputs
+                    if !self.may_conflict_with_branch
+                        && conflicts_with_branch(transaction, self.pending) => {}
                 Step::ResolveInputs => {
                     let summary = selector.compute_summary(parameters, transaction);
                     queue.extend(create_entry(summary, position, Step::Select));

@@ -141,16 +141,20 @@ impl DependencyGraph {
         }
     }
 
-    /// Returns false only if no two of `transaction` and its ancestors spend the same input.
+    /// Returns false only if no two of `transaction` and its ancestors spend the same input, and
+    /// none of them spends what it reads.
     pub fn may_have_conflicting_ancestry(&mut self, transaction: &VerifiedTransaction) -> bool {
-        for conflict in Vec::from_iter(self.iter_conflicts(transaction)) {
-            self.mark_contested(conflict.spender);
+        // If an output has several spenders, they are already marked.
+        let spenders =
+            (transaction.iter_dependencies()).filter_map(|input| self.iter_spenders(*input).next());
+        for spender in Vec::from_iter(spenders) {
+            self.mark_contested(spender);
         }
         let mut ancestors = IndexSet::<_>::from_iter(self.iter_contested_parents(transaction));
         if ancestors.is_empty() {
             return false;
         }
-        let mut spent = HashSet::from_iter(transaction.inputs());
+        let mut spent = HashSet::from_iter(transaction.iter_dependencies());
         for index in 0..MAX_CONTESTED_ANCESTOR_COUNT {
             let Some(id) = ancestors.get_index(index) else {
                 return false;

@@ -13,6 +13,7 @@ use std::{
     sync::Arc,
 };
 
+use indexmap::IndexSet;
 use itertools::{EitherOrBoth, Itertools};
 use surge_consensus::{AppliedBlock, ChainConfig, Height, Timestamp};
 use surge_ledger::{
@@ -82,6 +83,8 @@ pub struct PendingFeed {
     groups: BTreeMap<u64, Group>,
     graph: DependencyGraph,
     withheld: WithheldTransactions,
+    /// The transactions of the live branch whose bytes the node lacks, and their descendants in it.
+    missing_ids: IndexSet<TransactionId>,
 }
 
 impl PendingFeed {
@@ -95,6 +98,7 @@ impl PendingFeed {
             groups: BTreeMap::new(),
             graph: DependencyGraph::default(),
             withheld: WithheldTransactions::default(),
+            missing_ids: IndexSet::new(),
         }
     }
 
@@ -118,6 +122,10 @@ impl PendingFeed {
             events,
         };
         let needs_baseline = update.follow_views();
+        if (update.candidates.iter()).any(|id| update.feed.missing_ids.contains(id)) {
+            let ids = mem::take(&mut update.feed.missing_ids);
+            update.select_uncommitted(ids);
+        }
         update.examine_candidates();
         update
             .events
@@ -233,14 +241,30 @@ impl Update<'_> {
         let is_new = |batch: &AppliedBatch| {
             has_rollback || previous.iter_uncommitted().all(|old| old.id != batch.id)
         };
-        let get_output = views.chain.tip().ledger.create_output_lookup();
-        for batch in views.iter_uncommitted().filter(is_new) {
-            for &id in batch.diff.transaction_ids() {
-                self.select_transaction(id, &get_output, None);
-            }
+        let missing_ids = mem::take(&mut self.feed.missing_ids);
+        for &id in &missing_ids {
+            self.candidates.extend(self.feed.withheld.iter_children(id));
         }
+        let batches =
+            (views.iter_uncommitted()).filter(|batch| is_new(batch) || !missing_ids.is_empty());
+        self.select_uncommitted(
+            batches
+                .flat_map(|batch| batch.diff.transaction_ids())
+                .copied(),
+        );
         self.revalidate_affected(&change);
         needs_baseline
+    }
+
+    /// Reports `ids`, which the live branch has in this order, as far as the node has their bytes.
+    fn select_uncommitted(&mut self, ids: impl IntoIterator<Item = TransactionId>) {
+        let get_output = self.view.chain().tip().ledger.create_output_lookup();
+        for id in ids {
+            self.select_transaction(id, &get_output, None);
+            if !self.feed.graph.entries.contains_key(&id) {
+                self.feed.missing_ids.insert(id);
+            }
+        }
     }
 
     /// Returns whether it has reported every transaction of `block`.
@@ -291,7 +315,14 @@ impl Update<'_> {
         let (transaction, bundle_arrival_time) = match bytes {
             Some(bytes) => (restore_transaction(bytes).ok()?, None),
             None => (self.view.bundles.iter_copies(id))
-                .find(|copy| copy.is_selected)
+                .find(|copy| {
+                    // A bundle that arrives after its EB is not marked.
+                    copy.is_selected
+                        || copy.position.is_some_and(|position| {
+                            let batch = self.view.views.find_applied_batch(&id);
+                            batch.and_then(|batch| batch.locate_in_bundles(&id)) == Some(position)
+                        })
+                })
                 .map(|copy| (copy.transaction.clone(), copy.arrival_time))?,
         };
         let spent_addresses = transaction.inputs().iter().map(|input| {
@@ -390,7 +421,8 @@ impl Update<'_> {
         let mut spent_addresses = Vec::with_capacity(transaction.inputs().len());
         self.batch.check_transaction(transaction, |reference| {
             let output = (self.feed.graph.get_unselected_output(reference))
-                .or_else(|| self.batch.get_output(reference))?;
+                .or_else(|| self.batch.get_output(reference))
+                .filter(|_| !self.feed.missing_ids.contains(&reference.transaction_id))?;
             if transaction.inputs().binary_search(reference).is_ok() {
                 spent_addresses.push(output.address());
             }

@@ -1,0 +1,86 @@
+//! Decides whether some order of blocks can apply a transaction together with the listed ones.
+//!
+//! A parent precedes its child, and a reader of an output precedes its spender. A cycle is a conflict.
+
+use std::collections::BTreeSet;
+
+use foldhash::HashSet;
+use surge_ledger::{OutputReference, TransactionId, VerifiedTransaction};
+
+use super::{Conflict, WorkExhausted};
+use crate::mempool::validation::TraversalBudget;
+
+/// Pairs of an output and a transaction that reads it.
+#[derive(Debug, Default)]
+pub(in crate::mempool) struct ReaderIndex(BTreeSet<(OutputReference, Option<TransactionId>)>);
+
+impl ReaderIndex {
+    pub fn insert_transaction(&mut self, transaction: &VerifiedTransaction) {
+        let references = transaction.reference_inputs().iter();
+        (self.0).extend(references.map(|reference| (*reference, Some(transaction.id()))));
+    }
+
+    pub fn remove_transaction(&mut self, transaction: &VerifiedTransaction) {
+        for reference in transaction.reference_inputs() {
+            self.0.remove(&(*reference, Some(transaction.id())));
+        }
+    }
+
+    pub fn iter_readers(&self, reference: OutputReference) -> impl Iterator<Item = TransactionId> {
+        let pairs = self.0.range((reference, None)..);
+        pairs.map_while(move |(read, reader)| reader.filter(|_| *read == reference))
+    }
+}
+
+/// Transactions outside the live branch that some order of blocks can apply together.
+pub(in crate::mempool) trait ListedTransactions {
+    fn get_listed(&self, id: &TransactionId) -> Option<&VerifiedTransaction>;
+
+    fn get_spender(&self, reference: &OutputReference) -> Option<TransactionId>;
+
+    fn iter_readers(&self, reference: OutputReference) -> impl Iterator<Item = TransactionId>;
+
+    /// Returns an output that the unlisted `transaction` reads, and whose spender must precede it.
+    /// It ignores the spenders of the inputs of `transaction`, which conflict with it in any order.
+    fn find_order_conflict(
+        &self,
+        transaction: &VerifiedTransaction,
+        budget: &mut TraversalBudget,
+    ) -> Result<Option<Conflict>, WorkExhausted> {
+        let reads = transaction.reference_inputs().iter();
+        let spent_reads = HashSet::from_iter(reads.filter(|read| self.get_spender(read).is_some()));
+        if spent_reads.is_empty() {
+            return Ok(None);
+        }
+        let rival_ids = transaction
+            .inputs()
+            .iter()
+            .filter_map(|input| self.get_spender(input));
+        let (mut stack, mut visited_ids) = (vec![transaction], HashSet::from_iter(rival_ids));
+        while let Some(successor) = stack.pop() {
+            let parent_ids = successor
+                .iter_dependencies()
+                .map(|input| input.transaction_id);
+            let reader_ids = successor
+                .inputs()
+                .iter()
+                .flat_map(|input| self.iter_readers(*input));
+            for id in parent_ids.chain(reader_ids) {
+                budget.charge_lookups(1)?;
+                let Some(predecessor) = self.get_listed(&id).filter(|_| visited_ids.insert(id))
+                else {
+                    continue;
+                };
+                if let Some(&input) = predecessor
+                    .inputs()
+                    .iter()
+                    .find(|input| spent_reads.contains(input))
+                {
+                    return Ok(Some(Conflict { input, spender: id }));
+                }
+                stack.push(predecessor);
+            }
+        }
+        Ok(None)
+    }
+}
