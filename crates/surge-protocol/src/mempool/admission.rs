@@ -316,6 +316,9 @@ impl Mempool {
         self.counters.replaced += replaced_count as u64;
         self.counters.admitted += 1;
         self.flow.record_admission(level, transaction.size() as u64);
+        for descendant in ancestors.values().chain([&transaction]) {
+            self.track_announced_ancestors(effects, descendant.clone());
+        }
         if ancestors.is_empty() && !has_rival && !self.has_suspended_parent(&transaction) {
             self.track_transaction(effects, transaction.clone(), rank, Stage::Queued);
         } else {

@@ -78,6 +78,33 @@ impl Mempool {
         self.local.set_bundle_time(&id, effects.now);
     }
 
+    /// Tracks the ancestors of `transaction` that an uncommitted EB has, as far as their bytes are in
+    /// memory and the work budget permits. A restart may lose that EB.
+    pub(super) fn track_announced_ancestors(
+        &mut self,
+        effects: &Effects,
+        transaction: Arc<VerifiedTransaction>,
+    ) {
+        let (views, mut stack) = (self.views.clone(), vec![transaction]);
+        while let Some(child) = stack.pop() {
+            for id in child.iter_dependencies().map(|input| &input.transaction_id) {
+                if self.local.get_entry(id).is_none()
+                    && let Some(batch) = views.iter_uncommitted().find(|batch| batch.contains(id))
+                    && self.validator.has_budget(effects.now, Purpose::Admission)
+                    && let Some(parent) = self.find_applied_copy(batch, id)
+                {
+                    (self.validator).charge_work(
+                        effects.now,
+                        Purpose::Admission,
+                        parent.get_application_work(),
+                    );
+                    self.track_applied_copy(effects, parent.clone(), batch.id);
+                    stack.push(parent);
+                }
+            }
+        }
+    }
+
     /// Starts to read the copy of transaction `id` that an EB applied, and then answers `submission`.
     /// Returns false if no EB has it, or if too many reads are running.
     pub(super) fn load_applied_copy(

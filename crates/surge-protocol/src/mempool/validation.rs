@@ -110,7 +110,7 @@ impl Validator {
         result
     }
 
-    fn charge_work(&mut self, now: Timestamp, purpose: Purpose, work: Work) {
+    pub fn charge_work(&mut self, now: Timestamp, purpose: Purpose, work: Work) {
         let budget = &mut self.budgets[purpose as usize];
         budget.take(now, work);
         budget.limit_debt(MAX_TRANSACTION_WORK);

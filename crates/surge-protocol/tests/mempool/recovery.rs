@@ -123,3 +123,26 @@ fn the_bundles_of_a_lost_endorser_block_are_read_again_after_an_error() {
     node.advance_seconds(1);
     assert_eq!(node.select_all(), collect_ids(&payments));
 }
+
+#[test]
+fn ancestors_in_an_uncommitted_endorser_block_are_recorded_with_their_descendant() {
+    let network = create_network();
+    let mut node = TestNode::new(&network);
+    let grandparent = network.create_payment(0);
+    let parent = network.create_child(&grandparent);
+    let child = network.create_child(&parent);
+    let data = network.create_endorser_block(0, &[grandparent, parent]);
+    node.add_bundle(data.bundles[0].clone());
+    node.announce_endorser_block(&data);
+    node.submit_transaction(&child).unwrap();
+    node.restart_mempool();
+    node.roll_back_chain();
+    node.add_body(&[&create_bid(&network, 0, 200)]);
+    node.confirm_tip();
+    node.set_problems([]);
+    node.advance_seconds(6);
+    assert!(
+        node.get_expiry(&child)
+            .is_some_and(|expiry| expiry.is_final)
+    );
+}
