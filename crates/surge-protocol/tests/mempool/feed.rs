@@ -241,7 +241,9 @@ fn an_announced_transaction_is_reported_before_its_child_once_its_bytes_arrive()
     node.submit_transaction(&child).unwrap();
     let mut subscriber = Subscriber::new(&node);
     assert_eq!(subscriber.read_events(&mut node), []);
+    assert!(!subscriber.feed.is_complete());
     node.add_bundle(data.bundles[0].clone());
     subscriber.read_events(&mut node);
+    assert!(subscriber.feed.is_complete());
     assert!(subscriber.pending.keys().eq(&[parent.id(), child.id()]));
 }

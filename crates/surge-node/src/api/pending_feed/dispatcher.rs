@@ -105,7 +105,8 @@ impl Dispatcher {
         let events = feed.collect_events(&view, &state.config, state.get_current_slot());
         let (tip, is_complete) = (BlockPoint::from(&**view.chain().tip()), view.is_complete());
         drop(view);
-        let admits_subscribers = is_complete && !self.joining.subscribers.is_empty();
+        let admits_subscribers =
+            is_complete && feed.is_complete() && !self.joining.subscribers.is_empty();
         let events = self.pacer.select_events(events, tip, admits_subscribers);
         if self.pacer.has_backlog() {
             state.pending.subscriptions.notify_change();

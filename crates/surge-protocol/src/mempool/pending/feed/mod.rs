@@ -133,6 +133,11 @@ impl PendingFeed {
         update.events
     }
 
+    /// Returns whether it has reported every transaction of the live branch.
+    pub fn is_complete(&self) -> bool {
+        self.missing_ids.is_empty()
+    }
+
     /// Returns the events that give a new subscriber the state of an old one.
     pub fn list_initial_events(&self) -> Vec<FeedEvent> {
         let transactions = self.graph.list_transactions(|_| true);
