@@ -20,6 +20,8 @@ from pool import Pool, PoolNotFoundError
 
 # Bounds the wait for an event after a submission or a refusal.
 RETRY_DELAY_S = 1
+# The transaction is invalid, or the network is overloaded. Another gateway would answer the same.
+REFUSAL_STATUS_CODES = (400, 425)
 
 logger = logging.getLogger(__name__)
 
@@ -80,6 +82,10 @@ class Batcher:
         try:
             transaction_id = self.pool.settle_orders(self.wallet, orders)
         except (cardano.PyCardanoException, PoolNotFoundError) as error:
+            # pycardano reports a failure of the gateway as one of the transaction.
+            cause = error.__cause__
+            if isinstance(cause, ApiError) and cause.status_code not in REFUSAL_STATUS_CODES:
+                raise cause from None
             logger.warning("%d orders are not settled: %s", len(orders), error)
             self.refusal_counts.update(order.output.input for order in orders)
             gateway.apply_events(RETRY_DELAY_S)

@@ -29,7 +29,10 @@ def decode_output(transaction_id: str, fields: Any) -> tuple[str, cardano.UTxO]:
 
 
 class FeedGateway(Gateway):
-    """A gateway that lists the outputs of `addresses` from memory."""
+    """A gateway that lists the outputs of `addresses` from memory.
+
+    It omits outputs with a reference script, whose bytes the fee of a spend would have to cover.
+    """
 
     def __init__(self, url: str, addresses: list[cardano.Address]) -> None:
         super().__init__(url)
@@ -83,7 +86,7 @@ class FeedGateway(Gateway):
     def _apply_event(self, event: Any) -> None:
         match event["type"]:
             case "pending":
-                outputs = (row for row in event["outputs"] if row["address"] in self.addresses)
+                outputs = (row for row in event["outputs"] if self._is_listed(row))
                 created = dict(decode_output(event["id"], row) for row in outputs)
                 self.pending[event["id"]] = event["inputs"], created
             case "included":
@@ -99,13 +102,20 @@ class FeedGateway(Gateway):
             case "closed":
                 raise requests.ConnectionError(event["reason"])
 
+    def _is_listed(self, fields: Any) -> bool:
+        return fields["address"] in self.addresses and "reference_script_hash" not in fields
+
     def _read_chain_outputs(self, block_hash: str) -> None:
         self.chain_outputs = {}
         for address in self.addresses:
             for page in itertools.count(1):
                 path = f"/v1/addresses/{address}/utxos"
                 rows = self.get_json(path, block=block_hash, count=PAGE_SIZE, page=page)
-                self.chain_outputs.update(decode_output(row["transaction_id"], row) for row in rows)
+                self.chain_outputs.update(
+                    decode_output(row["transaction_id"], row)
+                    for row in rows
+                    if self._is_listed(row)
+                )
                 if len(rows) < PAGE_SIZE:
                     break
 

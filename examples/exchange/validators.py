@@ -76,9 +76,15 @@ class Validator:
 
     def begin_spend(self, wallet: Wallet, locked: cardano.UTxO) -> cardano.TransactionBuilder:
         builder = cardano.TransactionBuilder(self.gateway.context)
-        # Spending all of them leaves the wallet one output, on which its next transaction chains.
-        for output in self.gateway.list_spendable_outputs(wallet.address):
-            builder.add_input(output)
+        # Anyone can send the wallet outputs, so it spends the one with the most lovelace per byte.
+        # The builder adds others only if it needs them.
+        outputs = sorted(
+            self.gateway.list_spendable_outputs(wallet.address),
+            key=lambda entry: entry.output.amount.coin / len(entry.output.to_cbor()),
+        )
+        if outputs:
+            builder.add_input(outputs.pop())
+        builder.potential_inputs.extend(outputs)
         return self.add_input(builder, locked)
 
     def add_input(

@@ -2,12 +2,14 @@
 
 import os
 import signal
+from types import SimpleNamespace
 
 import pycardano as cardano
 from batcher import Batcher
+from blockfrost import ApiError, BlockFrostApi
 from gateway import Gateway
 from market import Market, OrderDatum
-from support import ADA, TIMEOUT_S, create_exchange, wait_until
+from support import ACCEPTING_SCRIPT, ADA, TIMEOUT_S, create_exchange, wait_until
 
 
 def place_confirmed_orders(exchange):
@@ -79,3 +81,31 @@ def test_continues_on_another_gateway_after_a_crash(private_devnet, monkeypatch)
     settle_until_landed(batcher, urls[0], 3)
     assert batcher.settle_next_batch(timeout_s=1) is None
     assert batcher.pool.market.list_open_orders() == []
+
+
+def test_settles_despite_unsolicited_outputs(devnet):
+    exchange = create_exchange(devnet.faucet, devnet.urls[0])
+    gateway, address = exchange.market.gateway, exchange.batcher.address
+    builder = gateway.begin_transaction(exchange.trader)
+    builder.add_output(cardano.TransactionOutput(address, 4 * ADA, script=ACCEPTING_SCRIPT))
+    for _ in range(10):
+        builder.add_output(cardano.TransactionOutput(address, ADA))
+    gateway.submit_transaction(builder, exchange.trader)
+    exchange.market.place_order(exchange.trader, 10, 5 * ADA)
+    batcher = Batcher(exchange.batcher, exchange.pool, [devnet.urls[0]])
+    assert batcher.settle_next_batch(TIMEOUT_S)
+    assert len(gateway.list_spendable_outputs(address)) == 12
+
+
+def test_leaves_a_gateway_that_answers_503_to_submissions(devnet, monkeypatch):
+    exchange = create_exchange(devnet.faucet, devnet.urls[0])
+    exchange.market.place_order(exchange.trader, 10, 5 * ADA)
+
+    def refuse_submission(*_):
+        body = {"status_code": 503, "error": "Service Unavailable", "message": "the disk is full"}
+        raise ApiError(SimpleNamespace(status_code=503, json=lambda: body))
+
+    monkeypatch.setattr(BlockFrostApi, "transaction_submit", refuse_submission)
+    batcher = Batcher(exchange.batcher, exchange.pool, [devnet.urls[0], devnet.urls[2]])
+    assert batcher.settle_next_batch(TIMEOUT_S) is None
+    assert batcher.gateway_urls[0] == devnet.urls[2]

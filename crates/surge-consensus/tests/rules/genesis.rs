@@ -9,6 +9,7 @@ fn an_unsafe_parameter_is_named_in_the_error() {
     let network = create_network();
     let unsafe_values = [
         ("/version", 2),
+        ("/start_time_s", 1_800_000_000_000),
         ("/consensus/slot_length_ms", 0),
         ("/consensus/slots_per_block", 19),
         ("/consensus/epoch_length_slots", u64::MAX),

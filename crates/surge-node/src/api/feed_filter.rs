@@ -50,6 +50,9 @@ pub struct FeedOutput {
     pub assets: BTreeMap<String, u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub inline_datum: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub reference_script_hash: Option<surge_crypto::Hash28>,
 }
 
 impl FeedOutput {
@@ -63,6 +66,7 @@ impl FeedOutput {
                 assets.map(|(asset, quantity)| (asset.to_string(), quantity)),
             ),
             inline_datum: get_inline_datum(output).map(hex::encode),
+            reference_script_hash: output.reference_script_hash(),
         }
     }
 }

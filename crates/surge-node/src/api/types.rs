@@ -364,6 +364,9 @@ pub struct UnspentOutput {
     pub assets: BTreeMap<String, u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub inline_datum: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub reference_script_hash: Option<surge_crypto::Hash28>,
     /// The output's exact encoding.
     #[schema(value_type = String)]
     pub cbor: HexBytes,

@@ -46,6 +46,7 @@ impl From<&ListedOutput> for UnspentOutput {
                 .map(|(asset, quantity)| (asset.to_string(), quantity))
                 .collect(),
             inline_datum: get_inline_datum(output).map(hex::encode),
+            reference_script_hash: output.reference_script_hash(),
             cbor: HexBytes(output.bytes().to_vec()),
             pending: *is_pending,
         }
