@@ -19,6 +19,8 @@ use crate::{
 pub const GENESIS_VERSION: u32 = 1;
 /// Upper bound of durations and counts, low enough that a product of two cannot overflow.
 const MAX_PARAMETER: u64 = 1 << 30;
+/// The year 5138. A larger value is a time in milliseconds.
+const MAX_START_TIME_S: u64 = 100_000_000_000;
 /// A lower work limit could exclude the transactions that raise it again.
 const MIN_BATCH_WORK: u64 = 40_000_000;
 const MAX_WORK: u64 = 1 << 44;
@@ -134,6 +136,7 @@ impl Genesis {
             ..
         } = self;
         ensure!(*version == GENESIS_VERSION, GenesisError::Version(*version));
+        check_range("start_time_s", *start_time_s, 0..=MAX_START_TIME_S)?;
         check_consensus(consensus)?;
         check_lane(lane)?;
         check_parameters(parameters)?;
