@@ -58,7 +58,7 @@ pub enum Problem {
     BlocksUnavailable(Height),
     #[error("{0} names a block at height {1}, but no peer's chain is that long; {remedy}", remedy = .0.get_remedy())]
     HistoryMissing(HistorySource, Height),
-    #[error("{0} names a block at height {1}, but the peers' chain has another block there; {remedy}", remedy = .0.get_remedy())]
+    #[error("{0} names a block at height {1}, but the peers' chain, or the confirmed one in data_directory, does not lead to it; {remedy}", remedy = .0.get_remedy())]
     HistoryConflict(HistorySource, Height),
     #[error("confirmation has paused, because less than 75% of stake votes for checkpoints")]
     NoQuorum,

@@ -2,12 +2,12 @@
 
 use std::{mem, sync::Arc};
 
-use surge_consensus::{AppliedBlock, BlockHash, Header, Height};
+use surge_consensus::{AppliedBlock, BlockHash, Header, Height, Timestamp};
 use surge_ledger::Slot;
 use tracing::info;
 
 use super::{Chain, ChainPoint, confirmation::Confirmation};
-use crate::{Effects, HistorySource, PeerId, Problem, SnapshotImport};
+use crate::{Effects, PeerId, Problem, SnapshotImport};
 
 /// Which blocks the chain fetches and executes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,25 +19,6 @@ pub(crate) enum ReplayMode {
     AwaitingSnapshot {
         height: Height,
     },
-}
-
-/// A block without which the node follows no chain.
-#[derive(Debug)]
-pub(crate) struct RequiredBlock {
-    source: HistorySource,
-    point: ChainPoint,
-    /// Whether a peer has named another block at that height.
-    is_contradicted: bool,
-}
-
-impl RequiredBlock {
-    pub fn new(source: HistorySource, point: ChainPoint) -> Self {
-        Self {
-            source,
-            point,
-            is_contradicted: false,
-        }
-    }
 }
 
 impl Chain {
@@ -77,22 +58,40 @@ impl Chain {
     }
 
     pub fn has_required_blocks(&self) -> bool {
-        (self.required_blocks.iter()).all(|block| block.point.height <= self.view.tip().height)
+        self.required_history
+            .find_block_above(self.view.tip().height)
+            .is_none()
     }
 
-    /// Names a required block that no peer's chain contains.
+    /// Returns the highest required block until it is confirmed.
+    pub fn find_unconfirmed_required_block(&self) -> Option<ChainPoint> {
+        self.required_history
+            .find_block_above(self.tree.root().height)
+    }
+
+    /// Returns whether verified headers put `hash` on one chain with every required block.
+    pub fn is_linked(&self, hash: &BlockHash) -> bool {
+        let Some(header) = self.tree.get_header(hash) else {
+            return self.tree.contains(hash);
+        };
+        // The tree has no other block at the height of a required one.
+        self.required_history
+            .find_block_above(header.height)
+            .is_none()
+            || (self.required_history.find_linked_tip(&self.tree))
+                .is_some_and(|tip| self.is_ancestor(*hash, tip))
+    }
+
+    /// Returns the last time at which the node learned an ancestor of a required block.
+    pub fn get_linking_progress_time(&self) -> Timestamp {
+        self.required_history.progress_time
+    }
+
+    /// Names a required block that no peer's chain contains, or that the confirmed chain excludes.
     pub fn find_history_problem(&self) -> Option<Problem> {
-        self.required_blocks.iter().find_map(|block| {
-            let ChainPoint { height, hash } = block.point;
-            if height <= self.view.tip().height || self.tree.contains(&hash) {
-                None
-            } else if block.is_contradicted {
-                Some(Problem::HistoryConflict(block.source, height))
-            } else {
-                let is_missing = self.iter_peer_tips().all(|(_, tip)| tip.height < height);
-                is_missing.then_some(Problem::HistoryMissing(block.source, height))
-            }
-        })
+        let peer_height = self.iter_peer_tips().map(|(_, tip)| tip.height).max();
+        self.required_history
+            .find_problem(&self.tree, peer_height.unwrap_or(0))
     }
 
     /// Lists the slots of the adopted blocks after the view.
@@ -120,7 +119,7 @@ impl Chain {
         self.tree.iter_ancestry(hash)
     }
 
-    /// Returns the newest executed ancestor of an unexecuted block, and the headers after it.
+    /// Returns the newest executed ancestor of a linked, unexecuted block, and the headers after it.
     pub fn split_ancestry(&self, hash: &BlockHash) -> Option<(Arc<AppliedBlock>, Vec<Header>)> {
         let ancestry = self.tree.iter_ancestry(hash);
         let unexecuted =
@@ -128,16 +127,6 @@ impl Chain {
         let mut headers = Vec::from_iter(unexecuted.cloned());
         headers.reverse();
         let base = self.tree.get_applied(&headers.first()?.parent_hash)?;
-        Some((base.clone(), headers))
-    }
-
-    /// Returns whether `block` conflicts with a required one. No quorum can make the node follow it,
-    /// but it may be an honest orphan, so it is not counted as invalid and costs no peer a ban.
-    pub(super) fn detect_conflict(&mut self, block: ChainPoint) -> bool {
-        let conflicting = (self.required_blocks.iter_mut())
-            .find(|required| required.point.height == block.height && required.point != block);
-        conflicting
-            .map(|required| required.is_contradicted = true)
-            .is_some()
+        self.is_linked(hash).then(|| (base.clone(), headers))
     }
 }

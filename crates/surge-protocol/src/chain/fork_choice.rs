@@ -31,7 +31,7 @@ impl Chain {
             .collect()
     }
 
-    fn is_ancestor(&self, ancestor: BlockHash, block: BlockHash) -> bool {
+    pub(super) fn is_ancestor(&self, ancestor: BlockHash, block: BlockHash) -> bool {
         ancestor == block
             || (self.tree.iter_ancestry(&block)).any(|header| header.parent_hash == ancestor)
     }

@@ -300,6 +300,7 @@ impl HeaderSync {
         view: &ChainView,
         min_height: Height,
         is_tip_executed: bool,
+        is_justified_unknown: bool,
     ) {
         let now = effects.now;
         let is_in_flight =
@@ -314,7 +315,13 @@ impl HeaderSync {
         let request = due_peers
             .filter_map(|(&peer, state)| {
                 Some((
-                    state.plan_request(tree, view, min_height, is_tip_executed)?,
+                    state.plan_request(
+                        tree,
+                        view,
+                        min_height,
+                        is_tip_executed,
+                        is_justified_unknown,
+                    )?,
                     peer,
                     state,
                 ))

@@ -14,6 +14,7 @@ mod header_sync;
 mod message;
 mod metrics;
 mod peer_chain;
+mod required_history;
 mod tree;
 
 use std::{
@@ -30,11 +31,11 @@ use surge_consensus::{
 use surge_ledger::WriteSetSegment;
 use tracing::{error, warn};
 
-pub(crate) use self::catch_up::{ReplayMode, RequiredBlock};
 pub use self::message::{ChainMessage, MAX_HEADER_BATCH_COUNT};
+pub(crate) use self::{catch_up::ReplayMode, required_history::RequiredBlock};
 use self::{
     confirmation::Confirmation, execution::Execution, header_server::HeaderServer,
-    header_sync::HeaderSync, tree::BlockTree,
+    header_sync::HeaderSync, required_history::RequiredHistory, tree::BlockTree,
 };
 use crate::{
     ChainPoint, ChainView, Effects, JobId, PeerId, Priority, RecoveredState,
@@ -104,7 +105,7 @@ pub(crate) struct Chain {
     execution: Execution,
     replay_mode: ReplayMode,
     /// The blocks of the signing record and of the trusted checkpoint.
-    required_blocks: Vec<RequiredBlock>,
+    required_history: RequiredHistory,
     /// The nominee, while the selected chain omits it.
     missing_nominee: Option<BlockHash>,
     /// Oldest first.
@@ -140,7 +141,7 @@ impl Chain {
             busy_blocks: BTreeSet::new(),
             execution: Execution::new(recovered),
             replay_mode: ReplayMode::Running,
-            required_blocks,
+            required_history: RequiredHistory::new(&config, required_blocks, &recovered.headers),
             missing_nominee: None,
             confirmations: VecDeque::new(),
             flatten_job: JobId::default(),
@@ -174,7 +175,7 @@ impl Chain {
 
     pub fn poll_event(&mut self) -> Option<ChainEvent> {
         for (header, source) in self.header_sync.take_new_headers() {
-            if self.detect_conflict((&header).into()) {
+            if self.required_history.detect_conflict((&header).into()) {
                 self.tree.invalidate(header.hash());
             }
             self.events.extend(
@@ -194,10 +195,11 @@ impl Chain {
     pub fn remove_peer(&mut self, peer: PeerId) {
         self.header_sync.remove_peer(peer);
         self.header_server.remove_peer(peer);
+        self.required_history.remove_peer(peer);
     }
 
     pub fn handle_message(&mut self, effects: &mut Effects, peer: PeerId, message: ChainMessage) {
-        if matches!(message, ChainMessage::Tip(tip) if self.detect_conflict(tip)) {
+        if matches!(message, ChainMessage::Tip(tip) if self.required_history.detect_conflict(tip)) {
             return;
         }
         let tree = &mut self.tree;
@@ -226,6 +228,17 @@ impl Chain {
                 );
             }
             ChainMessage::Headers(headers) => {
+                // Header sync may have asked the same peer for the same range, if that extends the tree.
+                if self
+                    .required_history
+                    .handle_response(&self.config, effects.now, peer, &headers)
+                    && headers
+                        .first()
+                        .is_some_and(|first| !tree.contains(&first.parent_hash))
+                {
+                    self.is_dirty = true;
+                    return;
+                }
                 self.header_sync
                     .handle_response(effects, tree, peer, &headers);
                 self.is_dirty = true;
@@ -288,8 +301,12 @@ impl Chain {
     pub fn handle_tick(&mut self, effects: &mut Effects) {
         self.header_sync.handle_tick(effects, &mut self.tree);
         let justified = self.checkpoints.justified;
-        // The chain through a missing justified block or nominee can win even if it is shorter.
-        let min_height = if self.has_justified_block() && self.missing_nominee.is_none() {
+        // The chain through a required block, or a missing justified block or nominee, can win even
+        // if it is shorter.
+        let required_block = self.find_unconfirmed_required_block();
+        let min_height = if let Some(block) = required_block {
+            block.height
+        } else if self.has_justified_block() && self.missing_nominee.is_none() {
             self.get_adopted_point().height
         } else {
             justified.height
@@ -301,6 +318,12 @@ impl Chain {
             &self.view,
             min_height,
             is_tip_executed,
+            required_block.is_some(),
+        );
+        self.required_history.request_ancestors(
+            effects,
+            &self.tree,
+            self.header_sync.iter_peer_tips(),
         );
         if effects.now >= self.next_prune_time {
             self.next_prune_time = effects.now + PRUNE_INTERVAL;
@@ -308,6 +331,7 @@ impl Chain {
                 self.header_sync
                     .iter_referenced_blocks()
                     .chain([justified.block])
+                    .chain(self.required_history.find_linked_tip(&self.tree))
                     .chain(self.missing_nominee),
             );
             self.is_dirty = true;
@@ -371,7 +395,9 @@ impl Chain {
             .chain(competing.map(Header::hash))
             .chain([base])
             .chain(self.list_nominee_targets())
-            .chain(self.header_sync.iter_horizon_blocks());
+            .chain(self.header_sync.iter_horizon_blocks())
+            .filter(|hash| self.is_linked(hash))
+            .chain(self.required_history.find_linked_tip(&self.tree));
         let candidates = adoption::list_candidates(&self.tree, targets, snapshot_height);
         let bodies = self.advance_adoption(effects, diffusion, endorsement, &candidates);
         Some(Demand {

@@ -73,6 +73,7 @@ impl PeerChain {
         view: &ChainView,
         min_height: Height,
         is_tip_executed: bool,
+        is_justified_unknown: bool,
     ) -> Option<ChainMessage> {
         let target = self.target?;
         if target.height < min_height
@@ -108,10 +109,16 @@ impl PeerChain {
                 .saturating_sub(SHALLOW_FORK_DEPTH),
         };
         let from_height = known_height.max(view.confirmed.height) + 1;
-        let is_near =
-            (view.tip().height..=view.tip().height + MAX_SNAPSHOT_DISTANCE).contains(&min_height);
-        let base_height = if is_near {
+        // A certificate that waits for its header may justify any block up to the peer's tip.
+        let snapshot_height = if is_justified_unknown {
+            target.height
+        } else {
             min_height
+        };
+        let is_near = (view.tip().height..=view.tip().height + MAX_SNAPSHOT_DISTANCE)
+            .contains(&snapshot_height);
+        let base_height = if is_near {
+            snapshot_height
         } else {
             view.tip().height
         };

@@ -3,7 +3,10 @@
 use surge_consensus::{CertificateError, CheckpointCertificate, CheckpointLink, Height, Timestamp};
 use surge_crypto::codec;
 
-use super::{Finality, FinalityMessage, catch_up::find_max_provable_height, get_committee};
+use super::{
+    Finality, FinalityMessage, catch_up::find_max_provable_height, get_committee,
+    history_filter::is_in_view,
+};
 use crate::limits::sync::REQUEST_INTERVAL;
 use crate::{ChainView, Effects, Job, JobPriority, PeerId, Priority, cost};
 
@@ -41,14 +44,20 @@ impl Peer {
     fn iter_status(&self) -> impl Iterator<Item = &CheckpointCertificate> {
         self.status.iter().flatten().chain(&self.nomination)
     }
+
+    pub fn iter_certificates(&self) -> impl Iterator<Item = &CheckpointCertificate> {
+        self.iter_status().chain(&self.proof)
+    }
 }
 
 impl Finality {
     /// Whether `peer` has reported a certificate that this node has not stored. `None` until it
     /// reports. It can be true for a moment in every round, while a certificate spreads.
-    pub fn is_peer_ahead(&self, peer: PeerId) -> Option<bool> {
+    pub fn is_peer_ahead(&self, view: &ChainView, peer: PeerId) -> Option<bool> {
         let mut status = self.peers.get(&peer)?.status.as_ref()?.iter();
-        Some(status.any(|certificate| self.durable.is_advanced_by(&certificate.link)))
+        Some(status.any(|CheckpointCertificate { link, .. }| {
+            self.durable.is_advanced_by(link) && !self.is_obsolete(view, link)
+        }))
     }
 
     /// Adds a mesh peer and sends it the newest certificates.
@@ -132,9 +141,10 @@ impl Finality {
     }
 
     pub(super) fn request_older_proof(&mut self, effects: &mut Effects, view: &ChainView) {
-        let is_unverifiable = |certificate: &CheckpointCertificate| {
-            self.durable.is_advanced_by(&certificate.link)
-                && get_committee(view, &certificate.link).is_none()
+        let is_unverifiable = |CheckpointCertificate { link, .. }: &CheckpointCertificate| {
+            self.durable.is_advanced_by(link)
+                && !self.is_obsolete(view, link)
+                && (get_committee(view, link).is_none() || self.is_unlinked(view, link.target))
         };
         let needs_older_proof = self.finalized().height > view.tip().height
             && view.unconfirmed.len() >= MAX_CATCH_UP_BLOCK_COUNT;
@@ -159,7 +169,8 @@ impl Finality {
                 missing_height.or((height > proved_height).then_some(height))?,
             ))
         });
-        self.catch_up.request_proof(effects, requests);
+        let requests = Vec::from_iter(requests);
+        self.catch_up.request_proof(effects, requests.into_iter());
     }
 
     /// Verifies one new certificate whose committee is known, from the longest-connected peer that
@@ -170,15 +181,17 @@ impl Finality {
         }
         let proofs = self.newest_proofs();
         let is_useful = |link: &CheckpointLink| {
-            let unconfirmed_heights = view.confirmed.height + 1..=view.tip().height;
-            proofs.is_advanced_by(link)
+            proofs.is_advanced_by(link) && !self.is_obsolete(view, link)
                 || self.is_demanded(link)
-                || proofs.is_older_proof(link) && unconfirmed_heights.contains(&link.source.height)
+                || proofs.is_older_proof(link)
+                    && link.source.height > view.confirmed.height
+                    && is_in_view(view, link.source)
         };
         let candidate = self.peers.iter().find_map(|(id, peer)| {
-            let certificates = peer.iter_status().chain(&peer.proof);
-            certificates
-                .filter(|certificate| is_useful(&certificate.link))
+            peer.iter_certificates()
+                .filter(|CheckpointCertificate { link, .. }| {
+                    is_useful(link) && !self.is_unlinked(view, link.target)
+                })
                 .find_map(|certificate| {
                     Some((
                         *id,

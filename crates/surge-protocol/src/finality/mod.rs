@@ -8,12 +8,13 @@ mod catch_up;
 mod departures;
 mod evidence;
 mod exchange;
+mod history_filter;
 mod message;
 mod proofs;
 mod rounds;
 mod signing_record;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use surge_consensus::{
@@ -49,10 +50,14 @@ pub struct Finality {
     unwritten: VecDeque<(WriteTicket, Proofs)>,
     /// The sender of the certificate that a job is verifying.
     verifying_peer: Option<PeerId>,
-    /// The certificates of the signing record that the store lacks. Each is applied once its
-    /// committee is known, so that the node also fetches and stores the proofs before it.
+    /// The certificates of the signing record that the store lacks. Each is applied once its source
+    /// is linked and its committee is known, so that the node also fetches and stores the proofs
+    /// before it.
     recorded: Vec<CheckpointCertificate>,
     record_state: RecordState,
+    /// The blocks of waiting certificates that are linked to the required ones. `None` once those
+    /// are confirmed.
+    linked_blocks: Option<BTreeSet<BlockHash>>,
     /// The height whose finality proof snapshot sync needs.
     demanded_height: Option<Height>,
     /// The checkpoint that the last demanded proof finalizes.
@@ -105,6 +110,7 @@ impl Finality {
                 true => RecordState::Stale,
                 false => RecordState::Current,
             },
+            linked_blocks: None,
             demanded_height: None,
             demanded_checkpoint: None,
             config,
@@ -275,9 +281,11 @@ impl Finality {
         }
         if self.unwritten.is_empty() {
             let (mut recorded, max_index) = (self.recorded.iter(), get_max_snapshot_index(view));
-            if let Some(certificate) =
-                recorded.find(|proof| proof.link.target.snapshot_index <= max_index)
-            {
+            if let Some(certificate) = recorded.find(|CheckpointCertificate { link, .. }| {
+                link.target.snapshot_index <= max_index
+                    && (link.source.height < view.confirmed.height
+                        || !self.is_unlinked(view, link.source))
+            }) {
                 self.handle_certificate(effects, view, &certificate.clone());
             }
         }

@@ -81,7 +81,7 @@ impl Node {
             .filter_map(|(source, point)| Some(RequiredBlock::new(source, point?)))
             .collect();
         let pool_id = keys.pool.as_ref().map(|pool| pool.pool_id);
-        let finality = Finality::new(
+        let mut finality = Finality::new(
             config.clone(),
             pool_id,
             &recovered,
@@ -95,6 +95,7 @@ impl Node {
             finality.get_checkpoints(),
             now,
         );
+        finality.update_linked_blocks(&chain);
         let view = chain.view().clone();
         let sync = Synchronizer::new(
             &effects,
@@ -200,6 +201,7 @@ impl Node {
                 .set_clock_leads(self.clock.get_peer_lead(), self.clock.get_own_lead());
             self.producer.handle_tick(effects, sources, keys);
         }
+        self.finality.update_linked_blocks(&self.chain);
         self.finality.handle_tick(
             effects,
             self.chain.view(),

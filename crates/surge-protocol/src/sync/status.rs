@@ -76,6 +76,9 @@ impl SyncStatus {
         if self.problem.is_none() || has_grown || is_isolated || is_working {
             self.supplied_time = now;
         }
+        let linking_time = chain.get_linking_progress_time();
+        self.progress_time = self.progress_time.max(linking_time);
+        self.supplied_time = self.supplied_time.max(linking_time);
         let timeout = effects.limits.sync.majority_claim_timeout;
         let is_starved = now >= self.supplied_time + timeout;
 
@@ -179,8 +182,8 @@ impl Claims {
         finality: &Finality,
     ) -> Self {
         let mut claims = Vec::from_iter(chain.iter_peer_tips().filter_map(|(peer, tip)| {
-            let is_matched =
-                !finality.is_peer_ahead(peer)? && tip.height <= chain.view().tip().height;
+            let is_matched = !finality.is_peer_ahead(chain.view(), peer)?
+                && tip.height <= chain.view().tip().height;
             Some((peers.get(&peer)?.is_outbound, tip.height, is_matched))
         }));
         let has_outbound_claim = claims.iter().any(|&(is_outbound, ..)| is_outbound);

@@ -14,6 +14,7 @@ mod malformed;
 mod nomination;
 mod readiness;
 mod repair;
+mod required_blocks;
 mod snapshot_sync;
 mod sync_status;
 mod voting;

@@ -74,14 +74,19 @@ fn node_with_an_empty_disk_catches_up_across_epochs_and_skips_its_start_round() 
     network.connect_nodes(0, 3);
     network.run_for(ROUND / 100);
     assert_eq!(
-        network.nodes[0].finality.is_peer_ahead(PeerId(3)),
+        network.nodes[0]
+            .finality
+            .is_peer_ahead(&network.nodes[0].view, PeerId(3)),
         Some(true)
     );
     network.run_for(ROUND / 4);
     let [node, .., peer] = &network.nodes[..] else {
         unreachable!()
     };
-    assert_eq!(node.finality.is_peer_ahead(PeerId(3)), Some(false));
+    assert_eq!(
+        node.finality.is_peer_ahead(&node.view, PeerId(3)),
+        Some(false)
+    );
     assert_eq!(node.finality.justified(), peer.finality.justified());
     assert_eq!(
         node.finality.finalized().block,
