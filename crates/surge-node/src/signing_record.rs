@@ -1,10 +1,15 @@
 //! The file that holds a node's [`SigningRecord`].
 
-use std::{fs, io, path::PathBuf};
+use std::{
+    fs, io,
+    os::unix::fs::{MetadataExt, chown},
+    path::PathBuf,
+};
 
 use surge_consensus::ChainConfig;
 use surge_crypto::{Hash32, codec};
-use surge_protocol::{Store, finality::SigningRecord};
+use surge_protocol::{RecoveredState, Store, finality::SigningRecord};
+use surge_storage::Database;
 
 use crate::{NodeConfig, NodeError, files};
 
@@ -40,9 +45,22 @@ impl SigningRecordFile {
             .and_then(|(_, content)| codec::decode(content).ok())
             .ok_or_else(|| {
                 let cause =
-                    "the signing record is corrupt or belongs to another chain; delete it with `surge reset-signing-record`";
+                    "the signing record is corrupt or belongs to another chain; replace it with `surge reset-signing-record`";
                 NodeError::in_file(&self.path, io::Error::other(cause))
             })
+    }
+
+    /// Writes `record` for the owner of `config.keys_file`, who runs the node and may not be the caller.
+    pub fn install_record(
+        &self,
+        config: &NodeConfig,
+        record: &SigningRecord,
+    ) -> Result<(), NodeError> {
+        let keys = fs::metadata(&config.keys_file)
+            .map_err(|error| NodeError::in_file(&config.keys_file, error))?;
+        self.write_record(record)
+            .and_then(|()| chown(&self.path, Some(keys.uid()), None))
+            .map_err(|error| NodeError::in_file(&self.path, error))
     }
 
     pub(crate) fn write_record(&self, record: &SigningRecord) -> io::Result<()> {
@@ -71,6 +89,25 @@ impl SigningRecordFile {
         })?;
         Ok(record)
     }
+}
+
+/// Completes a reset of `record`. That happens at the start, so that it also covers a later restore.
+pub(crate) fn discard_lost_certificates(
+    config: &NodeConfig,
+    record: &SigningRecord,
+    database: &Database,
+    recovered: &mut RecoveredState,
+) -> Result<(), NodeError> {
+    let records = (record.discard_lost_certificates(recovered, database))
+        .map_err(|error| NodeError::in_file(&config.data_directory, error))?;
+    if !records.is_empty() {
+        tracing::warn!(
+            proof_count = records.len(),
+            "deleting the finality proofs of the lost history"
+        );
+        database.write(&records)?;
+    }
+    Ok(())
 }
 
 /// Refuses a store that has confirmed another block than `record` or `trusted_checkpoint` names.

@@ -144,6 +144,8 @@ pub enum Record {
     Justified(CheckpointCertificate),
     /// A certificate that finalizes its source. Kept for good, by the source's height.
     Finalized(CheckpointCertificate),
+    /// Deletes the [`Record::Finalized`] at a source height, after the operator has accepted its loss.
+    DeleteFinalityProof(Height),
     /// The peer addresses that the node has learned. Replaces the previous ones.
     PeerAddresses(Vec<SocketAddr>),
     /// The heights whose blocks may lack bundles. Replaces the previous range.

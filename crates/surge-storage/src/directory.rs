@@ -62,6 +62,16 @@ fn compute_checksum(version: u32, genesis_hash: Hash32) -> Hash32 {
     Hash32::digest(&codec::encode(&(version, genesis_hash)))
 }
 
+/// Excludes every other process from the data directory at `path` until the result is dropped.
+pub fn lock_directory(path: &Path) -> Result<File> {
+    let lock = File::open(path)?;
+    lock.try_lock().map_err(|error| match error {
+        TryLockError::WouldBlock => StorageError::Locked(path.into()),
+        TryLockError::Error(error) => error.into(),
+    })?;
+    Ok(lock)
+}
+
 /// The paths and the format of a data directory.
 pub struct Directory {
     pub root: PathBuf,
@@ -84,11 +94,7 @@ impl Directory {
     /// Creates the directory or checks its format. It stays locked until the result is dropped.
     pub fn lock(&self) -> Result<File> {
         fs::create_dir_all(&self.root)?;
-        let lock = File::open(&self.root)?;
-        lock.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => StorageError::Locked(self.root.clone()),
-            TryLockError::Error(error) => error.into(),
-        })?;
+        let lock = lock_directory(&self.root)?;
         let path = self.root.join(FORMAT_FILE_NAME);
         if path.try_exists()? {
             let actual = codec::decode(&fs::read(&path)?).map_err(StorageError::from);

@@ -44,6 +44,7 @@ mod tests;
 
 pub use backup::restore_backup;
 pub use database::Database;
+pub use directory::lock_directory;
 pub use error::StorageError;
 pub use history::{HistoryIndex, IndexedBlock, IndexedRange, Posting, PostingAmount, Totals};
 pub use outputs::OutputOrder;

@@ -149,6 +149,9 @@ impl<'a> BatchBuilder<'a> {
             }
             // `Database::sync` stores it.
             Record::CommittedEb { .. } => {}
+            Record::DeleteFinalityProof(height) => self
+                .batch
+                .remove(&tables.chain, Prefix::Finalized.join_number(*height)),
             Record::Finalized(certificate) => {
                 let key = Prefix::Finalized.join_number(certificate.link.source.height);
                 self.batch

@@ -169,3 +169,31 @@ fn single_node_devnet_forges() {
         get_json(&nodes[0], "/v1/blocks/1")["height"] == 1
     });
 }
+
+#[test]
+fn reset_is_refused_beside_a_running_node_and_resumes_the_chain_of_a_stopped_one() {
+    let workspace = Workspace::new();
+    let (devnet, nodes) = start_devnet(&workspace, "--nodes 1 --confirmation-depth 1");
+    let has_confirmed =
+        || get_json(&nodes[0], "/v1/status")["confirmed"]["height"].as_u64() > Some(0);
+    wait_until("a block is confirmed", has_confirmed);
+    assert!(devnet.stop(Signal::TERM).success());
+    fs::remove_dir_all(
+        workspace
+            .get_path("net")
+            .join(nodes[0]["data_directory"].as_str().unwrap()),
+    )
+    .unwrap();
+
+    let start_node = || workspace.spawn("node --config net/node-0/config.toml");
+    let reset = "reset-signing-record --config net/node-0/config.toml --accept-history-loss";
+    let node = start_node();
+    wait_until("the node has started", || {
+        !get_json(&nodes[0], "/v1/status").is_null()
+    });
+    assert!(workspace.run(reset, 2).contains("stop the node first"));
+    assert!(node.stop(Signal::TERM).success());
+    workspace.run(reset, 0);
+    let _node = start_node();
+    wait_until("a block is confirmed again", has_confirmed);
+}

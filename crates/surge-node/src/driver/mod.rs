@@ -198,7 +198,6 @@ impl Instance {
             .map_err(|error| NodeError::in_file(&config.genesis_file, error))?;
         ProtocolLimits::from_genesis(&chain, &settings).check_consistency()?;
         let signing_record_file = SigningRecordFile::new(config, &chain);
-        let signing_record = signing_record_file.open_record()?;
         let (database, mut recovered) = Database::open(&config.data_directory, &chain, &genesis)
             .map_err(|error| match error {
                 StorageError::InvalidGenesis(error) => {
@@ -206,7 +205,15 @@ impl Instance {
                 }
                 error => error.into(),
             })?;
+        // The lock of the data directory guards the record too.
+        let signing_record = signing_record_file.open_record()?;
         crate::signing_record::check_stored_chain(config, &signing_record, &database)?;
+        crate::signing_record::discard_lost_certificates(
+            config,
+            &signing_record,
+            &database,
+            &mut recovered,
+        )?;
         let signature_log = SignatureLog::open(&config.data_directory)
             .map_err(|error| NodeError::in_file(&config.data_directory, error))?;
         recovered.last_signed_slot = recovered.last_signed_slot.max(signature_log.last_slot);

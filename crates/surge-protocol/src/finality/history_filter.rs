@@ -32,10 +32,13 @@ impl Finality {
             && !is_in_view(view, checkpoint)
     }
 
-    /// Returns whether `link` is older than the finalized checkpoint and names a block that the
-    /// chain lacks. If such a link advances the checkpoints, a quorum has abandoned its history.
+    /// Returns whether `link` precedes the finalized checkpoint or a reset of the signing record, and
+    /// names a block that the chain lacks. If such a link would advance the checkpoints, it belongs
+    /// to a history that was given up.
     pub(super) fn is_obsolete(&self, view: &ChainView, link: &CheckpointLink) -> bool {
-        link.target.round < self.finalized().round && !is_in_view(view, link.target)
+        let round = link.target.round;
+        (round < self.finalized().round || Some(round) <= self.reset_round)
+            && !is_in_view(view, link.target)
     }
 }
 

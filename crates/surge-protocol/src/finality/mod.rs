@@ -19,7 +19,7 @@ use std::sync::Arc;
 
 use surge_consensus::{
     BlockHash, ChainConfig, Checkpoint, CheckpointCertificate, CheckpointLink, Committee, Height,
-    PoolKeys, Timestamp,
+    PoolKeys, Round, Timestamp,
 };
 use surge_crypto::Hash32;
 use surge_ledger::{PoolId, Slot};
@@ -55,6 +55,8 @@ pub struct Finality {
     /// before it.
     recorded: Vec<CheckpointCertificate>,
     record_state: RecordState,
+    /// See [`SigningRecord::reset_round`].
+    reset_round: Option<Round>,
     /// The blocks of waiting certificates that are linked to the required ones. `None` once those
     /// are confirmed.
     linked_blocks: Option<BTreeSet<BlockHash>>,
@@ -110,6 +112,7 @@ impl Finality {
                 true => RecordState::Stale,
                 false => RecordState::Current,
             },
+            reset_round: record.reset_round,
             linked_blocks: None,
             demanded_height: None,
             demanded_checkpoint: None,
@@ -226,6 +229,7 @@ impl Finality {
         effects.emit(Output::WriteSigningRecord(SigningRecord {
             certificates: recorded.list_certificates(),
             cool_down_end_round: self.rounds.cool_down_end_round,
+            reset_round: self.reset_round,
         }));
         self.unwritten
             .push_back((effects.write_urgently(records), proofs));

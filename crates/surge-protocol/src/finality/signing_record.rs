@@ -3,6 +3,8 @@
 use minicbor::{Decode, Encode};
 use surge_consensus::{Checkpoint, CheckpointCertificate, Round};
 
+use crate::{ReadResult, Record, RecoveredState, Store};
+
 /// What a node must remember even if it loses its data directory. Drivers keep it beside the keys.
 ///
 /// A node signs and answers nothing until its chain contains the recorded checkpoints. A pool then
@@ -16,9 +18,53 @@ pub struct SigningRecord {
     /// The pool nominates no block before this round.
     #[n(1)]
     pub cool_down_end_round: Round,
+    /// The round in which the operator accepted the loss of the recorded history. A certificate up
+    /// to this round counts only if the node has its target.
+    #[n(2)]
+    pub reset_round: Option<Round>,
 }
 
 impl SigningRecord {
+    /// Forgets the certificates and the cool-down. With `loss_round`, it also gives up every other
+    /// certificate up to that round whose block the node lacks.
+    pub fn reset_history(&mut self, loss_round: Option<Round>) {
+        let rounds = self
+            .certificates
+            .iter()
+            .map(|certificate| certificate.link.target.round);
+        *self = Self {
+            reset_round: loss_round
+                .map(|round| rounds.fold(round, Ord::max))
+                .or(self.reset_round),
+            ..Self::default()
+        };
+    }
+
+    /// Removes from `recovered` the certificates of the history that a reset gave up. Returns the
+    /// records that delete them from `store`, which would otherwise serve them to peers.
+    pub fn discard_lost_certificates(
+        &self,
+        recovered: &mut RecoveredState,
+        store: &dyn Store,
+    ) -> ReadResult<Vec<Record>> {
+        let is_lost = |certificate: &mut CheckpointCertificate| {
+            let target = certificate.link.target;
+            Some(target.round) <= self.reset_round
+                && target.height > recovered.confirmed.height
+                && (recovered.headers.iter()).all(|header| header.hash() != target.block)
+        };
+        recovered.justified.take_if(is_lost);
+        let mut records = Vec::new();
+        while let Some(proof) = recovered.finalized.take_if(is_lost) {
+            let height = proof.link.source.height;
+            records.push(Record::DeleteFinalityProof(height));
+            if let Some(max_height) = height.checked_sub(1) {
+                recovered.finalized = store.get_finality_proof(max_height)?;
+            }
+        }
+        Ok(records)
+    }
+
     /// Returns the highest finalized checkpoint.
     pub fn find_finalized(&self) -> Option<Checkpoint> {
         let links = self.certificates.iter().map(|certificate| certificate.link);

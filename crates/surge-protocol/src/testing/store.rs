@@ -94,6 +94,7 @@ impl MemoryStore {
                     );
                 }
                 Record::Justified(proof) => self.justified = Some(proof),
+                Record::DeleteFinalityProof(height) => _ = self.finalized.remove(&height),
                 Record::Finalized(proof) => {
                     _ = self.finalized.insert(proof.link.source.height, proof)
                 }

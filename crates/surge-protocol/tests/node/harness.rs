@@ -77,12 +77,12 @@ fn create_settings() -> NodeSettings {
 fn create_node(
     network: &TestNetwork,
     settings: NodeSettings,
-    disk: &MemoryStore,
+    disk: &mut MemoryStore,
     signing_record: SigningRecord,
     last_signed_slot: Option<Slot>,
     now: Timestamp,
 ) -> Node {
-    let recovered = RecoveredState {
+    let mut recovered = RecoveredState {
         headers: disk.headers.clone(),
         committed_ebs: disk.committed_ebs.clone(),
         backfill_heights: disk.backfill_heights.clone(),
@@ -92,6 +92,8 @@ fn create_node(
         last_signed_slot,
         ..RecoveredState::from_genesis(network.genesis_block.clone())
     };
+    let records = signing_record.discard_lost_certificates(&mut recovered, disk);
+    disk.write_records(records.unwrap());
     Node::new(
         network.config.clone(),
         settings,
@@ -115,7 +117,7 @@ impl Harness {
             node: create_node(
                 &network,
                 create_settings(),
-                &MemoryStore::default(),
+                &mut MemoryStore::default(),
                 SigningRecord::default(),
                 None,
                 now,
@@ -173,7 +175,7 @@ impl Harness {
         self.node = create_node(
             &self.network,
             self.settings.clone(),
-            &self.disk,
+            &mut self.disk,
             self.signing_record.clone(),
             self.last_signed_slot,
             self.now,

@@ -9,6 +9,7 @@ mod equivocation;
 mod equivocation_wait;
 mod harness;
 mod health;
+mod history_reset;
 mod known_issues;
 mod malformed;
 mod nomination;

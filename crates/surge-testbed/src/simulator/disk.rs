@@ -83,6 +83,7 @@ impl Disk {
             Record::PeerAddresses(addresses) => self.peer_addresses = addresses,
             Record::BackfillHeights(heights) => self.backfill_heights = heights,
             Record::Justified(certificate) => self.justified = Some(certificate),
+            Record::DeleteFinalityProof(height) => _ = self.finality_proofs.remove(&height),
             Record::Finalized(certificate) => {
                 self.finality_proofs
                     .insert(certificate.link.source.height, certificate);

@@ -1,0 +1,73 @@
+//! A node whose operator has accepted the loss of the recorded history.
+
+use std::sync::Arc;
+
+use surge_consensus::*;
+use surge_protocol::{ChainPoint, finality::SigningRecord};
+
+use crate::{
+    harness::{Harness, create_status},
+    sync_status::create_confirmed_chain,
+};
+
+/// Returns a reset node whose disk has 5 blocks and the finality proofs of heights 3 and 13, and
+/// the lost blocks with their proof.
+fn reset_node() -> (Harness, Vec<Arc<AppliedBlock>>, CheckpointCertificate) {
+    let (mut harness, blocks) = create_confirmed_chain();
+    let stored_headers = harness.disk.headers.clone();
+    let lost = harness.create_fork(&blocks[4], 10);
+    harness.announce_tip(&lost[9]);
+    harness.finalize_block(&lost[7]);
+    let lost_proof = harness.disk.finalized[&13].clone();
+    harness.disk.headers = stored_headers;
+    harness.signing_record = SigningRecord {
+        reset_round: Some(harness.network.config.get_round(harness.now)),
+        ..SigningRecord::default()
+    };
+    harness.voted_links.clear();
+    harness.restart_node(true, ChainPoint::from(&*blocks[4]));
+    (harness, lost, lost_proof)
+}
+
+#[test]
+fn reset_discards_the_stored_certificates_of_lost_blocks_and_keeps_the_others() {
+    let (mut harness, ..) = reset_node();
+    harness.run_rounds(3);
+    assert!(harness.readiness.may_sign());
+    assert_eq!(harness.voted_links[0].source.height, 3);
+    assert_eq!(Vec::from_iter(harness.disk.finalized.keys()), [&3]);
+    assert_eq!(harness.signing_record.find_finalized().unwrap().height, 3);
+
+    let fork = harness.create_fork(&harness.network.genesis_block.clone(), 20);
+    harness.announce_tip(&fork[19]);
+    assert_eq!(harness.get_tip().height, 5);
+}
+
+#[test]
+fn certificate_of_the_lost_history_from_a_peer_stops_no_reset_node() {
+    let (mut harness, _, lost_proof) = reset_node();
+    for _ in 0..2 {
+        harness.send_message(create_status(Some(lost_proof.clone())));
+        harness.run_rounds(3);
+        assert!(harness.readiness.may_sign());
+        harness.restart_node(true, ChainPoint::from(&*harness.get_tip()));
+    }
+    harness.run_rounds(1);
+    let blocks = harness.create_fork(&harness.get_tip(), 3);
+    harness.announce_tip(&blocks[2]);
+    harness.finalize_block(&blocks[0]);
+    harness.send_message(create_status(Some(lost_proof)));
+    harness.run_rounds(1);
+    assert_eq!(harness.readiness.check_ready(), Ok(()));
+    assert_eq!(harness.view.confirmed.hash, blocks[0].hash);
+}
+
+#[test]
+fn reset_node_still_confirms_the_history_if_a_peer_has_its_blocks() {
+    let (mut harness, lost, lost_proof) = reset_node();
+    harness.send_message(create_status(Some(lost_proof.clone())));
+    harness.announce_tip(&lost[9]);
+    harness.run_rounds(2);
+    assert_eq!(harness.view.confirmed.hash, lost[7].hash);
+    assert_eq!(harness.voted_links[0].source, lost_proof.link.target);
+}

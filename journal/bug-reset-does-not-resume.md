@@ -1,0 +1,24 @@
+# A reset of the signing record did not resume the chain
+
+**Found by** the tester of the operator's tools, a model, on node processes.
+
+**Symptom.** After every node had lost its disk and reported `history_missing`, `surge reset-signing-record` succeeded, but the pools
+never forged again. If they were reset before their first start, one relay without stake that had kept its record halted them.
+
+**Cause.** A waiting node copied the record's certificates into its store and sent them to its peers. The command deleted only the
+file, so the lost checkpoints returned from the store or from any peer. It also ran beside a running node.
+
+**Fix.** The command takes the data directory's lock, and leaves a record with the current round. A certificate up to that round counts only
+if the node has executed its target. Each start deletes the stored proofs that fail this test, so the order of reset and restore does not
+matter, and the node serves no proof of a lost block.
+
+A reset removes no block and lowers no quorum. The node keeps the certificates of the blocks that it has, votes from the newest of them, and
+still confirms the old history if a peer supplies it as the longest chain in time.
+
+**Cost.** The record has an optional third field, which is absent until a reset. A reset pool does not leave a longer chain for an
+old certificate, so a shorter surviving history must be restored on it. A new node that was never reset can still be stopped by a peer that replays
+a lost certificate, until the new history is higher than the lost one. `trusted_checkpoint` prevents that.
+
+**Tests.** `tests/node/history_reset.rs` in `surge-protocol`; two of its three tests fail if the record is only deleted, as before. In `surge-cli`,
+`reset_is_refused_beside_a_running_node_and_resumes_the_chain_of_a_stopped_one` runs the command on a node process.
+The tester's script passed once in each variant: the runbook, empty disks, the default depth, a relay from the start, a late relay, and the control.
