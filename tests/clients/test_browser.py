@@ -38,6 +38,10 @@ def test_dashboard_shows_rollbacks_backfill_expiry_and_pruning(devnet, tmp_path)
     run_script("dashboard_states.js", PAGE_URL=f"{devnet.urls[0]}/", OUTPUT_DIRECTORY=str(tmp_path))
 
 
+def test_dashboard_shows_no_result_that_the_node_has_not_given(devnet):
+    run_script("dashboard_failures.js", PAGE_URL=f"{devnet.urls[0]}/")
+
+
 def test_page_on_another_origin_pays_and_follows_events(devnet):
     run_script(
         "cross_origin.js",

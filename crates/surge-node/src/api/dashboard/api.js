@@ -5,13 +5,15 @@ const REQUEST_TIMEOUT_MS = 3000;
 // A few retries let the requests of one refresh pass a low rate limit one after another.
 const MAX_RETRY_COUNT = 2;
 
-export const setToken = (token) => sessionStorage.setItem("token", token);
+export const setToken = (token) => sessionStorage.setItem("token", token.trim());
 export const getToken = () => sessionStorage.getItem("token");
 
 /** Returns the response. A thrown error has a `status` only if the node itself answered. */
 export async function fetchPath(path, retryCount = 0) {
   const headers = getToken() ? { Authorization: `Bearer ${String.fromCharCode(...new TextEncoder().encode(getToken()))}` } : {};
-  const response = await fetch(path, { headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) }).catch((error) => {
+  // A token in the page's URL would override the typed one.
+  const url = new URL(path, getToken() ? location.origin + location.pathname.replace(/\/token\/[^/]+\/[^/]*$/, "/") : location);
+  const response = await fetch(url, { headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) }).catch((error) => {
     throw new Error(error.name === "TimeoutError" ? `The node has not answered within ${REQUEST_TIMEOUT_MS / 1000} s.` : "The node is unreachable.");
   });
   if (response.ok) return response;

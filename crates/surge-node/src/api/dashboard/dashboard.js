@@ -13,18 +13,19 @@ const WRONG_TOKEN_MESSAGE = "The node does not know this token.";
 const samples = [];
 const blocksByHash = new Map();
 
-/** Follows parent hashes from the tip, so a rolled-back block disappears from the list. */
+/** Follows parent hashes from the tip, so a rolled-back block disappears from the list. `error` has ended the list early. */
 async function fetchRecentBlocks(tipHash) {
   const blocks = [];
+  let error;
   for (let hash = tipHash; hash && blocks.length < ROW_COUNT; hash = blocks.at(-1).parent_hash) {
     // The node may lack a block that it is still backfilling, or have rolled it back just now.
-    const block = blocksByHash.get(hash) ?? (await fetchJson(`v1/blocks/${hash}`).catch(() => null));
+    const block = blocksByHash.get(hash) ?? (await fetchJson(`v1/blocks/${hash}`).catch((cause) => void (error = cause)));
     if (!block) break;
     blocks.push(block);
   }
   blocksByHash.clear();
   for (const block of blocks) blocksByHash.set(block.hash, block);
-  return blocks;
+  return { blocks, error };
 }
 
 function addSample(status, metrics) {
@@ -51,7 +52,7 @@ function drawSummary({ tip, confirmed, lane_active, pending_count }, { latency, 
     ["Confirmed", formatCount(confirmed.height), `${tip.height - confirmed.height} blocks below the tip`],
     ["Second lane", lane_active ? "on" : "off", lane_active ? "endorser blocks pending" : "ranking blocks only"],
     ["Backlog", formatCount(pending_count), "pending on this node"],
-    ["Inclusion, p99", latency ? formatSeconds(latency.p99_ms) : "–", latency ? `median ${formatSeconds(latency.p50_ms)}` : "no submission yet"],
+    ["Inclusion, p99", latency ? formatSeconds(latency.p99_ms) : "–", latency ? `median ${formatSeconds(latency.p50_ms)}` : "none included since the start"],
     ["Peers", peers.length, `${samples.at(-1).megabitsPerSecond[0]?.toFixed(2) ?? "–"} Mb/s received`],
   ];
   const createCard = ([title, value, note]) =>
@@ -59,7 +60,7 @@ function drawSummary({ tip, confirmed, lane_active, pending_count }, { latency, 
   updateChildren(findElement("#summary"), cards.map(createCard));
 }
 
-function drawTables(status, activity, blocks) {
+function drawTables(status, activity, { blocks, error }) {
   const formatDelay = (field) => (eb) => eb[field] && formatSeconds(eb[field] - eb.announced_at_ms);
   drawTable("#endorser-blocks", activity.endorser_blocks.slice(0, ROW_COUNT), (eb) => eb.announcement_id, {
     Announcement: (eb) => shortenHash(eb.announcement_id),
@@ -74,7 +75,7 @@ function drawTables(status, activity, blocks) {
     Committed: formatDelay("committed_at_ms"),
     Block: (eb) => eb.block_height && linkBlock(eb.block_height),
   }, ["Stage", "Transactions", "Block"]);
-  drawTable("#blocks", blocks, (block) => block.hash, {
+  const blockTable = createTable(blocks, (block) => block.hash, {
     Height: (block) => linkBlock(block.height),
     Hash: (block) => shortenHash(block.hash),
     Age: (block) => formatSeconds((status.current_slot - block.slot) * status.slot_length_ms),
@@ -82,6 +83,8 @@ function drawTables(status, activity, blocks) {
     EBs: (block) => block.endorser_blocks.length,
     Status: (block) => (block.height <= status.confirmed.height ? "confirmed" : "included"),
   }, ["Height", "Age", "Transactions", "Status"]);
+  const notes = error ? [createElement("p", { class: "muted" }, `${blocks.length ? "Older blocks are not" : "Not"} available: ${error.message}`)] : [];
+  updateChildren(findElement("#blocks"), blocks.length ? [blockTable, ...notes] : notes);
   drawTable("#peers", activity.peers, (peer) => peer.node_key, {
     Address: (peer) => peer.address,
     Key: (peer) => shortenHash(peer.node_key),

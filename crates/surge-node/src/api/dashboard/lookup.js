@@ -123,7 +123,7 @@ async function describeTransaction(id) {
   const report = await fetchJson(`v1/transactions/${id}`);
   const describeNotation = (notation) => [createElement("details", {}, createElement("summary", {}, "CBOR and metadata"), createElement("pre", {}, notation))];
   const describeContents = async ({ inputs, outputs, fees }) => [
-    createFields({ [report.status === "failed" ? "Collateral taken" : "Fee"]: formatAda(fees) }),
+    createFields({ [inputs.every((input) => input.collateral) ? "Collateral taken" : "Fee"]: formatAda(fees) }),
     createHeading("Inputs"),
     createOutputList(inputs, linkAddress),
     createHeading("Outputs"),
@@ -143,6 +143,8 @@ async function describeTransaction(id) {
 }
 
 async function describeGenesisEntry(id, page) {
+  // The outputs never change, but the result is marked stale if the node stops answering.
+  await fetchJson("v1/status");
   const { inputs, outputs } = await fetchOnce(`api/v0/txs/${id}/utxos`);
   if (inputs.length) throw createError(503, "The node has not reported this transaction's status yet.");
   return [
@@ -231,8 +233,10 @@ async function describeFragment(fragment) {
   throw errors.find((error) => error.status !== 404 || describers.length === 1) ?? absence;
 }
 
+const getFragment = () => location.hash.slice(1).toLowerCase();
+
 export async function refreshLookup() {
-  const [fragment, requestId] = [location.hash.slice(1).toLowerCase(), ++lastRequestId];
+  const [fragment, requestId] = [getFragment(), ++lastRequestId];
   const { describe, elements = [], error } = fragment ? await describeFragment(fragment).catch((error) => ({ error })) : {};
   if (requestId !== lastRequestId) return;
   const isStale = Boolean(error && isTransient(error) && openResult?.fragment === fragment);
@@ -247,6 +251,12 @@ export async function refreshLookup() {
 
 export function startLookup() {
   cache.clear();
+  // The previous query's result must not pass for that of the new one.
+  if (openResult?.fragment.split("/")[0] !== getFragment().split("/")[0]) {
+    openResult = null;
+    findElement("#result-warning").replaceChildren();
+    findElement("#result-body").replaceChildren(createNote("Loading…"));
+  }
   scrollTo(0, 0);
   return refreshLookup();
 }
