@@ -16,6 +16,9 @@ A response asked for quota after its whole text existed, and kept that text whil
 - A response that finds the quota exhausted is dropped at once. The query runs again if quota frees within 5 s.
 - A page of `/v1` outputs and a feed's event hold their outputs and one chunk of JSON, not the whole text.
 
+**Result.** One run each, in the dev profile on a shared machine. With 32 and with 320 searches open, the token holder's
+feed took 0.22 and 0.16 s. With 32 and 320 unread pages, resident memory grew by 67 and 75 MiB.
+
 **Limits.** Other responses are built whole, so a client's peak is its quota, one more response, and one per running
 thread. Four anonymous addresses together can still exhaust the anonymous share, but not that of tokens.
 

@@ -31,7 +31,8 @@ impl MonotonicClock {
     }
 }
 
-fn get_uptime() -> Duration {
+/// Returns the time since the host's boot, including suspensions.
+pub fn get_uptime() -> Duration {
     clock_gettime(ClockId::Boottime)
         .try_into()
         .unwrap_or_default()

@@ -13,7 +13,7 @@ mod network;
 mod reactor;
 mod signing_record;
 
-pub use clock::get_time;
+pub use clock::{get_time, get_uptime};
 pub use config::{
     ConfigError, DelayGroup, LinkEmulation, NodeConfig, PeerConfig, TrustedCheckpoint,
 };

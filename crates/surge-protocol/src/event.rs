@@ -29,6 +29,9 @@ pub trait StateMachine: Send {
     /// Processes one event. `now` is monotonic, and was the wall clock's time at the node's creation.
     fn handle_event(&mut self, now: Timestamp, event: Event);
 
+    /// Returns the protocol's time at the last event. It omits a step of the wall clock that is not accepted.
+    fn get_time(&self) -> Timestamp;
+
     /// Returns the next action for the driver. Call it until `None` after every event.
     fn poll_output(&mut self) -> Option<Output>;
 

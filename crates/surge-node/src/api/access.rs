@@ -23,7 +23,11 @@ use super::connections::Connection;
 use super::error::{ApiError, ApiResult};
 use super::origin::{has_trusted_host, is_cross_origin, is_public_route};
 
-type Limiter = Arc<DefaultKeyedRateLimiter<ClientId>>;
+#[derive(Clone)]
+struct Limiter {
+    buckets: Arc<DefaultKeyedRateLimiter<ClientId>>,
+    burst: NonZeroU32,
+}
 
 /// The unit to which every limit applies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -72,10 +76,11 @@ pub struct Client {
 impl AccessControl {
     pub fn new(config: &ApiConfig) -> Self {
         let hash_secret = |secret: &Secret| Hash32::digest(secret.0.as_bytes());
-        let create_limiter = |limit: RateLimit| {
-            Arc::new(RateLimiter::keyed(
+        let create_limiter = |limit: RateLimit| Limiter {
+            buckets: Arc::new(RateLimiter::keyed(
                 Quota::per_second(limit.requests_per_s).allow_burst(limit.burst),
-            ))
+            )),
+            burst: limit.burst,
         };
         let tokens = config.tokens.iter();
         Self {
@@ -97,8 +102,8 @@ impl AccessControl {
     /// Releases the memory of the addresses whose buckets are full.
     pub fn remove_idle_clients(&self) {
         if let Some(limiter) = &self.anonymous_limiter {
-            limiter.retain_recent();
-            limiter.shrink_to_fit();
+            limiter.buckets.retain_recent();
+            limiter.buckets.shrink_to_fit();
         }
     }
 
@@ -161,17 +166,28 @@ fn get_header_token(headers: &HeaderMap) -> Option<&[u8]> {
 }
 
 impl Client {
+    /// Charges a batch that counts as `request_count` requests, of which its admission took one.
+    pub fn charge_batch(&self, request_count: usize) -> ApiResult<()> {
+        match &self.limiter {
+            Some(limiter) if request_count > limiter.burst.get() as usize => {
+                Err(ApiError::bad_request(format!(
+                    "the batch exceeds this client's burst of {} requests",
+                    limiter.burst
+                )))
+            }
+            _ => self.charge_requests(request_count.saturating_sub(1) as u32),
+        }
+    }
+
     /// Takes `request_count` from the client's bucket.
-    pub fn charge_requests(&self, request_count: u32) -> ApiResult<()> {
+    fn charge_requests(&self, request_count: u32) -> ApiResult<()> {
         let (Some(limiter), Some(count)) = (&self.limiter, NonZeroU32::new(request_count)) else {
             return Ok(());
         };
-        let decision = limiter.check_key_n(&self.id, count).map_err(|capacity| {
-            ApiError::bad_request(format!(
-                "the batch exceeds this client's burst of {} requests",
-                capacity.0
-            ))
-        })?;
+        let decision = limiter
+            .buckets
+            .check_key_n(&self.id, count)
+            .map_err(ApiError::bad_request)?;
         decision.map_err(|refusal| {
             ApiError::new(
                 StatusCode::TOO_MANY_REQUESTS,

@@ -370,9 +370,13 @@ impl<'a> Chain<'a> {
         let height = self
             .locate_transaction(&id)?
             .map_or(0, |location| location.height);
-        let confirmed = self.store.find_spenders(&id, height, confirmed_count)?;
+        let mut confirmed = self.store.find_spenders(&id, height, confirmed_count)?;
+        // The store may be ahead of the view, whose unconfirmed blocks have been searched already.
+        confirmed.retain(|(_, location)| location.height <= self.view.confirmed.height);
+        // A skipped block has spent the other outputs, or they are not on this node's chain.
         if confirmed.len() < confirmed_count {
             self.require_complete_index()?;
+            self.require_evidence()?;
         }
         for block_spends in confirmed.chunk_by(|left, right| left.1.height == right.1.height) {
             let ids = self.get_transaction_ids(block_spends[0].1.height)?;

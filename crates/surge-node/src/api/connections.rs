@@ -10,23 +10,26 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, sleep};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SetOnce};
+use tokio::time::{Instant, sleep_until};
 
 use super::access::ClientId;
 
 /// Token holders cannot evict the last quarter of the table. It serves health checks, and new
 /// connections that have not presented their token yet.
 const ANONYMOUS_RESERVE_DIVISOR: usize = 4;
-/// Time after a request in which its connection is not evicted, so that a burst gets its answers.
+/// An evicted connection closes this long after its last request before the eviction, so that a
+/// burst gets its answers.
 const GRACE_PERIOD: Duration = Duration::from_millis(400);
-const GRACE_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// Most evicted connections that have yet to close. Waiting for each one would limit the rate of
 /// new connections to one per turn of the run queue.
 pub const MAX_CLOSING_COUNT: usize = 256;
 
+/// The time at which an evicted connection closes.
+type Eviction = Arc<SetOnce<Instant>>;
+
 struct Entry {
-    eviction: Arc<Notify>,
+    eviction: Eviction,
     evictable_at: Instant,
 }
 
@@ -41,7 +44,7 @@ struct Entries {
 type EntryKey = (ClientId, u64);
 
 impl Entries {
-    fn insert(&mut self, client: ClientId, eviction: Arc<Notify>) -> EntryKey {
+    fn insert(&mut self, client: ClientId, eviction: Eviction) -> EntryKey {
         self.next_sequence += 1;
         self.count += 1;
         let connections = self.by_client.entry(client).or_default();
@@ -56,7 +59,7 @@ impl Entries {
         (client, self.next_sequence)
     }
 
-    fn remove(&mut self, (client, sequence): EntryKey) -> Option<Arc<Notify>> {
+    fn remove(&mut self, (client, sequence): EntryKey) -> Option<Eviction> {
         let connections = self.by_client.get_mut(&client)?;
         let eviction = connections.remove(&sequence)?.eviction;
         self.count -= 1;
@@ -96,11 +99,9 @@ impl ConnectionTable {
 
     /// Adds a connection from `address`. In a full table, it first evicts one.
     pub async fn insert(self: &Arc<Self>, address: IpAddr) -> Arc<Connection> {
-        while !self.try_free_entry() {
-            sleep(GRACE_POLL_INTERVAL).await;
-        }
+        self.free_entry();
         let permit = self.permits.clone().acquire_owned().await;
-        let eviction = Arc::new(Notify::new());
+        let eviction = Eviction::default();
         let client = ClientId::from_address(address);
         let key = self.entries.lock().insert(client, eviction.clone());
         Arc::new(Connection {
@@ -112,17 +113,17 @@ impl ConnectionTable {
         })
     }
 
-    /// Returns false if the table is full and the victim is still in its grace period.
-    fn try_free_entry(&self) -> bool {
+    fn free_entry(&self) {
         let mut entries = self.entries.lock();
         if entries.count >= self.capacity
             && let Some(key) = entries.select_victim(self.capacity / ANONYMOUS_RESERVE_DIVISOR)
-            && entries.by_client[&key.0][&key.1].evictable_at <= Instant::now()
+            && let deadline = entries.by_client[&key.0][&key.1].evictable_at
             && let Some(eviction) = entries.remove(key)
         {
-            eviction.notify_one();
+            eviction
+                .set(deadline)
+                .expect("an evicted connection never returns to the table");
         }
-        entries.count < self.capacity
     }
 }
 
@@ -131,7 +132,7 @@ pub struct Connection {
     pub address: IpAddr,
     table: Arc<ConnectionTable>,
     key: Mutex<EntryKey>,
-    eviction: Arc<Notify>,
+    eviction: Eviction,
     _permit: OwnedSemaphorePermit,
 }
 
@@ -145,7 +146,7 @@ impl Connection {
     }
 
     pub async fn wait_for_eviction(&self) {
-        self.eviction.notified().await;
+        sleep_until(*self.eviction.wait().await).await;
     }
 }
 
@@ -168,8 +169,25 @@ mod tests {
         );
         let first = table.insert(address).await;
         let _second = table.insert(address).await;
+        assert_eq!(start.elapsed(), Duration::ZERO);
+        first.wait_for_eviction().await;
         assert_eq!(start.elapsed(), GRACE_PERIOD);
-        assert!(futures_util::FutureExt::now_or_never(first.wait_for_eviction()).is_some());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn requests_do_not_postpone_an_eviction() {
+        let (table, address) = (ConnectionTable::new(1), [127, 0, 0, 1].into());
+        let polling = table.insert(address).await;
+        let send_requests = async {
+            for _ in 0..3 {
+                tokio::time::sleep(GRACE_PERIOD / 2).await;
+                polling.record_request(ClientId::from_address(address));
+            }
+        };
+        tokio::select! {
+            () = send_requests => panic!("the polling connection outlasted its grace period"),
+            _ = async { tokio::join!(table.insert(address), polling.wait_for_eviction()) } => {}
+        }
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! What the API knows of the node, and the threads on which queries run.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
@@ -25,8 +26,8 @@ use super::listing_order::ListingOrders;
 use super::pending::PendingTransactions;
 use super::quota::{CLIENT_QUOTA, ClientQuota};
 use super::reference_cache::ReferenceCache;
-use crate::get_time;
 use crate::metrics::Metrics;
+use crate::{get_time, get_uptime};
 
 /// Most lookups for submissions that run at once.
 const SUBMISSION_THREAD_COUNT: usize = 4;
@@ -74,7 +75,8 @@ pub struct ApiState {
     pub(super) reference_cache: ReferenceCache,
     pub(super) listing_orders: ListingOrders,
 
-    last_tick_time: Mutex<Option<Timestamp>>,
+    /// The protocol's time and the host's uptime.
+    last_tick_time: Mutex<Option<(Timestamp, Duration)>>,
     submission_quota: ClientQuota,
 }
 
@@ -150,9 +152,10 @@ impl ApiState {
         self.damaged_height.subscribe()
     }
 
-    /// Records that the state machine has handled a tick at `now` and published its results.
-    pub fn handle_tick(&self, now: Timestamp) {
-        *self.last_tick_time.lock() = Some(now);
+    /// Records that the state machine has handled a tick and published its results. `now` is the
+    /// protocol's time, and `uptime` the result of [`get_uptime`] at that time.
+    pub fn handle_tick(&self, now: Timestamp, uptime: Duration) {
+        *self.last_tick_time.lock() = Some((now, uptime));
     }
 
     /// After the process was suspended, a query can run before the state machine notices, so a view
@@ -162,7 +165,7 @@ impl ApiState {
         let last_tick_time = *self.last_tick_time.lock();
         let mut view = self.view.borrow().clone();
         if last_tick_time
-            .is_some_and(|time| get_time().duration_since(time) >= SUSPENSION_THRESHOLD)
+            .is_some_and(|(_, uptime)| get_uptime().saturating_sub(uptime) >= SUSPENSION_THRESHOLD)
         {
             let problems = view.readiness.problems().iter().cloned();
             view.readiness =
@@ -189,8 +192,13 @@ impl ApiState {
             .network_id
     }
 
+    /// Follows the protocol's time, so a step of the wall clock counts only once the node accepts it.
     pub(super) fn get_current_slot(&self) -> Slot {
-        self.config.get_slot(get_time())
+        let last_tick_time = *self.last_tick_time.lock();
+        self.config
+            .get_slot(last_tick_time.map_or_else(get_time, |(time, uptime)| {
+                time + get_uptime().saturating_sub(uptime)
+            }))
     }
 
     /// Returns the context in which a block forged now would be validated.

@@ -207,3 +207,15 @@ async fn a_refusal_names_an_unknown_token() {
         assert_eq!(refusal.unwrap().headers()["surge-token"], "unknown");
     }
 }
+
+#[tokio::test]
+async fn a_batch_just_above_the_burst_is_not_told_to_retry() {
+    for (count, expected) in [(500, 200), (501, 400)] {
+        let fixture = Fixture::start_with_config(toml::from_str(CONFIG).unwrap()).await;
+        let request = fixture
+            .begin_request(Method::POST, "/v1/transactions")
+            .bearer_auth("limited-0123456789abcdef")
+            .json(&json!({"transactions": vec!["80"; count]}));
+        assert_eq!(send_request(request).await.0, expected);
+    }
+}

@@ -100,3 +100,14 @@ async fn outputs_as_of_a_named_block_need_no_evidence() {
         );
     }
 }
+
+#[tokio::test]
+async fn a_pending_output_is_not_called_unspent_without_evidence() {
+    let mut fixture = Fixture::start().await;
+    let payment = fixture.network.create_payment(0);
+    fixture.admit_transaction(&payment).await;
+    let path = format!("/pending/api/v0/txs/{}/utxos", payment.id());
+    assert_eq!(fixture.get_status_code(&path).await, 200);
+    fixture.set_problems([surge_protocol::Problem::NoMajorityEvidence]);
+    assert_eq!(fixture.get_status_code(&path).await, 503);
+}

@@ -240,12 +240,15 @@ async fn damaged_body_answers_503_and_requests_a_repair() {
 async fn view_from_before_a_suspension_answers_503() {
     let fixture = Fixture::start().await;
     let path = format!("/v1/transactions/{}", "00".repeat(32));
-    fixture
-        .state
-        .handle_tick(surge_node::get_time() - surge_protocol::SUSPENSION_THRESHOLD);
+    fixture.state.handle_tick(
+        surge_node::get_time(),
+        surge_node::get_uptime() - surge_protocol::SUSPENSION_THRESHOLD,
+    );
     assert_eq!(fixture.get_status_code(&path).await, 503);
     assert_eq!(fixture.get_json("/v1/status").await["synced"], false);
-    fixture.state.handle_tick(surge_node::get_time());
+    fixture
+        .state
+        .handle_tick(surge_node::get_time(), surge_node::get_uptime());
     assert_eq!(fixture.get_status_code(&path).await, 404);
 }
 
@@ -277,4 +280,18 @@ async fn parameters_of_a_future_slot_include_a_scheduled_change() {
             .await;
         assert_eq!(parameters["ledger"]["fee_per_byte"], expected);
     }
+}
+
+#[tokio::test]
+async fn the_current_slot_follows_the_state_machine_instead_of_the_wall_clock() {
+    let fixture = Fixture::start().await;
+    let config = &fixture.network.config;
+    let slot = config.get_slot(surge_node::get_time()) + 1_000_000;
+    fixture
+        .state
+        .handle_tick(config.get_slot_start(slot), surge_node::get_uptime());
+    let actual = fixture.get_json("/v1/status").await["current_slot"]
+        .as_u64()
+        .unwrap();
+    assert!((slot..slot + 1_000).contains(&actual), "{actual}");
 }

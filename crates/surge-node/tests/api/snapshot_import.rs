@@ -116,3 +116,26 @@ async fn older_admissions_that_no_skipped_block_can_hold_keep_their_answers() {
     let path = format!("/v1/transactions/{}", expired.id());
     assert_eq!(fixture.get_json(&path).await["final"], true);
 }
+
+#[tokio::test]
+async fn a_spend_that_only_the_store_has_confirmed_does_not_stand_for_a_skipped_one() {
+    let mut fixture = Fixture::start().await;
+    let mint = fixture.create_mint(0, 10).0;
+    fixture.include_transactions(&[&mint]);
+    fixture.confirm_blocks(1);
+    fixture.include_transactions(&[&fixture.create_burn(&mint)]);
+    let blocks = std::mem::take(&mut fixture.view.unconfirmed);
+    let import = create_snapshot_import(&fixture.network.config, &fixture.view.confirmed, &blocks);
+    fixture.view.confirmed = import.target.clone();
+    fixture
+        .database
+        .write(&[Record::SnapshotImport(import)])
+        .unwrap();
+    fixture.include_transactions(&[&fixture.network.create_child(&mint)]);
+    fixture
+        .database
+        .write(&[Record::Confirm(fixture.view.tip().clone())])
+        .unwrap();
+    let path = format!("/api/v0/txs/{}/utxos", mint.id());
+    assert_eq!(fixture.get_status_code(&path).await, 503);
+}

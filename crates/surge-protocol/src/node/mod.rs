@@ -382,6 +382,10 @@ impl StateMachine for Node {
         self.route_internal_events();
     }
 
+    fn get_time(&self) -> Timestamp {
+        self.effects.now
+    }
+
     fn poll_output(&mut self) -> Option<Output> {
         let Effects {
             outputs, jobs, now, ..

@@ -207,6 +207,10 @@ impl StateMachine for FaultyNode {
         }
     }
 
+    fn get_time(&self) -> Timestamp {
+        self.node.get_time()
+    }
+
     fn poll_output(&mut self) -> Option<Output> {
         self.context.outputs.pop_front()
     }

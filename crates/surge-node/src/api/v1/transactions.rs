@@ -34,7 +34,7 @@ pub async fn submit_batch(
         transactions.len(),
         MAX_SUBMIT_BATCH_COUNT,
     )?;
-    client.charge_requests(transactions.len().saturating_sub(1) as u32)?;
+    client.charge_batch(transactions.len())?;
     let results = submitter.submit_batch(client.id, &transactions).await;
     let outcomes = results
         .into_iter()
@@ -90,7 +90,7 @@ pub async fn get_batch_status(
         request.ids.len(),
         MAX_STATUS_BATCH_COUNT,
     )?;
-    client.charge_requests((request.ids.len().saturating_sub(1) / IDS_PER_REQUEST) as u32)?;
+    client.charge_batch(request.ids.len().div_ceil(IDS_PER_REQUEST))?;
     let query = move |chain: &Chain| chain.report_transactions(&request.ids);
     state.query_json(QueryClass::Bulk, query).await
 }
