@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{Read, Write};
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -12,7 +13,7 @@ use surge_consensus::{ChainConfig, Height};
 use surge_protocol::RecoveredState;
 
 use crate::committed_ebs::CONFIRMED_DIRECTORY_NAME;
-use crate::directory::{create_directory, get_history_path, remove_directory};
+use crate::directory::{FORMAT_FILE_NAME, create_directory, get_history_path, remove_directory};
 use crate::error::{Result, StorageError};
 use crate::frame::{HashedStream, read_frame, write_frame};
 use crate::migration::get_snapshot_path;
@@ -58,27 +59,53 @@ enum Frame {
     EbFilePart(#[n(0)] String, #[n(1)] ByteVec),
 }
 
+/// What [`restore_backup`] has restored.
+#[derive(Debug)]
+pub struct RestoredBackup {
+    pub confirmed_height: Height,
+    /// The confirmed blocks whose transactions only a peer can supply. Earlier releases omitted them.
+    pub incomplete_heights: Range<Height>,
+}
+
+impl Reader {
+    /// Returns the confirmed blocks that the backfill has not completed. They include the history gap.
+    fn get_incomplete_heights(&self) -> Result<Range<Height>> {
+        let heights = self.get_backfill_heights()?;
+        Ok(heights.start..heights.end.min(self.get_confirmed_height()? + 1))
+    }
+
+    /// Fails if a backup would lack the transactions of a confirmed block.
+    pub fn require_complete_history(&self) -> Result<()> {
+        match self.get_incomplete_heights()? {
+            heights if heights.is_empty() => Ok(()),
+            heights => Err(StorageError::IncompleteHistory(heights)),
+        }
+    }
+}
+
 impl Database {
     /// Writes the store as of this call to `sink`, and then the history index, if `get_history`
     /// returns one. Writes continue meanwhile, and memory does not depend on them or on the speed
-    /// of `sink`. It fails if a failed write makes the store reopen.
+    /// of `sink`. It fails during a backfill, or if a failed write makes the store reopen.
     pub fn write_backup(
         &self,
         sink: impl Write,
         get_history: impl FnOnce() -> Result<Option<Arc<HistoryIndex>>>,
     ) -> Result<()> {
         // Only the writer deletes deltas, so under its lock the tables have all that the runs lack.
-        let (version, eb_files, scan) = self.run_writer(|writer, _, _| {
+        let (completeness, version, eb_files, scan) = self.run_writer(|writer, _, _| {
             let (tables, version) = (&writer.tables, writer.outputs.get_version());
             let eb_files = writer
                 .committed_ebs
                 .open_confirmed_files(version.progress.height)?;
             Ok((
+                writer.create_reader().require_complete_history(),
                 version,
                 eb_files,
                 tables.engine.start_detached_scan(tables.all()),
             ))
         })?;
+        completeness?;
         let mut sink = HashedStream::new(sink);
         write_frame(&mut sink, &self.opener.directory.format)?;
         write_frame(
@@ -129,11 +156,17 @@ impl Database {
     }
 }
 
-/// Creates the data directory at `path` from a result of [`Database::write_backup`], checks its
-/// state hash and returns its confirmed height. A failure leaves no store behind.
-pub fn restore_backup(source: impl Read, path: &Path, config: &ChainConfig) -> Result<Height> {
+/// Creates the data directory at `path` from a result of [`Database::write_backup`], and checks its
+/// state hash. A failure leaves no file behind.
+pub fn restore_backup(
+    source: impl Read,
+    path: &Path,
+    config: &ChainConfig,
+) -> Result<RestoredBackup> {
     let mut source = HashedStream::new(source);
     let opener = Opener::new(path, config);
+    let format_path = path.join(FORMAT_FILE_NAME);
+    let had_format = format_path.try_exists()?;
     let _lock = opener.directory.lock()?;
     if opener.directory.store.try_exists()? || opener.directory.replica.try_exists()? {
         return Err(StorageError::NotEmpty(path.into()));
@@ -154,8 +187,14 @@ pub fn restore_backup(source: impl Read, path: &Path, config: &ChainConfig) -> R
             remove_directory(&history_path)?;
             fs::rename(restored_path, history_path)?;
         }
-        Ok(confirmed.height)
+        Ok(RestoredBackup {
+            confirmed_height: confirmed.height,
+            incomplete_heights: writer.create_reader().get_incomplete_heights()?,
+        })
     });
+    if result.is_err() && !had_format && !opener.directory.store.try_exists()? {
+        fs::remove_file(format_path)?;
+    }
     result.map_err(|error| match error {
         StorageError::Corrupt(cause) => StorageError::InvalidBackup(cause),
         error => error,

@@ -17,7 +17,7 @@ use surge_protocol::{
 use crate::committed_ebs::FileChange;
 use crate::engine::JOURNAL_BYTES;
 use crate::error::{Result, StorageError};
-use crate::prune::IndexProgress;
+use crate::prune::{IndexProgress, Reclamation};
 use crate::reader::{CorruptionFlag, Reader};
 use crate::recovery::Opener;
 use crate::replica::Replica;
@@ -40,6 +40,7 @@ pub struct Database {
     pub(crate) opener: Opener,
     pub(crate) corruption: Arc<CorruptionFlag>,
     pub(crate) index_progress: Mutex<IndexProgress>,
+    pub(crate) reclamation: Mutex<Reclamation>,
     pub(crate) spent_outputs: Mutex<SpentOutputQueue>,
     /// The transactions whose final expiry was written since the last sync.
     unsynced_expiries: Mutex<HashSet<TransactionId>>,
@@ -80,6 +81,7 @@ impl Database {
             opener,
             corruption: writer.corruption.clone(),
             index_progress: Mutex::default(),
+            reclamation: Mutex::default(),
             spent_outputs: Mutex::new(SpentOutputQueue::new(recovered.confirmed.clone())),
             unsynced_expiries: Mutex::default(),
             tables: RwLock::new(Some(writer.tables.clone())),

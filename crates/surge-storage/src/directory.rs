@@ -10,7 +10,7 @@ use surge_crypto::{Hash32, codec};
 use crate::error::{Result, StorageError};
 use crate::reader::require;
 
-const FORMAT_FILE_NAME: &str = "format";
+pub const FORMAT_FILE_NAME: &str = "format";
 const FORMAT_VERSION: u32 = 4;
 /// The oldest version that a start migrates.
 const MIN_FORMAT_VERSION: u32 = 2;
@@ -128,7 +128,9 @@ impl Directory {
         let temporary_path = self.store.with_extension("tmp");
         remove_directory(&temporary_path)?;
         fs::create_dir(&temporary_path)?;
-        let result = populate(&temporary_path)?;
+        // If the removal fails too, the next call repeats it.
+        let result =
+            populate(&temporary_path).inspect_err(|_| drop(remove_directory(&temporary_path)))?;
         File::open(&temporary_path)?.sync_all()?;
         self.write_format()?;
         fs::rename(temporary_path, &self.store)?;

@@ -7,6 +7,8 @@
 
 mod detached_scan;
 mod journal;
+mod journal_layout;
+mod reclamation;
 mod repair;
 #[cfg(test)]
 mod tests;
@@ -50,10 +52,12 @@ const FLUSH_NICE_INCREMENT: i32 = 10;
 /// As long as the engine itself waits for its lock.
 const LOCK_RETRY_DELAY: Duration = Duration::from_millis(200);
 
+type Compaction = fn(&Keyspace) -> Result<()>;
+
 /// An open engine. Dropping it waits for the requested compaction steps.
 pub struct Engine {
     scans: ScanRegistry,
-    compactor: Worker<Keyspace>,
+    compactor: Worker<(Keyspace, Compaction)>,
     journal: Mutex<JournalMonitor>,
     /// Set by a failure that the engine does not record itself. Only reopening clears it.
     has_failed: Arc<AtomicBool>,
@@ -87,9 +91,11 @@ impl Engine {
             scans: ScanRegistry::default(),
             journal: JournalMonitor::open(path)?.into(),
             has_failed: has_failed.clone(),
-            compactor: Worker::spawn("compaction", MAX_QUEUED_COMPACTION_COUNT, move |keyspace| {
-                compact_keyspace(&keyspace, &has_failed)
-            })?,
+            compactor: Worker::spawn(
+                "compaction",
+                MAX_QUEUED_COMPACTION_COUNT,
+                move |(keyspace, compact)| compact_keyspace(&keyspace, compact, &has_failed),
+            )?,
             path: path.into(),
             database,
         })
@@ -147,6 +153,8 @@ impl Engine {
     }
 
     fn flush_keyspace(&self, keyspace: &Keyspace) -> Result<()> {
+        // A running flush has already synced the journal, and may also take the buffer sealed here.
+        self.sync_journal()?;
         self.journal.lock().follow_rotation()?;
         if self.outstanding_flushes() < MAX_QUEUED_FLUSH_COUNT {
             keyspace.rotate_memtable()?;
@@ -154,7 +162,8 @@ impl Engine {
             keyspace.flush(true)?;
         }
         if keyspace.tree.l0_run_count() > LEVEL_0_TABLE_COUNT.into() {
-            self.compactor.try_send(keyspace.clone());
+            let compact: Compaction = |keyspace| reduce_level_0(keyspace, LEVEL_0_TABLE_COUNT);
+            self.compactor.try_send((keyspace.clone(), compact));
         }
         reduce_level_0(keyspace, 2 * LEVEL_0_TABLE_COUNT)
     }
@@ -185,8 +194,10 @@ fn prepare_recovery(path: &Path) -> Result<()> {
 }
 
 /// A failed step may have installed a version file, which the next flush would overwrite in place.
-fn compact_keyspace(keyspace: &Keyspace, has_failed: &AtomicBool) {
-    if let Err(error) = reduce_level_0(keyspace, LEVEL_0_TABLE_COUNT) {
+fn compact_keyspace(keyspace: &Keyspace, compact: Compaction, has_failed: &AtomicBool) {
+    if !has_failed.load(Ordering::Relaxed)
+        && let Err(error) = compact(keyspace)
+    {
         has_failed.store(true, Ordering::Relaxed);
         tracing::warn!(keyspace = &keyspace.name()[..], %error, "cannot compact");
     }

@@ -1,6 +1,6 @@
 //! Failures of the store.
 
-use std::{io, path::PathBuf};
+use std::{io, ops::Range, path::PathBuf};
 
 use itertools::Itertools;
 use surge_consensus::{GenesisError, Height};
@@ -37,6 +37,11 @@ pub enum StorageError {
     InsufficientSpace { required_mib: u64, free_mib: u64 },
     #[error("the backup is damaged or incomplete: {0}")]
     InvalidBackup(String),
+    #[error(
+        "a backup would lack the transactions of heights {} to {}, which this node has yet to fetch",
+        .0.start, .0.end - 1
+    )]
+    IncompleteHistory(Range<Height>),
 }
 
 impl From<io::Error> for StorageError {

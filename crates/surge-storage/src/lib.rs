@@ -42,7 +42,7 @@ mod writer;
 #[cfg(test)]
 mod tests;
 
-pub use backup::restore_backup;
+pub use backup::{RestoredBackup, restore_backup};
 pub use database::Database;
 pub use directory::lock_directory;
 pub use error::StorageError;

@@ -20,6 +20,29 @@ pub const MAX_DELETION_COUNT: usize = 5_000;
 /// Most confirmations for which a block is kept after the history index has made it searchable.
 const MAX_FEED_DELAY_BLOCK_COUNT: u64 = 64;
 
+/// Free space below which pruning also compacts. Admission stops at half of this.
+const LOW_FREE_BYTES: u64 = 1 << 30;
+/// Passes that leave about 1% of the stale files.
+const RECLAMATION_PASS_COUNT: usize = 20;
+/// Deletions that justify another series of passes.
+const RECLAMATION_DELETION_COUNT: usize = 1_000;
+
+/// The progress of the current series of passes. One is due after each start.
+#[derive(Default)]
+pub struct Reclamation {
+    pass_count: usize,
+    deletion_count: usize,
+}
+
+impl Reclamation {
+    fn add_deletions(&mut self, count: usize) {
+        self.deletion_count += count;
+        if self.deletion_count >= RECLAMATION_DELETION_COUNT {
+            *self = Self::default();
+        }
+    }
+}
+
 /// How far the history index lets pruning advance.
 ///
 /// A feed waits until the index has reached the confirmed block, and then reads the transactions
@@ -65,6 +88,7 @@ impl Database {
     /// blocks, but none that an existing history index still needs. The work of one call is
     /// bounded, so call it periodically.
     pub fn prune_history(&self, retained_block_count: u64) -> Result<()> {
+        self.reclaim_space(self.get_free_bytes()?)?;
         self.prune_spent_outputs()?;
         self.store_spent_outputs()?;
         let has_index = self.get_history_path().try_exists()?;
@@ -76,14 +100,31 @@ impl Database {
                 let mut progress = self.index_progress.lock();
                 max_height = max_height.min(progress.advance_to(get_height_below(delay_count)));
             }
-            writer.prune_history(&self.opener.config, max_height)
+            let deletion_count = writer.prune_history(&self.opener.config, max_height)?;
+            self.reclamation.lock().add_deletions(deletion_count);
+            Ok(())
+        })
+    }
+
+    /// Starts to free the space of pruned objects, if `free_bytes` is low and a pass is due.
+    pub(crate) fn reclaim_space(&self, free_bytes: u64) -> Result<()> {
+        if free_bytes >= LOW_FREE_BYTES
+            || self.reclamation.lock().pass_count >= RECLAMATION_PASS_COUNT
+        {
+            return Ok(());
+        }
+        self.run_writer(|writer, _, _| {
+            let tables = &writer.tables;
+            let is_queued = tables.engine.reclaim_space(&tables.objects)?;
+            self.reclamation.lock().pass_count += usize::from(is_queued);
+            Ok(())
         })
     }
 }
 
 impl Writer {
-    /// Deletes objects that no block above `max_height` references.
-    fn prune_history(&self, config: &ChainConfig, max_height: Height) -> Result<()> {
+    /// Deletes objects that no block above `max_height` references, and returns their number.
+    fn prune_history(&self, config: &ChainConfig, max_height: Height) -> Result<usize> {
         let (reader, tables) = (self.create_reader(), &self.tables);
         let pruned_height = max_height
             .min(
@@ -121,12 +162,15 @@ impl Writer {
             end_slot.min(body_end_slot),
             |_, block| Ok(vec![ObjectKey::Body(block.hash)]),
         )?;
+        // The other two items are the cursors.
+        let deletion_count = batch.len() - 2;
         batch.insert(
             &tables.chain,
             Prefix::Pruned.to_key(),
             codec::encode(&pruned_height),
         );
-        Ok(batch.commit()?)
+        batch.commit()?;
+        Ok(deletion_count)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 use std::fs::File;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
@@ -154,6 +154,11 @@ impl Reader {
     pub fn get_history_gap(&self) -> Result<HistoryGap> {
         let gap = self.get_value(&self.tables.chain, Prefix::HistoryGap.to_key())?;
         Ok(gap.unwrap_or_default())
+    }
+
+    pub(crate) fn get_backfill_heights(&self) -> Result<Range<Height>> {
+        let heights = self.get_value(&self.tables.local.live, Prefix::BackfillHeights.to_key())?;
+        Ok(heights.unwrap_or_default())
     }
 
     /// Returns the greatest height whose objects were pruned, or 0.

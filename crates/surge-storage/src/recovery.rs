@@ -255,9 +255,7 @@ fn read_node_state(reader: &Reader, confirmed: Arc<AppliedBlock>) -> Result<Reco
         peer_addresses: reader
             .get_value(live, Prefix::PeerAddresses.to_key())?
             .unwrap_or_default(),
-        backfill_heights: reader
-            .get_value(live, Prefix::BackfillHeights.to_key())?
-            .unwrap_or_default(),
+        backfill_heights: reader.get_backfill_heights()?,
         history_gap: reader.get_history_gap()?,
         last_signed_slot: signed.iter().map(|(slot, _)| *slot).max(),
     })

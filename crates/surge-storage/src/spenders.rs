@@ -135,7 +135,7 @@ impl Reader {
         Ok(records.map_ok(select_spends).flatten_ok())
     }
 
-    fn get_confirmed_height(&self) -> Result<Height> {
+    pub(crate) fn get_confirmed_height(&self) -> Result<Height> {
         let keys = Prefix::Block.join_number(0)..=Prefix::Block.join_number(Height::MAX);
         let newest = self
             .iter_heights::<BlockRecord>(&self.tables.chain, keys)

@@ -26,11 +26,9 @@ impl<T: Send + 'static> Worker<T> {
         Ok(Self(Some((sender, thread))))
     }
 
-    /// Queues `request`, or drops it if the queue is full.
-    pub fn try_send(&self, request: T) {
-        if let Some((sender, _)) = &self.0 {
-            let _ = sender.try_send(request);
-        }
+    /// Queues `request`, or drops it and returns false if the queue is full.
+    pub fn try_send(&self, request: T) -> bool {
+        (self.0.as_ref()).is_some_and(|(sender, _)| sender.try_send(request).is_ok())
     }
 }
 

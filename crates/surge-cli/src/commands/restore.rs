@@ -22,11 +22,20 @@ impl RestoreCommand {
         let chain = read_json::<Genesis>(&config.genesis_file)?.build_config()?;
         let file = File::open(&self.backup_file)
             .with_context(|| format!("cannot open {}", self.backup_file.display()))?;
-        let height = restore_backup(BufReader::new(file), &config.data_directory, &chain)?;
+        let restored = restore_backup(BufReader::new(file), &config.data_directory, &chain)?;
         println!(
-            "Restored {} at confirmed height {height}.",
-            config.data_directory.display()
+            "Restored {} at confirmed height {}.",
+            config.data_directory.display(),
+            restored.confirmed_height
         );
+        let heights = restored.incomplete_heights;
+        if !heights.is_empty() {
+            eprintln!(
+                "warning: the backup lacks the transactions of heights {} to {}; the node must fetch them from a peer",
+                heights.start,
+                heights.end - 1
+            );
+        }
         Ok(())
     }
 }

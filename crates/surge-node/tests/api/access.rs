@@ -86,9 +86,15 @@ async fn only_the_admin_downloads_a_backup() {
     let directory = tempfile::tempdir().unwrap();
     assert_eq!(
         surge_storage::restore_backup(&backup[..], directory.path(), &fixture.network.config)
-            .unwrap(),
+            .unwrap()
+            .confirmed_height,
         1
     );
+
+    let backfill = surge_protocol::Record::BackfillHeights(1..2);
+    fixture.database.write(&[backfill]).unwrap();
+    let (status, _) = send_request(begin_backup("admin-0123456789abcdef")).await;
+    assert_eq!(status, 503);
 }
 
 #[tokio::test]

@@ -84,7 +84,9 @@ impl ReleasedNode {
         let backup = File::open(self.directory.path().join("node.backup")).unwrap();
         let path = self.directory.path().join("restored");
         assert_eq!(
-            restore_backup(backup, &path, &self.chain).unwrap(),
+            restore_backup(backup, &path, &self.chain)
+                .unwrap()
+                .confirmed_height,
             self.release.confirmed.0
         );
         self.check_store(&path);

@@ -5,11 +5,13 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Read, Write};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use fjall::SeqNo;
 
+use super::journal_layout::read_layout;
 use crate::directory::replace_file;
 use crate::error::Result;
 use crate::reader::require;
@@ -20,24 +22,8 @@ const ROTATION_BYTES: u64 = 64_000_000;
 const MAX_SEQUENCE: SeqNo = 1 << 62;
 const READ_BUFFER_BYTES: usize = 128 << 10;
 
-const START_TAG: u8 = 1;
-const ITEM_TAG: u8 = 2;
-const END_TAG: u8 = 3;
-/// Follows the checksum of a batch.
-const END_MAGIC: &[u8] = b"FJL\x03";
-
-/// The sequence number of a batch, which the batch's checksum omits.
-struct SequenceField {
-    offset: u64,
-    value: SeqNo,
-}
-
-/// The well-formed entries at the start of a journal.
-#[derive(Default)]
-struct Layout {
-    sequences: Vec<SequenceField>,
-    length: u64,
-}
+/// Has what followed the intact batches of the last journal that was torn or damaged.
+const DISCARDED_FILE_NAME: &str = "discarded";
 
 /// Returns the journals of the engine at `path`, oldest first.
 fn list_journals(path: &Path) -> io::Result<Vec<PathBuf>> {
@@ -51,20 +37,29 @@ fn list_journals(path: &Path) -> io::Result<Vec<PathBuf>> {
 /// Replaces each journal of the closed engine at `path` with a synced copy, because a process
 /// cannot know whether a sync of an earlier one failed.
 ///
+/// The copy ends before the first batch that is not intact, since a power loss can tear any unsynced
+/// one. The engine's owner must check that no acknowledged batch is missing.
+///
 /// The engine skips a batch whose sequence number a table has reached, and orders the others by
 /// theirs. The copy therefore raises each number above its predecessor, and the first to just below
 /// its successor. At worst the engine then replays, in order, batches that a table already has.
 pub fn rewrite_journals(path: &Path) -> Result<()> {
     let (journals, mut next_sequence) = (list_journals(path)?, None);
     for (index, journal) in journals.iter().enumerate() {
-        let layout = read_layout(journal)?;
-        // The engine would drop the rest of this journal, and still replay the next one.
-        let is_complete = index + 1 == journals.len()
-            || layout.length > ROTATION_BYTES && is_padding(journal, layout.length)?;
+        let layout = read_layout(open_reader(journal, 0)?)?;
+        let has_tail = !is_padding(journal, layout.length)?;
+        // Only the newest journal has unsynced batches. Another's would be lost from the middle.
+        let is_usable = index + 1 == journals.len() || layout.length > ROTATION_BYTES && !has_tail;
         require(
-            is_complete.then_some(()),
+            is_usable.then_some(()),
             format_args!("the end of {}", journal.display()),
         )?;
+        if has_tail {
+            tracing::info!(path = %journal.display(), layout.length, "truncating a journal to its intact batches");
+            replace_file(&path.join(DISCARDED_FILE_NAME), |copy| {
+                Ok(copy_range(journal, layout.length..u64::MAX, copy)?)
+            })?;
+        }
         let second = layout
             .sequences
             .get(1)
@@ -72,7 +67,7 @@ pub fn rewrite_journals(path: &Path) -> Result<()> {
         let next_sequence =
             next_sequence.get_or_insert(second.map_or(0, |field| field.value.saturating_sub(1)));
         replace_file(journal, |copy| {
-            copy_prefix(journal, layout.length, copy)?;
+            copy_range(journal, 0..layout.length, copy)?;
             for field in &layout.sequences {
                 if (*next_sequence..MAX_SEQUENCE).contains(&field.value) {
                     *next_sequence = field.value;
@@ -88,61 +83,28 @@ pub fn rewrite_journals(path: &Path) -> Result<()> {
     Ok(())
 }
 
-fn read_layout(path: &Path) -> io::Result<Layout> {
+fn open_reader(path: &Path, offset: u64) -> io::Result<BufReader<File>> {
     let mut reader = BufReader::with_capacity(READ_BUFFER_BYTES, File::open(path)?);
-    let mut layout = Layout::default();
-    loop {
-        match read_entry(&mut reader, &mut layout) {
-            Ok(Some(entry_bytes)) => layout.length += entry_bytes,
-            Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => return Err(error),
-            _ => return Ok(layout),
-        }
-    }
-}
-
-/// Reads the entry that follows `layout`, and returns its size unless it is malformed.
-fn read_entry(reader: &mut impl Read, layout: &mut Layout) -> io::Result<Option<u64>> {
-    let mut entry = reader.take(u64::MAX);
-    let skipped_bytes = match read_array(&mut entry)? {
-        [START_TAG] => {
-            let _item_count: [u8; 4] = read_array(&mut entry)?;
-            let offset = layout.length + (u64::MAX - entry.limit());
-            let value = SeqNo::from_le_bytes(read_array(&mut entry)?);
-            layout.sequences.push(SequenceField { offset, value });
-            0
-        }
-        [ITEM_TAG] => {
-            // A value or a tombstone, without compression, and then the number of its keyspace.
-            let [0 | 1, 0, ..] = read_array::<10>(&mut entry)? else {
-                return Ok(None);
-            };
-            let key_bytes = u16::from_le_bytes(read_array(&mut entry)?);
-            let _uncompressed_bytes: [u8; 4] = read_array(&mut entry)?;
-            u64::from(key_bytes) + u64::from(u32::from_le_bytes(read_array(&mut entry)?))
-        }
-        [END_TAG] if read_array::<12>(&mut entry)?.ends_with(END_MAGIC) => 0,
-        _ => return Ok(None),
-    };
-    let actual_bytes = io::copy(&mut entry.by_ref().take(skipped_bytes), &mut io::sink())?;
-    Ok((actual_bytes == skipped_bytes).then(|| u64::MAX - entry.limit()))
-}
-
-fn read_array<const N: usize>(reader: &mut impl Read) -> io::Result<[u8; N]> {
-    let mut bytes = [0; N];
-    reader.read_exact(&mut bytes).map(|()| bytes)
+    reader.seek_relative(offset as i64).map(|()| reader)
 }
 
 /// Returns whether the file has only zeros from `offset` on.
 fn is_padding(path: &Path, offset: u64) -> io::Result<bool> {
-    let mut reader = BufReader::new(File::open(path)?);
-    reader.seek_relative(offset as i64)?;
-    let content = reader.bytes().find(|byte| !matches!(byte, Ok(0)));
-    Ok(content.transpose()?.is_none())
+    static ZEROS: [u8; READ_BUFFER_BYTES] = [0; _];
+    let mut reader = open_reader(path, offset)?;
+    while let bytes @ [_, ..] = reader.fill_buf()? {
+        if *bytes != ZEROS[..bytes.len()] {
+            return Ok(false);
+        }
+        let byte_count = bytes.len();
+        reader.consume(byte_count);
+    }
+    Ok(true)
 }
 
 /// Avoids `io::copy`, with which XFS and Btrfs share the extents that were never written.
-fn copy_prefix(path: &Path, length: u64, copy: &mut impl Write) -> io::Result<()> {
-    let mut reader = BufReader::with_capacity(READ_BUFFER_BYTES, File::open(path)?).take(length);
+fn copy_range(path: &Path, range: Range<u64>, copy: &mut impl Write) -> io::Result<()> {
+    let mut reader = open_reader(path, range.start)?.take(range.end - range.start);
     while let bytes @ [_, ..] = reader.fill_buf()? {
         copy.write_all(bytes)?;
         let byte_count = bytes.len();

@@ -47,3 +47,17 @@ fn sync_fails_if_a_concurrent_flush_may_have_received_its_error() {
     engine.journal.lock().file = file;
     engine.sync_journal().unwrap_err();
 }
+
+/// A flush in progress has already synced the journal, and takes every sealed buffer.
+#[test]
+fn journal_has_a_batch_before_its_buffer_is_sealed() {
+    let directory = tempfile::tempdir().unwrap();
+    let engine = Engine::open_with_threads(directory.path(), 1 << 20, 0).unwrap();
+    let keyspace = engine.keyspace("test", create_options).unwrap();
+    let mut batch = engine.batch();
+    batch.insert(&keyspace, "key", "value");
+    batch.commit().unwrap();
+    engine.flush_keyspace(&keyspace).unwrap();
+    let journal = std::fs::read(directory.path().join("0.jnl")).unwrap();
+    assert!(memchr::memmem::find(&journal, b"keyvalue").is_some());
+}

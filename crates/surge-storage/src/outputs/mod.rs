@@ -49,7 +49,7 @@ impl OutputStore {
         )?);
         let merger = spawn_task("utxo-merge", &shared, SharedState::merge_runs)?;
         let updater = spawn_task("utxo-update", &shared, move |shared| {
-            shared.update_runs(|| merger.try_send(()))
+            shared.update_runs(|| _ = merger.try_send(()))
         })?;
         Ok(Self {
             shared,

@@ -88,3 +88,23 @@ fn compaction_of_another_damaged_value_sets_the_store_aside() {
     fixture.restart();
     assert!(fixture.get_path("store.corrupt").exists());
 }
+
+#[test]
+fn deleted_objects_free_their_space_on_a_low_disk() {
+    let mut fixture = Fixture::new();
+    let get_objects = |fixture: &Fixture| fixture.database.read().unwrap().tables.objects.clone();
+    let objects = get_objects(&fixture);
+    objects.flush(true).unwrap();
+    objects.insert(get_body_key(0), vec![0; 1 << 20]).unwrap();
+    objects.flush(true).unwrap();
+    objects.remove(get_body_key(0)).unwrap();
+    objects.flush(true).unwrap();
+    drop(objects);
+    for _ in 0..3 {
+        fixture.confirm_transactions(0, &[]);
+        fixture.database.reclaim_space(400 << 20).unwrap();
+    }
+    // Closing waits for the passes.
+    fixture.restart();
+    assert!(get_objects(&fixture).disk_space() < 1 << 19);
+}

@@ -137,3 +137,34 @@ fn tables_are_kept_when_the_file_that_names_their_version_is_missing() {
         assert_eq!(list_files(directory.path()), files);
     }
 }
+
+/// A power loss can persist the end of an unsynced batch, and later batches, without its middle.
+#[test]
+fn torn_batch_loses_only_the_unsynced_writes() {
+    let mut fixture = Fixture::new();
+    let payments = fixture.create_payments(0..4);
+    fixture.confirm_transactions(0, &payments[..1]);
+    fixture.write_durably(&[create_admission(&payments[1], AdmissionStatus::Pending)]);
+    for payment in &payments[2..] {
+        let record = create_admission(payment, AdmissionStatus::Pending);
+        fixture.database.write(&[record]).unwrap();
+    }
+    let erase_admission = |fixture: &Fixture, payment: &VerifiedTransaction| {
+        fixture.database.close();
+        let path = fixture.get_path("store/tables/0.jnl");
+        let mut bytes = fs::read(&path).unwrap();
+        let offset = memchr::memmem::find(&bytes, payment.bytes()).unwrap();
+        bytes[offset..offset + 50].fill(0);
+        fs::write(path, bytes).unwrap();
+    };
+    erase_admission(&fixture, &payments[2]);
+    let state = fixture.restart();
+    assert_eq!((state.confirmed.height, state.admissions.len()), (1, 1));
+
+    // The same damage in an acknowledged batch is corruption, and the later batches stay on disk.
+    fixture.write_durably(&[create_admission(&payments[2], AdmissionStatus::Pending)]);
+    erase_admission(&fixture, &payments[1]);
+    assert_eq!(fixture.restart().admissions.len(), 2);
+    let discarded = fs::read(fixture.get_path("store.corrupt/tables/discarded")).unwrap();
+    assert!(memchr::memmem::find(&discarded, payments[2].bytes()).is_some());
+}

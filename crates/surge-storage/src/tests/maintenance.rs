@@ -80,7 +80,7 @@ fn backup_restores_only_if_it_is_intact() {
             Err(StorageError::InvalidBackup(_))
         ));
     }
-    assert_eq!(restore_bytes(&backup).unwrap(), 3);
+    assert_eq!(restore_bytes(&backup).unwrap().confirmed_height, 3);
     assert!(matches!(
         restore_bytes(&backup),
         Err(StorageError::NotEmpty(_))
@@ -310,4 +310,39 @@ fn backup_that_lacks_or_repeats_a_frame_is_refused() {
     assert!(is_refused(
         &[&frames[..index], &frames[index + 1..]].concat()
     ));
+}
+
+#[test]
+fn backup_is_refused_while_a_confirmed_block_lacks_transactions() {
+    let mut fixture = Fixture::new();
+    fixture.write_durably(&[Record::BackfillHeights(1..3)]);
+    fixture.confirm_transactions(0, &[]);
+    let write_backup = || fixture.database.write_backup(Vec::new(), || Ok(None));
+    assert!(
+        write_backup()
+            .unwrap_err()
+            .to_string()
+            .contains("heights 1 to 1")
+    );
+    fixture.write_durably(&[Record::BackfillHeights(2..3)]);
+    write_backup().unwrap();
+}
+
+#[test]
+fn failed_restore_leaves_no_file() {
+    let fixture = Fixture::new();
+    let (mut backup, directory) = (Vec::new(), TempDir::new().unwrap());
+    fixture
+        .database
+        .write_backup(&mut backup, || Ok(None))
+        .unwrap();
+    let other_network = TestNetwork::new(ChainRule::Pipelined, &[1_000, 2_000]);
+    for (bytes, network) in [
+        (&backup[..], &other_network),
+        (&backup[..backup.len() - 1], &fixture.network),
+    ] {
+        assert!(restore_backup(bytes, directory.path(), &network.config).is_err());
+        assert_eq!(list_files(directory.path()), [""; 0].map(PathBuf::from));
+    }
+    restore_backup(&backup[..], directory.path(), &fixture.network.config).unwrap();
 }

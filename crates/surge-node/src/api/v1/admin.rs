@@ -16,6 +16,8 @@ use crate::api::routes::SharedState;
 const PIPE_BYTES: usize = 1 << 20;
 
 /// Streams a consistent copy of the store, which `surge restore` reads. It holds no keys.
+///
+/// Answers 503 while the node has yet to fetch the transactions of a confirmed block.
 #[utoipa::path(get, path = "/v1/admin/backup", tag = "operations", responses((status = 200, content_type = "application/octet-stream")))]
 pub async fn get_backup(
     State(state): SharedState,
@@ -27,6 +29,8 @@ pub async fn get_backup(
             "this route requires the node's `api.admin_token`",
         ));
     }
+    let database = state.database.clone();
+    tokio::task::spawn_blocking(move || database.read()?.require_complete_history()).await??;
     let (reader, writer) = tokio::io::duplex(PIPE_BYTES);
     let sink = io::BufWriter::with_capacity(PIPE_BYTES, SyncIoBridge::new(writer));
     let task = tokio::task::spawn_blocking(move || {

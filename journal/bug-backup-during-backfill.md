@@ -1,0 +1,22 @@
+# A backup during a backfill lacked confirmed transactions
+
+Found by the operator tester, a model. A ready node that was still fetching old transactions wrote a backup without
+them, and neither the download nor `surge restore` said so. Once it was the only copy, those transactions were
+unavailable for good, and the confirmed feed stopped.
+
+## Cause
+
+The backup ignored the stored range of incomplete heights.
+
+## Fix
+
+The route answers 503 while a confirmed block is in that range, and the backup checks it again under the writer's
+lock. `restore` accepts such a backup of an earlier release, and names the missing heights.
+
+## Cost
+
+No backup can be downloaded during a backfill, which in a surge lasts longer than the outage before it.
+
+## Test
+
+`backup_is_refused_while_a_confirmed_block_lacks_transactions`, and the test of the route in `tests/api/access.rs`.
