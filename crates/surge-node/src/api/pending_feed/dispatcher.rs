@@ -6,7 +6,7 @@ use std::time::Instant;
 use foldhash::HashMap;
 use surge_crypto::Hash28;
 use surge_ledger::TransactionId;
-use surge_protocol::mempool::{FeedEvent, PendingFeed};
+use surge_protocol::mempool::{FeedEvent, FeedTransaction, PendingFeed};
 
 use super::events::{RESET_REASON, SharedEvent};
 use super::pacing::EventPacer;
@@ -123,14 +123,9 @@ impl Dispatcher {
                 self.terms.clear();
                 self.table.close_queues(RESET_REASON);
             }
-            let terms = event.subject().map(|pending| {
-                let transaction = &pending.transaction;
-                let hash_terms = || hash_transaction_terms(transaction, &pending.spent_addresses);
-                &self
-                    .terms
-                    .entry(transaction.id())
-                    .or_insert_with(hash_terms)[..]
-            });
+            let terms = event
+                .subject()
+                .map(|pending| get_terms(&mut self.terms, pending));
             let queues = self.table.select_queues(terms);
             if let FeedEvent::Included(pending, _) | FeedEvent::Retraction(pending, _) = &event {
                 self.terms.remove(&pending.transaction.id());
@@ -140,8 +135,9 @@ impl Dispatcher {
         if admits_subscribers {
             self.table.flush_queues(now);
             for event in feed.list_initial_events() {
-                let terms =
-                    (event.subject()).map(|pending| &self.terms[&pending.transaction.id()][..]);
+                let terms = event
+                    .subject()
+                    .map(|pending| get_terms(&mut self.terms, pending));
                 send_event(self.joining.select_queues(terms), event, tip, true);
             }
             let joined = std::mem::take(&mut self.joining).subscribers;
@@ -155,4 +151,15 @@ impl Dispatcher {
         self.table.close_queues(reason);
         self.joining.close_queues(reason);
     }
+}
+
+/// Returns the hashes of the terms of `pending`, and adds them to `terms` if they are absent.
+fn get_terms<'a>(
+    terms: &'a mut HashMap<TransactionId, Vec<Hash28>>,
+    pending: &FeedTransaction,
+) -> &'a [Hash28] {
+    let hash_terms = || hash_transaction_terms(&pending.transaction, &pending.spent_addresses);
+    terms
+        .entry(pending.transaction.id())
+        .or_insert_with(hash_terms)
 }
