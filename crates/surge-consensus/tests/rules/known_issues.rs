@@ -57,3 +57,20 @@ fn certified_eb_applies_although_the_committing_body_is_void() {
         "the input of the certified transaction is unspent"
     );
 }
+
+/// On an idle chain, such a transaction fits no body and is too small to switch the lane on.
+#[test]
+#[should_panic(expected = "max_transaction_work above max_body_ns is accepted")]
+fn parameters_let_a_body_carry_the_costliest_transaction() {
+    let changes = [
+        ("ledger.execution.max_transaction_work".into(), 100_000_000),
+        ("work.max_body_ns".into(), 100_000_000),
+    ];
+    let parameters = surge_consensus::Parameters::new(ChainRule::Pipelined);
+    let parameters = parameters.apply_changes(&changes.into()).unwrap();
+    let result = parameters.apply_changes(&[("work.max_body_ns".into(), 50_000_000)].into());
+    assert!(
+        result.is_err(),
+        "max_transaction_work above max_body_ns is accepted"
+    );
+}

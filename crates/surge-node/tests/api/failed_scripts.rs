@@ -158,8 +158,12 @@ async fn a_failed_script_is_known_from_a_write_set_and_from_a_backfilled_block()
 
 /// Returns the network and the data directory of a pruned node of an earlier release.
 pub fn unpack_released_node() -> (TestNetwork, tempfile::TempDir) {
+    unpack_node(include_bytes!("../released/2b63fc7.tar.zst"))
+}
+
+pub fn unpack_node(archive: &[u8]) -> (TestNetwork, tempfile::TempDir) {
     let directory = tempfile::tempdir().unwrap();
-    let decoder = zstd::Decoder::new(&include_bytes!("../released/2b63fc7.tar.zst")[..]).unwrap();
+    let decoder = zstd::Decoder::new(archive).unwrap();
     tar::Archive::new(decoder).unpack(&directory).unwrap();
     let genesis = surge_node::read_json(&directory.path().join("genesis.json")).unwrap();
     let network =

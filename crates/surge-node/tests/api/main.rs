@@ -7,6 +7,7 @@ mod evidence;
 mod failed_scripts;
 mod feed;
 mod history;
+mod known_issues;
 mod large_responses;
 mod origin;
 mod outputs;

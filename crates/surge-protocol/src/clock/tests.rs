@@ -1,3 +1,5 @@
+mod known_issues;
+
 use surge_consensus::{ChainRule, testing::TestNetwork};
 
 use super::*;

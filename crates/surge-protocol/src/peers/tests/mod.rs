@@ -1,5 +1,6 @@
 //! Discovery, peer selection and the sharing of inbound slots.
 
+mod known_issues;
 mod network;
 
 use std::collections::BTreeSet;

@@ -2,3 +2,5 @@
 
 mod original_limits;
 mod peer_reports;
+mod stalls;
+mod statuses;

@@ -3,6 +3,7 @@
 //! Any change of the node can alter the outcome of one run, so each test has several seeds or leader
 //! schedules. It ends at the first one that fails.
 
+mod outages;
 mod overload;
 mod seeds;
 

@@ -157,3 +157,17 @@ fn half_of_the_needed_cpu_lands_40_percent_of_the_load() {
         );
     }
 }
+
+/// It converges in time if the same load enters at one pool, which pushes each bundle once.
+#[test]
+#[should_panic(expected = "known violations: [Violation { promise: \"converges\"")]
+fn paused_pool_converges_although_the_surge_enters_at_all_its_peers() {
+    let text = describe_slow_links(
+        1,
+        "node_count = 5",
+        "duration_s = 270, tx_per_s = 170, entry_nodes = [0, 1, 2, 3]",
+    ) + &describe_fault("pause", 4..5, 20..200);
+    for (violations, _) in iter_runs(&text, |_| {}) {
+        assert_no_violation(&violations, &CONVERGENCE_PROMISES);
+    }
+}
