@@ -14,7 +14,8 @@ already has. Every error had one exit status. The timeout was checked only betwe
 - Each transaction has eight random bytes of metadata. A random TTL was rejected: it has about a thousand
   values, so equal payments from two machines would still collide.
 - The lock on the payment key, which only builds took, is held until the admission. Concurrent commands therefore
-  chain instead of conflicting.
+  chain instead of conflicting. A second tester showed that the first version let a paused node block commands at other
+  nodes for minutes, and hung on a named pipe. The lock is now taken once the node has answered, and awaited for 30 s at most.
 - The id is printed before the submission. After a server error or a lost connection, the command submits the same
   bytes for 30 s. Unless it then gets 200, the exit status is 3, even if a later attempt is refused: the refusal of a
   proxy says nothing about the first attempt.
@@ -23,4 +24,4 @@ already has. Every error had one exit status. The timeout was checked only betwe
 **Cost.** About 50 bytes, or 2,200 lovelace at the default fee, per transaction of a command (calculated). A refused
 transaction's id is now printed. A timeout has status 3 instead of 2.
 
-**Tests.** `sending.rs` in `crates/surge-cli/tests/cli`. All four failed before the fix.
+**Tests.** `sending.rs` in `crates/surge-cli/tests/cli`. Each failed before the fix.

@@ -12,8 +12,11 @@ chain's. The chain learns that counter two epochs later, and `rotate-kes` raises
 records which registered VRF key they replace. No other keys replace registered ones. An option such as `--replace-keys`
 was rejected, because it breaks the documented recovery and ends up in scripts.
 
-**Limit.** The chain does not say when keys were made. A copy of `keys.json` and `pool.json` from between a recovery and
-its first update can still undo a second recovery, until the pool forges with that one's keys.
+**Still open.** The chain does not say when keys were made, and a command sees only the tip. A second tester registered replaced keys
+while the recovery was pending, from a file built before it, and after the pool had retired. By argument, a copy of `keys.json` and
+`pool.json` from between a recovery and its first update can undo a second recovery too. A complete fix needs a ledger rule
+that orders a pool's keys, and so a protocol version; it was not attempted for lack of time.
+`a_file_that_was_built_before_a_recovery_does_not_register_the_replaced_keys` is expected to fail.
 
 **Cost.** Keys that an earlier release recovered and did not register must be recovered again.
 

@@ -1,6 +1,7 @@
 """Credits deposits of ada and tokens exactly once, and only when their block is confirmed."""
 
 import sqlite3
+import threading
 import time
 from collections.abc import Iterator
 from typing import Any
@@ -21,25 +22,26 @@ class DepositLedger:
     def __init__(self, gateway: Gateway, database_path: str) -> None:
         """Opens the database. A new one starts at the current confirmed block."""
         self.gateway = gateway
-        self.database = sqlite3.connect(database_path)
+        self.database = sqlite3.connect(database_path, check_same_thread=False)
+        # Guards the connection, so that other threads can use the ledger during `follow_chain`.
+        self.lock = threading.RLock()
         self.database.executescript(SCHEMA)
         if self._get_credited_height() is None:
             self._credit_block(gateway.get_json("/v1/status")["confirmed"]["height"], [])
 
     def open_account(self, address: str) -> None:
         """Adds an unused address, also while `follow_chain` runs. Publish it only afterwards."""
-        with self.database:
+        with self.lock, self.database:
             self.database.execute("INSERT INTO accounts VALUES (?)", [address])
 
     def get_balance(self, address: str, unit: str = "lovelace") -> int:
         query = "SELECT quantity FROM balances WHERE address = ? AND unit = ?"
-        row = self.database.execute(query, [address, unit]).fetchone()
-        return int(row[0]) if row else 0
+        return sum(map(int, self._select_column(query, address, unit)))
 
     def follow_chain(self) -> Iterator[int]:
         """Credits each further confirmed block that touches an account, and yields its height."""
         while True:
-            if addresses := self._list_accounts():
+            if addresses := self._select_column("SELECT address FROM accounts"):
                 yield from self._follow_accounts(addresses)
             else:
                 time.sleep(POLL_INTERVAL_S)
@@ -52,26 +54,24 @@ class DepositLedger:
         next_height = (self._get_credited_height() or 0) + 1
 
         def has_new_account() -> bool:
-            account_count: int = self.database.execute("SELECT count(*) FROM accounts").fetchone()[
-                0
-            ]
-            return account_count != len(addresses)
+            return self._select_column("SELECT count(*) FROM accounts") != [len(addresses)]
 
         for block in self.gateway.stream_confirmed_blocks(addresses, next_height, has_new_account):
             self._credit_block(block["height"], block["transactions"])
             yield block["height"]
 
-    def _list_accounts(self) -> list[str]:
-        return [row[0] for row in self.database.execute("SELECT address FROM accounts")]
+    def _select_column(self, query: str, *parameters: str) -> list[Any]:
+        with self.lock:
+            return [row[0] for row in self.database.execute(query, parameters)]
 
     def _get_credited_height(self) -> int | None:
         query = "SELECT max(height) FROM credited_blocks"
-        height: int | None = self.database.execute(query).fetchone()[0]
+        height: int | None = self._select_column(query)[0]
         return height
 
     def _credit_block(self, height: int, transactions: list[Any]) -> None:
         # One database transaction, so a crash neither skips nor repeats a block.
-        with self.database:
+        with self.lock, self.database:
             self.database.execute("INSERT INTO credited_blocks VALUES (?)", [height])
             for transaction in transactions:
                 # The only output of a `failed` transaction returns collateral, which is no deposit.

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 import pycardano
@@ -24,7 +25,7 @@ def test_credits_an_account_that_is_opened_while_the_ledger_waits(
 ):
     def iterate_lines(from_height, addresses):
         if "new" not in addresses:
-            ledger.open_account("new")
+            ThreadPoolExecutor().submit(ledger.open_account, "new").result()
         for height, (address, lovelace) in list(enumerate(deposits, 1))[from_height - 1 :]:
             output = {"address": address, "lovelace": lovelace, "assets": {}}
             transactions = [{"status": "confirmed", "outputs": [output]}]

@@ -120,3 +120,32 @@ fn a_command_reports_an_expiry_that_confirmation_does_not_make_final() {
         );
     }
 }
+
+#[test]
+fn a_node_that_has_not_answered_does_not_keep_the_wallet_locked() {
+    let wallet = StubWallet::new();
+    let key_path = wallet.workspace.get_path("wallet.skey");
+    let url = wallet.start_node(&[100 * ADA], move |request| {
+        let is_locked = || std::fs::File::open(&key_path).unwrap().try_lock().is_err();
+        match request.path == "/v1/parameters" && is_locked() {
+            true => Response::Disconnect,
+            false => Response::Default,
+        }
+    });
+    wallet.send_payment(&url, 5 * ADA, 0);
+}
+
+#[test]
+fn the_payment_key_may_be_a_named_pipe() {
+    let wallet = StubWallet::new();
+    let key = std::fs::read(wallet.workspace.get_path("wallet.skey")).unwrap();
+    let pipe_path = wallet.workspace.get_path("pipe");
+    rustix::fs::mkfifoat(rustix::fs::CWD, &pipe_path, 0o600.into()).unwrap();
+    let url = wallet.start_node(&[100 * ADA], |_| Response::Default);
+    let mut process = wallet.workspace.spawn(&format!(
+        "pay --to {} --lovelace {ADA} --payment-key pipe --api-url {url}",
+        wallet.address
+    ));
+    std::fs::write(pipe_path, key).unwrap();
+    assert!(process.wait_for_exit().success());
+}

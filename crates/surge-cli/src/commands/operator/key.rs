@@ -1,12 +1,17 @@
 //! `surge key`, and the keys of a wallet.
 
-use std::fs::File;
+use std::fs::{File, TryLockError};
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use rustix::fs::{Mode, OFlags};
 use surge_crypto::ed25519;
 use surge_ledger::{Address, Credential, RewardAddress, TEST_NETWORK_ID};
 use surge_testbed::key_file::{KeyRole, read_signing_key, write_signing_key};
+
+const LOCK_TIMEOUT: Duration = Duration::from_secs(30);
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(clap::Subcommand)]
 pub enum KeyCommand {
@@ -85,11 +90,23 @@ impl WalletFiles {
         })
     }
 
-    /// Blocks until no other process holds the lock. Dropping the result releases it.
-    pub fn lock_payment_key(&self) -> Result<File> {
-        File::open(&self.payment_key)
-            .and_then(|file| file.lock().map(|()| file))
-            .with_context(|| format!("cannot lock {}", self.payment_key.display()))
+    /// Waits up to [`LOCK_TIMEOUT`] until no other process holds the lock. Dropping the result releases it.
+    pub async fn lock_payment_key(&self) -> Result<File> {
+        let context = || format!("cannot lock {}", self.payment_key.display());
+        // A named pipe has no writer once the key has been read.
+        let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
+        let file = File::from(
+            rustix::fs::open(&self.payment_key, flags, Mode::empty()).with_context(context)?,
+        );
+        let deadline = Instant::now() + LOCK_TIMEOUT;
+        loop {
+            match file.try_lock() {
+                Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
+                    tokio::time::sleep(LOCK_POLL_INTERVAL).await
+                }
+                result => return result.map(|()| file).with_context(context),
+            }
+        }
     }
 
     fn create_keys(&self) -> Result<()> {

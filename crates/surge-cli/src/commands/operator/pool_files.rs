@@ -257,7 +257,7 @@ impl PoolSecrets {
         };
         let (id, keys_file) = (pool.id, self.keys_file.display());
         let remedy = format!(
-            "use the key file of its node, or the {NODE_KEYS_FILE} and {PUBLIC_KEYS_FILE} of a new `surge pool recover`"
+            "use the key file of its node, or the {NODE_KEYS_FILE} and {PUBLIC_KEYS_FILE} of a new `surge pool recover` with this release"
         );
         let Some(recovery) =
             recovery.filter(|recovery| recovery.replaced_vrf_key_hash == Some(registered_hash))

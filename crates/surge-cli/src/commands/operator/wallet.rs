@@ -94,7 +94,6 @@ impl WalletOptions {
     /// Opens a wallet whose transaction is written to `build_file`, if that is given.
     pub async fn open_for_file(self, build_file: Option<PathBuf>) -> Result<Wallet> {
         let (keys, api) = (self.files.read_keys()?, self.submit.node.connect()?);
-        let lock = self.files.lock_payment_key()?;
         let mut validity_ms = VALIDITY_MS;
         if let Some(path) = &build_file {
             validity_ms = OFFLINE_VALIDITY_MS;
@@ -106,6 +105,14 @@ impl WalletOptions {
         let ttl = status.current_slot + validity_ms / status.slot_length_ms.max(1);
         let later: Parameters = api.get_json(&format!("/v1/parameters?slot={ttl}")).await?;
         raise_prices(&mut parameters.ledger, &later.ledger);
+        // Only now, so that a node that does not answer delays no other command.
+        let lock = match self.files.lock_payment_key().await {
+            Err(error) if build_file.is_none() => {
+                eprintln!("note: {error:#}; this transaction may conflict with another command's");
+                None
+            }
+            result => Some(result?),
+        };
         Ok(Wallet {
             keys,
             parameters,
@@ -114,7 +121,7 @@ impl WalletOptions {
             api,
             options: self,
             build_file,
-            lock: Cell::new(Some(lock)),
+            lock: Cell::new(lock),
         })
     }
 }
