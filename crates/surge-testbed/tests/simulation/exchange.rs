@@ -19,10 +19,14 @@ const EXCHANGE: &str = "
     mix = { transfer = 20, order = 19, liquidation = 1 }
 ";
 
+pub fn describe_exchange_with_faults() -> String {
+    let faults = describe_fault("kill", 0..1, 30..36) + &describe_fault("pause", 1..2, 45..57);
+    EXCHANGE.to_owned() + &faults
+}
+
 #[test]
 fn every_order_is_settled_or_cancelled_although_the_nodes_of_batchers_fail() {
-    let faults = describe_fault("kill", 0..1, 30..36) + &describe_fault("pause", 1..2, 45..57);
-    let run = Run::new(&(EXCHANGE.to_owned() + &faults));
+    let run = Run::new(&describe_exchange_with_faults());
     let trades = &run.report.trades;
     assert!(trades.cancelled_order_count > 0 && trades.superseded_cancellation_count > 0);
     assert_eq!(trades.missed_order_count, 0);
