@@ -1,4 +1,4 @@
-# Four queries returned wrong values
+# Five queries returned wrong values
 
 **Found by** the clients, ledger and operator testers, all models.
 
@@ -8,6 +8,7 @@
 | A failed transaction listed its body's inputs as reference inputs | After a failure, `reference_inputs` holds all that it leaves unspent | Only its collateral is listed |
 | `/scripts/{hash}/redeemers` listed a failed transaction | The search never tested `is_valid` | It does |
 | On network 1, a genesis pool had a testnet reward address | The ledger stores network 0 for it, and the state hash covers that | The route prints the chain's network id |
+| `active_epoch` was null after a deregistration | The index had only registrations | It has deregistrations too, from this release on |
 
 **Limit.** Of the mints that an earlier release indexed, a query reads at most the first and the newest 999 of an asset.
 Rebuilding the index removes that limit.
@@ -15,5 +16,6 @@ Rebuilding the index removes that limit.
 **Cost.** The history index grows by the JSON of each CIP-25 entry. Earlier releases ignore the new field.
 
 **Tests.** In `surge-node/tests/api`: `token_metadata_survives_a_mint_without_metadata_and_pruning`,
+`a_deregistered_account_has_the_epoch_of_its_deregistration`,
 `a_failed_script_has_only_collateral_inputs_and_is_no_run_of_its_script` and
 `a_genesis_pool_has_a_reward_address_of_its_network`. Each failed before the fix.

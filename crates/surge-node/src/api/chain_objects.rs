@@ -106,7 +106,7 @@ impl Chain<'_> {
         };
         // The store keeps bodies for longer, but only for peers that sync from a snapshot.
         self.require_unpruned(record.height())?;
-        match self.store.get_object(&ObjectKey::Body(record.block.hash))? {
+        match self.read_object(record, &ObjectKey::Body(record.block.hash))? {
             Some(Object::Body(_, body)) if body.matches(header) => Ok(body),
             _ => Err(self.report_missing_object(record)),
         }
@@ -124,15 +124,21 @@ impl Chain<'_> {
         Ok(transactions)
     }
 
+    /// A read error also requests the block again, because a write replaces an unreadable sector.
+    fn read_object(&self, record: &BlockRecord, key: &ObjectKey) -> ApiResult<Option<Object>> {
+        let result = self.store.get_object(key);
+        Ok(result.inspect_err(|_| drop(self.report_missing_object(record)))?)
+    }
+
     fn get_manifest(&self, record: &BlockRecord, hash: EbHash) -> ApiResult<Manifest> {
-        match self.store.get_object(&ObjectKey::Manifest(hash))? {
+        match self.read_object(record, &ObjectKey::Manifest(hash))? {
             Some(Object::Manifest(manifest)) => Ok(manifest),
             _ => Err(self.report_missing_object(record)),
         }
     }
 
     fn get_bundle(&self, record: &BlockRecord, hash: BundleHash) -> ApiResult<Bundle> {
-        match self.store.get_object(&ObjectKey::Bundle(hash))? {
+        match self.read_object(record, &ObjectKey::Bundle(hash))? {
             Some(Object::Bundle(bundle)) => Ok(bundle),
             _ => Err(self.report_missing_object(record)),
         }

@@ -5,6 +5,7 @@
 
 use std::num::NonZero;
 use std::ops::Range;
+use std::time::{Duration, Instant};
 
 use lru::LruCache;
 use parking_lot::Mutex;
@@ -17,13 +18,16 @@ use super::chain::Chain;
 use super::error::ApiResult;
 
 const MAX_LISTING_COUNT: NonZero<usize> = NonZero::new(65_536).unwrap();
+/// A client that has requested no page of a list for this long has no listing in progress. Page
+/// numbers cannot tell: requests overlap, and several programs can share an address or a token.
+const IDLE_TIMEOUT: Duration = Duration::from_mins(10);
 
-type Listings = LruCache<(ClientId, OutputKey), Range<Height>>;
+type Listings = LruCache<(ClientId, OutputKey), (Range<Height>, Instant)>;
 
 #[derive(Default)]
 pub struct ListingOrders {
     by_block: OutputOrder,
-    /// The unordered heights of each list whose latest first page had the provisional order.
+    /// The unordered heights and the last request of each list that was read in the provisional order.
     by_listing: Mutex<Option<Listings>>,
 }
 
@@ -34,25 +38,25 @@ impl Chain<'_> {
         Ok(by_block.select_unordered_heights(&self.state.database, block)?)
     }
 
-    /// Like [`Self::select_block_order`] at the tip, but a later page continues in the order of the
-    /// first one that `client` read for `key`.
+    /// Like [`Self::select_block_order`] at the tip, but `client` keeps the provisional order of
+    /// `key` until it has been idle for [`IDLE_TIMEOUT`].
     pub fn select_listing_order(
         &self,
         client: ClientId,
         key: &OutputKey,
-        is_first_page: bool,
     ) -> ApiResult<Range<Height>> {
-        let heights = self.select_block_order(self.view.tip())?;
+        let (heights, now) = (self.select_block_order(self.view.tip())?, Instant::now());
         let mut listings = self.state.listing_orders.by_listing.lock();
         let listing = (client, key.clone());
         if !heights.is_empty() {
             let listings = listings.get_or_insert_with(|| LruCache::new(MAX_LISTING_COUNT));
-            listings.put(listing, heights.clone());
-        } else if let Some(listings) = &mut *listings {
-            if is_first_page {
-                listings.pop(&listing);
-            }
-            return Ok(listings.get(&listing).cloned().unwrap_or(heights));
+            listings.put(listing, (heights.clone(), now));
+        } else if let Some(listings) = &mut *listings
+            && let Some((heights, requested_at)) = listings.get_mut(&listing)
+            && now < *requested_at + IDLE_TIMEOUT
+        {
+            *requested_at = now;
+            return Ok(heights.clone());
         }
         Ok(heights)
     }

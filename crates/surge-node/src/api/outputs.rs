@@ -16,12 +16,10 @@ use super::paging::Paging;
 #[derive(Clone, Copy)]
 pub enum OutputSource {
     Block(BlockSelector),
+    /// The tip, for a client that cannot name a block.
+    Tip,
     /// The tip, once the live branch and the listed pending transactions have landed.
     Pending,
-}
-
-impl OutputSource {
-    pub const TIP: Self = Self::Block(BlockSelector::Latest);
 }
 
 pub struct ListedOutput {
@@ -47,26 +45,26 @@ pub fn list_outputs<const MAX_SIZE: usize>(
     asset: Option<&AssetId>,
     paging: Paging<MAX_SIZE>,
 ) -> ApiResult<(BlockHash, Vec<ListedOutput>)> {
+    let read_page = |block: &AppliedBlock, order| {
+        let page = chain.read_references(block, key, order, paging.is_reversed(), |references| {
+            select_page(block, references, &CreatedOutputs::new(), asset, paging)
+        });
+        Ok((block.hash, page))
+    };
     match source {
         OutputSource::Block(selector) => {
-            let (block, created) = (chain.select_state(selector)?, CreatedOutputs::new());
-            let order = match selector {
-                BlockSelector::Latest => {
-                    chain.select_listing_order(client, key, paging.is_first_page())?
-                }
-                _ => chain.select_block_order(block)?,
-            };
-            let page =
-                chain.read_references(block, key, order, paging.is_reversed(), |references| {
-                    select_page(block, references, &created, asset, paging)
-                });
-            Ok((block.hash, page))
+            let block = chain.select_state(selector)?;
+            read_page(block, chain.select_block_order(block)?)
         }
+        OutputSource::Tip => read_page(
+            chain.get_verified_tip()?,
+            chain.select_listing_order(client, key)?,
+        ),
         OutputSource::Pending => {
             let pending = chain.state.pending.read_view();
             let chain = &chain.align_with(&pending)?;
             let tip = chain.get_verified_tip()?;
-            let order = chain.select_listing_order(client, key, paging.is_first_page())?;
+            let order = chain.select_listing_order(client, key)?;
             let (mut references, created) =
                 chain.read_references(tip, key, order, false, |references| {
                     apply_pending(chain, &pending, key, references)

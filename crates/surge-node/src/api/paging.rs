@@ -70,10 +70,6 @@ impl<const MAX_SIZE: usize> Paging<MAX_SIZE> {
         items.skip(offset).take(size).collect()
     }
 
-    pub fn is_first_page(&self) -> bool {
-        self.page.is_none_or(|page| page == NonZeroU32::MIN)
-    }
-
     pub fn is_reversed(&self) -> bool {
         self.order == Some(Order::Desc)
     }

@@ -187,3 +187,33 @@ async fn a_damaged_index_is_rebuilt() {
         .unwrap();
     fixture.assert_history(&path, &[&mint]).await;
 }
+
+#[tokio::test]
+async fn a_deregistered_account_has_the_epoch_of_its_deregistration() {
+    use surge_ledger::StakeAction::{Deregister, Register};
+    let mut fixture = Fixture::start().await;
+    let credential = fixture.network.wallet_address.payment_credential();
+    let path = format!(
+        "/api/v0/accounts/{}",
+        surge_ledger::RewardAddress {
+            network_id: 0,
+            credential
+        }
+    );
+    assert_eq!(fixture.get_json(&path).await["active_epoch"], Value::Null);
+    let builder = (fixture.network.begin_payment(0))
+        .add_stake_action(Register {
+            credential,
+            deposit: None,
+        })
+        .add_stake_action(Deregister {
+            credential,
+            refund: None,
+        });
+    fixture.include_transactions(&[&fixture.network.sign_transaction(builder)]);
+    let account = fixture.get_json(&path).await;
+    assert_eq!(
+        json!([account["registered"], account["active_epoch"]]),
+        json!([false, 0])
+    );
+}

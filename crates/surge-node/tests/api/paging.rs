@@ -11,7 +11,7 @@ const PAGE_SIZE: usize = 10;
 
 impl Fixture {
     /// Imports a snapshot that skips two blocks, each of which has a page of payments.
-    fn skip_payments(&mut self) -> Vec<Arc<AppliedBlock>> {
+    pub fn skip_payments(&mut self) -> Vec<Arc<AppliedBlock>> {
         let payments =
             Vec::from_iter((0..2 * PAGE_SIZE).map(|index| self.network.create_payment(index)));
         for chunk in payments.chunks(PAGE_SIZE) {
@@ -56,7 +56,7 @@ impl Fixture {
     }
 
     /// Returns a page of the wallet's outputs, newest first.
-    async fn get_page(&self, prefix: &str, page: usize, query: &str) -> Vec<OutputReference> {
+    pub async fn get_page(&self, prefix: &str, page: usize, query: &str) -> Vec<OutputReference> {
         let address = &self.network.wallet_address;
         let path = format!(
             "{prefix}/addresses/{address}/utxos?order=desc&count={PAGE_SIZE}&page={page}{query}"
@@ -75,7 +75,7 @@ fn list_created(block: &AppliedBlock) -> Vec<OutputReference> {
     ids.map(|id| id.get_output_reference(0)).collect()
 }
 
-fn count_omitted(pages: [&[OutputReference]; 2], blocks: &[Arc<AppliedBlock>]) -> usize {
+pub fn count_omitted(pages: [&[OutputReference]; 2], blocks: &[Arc<AppliedBlock>]) -> usize {
     let (listed, created) = (
         pages.concat(),
         blocks.iter().flat_map(|block| list_created(block)),
@@ -113,9 +113,15 @@ async fn pages_without_a_block_keep_the_order_of_their_first_page() {
             let second = fixture.get_page(prefix, 2, "").await;
             assert_eq!(count_omitted([&first, &second], &blocks), 0, "{prefix}");
         }
+        // Another list of the same client starts, and the first one continues.
+        let other_first = fixture.get_page(prefix, 1, "").await;
+        let second = fixture.get_page(prefix, 2, "").await;
+        for first in [&first, &other_first] {
+            assert_eq!(count_omitted([first, &second], &blocks), 0, "{prefix}");
+        }
         for (page, block) in [(1, &blocks[1]), (2, &blocks[0])] {
             let expected = Vec::from_iter(list_created(block).into_iter().rev());
-            assert_eq!(fixture.get_page(prefix, page, "").await, expected);
+            assert_eq!(fixture.get_page("/v1", page, "").await, expected);
         }
     }
 }

@@ -11,7 +11,7 @@ use super::*;
 const ADMIN_TOKEN: &str = "admin-0123456789abcdef";
 
 impl Fixture {
-    async fn start_with_admin_token() -> Self {
+    pub async fn start_with_admin_token() -> Self {
         let config = toml::from_str(&format!("admin_token = '{ADMIN_TOKEN}'")).unwrap();
         Self::start_with_config(config).await
     }
@@ -119,4 +119,37 @@ async fn the_index_of_an_earlier_release_is_truncated_to_its_store() {
     let index = HistoryIndex::open(&copy.path().join("history")).unwrap();
     let range = index.get_range().unwrap().unwrap();
     assert_eq!((range.base_height, range.height), (0, height));
+}
+
+impl Fixture {
+    /// Restarts with an index without hashes, whose blocks have the store's transaction counts and no postings.
+    pub async fn restart_with_foreign_index(self) -> Self {
+        let directory = self.copy_data_directory().await;
+        let index = HistoryIndex::open(&directory.path().join("history")).unwrap();
+        index.set_base(0, std::iter::empty()).unwrap();
+        for height in 1..=self.view.confirmed.height {
+            let record = self
+                .database
+                .read()
+                .unwrap()
+                .get_block(height)
+                .unwrap()
+                .unwrap();
+            let mut block = surge_storage::IndexedBlock::default();
+            block.totals.transaction_count = record.block.transaction_count.into();
+            index.append_block(&block).unwrap();
+        }
+        drop(index);
+        Self::start_in_directory(self.network, ApiConfig::default(), directory).await
+    }
+}
+
+#[tokio::test]
+async fn an_index_without_hashes_is_not_trusted_for_its_transaction_counts() {
+    let mut fixture = Fixture::start_with_admin_token().await;
+    let (mint, _, address) = fixture.create_mint(0, 10);
+    fixture.include_transactions(&[&mint]);
+    fixture.confirm_blocks(1);
+    let fixture = fixture.restart_with_foreign_index().await;
+    fixture.wait_for_history(&address, &[&mint]).await;
 }

@@ -39,17 +39,26 @@ pub async fn describe_account(
             .map_ok(|found| found.quantity)
             .sum::<ApiResult<i128>>()?;
         // An account of the genesis has no registration.
-        let registration = history.find_newest(&Term::Registration(credential))?;
-        let registration_slot = chain
-            .get_block(registration.map_or(0, |location| location.height))?
-            .slot();
+        let action_height = match account {
+            Some(_) => Some(
+                history
+                    .find_newest(&Term::Registration(credential))?
+                    .map_or(0, |location| location.height),
+            ),
+            None => history
+                .find_newest(&Term::Deregistration(credential))?
+                .map(|location| location.height),
+        };
+        let action_block = action_height
+            .map(|height| chain.get_block(height))
+            .transpose()?;
         let rewards = account.as_ref().map_or(0, |account| account.rewards);
         let pool_id = account.as_ref().and_then(|account| account.pool_id);
         Ok(json!({
             "stake_address": path.address,
             "active": account.is_some(),
             "registered": account.is_some(),
-            "active_epoch": account.map(|_| chain.state.config.get_epoch(registration_slot)),
+            "active_epoch": action_block.map(|block| chain.state.config.get_epoch(block.slot())),
             "controlled_amount": (chain.view.tip().ledger.get_utxo_stake(&credential) + rewards).to_string(),
             "rewards_sum": (withdrawn + i128::from(rewards)).to_string(),
             "withdrawals_sum": withdrawn.to_string(),

@@ -102,7 +102,7 @@ pub async fn list_asset_outputs(
         .map_err(ApiError::bad_request)?;
     let source = match options.includes_pending {
         true => OutputSource::Pending,
-        false => OutputSource::TIP,
+        false => OutputSource::Tip,
     };
     let describe = move |chain: &Chain| {
         let (_, outputs) = list_outputs(chain, client.id, source, &key, asset.as_ref(), paging)?;

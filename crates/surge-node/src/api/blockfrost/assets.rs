@@ -243,7 +243,7 @@ pub async fn list_asset_addresses(
             chain.get_verified_tip()?,
             OutputKey::Asset(path.asset.clone()),
         );
-        let order = chain.select_listing_order(client.id, &key, paging.is_first_page())?;
+        let order = chain.select_listing_order(client.id, &key)?;
         let references = tip.ledger.iter_provisional_references(&key, order, false);
         let get_output = tip.ledger.create_output_lookup();
         for output in references.filter_map(|reference| get_output(&reference)) {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use surge_consensus::{AppliedBlock, Height};
 use surge_storage::{HistoryIndex, IndexedRange, StorageError};
 
-use super::Indexer;
+use super::{Indexer, hash_transaction_terms};
 use crate::api::chain::Chain;
 use crate::api::error::ApiResult;
 
@@ -70,8 +70,30 @@ impl Indexer {
         ))))
     }
 
-    /// Gives a hash to the last block of `range` up to which every transaction count equals that of
-    /// the store. An index of an earlier release has no other evidence of its chain.
+    /// Returns whether the index has every term of the outputs and contents of the block at `height`.
+    fn has_postings(&self, chain: &Chain, index: &HistoryIndex, height: Height) -> ApiResult<bool> {
+        let postings = index
+            .get_block_postings(height)
+            .map_err(|error| self.report_failure(error))?;
+        let transactions = chain.decode_block_transactions(&chain.get_block(height)?)?;
+        Ok(transactions
+            .iter()
+            .zip(0..)
+            .all(|(transaction, transaction_index)| {
+                hash_transaction_terms(transaction, &[])
+                    .into_iter()
+                    .all(|term| {
+                        postings
+                            .binary_search_by_key(&(term, transaction_index), |posting| {
+                                (posting.term, posting.transaction_index)
+                            })
+                            .is_ok()
+                    })
+            }))
+    }
+
+    /// Gives a hash to the last block of `range` up to which the index matches the store's
+    /// transactions. An index of an earlier release has no other evidence of its chain.
     fn name_matching_block(
         &self,
         chain: &Chain,
@@ -82,6 +104,7 @@ impl Indexer {
             return Ok(());
         }
         let report_failure = |error| self.report_failure(error);
+        let pruned_height = chain.store.get_pruned_height()?;
         let (mut matching_height, mut previous_count) = (range.base_height, 0);
         for height in range.base_height + 1..=range.height {
             let count = index
@@ -89,7 +112,10 @@ impl Indexer {
                 .map_err(report_failure)?
                 .transaction_count;
             let expected = u128::from(chain.get_block(height)?.block.transaction_count);
-            if count.checked_sub(previous_count) != Some(expected) && !chain.gap.contains(height) {
+            let is_match = chain.gap.contains(height)
+                || (count.checked_sub(previous_count) == Some(expected)
+                    && (height <= pruned_height || self.has_postings(chain, index, height)?));
+            if !is_match {
                 break;
             }
             (matching_height, previous_count) = (height, count);

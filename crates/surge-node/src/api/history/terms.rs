@@ -31,6 +31,8 @@ pub enum Term {
     PolicyMint(Hash28),
     Withdrawal(Credential),
     Registration(Credential),
+    /// Absent for the blocks that a release without this term indexed.
+    Deregistration(Credential),
     /// It contains the script.
     Script(Hash28),
     /// It contains the datum.
@@ -65,6 +67,7 @@ impl Term {
             Self::Registration(credential) => (8, codec::encode(credential)),
             Self::Script(hash) => (9, hash.0.to_vec()),
             Self::Datum(hash) => (10, hash.0.to_vec()),
+            Self::Deregistration(credential) => (11, codec::encode(credential)),
         };
         bytes.push(tag);
         Hash28::digest(&bytes)
@@ -128,6 +131,11 @@ pub fn index_block(
             created.insert(reference, output.address());
         }
         terms.add_contents(transaction);
+        for action in transaction.stake_actions() {
+            if let StakeAction::Deregister { credential, .. } = *action {
+                terms.extend([Term::Deregistration(credential)]);
+            }
+        }
         postings.extend(terms.0.into_iter().map(|(term, amount)| Posting {
             term: term.compute_hash(),
             transaction_index,
@@ -147,7 +155,8 @@ pub fn index_block(
     })
 }
 
-/// Returns the hashes of the terms under which [`index_block`] would index `transaction`.
+/// Returns the hashes of the terms under which [`index_block`] of every release indexes
+/// `transaction`. An earlier release's index that lacks one of them counts as that of another chain.
 pub fn hash_transaction_terms(
     transaction: &VerifiedTransaction,
     spent_addresses: &[Address],
