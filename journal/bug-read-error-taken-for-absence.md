@@ -25,7 +25,7 @@ Every method returns `ReadResult`, and each caller decides:
 | The check for a final expiry | No outcome, and another check at the next deadline. It could expire a confirmed transaction's descendants |
 | The check of the store against the signing record and `trusted_checkpoint` | The start fails. It had skipped the check |
 | Requests of peers | As for data that the node lacks: the peer asks again or elsewhere |
-| Bodies, manifests and bundles | The node fetches them |
+| Bodies, manifests and bundles | The node asks its peers, and reads again each second, because it may have the only copy |
 
 ## Cost
 
@@ -33,4 +33,5 @@ While admissions cannot be read, the node answers 503 instead of any refusal.
 
 ## Tests
 
-`crates/surge-protocol/tests/mempool/read_errors.rs`. One test fails each read of a restart in turn.
+`crates/surge-protocol/tests/mempool/read_errors.rs`. One test fails each read of a restart in turn. For objects,
+`node_without_peers_reads_its_disk_again_after_an_error`.

@@ -298,17 +298,23 @@ pub trait Store: Send + Sync {
 
 /// Reads a bundle without verifying its signatures again, which is most of the work of a restart.
 /// Only verified bundles are written, and the store checks what it returns against `hash`.
-pub(crate) fn restore_bundle(store: &dyn Store, hash: BundleHash) -> Option<Arc<VerifiedBundle>> {
-    let Object::Bundle(bundle) = store.get_object(&ObjectKey::Bundle(hash)).ok()?? else {
-        return None;
+pub(crate) fn restore_bundle(
+    store: &dyn Store,
+    hash: BundleHash,
+) -> ReadResult<Option<Arc<VerifiedBundle>>> {
+    let Some(Object::Bundle(bundle)) = store.get_object(&ObjectKey::Bundle(hash))? else {
+        return Ok(None);
     };
     let transactions = bundle
         .transactions()
         .iter()
         .map(|bytes| restore_transaction(bytes).ok());
-    Some(Arc::new(VerifiedBundle {
-        transactions: transactions.collect::<Option<_>>()?,
-        bundle,
+    let transactions = transactions.collect::<Option<_>>();
+    Ok(transactions.map(|transactions| {
+        Arc::new(VerifiedBundle {
+            transactions,
+            bundle,
+        })
     }))
 }
 

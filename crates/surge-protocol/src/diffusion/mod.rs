@@ -17,6 +17,7 @@ mod gossip;
 mod message;
 mod metrics;
 mod origins;
+mod read_retries;
 mod routing;
 mod server;
 mod snapshots;
@@ -100,12 +101,17 @@ pub enum DiffusionEvent {
 pub enum DiffusionJobResult {
     BundlesVerified(Vec<(BundleHash, Result<Arc<VerifiedBundle>, BundleError>)>),
     /// Those missing bundles of an EB that the disk holds.
-    BundlesRead(EbReference, Vec<Arc<VerifiedBundle>>),
+    /// The EB whose first check of the disk this is, the stored bundles, and those whose read failed.
+    BundlesRead(
+        Option<EbReference>,
+        Vec<Arc<VerifiedBundle>>,
+        Vec<BundleHash>,
+    ),
     RepliesRead(server::StoredReplies),
     ObjectRead {
         key: ObjectKey,
         requester: Option<PeerId>,
-        object: Option<Object>,
+        object: crate::ReadResult<Option<Object>>,
     },
     ObjectDecoded(ObjectKey, Result<Object, String>),
     Snapshot(Box<snapshots::SnapshotJobResult>),
@@ -122,6 +128,7 @@ pub struct Diffusion {
     server: RequestServer,
     snapshots: snapshots::SnapshotExchange,
     verifications: BTreeMap<BundleHash, Verification>,
+    failed_reads: read_retries::FailedReads,
     download_backlog_bytes: u64,
     maintain_at: Timestamp,
     counters: metrics::Counters,
@@ -142,6 +149,7 @@ impl Diffusion {
             server: RequestServer::default(),
             snapshots: Default::default(),
             verifications: BTreeMap::new(),
+            failed_reads: Default::default(),
             download_backlog_bytes: 0,
             maintain_at: Timestamp::default(),
             counters: Default::default(),
@@ -361,6 +369,7 @@ impl Diffusion {
             self.mark_known(now, hash.into());
         }
         self.maintain_snapshot(effects);
+        self.retry_failed_reads(effects);
         let unverified_bytes = self.update_verification_priorities(effects);
         let Self {
             gossip,

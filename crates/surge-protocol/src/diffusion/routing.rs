@@ -9,7 +9,7 @@ use super::{
     Diffusion, DiffusionJobResult, DiffusionMessage, chunks::OutlineContext, server::PeerRequest,
 };
 use crate::requests::{PACKET_OVERHEAD_BYTES, PeerSet, RequestKey};
-use crate::{Effects, Message, PeerId, Priority};
+use crate::{Effects, Message, ObjectKey, PeerId, Priority};
 
 /// Most that a message without data costs the request budget, so that a large one cannot stall requests.
 const MAX_CONTROL_CHARGE_BYTES: u64 = 1_500;
@@ -119,8 +119,12 @@ impl Diffusion {
                     self.finish_verification(effects, hash, result);
                 }
             }
-            DiffusionJobResult::BundlesRead(eb, bundles) => {
-                downloader.finish_disk_check(&eb, |hash| self.verifications.contains_key(hash));
+            DiffusionJobResult::BundlesRead(eb, bundles, unread_hashes) => {
+                if let Some(eb) = eb {
+                    downloader.finish_disk_check(&eb, |hash| self.verifications.contains_key(hash));
+                }
+                let unread_keys = unread_hashes.into_iter().map(ObjectKey::Bundle);
+                self.failed_reads.keys.extend(unread_keys);
                 for verified in bundles {
                     if self.downloader.is_bundle_missing(verified.bundle.hash()) {
                         self.accept_bundle(effects, verified);
@@ -133,6 +137,10 @@ impl Diffusion {
                 requester,
                 object,
             } => {
+                if object.is_err() && requester.is_none() {
+                    self.failed_reads.keys.insert(key);
+                }
+                let object = object.ok().flatten();
                 downloader
                     .chunks
                     .finish_read(effects, mesh, key, requester, object);

@@ -53,7 +53,7 @@ impl JobResult {
                 .flat_map(|bundle| &bundle.transactions)
                 .map(|transaction| transaction.get_verification_work())
                 .sum(),
-            Self::Diffusion(diffusion::DiffusionJobResult::BundlesRead(_, bundles)) => {
+            Self::Diffusion(diffusion::DiffusionJobResult::BundlesRead(_, bundles, _)) => {
                 return (cost::READ_RECORD + cost::RESTORE_BUNDLE) * bundles.len() as u32;
             }
             Self::Endorsement(endorsement::EndorsementJobResult::Validated {

@@ -125,6 +125,8 @@ impl Mempool {
             cost::READ_RECORD + cost::RESTORE_BUNDLE,
             move |context| {
                 let copy = restore_bundle(context.store, hash)
+                    .ok()
+                    .flatten()
                     .and_then(|bundle| bundle.transactions.get(index).cloned())
                     .filter(|copy| copy.id() == id);
                 MempoolJobResult(JobOutput::AppliedCopy(submission, copy))

@@ -15,7 +15,7 @@ pub(super) fn create_read_job(key: ObjectKey, requester: Option<PeerId>) -> Job 
         DiffusionJobResult::ObjectRead {
             key,
             requester,
-            object: context.store.get_object(&key).ok().flatten(),
+            object: context.store.get_object(&key),
         }
     })
 }

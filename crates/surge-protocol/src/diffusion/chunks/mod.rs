@@ -250,6 +250,14 @@ impl ChunkExchange {
         }
     }
 
+    /// Reads `key` from the disk again, if it is still missing.
+    pub fn retry_read(&self, effects: &mut Effects, key: ObjectKey) {
+        let state = self.entries.get(&key).map(|entry| &entry.state);
+        if matches!(state, Some(State::Fetching { .. })) {
+            effects.spawn(create_read_job(key, None));
+        }
+    }
+
     /// Forgets that `peer` has offered chunks of `key`.
     pub fn remove_holder(&mut self, key: ObjectKey, peer: PeerIndex) {
         if let Some(entry) = self.entries.get_mut(&key) {

@@ -286,7 +286,7 @@ impl Downloader {
         if !missing.is_empty() {
             let priority = self.assemblies[&eb].priority.into();
             effects.spawn(create_disk_check_job(
-                eb,
+                Some(eb),
                 priority,
                 missing.keys().copied().collect(),
             ));
@@ -364,16 +364,24 @@ fn collect_bundle_sizes(eb: &EbReference, manifest: &Manifest) -> Result<BundleS
     Ok(sizes)
 }
 
-fn create_disk_check_job(eb: EbReference, priority: JobPriority, hashes: Vec<BundleHash>) -> Job {
+pub fn create_disk_check_job(
+    eb: Option<EbReference>,
+    priority: JobPriority,
+    hashes: Vec<BundleHash>,
+) -> Job {
     Job::new(
         "read_bundles",
         priority,
         cost::LOOK_UP_KEY * hashes.len() as u32,
         move |context| {
-            let bundles = hashes
-                .into_iter()
-                .filter_map(|hash| restore_bundle(context.store, hash));
-            DiffusionJobResult::BundlesRead(eb, bundles.collect())
+            let (mut bundles, mut unread_hashes) = (Vec::new(), Vec::new());
+            for hash in hashes {
+                match restore_bundle(context.store, hash) {
+                    Ok(bundle) => bundles.extend(bundle),
+                    Err(_) => unread_hashes.push(hash),
+                }
+            }
+            DiffusionJobResult::BundlesRead(eb, bundles, unread_hashes)
         },
     )
 }

@@ -16,6 +16,7 @@ use surge_consensus::{
     BlockBody, BlockHash, Bundle, BundleHash, ChainConfig, EbReference, Timestamp,
 };
 
+pub(super) use self::assembly::create_disk_check_job;
 use self::assembly::{Assembly, AssemblyState};
 pub use self::demand::{Demand, EbDemand};
 use self::speculation::SpeculationAllowance;

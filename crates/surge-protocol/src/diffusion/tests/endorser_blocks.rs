@@ -185,6 +185,27 @@ fn restarted_node_downloads_only_what_its_disk_lacks() {
 }
 
 #[test]
+fn node_without_peers_reads_its_disk_again_after_an_error() {
+    // The first read is that of the manifest, and the others are those of bundles.
+    for read_count in 0..3 {
+        let mut network = Network::new(1);
+        let data = create_endorser_block(&mut network, 2, 1);
+        network.nodes[0].publish_endorser_block(&data);
+        network.run_for_ms(5_000);
+        let restarted = network.create_node(0);
+        network.nodes[0].store = mem::replace(&mut network.nodes[0], restarted).store;
+        network.nodes[0].store.fail_read_after(read_count);
+        network.nodes[0].set_demand(create_demand([data.get_reference()], Priority::Committed));
+        network.run_for_ms(2_000);
+        let node = &network.nodes[0];
+        assert!(
+            node.store.has_read_failed() && node.has_endorser_block(&data),
+            "read {read_count}"
+        );
+    }
+}
+
+#[test]
 fn wrong_sizes_invalidate_only_the_reference_that_declares_them() {
     let mut network = Network::create_ring(3, 1);
     let data = create_endorser_block(&mut network, 3, 1);

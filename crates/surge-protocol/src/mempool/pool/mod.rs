@@ -32,7 +32,7 @@ use super::{
     flow::AdmissionController,
     pending::{BundleIndex, Group, GroupChange, Source},
 };
-use crate::{Effects, Job, JobPriority, ObjectKey, cost, store::restore_bundle};
+use crate::{Effects, Job, JobPriority, cost, store::restore_bundle};
 
 /// Period at which each bundle is checked for transactions that can no longer be selected.
 pub(super) const CHECK_INTERVAL: Duration = Duration::from_secs(8);
@@ -453,15 +453,11 @@ impl BundlePool {
             JobPriority::Unreferenced,
             cost,
             move |context| {
-                let is_absent =
-                    |hash| matches!(context.store.get_object(&ObjectKey::Bundle(hash)), Ok(None));
-                let bundles =
-                    hashes
-                        .iter()
-                        .filter_map(|&hash| match restore_bundle(context.store, hash) {
-                            None if is_absent(hash) => None,
-                            bundle => Some(bundle.ok_or(hash)),
-                        });
+                let bundles = hashes.iter().filter_map(|&hash| {
+                    restore_bundle(context.store, hash)
+                        .map_err(|_| hash)
+                        .transpose()
+                });
                 MempoolJobResult(JobOutput::Bundles(bundles.collect()))
             },
         ));
