@@ -34,6 +34,7 @@ mod recovery;
 mod replica;
 mod runs;
 mod schema;
+mod script_outcomes;
 mod spenders;
 mod spent_outputs;
 mod worker;

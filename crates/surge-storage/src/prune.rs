@@ -12,6 +12,7 @@ use surge_protocol::{ConfirmedBlock, Object, ObjectKey, diffusion::MAX_CLOCK_SKE
 use crate::error::{Result, StorageError};
 use crate::reader::Reader;
 use crate::schema::Prefix;
+use crate::script_outcomes::store_failed_indexes;
 use crate::writer::Writer;
 use crate::{Database, HistoryIndex};
 
@@ -126,13 +127,17 @@ impl Writer {
     /// Deletes objects that no block above `max_height` references, and returns their number.
     fn prune_history(&self, config: &ChainConfig, max_height: Height) -> Result<usize> {
         let (reader, tables) = (self.create_reader(), &self.tables);
-        let pruned_height = max_height
+        let old_height = reader.get_pruned_height()?;
+        let max_height = max_height
             .min(
                 self.history_gap
                     .first_height()
                     .map_or(u64::MAX, |height| height - 1),
             )
-            .max(reader.get_pruned_height()?);
+            .max(old_height);
+        let mut batch = tables.engine.batch();
+        let pruned_height = store_failed_indexes(&mut batch, &reader, old_height + 1..=max_height)?;
+        let record_count = batch.len();
         // Blocks that are at most this far apart can reference the same bundle.
         let lane = &config.lane;
         let lead_ms = lane.vote_deadline_ms + MAX_CLOCK_SKEW.as_millis() as u64;
@@ -147,7 +152,6 @@ impl Writer {
         let epoch = config.get_epoch(reader.require_block(self.confirmed_height)?.slot());
         let body_end_slot = epoch.saturating_sub(1) * config.consensus.epoch_length_slots;
 
-        let mut batch = tables.engine.batch();
         remove_objects(
             &mut batch,
             &reader,
@@ -163,7 +167,7 @@ impl Writer {
             |_, block| Ok(vec![ObjectKey::Body(block.hash)]),
         )?;
         // The other two items are the cursors.
-        let deletion_count = batch.len() - 2;
+        let deletion_count = batch.len() - record_count - 2;
         batch.insert(
             &tables.chain,
             Prefix::Pruned.to_key(),

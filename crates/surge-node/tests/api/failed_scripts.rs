@@ -25,6 +25,14 @@ impl Fixture {
         &mut self,
         select_return: fn(Address, Address) -> Address,
     ) -> Transaction {
+        let builder = self.begin_failed_spend(select_return);
+        self.network.sign_transaction(builder)
+    }
+
+    pub fn begin_failed_spend(
+        &mut self,
+        select_return: fn(Address, Address) -> Address,
+    ) -> TransactionBuilder {
         let bytes = Expression::create_error()
             .wrap_in_lambda()
             .to_script(Language::V3);
@@ -49,17 +57,16 @@ impl Fixture {
         };
         let return_address = select_return(address, self.network.wallet_address.clone());
         let returned = create_output(&return_address, COLLATERAL_RETURN, None);
-        let builder = TransactionBuilder::new()
+        TransactionBuilder::new()
             .add_input(lock.id().get_output_reference(0), &locked)
             .add_plutus_script(Language::V3, &bytes)
             .set_redeemer(pointer, &[0], units)
             .add_collateral(self.network.funds[1].0)
             .set_collateral_return(returned)
-            .forfeit_collateral();
-        self.network.sign_transaction(builder)
+            .forfeit_collateral()
     }
 
-    async fn get_report(&self, transaction: &Transaction) -> Value {
+    pub async fn get_report(&self, transaction: &Transaction) -> Value {
         self.get_json(&format!("/v1/transactions/{}", transaction.id()))
             .await
     }

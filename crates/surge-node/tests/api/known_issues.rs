@@ -2,6 +2,9 @@
 
 use surge_protocol::{BlockData, testing::create_snapshot_import};
 
+use surge_crypto::codec;
+use surge_storage::BlockRecord;
+
 use super::*;
 
 #[tokio::test]
@@ -146,5 +149,38 @@ async fn a_wrong_pruned_block_in_an_index_without_hashes_keeps_the_history_below
         fixture.get_status_code(&path).await,
         410,
         "the history below the wrong block is gone"
+    );
+}
+
+/// The collateral return of a body without outputs is output 0, like the only output of a payment.
+#[tokio::test]
+#[should_panic(expected = "a failed script is reported as confirmed")]
+async fn failed_script_without_outputs_that_an_earlier_release_pruned_is_not_confirmed() {
+    let mut fixture = Fixture::start().await;
+    let builder = fixture.begin_failed_spend(|_, wallet_address| wallet_address);
+    let built = builder.build_with_fee(20_000_000, &[&fixture.network.wallet_key]);
+    let failed = surge_ledger::verify_transaction(&built.bytes).unwrap();
+    fixture.include_transactions(&[&failed]);
+    fixture.confirm_blocks(1);
+    fixture.prune_all_blocks().await;
+    assert_eq!(fixture.get_report(&failed).await["status"], "failed");
+    fixture.database.close();
+    {
+        // The record of block 2, as a release without the status `failed` wrote it.
+        let path = fixture._directory.path().join("store/tables");
+        let engine = fjall::Database::builder(path).open().unwrap();
+        let chain = engine.keyspace("chain", Default::default).unwrap();
+        let key = [&[0][..], &2u64.to_be_bytes()].concat();
+        let mut record: BlockRecord = codec::decode(&chain.get(&key).unwrap().unwrap()).unwrap();
+        record.failed_indexes = None;
+        chain.insert(key, codec::encode(&record)).unwrap();
+    }
+    let fixture =
+        Fixture::start_in_directory(fixture.network, ApiConfig::default(), fixture._directory)
+            .await;
+    let report = fixture.get_report(&failed).await;
+    assert_ne!(
+        report["status"], "confirmed",
+        "a failed script is reported as confirmed"
     );
 }

@@ -346,3 +346,36 @@ fn failed_restore_leaves_no_file() {
     }
     restore_backup(&backup[..], directory.path(), &fixture.network.config).unwrap();
 }
+
+#[test]
+fn pruning_first_records_the_outcomes_that_an_earlier_release_omitted() {
+    let mut fixture = Fixture::new();
+    let payments = fixture.create_payments(0..3);
+    fixture.confirm_endorser_block(&payments[..2], &payments[2..]);
+    let reader = fixture.database.read().unwrap();
+    let mut record = reader.require_block(2).unwrap();
+    record.failed_indexes = None;
+    let mut batch = reader.tables.engine.batch();
+    crate::indexing::store_block_record(&mut batch, &reader.tables, &record);
+    batch.commit().unwrap();
+    drop(reader);
+    // The validity flag follows the transaction's body and witnesses.
+    let mut decoder = minicbor::Decoder::new(payments[2].bytes());
+    decoder.array().unwrap();
+    (0..2).for_each(|_| decoder.skip().unwrap());
+    let mut bytes = fixture.tip.body.bytes().to_vec();
+    let offset = memchr::memmem::find(&bytes, payments[2].bytes()).unwrap();
+    let flag = &mut bytes[offset + decoder.position()];
+    assert_eq!(std::mem::replace(flag, 0xf4), 0xf5);
+    let body = surge_consensus::BlockBody::from_bytes(bytes.into()).unwrap();
+    fixture.write_durably(&[Record::Object {
+        object: Object::Body(fixture.tip.hash, body),
+        expiry_slot: 0,
+    }]);
+
+    fixture.confirm_transactions(0, &[]);
+    fixture.database.prune_history(1).unwrap();
+    assert_eq!(fixture.get_pruned_height(), 2);
+    let record = fixture.database.read().unwrap().require_block(2).unwrap();
+    assert_eq!(record.failed_indexes, Some(vec![2]));
+}
