@@ -15,7 +15,8 @@ lock. `restore` accepts such a backup of an earlier release, and names the missi
 
 ## Cost
 
-No backup can be downloaded during a backfill, which in a surge lasts longer than the outage before it.
+A backup waits for the backfill, which in a surge lasts longer than the outage before it. If all peers are pruned it
+never ends, so `?allow_incomplete=true` requests the backup as it is.
 
 ## Test
 

@@ -37,10 +37,10 @@ the two is covered by the engine's poisoning alone.
 
 ## Cost
 
-A start copies up to about 64 MiB per journal, and needs that much free space. A failed store is reopened at
-128 MiB free instead of 16 MiB. A sync during a flush makes one more `fdatasync`.
+A start copies up to about 64 MiB per journal. A reviewing tester, a model, showed that a node with 16 MiB free then
+no longer started, so without room for a copy the journal is written again in place. A sync during a flush makes one more `fdatasync`.
 
 ## Tests
 
 `writes_after_a_failed_sync_survive_a_reboot`, `sync_fails_if_a_concurrent_flush_may_have_received_its_error` and
-`failed_sync_does_not_advance_the_ring`. The syncs of directories have no test.
+`failed_sync_does_not_advance_the_ring`. The syncs of directories are tested in `tests/directory_syncs.rs`.

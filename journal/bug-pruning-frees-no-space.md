@@ -12,7 +12,7 @@ Pruning only writes tombstones. They take effect in a compaction, which needs 14
 Below 1 GiB of free space, pruning also runs a series of major compactions of `objects` in the background: after a
 start, and after each 1,000 deletions. One pass rewrites only a quarter of the stale value files, hence the series. A
 pass that might take over half of the free space is skipped. With more space nothing changes, because a major
-compaction blocks the engine's own.
+compaction blocks the engine's own. A pass that finds a damaged value file requests its repair.
 
 ## Cost
 

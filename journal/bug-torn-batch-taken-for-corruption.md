@@ -16,7 +16,7 @@ fjall truncates a journal at a malformed entry, but fails at a wrong checksum, a
 ## Fix
 
 The copy that each opening makes of a journal verifies the batches, and ends before the first that is not intact.
-The rest goes to the file `discarded`. Damage to acknowledged batches is found as for a truncated journal: by the
+The rest goes to a file `*.discarded` of its own, with a warning. Damage to acknowledged batches is found as for a truncated journal: by the
 replica's sequence number, the markers and the manifest of the runs. Recording the synced length was rejected. It
 needs another write per sync, and would only turn a consistent, slightly older store into an empty one.
 

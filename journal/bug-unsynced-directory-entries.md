@@ -8,5 +8,5 @@ POSIX rules. ext4 and XFS probably hide it.
 | After a kill, a restart and a power loss: "the UTxO delta of height 1 is missing" | A start used a manifest whose rename was not durable, and deleted the deltas that the previous one needs | `recover_version` syncs the directory first |
 | After a power loss, every store was set aside, and admissions were unknown | fjall creates `keyspaces/N` without a sync of `keyspaces` | Each opening syncs it, the engine's directory and its parent |
 
-It costs a few syncs per start. The project has no test of it, because that needs a model of the file system; the
-tester's emulation is the only check.
+It costs a few syncs per start. The tests in `crates/surge-storage/src/tests/directory_syncs.rs` record the
+entries that each sync covers.

@@ -63,7 +63,7 @@ enum Frame {
 #[derive(Debug)]
 pub struct RestoredBackup {
     pub confirmed_height: Height,
-    /// The confirmed blocks whose transactions only a peer can supply. Earlier releases omitted them.
+    /// The confirmed blocks whose transactions only a peer can supply.
     pub incomplete_heights: Range<Height>,
 }
 
@@ -92,6 +92,16 @@ impl Database {
         sink: impl Write,
         get_history: impl FnOnce() -> Result<Option<Arc<HistoryIndex>>>,
     ) -> Result<()> {
+        self.write_backup_with(sink, get_history, false)
+    }
+
+    /// Like [`Self::write_backup`], but with `allows_incomplete` it also succeeds during a backfill.
+    pub fn write_backup_with(
+        &self,
+        sink: impl Write,
+        get_history: impl FnOnce() -> Result<Option<Arc<HistoryIndex>>>,
+        allows_incomplete: bool,
+    ) -> Result<()> {
         // Only the writer deletes deltas, so under its lock the tables have all that the runs lack.
         let (completeness, version, eb_files, scan) = self.run_writer(|writer, _, _| {
             let (tables, version) = (&writer.tables, writer.outputs.get_version());
@@ -105,7 +115,9 @@ impl Database {
                 tables.engine.start_detached_scan(tables.all()),
             ))
         })?;
-        completeness?;
+        if !allows_incomplete {
+            completeness?;
+        }
         let mut sink = HashedStream::new(sink);
         write_frame(&mut sink, &self.opener.directory.format)?;
         write_frame(

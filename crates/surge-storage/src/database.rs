@@ -15,7 +15,6 @@ use surge_protocol::{
 };
 
 use crate::committed_ebs::FileChange;
-use crate::engine::JOURNAL_BYTES;
 use crate::error::{Result, StorageError};
 use crate::prune::{IndexProgress, Reclamation};
 use crate::reader::{CorruptionFlag, Reader};
@@ -25,9 +24,8 @@ use crate::schema::Tables;
 use crate::spent_outputs::SpentOutputQueue;
 use crate::writer::Writer;
 
-/// Free space below which a failed store is not reopened, and so stays readable. Reopening
-/// copies each journal in turn.
-const MIN_REOPEN_FREE_BYTES: u64 = 2 * JOURNAL_BYTES;
+/// Free space below which a failed store is not reopened, and so stays readable.
+const MIN_REOPEN_FREE_BYTES: u64 = 16 << 20;
 /// A failure within this time of a reopening is not transient, and justifies reading every key.
 /// That takes time proportional to the history, during which the node is down.
 const REPEATED_FAILURE_INTERVAL: Duration = Duration::from_mins(10);

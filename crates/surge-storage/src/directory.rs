@@ -131,7 +131,7 @@ impl Directory {
         // If the removal fails too, the next call repeats it.
         let result =
             populate(&temporary_path).inspect_err(|_| drop(remove_directory(&temporary_path)))?;
-        File::open(&temporary_path)?.sync_all()?;
+        sync_directory(&temporary_path)?;
         self.write_format()?;
         fs::rename(temporary_path, &self.store)?;
         sync_parent(&self.store)?;
@@ -179,11 +179,16 @@ pub fn remove_directory(path: &Path) -> io::Result<()> {
     }
 }
 
+/// Makes the entries of the directory `path` durable.
+pub fn sync_directory(path: &Path) -> io::Result<()> {
+    #[cfg(test)]
+    crate::tests::directory_syncs::record_sync(path);
+    File::open(path)?.sync_all()
+}
+
 /// Makes the directory entry of `path` durable.
 pub fn sync_parent(path: &Path) -> io::Result<()> {
-    path.canonicalize()?
-        .parent()
-        .map_or(Ok(()), |parent| File::open(parent)?.sync_all())
+    path.canonicalize()?.parent().map_or(Ok(()), sync_directory)
 }
 
 /// Replaces the file at `path` atomically and durably.

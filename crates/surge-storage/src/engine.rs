@@ -14,7 +14,6 @@ mod repair;
 mod tests;
 mod versions;
 
-use std::fs::File;
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -28,8 +27,8 @@ pub use self::detached_scan::DetachedScan;
 use self::detached_scan::ScanRegistry;
 use self::journal::JournalMonitor;
 pub use self::repair::repair_compaction;
-use crate::directory::{open_required_file, sync_parent};
-use crate::error::Result;
+use crate::directory::{open_required_file, sync_directory, sync_parent};
+use crate::error::{Result, StorageError};
 use crate::worker::Worker;
 
 /// Size at which a keyspace's write buffer is flushed. The engine keeps a flushed buffer until the
@@ -40,7 +39,7 @@ const BLOB_MEMTABLE_BYTES: u64 = 4 << 20;
 /// Tables in level 0 from which the engine considers merging them.
 pub const LEVEL_0_TABLE_COUNT: u8 = 14;
 /// The smallest journal size that the engine accepts. A restart replays at most twice this.
-pub const JOURNAL_BYTES: u64 = 64 << 20;
+const JOURNAL_BYTES: u64 = 64 << 20;
 /// Queued flushes from which the writer flushes. The engine's worker sends to its own queue of 1,000
 /// requests and would block for good if that filled.
 const MAX_QUEUED_FLUSH_COUNT: usize = 8;
@@ -104,7 +103,7 @@ impl Engine {
     /// Makes the directory entries of the engine and of its keyspaces durable.
     pub fn sync_directories(&self) -> Result<()> {
         for directory in [&self.path.join("keyspaces"), &self.path] {
-            File::open(directory)?.sync_all()?;
+            sync_directory(directory)?;
         }
         Ok(sync_parent(&self.path)?)
     }
@@ -189,7 +188,7 @@ fn prepare_recovery(path: &Path) -> Result<()> {
         lock.try_lock().map_err(std::io::Error::from)?;
     }
     versions::check_versions(path)?;
-    journal::rewrite_journals(path)?;
+    journal::rewrite_journals(path, fs4::available_space(path)?)?;
     Ok(lock.unlock()?)
 }
 
@@ -198,6 +197,9 @@ fn compact_keyspace(keyspace: &Keyspace, compact: Compaction, has_failed: &Atomi
     if !has_failed.load(Ordering::Relaxed)
         && let Err(error) = compact(keyspace)
     {
+        if let StorageError::Corrupt(_) = error {
+            repair::request_repair(keyspace);
+        }
         has_failed.store(true, Ordering::Relaxed);
         tracing::warn!(keyspace = &keyspace.name()[..], %error, "cannot compact");
     }

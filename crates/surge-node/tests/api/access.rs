@@ -95,6 +95,15 @@ async fn only_the_admin_downloads_a_backup() {
     fixture.database.write(&[backfill]).unwrap();
     let (status, _) = send_request(begin_backup("admin-0123456789abcdef")).await;
     assert_eq!(status, 503);
+    let request = fixture.begin_request(Method::GET, "/v1/admin/backup?allow_incomplete=true");
+    let response = request.bearer_auth("admin-0123456789abcdef").send().await;
+    let (backup, directory) = (
+        response.unwrap().bytes().await.unwrap(),
+        tempfile::tempdir().unwrap(),
+    );
+    let restored =
+        surge_storage::restore_backup(&backup[..], directory.path(), &fixture.network.config);
+    assert_eq!(restored.unwrap().incomplete_heights, 1..2);
 }
 
 #[tokio::test]

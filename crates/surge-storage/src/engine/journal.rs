@@ -4,7 +4,7 @@
 //! cache, and no later sync writes them. It reports the error once to each open descriptor.
 
 use std::fs::{self, File};
-use std::io::{self, BufRead, BufReader, Read, Write};
+use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use fjall::SeqNo;
 
 use super::journal_layout::read_layout;
-use crate::directory::replace_file;
+use crate::directory::{replace_file, sync_directory};
 use crate::error::Result;
 use crate::reader::require;
 
@@ -21,9 +21,6 @@ const ROTATION_BYTES: u64 = 64_000_000;
 /// A greater sequence number is damaged. The engine aborts when it reaches twice this.
 const MAX_SEQUENCE: SeqNo = 1 << 62;
 const READ_BUFFER_BYTES: usize = 128 << 10;
-
-/// Has what followed the intact batches of the last journal that was torn or damaged.
-const DISCARDED_FILE_NAME: &str = "discarded";
 
 /// Returns the journals of the engine at `path`, oldest first.
 fn list_journals(path: &Path) -> io::Result<Vec<PathBuf>> {
@@ -35,7 +32,8 @@ fn list_journals(path: &Path) -> io::Result<Vec<PathBuf>> {
 }
 
 /// Replaces each journal of the closed engine at `path` with a synced copy, because a process
-/// cannot know whether a sync of an earlier one failed.
+/// cannot know whether a sync of an earlier one failed. If `free_bytes` leaves no room for that, it
+/// writes every page again in place, which risks synced pages if that write fails too.
 ///
 /// The copy ends before the first batch that is not intact, since a power loss can tear any unsynced
 /// one. The engine's owner must check that no acknowledged batch is missing.
@@ -43,11 +41,12 @@ fn list_journals(path: &Path) -> io::Result<Vec<PathBuf>> {
 /// The engine skips a batch whose sequence number a table has reached, and orders the others by
 /// theirs. The copy therefore raises each number above its predecessor, and the first to just below
 /// its successor. At worst the engine then replays, in order, batches that a table already has.
-pub fn rewrite_journals(path: &Path) -> Result<()> {
+pub fn rewrite_journals(path: &Path, free_bytes: u64) -> Result<()> {
     let (journals, mut next_sequence) = (list_journals(path)?, None);
     for (index, journal) in journals.iter().enumerate() {
         let layout = read_layout(open_reader(journal, 0)?)?;
-        let has_tail = !is_padding(journal, layout.length)?;
+        let content_end = find_content_end(journal, layout.length)?;
+        let has_tail = content_end > layout.length;
         // Only the newest journal has unsynced batches. Another's would be lost from the middle.
         let is_usable = index + 1 == journals.len() || layout.length > ROTATION_BYTES && !has_tail;
         require(
@@ -55,9 +54,12 @@ pub fn rewrite_journals(path: &Path) -> Result<()> {
             format_args!("the end of {}", journal.display()),
         )?;
         if has_tail {
-            tracing::info!(path = %journal.display(), layout.length, "truncating a journal to its intact batches");
-            replace_file(&path.join(DISCARDED_FILE_NAME), |copy| {
-                Ok(copy_range(journal, layout.length..u64::MAX, copy)?)
+            // Later batches may be intact, and the only copy of their data.
+            let tail_path =
+                journal.with_extension(format!("{}-{content_end}.discarded", layout.length));
+            tracing::warn!(path = %tail_path.display(), "a journal has a torn or damaged batch; setting its rest aside");
+            replace_file(&tail_path, |copy| {
+                Ok(copy_range(journal, layout.length..content_end, copy)?)
             })?;
         }
         let second = layout
@@ -66,7 +68,7 @@ pub fn rewrite_journals(path: &Path) -> Result<()> {
             .filter(|field| field.value < MAX_SEQUENCE);
         let next_sequence =
             next_sequence.get_or_insert(second.map_or(0, |field| field.value.saturating_sub(1)));
-        replace_file(journal, |copy| {
+        let mut write_batches = |copy: &mut BufWriter<File>| {
             copy_range(journal, 0..layout.length, copy)?;
             for field in &layout.sequences {
                 if (*next_sequence..MAX_SEQUENCE).contains(&field.value) {
@@ -78,7 +80,17 @@ pub fn rewrite_journals(path: &Path) -> Result<()> {
                 *next_sequence += 1;
             }
             Ok(())
-        })?;
+        };
+        if layout.length <= free_bytes / 2 {
+            replace_file(journal, write_batches)?;
+        } else {
+            let mut file = BufWriter::new(File::options().write(true).open(journal)?);
+            write_batches(&mut file)?;
+            file.get_ref().set_len(layout.length)?;
+            file.get_ref().sync_all()?;
+            // An earlier process may have replaced the journal without syncing its directory.
+            sync_directory(path)?;
+        }
     }
     Ok(())
 }
@@ -88,18 +100,23 @@ fn open_reader(path: &Path, offset: u64) -> io::Result<BufReader<File>> {
     reader.seek_relative(offset as i64).map(|()| reader)
 }
 
-/// Returns whether the file has only zeros from `offset` on.
-fn is_padding(path: &Path, offset: u64) -> io::Result<bool> {
+/// Returns the offset, `min_offset` at least, from which the file has only zeros.
+fn find_content_end(path: &Path, min_offset: u64) -> io::Result<u64> {
     static ZEROS: [u8; READ_BUFFER_BYTES] = [0; _];
-    let mut reader = open_reader(path, offset)?;
+    let mut reader = open_reader(path, min_offset)?;
+    let (mut offset, mut content_end) = (min_offset, min_offset);
     while let bytes @ [_, ..] = reader.fill_buf()? {
-        if *bytes != ZEROS[..bytes.len()] {
-            return Ok(false);
+        // The comparison is much faster than the search.
+        if *bytes != ZEROS[..bytes.len()]
+            && let Some(index) = bytes.iter().rposition(|byte| *byte != 0)
+        {
+            content_end = offset + index as u64 + 1;
         }
         let byte_count = bytes.len();
         reader.consume(byte_count);
+        offset += byte_count as u64;
     }
-    Ok(true)
+    Ok(content_end)
 }
 
 /// Avoids `io::copy`, with which XFS and Btrfs share the extents that were never written.

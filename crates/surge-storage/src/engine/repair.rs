@@ -12,9 +12,18 @@ use super::{Engine, MEMTABLE_BYTES};
 use crate::error::{Result, StorageError};
 
 const CACHE_BYTES: u64 = 4 << 20;
+/// Its presence in the directory of a keyspace makes a repair check the value files.
+const REQUEST_FILE_NAME: &str = "repair";
 
 /// Tells from the name of a keyspace and a key whether the node can do without that value.
 pub type IsReplaceable = fn(&str, &[u8]) -> bool;
+
+/// Records damage that a compaction has found, but that the next regular step may not reach.
+pub(super) fn request_repair(keyspace: &Keyspace) {
+    if let Err(error) = File::create(keyspace.path().join(REQUEST_FILE_NAME)) {
+        tracing::warn!(keyspace = &keyspace.name()[..], %error, "cannot request a repair");
+    }
+}
 
 /// Runs the next compaction step of each keyspace of the closed engine at `path`, because the
 /// engine's thread does not report why it failed. It retires damaged value files, and fails with
@@ -24,13 +33,16 @@ pub fn repair_compaction(path: &Path, is_replaceable: IsReplaceable) -> Result<(
     let mut tree_paths = Vec::new();
     for name in engine.list_keyspace_names() {
         let keyspace = engine.keyspace(&name, Default::default)?;
-        match keyspace.compact().map_err(StorageError::from) {
-            Err(StorageError::Corrupt(_))
-                if supersede_damaged_files(&keyspace, is_replaceable)? =>
-            {
-                tree_paths.push(keyspace.path().to_owned())
-            }
-            result => result?,
+        let result = keyspace.compact().map_err(StorageError::from);
+        let request_path = keyspace.path().join(REQUEST_FILE_NAME);
+        let is_requested = request_path.try_exists()?;
+        let is_suspect = is_requested || matches!(result, Err(StorageError::Corrupt(_)));
+        match is_suspect && supersede_damaged_files(&keyspace, is_replaceable)? {
+            true => tree_paths.push(keyspace.path().to_owned()),
+            false => result?,
+        }
+        if is_requested {
+            std::fs::remove_file(request_path)?;
         }
     }
     let next_sequence = engine.seqno();

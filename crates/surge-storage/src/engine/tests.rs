@@ -61,3 +61,23 @@ fn journal_has_a_batch_before_its_buffer_is_sealed() {
     let journal = std::fs::read(directory.path().join("0.jnl")).unwrap();
     assert!(memchr::memmem::find(&journal, b"keyvalue").is_some());
 }
+
+#[test]
+fn journal_is_rewritten_in_place_on_a_full_disk() {
+    use std::os::unix::fs::MetadataExt;
+
+    let directory = tempfile::tempdir().unwrap();
+    let open_keyspace = || {
+        let engine = Engine::open(directory.path(), 1 << 20).unwrap();
+        (engine.keyspace("test", create_options).unwrap(), engine)
+    };
+    open_keyspace().0.insert("key", vec![7; 300_000]).unwrap();
+    let get_metadata = || directory.path().join("0.jnl").metadata().unwrap();
+    let inode = get_metadata().ino();
+    journal::rewrite_journals(directory.path(), 0).unwrap();
+    assert!(get_metadata().ino() == inode && get_metadata().len() < 400_000);
+    assert_eq!(
+        open_keyspace().0.get("key").unwrap().unwrap(),
+        vec![7; 300_000]
+    );
+}

@@ -1,12 +1,12 @@
 //! Checks the files that list each keyspace's tables, which the engine trusts.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::Read;
 use std::path::Path;
 
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::directory::open_required_file;
+use crate::directory::{open_required_file, sync_directory};
 use crate::error::{Result, StorageError};
 
 /// Verifies the current version of each keyspace of the closed engine at `path`, and makes it
@@ -18,7 +18,7 @@ pub fn check_versions(path: &Path) -> Result<()> {
         let entry = entry?;
         if entry.file_type()?.is_dir() && is_initialized(&entry.path())? {
             check_version(&entry.path())?;
-            File::open(entry.path())?.sync_all()?;
+            sync_directory(&entry.path())?;
         }
     }
     Ok(())

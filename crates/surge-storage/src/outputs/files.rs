@@ -12,7 +12,7 @@ use surge_ledger::OutputReference;
 use super::change::TableChange;
 use super::keys::Position;
 use super::table::{Table, TableContext};
-use crate::directory::{create_directory, remove_directory, replace_file};
+use crate::directory::{create_directory, remove_directory, replace_file, sync_directory};
 use crate::error::Result;
 use crate::frame::{read_frame, write_frame};
 use crate::reader::{CorruptionFlag, require};
@@ -105,7 +105,7 @@ impl OutputFiles {
             fs::rename(next_path, &path)?;
         }
         // The rename of the manifest must be durable before the previous one's runs are deleted.
-        File::open(&directory.path)?.sync_all()?;
+        sync_directory(&directory.path)?;
         let manifest = require(read_manifest(&path)?, "the manifest of the UTxO set")?;
         require(
             confirmed_height.checked_sub(manifest.progress.height),

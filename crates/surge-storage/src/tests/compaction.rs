@@ -28,9 +28,8 @@ fn flush_overlapping_table(keyspace: &Keyspace) {
     keyspace.flush(true).unwrap();
 }
 
-/// Writes files of three values, and deletes the last of each. It damages value `damaged_index`, and
-/// leaves a compaction due that moves the first file.
-fn prepare_failing_compaction(fixture: &Fixture, get_key: fn(u8) -> Vec<u8>, damaged_index: u8) {
+/// Writes files of three values, and deletes the last of each. It damages value `damaged_index`.
+fn write_stale_files(fixture: &Fixture, get_key: fn(u8) -> Vec<u8>, damaged_index: u8) -> Keyspace {
     let objects = fixture.database.read().unwrap().tables.objects.clone();
     for index in 0..3 * FILE_COUNT {
         objects.insert(get_key(index), create_value(index)).unwrap();
@@ -43,8 +42,14 @@ fn prepare_failing_compaction(fixture: &Fixture, get_key: fn(u8) -> Vec<u8>, dam
     }
     flush_overlapping_table(&objects);
     objects.tree.major_compact(u64::MAX, u64::MAX).unwrap();
-    (0..LEVEL_0_TABLE_COUNT).for_each(|_| flush_overlapping_table(&objects));
     damage_content(objects.path(), &create_value(damaged_index));
+    objects
+}
+
+/// Leaves a compaction due that moves the first file of [`write_stale_files`].
+fn prepare_failing_compaction(fixture: &Fixture, get_key: fn(u8) -> Vec<u8>, damaged_index: u8) {
+    let objects = write_stale_files(fixture, get_key, damaged_index);
+    (0..LEVEL_0_TABLE_COUNT).for_each(|_| flush_overlapping_table(&objects));
     objects.compact().unwrap_err();
 }
 
@@ -107,4 +112,14 @@ fn deleted_objects_free_their_space_on_a_low_disk() {
     // Closing waits for the passes.
     fixture.restart();
     assert!(get_objects(&fixture).disk_space() < 1 << 19);
+}
+
+#[test]
+fn damage_that_a_reclamation_finds_is_repaired() {
+    let fixture = Fixture::new();
+    write_stale_files(&fixture, get_body_key, 0);
+    fixture.database.reclaim_space(400 << 20).unwrap();
+    fail_repeatedly(&fixture).unwrap();
+    let reader = fixture.database.read().unwrap();
+    reader.tables.objects.major_compact().unwrap();
 }

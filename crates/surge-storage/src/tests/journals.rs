@@ -165,6 +165,15 @@ fn torn_batch_loses_only_the_unsynced_writes() {
     fixture.write_durably(&[create_admission(&payments[2], AdmissionStatus::Pending)]);
     erase_admission(&fixture, &payments[1]);
     assert_eq!(fixture.restart().admissions.len(), 2);
-    let discarded = fs::read(fixture.get_path("store.corrupt/tables/discarded")).unwrap();
-    assert!(memchr::memmem::find(&discarded, payments[2].bytes()).is_some());
+    let tables = fixture.get_path("store.corrupt/tables");
+    let mut files = list_files(&tables);
+    files.retain(|file| {
+        file.extension()
+            .is_some_and(|extension| extension == "discarded")
+    });
+    assert_eq!(files.len(), 2);
+    for file in files {
+        let discarded = fs::read(tables.join(file)).unwrap();
+        assert!(memchr::memmem::find(&discarded, payments[2].id().as_ref()).is_some());
+    }
 }

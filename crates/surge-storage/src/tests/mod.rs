@@ -2,6 +2,7 @@
 
 mod compaction;
 mod damage;
+pub mod directory_syncs;
 mod eb_files;
 mod indexes;
 mod journals;
