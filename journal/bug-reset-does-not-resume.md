@@ -22,3 +22,8 @@ a lost certificate, until the new history is higher than the lost one. `trusted_
 **Tests.** `tests/node/history_reset.rs` in `surge-protocol`; two of its three tests fail if the record is only deleted, as before. In `surge-cli`,
 `reset_is_refused_beside_a_running_node_and_resumes_the_chain_of_a_stopped_one` runs the command on a node process.
 The tester's script passed once in each variant: the runbook, empty disks, the default depth, a relay from the start, a late relay, and the control.
+
+**A second trigger.** A later tester, a model, reached the same halt with a backup that was taken during a catch-up, which holds
+certificates above its chain. The deletion at the start covers those. Such a store may also have only one proof of its confirmed block, with a target
+that it lacks. The node keeps that proof and resumes the rounds from its source. Without that, it has no source to vote from, as
+`reset_node_votes_from_a_stored_finalized_block_whose_proof_has_a_lost_target` showed.

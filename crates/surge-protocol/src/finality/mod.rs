@@ -88,9 +88,16 @@ impl Finality {
         signing_floor: Timestamp,
     ) -> Self {
         let mut durable = Proofs::new(config.genesis_hash);
-        for certificate in recovered.finalized.iter().chain(&recovered.justified) {
-            durable.apply_certificate(certificate);
+        if let Some(certificate) = &recovered.finalized {
+            let CheckpointLink { source, target, .. } = certificate.link;
+            if record.is_lost(recovered, target) {
+                // The source stays final, and the rounds resume from it.
+                (durable.state.finalized, durable.state.justified) = (source, source);
+            } else {
+                durable.apply_certificate(certificate);
+            }
         }
+        let durable = durable.with_certificates(recovered.justified.as_slice());
         let mut recorded = record.certificates;
         let recorded_proofs = Proofs::new(config.genesis_hash).with_certificates(&recorded);
         let is_record_stale = (durable.list_certificates().iter())

@@ -47,22 +47,27 @@ impl SigningRecord {
         recovered: &mut RecoveredState,
         store: &dyn Store,
     ) -> ReadResult<Vec<Record>> {
-        let is_lost = |certificate: &mut CheckpointCertificate| {
-            let target = certificate.link.target;
-            Some(target.round) <= self.reset_round
-                && target.height > recovered.confirmed.height
-                && (recovered.headers.iter()).all(|header| header.hash() != target.block)
-        };
-        recovered.justified.take_if(is_lost);
+        if (recovered.justified.as_ref())
+            .is_some_and(|proof| self.is_lost(recovered, proof.link.target))
+        {
+            recovered.justified = None;
+        }
         let mut records = Vec::new();
-        while let Some(proof) = recovered.finalized.take_if(is_lost) {
+        while let Some(proof) = &recovered.finalized
+            && self.is_lost(recovered, proof.link.source)
+        {
             let height = proof.link.source.height;
             records.push(Record::DeleteFinalityProof(height));
-            if let Some(max_height) = height.checked_sub(1) {
-                recovered.finalized = store.get_finality_proof(max_height)?;
-            }
+            recovered.finalized = store.get_finality_proof(height - 1)?;
         }
         Ok(records)
+    }
+
+    /// Returns whether `checkpoint` precedes a reset, and the store lacks its block.
+    pub(super) fn is_lost(&self, recovered: &RecoveredState, checkpoint: Checkpoint) -> bool {
+        Some(checkpoint.round) <= self.reset_round
+            && checkpoint.height > recovered.confirmed.height
+            && (recovered.headers.iter()).all(|header| header.hash() != checkpoint.block)
     }
 
     /// Returns the highest finalized checkpoint.

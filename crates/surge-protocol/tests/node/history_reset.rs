@@ -6,6 +6,7 @@ use surge_consensus::*;
 use surge_protocol::{ChainPoint, finality::SigningRecord};
 
 use crate::{
+    confirmation::certify_link,
     harness::{Harness, create_status},
     sync_status::create_confirmed_chain,
 };
@@ -70,4 +71,23 @@ fn reset_node_still_confirms_the_history_if_a_peer_has_its_blocks() {
     harness.run_rounds(2);
     assert_eq!(harness.view.confirmed.hash, lost[7].hash);
     assert_eq!(harness.voted_links[0].source, lost_proof.link.target);
+}
+
+#[test]
+fn reset_node_votes_from_a_stored_finalized_block_whose_proof_has_a_lost_target() {
+    let (mut harness, _, lost_proof) = reset_node();
+    let mut link = harness.disk.finalized[&3].link;
+    link.target = Checkpoint {
+        round: link.target.round,
+        ..lost_proof.link.target
+    };
+    harness
+        .disk
+        .finalized
+        .insert(3, certify_link(&harness.network, link, 0..2));
+    let tip = ChainPoint::from(harness.disk.headers.last().unwrap());
+    harness.restart_node(true, tip);
+    harness.run_rounds(3);
+    assert_eq!(harness.voted_links[0].source, link.source);
+    assert_eq!(harness.view.confirmed.height, 3);
 }
