@@ -5,7 +5,10 @@ use surge_consensus::{ChainRule, testing::TestNetwork};
 use super::*;
 use crate::{TICK_INTERVAL, testing::create_effects};
 
-const OWN_STAKE: Coin = 30;
+const OWN_WEIGHT: OwnWeight = OwnWeight {
+    stake: 30,
+    total_stake: 100,
+};
 const HOUR_MS: i64 = 3_600_000;
 
 /// A clock whose monotonic time is true time plus the offset that its wall clock had at the start.
@@ -70,7 +73,7 @@ impl Fixture {
                 }
             }
             self.clock
-                .handle_tick(&mut self.effects, OWN_STAKE, |peer| {
+                .handle_tick(&mut self.effects, OWN_WEIGHT, |peer| {
                     self.peers[peer.0 as usize].0
                 });
         }
@@ -196,4 +199,13 @@ fn end_of_an_accepted_forward_step_is_accepted_at_once() {
     assert_eq!(fixture.run_for(61, 10_000), 10_000);
     assert_eq!(fixture.run_for(15, 0), 0);
     assert_eq!(fixture.clock.find_problem(), None);
+}
+
+#[test]
+fn minority_pool_with_more_stake_than_all_its_peers_yields_to_the_sampled_ones() {
+    for (is_sampled, expected) in [(true, Some(Problem::ClockDisagreement)), (false, None)] {
+        let mut fixture = Fixture::new(HOUR_MS, &[(2, is_sampled, 0), (2, false, 0)]);
+        fixture.run_for(1, HOUR_MS);
+        assert_eq!(fixture.clock.find_problem(), expected);
+    }
 }

@@ -148,3 +148,40 @@ fn only_a_block_that_another_node_signed_reveals_a_duplicate_producer() {
     harness.run_for_ms(500);
     assert_eq!(list_causes(&harness), ["duplicate_producer"]);
 }
+
+#[test]
+fn producer_stops_signing_while_its_clock_disagrees_with_its_relay() {
+    use surge_protocol::{PeerId, PeerInfo, clock::ClockMessage, peers::PeerMessage};
+
+    let mut harness = Harness::new(ChainRule::Pipelined);
+    let (peer, address) = (PeerId(100), ([127, 0, 2, 1], 3_001).into());
+    harness.settings.relay_addresses = vec![address];
+    harness.restart_node(true, (&*harness.get_tip()).into());
+    harness.run_for_ms(500);
+    let info = PeerInfo {
+        identity: surge_crypto::ed25519::SecretKey::from_seed(&[9; 32]).public_key(),
+        address,
+        is_outbound: true,
+        round_trip_time: Duration::from_millis(10),
+        protocol_version: surge_ledger::ProtocolVersion::LATEST,
+    };
+    harness.handle_event(Event::PeerConnected { peer, info });
+    harness.peer = peer;
+    harness.send_message(PeerMessage::JoinReply {
+        is_accepted: true,
+        addresses: Vec::new(),
+    });
+    for (offset_s, expected) in [(86_400, true), (0, false)] {
+        harness.send_message(ClockMessage::Report(
+            harness.now - Duration::from_secs(offset_s),
+        ));
+        harness.run_for_ms(4_000);
+        assert_eq!(
+            harness
+                .readiness
+                .problems()
+                .contains(&Problem::ClockDisagreement),
+            expected
+        );
+    }
+}
