@@ -84,6 +84,7 @@ impl PeerManager {
         let is_accepted = self.resolve_duplicate(effects, &identity)
             && self.acquire_inbound_slot(
                 effects,
+                peer,
                 get_host(source),
                 self.directory.get_stake(&identity),
             );
@@ -103,8 +104,14 @@ impl PeerManager {
         self.set_state(effects.now, peer, state);
     }
 
-    /// Returns whether a peer with `stake` on `host` gets an inbound slot, and frees one if needed.
-    fn acquire_inbound_slot(&mut self, effects: &mut Effects, host: IpAddr, stake: Coin) -> bool {
+    /// Returns whether `newcomer`, with `stake` on `host`, gets an inbound slot, and frees one if needed.
+    fn acquire_inbound_slot(
+        &mut self,
+        effects: &mut Effects,
+        newcomer: PeerId,
+        host: IpAddr,
+        stake: Coin,
+    ) -> bool {
         let slot_count = (self.target_peer_count * 5).div_ceil(6);
         // Pools alone can fill every slot, so the first nodes without stake get further ones.
         let reserved_count = slot_count / 5;
@@ -124,28 +131,54 @@ impl PeerManager {
         if has_slot && active.count() < super::MAX_PEERS {
             return true;
         }
+        let producers = self.list_protected_producers(newcomer, slot_count / 2);
+        let is_producer = producers.contains(&newcomer);
         // The oldest fifth is exempt too, so that the smallest pools find a slot.
         let least_staked = (self.iter_active(None).skip(reserved_count))
             .filter(|(peer, connection)| {
-                outweighs_stake(stake, connection.stake) && !reserved_peers.contains(peer)
+                (is_producer || outweighs_stake(stake, connection.stake))
+                    && !producers.contains(peer)
+                    && !reserved_peers.contains(peer)
             })
             .min_by_key(|(peer, connection)| (connection.stake, Reverse(*peer)));
         let evicted = least_staked
             .map(|(peer, _)| peer)
-            .or_else(|| self.find_excess_host_peer(host, stake));
+            .or_else(|| self.find_excess_host_peer(host, stake, &producers));
         if let Some(peer) = evicted {
             self.leave_peer(effects, peer);
         }
         evicted.is_some()
     }
 
+    /// Lists the pools, among the inbound peers and `newcomer`, that advertise this node as their
+    /// relay. Any pool can do so, so only the `max_count` with the most stake are listed.
+    fn list_protected_producers(&self, newcomer: PeerId, max_count: usize) -> Vec<PeerId> {
+        let get_identity = |peer: &PeerId| &self.connections[peer].info.identity;
+        let peers = self
+            .iter_active(None)
+            .map(|(peer, _)| peer)
+            .chain([newcomer]);
+        let mut producers = Vec::from_iter(peers.filter(|peer| {
+            self.directory
+                .is_relay_of(&self.own_identity, get_identity(peer))
+        }));
+        producers.sort_by_key(|peer| Reverse(self.directory.get_stake(get_identity(peer))));
+        producers.truncate(max_count);
+        producers
+    }
+
     /// Returns the newest peer of the host with the most inbound slots, if giving its slot to
     /// `host` evens out their counts. A fixed limit per host would instead partition a network
     /// whose nodes share an address.
-    fn find_excess_host_peer(&self, host: IpAddr, stake: Coin) -> Option<PeerId> {
+    fn find_excess_host_peer(
+        &self,
+        host: IpAddr,
+        stake: Coin,
+        protected_peers: &[PeerId],
+    ) -> Option<PeerId> {
         let mut peers_by_host: BTreeMap<IpAddr, Vec<PeerId>> = BTreeMap::new();
         for (peer, connection) in self.iter_active(None) {
-            if !outweighs_stake(connection.stake, stake) {
+            if !outweighs_stake(connection.stake, stake) && !protected_peers.contains(&peer) {
                 peers_by_host
                     .entry(get_host(connection.info.address))
                     .or_default()

@@ -355,3 +355,51 @@ fn pool_with_little_stake_reports_its_load_only_to_a_node_that_dialed_it() {
         assert_eq!(actual, expected, "stake = {}", stakes[node]);
     }
 }
+
+/// Lets the pool `node` advertise node 0 as its relay, and ask to join it.
+fn request_producer_join(network: &mut Network, node: usize) -> PeerId {
+    let endpoints = vec![Endpoint {
+        identity: get_identity(0),
+        address: get_address(0),
+    }];
+    let advertisement =
+        (network.nodes[node].0.directory).advertise_endpoints(&get_node_key(node), endpoints);
+    (network.nodes[0].0.directory)
+        .insert_advertisement(advertisement.unwrap(), &get_identity(node))
+        .unwrap();
+    request_join(network, get_address(node), node, 0)
+}
+
+#[test]
+fn producer_gets_and_keeps_a_slot_at_its_full_relay() {
+    let stakes = [&[0][..], &[100; 10], &[1], &[10_000; 10]].concat();
+    let mut network = Network::with_stakes(&stakes, |_, _| {});
+    for node in 1..=10 {
+        join_first_node(&mut network, get_address(node), node, 0);
+    }
+    let producer = request_producer_join(&mut network, 11);
+    for node in 12..22 {
+        request_join(&mut network, ([127, 0, 1, node], 1).into(), node.into(), 0);
+        assert!(network.nodes[0].0.is_active(producer));
+    }
+    assert_eq!(network.nodes[0].0.iter_active(None).count(), 10);
+}
+
+#[test]
+fn small_pools_that_advertise_a_relay_take_at_most_half_of_its_slots_and_yield_to_a_larger_one() {
+    let stakes = [&[0][..], &[100; 10], &[1; 10], &[2]].concat();
+    let mut network = Network::with_stakes(&stakes, |_, _| {});
+    let pools = Vec::from_iter(
+        (1..=10).map(|node| join_first_node(&mut network, get_address(node), node, 0)),
+    );
+    let producers = Vec::from_iter((11..22).map(|node| request_producer_join(&mut network, node)));
+    let manager = &network.nodes[0].0;
+    assert!(manager.is_active(producers[10]));
+    assert_eq!(
+        pools
+            .iter()
+            .filter(|&&peer| manager.is_active(peer))
+            .count(),
+        5
+    );
+}
