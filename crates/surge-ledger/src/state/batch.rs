@@ -235,6 +235,13 @@ impl LedgerBatch {
         Ok(Evaluation { spent, stake, work })
     }
 
+    /// Lowers `max_transaction_work` to `max_work` for this batch.
+    pub fn limit_transaction_work(&mut self, max_work: Work) {
+        if let Some(execution) = &mut self.parameters.execution {
+            execution.max_transaction_work = execution.max_transaction_work.min(max_work);
+        }
+    }
+
     fn check_work(&self, actual: Work) -> Result<(), TransactionError> {
         if let Some(execution) = &self.parameters.execution {
             execution.check_work(actual)?;

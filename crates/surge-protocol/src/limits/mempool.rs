@@ -9,6 +9,8 @@ use super::BaseQuantities;
 
 /// An EB may hold this much traffic at rate R, so that a backlog drains much faster than it grew.
 const MAX_EB_DURATION: Duration = Duration::from_secs(3);
+/// R limits only EBs, so a node may always release this fraction of what ranking blocks carry.
+const MIN_RELEASE_DIVISOR: u64 = 4;
 /// Size of a common transaction in a packed bundle.
 const TYPICAL_TRANSACTION_BYTES: u64 = 412;
 /// Work of selecting a common transaction, with an allowance for failed candidates.
@@ -63,12 +65,15 @@ impl MempoolLimits {
                 / TYPICAL_TRANSACTION_BYTES)
                 .clamp(8_000, 32_000),
         };
-        // A tenth of the link remains for packet headers, blocks and votes.
-        let release_bytes_per_s = (base.link_bytes_per_s / 10 * 9)
-            .min(base.budget_rate_bytes_s)
-            .max(1);
         let (lane, block_interval_ms) = (&config.lane, base.block_interval.as_millis() as u64);
         let body_bytes_per_s = parameters.max_body_bytes * 1_000 / block_interval_ms;
+        // A tenth of the link remains for packet headers, blocks and votes.
+        let release_bytes_per_s = (base.link_bytes_per_s / 10 * 9)
+            .min(
+                base.budget_rate_bytes_s
+                    .max(body_bytes_per_s / MIN_RELEASE_DIVISOR),
+            )
+            .max(1);
         let (max_eb_script_work, eb_interval_ms) = match config.chain_rule {
             ChainRule::Cip164 => (parameters.get_work_limits().max_eb_ns, block_interval_ms),
             ChainRule::Pipelined => (

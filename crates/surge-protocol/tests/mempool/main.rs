@@ -10,6 +10,7 @@ mod feed;
 mod known_issues;
 mod model;
 mod node;
+mod parameters;
 mod peers;
 mod pending;
 mod read_errors;

@@ -105,7 +105,9 @@ impl MempoolSnapshot {
         };
         let parameters = &context.parameters;
         let mut batch = begin_batch(config, context, &pending.ledger, slot, Lane::Ranking);
-        batch.set_work_limit(body_count.saturating_mul(parameters.get_work_limits().max_body_ns));
+        let max_body_work = parameters.get_work_limits().max_body_ns;
+        batch.set_work_limit(body_count.saturating_mul(max_body_work));
+        batch.limit_transaction_work(max_body_work);
         let max_bytes = body_count * parameters.max_body_bytes;
         let selector = Selector::new(self, candidates, batch);
         let mut builder = BodyBuilder::new(selector, context, pending, max_bytes);

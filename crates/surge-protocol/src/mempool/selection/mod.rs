@@ -80,7 +80,8 @@ impl MempoolSnapshot {
         (self.is_lane_active || !pending.endorser_blocks.is_empty()) && !self.is_load_low
     }
 
-    /// Returns whether the valid transactions exceed the size or the work of the next few bodies.
+    /// Returns whether the valid transactions exceed the size or the work of the next few bodies,
+    /// or one of them the work of a whole body.
     fn has_backlog(
         &self,
         config: &ChainConfig,
@@ -89,7 +90,8 @@ impl MempoolSnapshot {
         pending: &BranchView,
     ) -> bool {
         let parameters = &context.parameters;
-        let max_work = BACKLOG_BLOCK_COUNT.saturating_mul(parameters.get_work_limits().max_body_ns);
+        let max_body_work = parameters.get_work_limits().max_body_ns;
+        let max_work = BACKLOG_BLOCK_COUNT.saturating_mul(max_body_work);
         let candidates = self.collect_unselected(pending);
         let batch = begin_batch(config, context, &pending.ledger, slot, Lane::Ranking);
         let mut selector = Selector::new(self, &candidates, batch);
@@ -98,12 +100,14 @@ impl MempoolSnapshot {
             let mut queue =
                 VecDeque::from_iter(selector.read_ready(index).map(|(position, _)| position));
             while let Some(position) = queue.pop_front() {
+                let previous_work = selector.batch.applied_work();
                 if selector.try_select(position) {
                     backlog_bytes += selector.get_transaction(position).size() as u64;
                     queue.extend(selector.released.drain(..));
                 }
                 if backlog_bytes > BACKLOG_BLOCK_COUNT * parameters.max_body_bytes
                     || selector.batch.applied_work() > max_work
+                    || selector.batch.applied_work() - previous_work > max_body_work
                 {
                     return true;
                 }

@@ -1,0 +1,23 @@
+# Accepted parameters stalled valid transactions
+
+**Found by** the testers of the mempool and of the operator's tools, both models, on node processes.
+
+**Symptom.** With `max_transaction_work` above `work.max_body_ns`, a transaction between the two stayed pending on an idle chain. With
+`budget_rate_bytes_s` = 1, almost nothing landed, including the endorsements that would have raised it.
+
+**Cause.** The lane switched on only for three bodies of work, and EBs left to ranking blocks a transaction that no body could hold. The budget's rate,
+which limits only EBs, also capped every node's release of transactions.
+
+**Fix.** Stricter parameter checks would refuse existing genesis files and change which proposals a signed history enacted, so the node copes with these values
+instead. One transaction above a body's work switches the lane on, and is not reserved for a body. A node may always release a quarter of what
+ranking blocks carry, about 10 payments a second by default.
+
+The whole rate of ranking blocks was tried first as that floor. Thirteen mempool tests model an overload with a budget rate of 5,000 B/s, and that floor
+removed their overload. The quarter is just below their rate, and leaves their workloads unchanged.
+
+**Cost.** None under the default parameters.
+
+**What remains.** At a very low budget rate, one entry node cannot fill the ranking blocks. A transaction above `work.max_body_ns` that no EB can carry,
+such as one with a certificate, is still admitted and never lands.
+
+**Tests.** `tests/mempool/parameters.rs` in `surge-protocol`. Both tests failed before the fix.
